@@ -47,6 +47,8 @@ def test_the_record_of_a_run(tmp_path: Path) -> None:
     assert freeze["until"] == "9.0"
     assert [row["at"] for row in rows(tmp_path, "flights.csv")] == ["1.25", "3.0"]
     assert {row["hour"] for row in rows(tmp_path, "radio.csv")} == {"0", "1", "2"}
+    by_kind_mj = sum(float(row["tx_mj"]) + float(row["rx_mj"]) for row in rows(tmp_path, "kinds.csv"))
+    assert by_kind_mj == pytest.approx(sum(float(row["energy_mj"]) for row in rows(tmp_path, "radio.csv")))
     assert (facts(tmp_path)["runner"], facts(tmp_path)["hours"]) == ("processes", 3.0)
 
 

@@ -63,13 +63,26 @@ def test_peak_frames_slide_across_hours_and_tallies_add_up() -> None:
     for sent_at_s in ([100, 3_000, 3_500], [3_800, 3_700, 6_600], [], []):
         for at_s in sent_at_s:
             shard = Tally(1)
-            shard.sent(0, 10, at_s)
-            shard.received([0], 5)
+            shard.sent(0, bytes(10), at_s)
+            shard.received([0], bytes(5))
             meter.tally.add(shard)
         (row,) = meter.close_hour(lambda mote: 0)
         assert row[2:6] == tuple(len(sent_at_s) * each for each in (1, 10, 1, 5))
         peaks.append(row.peak_frames)
     assert peaks == [3, 4, 3, 0]
+
+
+def test_energy_is_shared_out_among_the_kinds_of_frame() -> None:
+    meter, shard = Meter([1.0, 1.0]), Tally(2)
+    for frame in (b"\x80" * 83, b"\x85" * 83, bytes(3), b"\x7f"):
+        shard.sent(0, frame, 1.0)
+        shard.received([1], frame)
+    meter.tally.add(shard)
+    assert meter.kinds() == [
+        (0, "Hello", 1, 0.0334, 0.036),
+        (0, "Unknown", 1, 0.03006, 0.0324),
+        (0, "Coded", 2, 0.334, 0.36),
+    ]
 
 
 def test_a_battery_is_spent_by_frames_and_idling_together(tmp_path: Path) -> None:

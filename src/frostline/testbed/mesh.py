@@ -200,7 +200,7 @@ class Mesh:
         if self._holds[sender] or self.cores.get(sender) is not core:
             return
         now_s = self._agenda.now_s
-        self.meter.tally.sent(sender, len(frame), now_s)
+        self.meter.tally.sent(sender, frame, now_s)
         for delay_s in self.air.echo_delays_s(sender):
             self._agenda.add(now_s + delay_s, Rank.MOTE, self._echo, sender, frame)
         receivers = self.air.receivers(sender)
@@ -214,7 +214,7 @@ class Mesh:
         self._deliver(sender, frame, self.air.receivers(sender))
 
     def _deliver(self, sender: int, frame: bytes, receivers: list[int]) -> None:
-        self.meter.tally.received(receivers, len(frame))
+        self.meter.tally.received(receivers, frame)
         cores, skews_s, alarms_s, now_s = self.cores, self._skews_s, self._alarms_s, self._agenda.now_s
         for receiver in receivers:
             core = cores[receiver]

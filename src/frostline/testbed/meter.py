@@ -6,9 +6,11 @@ hour's tally, knows who is up, closes hours into rows of radio.csv, and tells ho
 
 import math
 from bisect import bisect_right
-from collections.abc import Callable, Iterable, Sequence
+from collections import Counter
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from frostline.formats.frames import kind_of
 from frostline.formats.survey import HOUR_S
 
 OVERHEAD_BYTES = 17  # MAC and PHY, paid on every frame
@@ -29,19 +31,33 @@ class RadioRow(NamedTuple):
     peak_frames: int  # the most sent in any 60 minutes that end in this hour
 
 
+class KindRow(NamedTuple):
+    """One kind of frame in one hour, over the whole basin."""
+
+    hour: int
+    kind: str
+    tx_frames: int
+    tx_mj: float
+    rx_mj: float
+
+
 class Tally:
     def __init__(self, motes: int) -> None:
         self.sent_at_s: list[list[float]] = [[] for _ in range(motes)]
         self.tx_bytes = [0] * motes
         self.rx_frames = [0] * motes
         self.rx_bytes = [0] * motes
+        self.tx_kinds: Counter[tuple[bytes, int]] = Counter()  # frames, by first byte and size
+        self.rx_kinds: Counter[tuple[bytes, int]] = Counter()
 
-    def sent(self, sender: int, size: int, now_s: float) -> None:
+    def sent(self, sender: int, frame: bytes, now_s: float) -> None:
         self.sent_at_s[sender].append(now_s)
-        self.tx_bytes[sender] += size
+        self.tx_bytes[sender] += len(frame)
+        self.tx_kinds[frame[:1], len(frame)] += 1
 
-    def received(self, receivers: Iterable[int], size: int) -> None:
-        rx_frames, rx_bytes = self.rx_frames, self.rx_bytes
+    def received(self, receivers: Sequence[int], frame: bytes) -> None:
+        rx_frames, rx_bytes, size = self.rx_frames, self.rx_bytes, len(frame)
+        self.rx_kinds[frame[:1], size] += len(receivers)
         for receiver in receivers:
             rx_frames[receiver] += 1
             rx_bytes[receiver] += size
@@ -52,6 +68,8 @@ class Tally:
             self.tx_bytes[mote] += other.tx_bytes[mote]
             self.rx_frames[mote] += other.rx_frames[mote]
             self.rx_bytes[mote] += other.rx_bytes[mote]
+        self.tx_kinds.update(other.tx_kinds)
+        self.rx_kinds.update(other.rx_kinds)
 
     def energy_mj(self, mote: int) -> float:
         sent_bytes = self.tx_bytes[mote] + OVERHEAD_BYTES * len(self.sent_at_s[mote])
@@ -82,6 +100,17 @@ class Meter:
         """When idling alone ends this battery. It is spent once that time is no longer ahead."""
         return (self._budgets_mj[mote] - self.tally.energy_mj(mote)) / IDLE_MJ_PER_S
 
+    def kinds(self) -> list[KindRow]:
+        """The open hour so far, by kind of frame."""
+        sums: dict[str, tuple[int, float, float]] = {}
+        for first, size in sorted(self.tally.tx_kinds | self.tally.rx_kinds):
+            sent, heard = self.tally.tx_kinds[first, size], self.tally.rx_kinds[first, size]
+            frames, tx_mj, rx_mj = sums.get(kind := _name_of_kind(first), (0, 0.0, 0.0))
+            tx_mj += sent * (size + OVERHEAD_BYTES) * SEND_MJ_PER_BYTE
+            rx_mj += heard * (size + OVERHEAD_BYTES) * RECEIVE_MJ_PER_BYTE
+            sums[kind] = frames + sent, round(tx_mj, 5), round(rx_mj, 5)
+        return [KindRow(self.hour, kind, *amounts) for kind, amounts in sums.items()]
+
     def close_hour(self, flash_bytes_of: Callable[[int], int]) -> list[RadioRow]:
         """A row for each mote that was up at some time in the open hour. The next hour opens."""
         tally, start_s = self.tally, self.hour * HOUR_S
@@ -101,6 +130,13 @@ class Meter:
         self.tally = Tally(len(self._budgets_mj))
         self.hour += 1
         return rows
+
+
+def _name_of_kind(first_byte: bytes) -> str:
+    try:
+        return kind_of(first_byte).__name__
+    except IndexError:
+        return "Unknown"
 
 
 def _peak_frames(before_s: list[float], during_s: list[float], start_s: float) -> int:

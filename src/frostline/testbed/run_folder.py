@@ -14,17 +14,18 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
 from frostline.testbed.ledger import Ledger
-from frostline.testbed.meter import RadioRow
+from frostline.testbed.meter import KindRow, RadioRow
 from frostline.testbed.scenario import KEYS_OF_KIND
 from frostline.testbed.season import Fault, Flight, Season
 
 _FAULT_DETAILS = ("to", "bits", "loss", "chance", "delay", "hours")
 _HEADERS = {
-    "motes.csv": ("id", "x", "y"),
+    "motes.csv": ("id", "x", "y", "battery_j"),
     "links.csv": ("src", "dst", "delivery"),
     "faults.csv": ("at", "until", "kind", "mote", "fault", *_FAULT_DETAILS),
     "ledger.csv": ("at", "mote", "payload", "outcome", "reading", "sealed_at", "expired_at"),
     "radio.csv": RadioRow._fields,
+    "kinds.csv": KindRow._fields,
     "flights.csv": ("flight", "at", "roll_call"),
 }
 
@@ -44,7 +45,10 @@ class RunFolder:
         with writing(path / "survey.toml"):
             write_survey(path / "survey.toml", survey)
         basin = season.basin
-        self._add_rows("motes.csv", ((mote, *position) for mote, position in enumerate(basin.positions_m)))
+        self._add_rows(
+            "motes.csv",
+            ((mote, *position, basin.batteries_j[mote]) for mote, position in enumerate(basin.positions_m)),
+        )
         self._add_rows(
             "links.csv", ((sender, *link) for sender, links in enumerate(basin.links) for link in links)
         )
@@ -69,6 +73,9 @@ class RunFolder:
 
     def add_radio(self, rows: Iterable[RadioRow]) -> None:
         self._add_rows("radio.csv", rows)
+
+    def add_kinds(self, rows: Iterable[KindRow]) -> None:
+        self._add_rows("kinds.csv", rows)
 
     def add_flight(self, flight: Flight, pulled: Iterable[tuple[int, bytes, bool]]) -> None:
         """Exhaust `pulled`, which gives each answer's mote, its file, and whether it is current."""

@@ -90,6 +90,7 @@ class Simulator:
         self._agenda.add(float((hour + 1) * HOUR_S), Rank.HOUR, self._close_hour)
 
     def _close_hour(self) -> None:
+        self._folder.add_kinds(self.mesh.meter.kinds())
         self._folder.add_radio(self.mesh.meter.close_hour(lambda mote: self.mesh.flashes[mote].used_bytes()))
         self._open_hour()
 

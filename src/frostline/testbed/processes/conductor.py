@@ -166,6 +166,7 @@ class Conductor:
 
     def _close_hour(self) -> None:
         self._read_meters()
+        self._folder.add_kinds(self._meter.kinds())
         self._folder.add_radio(self._meter.close_hour(lambda mote: int(self._board.flash_bytes[mote])))
         self._open_hour()
 

@@ -84,7 +84,7 @@ class Relay:
                 self._board.sent_s[sender] = 0
                 if self._board.is_up(sender):  # it may have been frozen with this frame in its hand
                     sent_s = max(sent_s, self._board.up_since_s[sender])
-                self._tally.sent(sender, len(frame), sent_s)
+                self._tally.sent(sender, frame, sent_s)
                 self._broadcast(sent_s, sender, frame)
                 for delay_s in self._air.echo_delays_s(sender):
                     heapq.heappush(self._echoes, (sent_s + delay_s, sender, frame))
@@ -93,7 +93,7 @@ class Relay:
         """Only to those who have been up since it was sent, however late this relay is."""
         up_since_s = self._board.up_since_s
         receivers = [receiver for receiver in self._air.receivers(sender) if up_since_s[receiver] <= sent_s]
-        self._tally.received(receivers, len(frame))
+        self._tally.received(receivers, frame)
         packed = wire.pack_frame(sender, sent_s, frame)
         for receiver in receivers:
             self._waiting[receiver].append(packed)
