@@ -32,6 +32,12 @@ hours_option = click.option(
 protocol_option = click.option(
     "--protocol", metavar="NAME", callback=_pick_protocol, help="The way of spreading."
 )
+pcap_option = click.option(
+    "--pcap",
+    type=click.Path(path_type=Path),
+    metavar="FILE",
+    help="Capture every frame sent as IEEE 802.15.4, with a Wireshark dissector in FILE.lua.",
+)
 
 
 def scenario_arguments(command: _Command) -> _Command:

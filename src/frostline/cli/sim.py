@@ -4,18 +4,23 @@ from pathlib import Path
 
 import click
 
-from frostline.cli.running import print_summary, progress_bar, scenario_arguments
+from frostline.cli.running import pcap_option, print_summary, progress_bar, scenario_arguments
 
 
 @click.command()
 @scenario_arguments
-def sim(scenario: Path, out: Path, protocol: str, hours: float | None) -> None:
-    """Run SCENARIO in the simulator. The same seed gives the same bytes."""
+@pcap_option
+def sim(scenario: Path, out: Path, protocol: str, hours: float | None, pcap: Path | None) -> None:
+    """Run SCENARIO in the simulator. The same seed gives the same bytes.
+
+    For example: frostline sim scenarios/small.toml --out runs/small --hours 2
+    """
+    from frostline.testbed.pcap import capture
     from frostline.testbed.resolve import load_season
     from frostline.testbed.simulator import Simulator
 
     season = load_season(scenario)
-    simulator = Simulator(season, out, protocol)
-    with progress_bar(season.name, season.last_hour(hours)) as show_hour:
-        simulator.run(hours, show_hour)
+    with capture(pcap) as sniff, progress_bar(season.name, season.last_hour(hours)) as show_hour:
+        tap = (lambda at_s, sender, frame, _receivers: sniff(at_s, sender, frame)) if sniff else None
+        Simulator(season, out, protocol, tap=tap).run(hours, show_hour)
     print_summary(out)

@@ -1,0 +1,77 @@
+"""The frames that motes send, as a capture that Wireshark and tshark read as IEEE 802.15.4.
+
+A packet is one transmission, whoever heard it, stamped with survey time. Each is a broadcast data frame of
+the 2015 standard, with the 11 bytes around its payload that the radio model allows:
+
+    frame control (2)  PAN (2)  to 0xffff (2)  from (2)  dispatch (1)  payload  checksum (2)
+
+The MAC's sequence number is left out, since nothing is acknowledged. Its byte goes to RFC 4944's dispatch for
+"not a LoWPAN frame", without which Wireshark takes codewords for broken 6LoWPAN or ZigBee.
+"""
+
+import struct
+from binascii import crc_hqx
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from string import Template
+
+from frostline.errors import UserError
+from frostline.formats import frames
+
+Sniffer = Callable[[float, int, bytes], None]  # survey seconds, sender, frame
+
+_WITH_CHECKSUM = 195  # LINKTYPE_IEEE802_15_4_WITHFCS
+_FILE_HEAD = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 127, _WITH_CHECKSUM)
+_PACKET_HEAD = struct.Struct("<IIII")
+_MAC_HEAD = struct.Struct("<HHHHB")
+_FRAME_CONTROL = 0xA941  # data, one PAN id, no sequence number, short addresses, version 2015
+_BROADCAST = 0xFFFF
+_NOT_LOWPAN = 0x3F
+_FIRST_PAN = 0xF000
+_MOTES_A_PAN = 0x8000  # an id has 20 bits and an address 16, so a vast survey takes several PANs
+_REFLECTED = bytes(int(f"{byte:08b}"[::-1], 2) for byte in range(256))
+_DISSECTOR = Path(__file__).with_name("dissector.lua")
+
+
+@contextmanager
+def capture(path: Path | None) -> Iterator[Sniffer | None]:
+    """Writes `path`, and a dissector beside it. A run that sent nothing leaves neither."""
+    if path is None:
+        yield None
+        return
+    if path.exists():
+        raise UserError(f"{path} is already there; choose another --pcap")
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("xb") as file:
+
+        def sniff(at_s: float, sender: int, frame: bytes) -> None:
+            packet = mac_frame(sender, frame)
+            seconds, microseconds = divmod(round(at_s * 1e6), 1_000_000)
+            file.write(_PACKET_HEAD.pack(seconds, microseconds, len(packet), len(packet)) + packet)
+
+        file.write(_FILE_HEAD)
+        try:
+            yield sniff
+        finally:
+            if file.tell() == len(_FILE_HEAD):
+                path.unlink()
+            else:
+                Path(f"{path}.lua").write_text(_dissector())
+
+
+def mac_frame(sender: int, frame: bytes) -> bytes:
+    pan, address = divmod(sender, _MOTES_A_PAN)
+    body = _MAC_HEAD.pack(_FRAME_CONTROL, _FIRST_PAN + pan, _BROADCAST, address, _NOT_LOWPAN) + frame
+    # The standard's CRC is the library's with every bit order reversed.
+    return body + crc_hqx(body.translate(_REFLECTED), 0).to_bytes(2).translate(_REFLECTED)
+
+
+def _dissector() -> str:
+    """Filled in from the formats, so that it names the kinds that this very capture holds."""
+    return Template(_DISSECTOR.read_text()).substitute(
+        kinds=", ".join(f'"{kind.__name__}"' for kind in frames.KINDS),
+        coded=frames.CODED,
+        tag_bytes=frames.TAG_BYTES,
+        dispatch=_NOT_LOWPAN,
+    )

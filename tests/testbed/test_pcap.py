@@ -1,0 +1,73 @@
+"""`--pcap`, as tshark reads it."""
+
+import random
+import shutil
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from frostline.errors import UserError
+from frostline.formats.survey import FRAME_BYTES, MOST_MOTES
+from frostline.testbed.pcap import capture, mac_frame
+from frostline.testbed.scenario import write_scenario
+from tests.testbed.toys import rows, scenario
+
+needs_tshark = pytest.mark.skipif(not shutil.which("tshark"), reason="tshark is not installed")
+
+
+def dissect(pcap: Path, *fields: str, flags: tuple[str, ...] = ()) -> list[tuple[str, ...]]:
+    command = ["tshark", *flags, "-r", pcap, "-T", "fields", *(f"-e{field}" for field in fields)]
+    lines = subprocess.run(command, check=True, capture_output=True, text=True).stdout.splitlines()
+    return [tuple(line.split("\t")) for line in lines]
+
+
+@needs_tshark
+@pytest.mark.parametrize("runner", ["sim"])
+def test_a_capture_holds_every_metered_frame_and_its_dissector_names_them(
+    tmp_path: Path, runner: str
+) -> None:
+    mesh = {"basin": {"motes": 60}, "radio": {"neighbours": 10, "loss": 0.1}, "readings_per_hour": 40}
+    write_scenario(tmp_path / "toy.toml", scenario(hours=2, **mesh))
+    pcap = tmp_path / "run/air.pcap"
+    arguments = runner, tmp_path / "toy.toml", "--out", tmp_path / "run", "--pcap", pcap
+    subprocess.run([sys.executable, "-m", "frostline", *arguments], check=True)
+    packets = dissect(pcap, "wpan.src16", "frostline.kind", flags=("-X", f"lua_script:{pcap}.lua"))
+    metered: Counter[int] = Counter()
+    for row in rows(tmp_path, "radio.csv"):
+        metered[int(row["mote"])] += int(row["tx_frames"])
+    assert Counter(int(source, 16) for source, _ in packets) == metered
+    kinds = {kind for _, kind in packets}
+    assert kinds >= {"Hello", "Census", "Coded", "Verdict"}
+    assert not kinds & {"", "Unknown"}
+
+
+@needs_tshark
+def test_no_payload_is_taken_for_another_protocol(tmp_path: Path) -> None:
+    rng = random.Random(1)
+    sent = [
+        (place / 4, rng.randrange(MOST_MOTES), rng.randbytes(1 + place % FRAME_BYTES))
+        for place in range(5_000)
+    ]
+    with capture(tmp_path / "air.pcap") as sniff:
+        for transmission in sent:
+            sniff(*transmission)
+    fields = "frame.protocols", "wpan.fcs_ok", "_ws.expert", "data.data", "frame.time_epoch"
+    assert dissect(tmp_path / "air.pcap", *fields) == [
+        ("wpan:data", "1", "", f"3f{frame.hex()}", f"{at_s:.9f}") for at_s, _, frame in sent
+    ]
+
+
+def test_a_full_frame_is_the_standards_127_bytes_and_no_two_motes_share_an_address() -> None:
+    assert len(mac_frame(0, bytes(FRAME_BYTES))) == 127
+    assert len({mac_frame(mote, b"") for mote in (0, 1, 1 << 15, 1 << 16, MOST_MOTES - 1)}) == 5
+
+
+def test_a_capture_overwrites_nothing_and_a_refused_run_leaves_none(tmp_path: Path) -> None:
+    (tmp_path / "old.pcap").write_text("kept")
+    for name in "old.pcap", "new.pcap":
+        with pytest.raises(UserError), capture(tmp_path / name):
+            raise UserError("the run's folder is taken")
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["kept"]
