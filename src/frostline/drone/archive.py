@@ -1,0 +1,211 @@
+"""The drone's archive: one SQLite file with all that its flights have learnt.
+
+It holds what is finished (readings, verdicts, each mote's health) and what is not (the codewords of batches
+still short of rank). Writes are made inside `saving()`, which is all or nothing, so a flight that is killed
+leaves an archive that the next one simply continues. It holds no key. Times are survey seconds.
+"""
+
+import sqlite3
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+from frostline.drone.decode import Hour, Recovered
+from frostline.drone.verdicts import Verdict
+from frostline.errors import UserError
+from frostline.formats.batch import BatchName
+from frostline.formats.survey import HOUR_S, Survey, tag
+
+_APPLICATION_ID = 0x46524F31  # "FRO1"; another layout of the tables takes another number
+_SCHEMA = """
+CREATE TABLE survey (name TEXT NOT NULL, fingerprint BLOB NOT NULL);
+CREATE TABLE flights (
+    flight INTEGER PRIMARY KEY, at_s REAL NOT NULL, finished INTEGER NOT NULL DEFAULT 0);
+CREATE TABLE motes (
+    mote INTEGER PRIMARY KEY, x REAL NOT NULL, y REAL NOT NULL, state TEXT NOT NULL DEFAULT 'unvisited',
+    heard_s REAL, pending INTEGER, codewords INTEGER, room_bytes INTEGER, neighbours INTEGER,
+    clock_error_s REAL, roster_version INTEGER);
+CREATE TABLE readings (
+    reading TEXT PRIMARY KEY, mote INTEGER NOT NULL, at_s REAL NOT NULL, payload BLOB NOT NULL,
+    state TEXT NOT NULL, batch TEXT NOT NULL, flight INTEGER NOT NULL);
+CREATE INDEX readings_by_mote ON readings (mote, at_s);
+CREATE TABLE hours (
+    hour INTEGER NOT NULL, flight INTEGER NOT NULL, verdict TEXT NOT NULL, missing_rank INTEGER NOT NULL,
+    PRIMARY KEY (hour, flight));
+CREATE TABLE batches (name BLOB PRIMARY KEY, sealed INTEGER NOT NULL);
+CREATE TABLE awaiting_seal (name BLOB NOT NULL, reading TEXT NOT NULL, PRIMARY KEY (name, reading));
+CREATE TABLE codewords (
+    name BLOB NOT NULL, mote INTEGER NOT NULL, row BLOB NOT NULL, PRIMARY KEY (name, mote));
+"""
+# A reading is kept once: sealed if anyone says so, and with a sealed batch's name if it has one.
+_ADD_READING = """
+INSERT INTO readings VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE
+SET state = excluded.state, batch = excluded.batch
+WHERE state = 'pending' AND (excluded.state = 'sealed' OR batch = '')
+"""
+
+
+class Health(NamedTuple):
+    """What a mote told of itself when it was last heard."""
+
+    heard_s: float
+    pending: int  # its own readings that await a seal
+    codewords: int
+    room_bytes: int  # of flash, for more that must be kept
+    neighbours: int
+    clock_error_s: float  # its stamps' lead on true time
+    roster_version: int
+
+
+State = Literal["current", "behind", "silent", "unvisited"]  # silent: it did not answer when last called
+
+
+class MoteRow(NamedTuple):
+    mote: int
+    x: float  # metres
+    y: float
+    state: State
+    health: Health | None  # None if it was never heard
+
+
+class FlightRow(NamedTuple):
+    flight: int
+    at_s: float
+    finished: bool
+    new_readings: int
+
+
+@contextmanager
+def open_archive(path: Path, create: bool = False) -> Iterator["Archive"]:
+    """Any failure of the file, on opening or later, becomes a `UserError`."""
+    if not create and not path.is_file():
+        raise UserError(f"{path}: there is no such archive; `frostline fly` makes one")
+    try:
+        connection = sqlite3.connect(path, isolation_level=None)
+        try:
+            if create and not connection.execute("SELECT * FROM sqlite_master").fetchone():
+                connection.execute("PRAGMA journal_mode = WAL")
+                connection.executescript(f"BEGIN; {_SCHEMA} PRAGMA application_id = {_APPLICATION_ID}; END")
+            if connection.execute("PRAGMA application_id").fetchone() != (_APPLICATION_ID,):
+                raise UserError(f"{path} is not a drone's archive; name another file")
+            yield Archive(path, connection)
+        finally:
+            connection.close()
+    except sqlite3.Error as error:
+        raise UserError(f"{path}: {error}; what earlier flights saved there is untouched") from error
+
+
+class Archive:
+    def __init__(self, path: Path, connection: sqlite3.Connection) -> None:
+        self.path = path
+        self._connection = connection
+        self._run = connection.execute
+        self._flight = -1
+
+    # Reading
+
+    def survey_name(self) -> str:
+        return "".join(name for (name,) in self._run("SELECT name FROM survey"))
+
+    def readings(self) -> Iterator[Recovered]:
+        """In order of time."""
+        query = "SELECT reading, mote, at_s, payload, state, batch FROM readings ORDER BY at_s, reading"
+        return map(Recovered._make, self._run(query))
+
+    def reading_ids_of(self, mote: int) -> list[str]:
+        return [reading for (reading,) in self._run("SELECT reading FROM readings WHERE mote = ?", (mote,))]
+
+    def hours(self) -> list[Hour]:
+        """Each hour's verdict by the last flight that judged it."""
+        query = f"""
+            SELECT hour, verdict, coalesce(readings, 0), coalesce(pending, 0)
+            FROM (SELECT hour, verdict, max(flight) FROM hours GROUP BY hour) LEFT JOIN (
+                SELECT CAST(at_s / {HOUR_S} AS INTEGER) AS hour, count(*) AS readings,
+                    sum(state = 'pending') AS pending
+                FROM readings GROUP BY 1) USING (hour)
+            ORDER BY hour"""
+        return [Hour(*row) for row in self._run(query)]
+
+    def motes(self) -> list[MoteRow]:
+        return [
+            MoteRow(mote, x, y, state, None if health[0] is None else Health(*health))
+            for mote, x, y, state, *health in self._run("SELECT * FROM motes ORDER BY mote")
+        ]
+
+    def flights(self) -> list[FlightRow]:
+        new = dict(self._run("SELECT flight, count(*) FROM readings GROUP BY flight"))
+        return [
+            FlightRow(flight, at_s, bool(finished), new.get(flight, 0))
+            for flight, at_s, finished in self._run("SELECT * FROM flights ORDER BY flight")
+        ]
+
+    def batches(self) -> dict[BatchName, bool]:
+        """Those that were rebuilt, and whether each is known to have sealed."""
+        return {BatchName.unpack(name): bool(sealed) for name, sealed in self._run("SELECT * FROM batches")}
+
+    def codewords(self, name: BatchName) -> dict[int, bytes]:
+        """By mote, of a batch that is not yet rebuilt."""
+        return dict(self._run("SELECT mote, row FROM codewords WHERE name = ?", (name.pack(),)))
+
+    # Writing
+
+    @contextmanager
+    def saving(self) -> Iterator[None]:
+        """What is written inside is on disk when it ends, or none of it is."""
+        self._run("BEGIN IMMEDIATE")
+        with self._connection:
+            yield
+
+    def begin_flight(self, survey: Survey, positions_m: Sequence[tuple[float, float]], at_s: float) -> int:
+        fingerprint = tag(survey.master_key, b"archive", b"", 16)
+        known = self._run("SELECT name, fingerprint FROM survey").fetchone()
+        if known is None:
+            self._run("INSERT INTO survey VALUES (?, ?)", (survey.name, fingerprint))
+            places = ((mote, x, y) for mote, (x, y) in enumerate(positions_m))
+            self._connection.executemany("INSERT INTO motes (mote, x, y) VALUES (?, ?, ?)", places)
+        elif known[1] != fingerprint:
+            raise UserError(f"{self.path} belongs to another survey ({known[0]}); name another archive")
+        self._flight, last_s = self._run("SELECT count(*), coalesce(max(at_s), 0) FROM flights").fetchone()
+        if at_s < last_s:
+            raise UserError(
+                f"{self.path} already has a later flight, at hour {last_s / HOUR_S:g}; name another archive"
+            )
+        self._run("INSERT INTO flights (flight, at_s) VALUES (?, ?)", (self._flight, at_s))
+        return self._flight
+
+    def note_mote(self, mote: int, state: State, health: Health | None) -> None:
+        self._run("UPDATE motes SET state = ? WHERE mote = ?", (state, mote))
+        if health:
+            columns = ", ".join(f"{field} = ?" for field in Health._fields)
+            self._run(f"UPDATE motes SET {columns} WHERE mote = ?", (*health, mote))
+
+    def add_codeword(self, name: BatchName, mote: int, row: bytes) -> None:
+        self._run("INSERT OR REPLACE INTO codewords VALUES (?, ?, ?)", (name.pack(), mote, row))
+
+    def add_readings(self, readings: Iterable[Recovered]) -> None:
+        self._connection.executemany(_ADD_READING, ((*reading, self._flight) for reading in readings))
+
+    def add_batch(self, name: BatchName, readings: Sequence[Recovered]) -> None:
+        """A rebuilt batch. Its readings stay pending until `seal_batch`, perhaps in a later flight."""
+        packed = name.pack()
+        self.add_readings(readings)
+        self._run("INSERT OR IGNORE INTO batches VALUES (?, 0)", (packed,))
+        awaiting = ((packed, found.reading) for found in readings)
+        self._connection.executemany("INSERT OR IGNORE INTO awaiting_seal VALUES (?, ?)", awaiting)
+        self._run("DELETE FROM codewords WHERE name = ?", (packed,))
+
+    def seal_batch(self, name: BatchName) -> None:
+        packed = name.pack()
+        self._run(
+            "UPDATE readings SET state = 'sealed', batch = ?"
+            " WHERE state = 'pending' AND reading IN (SELECT reading FROM awaiting_seal WHERE name = ?)",
+            (str(name), packed),
+        )
+        self._run("DELETE FROM awaiting_seal WHERE name = ?", (packed,))
+        self._run("UPDATE batches SET sealed = 1 WHERE name = ?", (packed,))
+
+    def end_flight(self, verdicts: Mapping[int, Verdict], missing_rank: Mapping[int, int]) -> None:
+        rows = ((hour, self._flight, said, missing_rank.get(hour, 0)) for hour, said in verdicts.items())
+        self._connection.executemany("INSERT INTO hours VALUES (?, ?, ?, ?)", rows)
+        self._run("UPDATE flights SET finished = 1 WHERE flight = ?", (self._flight,))

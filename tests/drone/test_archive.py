@@ -1,0 +1,87 @@
+"""The archive keeps each reading once, writes all or nothing, and refuses what is not its own."""
+
+import sqlite3
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from frostline.drone.archive import Archive, FlightRow, Health, MoteRow, open_archive
+from frostline.drone.decode import Hour, Recovered
+from frostline.errors import UserError
+from frostline.formats.batch import BatchName
+from frostline.formats.survey import Survey
+
+SURVEY = Survey("basin", 2, 10, "guided", b"key")
+PLACES = [(0.0, 0.0), (30.0, 40.0)]
+NAME = BatchName(200, 7, 0, 1)
+READING = Recovered("1-0000b4-abc", 1, 3_600.0, bytes(64), "pending", "")
+
+
+@pytest.fixture
+def archive(tmp_path: Path) -> Iterator[Archive]:
+    with open_archive(tmp_path / "archive.sqlite", create=True) as opened:
+        with opened.saving():
+            opened.begin_flight(SURVEY, PLACES, 7_200.0)
+        yield opened
+
+
+def test_a_reading_goes_from_pending_to_sealed_and_never_back(archive: Archive) -> None:
+    archive.add_readings([READING])
+    archive.add_codeword(NAME, 1, b"row")
+    archive.add_batch(NAME, [READING._replace(batch=str(NAME))])
+    assert list(archive.readings()) == [READING._replace(batch=str(NAME))]
+    assert archive.batches() == {NAME: False} and not archive.codewords(NAME)
+    archive.seal_batch(NAME)
+    archive.add_readings([READING])
+    assert list(archive.readings()) == [READING._replace(state="sealed", batch=str(NAME))]
+    assert archive.batches() == {NAME: True}
+
+
+def test_an_hour_has_the_verdict_of_the_last_flight_that_judged_it(archive: Archive) -> None:
+    archive.add_readings([READING])
+    archive.end_flight({0: "complete", 1: "undecodable"}, {1: 3})
+    archive.begin_flight(SURVEY, PLACES, 9_000.0)
+    archive.end_flight({1: "complete"}, {})
+    archive.begin_flight(SURVEY, PLACES, 9_500.0)
+    assert archive.hours() == [Hour(0, "complete", 0, 0), Hour(1, "complete", 1, 1)]
+    assert archive.flights() == [
+        FlightRow(0, 7_200, True, 1),
+        FlightRow(1, 9_000, True, 0),
+        FlightRow(2, 9_500, False, 0),
+    ]
+
+
+def test_a_mote_that_falls_silent_keeps_its_last_health(archive: Archive) -> None:
+    health = Health(7_200.0, 1, 20, 1_000, 9, 0.0, 0)
+    archive.note_mote(1, "current", health)
+    archive.note_mote(1, "silent", None)
+    assert archive.motes() == [MoteRow(0, 0, 0, "unvisited", None), MoteRow(1, 30, 40, "silent", health)]
+
+
+def test_an_interrupted_save_leaves_nothing(archive: Archive) -> None:
+    with pytest.raises(KeyboardInterrupt), archive.saving():
+        archive.add_codeword(NAME, 1, b"row")
+        raise KeyboardInterrupt
+    assert not archive.codewords(NAME)
+
+
+def test_another_survey_and_an_earlier_flight_are_refused(archive: Archive) -> None:
+    with pytest.raises(UserError, match="another survey"):
+        archive.begin_flight(replace(SURVEY, master_key=b"other"), PLACES, 8_000.0)
+    with pytest.raises(UserError, match="later flight"):
+        archive.begin_flight(SURVEY, PLACES, 7_000.0)
+
+
+def test_other_files_are_refused_and_left_alone(tmp_path: Path) -> None:
+    text, other = tmp_path / "notes.txt", tmp_path / "other.sqlite"
+    text.write_text("field notes\n" * 100)
+    sqlite3.connect(other).executescript("CREATE TABLE samples (depth)").connection.close()
+    for path in (text, other):
+        before = path.read_bytes()
+        with pytest.raises(UserError, match=path.name), open_archive(path, create=True):
+            pass
+        assert path.read_bytes() == before
+    with pytest.raises(UserError, match="no such archive"), open_archive(tmp_path / "missing"):
+        pass
