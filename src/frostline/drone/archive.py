@@ -172,7 +172,7 @@ class Archive:
                 f"{self.path} already has a later flight, at hour {last_s / HOUR_S:g}; name another archive"
             )
         self._run("INSERT INTO flights (flight, at_s) VALUES (?, ?)", (self._flight, at_s))
-        return self._flight
+        return int(self._flight)
 
     def note_mote(self, mote: int, state: State, health: Health | None) -> None:
         self._run("UPDATE motes SET state = ? WHERE mote = ?", (state, mote))
