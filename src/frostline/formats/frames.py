@@ -300,6 +300,7 @@ def pack_frame(mesh_key: bytes, round_name: bytes, sender: int, sequence: int, m
     return sign_frame(mesh_key, round_name, sender, body)
 
 
+@lru_cache(maxsize=256)  # a simulated frame is signed, and soon after checked, in one process
 def sign_frame(mesh_key: bytes, round_name: bytes, sender: int, body: bytes) -> bytes:
     within = body[0] >= len(_BETWEEN)
     signed = sender.to_bytes(4) + (round_name if within else b"") + body

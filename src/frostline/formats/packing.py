@@ -27,15 +27,16 @@ def pack_integers(values: Sequence[int]) -> bytes:
 def _take_integers(raw: bytes, at: int, most: int) -> tuple[list[int], int]:
     values: list[int] = []
     value = shift = 0
-    while len(values) < most and at < len(raw):
-        byte = raw[at]
-        at += 1
-        value |= (byte & 0x7F) << shift
-        if byte < 0x80:
-            values.append(value)
-            value = shift = 0
-        elif (shift := shift + 7) >= _MOST_BITS:
+    for byte in raw[at:]:
+        if len(values) == most or shift >= _MOST_BITS:
             break
+        at += 1
+        if byte < 0x80:
+            values.append(value | byte << shift)
+            value = shift = 0
+        else:
+            value |= (byte & 0x7F) << shift
+            shift += 7
     if shift:
         raise Malformed("an integer does not end")
     return values, at
@@ -66,7 +67,7 @@ class Codec(Generic[Item]):
         fields: list[Any] = values
         if tail is not None:
             fields.append(raw[at:] if tail is bytes else tuple(_take_integers(raw, at, len(raw))[0]))
-        return kind(*fields)
+        return tuple.__new__(kind, fields)  # what `kind(*fields)` comes to
 
 
 def _layout(kind: type) -> tuple[int, object]:

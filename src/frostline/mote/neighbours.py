@@ -34,7 +34,8 @@ class Neighbour:
     @property
     def inward(self) -> float:
         """On the low side while there is little to go by."""
-        return max(self.heard - 0.3, 0.3) / (self.sent + 1)
+        heard = self.heard - 0.3
+        return (heard if heard > 0.3 else 0.3) / (self.sent + 1)
 
     @property
     def outward(self) -> float:
@@ -72,7 +73,7 @@ class Neighbours:
         if 0 < gap < 0x80:
             neighbour.sequence = sequence
             neighbour.heard += 1
-            neighbour.sent += min(gap, _LONGEST_GAP)
+            neighbour.sent += gap if gap < _LONGEST_GAP else _LONGEST_GAP
             if neighbour.sent > _MEMORY_FRAMES:
                 neighbour.heard *= 0.75
                 neighbour.sent *= 0.75
@@ -156,7 +157,8 @@ class Neighbours:
         if not self.is_usable(mote):
             # Promise 7 does not count on such a link, so no round should wait long for it.
             return Patience(_LEAST_TRIES, STEP_S / 2)
-        both_ways = self[mote].inward * self[mote].outward
+        neighbour = self[mote]
+        both_ways = neighbour.inward * neighbour.outward
         tries = min(max(round(-12 / log(1 - 0.9 * both_ways)), _LEAST_TRIES), _MOST_TRIES)
         return Patience(tries, STEP_S * min(max(1.4 * both_ways, 0.3), 1))
 

@@ -31,7 +31,9 @@ class Tempo:
         return round(max(self._mean, 8 * min(self._late_s / STEP_S, 1)))
 
     def note_lateness(self, seconds: float) -> None:
-        self._late_s = max(seconds, self._late_s * _LATENESS_KEPT)
+        self._late_s *= _LATENESS_KEPT
+        if seconds > self._late_s:
+            self._late_s = seconds
 
     def note_round_trip(self, seconds: float) -> None:
         self.measured = round(8 * stretch_of(round(8 * _ROUND_TRIPS_PER_STEP * seconds / STEP_S)))

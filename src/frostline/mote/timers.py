@@ -1,7 +1,6 @@
 """Deadlines in lived time, and the patience to repeat something until it is answered."""
 
 from collections.abc import Callable
-from contextlib import suppress
 from math import inf
 from typing import NamedTuple
 
@@ -36,7 +35,7 @@ class Timers:
         return self._clock.lived_s / self.stretch
 
     def after(self, delay_s: float, action: Action) -> None:
-        at_s = self._deadlines[action] = self.now_s + delay_s
+        at_s = self._deadlines[action] = self._clock.lived_s / self.stretch + delay_s
         if at_s < self.next_s:
             self.next_s = at_s
             if self._parent:
@@ -56,11 +55,18 @@ class Timers:
     def fire(self) -> None:
         limit_s = self.now_s + _EARLY_S / self.stretch
         deadlines = self._deadlines
-        while (first_s := min(deadlines.values(), default=inf)) <= limit_s:
-            action = next(action for action, at_s in deadlines.items() if at_s == first_s)
-            del deadlines[action]
-            with suppress(OSError):  # a failing flash must not stop the other timers
-                action()
+        while True:
+            first_s = inf
+            for action, at_s in deadlines.items():  # several times quicker than `min` on so few
+                if at_s < first_s:
+                    first, first_s = action, at_s
+            if first_s > limit_s:
+                break
+            del deadlines[first]
+            try:  # noqa: SIM105
+                first()
+            except OSError:
+                pass  # a failing flash must not stop the other timers
         self.next_s = first_s
         if self._parent and deadlines:
             # Beyond the parent's reach too, or rounding could have it call here again and again.

@@ -14,12 +14,14 @@ from frostline.mote.mote import Mote
 from frostline.testbed.agenda import Agenda, Rank
 from frostline.testbed.fault_plan import plan_faults
 from frostline.testbed.flash import BLANK, Snapshot
+from frostline.testbed.huge_pages import gather_into_huge_pages
 from frostline.testbed.mesh import Mesh, MoteFactory, Tap
 from frostline.testbed.radio import RADIO_FAULTS
 from frostline.testbed.run_folder import RunFolder
 from frostline.testbed.season import Fault, Flight, Season, stream
 
 PROGRESS_STEP_HOURS = 0.02
+_MOTES_FOR_HUGE_PAGES = 1_000  # fewer stay within the processor's reach anyway
 
 
 class Simulator:
@@ -84,6 +86,8 @@ class Simulator:
 
     def _open_hour(self) -> None:
         hour = self.mesh.meter.hour
+        if len(self.season.basin) >= _MOTES_FOR_HUGE_PAGES:
+            gather_into_huge_pages()
         self.mesh.watch_batteries()
         for offer in self.season.offers_in(hour, self.mesh.dead):
             self._agenda.add(offer.at_s, Rank.OFFER, self.mesh.offer, offer)
