@@ -1,22 +1,16 @@
-"""The decoder on synthetic answers: `python -m benchmarks.decoder kernels|speed|pollution`."""
+"""The decoder on synthetic answers: `python -m benchmarks.decoder kernels|pollution`."""
 
-import os
 import random
-import subprocess
 import sys
 import time
 import timeit
 from collections.abc import Callable
-from pathlib import Path
-from tempfile import TemporaryDirectory
 
 from frostline.coding.basis import Basis, combine, whole
 from frostline.drone.decode import decode
-from frostline.formats.survey_file import write_survey
-from tests.drone.synthetic import SURVEY, answer_file, draw_batch, honest_files, pollute
+from tests.drone.synthetic import SURVEY, answer_file, draw_batch, pollute
 
 WIDTH = 28
-WINDOW_BATCHES = 1_400  # 49 hours at 800 readings an hour
 REPEATS = 3
 TRIALS = 20
 
@@ -36,34 +30,6 @@ def kernels() -> None:
     ]:
         times_s = timeit.repeat(call, number=1000, repeat=REPEATS)
         print(f"{name}: {', '.join(f'{time_s * 1000 / calls:.2f}' for time_s in times_s)} µs")
-
-
-def speed() -> None:
-    """A whole window, by the command as a whole process. Every mote holds every batch, which is the most."""
-    rng = random.Random(1)
-    batches = [draw_batch(rng, 49 * place / WINDOW_BATCHES, WIDTH) for place in range(WINDOW_BATCHES)]
-    with TemporaryDirectory() as scratch:
-        folder = Path(scratch)
-        write_survey(folder / "survey.toml", SURVEY)
-        for mote in range(SURVEY.deployed):
-            (folder / str(mote)).write_bytes(*honest_files(rng, [mote], 48.99, batches))
-        program = Path(sys.executable).with_name("frostline")
-        for answers in [64, 920, SURVEY.deployed] * REPEATS:
-            command = [
-                program,
-                "decode",
-                "--survey",
-                "survey.toml",
-                "--out",
-                "out",
-                *map(str, range(answers)),
-            ]
-            start_s = time.perf_counter()
-            _, status, usage = os.wait4(subprocess.Popen(command, cwd=folder).pid, 0)
-            print(
-                f"  {time.perf_counter() - start_s:.2f} s, {usage.ru_maxrss >> 10} MB, status {status}",
-                flush=True,
-            )
 
 
 def pollution() -> None:
@@ -91,4 +57,4 @@ def pollution() -> None:
 
 
 if __name__ == "__main__":
-    {"kernels": kernels, "speed": speed, "pollution": pollution}[sys.argv[1]]()
+    {"kernels": kernels, "pollution": pollution}[sys.argv[1]]()

@@ -113,6 +113,21 @@ def test_content_survives_remixing_by_a_chain_of_relays(kernels, width):
     assert sender.solve() == content
 
 
+def test_many_codewords_are_solved_and_checked_at_every_symbol_length(kernels):
+    rng = random.Random(1)
+    for size in range(140):
+        width = rng.randint(1, 6)
+        symbols = [rng.randbytes(size) for _ in range(width)]
+        vectors = draw_vectors(rng, width, rng.randrange(12))
+        rows = [bytearray(vector + weighted_sum(vector, symbols, size)) for vector in vectors]
+        content, full_rank = b"".join(symbols), len(eliminate(vectors, width)) == width
+        assert kernels.solve(b"".join(rows), width, width + size) == (content if full_rank else None)
+        spoilt = [place for place in range(len(rows)) if size and rng.random() < 0.3]
+        for place in spoilt:
+            rows[place][width + rng.choice([0, rng.randrange(size), size - 1])] ^= 1 << rng.randrange(8)
+        assert kernels.misfits(b"".join(rows), width, content) == spoilt
+
+
 def test_misuse_raises(kernels):
     basis = whole(2, b"abcd")
     for misuse in (
@@ -125,6 +140,13 @@ def test_misuse_raises(kernels):
         lambda: basis.lacks(b"abc"),
         lambda: whole(2, b"abc"),
         lambda: kernels.combine(b"ab", b"abc"),
+        lambda: kernels.solve(b"abc", 1, 2),
+        lambda: kernels.solve(b"abcd", 3, 2),
+        lambda: kernels.solve(b"", 0, 0),
+        lambda: kernels.solve(bytes(256 * 256), 256, 256),
+        lambda: kernels.misfits(b"abc", 1, b"a"),
+        lambda: kernels.misfits(b"abc", 2, b"abc"),
+        lambda: kernels.misfits(b"", 0, b""),
     ):
         with pytest.raises(ValueError):
             misuse()

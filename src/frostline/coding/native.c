@@ -181,10 +181,72 @@ static PyObject *lacks(PyObject *Py_UNUSED(module), PyObject *args) {
     return PyLong_FromSize_t(grown.rank - known.rank);
 }
 
+static int are_codewords(Py_ssize_t size, Py_ssize_t width, Py_ssize_t length) {
+    if (width >= 1 && width <= MOST_WIDTH && width <= length && size % length == 0) return 1;
+    refuse("these are not whole codewords of this width");
+    return 0;
+}
+
+static PyObject *solve_rows(const uint8_t *rows, size_t size, size_t width, size_t length) {
+    if (size / length < width) Py_RETURN_NONE;
+    uint8_t pivots[MOST_WIDTH], *row = PyMem_Malloc((1 + width) * length);
+    if (!row) return PyErr_NoMemory();
+    Echelon echelon = {row + length, pivots, 0, width, length};
+    for (size_t start = 0; start < size && echelon.rank < width; start += length) {
+        size_t pivot = reduce(&echelon, memcpy(row, rows + start, length));
+        if (pivot < width) insert(&echelon, row, pivot);
+    }
+    size_t symbol = length - width;
+    PyObject *content = echelon.rank < width ? Py_NewRef(Py_None) : PyBytes_FromStringAndSize(NULL, width * symbol);
+    for (size_t place = 0; content && content != Py_None && place < width; place++)
+        memcpy(PyBytes_AS_STRING(content) + place * symbol, echelon.rows + place * length + width, symbol);
+    PyMem_Free(row);
+    return content;
+}
+
+static PyObject *solve(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer rows;
+    Py_ssize_t width, length;
+    if (!PyArg_ParseTuple(args, "y*nn", &rows, &width, &length)) return NULL;
+    PyObject *content = are_codewords(rows.len, width, length) ? solve_rows(rows.buf, rows.len, width, length) : NULL;
+    PyBuffer_Release(&rows);
+    return content;
+}
+
+static PyObject *list_misfits(const uint8_t *rows, size_t size, size_t width, const uint8_t *content, size_t symbol) {
+    uint8_t *mix = PyMem_Malloc(symbol);
+    PyObject *places = mix ? PyList_New(0) : PyErr_NoMemory();
+    for (size_t place = 0; places && place < size / (width + symbol); place++, rows += width + symbol) {
+        add_rows(memset(mix, 0, symbol), rows, width, content, symbol);
+        if (memcmp(mix, rows + width, symbol) == 0) continue;
+        PyObject *number = PyLong_FromSize_t(place);
+        if (!number || PyList_Append(places, number)) Py_CLEAR(places);
+        Py_XDECREF(number);
+    }
+    PyMem_Free(mix);
+    return places;
+}
+
+static PyObject *misfits(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer rows, content;
+    Py_ssize_t width;
+    if (!PyArg_ParseTuple(args, "y*ny*", &rows, &width, &content)) return NULL;
+    PyObject *places = NULL;
+    if (width < 1 || width > MOST_WIDTH || content.len % width)
+        refuse("the content is not whole symbols");
+    else if (are_codewords(rows.len, width, width + content.len / width))
+        places = list_misfits(rows.buf, rows.len, width, content.buf, content.len / width);
+    PyBuffer_Release(&rows);
+    PyBuffer_Release(&content);
+    return places;
+}
+
 static PyMethodDef kernels[] = {
     {"combine", combine, METH_VARARGS, NULL},
     {"absorb", absorb, METH_VARARGS, NULL},
     {"lacks", lacks, METH_VARARGS, NULL},
+    {"solve", solve, METH_VARARGS, NULL},
+    {"misfits", misfits, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

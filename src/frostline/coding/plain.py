@@ -6,8 +6,11 @@ with `pivots`, the ascending columns of its leading ones, a byte for each row. P
 """
 
 from bisect import bisect
+from collections.abc import Iterator
 
 from frostline.coding.field import PRODUCTS, inverse
+
+MOST_WIDTH = 255  # a pivot is kept in a byte
 
 
 def combine(weights: bytes, rows: bytes | bytearray, /) -> bytes:
@@ -47,6 +50,29 @@ def lacks(rows: bytearray, pivots: bytearray, width: int, vectors: bytes, /) -> 
         absorb(grown, grown_pivots, width, vectors[start : start + width])
         for start in range(0, len(vectors), width)
     )
+
+
+def solve(rows: bytes | bytearray, width: int, length: int, /) -> bytes | None:
+    """The source symbols that the first codewords to reach full rank give, or None if they never do."""
+    echelon, pivots = bytearray(), bytearray()
+    for row in _codewords(rows, width, length):
+        if absorb(echelon, pivots, width, row) and len(pivots) == width:
+            return b"".join(solved[width:] for solved in _codewords(echelon, width, length))
+    return None
+
+
+def misfits(rows: bytes | bytearray, width: int, content: bytes, /) -> list[int]:
+    """The places of the codewords that are not mixes of these source symbols."""
+    if width < 1 or len(content) % width:
+        raise ValueError("the content is not whole symbols")
+    codewords = _codewords(rows, width, width + len(content) // width)
+    return [place for place, row in enumerate(codewords) if combine(row[:width], content) != row[width:]]
+
+
+def _codewords(rows: bytes | bytearray, width: int, length: int) -> Iterator[bytes]:
+    if not 1 <= width <= min(length, MOST_WIDTH) or len(rows) % length:
+        raise ValueError("these are not whole codewords of this width")
+    return (bytes(rows[start : start + length]) for start in range(0, len(rows), length))
 
 
 def _add(left: bytes | bytearray, right: bytes) -> bytes:

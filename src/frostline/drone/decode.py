@@ -8,6 +8,7 @@ verifies or in its source's own answer. Its stamp does not matter: its source's 
 import random
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from operator import attrgetter
 from typing import Literal, NamedTuple
 
 from frostline.drone.rebuild import Claim, Pile, Version, rebuild
@@ -15,7 +16,7 @@ from frostline.drone.verdicts import Verdict, judge_hours
 from frostline.errors import Malformed
 from frostline.formats.answer import AnswerFile, BatchState, Shape, parse_answer_file
 from frostline.formats.batch import BatchName
-from frostline.formats.reading import is_authentic, parse_reading, reading_id, source_of
+from frostline.formats.reading import describe_reading, is_authentic, source_of
 from frostline.formats.survey import HOUR_S, Survey
 
 
@@ -68,12 +69,12 @@ def decode(survey: Survey, files: Iterable[bytes]) -> Decoded:
         except Malformed as error:
             ignored.append(Ignored(place, str(error)))
     verdicts = judge_hours(survey.quorum, decoder.answered, decoder.rebuild_all())
-    readings = sorted(decoder.readings.values(), key=lambda reading: (reading.at_s, reading.reading))
-    counts = Counter((int(reading.at_s // HOUR_S), reading.state) for reading in readings)
-    hours = [
-        Hour(hour, verdict, counts[hour, "sealed"] + counts[hour, "pending"], counts[hour, "pending"])
-        for hour, verdict in verdicts.items()
-    ]
+    # Two stable sorts on plain keys take half as long as one on pairs.
+    readings = sorted(decoder.readings.values(), key=attrgetter("reading"))
+    readings.sort(key=attrgetter("at_s"))
+    counts = Counter([reading.at_s // HOUR_S for reading in readings])
+    pending = Counter([reading.at_s // HOUR_S for reading in readings if reading.state == "pending"])
+    hours = [Hour(hour, verdict, counts[hour], pending[hour]) for hour, verdict in verdicts.items()]
     return Decoded(readings, hours, decoder.suspects(), ignored)
 
 
@@ -122,8 +123,8 @@ class _Decoder:
         rebuilt = rebuild(self._survey.mesh_key, piles, self._polluted, self._rng)
         self._polluted.update(rebuilt.polluters)
         sealed = BatchState.SEALED
-        witnesses = {claim.mote for pile in piles for claim in pile.claims if claim.state is sealed}
         for version in rebuilt.versions:
+            witnesses = (claim.mote for pile in piles for claim in pile.claims if claim.state is sealed)
             self._recover_version(str(name), version, not version.holders.isdisjoint(witnesses))
         return rebuilt.decoded
 
@@ -136,10 +137,9 @@ class _Decoder:
 
     def _recover(self, raw: bytes, sealed: bool, batch: str) -> None:
         """Keep a reading once: sealed if anyone says so, and with a sealed batch's name if it has one."""
-        key = reading_id(raw)
+        key, source, at_s, payload = describe_reading(raw)
         known = self.readings.get(key)
         if known is None:
-            source, _, at_s, payload = parse_reading(raw)
             self.readings[key] = Recovered(
                 key, source, at_s, payload, "sealed" if sealed else "pending", batch
             )

@@ -12,7 +12,7 @@ from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from frostline.coding.basis import combine
+from frostline.coding.basis import misfits, solve
 from frostline.drone.search import find_content
 from frostline.errors import Malformed
 from frostline.formats.answer import BatchState, Flight, Shape
@@ -60,26 +60,40 @@ class Rebuilt(NamedTuple):
 
 def rebuild(mesh_key: bytes, piles: list[Pile], suspects: Container[int], rng: random.Random) -> Rebuilt:
     """`piles` share a name. The rows of `suspects` are tried last."""
-    given = [(pile.shape, pile.by_mote()) for pile in piles]
+    if len(piles) == 1 and (agreed := _unanimous(mesh_key, piles[0])):
+        return Rebuilt([agreed], True, set())
+    given = [(pile, pile.by_mote()) for pile in piles]
     given.sort(key=lambda pair: -len(pair[1]))
     versions: list[Version] = []
     best, best_shape = Version([], set(), set()), None
-    for shape, rows in given:
-        for version in _versions(mesh_key, shape, rows, suspects, rng):
+    for pile, rows in given:
+        for version in _versions(mesh_key, pile, rows, suspects, rng):
             versions.append(version)
             if len(version.holders) > len(best.holders):
-                best, best_shape = version, shape
-    polluters = best.dissenters.union(*(rows for shape, rows in given if shape != best_shape))
+                best, best_shape = version, pile.shape
+    polluters = best.dissenters.union(*(rows for pile, rows in given if pile.shape != best_shape))
     if len(polluters - best.holders) < len(best.holders):
         return Rebuilt(versions, True, polluters)
     # With no majority nobody can be blamed, and what failed to decode may be the true batch.
     return Rebuilt(versions, not polluters.difference(*(version.holders for version in versions)), set())
 
 
+def _unanimous(mesh_key: bytes, pile: Pile) -> Version | None:
+    """What the search would find when nobody lies, without making an object for each row."""
+    name, width, length = pile.shape
+    content = solve(pile.rows, width, length)
+    if content is None or misfits(pile.rows, width, content):
+        return None
+    try:
+        return Version(unpack_batch(mesh_key, name, content), {claim.mote for claim in pile.claims}, set())
+    except Malformed:
+        return None
+
+
 def _versions(
-    mesh_key: bytes, shape: Shape, given: dict[int, list[bytes]], suspects: Container[int], rng: random.Random
+    mesh_key: bytes, pile: Pile, given: dict[int, list[bytes]], suspects: Container[int], rng: random.Random
 ) -> Iterator[Version]:
-    name, width, _ = shape
+    name, width, _ = pile.shape
 
     def verifies(content: bytes) -> bool:
         try:
@@ -95,10 +109,9 @@ def _versions(
         if content is None:
             return
         version = Version(unpack_batch(mesh_key, name, content), set(), set())
-        for mote, rows in given.items():
-            for row in rows:
-                fits = combine(row[:width], content) == row[width:]
-                (version.holders if fits else version.dissenters).add(mote)
+        wrong = set(misfits(pile.rows, width, content))
+        for place, claim in enumerate(pile.claims):
+            (version.dissenters if place in wrong else version.holders).add(claim.mote)
         yield version
         most_holders = max(most_holders, len(version.holders))
         unexplained = [mote for mote in unexplained if mote not in version.holders]

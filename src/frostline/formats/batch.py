@@ -6,7 +6,9 @@ symbol is as short as the content allows, and differs in length between batches.
 """
 
 from collections.abc import Sequence
+from functools import lru_cache
 from hmac import compare_digest
+from itertools import groupby
 from typing import NamedTuple
 
 from frostline.errors import Malformed
@@ -19,6 +21,7 @@ _MASK_BYTES = -(-READING_BYTES // 8)  # a bit for each byte of a reading: set if
 _HEAD_BYTES = 1 + _MASK_BYTES
 _DIGEST_BYTES = 8
 _MOST_READINGS = 255  # the count is a byte
+_MASKS_KEPT = 16  # the batches of a survey share much the same bytes
 
 
 class BatchName(NamedTuple):
@@ -70,13 +73,16 @@ def unpack_batch(mesh_key: bytes, name: BatchName, content: bytes) -> list[bytes
     digest, padding = content[end : end + _DIGEST_BYTES], content[end + _DIGEST_BYTES :]
     if any(padding) or not compare_digest(digest, _digest(mesh_key, name, content[:end])):
         raise Malformed("a batch does not match its digest")
-    whole = bytearray(count * READING_BYTES)
-    for at, byte in zip(shared, content[_HEAD_BYTES:start], strict=True):
-        whole[at::READING_BYTES] = bytes((byte,)) * count
-    own = sorted(set(range(READING_BYTES)).difference(shared))
-    for column, at in enumerate(own):
-        whole[at::READING_BYTES] = content[start + column : end : len(own)]
-    return [bytes(whole[at : at + READING_BYTES]) for at in range(0, len(whole), READING_BYTES)]
+    shared_start, own_bytes = _HEAD_BYTES, READING_BYTES - len(shared)
+    columns = []  # each is one stretch of every reading
+    for is_shared, size in _stretches(shared):
+        if is_shared:
+            columns.append([content[shared_start : shared_start + size]] * count)
+            shared_start += size
+        else:
+            columns.append([content[at : at + size] for at in range(start, end, own_bytes)])
+            start += size
+    return list(map(b"".join, zip(*columns, strict=True)))
 
 
 def place_of(content: bytes, reading: int) -> range:
@@ -86,9 +92,18 @@ def place_of(content: bytes, reading: int) -> range:
     return range(start, start + READING_BYTES - shared) or range(_HEAD_BYTES, start)
 
 
-def _shared_in(content: bytes) -> list[int]:
-    mask = int.from_bytes(content[1:_HEAD_BYTES])
-    return [at for at in range(READING_BYTES) if mask >> at & 1]
+def _shared_in(content: bytes) -> tuple[int, ...]:
+    return _set_bits(int.from_bytes(content[1:_HEAD_BYTES]))
+
+
+@lru_cache(maxsize=_MASKS_KEPT)
+def _set_bits(mask: int) -> tuple[int, ...]:
+    return tuple(at for at in range(READING_BYTES) if mask >> at & 1)
+
+
+@lru_cache(maxsize=_MASKS_KEPT)
+def _stretches(shared: tuple[int, ...]) -> list[tuple[bool, int]]:
+    return [(key, len(list(same))) for key, same in groupby(range(READING_BYTES), shared.__contains__)]
 
 
 def _digest(mesh_key: bytes, name: BatchName, body: bytes) -> bytes:

@@ -4,6 +4,7 @@ The tag is under the source's own key, so other motes carry a reading without be
 forge it. Only the drone checks it.
 """
 
+import struct
 from hmac import compare_digest
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ SALT_BITS = 12
 _PAYLOAD_START = 7
 _TAG_BYTES = 4
 READING_BYTES = _PAYLOAD_START + PAYLOAD_BYTES + _TAG_BYTES
+_FIELDS = struct.Struct(f">I3s{PAYLOAD_BYTES}s{_TAG_BYTES}s")  # source and salt, tick, payload, tag
 
 
 class Reading(NamedTuple):
@@ -38,16 +40,25 @@ def sign_reading(own_key: bytes, source: int, salt: int, at_s: float, payload: b
 
 
 def reading_id(raw: bytes) -> str:
-    """The source, then the stamp, salt and tag in hex. The tag tells apart what a rollback makes alike."""
-    return f"{source_of(raw)}-{raw[4:7].hex()}-{raw[2:4].hex()[1:]}{raw[-_TAG_BYTES:].hex()}"
+    return describe_reading(raw)[0]
+
+
+def describe_reading(raw: bytes) -> tuple[str, int, float, bytes]:
+    """Its id, source, time and payload, in one pass, for a decode does this by the ten thousand.
+
+    The id is the source, then stamp, salt and tag in hex. The tag tells apart what a rollback makes alike.
+    """
+    head, tick, payload, _ = _FIELDS.unpack(raw)
+    source, digits = head >> SALT_BITS, raw.hex()
+    name = f"{source}-{digits[8:14]}-{digits[5:8]}{digits[-2 * _TAG_BYTES :]}"
+    return name, source, float(int.from_bytes(tick) * TICK_S), payload
 
 
 def parse_reading(raw: bytes) -> Reading:
     if len(raw) != READING_BYTES:
         raise Malformed(f"a reading has {READING_BYTES} bytes, not {len(raw)}")
-    source, salt = divmod(int.from_bytes(raw[:4]), 1 << SALT_BITS)
-    at_s = float(int.from_bytes(raw[4:_PAYLOAD_START]) * TICK_S)
-    return Reading(source, salt, at_s, raw[_PAYLOAD_START:-_TAG_BYTES])
+    _, source, at_s, payload = describe_reading(raw)
+    return Reading(source, int.from_bytes(raw[:4]) % (1 << SALT_BITS), at_s, payload)
 
 
 def source_of(raw: bytes) -> int:

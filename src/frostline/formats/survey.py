@@ -1,6 +1,7 @@
 """The survey's constants and keys: what the drone carries, and the part of it in each mote's ROM."""
 
 from dataclasses import dataclass
+from functools import lru_cache
 from hashlib import blake2s
 
 PAYLOAD_BYTES = 64
@@ -21,6 +22,11 @@ def quorum_of(readings_per_hour: int) -> int:
 def tag(key: bytes, purpose: bytes, message: bytes, size: int) -> bytes:
     """A keyed digest. `purpose` (8 bytes at most) keeps a tag made for one use from serving another."""
     return blake2s(message, key=key, person=purpose, digest_size=size).digest()
+
+
+@lru_cache(maxsize=1 << 15)  # a decode needs a source's key for every reading
+def _key_of(master_key: bytes, mote: int) -> bytes:
+    return tag(master_key, b"mote", mote.to_bytes(4), 32)
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,7 +63,7 @@ class Survey:
         return tag(self.master_key, b"mesh", b"", 32)
 
     def key_of(self, mote: int) -> bytes:
-        return tag(self.master_key, b"mote", mote.to_bytes(4), 32)
+        return _key_of(self.master_key, mote)
 
     def rom(self, mote: int) -> Rom:
         return Rom(mote, self.deployed, self.readings_per_hour, self.mesh_key, self.key_of(mote))
