@@ -7,6 +7,7 @@ import click
 from frostline.cli.check import check
 from frostline.cli.decode import decode
 from frostline.cli.demo import demo
+from frostline.cli.export import export
 from frostline.cli.inspect import inspect
 from frostline.cli.run import run
 from frostline.cli.sim import sim
@@ -25,6 +26,7 @@ frostline.add_command(check)
 frostline.add_command(decode)
 frostline.add_command(inspect)
 frostline.add_command(demo)
+frostline.add_command(export)
 frostline.add_command(run)
 frostline.add_command(sim)
 frostline.add_command(torture)

@@ -38,6 +38,7 @@ CREATE TABLE awaiting_seal (name BLOB NOT NULL, reading TEXT NOT NULL, PRIMARY K
 CREATE TABLE codewords (
     name BLOB NOT NULL, mote INTEGER NOT NULL, row BLOB NOT NULL, PRIMARY KEY (name, mote));
 """
+_READING = ", ".join(Recovered._fields)
 # A reading is kept once: sealed if anyone says so, and with a sealed batch's name if it has one.
 _ADD_READING = """
 INSERT INTO readings VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE
@@ -105,13 +106,29 @@ class Archive:
 
     # Reading
 
+    @contextmanager
+    def snapshot(self) -> Iterator[None]:
+        """All that is read inside is of one instant, even while a flight is saving."""
+        self._run("BEGIN")
+        with self._connection:
+            yield
+
     def survey_name(self) -> str:
         return "".join(name for (name,) in self._run("SELECT name FROM survey"))
 
     def readings(self) -> Iterator[Recovered]:
         """In order of time."""
-        query = "SELECT reading, mote, at_s, payload, state, batch FROM readings ORDER BY at_s, reading"
+        query = f"SELECT {_READING} FROM readings ORDER BY at_s, reading"
         return map(Recovered._make, self._run(query))
+
+    def readings_of(self, mote: int) -> Iterator[Recovered]:
+        """In order of time."""
+        query = f"SELECT {_READING} FROM readings WHERE mote = ? ORDER BY at_s, reading"
+        return map(Recovered._make, self._run(query, (mote,)))
+
+    def reading_counts(self) -> dict[int, int]:
+        """By mote, for those that have any."""
+        return dict(self._run("SELECT mote, count(*) FROM readings GROUP BY mote"))
 
     def reading_ids_of(self, mote: int) -> list[str]:
         return [reading for (reading,) in self._run("SELECT reading FROM readings WHERE mote = ?", (mote,))]

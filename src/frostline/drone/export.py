@@ -1,6 +1,7 @@
 """A decode's folder: readings.csv, hours.csv and suspects.csv."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from itertools import chain
 from pathlib import Path
 
@@ -19,18 +20,31 @@ def write_decoded(folder: Path, decoded: Decoded) -> None:
         "suspects.csv": map(_line, [Suspect._fields, *decoded.suspects]),
         "hours.csv": map(_line, [Hour._fields, *decoded.hours]),
     }
-    folder.mkdir(parents=True, exist_ok=True)
-    # All are written aside first, so that a full disk leaves an earlier decode as it was.
-    drafts = {name: folder / f"{name}.part" for name in tables}
-    try:
+    with drafting() as draft:
         for name, lines in tables.items():
-            with drafts[name].open("w", newline="") as file:
+            with draft(folder / name).open("w", newline="") as file:
                 file.writelines(lines)
-        for name, draft in drafts.items():
-            draft.replace(folder / name)
+
+
+@contextmanager
+def drafting() -> Iterator[Callable[[Path], Path]]:
+    """Yields a function that says where to write a file aside. They take their places once all are written.
+
+    So a full disk, or any other failure, leaves what was there as it was.
+    """
+    drafts: dict[Path, Path] = {}
+
+    def draft(path: Path) -> Path:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        return drafts.setdefault(path, path.with_name(f"{path.name}.part"))
+
+    try:
+        yield draft
+        for path, aside in drafts.items():
+            aside.replace(path)
     finally:
-        for draft in drafts.values():
-            draft.unlink(missing_ok=True)
+        for aside in drafts.values():
+            aside.unlink(missing_ok=True)
 
 
 def _line(cells: Iterable[object]) -> str:

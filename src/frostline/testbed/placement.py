@@ -15,13 +15,13 @@ from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
 from frostline.errors import UserError
+from frostline.formats.origin import Origin
 from frostline.testbed.scenario import read_text
 from frostline.testbed.season import Links
 
 Points = NDArray[np.float64]
 
 AREA_PER_MOTE_M2 = 2_500
-DEGREE_M = 111_195  # of latitude, on a sphere of the Earth's mean radius
 RANGE_SETTINGS = 20  # at ten neighbours a basin joins up well within this many
 
 
@@ -31,7 +31,13 @@ def square(motes: int) -> shapely.Geometry:
 
 
 def read_outline(path: Path, named_by: str) -> shapely.Geometry:
-    """A GeoJSON outline, flattened about its middle latitude: good to a percent across any glacier."""
+    outline, origin = locate_outline(path, named_by)
+    corner, scale_m = (origin.longitude, origin.latitude), (origin.east_degree_m, origin.north_degree_m)
+    return shapely.transform(outline, lambda degrees: (degrees - corner) * scale_m)
+
+
+def locate_outline(path: Path, named_by: str) -> tuple[shapely.Geometry, Origin]:
+    """A GeoJSON outline in degrees, and where the metres of a basin made from it lie."""
     mend = "give a GeoJSON Polygon or MultiPolygon in lon/lat, bare or in a Feature"
     try:
         document = json.loads(read_text(path, named_by))
@@ -43,8 +49,7 @@ def read_outline(path: Path, named_by: str) -> shapely.Geometry:
     west, south, east, north = outline.bounds
     if not (-90 <= south <= north <= 90 and -360 <= west <= east <= 360):
         raise UserError(f"{path}: its coordinates are not degrees; {mend}")
-    scale_m = DEGREE_M * np.array([math.cos(math.radians((south + north) / 2)), 1.0])
-    return shapely.transform(outline, lambda degrees: (degrees - (west, south)) * scale_m)
+    return outline, Origin.of_box(west, south, north)
 
 
 def scatter(ground: shapely.Geometry, motes: int, rng: np.random.Generator) -> Points:

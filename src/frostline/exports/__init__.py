@@ -1,0 +1,1 @@
+"""The drone's archive in the formats of other tools: spreadsheets, `tsp`, NetCDF and QGIS."""

@@ -1,0 +1,90 @@
+"""A payload layout for a probe: ground temperatures at declared depths.
+
+The vault treats a payload as 64 opaque bytes, so this is an agreement between sensors and exports alone.
+A payload is a check, the sensor's own time, and a temperature for each depth (docs/exports.md). The check
+covers the depths, so that another instrument's bytes are never read as temperatures.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from itertools import pairwise
+from typing import NamedTuple
+from zlib import crc32
+
+from frostline.errors import Malformed
+from frostline.formats.survey import PAYLOAD_BYTES
+
+_CHECK_BYTES = 4
+_TIME_BYTES = 4
+_VALUE_BYTES = 3
+MOST_DEPTHS = (PAYLOAD_BYTES - _CHECK_BYTES - _TIME_BYTES) // _VALUE_BYTES
+_STEPS_PER_DEGREE = 10_000  # finer than any thermistor, so that a logger's decimals come back as they were
+_MISSING = -(1 << 23)
+_MOST_DEGREES = 800  # either side of zero; three bytes hold a little more
+_MOST_DEPTH_M = 10_000
+_DEPTH_DECIMALS = 4
+
+
+class Profile(NamedTuple):
+    temperatures_c: tuple[float | None, ...]  # by depth; None where the sensor gave none
+    time: datetime | None  # by the sensor's own clock, to the second
+
+
+@dataclass(frozen=True, slots=True)
+class Probe:
+    depths_m: tuple[float, ...]  # below the surface, in increasing order
+
+    def __init__(self, depths_m: Sequence[float]) -> None:
+        depths = tuple(round(depth, _DEPTH_DECIMALS) + 0.0 for depth in depths_m)  # 0, 0.0 and -0.0 are one
+        if not 1 <= len(depths) <= MOST_DEPTHS:
+            raise ValueError(f"a payload holds from 1 to {MOST_DEPTHS} depths, not {len(depths)}")
+        if not all(abs(depth) < _MOST_DEPTH_M for depth in depths) or any(
+            a >= b for a, b in pairwise(depths)
+        ):
+            raise ValueError("depths must be in metres, each deeper than the one before")
+        object.__setattr__(self, "depths_m", depths)
+
+    def pack(self, temperatures_c: Sequence[float | None], time: datetime | None = None) -> bytes:
+        """None or NaN is a missing value. Without `time`, exports go by the mote's stamp."""
+        if len(temperatures_c) != len(self.depths_m):
+            raise ValueError(f"{len(temperatures_c)} temperatures were given for {len(self.depths_m)} depths")
+        values = b"".join(_steps(value).to_bytes(_VALUE_BYTES, signed=True) for value in temperatures_c)
+        body = (_seconds(time).to_bytes(_TIME_BYTES) + values).ljust(PAYLOAD_BYTES - _CHECK_BYTES, b"\0")
+        return self._check(body) + body
+
+    def unpack(self, payload: bytes) -> Profile:
+        body = payload[_CHECK_BYTES:]
+        if len(payload) != PAYLOAD_BYTES or not payload.startswith(self._check(body)):
+            raise Malformed("the payload was not packed for these depths")
+        seconds = int.from_bytes(body[:_TIME_BYTES])
+        starts = range(_TIME_BYTES, _TIME_BYTES + len(self.depths_m) * _VALUE_BYTES, _VALUE_BYTES)
+        values = (int.from_bytes(body[start : start + _VALUE_BYTES], signed=True) for start in starts)
+        return Profile(
+            tuple(None if steps == _MISSING else steps / _STEPS_PER_DEGREE for steps in values),
+            datetime.fromtimestamp(seconds, UTC) if seconds else None,
+        )
+
+    def _check(self, body: bytes) -> bytes:
+        declared = ",".join(f"{depth:.{_DEPTH_DECIMALS}f}" for depth in self.depths_m)
+        return crc32(declared.encode() + body).to_bytes(_CHECK_BYTES)
+
+
+def _steps(temperature_c: float | None) -> int:
+    if temperature_c is None or math.isnan(temperature_c):
+        return _MISSING
+    if abs(temperature_c) > _MOST_DEGREES:
+        raise ValueError(f"{temperature_c} °C is beyond ±{_MOST_DEGREES}; give None for a missing value")
+    return round(temperature_c * _STEPS_PER_DEGREE)
+
+
+def _seconds(time: datetime | None) -> int:
+    if time is None:
+        return 0
+    if time.utcoffset() is None:
+        raise ValueError(f"{time} has no time zone; give it one, such as datetime.UTC")
+    seconds = math.floor(time.timestamp())
+    if not 0 < seconds < 1 << 8 * _TIME_BYTES:
+        raise ValueError(f"{time} is not between 1970 and 2106")
+    return seconds

@@ -1,0 +1,203 @@
+"""`frostline export` on a small archive, read back by the tools that it is meant for."""
+
+import csv
+import json
+import math
+import random
+import shutil
+import subprocess
+import sys
+from dataclasses import replace
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import numpy as np
+import pytest
+import shapely
+
+from frostline.cli.main import main
+from frostline.drone.archive import Health, open_archive
+from frostline.drone.decode import Recovered
+from frostline.exports.folder import write_exports
+from frostline.exports.site import Site
+from frostline.formats.origin import Origin
+from frostline.formats.probe import Probe
+from frostline.testbed.placement import read_outline
+from tests.drone.synthetic import SURVEY
+
+PROBE = Probe([-0.5, 0, 0.0625, 12])
+START = datetime(2024, 2, 28, 22, tzinfo=UTC)
+PLACES_M = [(0.0, 0.0), (1000.0, 0.0), (0.0, 1000.0)]
+DECLARED = ["--start", "2024-02-28T13:00-09:00", "--depths", "-0.5,0,0.0625,12", "--origin", "-145.5,65"]
+RNG = random.Random(1)
+TEMPERATURES_C = [[round(RNG.uniform(-30, 10), 3) for _ in PROBE.depths_m] for _ in range(30)]
+TEMPERATURES_C[3][1] = math.nan
+TIMES = [START + timedelta(hours=hour, seconds=7) for hour in range(len(TEMPERATURES_C))]
+
+
+def reading(mote: int, at_s: float, payload: bytes) -> Recovered:
+    return Recovered(f"{mote}-{at_s}", mote, at_s, payload, "sealed", "batch")
+
+
+def add(*readings: Recovered) -> None:
+    with open_archive(Path("archive")) as archive, archive.saving():
+        archive.add_readings(readings)
+
+
+@pytest.fixture(autouse=True)
+def _archive(tmp_path, monkeypatch) -> None:
+    """Mote 0's sensor tells the time, and its stamps run backwards. Mote 1's does not."""
+    monkeypatch.chdir(tmp_path)
+    with open_archive(Path("archive"), create=True) as archive, archive.saving():
+        archive.begin_flight(replace(SURVEY, name="Å = b\nc"), PLACES_M, 5400.0)
+        for number, (temperatures_c, time) in enumerate(zip(TEMPERATURES_C, TIMES, strict=True)):
+            archive.add_readings([reading(0, 3000 - 20 * number, PROBE.pack(temperatures_c, time))])
+        archive.add_readings([reading(1, 3620, PROBE.pack([1, 2, 3, None]))])
+        archive.note_mote(0, "current", Health(5400.0, 2, 700, 4096, 9, -1.5, 1))
+        archive.note_mote(1, "silent", None)
+        archive.end_flight({0: "complete", 1: "unconfirmed"}, {})
+
+
+@pytest.fixture
+def export(monkeypatch, capsys):
+    def run(*options: str, status: int = 0, archive: str = "archive") -> str:
+        monkeypatch.setattr(sys, "argv", ["frostline", "export", archive, "--out", "out", *options])
+        with pytest.raises(SystemExit) as ended:
+            main()
+        printed = capsys.readouterr()
+        assert ended.value.code == status, printed.err
+        return printed.err if status else printed.out
+
+    return run
+
+
+def rows(name: str) -> list[dict[str, str]]:
+    return list(csv.DictReader(Path("out", name).read_text().splitlines()))
+
+
+def features() -> list[dict]:
+    return json.loads(Path("out/motes.geojson").read_text())["features"]
+
+
+def files() -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in Path("out").rglob("*") if path.is_file()}
+
+
+def test_survey_hours_become_utc_times(export):
+    export(*DECLARED)
+    assert len(rows("readings.csv")) == 31
+    last = ["1-3620", "1", "1.00556", PROBE.pack([1, 2, 3, None]).hex(), "sealed", "batch"]
+    assert list(rows("readings.csv")[-1].values()) == [*last, "2024-02-28T23:00:20Z"]
+    assert [list(row.values()) for row in rows("hours.csv")] == [
+        ["0", "complete", "30", "0", "2024-02-28T22:00:00Z"],
+        ["1", "unconfirmed", "1", "0", "2024-02-28T23:00:00Z"],
+    ]
+    assert Path("out/boreholes/mote-1.csv").read_text().endswith("\n2024-02-28T23:00:20Z,1.0,2.0,3.0,\n")
+
+
+def test_what_is_not_declared_is_not_invented(export):
+    export()
+    assert sorted(path.name for path in files()) == ["hours.csv", "motes.geojson", "readings.csv"]
+    assert {row["time"] for row in rows("readings.csv")} == {""}
+    assert [tuple(feature["geometry"]["coordinates"]) for feature in features()] == PLACES_M
+
+
+@pytest.mark.parametrize(("suffix", "reader"), [("csv", "read_tsp"), ("nc", "read_netcdf")])
+@pytest.mark.filterwarnings("error::UserWarning")
+def test_tsp_reads_back_what_the_sensor_gave(export, suffix, reader):
+    tsp = pytest.importorskip("tsp", reason="install the `readers` extra")
+    export(*DECLARED, "--netcdf")
+    read = getattr(tsp, reader)(f"out/boreholes/mote-0.{suffix}")
+    np.testing.assert_array_equal(np.ma.filled(read.values, math.nan), TEMPERATURES_C)
+    assert tuple(read.depths) == PROBE.depths_m
+    assert [time.replace(tzinfo=time.tzinfo or UTC) for time in read.times] == TIMES
+
+
+def test_what_no_series_can_hold_is_counted_and_stays_in_the_readings(export):
+    again, clashing = PROBE.pack(TEMPERATURES_C[0], TIMES[0]), PROBE.pack([0] * 4, TIMES[0])
+    export(*DECLARED)
+    series = Path("out/boreholes/mote-0.csv").read_text()
+    add(reading(0, 4000, again), reading(0, 4020, clashing), reading(2, 0, bytes(64)))
+    counts = json.loads(export(*DECLARED, "--json"))
+    keys = ("readings", "boreholes", "profiles", "other_payloads", "clashing")
+    assert [counts[key] for key in keys] == [34, 2, 31, 1, 1]
+    assert Path("out/boreholes/mote-0.csv").read_text() == series
+    assert len(rows("readings.csv")) == 34
+
+
+def test_a_flight_that_saves_meanwhile_is_in_none_of_the_files():
+    def interrupted(motes):
+        add(reading(2, 0, PROBE.pack([0] * 4)))
+        return motes
+
+    with open_archive(Path("archive")) as archive:
+        exported = write_exports(archive, Site(START, None, PROBE), Path("out"), track=interrupted)
+    assert (exported.profiles, len(rows("readings.csv"))) == (31, 31)
+
+
+def test_motes_have_their_health_and_their_place_on_the_earth(export):
+    export(*DECLARED)
+    heard, silent, unvisited = (feature["properties"] for feature in features())
+    told = {"state": "current", "readings": 30, "heard_time": "2024-02-28T23:30:00Z", "neighbours": 9}
+    assert heard.items() >= told.items()
+    assert (silent["state"], unvisited["state"], unvisited["neighbours"]) == ("silent", "unvisited", None)
+    # On WGS 84 at 65°, a degree is 47,176 m of longitude and 111,493 m of latitude.
+    expected = [(-145.5, 65), (-145.5 + 1000 / 47_176, 65), (-145.5, 65 + 1000 / 111_493)]
+    places = [feature["geometry"]["coordinates"] for feature in features()]
+    np.testing.assert_allclose(places, expected, rtol=0, atol=1e-6)
+    assert Origin.at(179.999, 0).locate(1000, 0)[0] == pytest.approx(-179.992, abs=1e-3)
+
+
+def test_an_outline_puts_motes_back_where_it_lies(export):
+    Path("outline").write_text(shapely.to_geojson(shapely.box(10.7, 46.8, 10.8, 46.9)))
+    _, _, width_m, height_m = read_outline(Path("outline"), "").bounds
+    export("--outline", "outline")
+    expected = [(10.7, 46.8), (10.7 + 100 / width_m, 46.8), (10.7, 46.8 + 100 / height_m)]
+    places = [feature["geometry"]["coordinates"] for feature in features()]
+    np.testing.assert_allclose(places, expected, rtol=0, atol=1e-7)
+
+
+@pytest.mark.skipif(not shutil.which("ogrinfo"), reason="GDAL's ogrinfo is not installed")
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [(DECLARED, ['"WGS 84"', "heard_time: DateTime"]), ([], ['ENGCRS["basin"', "POINT (1000 0)"])],
+)
+def test_gdal_reads_the_layer(export, options, expected):
+    export(*options)
+    told = subprocess.run(["ogrinfo", "-al", "out/motes.geojson"], capture_output=True, text=True, check=True)
+    assert not told.stderr
+    for part in ["Feature Count: 3", "neighbours: Integer", *expected]:
+        assert part in told.stdout
+
+
+@pytest.mark.parametrize(
+    ("options", "mend"),
+    [
+        (["--start", "yesterday"], "make it a time"),
+        (["--start", "9999-12-31T23:59"], "make it a time"),
+        (["--origin", "65,-145"], "longitude then latitude"),
+        (["--origin", "nan,1"], "longitude then latitude"),
+        (["--origin", "1,1", "--outline", "archive"], "give one"),
+        (["--outline", "nowhere"], "mend the path"),
+        (["--depths", "1,0"], "each deeper"),
+        (["--depths", "0,1"], "give the sensors' own"),
+        (["--depths", DECLARED[3]], "give --start"),
+        (["--netcdf"], "give --depths"),
+        ([*DECLARED, "--netcdf"], "pip install"),
+    ],
+)
+def test_misuse_gets_one_line_and_leaves_the_last_export_alone(export, monkeypatch, options, mend):
+    monkeypatch.setitem(sys.modules, "netCDF4", None)
+    monkeypatch.delitem(sys.modules, "frostline.exports.netcdf", raising=False)
+    export(*DECLARED)
+    before = files()
+    (line,) = export(*options, status=2).splitlines()
+    assert mend in line
+    assert files() == before
+
+
+def test_a_file_that_is_no_archive_is_refused(export):
+    Path("junk").write_bytes(random.Random(1).randbytes(5000))
+    assert "junk" in export(status=2, archive="junk")
+    assert "frostline fly" in export(status=2, archive="nowhere")
+    assert not Path("out").exists()
