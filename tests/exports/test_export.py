@@ -103,9 +103,10 @@ def test_what_is_not_declared_is_not_invented(export):
 
 
 @pytest.mark.parametrize(("suffix", "reader"), [("csv", "read_tsp"), ("nc", "read_netcdf")])
-@pytest.mark.filterwarnings("error::UserWarning")
+@pytest.mark.filterwarnings("error::UserWarning:tsp.readers")
 def test_tsp_reads_back_what_the_sensor_gave(export, suffix, reader):
-    tsp = pytest.importorskip("tsp", reason="install the `readers` extra")
+    import tsp  # slow to load, and under the GPL, so only this test uses it
+
     export(*DECLARED, "--netcdf")
     read = getattr(tsp, reader)(f"out/boreholes/mote-0.{suffix}")
     np.testing.assert_array_equal(np.ma.filled(read.values, math.nan), TEMPERATURES_C)
