@@ -7,13 +7,13 @@
 
 #if defined(__x86_64__) && defined(__GNUC__)
 #define MAY_SHUFFLE
-#include <tmmintrin.h>
+#include <immintrin.h>
 #endif
 
-enum { POLYNOMIAL = 0x11D, MOST_WIDTH = 255, LANES = 16 };
+enum { POLYNOMIAL = 0x11D, MOST_WIDTH = 255, HALVES = 16, LANES = 32 };
 
 static uint8_t products[256][256];
-static uint8_t high_products[256][LANES]; /* with 0x00, 0x10, ... 0xF0 */
+static uint8_t high_products[256][HALVES]; /* with 0x00, 0x10, ... 0xF0 */
 static uint8_t inverses[256];
 
 static void fill_tables(void) {
@@ -22,7 +22,7 @@ static void fill_tables(void) {
             int doubled = products[left][right >> 1] << 1;
             int product = (doubled > 0xFF ? doubled ^ POLYNOMIAL : doubled) ^ (right & 1 ? left : 0);
             products[left][right] = (uint8_t)product;
-            if (right % LANES == 0) high_products[left][right / LANES] = (uint8_t)product;
+            if (right % HALVES == 0) high_products[left][right / HALVES] = (uint8_t)product;
             if (product == 1) inverses[left] = (uint8_t)right;
         }
     }
@@ -31,30 +31,33 @@ static void fill_tables(void) {
 #ifdef MAY_SHUFFLE
 static int can_shuffle;
 
-#define LOAD(bytes) _mm_loadu_si128((const __m128i *)(bytes))
+#define LOAD(bytes) _mm256_loadu_si256((const __m256i *)(bytes))
+#define STORE(bytes, lanes) _mm256_storeu_si256((__m256i *)(bytes), lanes)
+#define LOOK_UP(table, halves) \
+    _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(_mm_loadu_si128((const __m128i *)(table))), halves)
 
-/* A product is the sum of those of a byte's two halves, and one shuffle looks up sixteen halves. */
-__attribute__((target("ssse3"))) static inline __m128i
+/* A product is the sum of those of a byte's two halves, and one shuffle looks up thirty-two halves. */
+__attribute__((target("avx2"))) static inline __m256i
 sum_lanes(const uint8_t *total, const uint8_t *weights, size_t count, const uint8_t *rows, size_t length) {
-    const __m128i half = _mm_set1_epi8(0x0F);
-    __m128i sum = LOAD(total);
+    const __m256i half = _mm256_set1_epi8(0x0F);
+    __m256i sum = LOAD(total);
     for (size_t place = 0; place < count; place++, rows += length) {
-        __m128i low = _mm_and_si128(LOAD(rows), half);
-        __m128i high = _mm_and_si128(_mm_srli_epi64(LOAD(rows), 4), half);
-        sum = _mm_xor_si128(sum, _mm_shuffle_epi8(LOAD(products[weights[place]]), low));
-        sum = _mm_xor_si128(sum, _mm_shuffle_epi8(LOAD(high_products[weights[place]]), high));
+        __m256i low = _mm256_and_si256(LOAD(rows), half);
+        __m256i high = _mm256_and_si256(_mm256_srli_epi64(LOAD(rows), 4), half);
+        sum = _mm256_xor_si256(sum, LOOK_UP(products[weights[place]], low));
+        sum = _mm256_xor_si256(sum, LOOK_UP(high_products[weights[place]], high));
     }
     return sum;
 }
 
 /* The last lanes overlap those before them, so they are summed first and stored last. */
-__attribute__((target("ssse3"))) static void
+__attribute__((target("avx2"))) static void
 add_by_shuffles(uint8_t *total, const uint8_t *weights, size_t count, const uint8_t *rows, size_t length) {
     size_t last = length - LANES;
-    __m128i tail = sum_lanes(total + last, weights, count, rows + last, length);
+    __m256i tail = sum_lanes(total + last, weights, count, rows + last, length);
     for (size_t at = 0; at < last; at += LANES)
-        _mm_storeu_si128((__m128i *)(total + at), sum_lanes(total + at, weights, count, rows + at, length));
-    _mm_storeu_si128((__m128i *)(total + last), tail);
+        STORE(total + at, sum_lanes(total + at, weights, count, rows + at, length));
+    STORE(total + last, tail);
 }
 #endif
 
@@ -255,7 +258,7 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "frostline.cod
 PyMODINIT_FUNC PyInit_native(void) {
     fill_tables();
 #ifdef MAY_SHUFFLE
-    can_shuffle = __builtin_cpu_supports("ssse3");
+    can_shuffle = __builtin_cpu_supports("avx2");
 #endif
     return PyModule_Create(&definition);
 }

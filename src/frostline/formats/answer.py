@@ -90,9 +90,11 @@ class Body:
         self._own_start = self._rows_start + sum(self._lengths)
         if len(raw) != self._own_start + own * _OWN.size:
             raise Malformed("the answer's size is not what its table says")
-        if held and (0 in widths or max(widths) > MOST_WIDTH or any(map(le, self._lengths, widths))):
+        # A table has a thousand entries and only a few values in each column.
+        widest, shortest = max(set(widths), default=0), min(set(self._lengths), default=1)
+        if 0 in widths or widest > MOST_WIDTH or (shortest <= widest and any(map(le, self._lengths, widths))):
             raise Malformed("a codeword's width is impossible")
-        if held and max(states) > max(BatchState):
+        if states.translate(None, bytes(BatchState)):
             raise Malformed("a codeword's state is unknown")
 
     def codewords(self) -> Iterator[tuple[bytes, int, bytes]]:
