@@ -162,10 +162,8 @@ def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, Rom
 @pytest.mark.parametrize("protocol", PROTOCOLS)
 def test_no_power_cut_takes_back_a_promise(tmp_path: Path, protocol: str, flakiness: float) -> None:
     flash, rom = watch(tmp_path, protocol, flakiness)
-    assert flash.done["erase"] and flash.promised.sealed
-    if flakiness < 0.1:  # a chip as bad as that is not owed any amount of work, only that it keeps its word
-        assert flash.done["erase"] >= 2
-        assert flash.promised.pledged and flash.promised.roster_version == 2
+    assert flash.done["erase"] >= 2
+    assert flash.promised.sealed and flash.promised.pledged and flash.promised.roster_version == 2
     assert bool(flash.done["failure"]) == bool(flakiness)
     latest = dict(flash.cuts)  # which has promised the most
     for snapshot, promised in latest.items():
