@@ -5,8 +5,7 @@ there. All rows take about 30 minutes of one core.
 """
 
 import json
-import os
-from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import click
@@ -16,8 +15,12 @@ from benchmarks.peers.entrants import ENTRANTS
 from benchmarks.peers.floor import floor_frames
 from benchmarks.peers.table import rewrite, tables
 from benchmarks.peers.trial import Row, run_trial
+from frostline.audit.sweep import sweep
+from frostline.cli.check import jobs_option
 from frostline.cli.main import main
+from frostline.cli.torture import scheduler_option
 from frostline.testbed.resolve import load_season
+from frostline.testbed.season import Season
 
 _ROOT = Path(__file__).parents[2]
 _SCENARIO = _ROOT / "scenarios" / "calm.toml"
@@ -27,15 +30,18 @@ _PAGE = _ROOT / "docs" / "peers.md"
 
 @click.command(help=__doc__)
 @click.option("--only", multiple=True, type=click.Choice(list(ENTRANTS)), help="A row to measure again.")
-@click.option("--jobs", type=click.IntRange(1), default=min(3, os.cpu_count() or 1), help="Rows at a time.")
-def peers(only: tuple[str, ...], jobs: int) -> None:
+@jobs_option
+@scheduler_option
+def peers(only: tuple[str, ...], jobs: int | None, scheduler: str | None) -> None:
     due = [name for name in ENTRANTS if name in only or not only or not _cached(name)]
     click.echo(f"measuring {', '.join(due)}", err=True)
     _CACHE.mkdir(parents=True, exist_ok=True)
-    with ProcessPoolExecutor(jobs) as pool:
-        list(pool.map(_measure, reversed(due)))  # the vault's rows take longest
-    rows = {name: row for name in ENTRANTS if (row := _cached(name))}
     season = load_season(_SCENARIO)
+    longest_first = due[::-1]  # the vault's rows
+    for name, fresh in sweep(partial(_measure, season), longest_first, jobs, scheduler):
+        (_CACHE / f"{name}.json").write_text(json.dumps(fresh._asdict(), indent=1))
+        click.echo(f"{name}: {fresh.hours} survey hours in {fresh.cpu_s:.0f} s", err=True)
+    rows = {name: row for name in ENTRANTS if (row := _cached(name))}
     floor = floor_frames(season)
     text = tables(rows, season, floor)
     rewrite(_PAGE, text)
@@ -43,10 +49,8 @@ def peers(only: tuple[str, ...], jobs: int) -> None:
     click.echo(text)
 
 
-def _measure(name: str) -> None:
-    row = run_trial(name, ENTRANTS[name], load_season(_SCENARIO))
-    (_CACHE / f"{name}.json").write_text(json.dumps(row._asdict(), indent=1))
-    click.echo(f"{name}: {row.hours} survey hours in {row.cpu_s:.0f} s", err=True)
+def _measure(season: Season, name: str) -> tuple[str, Row]:
+    return name, run_trial(name, ENTRANTS[name], season)
 
 
 def _cached(name: str) -> Row | None:

@@ -3,6 +3,7 @@
 import re
 import sys
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -28,9 +29,21 @@ def _parse_seeds(_context: click.Context, _option: click.Parameter, text: str) -
     return seeds
 
 
+def seeds_option(default: str) -> Callable[[Callable[..., None]], Callable[..., None]]:
+    return click.option(
+        "--seeds", default=default, metavar="A..B", callback=_parse_seeds, help="Both ends included."
+    )
+
+
+scheduler_option = click.option(
+    "--scheduler", metavar="ADDRESS", help="Run on this Dask cluster, as in tcp://HOST:8786, and not here."
+)
+
+
 @click.command()
-@click.option("--seeds", default="1..100", metavar="A..B", callback=_parse_seeds, help="Both ends included.")
+@seeds_option("1..100")
 @jobs_option
+@scheduler_option
 @click.option("--processes", is_flag=True, help="Use one process a mote, and by default one seed at a time.")
 @hour_seconds_option
 @protocol_option
@@ -40,6 +53,7 @@ def _parse_seeds(_context: click.Context, _option: click.Parameter, text: str) -
 def torture(
     seeds: range,
     jobs: int | None,
+    scheduler: str | None,
     processes: bool,
     hour_seconds: float | None,
     protocol: str,
@@ -47,7 +61,6 @@ def torture(
 ) -> None:
     """Check every promise on seasons of storms drawn from seeds. Exits 1 on any failure."""
     from frostline.audit.torture import campaign, play
-    from frostline.audit.workers import cores
 
     if processes:
         playing = partial(play.on_processes, protocol=protocol, hour_seconds=hour_seconds)
@@ -55,9 +68,10 @@ def torture(
         playing = partial(play.in_simulator, protocol=protocol)
     options = f" --protocol {protocol}" + " --processes" * processes
     options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""
-    jobs = jobs or (1 if processes else cores())
+    jobs = jobs or (1 if processes else None)
     began_s, counted = time.monotonic(), []
-    for outcome in campaign.torture(seeds, playing, keep or _FAILURES_FOLDER, keep is not None, jobs):
+    parent = keep or _FAILURES_FOLDER
+    for outcome in campaign.torture(seeds, playing, parent, keep is not None, jobs, scheduler):
         _print_outcome(outcome, options)
         counted += [outcome] * outcome.counts
     failed = sorted(outcome.seed for outcome in counted if outcome.failures)

@@ -1,9 +1,7 @@
 """Many seeds on many cores. A seed's folder is removed as soon as it has passed, unless it is to be kept."""
 
 import itertools
-import multiprocessing
 import shutil
-import signal
 import traceback
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -12,6 +10,7 @@ from pathlib import Path
 
 from frostline.audit.check import check_run
 from frostline.audit.finding import Finding
+from frostline.audit.sweep import sweep
 from frostline.audit.torture.draw import Drawn, draw
 from frostline.errors import UserError
 from frostline.formats.survey import quorum_of
@@ -58,27 +57,19 @@ def try_seed(play: Play, parent: Path, keep: bool, seed: int) -> Outcome:
             shutil.rmtree(folder)
 
 
-def torture(seeds: range, play: Play, parent: Path, keep: bool, jobs: int) -> Iterator[Outcome]:
+def torture(
+    seeds: range, play: Play, parent: Path, keep: bool, jobs: int | None, scheduler: str | None = None
+) -> Iterator[Outcome]:
     """Outcomes as they come. For each seed that does not count, the next one beyond `seeds` is tried."""
     spares = iter(range(seeds.stop, seeds.stop + _SPARE_SEEDS + len(seeds) // 10))
+    work = partial(try_seed, play, parent.absolute() if scheduler else parent, keep)
     waiting: Sequence[int] = seeds
-    with multiprocessing.get_context("fork").Pool(min(jobs, len(seeds)), _leave_ctrl_c_to_the_parent) as pool:
-        while waiting:
-            void = 0
-            for outcome in pool.imap_unordered(partial(try_seed, play, parent, keep), waiting):
-                void += not outcome.counts
-                yield outcome
-            waiting = list(itertools.islice(spares, void))
-
-
-def _leave_ctrl_c_to_the_parent() -> None:
-    """The parent then ends each worker, which tidies up on its way out."""
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, _exit)
-
-
-def _exit(number: int, _frame: object) -> None:
-    raise SystemExit(128 + number)
+    while waiting:
+        void = 0
+        for outcome in sweep(work, waiting, jobs, scheduler):
+            void += not outcome.counts
+            yield outcome
+        waiting = list(itertools.islice(spares, void))
 
 
 def _new_folder(parent: Path, seed: int) -> Path:
