@@ -15,7 +15,7 @@ from frostline.mote.neighbours import MOST_NEIGHBOURS
 from frostline.mote.parts import BatchShape
 from frostline.mote.round.gather import MOST_COLLECTED
 from frostline.mote.round.tree import MOST_CHILDREN
-from frostline.mote.spread.relay import MOST_ROWS
+from frostline.mote.spread.relay import most_rows
 from frostline.mote.store import MOST_READINGS, MOST_SHELVES
 
 # Timers, minutes of the frame budget, candidate parents, welcomes, halves of copies and the like.
@@ -32,7 +32,7 @@ class Table(NamedTuple):
 def tables(rom: Rom, shape: BatchShape) -> dict[str, Table]:
     peers = MOST_CHILDREN + 1
     return {
-        "open codewords": Table(MOST_ROWS, 8 * (shape.width + shape.symbol_bytes), _open_rows),
+        "open codewords": Table(most_rows(shape), 8 * shape.row_bytes, _open_rows),
         # For each peer: whether it is owed the batch, and the size and age of its last burst.
         "open batches": Table(MOST_BATCHES, 16 + peers * (1 + 6 + 4), lambda mote: len(_open_batches(mote))),
         "bytes of others' readings": Table(MOST_COLLECTED * READING_BYTES, 8, _gathered_bytes),

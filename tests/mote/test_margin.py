@@ -11,8 +11,9 @@ from frostline.coding import outer
 from frostline.coding.basis import Basis, combine
 from frostline.formats.survey import Survey, quorum_of
 from frostline.mote.margin import backed_needed, blind_at_full_rank, fewest_holders
+from frostline.mote.parts import BatchShape
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.spread.guided import Guided
+from frostline.mote.spread.guided import FULL_RANK, Guided
 
 
 def largest_blind_set(vectors: list[bytes]) -> int:
@@ -34,11 +35,14 @@ def test_no_hyperplane_holds_more_random_codewords_than_the_bound(motes: int, wi
     assert bound / 4 <= largest_blind_set(vectors) <= bound
 
 
-@pytest.mark.parametrize(("motes", "width"), [(64, 5), (300, 12), (3_000, 32)])
-def test_the_bound_fails_less_than_once_in_four_billion_by_the_exact_sum(motes: int, width: int) -> None:
-    hyperplanes = (256**width - 1) // 255
-    larger = range(blind_at_full_rank(motes, width) + 1, motes + 1)
-    tail = Fraction(sum(comb(motes, size) * 255 ** (motes - size) for size in larger), 256**motes)
+@pytest.mark.parametrize(
+    ("motes", "width", "degree"), [(64, 5, 1), (300, 12, 1), (3_000, 32, 1), (1_000, 35, 2)]
+)
+def test_the_bound_fails_less_than_once_in_four_billion_by_the_exact_sum(motes: int, width: int, degree: int):
+    field = 256**degree
+    hyperplanes = (field**width - 1) // (field - 1)
+    larger = range(blind_at_full_rank(motes, width, degree) + 1, motes + 1)
+    tail = Fraction(sum(comb(motes, size) * (field - 1) ** (motes - size) for size in larger), field**motes)
     assert hyperplanes * tail < Fraction(1, 2**32)
 
 
@@ -51,7 +55,7 @@ def test_no_hyperplane_holds_more_guided_codewords_than_the_bound(overheard: int
         rows = outer.vectors(outer.Run(position // share, 1 + overheard), motes // share, width)
         vectors.append(combine(bytes(rng.randint(1, 255) for _ in range(1 + overheard)), rows))
     found = largest_blind_set(vectors)
-    assert found <= Guided.most_blind(motes, width, share)
+    assert found <= Guided.most_blind(motes, BatchShape(width, 1), share)
     assert overheard or found == (width - 1) * share
 
 
@@ -59,11 +63,11 @@ def test_no_hyperplane_holds_more_guided_codewords_than_the_bound(overheard: int
 @pytest.mark.parametrize(("motes", "k"), [(64, 40), (300, 80), (3_000, 800)])
 def test_the_chosen_share_seals_with_two_thirds_of_a_quorum_silent(protocol: str, motes: int, k: int) -> None:
     spread, quorum = PROTOCOLS[protocol], quorum_of(k)
-    width = spread.shape(Survey("", motes, k, protocol, b"").rom(0)).width
+    shape = spread.shape(Survey("", motes, k, protocol, b"").rom(0))
     silent = min(2 * quorum // 3, motes - fewest_holders(motes, motes))
-    share = spread.share_for(motes - silent, width, quorum - 1 - silent)
+    share = spread.share_for(motes - silent, shape, quorum - 1 - silent)
     assert (
-        backed_needed(motes, motes, quorum, spread.most_blind(motes - silent, width, share)) <= motes - silent
+        backed_needed(motes, motes, quorum, spread.most_blind(motes - silent, shape, share)) <= motes - silent
     )
 
 
@@ -78,3 +82,11 @@ def test_a_sealing_count_leaves_no_blind_quorum_and_has_holders_beyond_any_quart
         assert backed - 1 >= 40
         assert 2 * backed > roster, "two sides of a partition could both seal"
         assert backed - 1 - deployed // 4 >= 20
+
+
+@pytest.mark.parametrize("motes", [5_000, 30_000, 100_000])
+def test_a_wide_survey_still_seals_on_shares_with_two_thirds_of_a_quorum_silent(motes: int) -> None:
+    shape, silent = Guided.shape(Survey("", motes, 800, "", b"").rom(0)), 613
+    share = Guided.share_for(motes - silent, shape, 919 - silent)
+    assert share != FULL_RANK
+    assert Guided.most_blind(motes - silent, shape, share) + silent < 920

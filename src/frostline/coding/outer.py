@@ -1,17 +1,19 @@
-"""The outer code: 256 rows of which any `width` are independent, and random mixes of runs of them.
+"""The outer code: a row for each element of the field, any `width` of them independent, and random mixes of
+runs of them.
 
 Row x is (1, x, x², …), so the rows are those of a Vandermonde matrix. A mix is named by its run and a seed,
-from which any listener can spell out its coefficients: three bytes on the air in place of `width`.
+from which any listener can spell out its coefficients: three or four bytes on the air in place of `width`.
+The field's `degree` is the bytes in an element: 1 for GF(256), and 2 for GF(65,536) (twins.py).
 """
 
 from functools import lru_cache
 from hashlib import shake_128
 from typing import NamedTuple
 
+from frostline.coding import twins
 from frostline.coding.basis import combine
-from frostline.coding.field import multiply
 
-ROWS = 256
+ROWS = 256  # to the power of the degree
 
 
 class Run(NamedTuple):
@@ -24,12 +26,9 @@ class Run(NamedTuple):
 WHOLE = Run(0, 0)
 
 
-@lru_cache(maxsize=ROWS)
-def row(x: int, width: int) -> bytes:
-    powers = [1]
-    while len(powers) < width:
-        powers.append(multiply(powers[-1], x))
-    return bytes(powers)
+@lru_cache(maxsize=4096)
+def row(x: int, width: int, degree: int = 1) -> bytes:
+    return twins.powers(x, width)[: width * degree]  # GF(256) is the elements with no b
 
 
 def members(run: Run, rows_in_use: int) -> list[int]:
@@ -37,12 +36,18 @@ def members(run: Run, rows_in_use: int) -> list[int]:
 
 
 @lru_cache(maxsize=1024)
-def vectors(run: Run, rows_in_use: int, width: int) -> bytes:
-    return b"".join(row(x, width) for x in members(run, rows_in_use))
+def vectors(run: Run, rows_in_use: int, width: int, degree: int = 1) -> bytes:
+    """What spans the run over GF(256)."""
+    rows = [row(x, width, degree) for x in members(run, rows_in_use)]
+    return b"".join(rows if degree == 1 else [*rows, *map(twins.twin, rows)])
+
+
+def name_of(run: Run, seed: int, degree: int) -> bytes:
+    return run.first.to_bytes(degree) + bytes((run.rows, seed))
 
 
 @lru_cache(maxsize=1024)
-def mix(run: Run, seed: int, rows_in_use: int, width: int) -> bytes:
+def mix(run: Run, seed: int, rows_in_use: int, width: int, degree: int = 1) -> bytes:
     """The coefficients of one random mix of the run."""
-    weights = shake_128(bytes((*run, seed))).digest(run.rows or width).replace(b"\0", b"\1")
-    return weights if run == WHOLE else combine(weights, vectors(run, rows_in_use, width))
+    weights = shake_128(name_of(run, seed, degree)).digest((run.rows or width) * degree).replace(b"\0", b"\1")
+    return weights if run == WHOLE else combine(weights, vectors(run, rows_in_use, width, degree))

@@ -21,7 +21,7 @@ from frostline.formats.tagged import add_tag, strip_tag
 
 CHALLENGE_BYTES = 8
 NONCE_BYTES = 16
-MOST_WIDTH = 64
+MOST_WIDTH = 80
 
 _HEAD = struct.Struct(f">I?H{CHALLENGE_BYTES}sHH")
 _ENTRY = struct.Struct(f"{NAME_BYTES + 2}sB")  # a shape, then a state

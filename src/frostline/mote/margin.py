@@ -2,6 +2,7 @@
 
 A set of motes is *blind* to a batch if its codewords lie in one hyperplane. A quorum decodes when the
 members without a backed codeword and the largest blind set of those with one are together too few to fill it.
+A field of some `degree` has 256 to that power elements.
 """
 
 from functools import lru_cache
@@ -17,37 +18,39 @@ def log_choose(total: int, chosen: int) -> float:
     return lgamma(total + 1) - lgamma(chosen + 1) - lgamma(total - chosen + 1)
 
 
-def most_by_chance(motes: int, log_hyperplanes: float) -> int:
-    """How many motes fall in the best of so many hyperplanes, when each does so with chance 1/256."""
-    for caught in range(motes // 256 + 1, motes + 1):
-        if log_hyperplanes + log_choose(motes, caught) - caught * _FIELD < _RISK:
+def most_by_chance(motes: int, log_hyperplanes: float, degree: int) -> int:
+    """How many motes fall in the best of so many hyperplanes, when each does so once in the field's size."""
+    for caught in range((motes >> 8 * degree) + 1, motes + 1):
+        if log_hyperplanes + log_choose(motes, caught) - caught * degree * _FIELD < _RISK:
             return caught - 1
     return motes
 
 
-def log_hyperplanes(dimensions: int) -> float:
-    return (dimensions - 1) * _FIELD + log(256 / 255)
+def log_hyperplanes(dimensions: int, degree: int) -> float:
+    return (dimensions - 1) * degree * _FIELD + log(256 / 255)
 
 
 @lru_cache(maxsize=64)
-def blind_at_full_rank(motes: int, width: int) -> int:
+def blind_at_full_rank(motes: int, width: int, degree: int = 1) -> int:
     """The largest blind set when each mote stores its own random mix of the whole batch."""
-    return 0 if width == 1 else most_by_chance(motes, log_hyperplanes(width))
+    return 0 if width == 1 else most_by_chance(motes, log_hyperplanes(width, degree), degree)
 
 
 @lru_cache(maxsize=64)
-def blind_with_shares(motes: int, width: int, share: int) -> int:
+def blind_with_shares(motes: int, width: int, share: int, degree: int) -> int:
     """The largest blind set when each `share` motes mix one row of an MDS code into what they store."""
     rows = -(-motes // share)
     most = 0
     for held in range(min(width - 1, rows) + 1):
-        hyperplanes = log_choose(rows, held) + log_hyperplanes(width - held) + log(width)
-        most = max(most, held * share + most_by_chance(max(motes - (held - 1) * share, 0), hyperplanes))
+        hyperplanes = log_choose(rows, held) + log_hyperplanes(width - held, degree) + log(width)
+        most = max(
+            most, held * share + most_by_chance(max(motes - (held - 1) * share, 0), hyperplanes, degree)
+        )
     return most
 
 
 @lru_cache(maxsize=4)
-def widest_batch(deployed: int, quorum: int, most: int) -> int:
+def widest_batch(deployed: int, quorum: int, most: int, degree: int = 1) -> int:
     """The most symbols in a batch that can still seal with two thirds of a quorum silent (promise 7).
 
     Where the motes are very many for their readings, chance alone uses up that margin. Batches then stay wide
@@ -56,7 +59,8 @@ def widest_batch(deployed: int, quorum: int, most: int) -> int:
     allowed = 0.9 * quorum / 3
     least = min(-(-quorum // _QUORUM_PER_SYMBOL), most)
     return max(
-        (w for w in range(least, most + 1) if blind_at_full_rank(deployed, w) < allowed), default=least
+        (w for w in range(least, most + 1) if blind_at_full_rank(deployed, w, degree) < allowed),
+        default=least,
     )
 
 

@@ -229,9 +229,9 @@ class Mote:
         store = parts.store
         store.forget_expired()
         codewords = [
-            Held(name, parts.shape.width, row, _state_of(shelf.sealed, name.number))
+            Held(name, parts.shape.coefficient_bytes, plain, _state_of(shelf.sealed, name.number))
             for name, shelf, row in store.codewords()
-            if len(row) > parts.shape.width  # or the drone would refuse the whole answer
+            for plain in parts.shape.plain_rows(row)
         ]
         readings = [
             Own(raw, reading.fate == Fate.SEALED)

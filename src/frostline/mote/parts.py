@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from random import Random
 
+from frostline.coding import twins
+from frostline.coding.basis import Basis, whole
 from frostline.formats.batch import batch_capacity
 from frostline.formats.survey import HOUR_S, Rom
 from frostline.mote.clock import Clock
@@ -19,6 +21,16 @@ from frostline.mote.timers import Timers
 class BatchShape:
     width: int  # symbols in a batch, and so coefficients in a codeword
     symbol_bytes: int
+    degree: int = 1  # bytes in a coefficient: 1 for GF(256), 2 for GF(65,536)
+
+    @property
+    def coefficient_bytes(self) -> int:
+        """Also the width of the batch, and of its codewords, as the drone sees them."""
+        return self.width * self.degree
+
+    @property
+    def row_bytes(self) -> int:
+        return self.coefficient_bytes + self.symbol_bytes
 
     @property
     def readings(self) -> int:
@@ -26,7 +38,19 @@ class BatchShape:
 
     @property
     def footprint(self) -> int:
-        return codeword_footprint(self.width + self.symbol_bytes)
+        return codeword_footprint(self.row_bytes)
+
+    def basis(self) -> Basis:
+        return Basis(self.width) if self.degree == 1 else twins.TwinBasis(self.width)
+
+    def whole(self, content: bytes) -> Basis:
+        return (whole if self.degree == 1 else twins.whole)(self.width, content)
+
+    def plain_rows(self, row: bytes) -> tuple[bytes, ...]:
+        """A stored codeword over GF(256). Nothing if it cannot be one, or the drone would refuse it all."""
+        if len(row) <= self.coefficient_bytes or len(row) % self.degree:
+            return ()
+        return (row,) if self.degree == 1 else twins.split(row, self.width)
 
     def trunk_frames(self, readings_per_hour: int) -> float:
         """What it takes to pass on an hour's batches whole, over middling links."""

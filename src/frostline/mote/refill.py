@@ -161,7 +161,7 @@ class Refill:
             self._halves[copy.number] = copy
             return
         name = BatchName(*_name(entry), copy.number, entry.reach_hours)
-        fits = parts.shape.width < len(row) <= parts.shape.width + parts.shape.symbol_bytes
+        fits = parts.shape.coefficient_bytes < len(row) <= parts.shape.row_bytes
         born = parts.clock.moment(entry.age_ticks * TICK_S)
         # A copy must never take the place of a backed codeword that has arrived meanwhile.
         if copy.number not in self._lacking(entry) or (fits and parts.store.add_codeword(name, born, row)):

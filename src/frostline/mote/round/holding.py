@@ -48,8 +48,9 @@ class Holding:
     def _launch(self, number: int) -> None:
         parts = self._parts
         readings = self._gather.readings_of(number - self._plan.first_batch)
+        name = self._batch_name(number)
         self.relay.launch(
-            number, pack_batch(parts.rom.mesh_key, self._batch_name(number), readings, parts.shape.width)
+            number, pack_batch(parts.rom.mesh_key, name, readings, parts.shape.coefficient_bytes)
         )
 
     def _keep(self, number: int, row: bytes) -> None:

@@ -49,17 +49,17 @@ class Root:
 
     def plan(self) -> Plan | None:
         """None to call the round off: one relay that dies during the census can hide half the basin."""
-        rom, census, width, last = self._parts.rom, self._census, self._parts.shape.width, self._last
+        rom, census, shape, last = self._parts.rom, self._census, self._parts.shape, self._last
         allowed = rom.quorum - 1 - (self._roster_size - census.members)
         after_failure = last.ending == Ending.CALLED_OFF or (last.ending == Ending.SEALED and not last.passed)
         slack = usual_slack(rom.quorum) + after_failure * int(rom.quorum * _SLACK_AFTER_FAILURE)
-        share = self._spread.share_for(census.motes, width, allowed - slack)
+        share = self._spread.share_for(census.motes, shape, allowed - slack)
         serial = self._next_serial()
         too_few = census.members < fewest_holders(rom.deployed, self._roster_size)
-        if too_few or self._spread.most_blind(census.motes, width, share) > allowed:
+        if too_few or self._spread.most_blind(census.motes, shape, share) > allowed:
             if last.ending == Ending.SEALED:
                 return None
-            serial, share = 0, self._spread.share_for(census.motes, width, min(rom.quorum, census.motes // 2))
+            serial, share = 0, self._spread.share_for(census.motes, shape, min(rom.quorum, census.motes // 2))
         batches = min(census.batches, census.can_carry, self._flash_batches, MOST_BATCHES)
         slot_steps = round(_SLOT_STEPS / self._parts.neighbours.usual**2)
         return Plan(serial, census.motes, batches, share, slot_steps, census.reach_hours, 0, 0, ())
@@ -98,7 +98,7 @@ class Root:
         everything = (1 << plan.batches) - 1
         rest_s = _REST_S + took_s / 6
         if plan.serial:
-            blind = self._spread.most_blind(plan.motes, self._parts.shape.width, plan.share)
+            blind = self._spread.most_blind(plan.motes, self._parts.shape, plan.share)
             needed = backed_needed(rom.deployed, self._roster_size, rom.quorum, blind)
             ending, passed = Ending.SEALED, sum((count >= needed) << n for n, count in enumerate(counts))
             period_s = min(_SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s, self._longest_period_s(counts))

@@ -68,7 +68,7 @@ def is_doomed(parts: Parts, spread: type[Relay], plan: Plan, tree: Tree) -> bool
     )
     if not lost or not plan.serial or not plan.batches:
         return False
-    blind = spread.most_blind(plan.motes, parts.shape.width, plan.share)
+    blind = spread.most_blind(plan.motes, parts.shape, plan.share)
     return plan.motes - lost < backed_needed(
         parts.rom.deployed, parts.standing.roster.size, parts.rom.quorum, blind
     )

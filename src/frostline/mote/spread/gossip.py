@@ -27,12 +27,12 @@ class Gossip(Relay):
         return BatchShape(width, CODED_BYTES - width)
 
     @staticmethod
-    def share_for(motes: int, width: int, most_blind: int) -> int:
+    def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
         return 0
 
     @staticmethod
-    def most_blind(motes: int, width: int, share: int) -> int:
-        return blind_at_full_rank(motes, width)
+    def most_blind(motes: int, shape: BatchShape, share: int) -> int:
+        return blind_at_full_rank(motes, shape.width)
 
     @staticmethod
     def rows_for(motes: int, rom: Rom) -> int:

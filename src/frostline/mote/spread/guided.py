@@ -28,7 +28,7 @@ from frostline.mote.parts import BatchShape
 from frostline.mote.spread.relay import OpenBatch, Relay
 
 _WIDEST = 38  # wider batches cost the twigs less, but the drone more motes and a relay more RAM
-_HEADER_BYTES = 3  # first row, rows, seed
+_NAME_BYTES = 2  # of a mix, after its first row: rows, and seed
 FULL_RANK = 0  # the share that asks every mote to reach full rank: dear, but the strongest
 
 
@@ -40,15 +40,16 @@ class Guided(Relay):
         return _shape(rom.deployed, rom.quorum)
 
     @staticmethod
-    def share_for(motes: int, width: int, most_blind: int) -> int:
-        shares = range(min(most_blind // max(width - 1, 1), motes), (motes - 1) // ROWS, -1)
-        return next((s for s in shares if Guided.most_blind(motes, width, s) <= most_blind), FULL_RANK)
+    def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
+        largest = min(most_blind // max(shape.width - 1, 1), motes)
+        shares = range(largest, (motes - 1) // ROWS**shape.degree, -1)
+        return next((s for s in shares if Guided.most_blind(motes, shape, s) <= most_blind), FULL_RANK)
 
     @staticmethod
-    def most_blind(motes: int, width: int, share: int) -> int:
-        return (
-            blind_at_full_rank(motes, width) if share == FULL_RANK else blind_with_shares(motes, width, share)
-        )
+    def most_blind(motes: int, shape: BatchShape, share: int) -> int:
+        if share == FULL_RANK:
+            return blind_at_full_rank(motes, shape.width, shape.degree)
+        return blind_with_shares(motes, shape.width, share, shape.degree)
 
     @staticmethod
     def rows_for(motes: int, rom: Rom) -> int:
@@ -56,8 +57,9 @@ class Guided(Relay):
         return min(width, 1 + 5 * motes * width // (4 * rom.quorum))  # with a few motes silent
 
     def _prepare(self) -> None:
-        plan = self._plan
-        self._rows_in_use = min(-(-plan.motes // plan.share), ROWS) if plan.share else ROWS
+        plan, rows = self._plan, ROWS**self._degree
+        self._rows_in_use = min(-(-plan.motes // plan.share), rows) if plan.share else rows
+        self._code = self._rows_in_use, self._width, self._degree
         self._runs = {peer: self._run_of(side.position, side.motes) for peer, side in self._sides.items()}
         # What a batch's feeder must give is what everyone but the feeder's side needs.
         self._needs = {
@@ -68,18 +70,20 @@ class Guided(Relay):
 
     def _run_of(self, position: int, motes: int) -> Run:
         share, everyone = self._plan.share, self._plan.motes
-        if share == FULL_RANK or everyone > share * ROWS:
+        if share == FULL_RANK or everyone > share * self._rows_in_use:
             return WHOLE
         laps, last = divmod(position + max(motes, 1) - 1, everyone)
         rows = min(laps * self._rows_in_use + last // share - position // share + 1, self._rows_in_use)
         return WHOLE if rows >= self._width else Run(position // share, rows)
 
     def _row(self, body: bytes) -> bytes | None:
-        if len(body) <= _HEADER_BYTES or body[1] >= self._width or (body[0] and not body[1]):
+        degree = self._degree
+        if not (data := body[degree + _NAME_BYTES :]):
             return None
-        return (
-            outer.mix(Run(body[0], body[1]), body[2], self._rows_in_use, self._width) + body[_HEADER_BYTES:]
-        )
+        first, rows, seed = int.from_bytes(body[:degree]), body[degree], body[degree + 1]
+        if rows >= self._width or (first and not rows):
+            return None
+        return outer.mix(Run(first, rows), seed, *self._code) + data
 
     def _is_enough(self, number: int, basis: Basis) -> bool:
         return basis.rank >= (self._need(number).rows or self._width) and not self._lacks(number, basis)
@@ -92,7 +96,7 @@ class Guided(Relay):
         need = self._need(number)
         if need == WHOLE:
             return self._width - basis.rank
-        return basis.lacks(outer.vectors(need, self._rows_in_use, self._width))
+        return basis.lacks(outer.vectors(need, *self._code))
 
     def _need_of(self, peer: int) -> tuple[Hashable, int]:
         run = self._runs[peer]
@@ -104,8 +108,8 @@ class Guided(Relay):
     def _send_mixes(self, number: int, basis: Basis, run: Run, count: int) -> None:
         for _ in range(count):
             self._seed = (self._seed + 1) & 0xFF
-            if data := basis.express(outer.mix(run, self._seed, self._rows_in_use, self._width)):
-                self._parts.radio.send(Coded(number, bytes((*run, self._seed)) + data))
+            if data := basis.express(outer.mix(run, self._seed, *self._code)):
+                self._parts.radio.send(Coded(number, outer.name_of(run, self._seed, self._degree) + data))
 
     def _pass_on(self, number: int, batch: OpenBatch) -> None:
         """One burst for all: a row that two neighbours need goes once, and counts towards a whole batch."""
@@ -131,8 +135,8 @@ class Guided(Relay):
         runs = {self._runs[peer] for peer in batch.owed}
         rows = {row for run in runs for row in outer.members(run, self._rows_in_use)}
         if WHOLE not in runs and len(rows) < batch.basis.rank // 2:
-            narrow = Basis(self._width)
-            for coefficients in (outer.row(row, self._width) for row in sorted(rows)):
+            narrow = self._parts.shape.basis()
+            for coefficients in (outer.row(row, self._width, self._degree) for row in sorted(rows)):
                 if data := batch.basis.express(coefficients):
                     narrow.absorb(coefficients + data)
             batch.basis = narrow
@@ -140,9 +144,19 @@ class Guided(Relay):
 
 @lru_cache(maxsize=4)
 def _shape(deployed: int, quorum: int) -> BatchShape:
-    """Flow falls as width times share grows. Shares are whole motes, so a little less width may give more."""
-    widest = widest_batch(deployed, quorum, _WIDEST)
+    """GF(256), if its rows go round with a sixth of a quorum silent. The larger field costs more flash."""
     allowed = quorum - 1 - usual_slack(quorum)
-    widths = range(widest, widest - 1 - widest // 10, -1)
-    width = max(widths, key=lambda width: width * Guided.share_for(deployed, width, allowed))
-    return BatchShape(width, CODED_BYTES - _HEADER_BYTES)
+    plain, silent = _best_shape(deployed, quorum, allowed, 1), quorum // 6
+    if deployed <= ROWS or Guided.share_for(deployed - silent, plain, allowed - silent) != FULL_RANK:
+        return plain
+    return _best_shape(deployed, quorum, allowed, 2)
+
+
+def _best_shape(deployed: int, quorum: int, allowed: int, degree: int) -> BatchShape:
+    """Flow falls as width times share grows. Shares are whole motes, so a little less width may give more."""
+    widest = widest_batch(deployed, quorum, _WIDEST, degree)
+    symbol_bytes = (CODED_BYTES - degree - _NAME_BYTES) // degree * degree
+    shapes = [
+        BatchShape(width, symbol_bytes, degree) for width in range(widest, widest - 1 - widest // 10, -1)
+    ]
+    return max(shapes, key=lambda shape: shape.width * Guided.share_for(deployed, shape, allowed))

@@ -11,20 +11,25 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from typing import ClassVar, NamedTuple
 
-from frostline.coding.basis import Basis, whole
+from frostline.coding.basis import Basis
 from frostline.formats.frames import Coded, Plan, Status, in_groups
 from frostline.formats.survey import Rom
 from frostline.mote.parts import BatchShape, Parts
 from frostline.mote.round.tree import LAZY_S, Tree
 from frostline.mote.timers import STEP_S, Timers
 
-MOST_ROWS = 160  # codewords in RAM, over all open batches
-_CROWDED_ROWS = 112
+_MOST_ROWS = 160  # codewords in RAM, over all open batches
+_MOST_ROW_BYTES = 23_360  # which long ones reach first
+_CROWDED = 0.7
 _BURST_OVER_S = STEP_S / 4
 _CROSSING_S = STEP_S / 6  # a request this soon after a burst was sent before the burst was heard
 _LULL_SLOTS = 5
 _MOST_MISSING = 24
 _MOST_REQUESTS = 64  # for one batch, so that no confused neighbour can spend the whole budget
+
+
+def most_rows(shape: BatchShape) -> int:
+    return min(_MOST_ROWS, _MOST_ROW_BYTES // shape.row_bytes)
 
 
 class Side(NamedTuple):
@@ -54,12 +59,12 @@ class Relay(ABC):
 
     @staticmethod
     @abstractmethod
-    def share_for(motes: int, width: int, most_blind: int) -> int:
+    def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
         """The cheapest `Plan.share` that keeps blind sets this small or, failing that, the strongest."""
 
     @staticmethod
     @abstractmethod
-    def most_blind(motes: int, width: int, share: int) -> int:
+    def most_blind(motes: int, shape: BatchShape, share: int) -> int:
         """A bound on the largest set of backed motes that cannot decode a batch."""
 
     @staticmethod
@@ -106,7 +111,8 @@ class Relay(ABC):
         self.done = 0
         self._parts, self._timers, self._tree, self._keep = parts, timers, tree, keep
         self._plan, self._sides = plan, sides
-        self._width = parts.shape.width
+        self._width, self._degree = parts.shape.width, parts.shape.degree
+        self._most_rows = most_rows(parts.shape)
         self._feeders = [
             next((peer for peer, side in sides.items() if side.batches >> number & 1), None)
             for number in range(plan.batches)
@@ -124,7 +130,7 @@ class Relay(ABC):
         return not self._lacks(number, basis)
 
     def launch(self, number: int, content: bytes) -> None:
-        self._open[number] = batch = OpenBatch(whole(self._width, content))
+        self._open[number] = batch = OpenBatch(self._parts.shape.whole(content))
         self._rows += self._width
         self._finish(number, batch)
 
@@ -139,7 +145,7 @@ class Relay(ABC):
             return
         if (row := self._row(coded.body)) is None:
             return
-        batch = self._open.get(number) or self._open.setdefault(number, OpenBatch(Basis(self._width)))
+        batch = self._open.get(number) or self._open.setdefault(number, OpenBatch(self._parts.shape.basis()))
         try:
             learnt = batch.basis.absorb(row)
         except ValueError:  # of another length than the batch's other codewords
@@ -227,7 +233,7 @@ class Relay(ABC):
         return self._fresh_mix(basis)
 
     def _fresh_mix(self, basis: Basis) -> bytes:
-        while not any(weights := self._parts.rng.randbytes(basis.rank)):
+        while not any(weights := self._parts.rng.randbytes(basis.rank * self._degree)):
             pass
         return basis.mix(weights)
 
@@ -253,8 +259,8 @@ class Relay(ABC):
 
     def _make_room(self) -> None:
         """Past the cap, drop what was only overheard first, then the oldest debt. The count will show it."""
-        if self._rows > _CROWDED_ROWS:
+        if self._rows > round(_CROWDED * self._most_rows):
             self._call_in_debts()
-        while self._rows > MOST_ROWS:
+        while self._rows > self._most_rows:
             number = min(self._open, key=lambda number: bool(self._open[number].owed))
             self._rows -= self._open.pop(number).basis.rank

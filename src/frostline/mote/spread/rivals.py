@@ -4,6 +4,7 @@ their figures."""
 from frostline.coding import outer
 from frostline.coding.basis import Basis
 from frostline.formats.survey import Rom
+from frostline.mote.parts import BatchShape
 from frostline.mote.spread.guided import FULL_RANK, Guided
 
 
@@ -11,7 +12,7 @@ class Whole(Guided):
     """Every batch goes whole down every link of the tree. The strongest code, and dear."""
 
     @staticmethod
-    def share_for(motes: int, width: int, most_blind: int) -> int:
+    def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
         return FULL_RANK
 
     @staticmethod
@@ -24,17 +25,17 @@ class Unmixed(Guided):
     little larger, but nothing overheard helps the drone."""
 
     @staticmethod
-    def share_for(motes: int, width: int, most_blind: int) -> int:
-        share = min(most_blind // max(width - 1, 1), motes)
-        return share if share * outer.ROWS >= motes else FULL_RANK
+    def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
+        share = min(most_blind // max(shape.width - 1, 1), motes)
+        return share if share * outer.ROWS**shape.degree >= motes else FULL_RANK
 
     @staticmethod
-    def most_blind(motes: int, width: int, share: int) -> int:
-        return (width - 1) * share if share else Guided.most_blind(motes, width, share)
+    def most_blind(motes: int, shape: BatchShape, share: int) -> int:
+        return (shape.width - 1) * share if share else Guided.most_blind(motes, shape, share)
 
     def _to_store(self, basis: Basis) -> bytes:
         own = self._run_of(self._plan.position, 1)
-        coefficients = outer.row(own.first, self._width)
+        coefficients = outer.row(own.first, self._width, self._degree)
         data = basis.express(coefficients) if own.rows else None
         return coefficients + data if data else super()._to_store(basis)
 

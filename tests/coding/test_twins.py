@@ -1,0 +1,54 @@
+"""GF(65,536) is a field, its outer code is MDS, and its codewords are pairs of plain ones."""
+
+import random
+
+import pytest
+
+from frostline.coding import outer, twins
+from frostline.coding.basis import Basis, combine
+from frostline.coding.field import multiply
+
+WIDTH = 6
+CONTENT = random.Random(1).randbytes(2 * WIDTH * 11)
+
+
+def test_no_plain_element_is_a_root_so_it_is_a_field() -> None:
+    assert all(multiply(x, x) ^ x != twins.Y_SQUARED_LESS_Y for x in range(256))
+
+
+@pytest.mark.parametrize("width", [2, 7, 36])
+def test_any_width_rows_are_independent(width: int) -> None:
+    rng = random.Random(width)
+    runs = [range(first, first + width) for first in (0, 240, 65_536 - width)]
+    strides = [range(7, 7 + 256 * width, 256)]
+    for rows in runs + strides + [rng.sample(range(65_536), width) for _ in range(100)]:
+        basis = twins.TwinBasis(width)
+        assert all(basis.absorb(outer.row(row, width, 2)) for row in rows)
+
+
+def test_mixes_of_a_run_span_that_run_and_no_more() -> None:
+    run, mixes = outer.Run(first=998, rows=4), twins.TwinBasis(WIDTH)
+    wanted = outer.vectors(run, 1_000, WIDTH, 2)
+    assert mixes.lacks(wanted) == 4
+    for seed in range(256):
+        mixes.absorb(outer.mix(run, seed, 1_000, WIDTH, 2))
+    assert (mixes.rank, mixes.lacks(wanted)) == (4, 0)
+    assert mixes.express(outer.row(2, WIDTH, 2)) is None
+
+
+def test_remixed_codewords_split_into_plain_ones_that_decode() -> None:
+    rng, source, plain = random.Random(2), twins.whole(WIDTH, CONTENT), Basis(2 * WIDTH)
+    assert source.solve() == CONTENT
+    for _ in range(WIDTH):
+        relay = twins.TwinBasis(WIDTH)
+        for coefficients in rng.randbytes(2 * WIDTH), rng.randbytes(2 * WIDTH):
+            relay.absorb(coefficients + source.express(coefficients))
+        for row in twins.split(relay.mix(rng.randbytes(4)), WIDTH):
+            assert row[2 * WIDTH :] == combine(row[: 2 * WIDTH], CONTENT)
+            assert plain.absorb(row)
+    assert plain.solve() == CONTENT
+
+
+def test_a_row_that_cannot_be_halved_is_refused() -> None:
+    with pytest.raises(ValueError, match="no pair of twins"):
+        twins.TwinBasis(WIDTH).absorb(bytes(range(2 * WIDTH + 5)))
