@@ -69,6 +69,21 @@ def test_no_process_outlives_the_command(
     assert "Traceback" not in run.communicate()[1]
 
 
+def test_the_ledger_outlives_a_kill(tmp_path: Path) -> None:
+    def sealed() -> set[tuple[str, str, str]]:
+        ledger = rows(tmp_path, "ledger.csv") if (tmp_path / "run/flash").exists() else []
+        return {(row["reading"], row["payload"], row["sealed_at"]) for row in ledger if row["sealed_at"]}
+
+    mesh = {"basin": {"motes": 100}, "radio": {"neighbours": 10, "loss": 0.1}, "readings_per_hour": 27}
+    with subprocess.Popen(command(tmp_path, hours=1e5, **mesh)) as run:
+        try:
+            wait_until(sealed)
+            seen = sealed()
+        finally:
+            run.kill()
+    assert seen <= sealed()
+
+
 @pytest.mark.parametrize("victim", [0, 1, 5], ids=["nursery", "mote", "relay"])
 def test_a_process_that_dies_fails_the_run(
     running: tuple[subprocess.Popen[str], list[int]], victim: int

@@ -36,7 +36,9 @@ class Ledger:
             self.last_seal_s = now_s
 
     def __iter__(self) -> Iterator[Entry]:
-        for offer, outcome, reading in sorted(self._offers, key=lambda entry: entry[0].at_s):
-            state, at_s = self._fates.get((offer.mote, reading), ("pending", None))
-            sealed_at_s, expired_at_s = (at_s, None) if state == "sealed" else (None, at_s)
-            yield Entry(offer, outcome, reading, sealed_at_s, expired_at_s)
+        return (self._entry(*offered) for offered in sorted(self._offers, key=lambda entry: entry[0].at_s))
+
+    def _entry(self, offer: Offer, outcome: Outcome, reading: str) -> Entry:
+        state, at_s = self._fates.get((offer.mote, reading), ("pending", None))
+        sealed_at_s, expired_at_s = (at_s, None) if state == "sealed" else (None, at_s)
+        return Entry(offer, outcome, reading, sealed_at_s, expired_at_s)

@@ -13,17 +13,18 @@ from pathlib import Path
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
-from frostline.testbed.ledger import Ledger
+from frostline.testbed.ledger import Entry, Ledger
 from frostline.testbed.meter import KindRow, RadioRow
 from frostline.testbed.scenario import KEYS_OF_KIND
 from frostline.testbed.season import Fault, Flight, Season
 
+LEDGER_HEADER = ("at", "mote", "payload", "outcome", "reading", "sealed_at", "expired_at")
 _FAULT_DETAILS = ("to", "bits", "loss", "chance", "delay", "hours")
 _HEADERS = {
     "motes.csv": ("id", "x", "y", "battery_j"),
     "links.csv": ("src", "dst", "delivery"),
     "faults.csv": ("at", "until", "kind", "mote", "fault", *_FAULT_DETAILS),
-    "ledger.csv": ("at", "mote", "payload", "outcome", "reading", "sealed_at", "expired_at"),
+    "ledger.csv": LEDGER_HEADER,
     "radio.csv": RadioRow._fields,
     "kinds.csv": KindRow._fields,
     "flights.csv": ("flight", "at", "roll_call"),
@@ -92,11 +93,8 @@ class RunFolder:
 
     def finish(self, ledger: Ledger, end_s: float, runner: str, lag_s: float = 0.0, **more: object) -> None:
         """`lag_s` is the furthest that the runner fell behind, in survey seconds. `more` goes in run.json."""
-        rows = (
-            (_hours(at_s), mote, payload.hex(), outcome, reading, _hours(sealed_at_s), _hours(expired_at_s))
-            for (at_s, mote, payload), outcome, reading, sealed_at_s, expired_at_s in ledger
-        )
-        self._add_rows("ledger.csv", rows)
+        self._add_rows("sorted-ledger.csv", [LEDGER_HEADER, *map(ledger_row, ledger)], mode="w")
+        (self.path / "sorted-ledger.csv").replace(self.path / "ledger.csv")
         facts = {
             "name": self._season.name,
             "seed": self._season.seed,
@@ -111,6 +109,11 @@ class RunFolder:
     def _add_rows(self, name: str, rows: Iterable[Sequence[object]], mode: str = "a") -> None:
         with writing(self.path / name), (self.path / name).open(mode, newline="") as file:
             csv.writer(file, lineterminator="\n").writerows(rows)
+
+
+def ledger_row(entry: Entry) -> tuple[object, ...]:
+    (at_s, mote, payload), outcome, reading, sealed_at_s, expired_at_s = entry
+    return _hours(at_s), mote, payload.hex(), outcome, reading, _hours(sealed_at_s), _hours(expired_at_s)
 
 
 def _hours(time_s: float | None) -> float | None:

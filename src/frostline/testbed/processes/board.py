@@ -102,9 +102,12 @@ class Board:
 
     def run_to(self, stop_s: float, rate: float, leash_s: float = math.inf) -> None:
         """Go on from the present instant, to pause at `stop_s`, but for now no further than `leash_s`."""
+        self.run_from(self.now_s(), stop_s, rate, leash_s)
+
+    def run_from(self, now_s: float, stop_s: float, rate: float, leash_s: float = math.inf) -> None:
+        """As `run_to`, but set the clock first."""
         clock = self._clock
         start = _LEG_CELLS * int((clock[_LEGS] + 1) % 2)
-        now_s = self.now_s()
         clock[_PAUSE] = stop_s
         for cell, number in enumerate(
             (time.monotonic(), now_s, rate, min(stop_s, max(leash_s, now_s))), start

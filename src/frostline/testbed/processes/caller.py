@@ -7,7 +7,7 @@ piece by piece, so each call has one datagram under way at most.
 import select
 import socket
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from frostline.testbed.processes import wire
@@ -35,7 +35,7 @@ class Caller:
         self,
         link: socket.socket,
         board: Board,
-        addresses: Sequence[Address],
+        addresses: Mapping[int, Address],
         noticed: Callable[[bytes], None],
     ) -> None:
         self._link, self._board, self._addresses, self._noticed = link, board, addresses, noticed

@@ -9,29 +9,26 @@ import random
 import secrets
 import time
 from collections.abc import Callable, Iterator, Sequence
-from functools import partial
 from pathlib import Path
 
 from frostline.drone.flight import Drone
 from frostline.formats.survey import FLASH_BYTES, HOUR_S, Survey
 from frostline.testbed.agenda import Agenda, Rank
 from frostline.testbed.fault_plan import plan_faults
-from frostline.testbed.ledger import Ledger
 from frostline.testbed.meter import Meter
 from frostline.testbed.processes import machine, wire
-from frostline.testbed.processes.caller import Caller
 from frostline.testbed.processes.faults import Faults
 from frostline.testbed.processes.fleet import Fleet
 from frostline.testbed.processes.lag import Lag
 from frostline.testbed.processes.mote_process import MoteFactory
+from frostline.testbed.processes.open_ledger import SLOT_BYTES, OpenLedger
 from frostline.testbed.processes.pace import LOOK_WALL_S, Pace
 from frostline.testbed.processes.relay import Relay
-from frostline.testbed.processes.wire import Reply
+from frostline.testbed.processes.sensors import Sensors
 from frostline.testbed.run_folder import RunFolder, writing
-from frostline.testbed.season import Flight, Offer, Season
+from frostline.testbed.season import Flight, Season
 
 _LOOK_S = 60.0  # between looks at batteries and the motes' health
-_LEDGER_ROW_BYTES = 256
 
 
 def conduct(
@@ -51,8 +48,8 @@ def conduct(
     )
     readings = sum(map(len, season.traffic.values())) if season.traffic else 0
     readings = readings or int(end_s / HOUR_S + 1) * season.readings_per_hour
-    ledger_bytes = _LEDGER_ROW_BYTES * (readings + len(season.basin)) + (1 << 16)
-    machine.require_disk(out, len(season.basin) * FLASH_BYTES + ledger_bytes)
+    ledger_bytes = SLOT_BYTES * (readings + len(season.basin)) + (1 << 16)
+    machine.require_disk(out, len(season.basin) * FLASH_BYTES + 2 * ledger_bytes)
     pace = Pace(hour_seconds)
     with Fleet(season.basin, out / "flash", pace.top_rate, first_port) as fleet:
         conductor = Conductor(season, survey, fleet, RunFolder(out, season, survey), end_s, on_progress)
@@ -84,9 +81,11 @@ class Conductor:
         self._began_wall_s = time.monotonic()
         self._season, self._fleet, self._board, self._folder = season, fleet, fleet.board, folder
         self._end_s, self._on_progress = end_s, on_progress
-        self._agenda, self._ledger, self._meter = Agenda(), Ledger(), Meter(season.basin.batteries_j)
+        self._agenda, self._meter = Agenda(), Meter(season.basin.batteries_j)
+        self._ledger = OpenLedger(folder.path / "ledger.csv")
         self._faults = Faults(fleet, self._meter, folder, season.seed)
-        self._caller = Caller(fleet.client_link, fleet.board, fleet.addresses, self._noticed)
+        self._sensors = Sensors(fleet, self._ledger)
+        self._caller = self._sensors.caller
         self._drone = Drone(survey, random.SystemRandom())
 
     def now_s(self) -> float:
@@ -161,7 +160,7 @@ class Conductor:
     def _open_hour(self) -> None:
         hour = self._meter.hour
         for offer in self._season.offers_in(hour, self._faults.dead):
-            self._agenda.add(offer.at_s, Rank.OFFER, self._offer, offer)
+            self._agenda.add(offer.at_s, Rank.OFFER, self._sensors.offer, offer)
         self._agenda.add(float((hour + 1) * HOUR_S), Rank.HOUR, self._close_hour)
 
     def _close_hour(self) -> None:
@@ -169,25 +168,6 @@ class Conductor:
         self._folder.add_kinds(self._meter.kinds())
         self._folder.add_radio(self._meter.close_hour(lambda mote: int(self._board.flash_bytes[mote])))
         self._open_hour()
-
-    def _offer(self, offer: Offer) -> None:
-        offer = offer._replace(at_s=self._board.now_s())
-        if self._board.is_up(offer.mote):
-            self._caller.call(offer.mote, wire.OFFER, offer.payload, partial(self._offered, offer))
-        else:
-            self._ledger.offered(offer, "refused")
-
-    def _offered(self, offer: Offer, reply: Reply | None) -> None:
-        if reply is None:
-            self._ledger.offered(offer, "unknown")
-        elif reply.granted:
-            self._ledger.offered(offer._replace(at_s=reply.at_s), "accepted", reply.body.decode())
-        else:
-            self._ledger.offered(offer._replace(at_s=reply.at_s), "refused")
-
-    def _noticed(self, packed: bytes) -> None:
-        mote, at_s, notice = wire.unpack_notice(packed)
-        self._ledger.noticed(mote, notice, at_s)
 
     def _fly(self, flight: Flight) -> None:
         self._folder.add_flight(flight, self._drone.fly(flight.motes, self, flight.roll_call))

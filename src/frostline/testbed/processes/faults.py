@@ -8,28 +8,35 @@ import random
 from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import replace
+from pathlib import Path
+from typing import Protocol
 
 from frostline.testbed.meter import Meter
 from frostline.testbed.processes.flash_file import BLANK_IMAGE, flip_bits, put_image
 from frostline.testbed.processes.fleet import Fleet
 from frostline.testbed.processes.relay import Relay
 from frostline.testbed.radio import RADIO_FAULTS
-from frostline.testbed.run_folder import RunFolder
 from frostline.testbed.season import Fault, stream
 
 
+class FaultBook(Protocol):
+    """Such as a `RunFolder`."""
+
+    def add_fault(self, fault: Fault) -> None: ...
+    def add_drained(self, mote: int, at_s: float) -> None: ...
+
+
 class Faults:
-    def __init__(self, fleet: Fleet, meter: Meter, folder: RunFolder, seed: int) -> None:
+    def __init__(self, fleet: Fleet, meter: Meter, folder: FaultBook, seed: int) -> None:
         self.dead: set[int] = set()
         self._fleet, self._board, self._meter, self._folder = fleet, fleet.board, meter, folder
         self._seed = seed
-        self._holds = [0] * len(fleet.addresses)
-        self._images: dict[tuple[int, int], bytes] = {}  # for rollbacks, by fault and mote
+        self._holds = dict.fromkeys(fleet.addresses, 0)
         self._in_force: dict[int, list[Fault]] = {}  # by number, as they happened
 
     def take_snapshots(self, fault: Fault) -> None:
         for mote in self._living(fault):
-            self._images[fault.number, mote] = self._fleet.flash_of(mote).read_bytes()
+            put_image(self._snapshot_of(mote, fault), self._fleet.flash_of(mote).read_bytes())
 
     def arm(self, mote: int, operations: int, _rng: random.Random) -> None:
         self._board.power_left[mote] = operations
@@ -40,9 +47,9 @@ class Faults:
         if fault.kind in RADIO_FAULTS:
             fleet.ask_relays(Relay.begin, fault)
         elif fault.kind == "destroy":
-            self._destroy(motes)
+            self.destroy(motes)
         elif fault.kind == "freeze":
-            self._hold(motes)
+            self.hold(motes)
             fleet.freeze(motes)
         elif fault.kind == "corrupt":
             rng = stream(self._seed, "damage", fault.number)
@@ -54,11 +61,14 @@ class Faults:
                 board.skew_s[mote] += fault.skew_s
             fleet.nudge(motes)
         else:
-            self._hold(motes)
+            self.hold(motes)
             fleet.kill(motes)
             if fault.kind != "crash":
                 for mote in motes:
-                    put_image(fleet.flash_of(mote), self._images.pop((fault.number, mote), BLANK_IMAGE))
+                    snapshot = self._snapshot_of(mote, fault)
+                    put_image(
+                        fleet.flash_of(mote), snapshot.read_bytes() if snapshot.exists() else BLANK_IMAGE
+                    )
         self._in_force[fault.number] = self._as_it_happened(fault, at_s)
         if fault.until_s is None:
             self._write(fault.number, None)
@@ -68,19 +78,17 @@ class Faults:
         if fault.kind in RADIO_FAULTS:
             self._fleet.ask_relays(Relay.end, fault)
         else:
-            for mote in self._living(fault):
-                self._holds[mote] -= 1
-            freed = [mote for mote in self._living(fault) if not self._holds[mote]]
-            for mote in freed:
-                self._meter.set_up(mote, True, until_s)
-            self._fleet.wake(freed)
+            self.release(self._living(fault))
+        if fault.kind == "rollback":
+            for mote in fault.motes:
+                self._snapshot_of(mote, fault).unlink(missing_ok=True)
         self._write(fault.number, until_s)
 
     def drain_batteries(self) -> None:
-        now_s, motes = self._board.now_s(), range(len(self._holds))
+        now_s, motes = self._board.now_s(), self._holds
         spent = [mote for mote in motes if mote not in self.dead and self._meter.spent_at_s(mote) <= now_s]
         if spent:
-            self._destroy(spent)
+            self.destroy(spent)
         for mote in spent:
             self._folder.add_drained(mote, now_s)
 
@@ -89,20 +97,34 @@ class Faults:
         for number, parts in list(self._in_force.items()):
             self._write(number, parts[0].until_s if parts else None)
 
-    def _living(self, fault: Fault) -> list[int]:
-        return [mote for mote in fault.motes if mote not in self.dead]
-
-    def _hold(self, motes: Collection[int]) -> None:
+    def hold(self, motes: Collection[int]) -> None:
         for mote in motes:
             self._holds[mote] += 1
             self._meter.set_up(mote, False, self._board.now_s())
 
-    def _destroy(self, motes: Collection[int]) -> None:
-        self._hold(motes)
+    def release(self, motes: Collection[int]) -> None:
+        """Undo one `hold`, and wake those that have no other."""
+        for mote in motes:
+            self._holds[mote] -= 1
+        freed = [mote for mote in motes if not self._holds[mote]]
+        for mote in freed:
+            self._meter.set_up(mote, True, self._board.now_s())
+        self._fleet.wake(freed)
+
+    def destroy(self, motes: Collection[int]) -> None:
+        self.hold(motes)
         self.dead.update(motes)
         self._fleet.kill(motes)
         for mote in motes:
-            self._fleet.flash_of(mote).unlink()
+            self._fleet.flash_of(mote).unlink(missing_ok=True)
+
+    def _living(self, fault: Fault) -> list[int]:
+        """Of this machine's motes."""
+        return [mote for mote in fault.motes if mote in self._holds and mote not in self.dead]
+
+    def _snapshot_of(self, mote: int, rollback: Fault) -> Path:
+        """A file, so that it outlasts a reboot of the machine."""
+        return self._fleet.flash_of(mote).with_suffix(f".before-{rollback.number}")
 
     def _as_it_happened(self, fault: Fault, at_s: float) -> list[Fault]:
         """One part for each instant at which the fault took motes. It also ends a crash's brown-out."""

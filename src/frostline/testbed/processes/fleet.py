@@ -2,11 +2,14 @@
 
 Making a fleet takes its ports: one a mote in order of id, then one a relay, then the client's. `start` makes
 the processes. However the `with` ends, they are all gone and reaped when it does.
+
+A fleet may be only a `share` of the basin. Its relays then also deliver the frames of other machines' motes,
+if they are sent them.
 """
 
 import os
 import signal
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -20,16 +23,20 @@ from frostline.testbed.processes.flash_file import BLANK_IMAGE, put_image
 from frostline.testbed.processes.mote_process import Berth, MoteFactory
 from frostline.testbed.processes.nursery import Nursery
 from frostline.testbed.processes.relay import Relay
+from frostline.testbed.processes.wire import Address
 from frostline.testbed.season import Basin
 
 
 class Fleet(ExitStack):
-    def __init__(self, basin: Basin, folder: Path, top_rate: float, first_port: int | None) -> None:
+    def __init__(
+        self, basin: Basin, folder: Path, top_rate: float, first_port: int | None, share: Sequence[int] = ()
+    ) -> None:
         super().__init__()
         self._basin, self._folder = basin, folder
         self._boots = 0
         self._relays: list[Child] = []
-        sockets = len(basin) + machine.relays_for(len(basin)) + 1
+        motes = share or range(len(basin))
+        sockets = len(motes) + machine.relays_for(len(motes)) + 1
         machine.allow_descriptors(sockets)
         with ExitStack() as opened:
             links = [
@@ -38,31 +45,43 @@ class Fleet(ExitStack):
             self.board = Board.create(len(basin), top_rate)
             opened.callback(os.close, self.board.descriptor)
             self.push(opened.pop_all())
-        self._mote_links, self._relay_links = links[: len(basin)], links[len(basin) : -1]
-        self.client_link = links[-1]
-        self.addresses = [link.getsockname() for link in self._mote_links]
+        self._mote_links = dict(zip(motes, links, strict=False))
+        self._relay_links, self.client_link = links[len(motes) : -1], links[-1]
+        self.addresses: dict[int, Address] = {
+            mote: link.getsockname() for mote, link in self._mote_links.items()
+        }
+        # In strips, so that most of what a mote hears comes through one relay and can share a datagram.
+        self.relay_of: dict[int, Address] = {
+            mote: self._relay_links[place * len(self._relay_links) // len(motes)].getsockname()
+            for place, mote in enumerate(sorted(motes, key=basin.positions_m.__getitem__))
+        }
 
     def flash_of(self, mote: int) -> Path:
         return self._folder / f"{mote}.bin"
 
     def start(self, survey: Survey, factory: MoteFactory) -> None:
         """Start the relays, and boot every mote on blank flash."""
-        motes, board = range(len(self._basin)), self.board.descriptor
-        self._nursery = self._spawn("nursery", [link.fileno() for link in self._mote_links])
-        self._relays = [self._spawn("relay", [link.fileno()]) for link in self._relay_links]
         self._folder.mkdir(exist_ok=True)
-        for mote in motes:
+        for mote in self.addresses:
             put_image(self.flash_of(mote), BLANK_IMAGE)
+        self.prepare(survey, factory, self.relay_of)
+        self.wake(list(self.addresses))
+
+    def prepare(self, survey: Survey, factory: MoteFactory, frames_to: Mapping[int, Address]) -> None:
+        """Start the relays, and be ready to `wake` motes on the flash that is there."""
+        board, own = self.board.descriptor, self._mote_links
+        self._nursery = self.spawn("nursery", [link.fileno() for link in own.values()])
+        self._relays = [self.spawn("relay", [link.fileno()]) for link in self._relay_links]
+        links = [[link for link in links if link[0] in own] for links in self._basin.links]
         for relay, link in zip(self._relays, self._relay_links, strict=True):
-            relay.ask(Relay, board, link.fileno(), self._basin.links, self.addresses)
-        # In strips, so that most of what a mote hears comes through one relay and can share a datagram.
-        berths = {}
-        for place, mote in enumerate(sorted(motes, key=self._basin.positions_m.__getitem__)):
-            to = self._relay_links[place * len(self._relays) // len(motes)].getsockname()
-            own = self._mote_links[mote].fileno()
-            berths[mote] = Berth(survey.rom(mote), survey.protocol, own, self.flash_of(mote), to)
+            relay.ask(Relay, board, link.fileno(), links, self.addresses)
+        berths = {
+            mote: Berth(
+                survey.rom(mote), survey.protocol, link.fileno(), self.flash_of(mote), frames_to[mote]
+            )
+            for mote, link in own.items()
+        }
         self._nursery.ask(Nursery, board, berths, self.client_link.getsockname(), factory)
-        self.wake(motes)
 
     def wake(self, motes: Collection[int]) -> None:
         """Thaw those that are frozen, and boot the others."""
@@ -108,9 +127,10 @@ class Fleet(ExitStack):
 
     def dropped(self) -> int:
         """Datagrams lost to a full socket, on top of the scenario's own loss."""
-        return sum(map(machine.dropped_by, [*self._mote_links, *self._relay_links]))
+        return sum(map(machine.dropped_by, [*self._mote_links.values(), *self._relay_links]))
 
-    def _spawn(self, name: str, descriptors: list[int]) -> Child:
+    def spawn(self, name: str, descriptors: list[int]) -> Child:
+        """A process that is given the board, and ends with the fleet."""
         child = Child(name, [self.board.descriptor, *descriptors])
         self.callback(child.stop)
         return child

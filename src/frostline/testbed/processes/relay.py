@@ -11,7 +11,7 @@ import random
 import select
 import socket
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping
 from multiprocessing.connection import Connection
 
 from frostline.testbed.meter import Tally
@@ -27,12 +27,13 @@ _HELD_POLL_WALL_S = 0.002
 
 
 class Relay:
-    def __init__(self, board: int, link: int, links: Links, addresses: Sequence[Address]) -> None:
+    def __init__(self, board: int, link: int, links: Links, addresses: Mapping[int, Address]) -> None:
         self._board = Board(board)
         self._link = socket.socket(fileno=link)
         self._air = Air(links, random.Random())
         self._addresses = addresses
-        self._tally = Tally(len(addresses))
+        self._motes = len(links)
+        self._tally = Tally(self._motes)
         self._waiting: defaultdict[int, list[bytes]] = defaultdict(list)
         self._echoes: list[tuple[float, int, bytes]] = []
 
@@ -62,7 +63,7 @@ class Relay:
 
     def hand_over(self) -> Tally:
         """All that was counted since the last time."""
-        tally, self._tally = self._tally, Tally(len(self._addresses))
+        tally, self._tally = self._tally, Tally(self._motes)
         return tally
 
     def _patience_ms(self) -> int | None:
@@ -84,7 +85,8 @@ class Relay:
                 self._board.sent_s[sender] = 0
                 if self._board.is_up(sender):  # it may have been frozen with this frame in its hand
                     sent_s = max(sent_s, self._board.up_since_s[sender])
-                self._tally.sent(sender, frame, sent_s)
+                if sender in self._addresses:  # any other is metered on its own machine
+                    self._tally.sent(sender, frame, sent_s)
                 self._broadcast(sent_s, sender, frame)
                 for delay_s in self._air.echo_delays_s(sender):
                     heapq.heappush(self._echoes, (sent_s + delay_s, sender, frame))
