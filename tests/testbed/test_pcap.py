@@ -25,7 +25,7 @@ def dissect(pcap: Path, *fields: str, flags: tuple[str, ...] = ()) -> list[tuple
 
 
 @needs_tshark
-@pytest.mark.parametrize("runner", ["sim"])
+@pytest.mark.parametrize("runner", ["sim", "run"])
 def test_a_capture_holds_every_metered_frame_and_its_dissector_names_them(
     tmp_path: Path, runner: str
 ) -> None:
@@ -38,7 +38,9 @@ def test_a_capture_holds_every_metered_frame_and_its_dissector_names_them(
     metered: Counter[int] = Counter()
     for row in rows(tmp_path, "radio.csv"):
         metered[int(row["mote"])] += int(row["tx_frames"])
-    assert Counter(int(source, 16) for source, _ in packets) == metered
+    captured = Counter(int(source, 16) for source, _ in packets)
+    # A process may send as the last hour closes, too late for the meter.
+    assert captured == metered if runner == "sim" else captured >= metered
     kinds = {kind for _, kind in packets}
     assert kinds >= {"Hello", "Census", "Coded", "Verdict"}
     assert not kinds & {"", "Unknown"}

@@ -7,11 +7,18 @@ import click
 from frostline.cli.check import check
 from frostline.cli.decode import decode
 from frostline.cli.demo import demo
+from frostline.cli.down import down
 from frostline.cli.export import export
+from frostline.cli.fault import fault
 from frostline.cli.inspect import inspect
+from frostline.cli.reading import reading
 from frostline.cli.run import run
 from frostline.cli.sim import sim
+from frostline.cli.snapshot import snapshot
+from frostline.cli.status import status
+from frostline.cli.submit import submit
 from frostline.cli.torture import torture
+from frostline.cli.up import up
 from frostline.errors import UserError
 
 MISUSE = 2
@@ -30,6 +37,13 @@ frostline.add_command(export)
 frostline.add_command(run)
 frostline.add_command(sim)
 frostline.add_command(torture)
+frostline.add_command(up)
+frostline.add_command(status)
+frostline.add_command(submit)
+frostline.add_command(reading)
+frostline.add_command(fault)
+frostline.add_command(snapshot)
+frostline.add_command(down)
 
 
 def main(command: click.Command = frostline) -> None:

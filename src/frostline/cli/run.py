@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from frostline.cli.running import print_summary, progress_bar, scenario_arguments
+from frostline.cli.running import pcap_option, print_summary, progress_bar, scenario_arguments
 from frostline.errors import UserError
 
 if TYPE_CHECKING:
@@ -35,6 +35,7 @@ hour_seconds_option = click.option(
 @scenario_arguments
 @hour_seconds_option
 @click.option("--port", type=int, help="The first of the UDP ports to use. By default, any free ones.")
+@pcap_option
 def run(
     scenario: Path,
     out: Path,
@@ -42,6 +43,7 @@ def run(
     hours: float | None,
     hour_seconds: float | None,
     port: int | None,
+    pcap: Path | None,
 ) -> None:
     """Run SCENARIO with one process a mote, on this machine's loopback.
 
@@ -49,7 +51,7 @@ def run(
     """
     from frostline.testbed.resolve import load_season
 
-    run_on_processes(load_season(scenario), out, protocol, hours, hour_seconds, port)
+    run_on_processes(load_season(scenario), out, protocol, hours, hour_seconds, port, pcap)
     print_summary(out)
 
 
@@ -67,8 +69,10 @@ def run_on_processes(
     hours: float | None = None,
     hour_seconds: float | None = None,
     port: int | None = None,
+    pcap: Path | None = None,
 ) -> None:
     from frostline.mote.mote import Mote
+    from frostline.testbed.pcap import capture
     from frostline.testbed.processes.child import RunFailed
     from frostline.testbed.processes.conductor import conduct
 
@@ -78,8 +82,8 @@ def run_on_processes(
             signal.signal(number, _stop)
     click.echo(f"{len(season.basin):,} mote processes, {hours:g} survey hours")
     try:
-        with progress_bar(season.name, hours) as show_hour:
-            lag = conduct(season, out, protocol, Mote, hour_seconds, hours, port, show_hour)
+        with capture(pcap) as sniff, progress_bar(season.name, hours) as show_hour:
+            lag = conduct(season, out, protocol, Mote, hour_seconds, hours, port, show_hour, sniff)
     except RunFailed as failure:
         raise click.ClickException(f"the run failed: {failure}") from failure
     if warning := lag.warning():

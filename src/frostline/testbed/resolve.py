@@ -5,7 +5,7 @@ All that can be wrong with a scenario is found here or in `scenario`, before any
 
 import math
 import random
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +13,7 @@ import numpy as np
 
 from frostline.formats.survey import HOUR_S
 from frostline.testbed import placement, sheets
-from frostline.testbed.scenario import Event, Scenario, read_scenario, scenario_from
+from frostline.testbed.scenario import Event, FaultTable, Scenario, fault_from, read_scenario, scenario_from
 from frostline.testbed.season import Basin, Fault, Flight, Season, stream
 
 
@@ -26,15 +26,23 @@ def season_from(table: Mapping[str, Any], path: Path = Path("scenario.toml")) ->
     return _resolve(scenario_from(table, path), path)
 
 
+def lone_fault(table: Mapping[str, Any], season: Season, number: int, destroyed: Iterable[int]) -> Fault:
+    """One more fault for a season that is under way."""
+    selector = _Selector(season.basin, Path())
+    for mote in destroyed:
+        selector.destroyed_at[mote] = 0.0
+    return _fault(fault_from(table), number, season.seed, selector, "")
+
+
 def _resolve(scenario: Scenario, path: Path) -> Season:
     basin = _basin(scenario, path)
     traffic = None
     if scenario.traffic and scenario.traffic.readings:
         readings = path.parent / scenario.traffic.readings
         traffic = sheets.read_traffic(readings, f"{path}: traffic: `readings`: ", len(basin))
-    selector = _Selector(basin, path)
-    faults = _faults(scenario, selector)
-    flights = _flights(scenario, selector)
+    selector = _Selector(basin, path.parent)
+    faults = _faults(scenario, selector, path)
+    flights = _flights(scenario, selector, path)
     return Season(
         scenario.name,
         scenario.seed,
@@ -80,18 +88,18 @@ def _generate_layout(scenario: Scenario, motes: int, path: Path) -> tuple[placem
 class _Selector:
     """Picks the motes of a selection, knowing when each was destroyed."""
 
-    def __init__(self, basin: Basin, path: Path) -> None:
+    def __init__(self, basin: Basin, folder: Path) -> None:
         self._positions_m = basin.positions_m
-        self._path = path
+        self._folder = folder
         self.destroyed_at = [math.inf] * len(basin)
 
-    def select(self, event: Event, name: str, rng: random.Random) -> list[int]:
-        where, motes = f"{self._path}: {name}: ", len(self._positions_m)
+    def select(self, event: Event, where: str, rng: random.Random) -> list[int]:
+        motes = len(self._positions_m)
         chosen = list(range(motes))
         if event.motes is not None:
             chosen = [sheets.mote_id(mote, motes, f"{where}`motes`: ") for mote in event.motes]
         elif event.motes_file is not None:
-            chosen = sheets.read_ids(self._path.parent / event.motes_file, f"{where}`motes_file`: ", motes)
+            chosen = sheets.read_ids(self._folder / event.motes_file, f"{where}`motes_file`: ", motes)
         elif event.fraction is not None:
             standing = self.standing(chosen, event.at)
             chosen = rng.sample(standing, min(round(event.fraction * motes), len(standing)))
@@ -105,35 +113,37 @@ class _Selector:
         return [mote for mote in motes if self.destroyed_at[mote] > at]
 
 
-def _faults(scenario: Scenario, selector: _Selector) -> list[Fault]:
-    faults = []
-    for number, table in sorted(enumerate(scenario.fault), key=lambda entry: entry[1].at):
-        selected = selector.select(table, f"fault {number + 1}", stream(scenario.seed, "fault", number))
-        motes = selector.standing(selected, table.at)
-        if table.kind == "destroy":
-            for mote in motes:
-                selector.destroyed_at[mote] = table.at
-        faults.append(
-            Fault(
-                number,
-                table.kind,
-                table.at * HOUR_S,
-                tuple(motes),
-                until_s=None if table.until is None else table.until * HOUR_S,
-                to_s=(table.to or 0.0) * HOUR_S,
-                bits=table.bits or 0,
-                loss=table.loss or 0.0,
-                chance=table.chance or 0.0,
-                delay_s=(table.delay or 0.0) * HOUR_S,
-                skew_s=(table.hours or 0.0) * HOUR_S,
-            )
-        )
-    return faults
+def _faults(scenario: Scenario, selector: _Selector, path: Path) -> list[Fault]:
+    return [
+        _fault(table, number, scenario.seed, selector, f"{path}: fault {number + 1}: ")
+        for number, table in sorted(enumerate(scenario.fault), key=lambda entry: entry[1].at)
+    ]
 
 
-def _flights(scenario: Scenario, selector: _Selector) -> list[Flight]:
+def _fault(table: FaultTable, number: int, seed: int, selector: _Selector, where: str) -> Fault:
+    motes = selector.standing(selector.select(table, where, stream(seed, "fault", number)), table.at)
+    if table.kind == "destroy":
+        for mote in motes:
+            selector.destroyed_at[mote] = table.at
+    return Fault(
+        number,
+        table.kind,
+        table.at * HOUR_S,
+        tuple(motes),
+        until_s=None if table.until is None else table.until * HOUR_S,
+        to_s=(table.to or 0.0) * HOUR_S,
+        bits=table.bits or 0,
+        loss=table.loss or 0.0,
+        chance=table.chance or 0.0,
+        delay_s=(table.delay or 0.0) * HOUR_S,
+        skew_s=(table.hours or 0.0) * HOUR_S,
+    )
+
+
+def _flights(scenario: Scenario, selector: _Selector, path: Path) -> list[Flight]:
     flights: list[Flight] = []
     for place, table in sorted(enumerate(scenario.flight), key=lambda entry: entry[1].at):
-        motes = selector.select(table, f"flight {place + 1}", stream(scenario.seed, "flight", place))
+        where = f"{path}: flight {place + 1}: "
+        motes = selector.select(table, where, stream(scenario.seed, "flight", place))
         flights.append(Flight(len(flights), table.at * HOUR_S, tuple(motes), roll_call=not table.selections))
     return flights

@@ -13,7 +13,7 @@ from pathlib import Path
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
-from frostline.testbed.ledger import Entry, Ledger
+from frostline.testbed.ledger import Entry
 from frostline.testbed.meter import KindRow, RadioRow
 from frostline.testbed.scenario import KEYS_OF_KIND
 from frostline.testbed.season import Fault, Flight, Season
@@ -91,7 +91,9 @@ class RunFolder:
         self._add_rows(f"flights/{flight.number}/answers.csv", [("mote", "bytes", "state"), *sorted(answers)])
         self._add_rows("flights.csv", [(flight.number, _hours(flight.at_s), int(flight.roll_call))])
 
-    def finish(self, ledger: Ledger, end_s: float, runner: str, lag_s: float = 0.0, **more: object) -> None:
+    def finish(
+        self, ledger: Iterable[Entry], end_s: float, runner: str, lag_s: float = 0.0, **more: object
+    ) -> None:
         """`lag_s` is the furthest that the runner fell behind, in survey seconds. `more` goes in run.json."""
         self._add_rows("sorted-ledger.csv", [LEDGER_HEADER, *map(ledger_row, ledger)], mode="w")
         (self.path / "sorted-ledger.csv").replace(self.path / "ledger.csv")

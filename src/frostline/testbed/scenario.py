@@ -143,6 +143,14 @@ def scenario_from(table: Mapping[str, Any], path: Path) -> Scenario:
     return scenario
 
 
+def fault_from(table: Mapping[str, Any]) -> FaultTable:
+    """Check one fault that is in no file."""
+    fault = _convert(table, FaultTable, "")
+    _check_event(fault, _VAST, "")
+    _check_fault(fault, "")
+    return fault
+
+
 def _given(table: Struct, keys: Collection[str] = ()) -> list[str]:
     return [key for key in keys or table.__struct_fields__ if getattr(table, key) is not None]
 

@@ -23,6 +23,17 @@ class RunFailed(Exception):
     """A process of the run died or hung by itself. The message may end in its traceback."""
 
 
+class MoteKilled(RunFailed):
+    """A mote's process ended with no exception of its own."""
+
+    def __init__(self, mote: int, exit_code: int) -> None:
+        super().__init__(mote, exit_code)  # so that it pickles
+        self.mote, self._exit_code = mote, exit_code
+
+    def __str__(self) -> str:
+        return f"mote {self.mote} {ending(self._exit_code)}"
+
+
 class Servant(Protocol):
     def serve(self, parent: Connection) -> None:
         """Call `answer` whenever `parent` is readable, for ever."""

@@ -36,7 +36,7 @@ class Faults:
 
     def take_snapshots(self, fault: Fault) -> None:
         for mote in self._living(fault):
-            put_image(self._snapshot_of(mote, fault), self._fleet.flash_of(mote).read_bytes())
+            put_image(self.snapshot_of(mote, fault), self._fleet.flash_of(mote).read_bytes())
 
     def arm(self, mote: int, operations: int, _rng: random.Random) -> None:
         self._board.power_left[mote] = operations
@@ -65,7 +65,7 @@ class Faults:
             fleet.kill(motes)
             if fault.kind != "crash":
                 for mote in motes:
-                    snapshot = self._snapshot_of(mote, fault)
+                    snapshot = self.snapshot_of(mote, fault)
                     put_image(
                         fleet.flash_of(mote), snapshot.read_bytes() if snapshot.exists() else BLANK_IMAGE
                     )
@@ -81,7 +81,7 @@ class Faults:
             self.release(self._living(fault))
         if fault.kind == "rollback":
             for mote in fault.motes:
-                self._snapshot_of(mote, fault).unlink(missing_ok=True)
+                self.snapshot_of(mote, fault).unlink(missing_ok=True)
         self._write(fault.number, until_s)
 
     def drain_batteries(self) -> None:
@@ -118,13 +118,13 @@ class Faults:
         for mote in motes:
             self._fleet.flash_of(mote).unlink(missing_ok=True)
 
+    def snapshot_of(self, mote: int, rollback: Fault) -> Path:
+        """A file, so that it outlasts a reboot of the machine."""
+        return self._fleet.flash_of(mote).with_suffix(f".before-{rollback.number}")
+
     def _living(self, fault: Fault) -> list[int]:
         """Of this machine's motes."""
         return [mote for mote in fault.motes if mote in self._holds and mote not in self.dead]
-
-    def _snapshot_of(self, mote: int, rollback: Fault) -> Path:
-        """A file, so that it outlasts a reboot of the machine."""
-        return self._fleet.flash_of(mote).with_suffix(f".before-{rollback.number}")
 
     def _as_it_happened(self, fault: Fault, at_s: float) -> list[Fault]:
         """One part for each instant at which the fault took motes. It also ends a crash's brown-out."""

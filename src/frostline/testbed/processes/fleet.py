@@ -18,7 +18,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.testbed.processes import machine
 from frostline.testbed.processes.board import OFF, Board
-from frostline.testbed.processes.child import Child, RunFailed
+from frostline.testbed.processes.child import Child
 from frostline.testbed.processes.flash_file import BLANK_IMAGE, put_image
 from frostline.testbed.processes.mote_process import Berth, MoteFactory
 from frostline.testbed.processes.nursery import Nursery
@@ -123,7 +123,7 @@ class Fleet(ExitStack):
     def watch(self) -> None:
         """Raise if a mote has died by itself."""
         if failure := self._nursery.ask(Nursery.failure):
-            raise RunFailed(failure)
+            raise failure
 
     def dropped(self) -> int:
         """Datagrams lost to a full socket, on top of the scenario's own loss."""

@@ -16,7 +16,7 @@ from multiprocessing.connection import Connection
 from typing import NoReturn
 
 from frostline.testbed.processes.board import OFF, Board
-from frostline.testbed.processes.child import answer, die_with, ending
+from frostline.testbed.processes.child import MoteKilled, RunFailed, answer, die_with
 from frostline.testbed.processes.mote_process import Berth, MoteFactory, MoteProcess
 from frostline.testbed.processes.wire import DATAGRAM_BYTES, Address
 
@@ -66,16 +66,16 @@ class Nursery:
             if mote in self._process_of:
                 os.waitpid(self._process_of.pop(mote), 0)
 
-    def failure(self) -> str | None:
+    def failure(self) -> RunFailed | None:
         """What happened, if a mote ended without being told to."""
         with suppress(BlockingIOError):
-            return self._last_words.recv(DATAGRAM_BYTES).decode(errors="replace")
+            return RunFailed(self._last_words.recv(DATAGRAM_BYTES).decode(errors="replace"))
         with suppress(ChildProcessError):
             while (ended := os.waitpid(-1, os.WNOHANG))[0]:
                 mote = next(mote for mote, process in self._process_of.items() if process == ended[0])
                 del self._process_of[mote]
                 if self._board.boot[mote] != OFF:
-                    return self.failure() or f"mote {mote} {ending(os.waitstatus_to_exitcode(ended[1]))}"
+                    return self.failure() or MoteKilled(mote, os.waitstatus_to_exitcode(ended[1]))
         return None
 
     def _become(self, mote: int, nursery: int) -> NoReturn:

@@ -23,9 +23,10 @@ _LOST_WALL_S = 1.0  # work that waits this long was a datagram that the kernel d
 
 
 class Pace:
-    def __init__(self, hour_seconds: float | None) -> None:
-        self.top_rate = HOUR_S / (hour_seconds or _QUICKEST_HOUR_WALL_S)
-        self._rate = HOUR_S / (hour_seconds or _FIRST_HOUR_WALL_S)
+    def __init__(self, hour_seconds: float | None, quickest_wall_s: float = _QUICKEST_HOUR_WALL_S) -> None:
+        """Without `hour_seconds`, an hour takes what it needs, and at least `quickest_wall_s`."""
+        self.top_rate = HOUR_S / (hour_seconds or quickest_wall_s)
+        self._rate = HOUR_S / (hour_seconds or max(_FIRST_HOUR_WALL_S, quickest_wall_s))
         self._fixed = hour_seconds is not None
         self._slowed_at_s = 0.0
         self._ticked_wall_s = self._free_wall_s = time.monotonic()

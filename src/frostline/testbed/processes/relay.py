@@ -36,6 +36,7 @@ class Relay:
         self._tally = Tally(self._motes)
         self._waiting: defaultdict[int, list[bytes]] = defaultdict(list)
         self._echoes: list[tuple[float, int, bytes]] = []
+        self._overheard: list[tuple[float, int, bytes]] | None = None
 
     def serve(self, parent: Connection) -> None:
         poll = select.poll()
@@ -66,6 +67,11 @@ class Relay:
         tally, self._tally = self._tally, Tally(self._motes)
         return tally
 
+    def overheard(self) -> list[tuple[float, int, bytes]]:
+        """The time, sender and bytes of each frame since the last call. None is kept before the first."""
+        frames, self._overheard = self._overheard or [], []
+        return frames
+
     def _patience_ms(self) -> int | None:
         if self._waiting:
             return math.ceil(1_000 * _HELD_POLL_WALL_S)
@@ -87,6 +93,8 @@ class Relay:
                     sent_s = max(sent_s, self._board.up_since_s[sender])
                 if sender in self._addresses:  # any other is metered on its own machine
                     self._tally.sent(sender, frame, sent_s)
+                if self._overheard is not None:
+                    self._overheard.append((sent_s, sender, frame))
                 self._broadcast(sent_s, sender, frame)
                 for delay_s in self._air.echo_delays_s(sender):
                     heapq.heappush(self._echoes, (sent_s + delay_s, sender, frame))

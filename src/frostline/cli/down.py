@@ -1,0 +1,23 @@
+"""`frostline down`: stop a live mesh."""
+
+from typing import TYPE_CHECKING
+
+import click
+
+from frostline.cli.live_mesh import json_option, mesh_argument, print_status, spinner
+
+if TYPE_CHECKING:
+    from frostline.live import LiveMesh
+
+
+@click.command()
+@mesh_argument
+@json_option
+def down(mesh: "LiveMesh", as_json: bool) -> None:
+    """Stop a live mesh, and leave a run that can be checked or resumed.
+
+    For example: frostline down runs/live && frostline check runs/live
+    """
+    with spinner("stopping the motes"):
+        status = mesh.down()
+    print_status(mesh, status, as_json)

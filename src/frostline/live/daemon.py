@@ -1,0 +1,56 @@
+"""The keeper's process: `python -m frostline.live.daemon RUN PACE`, in the background and with no terminal.
+
+PACE is real seconds to a survey hour, `same` for those of last time, or `none` to finish the folder and go.
+Whoever starts it hands it the mesh's lock, as its standard input, so that it holds the lock while it lives.
+"""
+
+import os
+import signal
+import sys
+import traceback
+from pathlib import Path
+
+from frostline.errors import UserError
+from frostline.live.desk import Desk
+from frostline.live.folder import LiveFolder
+from frostline.live.journal import Journal, home_of, open_journal
+from frostline.live.keeper import Keeper
+from frostline.mote.mote import Mote
+from frostline.testbed.processes.fleet import Fleet
+from frostline.testbed.processes.pace import Pace
+
+
+def main() -> None:
+    run, pace = Path(sys.argv[1]), sys.argv[2]
+    with open_journal(run) as journal:
+        try:
+            _keep(run, journal, pace)
+        except Exception as error:
+            if not isinstance(error, UserError):
+                traceback.print_exc()
+            saved = journal.checkpoint()
+            saved.failure = str(error).partition("\n")[0] or repr(error)
+            journal.save(saved)
+            sys.exit(1)
+
+
+def _keep(run: Path, journal: Journal, asked: str) -> None:
+    saved = journal.checkpoint()
+    saved.process, saved.failure = os.getpid(), ""
+    if asked not in ("same", "none"):
+        saved.hour_seconds = float(asked)
+    journal.save(saved)
+    folder, pace = LiveFolder(run, saved), Pace(None, saved.hour_seconds)
+    with Fleet(folder.season.basin, run / "flash", pace.top_rate, None) as fleet:
+        keeper = Keeper(fleet, folder, journal, saved)
+        for number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP:
+            signal.signal(number, lambda *_: keeper.stop())
+        keeper.boot(Mote)
+        if asked != "none":
+            with Desk(home_of(run)) as desk:
+                keeper.keep(pace, desk)
+        keeper.finish()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,185 @@
+"""Keeps a mesh running, in legs of at most a survey minute.
+
+Between two legs the clock is held. Then faults end, one order is carried out, and a checkpoint is saved that
+names the next leg's end, the horizon. So however the keeper dies, the next one knows a time that no mote has
+passed, and goes on from there. To the motes, and in faults.csv, the gap is a crash of them all.
+
+Readings are submitted while the clock runs.
+"""
+
+import random
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+from frostline.drone.flight import Drone
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.live import orders
+from frostline.live.desk import Answer, Desk
+from frostline.live.folder import LiveFolder
+from frostline.live.journal import Checkpoint, Journal
+from frostline.live.weather import Weather
+from frostline.testbed import sheets
+from frostline.testbed.figures import rows_of
+from frostline.testbed.meter import Meter, Tally
+from frostline.testbed.processes import wire
+from frostline.testbed.processes.caller import Caller
+from frostline.testbed.processes.child import MoteKilled
+from frostline.testbed.processes.fleet import Fleet
+from frostline.testbed.processes.mote_process import MoteFactory
+from frostline.testbed.processes.pace import Pace
+from frostline.testbed.processes.stage import LOOK_S, Stage
+from frostline.testbed.season import Offer
+
+_LEG_WALL_S = 0.5  # at most, at the quickest pace; an order waits for a leg's end
+
+
+class Keeper(Stage):
+    def __init__(self, fleet: Fleet, folder: LiveFolder, journal: Journal, saved: Checkpoint) -> None:
+        caller = Caller(fleet.client_link, fleet.board, fleet.addresses, self._noticed)
+        super().__init__(fleet, folder, _meter_at(saved, folder, journal), caller, saved.seed)
+        self._stopping = False
+        self.lag.worst_s = saved.lag_s
+        self._live_folder, self._journal, self._saved = folder, journal, saved
+        self._weather = Weather(fleet, self._faults, folder, saved, self._save)
+        self._drone = Drone(folder.survey, random.SystemRandom())
+        self._drone.roster = saved.roster
+        self._unsaved: list[tuple[int, Tally]] = []
+        self._killed: deque[int] = deque()
+
+    def boot(self, factory: MoteFactory) -> None:
+        fleet, survey = self._fleet, self._live_folder.survey
+        if self._saved.horizon_s:
+            fleet.prepare(survey, factory, fleet.relay_of)
+            self._weather.resume(max(self._saved.now_s, self._journal.last_word_s()))
+        else:
+            fleet.start(survey, factory)
+        self._settle()
+        self._save()
+
+    def keep(self, pace: Pace, desk: Desk) -> None:
+        """Until `stop`."""
+        leg_s = min(LOOK_S, _LEG_WALL_S * pace.top_rate)
+        while not self._stopping:
+            horizon_s = min(self.now_s() + leg_s, self._hour_ends_s(), self._weather.next_end_s())
+            self._save(horizon_s)
+            while not self._step(horizon_s, pace):
+                while desk.submissions:
+                    submit, answer = desk.submissions.popleft()
+                    _trying(answer, partial(self._submit, submit, answer))
+            self._between_legs()
+            # One at an instant, because the run's files do not tell the order of things within one.
+            if desk.orders:
+                order, answer = desk.orders.popleft()
+                _trying(answer, partial(self._carry_out, order, answer))
+
+    def stop(self) -> None:
+        self._stopping = True
+
+    def finish(self) -> None:
+        self._settle()
+        self._read_meters()
+        self._save()
+        self._finish(self._journal.ledger(), "live", hour_seconds=self._saved.hour_seconds)
+        self._saved.process = None
+        self._journal.save(self._saved)
+
+    def _hour_ends_s(self) -> float:
+        return (self._meter.hour + 1.0) * HOUR_S
+
+    def _between_legs(self) -> None:
+        self._look()
+        if self.now_s() == self._hour_ends_s():
+            self._close_hour()
+        self._weather.end_due()
+        while self._killed:
+            self._weather.reboot(self._killed.popleft())
+
+    def _save(self, horizon_s: float = 0.0) -> None:
+        """The clock is held."""
+        saved, board = self._saved, self._board
+        saved.now_s = self.now_s()
+        saved.horizon_s = max(saved.horizon_s, horizon_s)
+        saved.motes_up = sum(map(board.is_up, self._fleet.addresses))
+        saved.dead, saved.roster, saved.lag_s = self._faults.dead, self._drone.roster, self.lag.worst_s
+        saved.skews_s = {mote: skew_s for mote, skew_s in enumerate(board.skew_s) if skew_s}
+        self._live_folder.sync(saved.sizes)
+        self._journal.save(saved, self._unsaved)
+        self._unsaved.clear()
+
+    def _count(self, tally: Tally) -> None:
+        super()._count(tally)
+        if any(tally.tx_bytes) or any(tally.rx_bytes):
+            self._unsaved.append((self._meter.hour, tally))
+
+    def _watch(self) -> None:
+        """A mote that is killed from outside has crashed, and boots again."""
+        try:
+            super()._watch()
+        except MoteKilled as killed:
+            self._board.switch_off(killed.mote)
+            self._killed.append(killed.mote)
+            self._watch()
+
+    def _carry_out(self, order: orders.Order, answer: Answer) -> None:
+        self._settle()
+        result: object = None
+        match order:
+            case orders.Inject(keys, for_hours):
+                result = self._weather.inject(keys, for_hours)
+            case orders.Snapshot():
+                result = self._weather.take_snapshot()
+            case orders.Stop():
+                self.stop()
+        self._save()
+        answer.set_result(result)
+
+    def _submit(self, submit: orders.Submit, answer: Answer) -> None:
+        mote = sheets.mote_id(submit.mote, len(self._fleet.addresses), "")
+        if len(submit.payload) != PAYLOAD_BYTES:
+            raise UserError(f"the payload has {len(submit.payload)} bytes; a reading holds {PAYLOAD_BYTES}")
+        number = self._journal.offering(Offer(self.now_s(), mote, submit.payload))
+        answered = partial(self._answered, number, answer)
+        if self._board.is_up(mote):
+            self._caller.call(mote, wire.OFFER, submit.payload, answered)
+        else:
+            why = b"it is destroyed" if mote in self._faults.dead else b"it is down or frozen"
+            answered(wire.Reply(self.now_s(), False, why))
+
+    def _answered(self, number: int, answer: Answer, reply: wire.Reply | None) -> None:
+        if reply is None:
+            answer.set_result(orders.Receipt())
+        elif reply.granted:
+            self._journal.answered(number, reply.at_s, "accepted", reply.body.decode())
+            answer.set_result(orders.Receipt(reading=reply.body.decode()))
+        else:
+            self._journal.answered(number, reply.at_s, "refused")
+            answer.set_result(orders.Receipt(refusal=reply.body.decode()))
+
+    def _noticed(self, packed: bytes) -> None:
+        _, at_s, notice = wire.unpack_notice(packed)
+        self._journal.noticed(notice, at_s)
+
+
+def _trying(answer: Answer, action: Callable[[], None]) -> None:
+    try:
+        action()
+    except UserError as error:
+        answer.set_exception(error)
+
+
+def _meter_at(saved: Checkpoint, folder: LiveFolder, journal: Journal) -> Meter:
+    """The last whole hour is counted again, for the 60 minutes that straddle it and the open one."""
+    hour, batteries_j = int(saved.now_s // HOUR_S), list(folder.season.basin.batteries_j)
+    for row in rows_of(folder.path / "radio.csv"):
+        if int(row["hour"]) < hour - 1:
+            batteries_j[int(row["mote"])] -= float(row["energy_mj"]) / 1_000
+    meter = Meter(batteries_j)
+    meter.hour = hour - 1
+    for tally in journal.tallies(hour - 1):
+        meter.tally.add(tally)
+    meter.close_hour(lambda _mote: 0)
+    for tally in journal.tallies(hour):
+        meter.tally.add(tally)
+    return meter

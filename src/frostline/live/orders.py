@@ -1,0 +1,87 @@
+"""What a client asks of the keeper, and how: a line of JSON each way on a Unix socket.
+
+The socket is in a folder that only its owner can enter, which is all the access control there is. Questions
+do not come this way: a client answers them from the journal, so they can be asked of a mesh that is down.
+"""
+
+import os
+import socket
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from frostline.errors import UserError
+
+LONGEST_LINE_BYTES = 16 << 20
+
+
+class Submit(Struct, tag=True):
+    mote: int
+    payload: bytes
+
+
+class Inject(Struct, tag=True):
+    keys: dict[str, Any]  # a scenario's [[fault]] table, without its times
+    for_hours: float | None
+
+
+class Snapshot(Struct, tag=True):
+    pass
+
+
+class Stop(Struct, tag=True):
+    pass
+
+
+Order = Submit | Inject | Snapshot | Stop
+
+
+class Receipt(Struct):
+    """The answer to a `Submit`: a reading's id, or else why there is none."""
+
+    reading: str = ""
+    refusal: str = ""
+
+
+class Response(Struct):
+    result: Any = None
+    error: str = ""
+
+
+@contextmanager
+def socket_address(home: Path) -> Iterator[str]:
+    """By way of a descriptor, since a socket's path may have only 107 bytes."""
+    descriptor = os.open(home, os.O_PATH)
+    try:
+        yield f"/proc/self/fd/{descriptor}/socket"
+    finally:
+        os.close(descriptor)
+
+
+def connect(home: Path) -> socket.socket | None:
+    """None if no keeper is listening."""
+    link = socket.socket(socket.AF_UNIX)
+    try:
+        with socket_address(home) as address:
+            link.connect(address)
+    except (FileNotFoundError, ConnectionError):
+        link.close()
+        return None
+    return link
+
+
+def send(link: socket.socket, order: Order) -> Any:
+    """Raises `ConnectionError` if the keeper goes before it answers."""
+    link.sendall(msgspec.json.encode(order) + b"\n")
+    with link.makefile("rb") as lines:
+        line = lines.readline()
+    if not line.endswith(b"\n"):
+        raise ConnectionResetError
+    response = msgspec.json.decode(line, type=Response)
+    if response.error:
+        raise UserError(response.error)
+    return response.result

@@ -1,0 +1,127 @@
+"""The faults of a live mesh: those that an operator injects, and those that outlast a keeper.
+
+A fault is in the checkpoint before it strikes. Resuming strikes again with each that is still there, which is
+harmless, because its motes have not run since. The clock is held during every call.
+"""
+
+import math
+import shutil
+from bisect import bisect_right
+from collections.abc import Callable, Iterable
+from dataclasses import replace
+from typing import Any
+
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S
+from frostline.live.folder import LiveFolder
+from frostline.live.journal import Checkpoint
+from frostline.live.status import Injected, injected
+from frostline.testbed.processes.faults import Faults
+from frostline.testbed.processes.flash_file import put_image
+from frostline.testbed.processes.fleet import Fleet
+from frostline.testbed.resolve import lone_fault
+from frostline.testbed.scenario import KEYS_OF_KIND
+from frostline.testbed.season import Fault, FaultKind
+
+_LONGEST_HOURS = 1e6
+
+
+class Weather:
+    def __init__(
+        self, fleet: Fleet, faults: Faults, folder: LiveFolder, saved: Checkpoint, save: Callable[[], None]
+    ) -> None:
+        self._fleet, self._board, self._faults = fleet, fleet.board, faults
+        self._folder, self._saved, self._save = folder, saved, save
+
+    def resume(self, stopped_s: float) -> None:
+        """Go through the past with no mote running, up to the horizon. Then boot those that nothing holds."""
+        saved, faults, motes = self._saved, self._faults, self._fleet.addresses
+        faults.destroy(saved.dead)
+        for mote, skew_s in saved.skews_s.items():
+            self._board.skew_s[mote] = skew_s
+        for fault in saved.in_force:
+            self._set_clock(fault.at_s)
+            faults.begin(fault)
+        self._set_clock(stopped_s)
+        # A battery may have run out since the checkpoint, or somebody may have taken a file.
+        lost = [mote for mote in motes if mote not in faults.dead and not self._fleet.flash_of(mote).exists()]
+        if lost:
+            faults.begin(self._fault("destroy", lost, None))
+        outage = self._fault("crash", (mote for mote in motes if mote not in faults.dead), saved.horizon_s)
+        faults.begin(outage)
+        saved.in_force = [*(fault for fault in saved.in_force if fault.until_s is not None), outage]
+        self._set_clock(saved.horizon_s)
+        self.end_due()
+
+    def inject(self, keys: dict[str, Any], for_hours: float | None) -> Injected:
+        now_s, kind = self._board.now_s(), keys.get("kind")
+        table = keys | {"at": now_s / HOUR_S}
+        lasts = any(kind == one and "until" in needed for one, needed in KEYS_OF_KIND.items())
+        if lasts:
+            if for_hours is None or not 0 <= for_hours <= _LONGEST_HOURS:
+                raise UserError(f"say how long the {kind} lasts: give --for with 0 or more survey hours")
+            table["until"] = table["at"] + for_hours
+        if kind == "rollback":
+            table.setdefault("to", table["at"])
+        fault = lone_fault(table, self._folder.season, self._saved.faults, self._faults.dead)
+        if for_hours is not None and not lasts:
+            raise UserError(f"a fault of kind {kind} has no end; remove --for")
+        if not fault.motes:
+            raise UserError("that selects no living mote; widen the selection")
+        fault = replace(fault, at_s=now_s, until_s=None if for_hours is None else now_s + for_hours * HOUR_S)
+        if kind == "rollback":
+            fault = self._with_snapshots(fault)
+        self._saved.faults += 1
+        self._strike(fault)
+        return injected(fault)
+
+    def reboot(self, mote: int) -> None:
+        if mote not in self._faults.dead:
+            self._strike(self._fault("crash", [mote], self._board.now_s()))
+
+    def next_end_s(self) -> float:
+        return min((one.until_s for one in self._saved.in_force if one.until_s is not None), default=math.inf)
+
+    def end_due(self) -> None:
+        for fault in list(self._saved.in_force):
+            if fault.until_s is not None and fault.until_s <= self._board.now_s():
+                self._faults.end(fault)
+                self._saved.in_force.remove(fault)
+
+    def take_snapshot(self) -> float:
+        """Keep every mote's flash, for rollbacks to this hour."""
+        folder = self._folder.snapshot(len(self._saved.snapshots_s))
+        try:
+            shutil.copytree(self._folder.path / "flash", folder, dirs_exist_ok=True)
+        except OSError as error:
+            shutil.rmtree(folder, ignore_errors=True)
+            raise UserError(f"cannot write {folder}; make room for a copy of all the flash") from error
+        self._saved.snapshots_s.append(self._board.now_s())
+        return self._board.now_s() / HOUR_S
+
+    def _with_snapshots(self, rollback: Fault) -> Fault:
+        # `to` may be a snapshot's hour as it was printed, so rounded down.
+        number = bisect_right(self._saved.snapshots_s, rollback.to_s + HOUR_S / 1_000) - 1
+        if number < 0:
+            raise UserError(
+                "no snapshot is that old; take one with `frostline snapshot`, and roll back later"
+            )
+        for mote in rollback.motes:
+            image = (self._folder.snapshot(number) / self._fleet.flash_of(mote).name).read_bytes()
+            put_image(self._faults.snapshot_of(mote, rollback), image)
+        return replace(rollback, to_s=self._saved.snapshots_s[number])
+
+    def _strike(self, fault: Fault) -> None:
+        self._saved.in_force.append(fault)
+        self._save()
+        self._faults.begin(fault)
+        if fault.until_s is None:
+            self._saved.in_force.remove(fault)
+        self.end_due()
+
+    def _fault(self, kind: FaultKind, motes: Iterable[int], until_s: float | None) -> Fault:
+        self._saved.faults += 1
+        return Fault(self._saved.faults - 1, kind, self._board.now_s(), tuple(motes), until_s)
+
+    def _set_clock(self, now_s: float) -> None:
+        self._board.run_from(now_s, now_s, 1.0)
