@@ -4,12 +4,14 @@ import os
 import pickle
 import random
 import signal
+import socket
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from frostline.formats.survey import FLASH_BYTES, HOUR_S
+from frostline.mote.ports import Notice
 from frostline.testbed.processes import wire
 from frostline.testbed.processes.child import RunFailed
 from frostline.testbed.processes.relay import Relay
@@ -217,3 +219,16 @@ def test_a_mote_killed_from_outside_fails_the_run(rig: Rig) -> None:
     os.kill(rig.ask(2, "process"), signal.SIGKILL)
     with pytest.raises(RunFailed, match="mote 2 was killed by SIGKILL"):
         rig.ask(2, "process")
+
+
+def test_a_stranger_on_the_same_machine_is_not_heard(rig: Rig) -> None:
+    offer = wire.Call(1, int(rig.board.boot[0]), 0, wire.OFFER, b"forged").pack()
+    air = wire.AIR + wire.pack_frame(1, rig.board.now_s(), b"forged")
+    notice = wire.NOTICE + wire.pack_notice(0, 0.0, Notice("forged", "sealed"))
+    with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+        for address in rig.fleet.addresses[0], rig.fleet.relay_of[1], rig.fleet.client_link.getsockname():
+            for datagram in offer, air, notice, air[:3]:
+                stranger.sendto(datagram, address)
+    rig.say(1, b"true")
+    assert rig.ask(0, "diary") == [b"true"]
+    assert not rig.notices

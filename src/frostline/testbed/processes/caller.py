@@ -39,6 +39,7 @@ class Caller:
         noticed: Callable[[bytes], None],
     ) -> None:
         self._link, self._board, self._addresses, self._noticed = link, board, addresses, noticed
+        self._friends = frozenset(addresses.values())
         self._poll = select.poll()
         self._poll.register(link, select.POLLIN)
         self._calls = 0
@@ -119,6 +120,8 @@ class Caller:
                 datagram, source = self._link.recvfrom(wire.DATAGRAM_BYTES, socket.MSG_DONTWAIT)
             except BlockingIOError:
                 return
+            if source not in self._friends:
+                continue
             if datagram[:1] == wire.NOTICE:
                 self._noticed(datagram[1:])
                 self._link.sendto(wire.RECEIPT + datagram[1:], source)

@@ -73,15 +73,17 @@ class Fleet(ExitStack):
         self._nursery = self.spawn("nursery", [link.fileno() for link in own.values()])
         self._relays = [self.spawn("relay", [link.fileno()]) for link in self._relay_links]
         links = [[link for link in links if link[0] in own] for links in self._basin.links]
+        client = self.client_link.getsockname()
+        hubs = frozenset([client, *self.relay_of.values(), *frames_to.values()])
         for relay, link in zip(self._relays, self._relay_links, strict=True):
-            relay.ask(Relay, board, link.fileno(), links, self.addresses)
+            relay.ask(Relay, board, link.fileno(), links, self.addresses, hubs)
         berths = {
             mote: Berth(
-                survey.rom(mote), survey.protocol, link.fileno(), self.flash_of(mote), frames_to[mote]
+                survey.rom(mote), survey.protocol, link.fileno(), self.flash_of(mote), frames_to[mote], hubs
             )
             for mote, link in own.items()
         }
-        self._nursery.ask(Nursery, board, berths, self.client_link.getsockname(), factory)
+        self._nursery.ask(Nursery, board, berths, client, factory)
 
     def wake(self, motes: Collection[int]) -> None:
         """Thaw those that are frozen, and boot the others."""

@@ -33,6 +33,7 @@ class Berth(NamedTuple):
     socket: int
     flash: Path
     relay: Address
+    friends: frozenset[Address]  # all that it listens to
 
 
 class MoteProcess:
@@ -40,7 +41,7 @@ class MoteProcess:
         self, board: Board, berth: Berth, link: socket.socket, sensors: Address, factory: MoteFactory
     ) -> None:
         self._board, self._link, self._relay, self._sensors = board, link, berth.relay, sensors
-        self._mote = berth.rom.mote
+        self._mote, self._friends = berth.rom.mote, berth.friends
         self._boot = board.boot[self._mote]
         self._booted_s = self._now_s = board.now_s()
         self._offers: dict[int, Reply] = {}  # by call, so that a repeated call is not a second reading
@@ -75,6 +76,8 @@ class MoteProcess:
             board.late_s[mote] = late_s
 
     def _take(self, datagram: bytes, client: Address) -> None:
+        if client not in self._friends:
+            return
         kind = datagram[:1]
         if kind == wire.AIR:
             clock_s = self._clock_s()

@@ -27,11 +27,13 @@ _HELD_POLL_WALL_S = 0.002
 
 
 class Relay:
-    def __init__(self, board: int, link: int, links: Links, addresses: Mapping[int, Address]) -> None:
+    def __init__(
+        self, board: int, link: int, links: Links, addresses: Mapping[int, Address], hubs: frozenset[Address]
+    ) -> None:
         self._board = Board(board)
         self._link = socket.socket(fileno=link)
         self._air = Air(links, random.Random())
-        self._addresses = addresses
+        self._addresses, self._friends = addresses, hubs.union(addresses.values())
         self._motes = len(links)
         self._tally = Tally(self._motes)
         self._waiting: defaultdict[int, list[bytes]] = defaultdict(list)
@@ -82,10 +84,10 @@ class Relay:
     def _receive(self) -> None:
         for _ in range(_MOST_DATAGRAMS_A_TURN):
             try:
-                datagram = self._link.recv(wire.DATAGRAM_BYTES, socket.MSG_DONTWAIT)
+                datagram, source = self._link.recvfrom(wire.DATAGRAM_BYTES, socket.MSG_DONTWAIT)
             except BlockingIOError:
                 return
-            if datagram[:1] != wire.AIR:
+            if datagram[:1] != wire.AIR or source not in self._friends:
                 continue
             for sender, sent_s, frame in wire.frames_in(datagram):
                 self._board.sent_s[sender] = 0

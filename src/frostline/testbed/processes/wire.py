@@ -7,6 +7,9 @@ NOTICE   a reading's final state, repeated until the sensor's client sends it ba
 
 Any datagram may be lost. A call is repeated until it is answered, so it is numbered, and names the boot
 that it is meant for: a mote that has rebooted no longer knows which calls it has served.
+
+Any user of the machine can reach these ports, but none can send from one of them. So each process ignores
+what comes from an address that is not of its own fleet.
 """
 
 import socket
