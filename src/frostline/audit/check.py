@@ -1,5 +1,6 @@
 """Holding a run's record against every promise (docs/checking.md)."""
 
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from frostline.audit.finding import Finding
@@ -13,7 +14,7 @@ from frostline.audit.promises.quorum import Quorum
 from frostline.audit.promises.saved import Saved
 from frostline.audit.promises.sealing import Sealing
 from frostline.audit.promises.unpoisoned import Unpoisoned
-from frostline.audit.record import read_record
+from frostline.audit.record import Flight, read_record
 
 _CHECKERS = (Saved, Quorum, Kept, Exact, Unpoisoned, Budgets, Sealing, CatchingUp)
 
@@ -21,11 +22,25 @@ _CHECKERS = (Saved, Quorum, Kept, Exact, Unpoisoned, Budgets, Sealing, CatchingU
 def check_run(path: Path, jobs: int = 1) -> dict[str, Finding]:
     """A finding for each promise, by its number. The same folder always gives the same findings."""
     history = History(read_record(path))
+    return check_history(history, history.record.flights, jobs)
+
+
+def check_history(
+    history: History,
+    flights: Iterable[Flight],
+    jobs: int,
+    on_haul: Callable[[Haul], None] = lambda _: None,
+    say: Callable[[str], None] = lambda _: None,
+) -> dict[str, Finding]:
+    """Only the answers of `flights` are opened, and `on_haul` is shown each lot."""
     checkers = [checker(history, jobs) for checker in _CHECKERS]
-    for flight in history.record.flights:
+    for flight in flights:
+        say(f"flight {flight.number}: decoding its answers")
         haul = Haul(history, flight)
+        on_haul(haul)
         # `Exact` goes last, since it judges the decodes of all the others too.
         for checker in sorted(checkers, key=lambda checker: isinstance(checker, Exact)):
+            say(f'flight {flight.number}: checking "{checker.title}"')
             checker.examine(haul)
     for checker in checkers:
         checker.conclude()

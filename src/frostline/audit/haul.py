@@ -37,17 +37,25 @@ class Batch(NamedTuple):
 
     def needed(self, places: Motes, pool: int) -> int:
         """How many motes give full rank when taken by `places`, or more than `pool` if those never do."""
+        gains = self.gains(places)
+        return (min(gains[-1], pool) if len(gains) == self.vectors.shape[1] else pool) + 1
+
+    def gains(self, places: Motes) -> list[int]:
+        """When motes are taken by `places`, the place at which each unit of rank is gained."""
         row_places = places[self.holders]
         order = np.argsort(row_places)
         width = self.vectors.shape[1]
         basis, rows = Basis(width), self.vectors.take(order, axis=0).tobytes()
+        innovative: list[int] = []
         for first in range(0, len(order), _ROWS_AT_A_TIME):
             some = rows[first * width : (first + _ROWS_AT_A_TIME) * width]
             if basis.lacks(some):
-                for row, start in enumerate(range(0, len(some), width), first):
-                    if basis.absorb(some[start : start + width]) and basis.rank == width:
-                        return min(int(row_places[order[row]]), pool) + 1
-        return pool + 1
+                starts = enumerate(range(0, len(some), width), first)
+                innovative += [row for row, start in starts if basis.absorb(some[start : start + width])]
+                if basis.rank == width:
+                    break
+        gains: list[int] = row_places[order[innovative]].tolist()
+        return gains
 
 
 class Debt(NamedTuple):

@@ -8,7 +8,7 @@ from frostline.audit.history import History
 from frostline.audit.record import Motes
 from frostline.formats.survey import FRAMES_PER_HOUR
 
-_BINDING_FRAMES = 0.9 * FRAMES_PER_HOUR  # a mote's limiter has to stop somewhat short of the budget
+BINDING_FRAMES = 0.9 * FRAMES_PER_HOUR  # a mote's limiter has to stop somewhat short of the budget
 _MOST_NECK_SHARE = 0.1  # of the motes: any more at their budget is a protocol that is too loud, not a neck
 _MOST_KNOTS = 50
 
@@ -16,6 +16,7 @@ _MOST_KNOTS = 50
 class Neck(NamedTuple):
     hour: int
     description: str
+    place_m: list[float]
 
 
 def binding_necks(history: History) -> list[Neck]:
@@ -23,7 +24,7 @@ def binding_necks(history: History) -> list[Neck]:
     record = history.record
     binding = defaultdict(list)
     for row in record.radio:
-        if row.peak_frames >= _BINDING_FRAMES:
+        if row.peak_frames >= BINDING_FRAMES:
             binding[row.hour].append(row.mote)
     necks = []
     for hour, motes in sorted(binding.items()):
@@ -35,9 +36,8 @@ def binding_necks(history: History) -> list[Neck]:
             is_narrow = len(knot) <= _MOST_NECK_SHARE * len(joined)
             if is_narrow and len(sides) == 2 and 6 * len(sides[1]) > record.survey.quorum:
                 between = f"between {len(sides[0]):,} and {len(sides[1]):,} motes"
-                necks.append(
-                    Neck(hour, f"the frame budget binds at a neck, {_describe(history, knot)}, {between}")
-                )
+                description = f"the frame budget binds at a neck, {_describe(history, knot)}, {between}"
+                necks.append(Neck(hour, description, record.positions_m[knot].mean(axis=0).tolist()))
     return necks
 
 

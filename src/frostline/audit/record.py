@@ -5,7 +5,7 @@ import json
 import math
 from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -59,6 +59,7 @@ class RadioHour(NamedTuple):
     tx_bytes: int
     peak_frames: int
     flash_bytes: int
+    energy_mj: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -88,6 +89,14 @@ def read_record(path: Path) -> Record:
     except (ValueError, KeyError, TypeError) as error:
         raise UserError(f"{path / 'run.json'} is damaged ({error!r}); run the scenario again") from error
     return _Reader(path, survey.deployed).record(survey, hours, lag_hours)
+
+
+def read_unfinished(path: Path) -> Record:
+    """A run with no run.json and so no ledger, up to the last thing that it recorded."""
+    survey = read_survey(path / "survey.toml")
+    record = _Reader(path, survey.deployed).record(survey, 0, 0)
+    times = [row.hour + 1.0 for row in record.radio] + [one.at for one in record.faults]
+    return replace(record, hours=max([0.0, *times, *(one.at for one in record.flights)]))
 
 
 class _Reader:
@@ -148,8 +157,9 @@ class _Reader:
         )
 
     def _radio_hour(self, row: dict[str, str]) -> RadioHour:
-        counts = (int(row[column]) for column in RadioHour._fields[2:])
-        return RadioHour(int(row["hour"]), self._mote(row["mote"]), *counts)
+        sent = int(row["tx_frames"]), int(row["tx_bytes"]), int(row["peak_frames"])
+        used = int(row["flash_bytes"]), float(row["energy_mj"])
+        return RadioHour(int(row["hour"]), self._mote(row["mote"]), *sent, *used)
 
     def _flight(self, row: dict[str, str]) -> Flight:
         number = int(row["flight"])

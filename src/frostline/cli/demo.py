@@ -24,6 +24,7 @@ def demo(out: Path | None, hour_seconds: float | None) -> None:
     Exits 1 unless every sealed reading comes back exact.
     """
     from frostline.mote.protocols import DEFAULT_PROTOCOL
+    from frostline.report.run_report import RunReport
     from frostline.testbed.recovery import recover
     from frostline.testbed.resolve import load_season
 
@@ -48,6 +49,7 @@ def demo(out: Path | None, hour_seconds: float | None) -> None:
     }
     for source, (exact, sealed) in recoveries.items():
         click.echo(f"{exact} of {sealed} sealed readings came back exact from {source}.")
+    click.echo(f"\nSee what happened, hour by hour: open {RunReport(out).write().resolve().as_uri()}")
     if not all(0 < exact == sealed for exact, sealed in recoveries.values()):
         click.echo("frostline: the demo failed: sealed readings are missing, or none sealed", err=True)
         sys.exit(1)

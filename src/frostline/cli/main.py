@@ -11,7 +11,9 @@ from frostline.cli.down import down
 from frostline.cli.export import export
 from frostline.cli.fault import fault
 from frostline.cli.inspect import inspect
+from frostline.cli.plan import plan
 from frostline.cli.reading import reading
+from frostline.cli.report import report
 from frostline.cli.run import run
 from frostline.cli.sim import sim
 from frostline.cli.snapshot import snapshot
@@ -34,6 +36,8 @@ frostline.add_command(decode)
 frostline.add_command(inspect)
 frostline.add_command(demo)
 frostline.add_command(export)
+frostline.add_command(plan)
+frostline.add_command(report)
 frostline.add_command(run)
 frostline.add_command(sim)
 frostline.add_command(torture)

@@ -67,6 +67,21 @@ def progress_bar(name: str, hours: float) -> Iterator[Callable[[float], None]]:
         yield lambda hour: progress.update(task, completed=hour)
 
 
+@contextmanager
+def status_line() -> Iterator[Callable[[str], None]]:
+    """Yields a function that takes what is being done now. Off a terminal it shows nothing."""
+    from rich.console import Console
+    from rich.progress import Progress, TextColumn
+
+    console = Console(stderr=True)
+    column = TextColumn("{task.description}…", markup=False)
+    # Drawn only when told, since workers are forked meanwhile and a thread could leave them a held lock.
+    quiet = not console.is_terminal
+    with Progress(column, console=console, transient=True, auto_refresh=False, disable=quiet) as progress:
+        task = progress.add_task("")
+        yield lambda doing: progress.update(task, description=doing, refresh=True)
+
+
 def print_summary(run: Path) -> None:
     from frostline.testbed.figures import figures_of
 

@@ -4,7 +4,7 @@ import csv
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
 from statistics import fmean
 
@@ -24,6 +24,9 @@ class Figures:
     most_flash_bytes: int
     mean_mj: float
     busiest_mj: float  # average each mote over its hours, then take the mean of the highest 1%
+
+    def for_json(self) -> dict[str, float | None]:
+        return {name: None if math.isnan(figure) else figure for name, figure in asdict(self).items()}
 
     def lines(self) -> list[str]:
         pending = self.accepted - self.sealed - self.expired

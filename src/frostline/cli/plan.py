@@ -1,0 +1,121 @@
+"""`frostline plan`: what a survey will cost, before the first mote is placed."""
+
+import json
+import math
+import sys
+from itertools import count
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from frostline.cli.check import jobs_option
+from frostline.cli.running import status_line
+from frostline.formats.survey import MOST_MOTES
+
+if TYPE_CHECKING:
+    from frostline.plan.survey_plan import Plan
+
+OVER_BUDGET = 1
+_EXTRA_SHARE = 0.01
+_MOST_EXTRA_BY_DEFAULT = 50
+
+
+class _Number(click.FloatRange):
+    """Without nan, which click lets through any range."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        if math.isnan(number := super().convert(value, param, ctx)):
+            self.fail(f"{value} is not a number.", param, ctx)
+        return number
+
+
+_COUNT, _POSITIVE = click.IntRange(1, MOST_MOTES), _Number(0, 1e9, min_open=True)
+
+
+@click.command()
+@click.argument("site", type=Path)
+@click.option("--motes", type=_COUNT, metavar="N", help="How many to scatter inside an outline.")
+@click.option("-k", "--readings-per-hour", type=_COUNT, metavar="K", help="What the survey is sized for.")
+@click.option("--range-m", type=_POSITIVE, metavar="M", help="How far a radio reaches.")
+@click.option(
+    "--neighbours", type=_Number(1, 1e3), metavar="D", help="Or how many it reaches; 10 by default."
+)
+@click.option(
+    "--loss", type=_Number(0, 1), metavar="P", help="The chance of missing a frame; 0.1 by default."
+)
+@click.option("--links", type=Path, metavar="CSV", help="Or a layout's measured links: src,dst,delivery.")
+@click.option("--battery-j", type=_POSITIVE, metavar="J", help="Every mote's battery; 20,000 by default.")
+@click.option("--seed", type=int, help="Decides the scatter and the traffic; 1 by default.")
+@click.option("--extra", type=click.IntRange(min=0), metavar="N", help="Motes to advise on; 1% by default.")
+@click.option(
+    "--hours", type=click.IntRange(min=2), default=8, metavar="H", help="To simulate; 8 by default."
+)
+@click.option("--out", type=Path, metavar="DIR", help="A new folder. By default, runs/plan-N.")
+@click.option("--json", "as_json", is_flag=True, help="Print the plan as JSON instead.")
+@jobs_option
+def plan(
+    site: Path, extra: int | None, hours: int, out: Path | None, as_json: bool, jobs: int | None, **given: Any
+) -> None:
+    """Say whether the budgets hold, where the necks are, how long batteries last and where to add motes.
+
+    SITE is an outline (.geojson), a layout (.csv of id,x,y) or a scenario (.toml). It is simulated as given
+    and with the advised motes. Exits 1 unless every budget holds as given.
+
+    For example: frostline plan scenarios/long-tongue.geojson --motes 600 -k 160
+    """
+    from frostline.audit.workers import cores
+    from frostline.plan.papers import summary, write_papers
+    from frostline.plan.proposal import Options, read_proposal
+    from frostline.plan.survey_plan import Plan
+
+    out = out or next(path for number in count(1) if not (path := Path(f"runs/plan-{number}")).exists())
+    proposal = read_proposal(site, Options(**given))
+    if extra is None:
+        extra = min(math.ceil(_EXTRA_SHARE * len(proposal.site.basin)), _MOST_EXTRA_BY_DEFAULT)
+    with status_line() as say:
+        made = Plan(proposal, out, extra, hours, jobs or cores(), say)
+    write_papers(made)
+    if as_json:
+        click.echo(json.dumps(summary(made), indent=2))
+    else:
+        _print_plan(made)
+    if not made.trials[0].holds:
+        sys.exit(OVER_BUDGET)
+
+
+def _print_plan(made: "Plan") -> None:
+    from rich import box
+    from rich.console import Console
+    from rich.table import Table
+
+    from frostline.report.page import span
+
+    season, site, trials = made.proposal.season, made.proposal.site, made.trials
+    click.echo(
+        f"{season.name}: {len(site.basin):,} motes, k = {season.readings_per_hour:,},"
+        f" range {site.range_m:,.0f} m, {made.hours} calm hours simulated"
+    )
+    heads = ["as given", f"with {len(made.extra_m)} more"][: len(trials)]
+    table = Table("", *heads, box=box.SIMPLE_HEAD)
+    for budgets in zip(*(trial.budgets for trial in trials), strict=True):
+        cells = (f"[{'green' if one.holds else 'bold red'}]{one.verdict}[/]: {one.detail}" for one in budgets)
+        table.add_row(budgets[0].name, *cells)
+    figures, lives = [trial.figures for trial in trials], filter(None, (one.energy.lives() for one in trials))
+    table.add_row(
+        "Energy", *(f"mean {one.mean_mj:.0f} mJ, busiest 1% {one.busiest_mj:.0f}" for one in figures)
+    )
+    table.add_row(
+        "Batteries", *(f"first {span(one.first_hours)}, half {span(one.half_hours)}" for one in lives)
+    )
+    Console(width=None if sys.stdout.isatty() else 160).print(table)
+    for budget in trials[0].budgets:
+        if not budget.holds:
+            click.echo(f"for {budget.name.lower()}: {budget.mend}")
+    for number, neck in enumerate(made.necks, 1):
+        loads = " → ".join(f"{load.energy_mj:,.0f}" for load in made.loads(neck.motes))
+        x_m, y_m = neck.place_m
+        click.echo(f"neck {number} at ({x_m:.0f}, {y_m:.0f}): up to {loads} mJ an hour; {neck.stake}")
+    if not made.necks:
+        click.echo("no necks")
+    click.echo(f"{made.advice()}\nmap: {made.out / 'plan.html'}")

@@ -1,0 +1,62 @@
+"""Necks: places whose load the sketch cannot share out, with what hangs on each."""
+
+from typing import NamedTuple
+
+import numpy as np
+from scipy.sparse import block_array, csr_array, diags_array
+from scipy.sparse.csgraph import maximum_flow
+
+from frostline.audit.record import Mask
+from frostline.audit.shapes import distances_m
+from frostline.plan.site import Site
+from frostline.plan.strain import strain_of
+from frostline.report.page import counted
+
+_MOST_NECKS = 5
+_LEAST_STRAIN = 2  # times the mean. On open ground the highest is about 1.5
+_RADII = 2, 4, 6  # in radio ranges: a neck's own motes, and then wider looks for its two sides
+
+
+class Neck(NamedTuple):
+    """The death of `width` motes here would cut `beyond` off. Both are None if no small patch would."""
+
+    place_m: list[float]
+    motes: Mask
+    width: int | None
+    beyond: int | None
+
+    @property
+    def stake(self) -> str:
+        if self.width is None:
+            return "crowded, but it is broad or has a way round"
+        return f"losing {counted(self.width, 'mote')} here would cut off {self.beyond:,} or more"
+
+
+def find_necks(site: Site, quorum: int) -> list[Neck]:
+    """The most strained first."""
+    strain, joined = strain_of(site.graph, quorum), site.graph.largest_part()
+    unclaimed = joined & (strain >= _LEAST_STRAIN * strain[joined].mean())
+    necks: list[Neck] = []
+    while unclaimed.any() and len(necks) < _MOST_NECKS:
+        place_m = site.points[(strain * unclaimed).argmax()]
+        ranges = distances_m(site.points, place_m) / site.range_m
+        cuts = (_cut(site, joined & (ranges <= radius), joined, quorum) for radius in _RADII)
+        width, beyond = next(filter(None, cuts), (None, None))
+        necks.append(Neck(place_m.tolist(), joined & (ranges <= _RADII[0]), width, beyond))
+        unclaimed &= ranges > _RADII[-1]
+    return necks
+
+
+def _cut(site: Site, inside: Mask, joined: Mask, quorum: int) -> tuple[int, int] | None:
+    """The fewest motes of `inside` that part the two largest sides, and the smaller side, if it is enough
+    motes to slow sealing (promise 7)."""
+    graph = site.graph
+    near = graph.largest_part(joined & ~inside)
+    far = graph.largest_part(joined & ~inside & ~near)
+    if 6 * far.sum() <= quorum:
+        return None
+    # Each mote is an entrance and an exit, and only inside is the way between them narrow.
+    motes = len(joined)
+    through = diags_array(np.where(inside, 1, motes), dtype=np.int32)
+    network = csr_array(block_array([[None, through], [(graph.good > 0) * motes, None]]), dtype=np.int32)
+    return int(maximum_flow(network, motes + near.argmax(), far.argmax()).flow_value), int(far.sum())

@@ -1,0 +1,92 @@
+"""What is to be planned, from a scenario or from an outline or layout with the command's options."""
+
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from frostline.errors import UserError
+from frostline.formats.origin import Origin
+from frostline.plan.site import Site
+from frostline.testbed import placement, sheets
+from frostline.testbed.resolve import load_season
+from frostline.testbed.scenario import read_scenario
+from frostline.testbed.season import Basin, Season, stream
+
+_USUAL_NEIGHBOURS = 10
+_USUAL_LOSS = 0.1
+
+
+class Options(NamedTuple):
+    """None where the command was not given it."""
+
+    motes: int | None = None
+    readings_per_hour: int | None = None
+    range_m: float | None = None
+    neighbours: float | None = None
+    loss: float | None = None
+    links: Path | None = None
+    battery_j: float | None = None
+    seed: int | None = None
+
+
+@dataclass(frozen=True)
+class Proposal:
+    """`season` is calm: no fault and no flight. `origin` is known only from an outline."""
+
+    season: Season
+    site: Site
+    origin: Origin | None
+
+
+def read_proposal(path: Path, options: Options) -> Proposal:
+    if path.suffix == ".toml":
+        _refuse(options, Options._fields, "the scenario settles that")
+        season, named = load_season(path), read_scenario(path).basin.outline
+        season, outline = replace(season, faults=[], flights=[]), path.parent / named if named else None
+    else:
+        if options.readings_per_hour is None:
+            raise UserError("-k is missing; give the readings an hour that the survey is sized for")
+        outline, seed = None if path.suffix == ".csv" else path, 1 if options.seed is None else options.seed
+        season = Season(path.stem, seed, 0, options.readings_per_hour, _basin(path, outline, seed, options))
+    if outline is None:
+        return Proposal(season, Site.of(season.basin), None)
+    site = Site.of(season.basin, placement.read_outline(outline, ""))
+    return Proposal(season, site, placement.locate_outline(outline, "")[1])
+
+
+def _basin(path: Path, outline: Path | None, seed: int, options: Options) -> Basin:
+    """With --neighbours, an outline gets the very layout that a scenario of this seed would."""
+    if options.range_m:
+        _refuse(options, ("neighbours",), "--range-m settles that")
+    neighbours = options.neighbours or _USUAL_NEIGHBOURS
+    if outline:
+        _refuse(options, ("links",), "links need a layout, not an outline")
+        if options.motes is None:
+            raise UserError("--motes is missing; say how many are to be scattered inside the outline")
+        ground = placement.read_outline(outline, "")
+        rng = np.random.default_rng(stream(seed, "layout").getrandbits(128))
+        points = placement.scatter(ground, options.motes, rng)
+        if not options.range_m:
+            points, _ = placement.join_up(points, ground, neighbours, rng)
+        batteries_j = [sheets.DEFAULT_BATTERY_J] * options.motes
+    else:
+        _refuse(options, ("motes",), "the layout settles that")
+        layout_m, batteries_j = sheets.read_layout(path, "")
+        points = np.array(layout_m)
+    if options.links:
+        _refuse(options, ("range_m", "neighbours", "loss"), "--links settles that")
+        links = sheets.read_links(options.links, "", len(points))
+    else:
+        range_m = options.range_m or placement.range_for(points, neighbours)
+        links = placement.links_within(points, range_m, _USUAL_LOSS if options.loss is None else options.loss)
+    if options.battery_j:
+        batteries_j = [options.battery_j] * len(points)
+    return Basin([(x, y) for x, y in points.tolist()], batteries_j, links)
+
+
+def _refuse(options: Options, names: tuple[str, ...], reason: str) -> None:
+    for name in names:
+        if getattr(options, name) is not None:
+            raise UserError(f"--{name.replace('_', '-')} is given, but {reason}; leave it out")

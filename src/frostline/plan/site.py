@@ -1,0 +1,55 @@
+"""A survey's site: its motes, the ground on which more could stand, and how a new mote would be heard."""
+
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import numpy as np
+import shapely
+from scipy.spatial import KDTree
+
+from frostline.audit.record import Points
+from frostline.errors import UserError
+from frostline.plan.strain import Graph
+from frostline.report.basin_map import ground_under
+from frostline.testbed.placement import range_for
+from frostline.testbed.season import Basin
+
+
+@dataclass(frozen=True)
+class Site:
+    """A new mote is linked, with `delivery`, to all within `range_m`."""
+
+    basin: Basin
+    ground: shapely.Geometry
+    range_m: float
+    delivery: float
+
+    @classmethod
+    def of(cls, basin: Basin, ground: shapely.Geometry | None = None) -> "Site":
+        """The radio is read off the good links. Without an outline, the ground is what the motes cover."""
+        good, points = Graph(basin.links).good, np.array(basin.positions_m)
+        if not good.nnz:
+            raise UserError("no link delivers half both ways; give more motes, more range or less loss")
+        range_m = max(range_for(points, (good.nnz - 1) / len(basin)), 1)
+        return cls(basin, ground or ground_under(points, range_m), range_m, float(np.median(good.data)))
+
+    @cached_property
+    def points(self) -> Points:
+        return np.array(self.basin.positions_m)
+
+    @cached_property
+    def graph(self) -> Graph:
+        return Graph(self.basin.links)
+
+    def with_motes(self, places_m: Points) -> "Site":
+        """The same site with more motes, which take the next ids and the usual battery."""
+        basin, first = self.basin, len(self.basin)
+        points = np.concatenate([self.points, places_m])
+        links = [list(heard) for heard in basin.links] + [[] for _ in places_m]
+        for new, near in enumerate(KDTree(points).query_ball_point(places_m, self.range_m), first):
+            links[new] = [(other, self.delivery) for other in sorted(near) if other != new]
+            for other in near:
+                if other < first:
+                    links[other].append((new, self.delivery))
+        batteries_j = basin.batteries_j + [float(np.median(basin.batteries_j))] * len(places_m)
+        return replace(self, basin=Basin([(x, y) for x, y in points.tolist()], batteries_j, links))

@@ -1,0 +1,97 @@
+"""A plan: the site as proposed and with the advised motes, each simulated, and what the two runs showed."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from frostline.audit.record import Mask
+from frostline.audit.workers import share_out
+from frostline.errors import UserError
+from frostline.formats.survey import quorum_of
+from frostline.plan.advice import advise
+from frostline.plan.necks import find_necks
+from frostline.plan.proposal import Proposal
+from frostline.plan.trial import Trial, play
+from frostline.report.page import counted
+from frostline.testbed.run_folder import writing
+
+RUNS = "as-given", "with-extra"
+_NOISE = 0.1  # motes placed at random moved the busiest 1% by up to this share (journal/planning.md)
+
+
+class Load(NamedTuple):
+    """The worst among some motes."""
+
+    energy_mj: float
+    peak_frames: int
+
+
+class Plan:
+    """`trials` has the site as given and then, if any motes are advised, the site with them."""
+
+    def __init__(
+        self,
+        proposal: Proposal,
+        out: Path,
+        extra: int,
+        hours: int,
+        jobs: int = 1,
+        say: Callable[[str], None] = lambda _: None,
+    ) -> None:
+        if out.exists() and (not out.is_dir() or any(out.iterdir())):
+            raise UserError(f"{out} is in use; choose another --out")
+        with writing(out):
+            out.mkdir(parents=True, exist_ok=True)
+        self.proposal, self.out, self.hours = proposal, out, hours
+        season, site = proposal.season, proposal.site
+        self.quorum = quorum_of(season.readings_per_hour)
+        say("looking for necks")
+        self.necks = find_necks(site, self.quorum)
+        self.extra_m = advise(site, self.quorum, extra, lambda done: say(f"placed {done} of {extra} motes"))
+        sites = [site, site.with_motes(self.extra_m)] if len(self.extra_m) else [site]
+        jobs = min(jobs, len(sites))
+
+        def simulate(number: int) -> None:
+            def on_progress(hour: float) -> None:
+                if jobs == 1 or number == 0:  # side by side, one speaks for both
+                    say(f"simulating {RUNS[number] if jobs == 1 else 'both'}: hour {hour:.1f} of {hours}")
+
+            play(season, sites[number], hours, out / RUNS[number], on_progress)
+
+        share_out(simulate, range(len(sites)), jobs)
+        self.trials = [Trial(one, out / run) for one, run in zip(sites, RUNS, strict=False)]
+
+    def loads(self, motes: Mask) -> list[Load]:
+        """For each trial, among these motes of the site as given."""
+        chosen = np.flatnonzero(motes)
+        return [
+            Load(
+                float(np.nan_to_num(trial.energy.mean_mj[chosen]).max()),
+                int(np.nan_to_num(trial.energy.peak_frames[:, chosen]).max()),
+            )
+            for trial in self.trials
+        ]
+
+    @property
+    def gain(self) -> float | None:
+        """The share by which the advised motes lowered the busiest 1%."""
+        before_mj, after_mj = self.trials[0].figures.busiest_mj, self.trials[-1].figures.busiest_mj
+        return 1 - after_mj / before_mj if len(self.trials) > 1 and before_mj else None
+
+    def advice(self) -> str:
+        """What the second run showed, which may be that the motes are not worth placing."""
+        if self.gain is None:
+            return "No extra motes are advised."
+        before, after = self.trials
+        change = (
+            f"With {counted(len(self.extra_m), 'extra mote')}, the busiest 1% spent"
+            f" {after.figures.busiest_mj:,.0f} mJ an hour instead of {before.figures.busiest_mj:,.0f}"
+            f" ({-self.gain:+.0%})"
+        )
+        if rejoined := int((~before.joined).sum() - (~after.joined).sum()):
+            return f"{change}, and {counted(rejoined, 'mote')} that had been cut off were joined."
+        if abs(self.gain) < _NOISE:
+            return f"{change}. That is within the noise of a short run, so they are not shown to help."
+        return f"{change}." if self.gain > 0 else f"{change}. Do not place them."

@@ -1,0 +1,94 @@
+"""A short calm run in the simulator, and what it says of a whole season's budgets."""
+
+import math
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from frostline.audit.obstacles import BINDING_FRAMES
+from frostline.audit.record import WINDOW_HOURS, read_record
+from frostline.errors import UserError
+from frostline.formats.survey import FRAMES_PER_HOUR
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.store import CAPACITY_BYTES
+from frostline.plan.site import Site
+from frostline.report.energy import Energy
+from frostline.report.page import counted
+from frostline.report.readings import PROMISED_HOURS
+from frostline.testbed.figures import figures_of
+from frostline.testbed.season import Season
+from frostline.testbed.simulator import Simulator
+
+_SURVIVING_PERCENT = 60  # promise 2
+_IN_TIME_PERCENT = 99  # promise 7
+
+
+class Budget(NamedTuple):
+    """`holds` is None if the run could not tell. `mend` is what to try if it does not hold."""
+
+    name: str
+    holds: bool | None
+    detail: str
+    mend: str
+
+    @property
+    def verdict(self) -> str:
+        return {True: "holds", False: "fails", None: "unknown"}[self.holds]
+
+
+def play(season: Season, site: Site, hours: int, out: Path, on_progress: Callable[[float], None]) -> None:
+    Simulator(replace(season, basin=site.basin, hours=hours), out, DEFAULT_PROTOCOL).run(None, on_progress)
+
+
+class Trial:
+    """Reads what `play` left."""
+
+    def __init__(self, site: Site, run: Path) -> None:
+        self.site, self.record, self.figures = site, read_record(run), figures_of(run)
+        if not self.record.radio:
+            raise UserError("every battery is empty from the start; give them some charge")
+        self.energy = Energy(self.record)
+        self.joined = site.graph.largest_part()
+        self.budgets = [self._joined(), self._frames(), self._flash(), self._sealing(), self._quorum()]
+
+    @property
+    def holds(self) -> bool:
+        return all(budget.holds for budget in self.budgets)
+
+    def _joined(self) -> Budget:
+        strays = int((~self.joined).sum())
+        detail = f"{counted(strays, 'mote')} cut off" if strays else "every mote is joined"
+        return Budget("Links", not strays, detail, "bridge the gaps, or use a longer range")
+
+    def _frames(self) -> Budget:
+        """A mote never passes the budget, so it fails to hold when a mote is held back by it."""
+        peak = self.figures.peak_frames
+        detail = f"at most {peak:,} of {FRAMES_PER_HOUR:,} in 60 min"
+        return Budget("Frames", peak < BINDING_FRAMES, detail, "widen the necks, or lower k")
+
+    def _flash(self) -> Budget:
+        """The usual mote's bytes for each sealed reading, times a full window's readings."""
+        if not self.figures.sealed:
+            return Budget("Flash", None, "nothing sealed to judge by", "mend the sealing first")
+        last_hour = self.record.radio[-1].hour
+        used_bytes = np.median([row.flash_bytes for row in self.record.radio if row.hour == last_hour])
+        window = (WINDOW_HOURS + 1) * self.record.survey.readings_per_hour
+        needed_bytes = float(used_bytes) / self.figures.sealed * window
+        detail = f"48 hours take {needed_bytes / 1024:,.0f} of {CAPACITY_BYTES / 1024:,.0f} KB"
+        return Budget("Flash", needed_bytes <= CAPACITY_BYTES, detail, "lower k")
+
+    def _sealing(self) -> Budget:
+        due = [row for row in self.record.ledger if row.at + PROMISED_HOURS <= self.record.hours]
+        if not due:
+            return Budget("Sealing", None, "no reading came early enough", "simulate more --hours")
+        percent = 100 * sum(row.sealed_at <= row.at + PROMISED_HOURS for row in due) / len(due)
+        detail = f"{math.floor(10 * percent) / 10:g}% within 90 min"
+        return Budget("Sealing", percent >= _IN_TIME_PERCENT, detail, "add motes, or lower k")
+
+    def _quorum(self) -> Budget:
+        left, quorum = len(self.joined) * _SURVIVING_PERCENT // 100, self.record.survey.quorum
+        detail = f"{left:,} left after losing 40%; it is {quorum:,}"
+        return Budget("Quorum", left >= quorum, detail, "add motes, or lower k")

@@ -1,0 +1,49 @@
+"""From a template to one HTML file with its style, script and data inside."""
+
+import math
+from pathlib import Path
+
+import jinja2
+
+from frostline.errors import UserError
+
+_UNITS = ("years", 365.25 * 24), ("days", 24), ("hours", 1), ("min", 1 / 60)
+
+
+def unit_for(hours: float) -> tuple[str, float]:
+    """The largest unit of time in which this is 2 or more, and its length in hours."""
+    return next((unit for unit in _UNITS if hours >= 2 * unit[1]), _UNITS[-1])
+
+
+def span(hours: float) -> str:
+    name, length = unit_for(hours)
+    return f"{number(hours / length, 0 if name == 'min' else 1)} {name}" if math.isfinite(hours) else "–"
+
+
+def number(value: float, decimals: int = 0) -> str:
+    return f"{value:,.{decimals}f}" if math.isfinite(value) else "–"
+
+
+def counted(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'s' * (count != 1)}"
+
+
+def write_page(path: Path, template: str, **context: object) -> None:
+    """A failed write leaves any earlier page as it was."""
+    environment = jinja2.Environment(
+        loader=jinja2.PackageLoader(__package__),
+        autoescape=True,
+        undefined=jinja2.StrictUndefined,
+        trim_blocks=True,
+        lstrip_blocks=True,
+    )
+    environment.filters.update(span=span, number=number, counted=counted)
+    text, draft = environment.get_template(template).render(context), path.with_suffix(".draft")
+    try:
+        draft.write_text(text, encoding="utf-8")
+        draft.replace(path)
+    except OSError as error:
+        draft.unlink(missing_ok=True)
+        raise UserError(
+            f"cannot write {path}: {error.strerror}; make room, or use a copy elsewhere"
+        ) from error

@@ -1,0 +1,100 @@
+"""Why each reading that is pending at the end of a run has not sealed, as far as the record can tell.
+
+The causes are tried in order, from those that nothing will cure to mere youth, and a reading gets the first
+that fits. The last fits all, and says that there is no excuse.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Container, Sequence
+from enum import Enum
+from typing import NamedTuple
+
+import numpy as np
+
+from frostline.audit.history import History
+from frostline.audit.obstacles import Neck, lasting_split
+from frostline.audit.record import Offered
+from frostline.mote.margin import fewest_holders
+from frostline.report.readings import PROMISED_HOURS
+
+_PROMISED_HOURS_WHEN_MANY_ARE_SILENT = 3
+
+
+class Cause(Enum):
+    """What holds a reading up, and what will come of it."""
+
+    DEAD = "Its source is dead", "Only a source seals. The drone returns the reading if it had been spread."
+    LOST = "Its source lost flash", "A wipe, a rollback or damage may have taken it before it sealed."
+    DOWN = "Its source is down", "It goes on when the mote boots or thaws."
+    SPLIT = "The basin is split", "No roll call cures this. Place motes across the gap."
+    CUT_OFF = "Its source is cut off", "It goes on when good links join the mote to the largest part."
+    TOO_FEW = "Too few motes are left", "A seal needs more holders than are alive and joined."
+    SILENT = "Too many motes are silent", "Fly a roll call over the whole basin to write the dead off."
+    YOUNG = "It is not due yet", "It is within the time that promise 7 allows."
+    NECK = "A neck is out of frames", "It waits for the budget. `frostline plan` says where motes would help."
+    BACKLOG = "It is in a backlog", "The way is clear again, and old readings follow new ones."
+    BURST = "Its hour had more than k", "The surplus waits for spare frames and flash."
+    OVERDUE = "Overdue", "Nothing in the record excuses the delay."
+
+
+class Waiting(NamedTuple):
+    cause: str
+    outlook: str
+    readings: int
+    motes: int
+    oldest_hours: float
+    recovered: int  # by some flight
+
+
+def why_pending(history: History, necks: Sequence[Neck], recovered: Container[str]) -> list[Waiting]:
+    """A line for each cause that holds anything up, the largest first."""
+    record, judge = history.record, _Judge(history, necks)
+    rows = defaultdict(list)
+    for row in record.ledger:
+        if row.outcome == "accepted" and min(row.sealed_at, row.expired_at) == math.inf:
+            rows[judge.cause_of(row)].append(row)
+    return [
+        Waiting(
+            *cause.value,
+            readings=len(held),
+            motes=len({row.mote for row in held}),
+            oldest_hours=record.hours - min(row.at for row in held),
+            recovered=sum(row.reading in recovered for row in held),
+        )
+        for cause, held in sorted(rows.items(), key=lambda entry: -len(entry[1]))
+    ]
+
+
+class _Judge:
+    def __init__(self, history: History, necks: Sequence[Neck]) -> None:
+        self._history, self._survey, self._end = history, history.record.survey, history.record.hours
+        self._last_neck_hour = max((neck.hour for neck in necks), default=-math.inf)
+        self._is_split = lasting_split(history) is not None
+        self._offered = Counter(int(row.at) for row in history.record.ledger)
+        self._silent_sixths = 6 * np.array(history.silent) / self._survey.quorum
+        roster, joined = int(history.roster[-1].sum()), int(history.joined[-1].sum())
+        self._are_too_few = joined < fewest_holders(self._survey.deployed, min(roster, joined))
+
+    def cause_of(self, row: Offered) -> Cause:
+        history = self._history
+        silent_sixths = self._silent_sixths[history.spell(row.at) :]
+        allowed_hours = PROMISED_HOURS if silent_sixths.max() <= 1 else _PROMISED_HOURS_WHEN_MANY_ARE_SILENT
+        is_stalled, is_joined = silent_sixths[-1] > 4, history.joined[-1, row.mote]
+        was_stalled = silent_sixths.max() > 4 or not history.stays(
+            history.joined, row.mote, row.at, self._end
+        )
+        fits = {
+            Cause.DEAD: history.faults_of(row.mote, ("destroy", "drained")),
+            Cause.LOST: history.may_have_lost(row.mote, row.at, self._end),
+            Cause.DOWN: not history.up[-1, row.mote],
+            Cause.SPLIT: self._is_split,
+            Cause.CUT_OFF: not is_joined,
+            Cause.TOO_FEW: self._are_too_few,
+            Cause.SILENT: is_stalled,
+            Cause.YOUNG: self._end - row.at <= allowed_hours,
+            Cause.NECK: row.at - 1 < self._last_neck_hour,
+            Cause.BACKLOG: was_stalled,
+            Cause.BURST: self._offered[int(row.at)] > self._survey.readings_per_hour,
+        }
+        return next((cause for cause in fits if fits[cause]), Cause.OVERDUE)

@@ -1,0 +1,93 @@
+"""A run's report: everything that the page says, worked out from the run's folder alone."""
+
+import json
+from collections import Counter, defaultdict
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from frostline.audit.check import check_history
+from frostline.audit.haul import Haul
+from frostline.audit.history import History
+from frostline.audit.obstacles import Neck, binding_necks, lasting_split
+from frostline.audit.record import read_record, read_unfinished
+from frostline.report.energy import IDLE_MJ_PER_HOUR, Energy
+from frostline.report.flights import Pull, pull_of
+from frostline.report.page import write_page
+from frostline.report.pending import why_pending
+from frostline.report.readings import Readings
+from frostline.report.season_map import events_of, season_map, timeline
+from frostline.testbed.figures import figures_of
+
+_MOST_NECKS_NAMED = 5
+_MOST_RANK_CHARTS = 6
+
+
+class RunReport:
+    """With `quick`, or with no ledger to hold them to, the flights' answers are not opened."""
+
+    def __init__(
+        self, run: Path, jobs: int = 1, quick: bool = False, say: Callable[[str], None] = lambda _: None
+    ) -> None:
+        say("reading the record")
+        self.is_finished = (run / "run.json").exists() or not (run / "survey.toml").exists()
+        self.record = record = read_record(run) if self.is_finished else read_unfinished(run)
+        self.facts = json.loads((run / "run.json").read_text()) if self.is_finished else {}
+        self.is_quick = bool(record.flights) and (quick or not self.is_finished)
+        self._history = history = History(record)
+        self._necks = binding_necks(history)
+        self.pulls: dict[int, Pull] = {}
+        recovered: set[str] = set()
+
+        def on_haul(haul: Haul) -> None:
+            self.pulls[haul.flight.number] = pull_of(haul)
+            recovered.update(haul.everyone.returned)
+
+        flights = [] if self.is_quick else record.flights
+        self.findings = list(check_history(history, flights, jobs, on_haul, say).values())
+        say("drawing")
+        self.figures, self.energy = figures_of(run), Energy(record)
+        self.waiting = why_pending(history, self._necks, recovered)
+        self.obstacles = [*filter(None, [lasting_split(history)]), *_name_necks(self._necks)]
+
+    def write(self) -> Path:
+        record, readings, path = self.record, Readings(self.record), self.record.path / "report.html"
+        write_page(
+            path,
+            "report.html",
+            report=self,
+            basin_map=season_map(self._history, readings, self.energy, self._necks),
+            timeline=timeline(record, readings),
+            events=events_of(record),
+            outcomes=Counter(row.outcome for row in record.ledger),
+            seal_charts=readings.seal_charts(),
+            rank_charts=[pull.chart for pull in self.pulls.values() if pull.chart][-_MOST_RANK_CHARTS:],
+            idle_mj=IDLE_MJ_PER_HOUR,
+        )
+        return path
+
+    def summary(self) -> dict[str, object]:
+        """For scripts. A figure with nothing behind it is None."""
+        lives = self.energy.lives()
+        return {
+            "finished": self.is_finished,
+            "promises": {finding.promise: finding.verdict for finding in self.findings},
+            "figures": self.figures.for_json(),
+            "obstacles": self.obstacles,
+            "pending": [waiting._asdict() for waiting in self.waiting],
+            "energy": [purpose._asdict() for purpose in self.energy.purposes()],
+            "batteries": lives and lives._asdict(),
+        }
+
+
+def _name_necks(necks: Sequence[Neck]) -> list[str]:
+    """Those that bound for longest first."""
+    hours = defaultdict(list)
+    for neck in necks:
+        hours[neck.description].append(str(neck.hour))
+    named = [
+        f"in hour{'s' * (len(when) > 1)} {', '.join(when)} {description}"
+        for description, when in sorted(hours.items(), key=lambda entry: -len(entry[1]))
+    ]
+    if len(named) > _MOST_NECKS_NAMED + 1:
+        named[_MOST_NECKS_NAMED:] = [f"{len(named) - _MOST_NECKS_NAMED} more are in the notes on promise 7"]
+    return named

@@ -1,0 +1,130 @@
+// What a person does to the map: pick a layer and a moment, zoom, and ask about a mote.
+
+const PLAY_STEP_MS = 350;
+const MOST_ZOOM = 64;
+
+const element = (id) => document.getElementById(id);
+const each = (selector, act) => document.querySelectorAll(selector).forEach(act);
+const make = (tag, properties) => Object.assign(document.createElement(tag), properties);
+const figure = (value, decimals = 0) => value.toLocaleString("en", { maximumFractionDigits: decimals });
+
+const map = await BasinMap.load(element("map"), element("map-data").textContent);
+const slider = element("slider");
+let layer = map.layers[0];
+let moment = map.moments.length - 1;
+let player = null;
+
+function show() {
+  map.paint(layer, moment);
+  element("legend").replaceChildren(...(layer.ramp ? rampLegend(layer.ramp) : stylesLegend()));
+  element("layer-note").textContent = layer.note;
+  element("probe").hidden = true;
+  each("[data-layer]", (button) => button.setAttribute("aria-pressed", map.layers[button.dataset.layer] === layer));
+  if (!slider) return;
+  const { hour, caption } = map.moments[moment];
+  slider.value = hour;
+  element("hour").textContent = slider.ariaValueText = `Hour ${figure(hour, 2)}`;
+  element("caption").textContent = caption;
+}
+
+function rampLegend({ low, high, unit, is_high_dark }) {
+  const bar = make("span", { className: "ramp" });
+  bar.style.background = `linear-gradient(to ${is_high_dark ? "right" : "left"}, ${RAMP})`;
+  return [figure(low, 1), bar, `${figure(high, 1)} ${unit}`];
+}
+
+function stylesLegend() {
+  const counts = layer.styles.map(() => 0);
+  for (const value of map.plane(layer, moment)) counts[value]++;
+  return layer.styles.flatMap((style, number) => {
+    if (!layer.planes.includes(number)) return [];
+    const entry = make("span", { className: counts[number] ? "entry" : "entry none" });
+    const mark = make("canvas", { width: 28, height: 28 });
+    paintMarks(mark.getContext("2d"), style, [[14, 14]], 9);
+    entry.append(mark, `${style.label} ${figure(counts[number])}`);
+    return [entry];
+  });
+}
+
+function describe(mote) {
+  const lines = map.layers.map((one) => {
+    const [value, { ramp }] = [map.plane(one, moment)[mote], one];
+    const amount = () => (value === ABSENT ? "–" : `${figure(value * ramp.step, 2)} ${ramp.unit}`);
+    return `${one.name}: ${ramp ? amount() : one.styles[value].label}`;
+  });
+  const [x, y] = map.positions.subarray(2 * mote, 2 * mote + 2);
+  return [`Mote ${mote} at (${Math.round(x)}, ${Math.round(y)})`, ...lines].join("\n");
+}
+
+function probe({ offsetX: x, offsetY: y }) {
+  const [box, mote] = [element("probe"), map.moteNear(x, y)];
+  box.hidden = mote === null;
+  if (box.hidden) return;
+  box.textContent = describe(mote);
+  box.style.left = `${Math.max(x + 14 + box.offsetWidth < map.width ? x + 14 : x - 14 - box.offsetWidth, 0)}px`;
+  box.style.top = `${Math.max(Math.min(y + 14, map.height - box.offsetHeight), 0)}px`;
+}
+
+// The ground under the point (x, y), in pixels from the middle, stays where it is.
+function zoomBy(factor, x = 0, y = 0) {
+  const before = map.zoom;
+  map.zoom = Math.min(Math.max(before * factor, 1), MOST_ZOOM);
+  map.pan(x * (1 - before / map.zoom), y * (1 - before / map.zoom));
+  map.canvas.classList.toggle("zoomed", map.zoom > 1);
+  show();
+}
+
+function goTo(number) {
+  moment = Math.min(Math.max(number, 0), map.moments.length - 1);
+  show();
+}
+
+function goToHour(hour) {
+  const gaps = map.moments.map((one) => Math.abs(one.hour - hour));
+  goTo(gaps.indexOf(Math.min(...gaps)));
+}
+
+function setPlaying(playing) {
+  const isAtEnd = () => moment === map.moments.length - 1;
+  clearInterval(player);
+  player = playing ? setInterval(() => (isAtEnd() ? setPlaying(false) : goTo(moment + 1)), PLAY_STEP_MS) : null;
+  element("play").textContent = playing ? "Pause" : "Play";
+  if (playing && isAtEnd()) goTo(0);
+}
+
+function wireMap() {
+  const { canvas } = map;
+  let held = null;
+  each("[data-layer]", (button) => (button.onclick = () => { layer = map.layers[button.dataset.layer]; show(); }));
+  each("[data-zoom]", (button) => (button.onclick = () => zoomBy(Number(button.dataset.zoom))));
+  canvas.ondblclick = (event) => zoomBy(2, event.offsetX - map.width / 2, event.offsetY - map.height / 2);
+  canvas.onpointerdown = (event) => { held = event; probe(event); };
+  canvas.onpointerleave = (event) => { if (event.pointerType === "mouse") element("probe").hidden = true; };
+  canvas.onpointermove = (event) => {
+    if (!event.buttons || !held || map.zoom === 1) return probe(event);
+    map.pan(held.clientX - event.clientX, held.clientY - event.clientY);
+    held = event;
+    show();
+  };
+  new ResizeObserver(show).observe(canvas);
+}
+
+function wireClock() {
+  slider.oninput = () => { setPlaying(false); goToHour(slider.valueAsNumber); };
+  slider.onkeydown = (event) => {
+    // Moments are not evenly spaced, so the keys step among them and not by a length of time.
+    const step = { ArrowLeft: -1, ArrowDown: -1, ArrowRight: 1, ArrowUp: 1 }[event.key];
+    if (!step) return;
+    event.preventDefault();
+    goTo(moment + step);
+  };
+  element("play").onclick = () => setPlaying(player === null);
+  each("[data-hour]", (button) => (button.onclick = () => {
+    layer = map.layers.find(({ name }) => name === button.dataset.show);
+    goToHour(Number(button.dataset.hour));
+  }));
+}
+
+show();
+wireMap();
+if (slider) wireClock();

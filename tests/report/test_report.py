@@ -1,0 +1,157 @@
+"""The report says what the record says, whether the run went well, badly or nowhere."""
+
+import json
+import re
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+from frostline.audit.check import check_run
+from frostline.audit.haul import Haul
+from frostline.audit.history import History
+from frostline.cli.main import frostline
+from frostline.errors import UserError
+from frostline.report.charts import SHARE, Axis, Chart, Line
+from frostline.report.flights import pull_of
+from frostline.report.run_report import RunReport
+from frostline.testbed.figures import rows_of
+from tests.report.runs import simulate
+
+
+def words_of(report: RunReport) -> str:
+    page = report.write().read_text()
+    words = re.sub(r"\s+", " ", re.sub(r"<[^>]*>", " ", page[page.index("<main>") : page.index("</main>")]))
+    assert not re.search(r"\b(nan|inf|None)\b", page[page.index("<main>") : page.index("</main>")])
+    json.dumps(report.summary(), allow_nan=False)
+    return words
+
+
+def edit(path: Path, line: int, column: int, cell: str) -> None:
+    rows = [row.split(",") for row in path.read_text().splitlines()]
+    rows[line][column] = cell
+    path.write_text("".join(",".join(row) + "\n" for row in rows))
+
+
+def test_the_promises_are_the_checkers_own(landslide: RunReport) -> None:
+    assert landslide.findings == list(check_run(landslide.record.path).values())
+    assert all(finding.margin in words_of(landslide) for finding in landslide.findings)
+
+
+def test_the_page_keeps_secrets_and_escapes_names(landslide: RunReport) -> None:
+    page = landslide.write().read_text()
+    assert landslide.record.survey.master_key.hex() not in page
+    assert landslide.record.ledger[0].payload.hex() not in page
+    assert "<h1>slope &lt;b&gt;</h1>" in page
+
+
+def test_the_kinds_of_frame_add_up_to_the_energy(landslide: RunReport) -> None:
+    purposes = landslide.energy.purposes()
+    assert "Other" not in [purpose.name for purpose in purposes]
+    assert sum(one.sent_mj + one.heard_mj for one in purposes) == pytest.approx(landslide.figures.mean_mj)
+    assert sum(one.frames for one in purposes) == pytest.approx(landslide.figures.frames_per_mote_hour)
+
+
+def test_a_battery_pays_for_frames_and_idling(run: Path) -> None:
+    mote = next(iter(RunReport(run, quick=True).record.flights[-1].current))
+    edit(run / "motes.csv", 1 + mote, 3, "100")
+    spent_mj = [float(row["energy_mj"]) for row in rows_of(run / "radio.csv") if row["mote"] == str(mote)]
+    lives = RunReport(run, quick=True).energy.lives()
+    assert lives.first_hours == pytest.approx(100_000 / (400 + np.mean(spent_mj)))
+
+
+def test_rank_is_full_just_when_the_decoder_has_enough(landslide: RunReport) -> None:
+    record = landslide.record
+    haul = Haul(History(record), record.flights[1])
+    order = np.array(list(haul.flight.current))
+    order = order[np.argsort(np.random.default_rng(1).random(len(order)))].tolist()
+    needed = landslide.pulls[1].needed[0]
+    owed = {row.reading for row in haul.owed}
+    assert owed <= haul.decode("enough", order[:needed]).returned
+    assert not owed <= haul.decode("one short", order[: needed - 1]).returned
+
+
+def test_too_few_answers_never_reach_full_rank(landslide: RunReport) -> None:
+    flight = landslide.record.flights[1]
+    few = flight._replace(current=dict(list(flight.current.items())[:2]))
+    pull = pull_of(Haul(History(replace(landslide.record, flights=[few])), few))
+    assert pull.returned < pull.owed
+    assert pull.needed == [None] * 3
+    assert all(max(line.y) < 100 for line in pull.chart.lines)
+
+
+def test_a_breach_heads_the_page(run: Path) -> None:
+    edit(run / "radio.csv", 5, 8, "1501")
+    result = CliRunner().invoke(frostline, ["report", str(run), "--quick"])
+    assert result.exit_code == 0
+    assert "breach of 6: more than 1,500 frames" in result.output
+    words = words_of(RunReport(run, quick=True))
+    assert "1 check breached" in words
+    assert "not opened, because of --quick" in words
+
+
+def test_json(run: Path) -> None:
+    summary = json.loads(CliRunner().invoke(frostline, ["report", str(run), "--quick", "--json"]).output)
+    figures = summary["figures"]
+    assert summary["report"] == str(run / "report.html")
+    assert sum(line["readings"] for line in summary["pending"]) == figures["accepted"] - figures["sealed"] > 0
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"hours": 0.001}, "No whole hour was metered"),
+        ({"basin": {"motes": 1}, "flight": [{"at": 2}]}, "Too few motes are left"),
+        ({"fault": [{"at": 0, "kind": "destroy"}], "flight": [{"at": 1}]}, "holds no accepted reading"),
+        ({"fault": [{"at": 1.9, "kind": "destroy"}], "flight": [{"at": 2}]}, "more than answered"),
+        ({"radio": {"neighbours": 10, "loss": 1}, "basin": {"motes": 20}}, "No seal is on record"),
+    ],
+)
+def test_runs_with_little_in_them(tmp_path: Path, changes: dict[str, Any], expected: str) -> None:
+    run = simulate(tmp_path, **{"hours": 2, "fault": [], "flight": []} | changes)
+    words = words_of(RunReport(run))
+    assert expected in words
+    assert "Every promise kept" not in words
+
+
+def test_a_run_that_was_killed(run: Path) -> None:
+    (run / "run.json").unlink()
+    (run / "ledger.csv").write_text("at,mote,payload,outcome,reading,sealed_at,expired_at\n")
+    report = RunReport(run)
+    assert "This run has not finished" in words_of(report)
+    assert report.record.hours == 4
+    assert not any(finding.breaches for finding in report.findings)
+
+
+def test_what_is_no_run_is_refused_and_the_old_page_stays(run: Path) -> None:
+    with pytest.raises(UserError, match="holds no finished run"):
+        RunReport(run / "flights")
+    page = (run / "report.html").read_bytes()
+    edit(run / "kinds.csv", 1, 3, "much")
+    with pytest.raises(UserError, match=r"kinds\.csv is damaged"):
+        RunReport(run, quick=True).write()
+    assert (run / "report.html").read_bytes() == page
+
+
+def test_a_line_breaks_at_a_gap_and_axes_end_on_a_tick() -> None:
+    line = Line("", "", [0, 5, 6, 10], [0, 50, np.nan, 100])
+    assert Chart("", Axis("", 10), SHARE, [line]).path(line) == "M0 100h0L50 50M100 0h0"
+    for most in (0, 0.03, 1, 69, 70, 1_500, 123_456):
+        axis = Axis.holding("", most)
+        assert axis.top > most
+        assert axis.ticks()[-1][0] == 100
+
+
+def test_a_neck_and_a_split_are_named(tmp_path: Path) -> None:
+    layout = [f"{mote},{20 * (mote // 2)},{20 * (mote % 2)}" for mote in range(120)]
+    (tmp_path / "strip.csv").write_text("\n".join(["id,x,y", *layout]))
+    split = {"at": 1.75, "kind": "partition", "motes": list(range(50)), "until": 9}
+    run = simulate(tmp_path, hours=2, basin={"layout": "strip.csv"}, fault=[split], flight=[])
+    edit(run / "radio.csv", 1 + 60, 8, "1480")
+    words = words_of(RunReport(run))
+    assert "In hour 0 the frame budget binds at a neck, mote 60 round (600, 0)" in words
+    assert "A lasting split since hour 1.75, which no roll call cures: 50 living motes" in words
+    assert "The basin is split" in words
