@@ -58,7 +58,7 @@ class Ask(NamedTuple):
 
 
 class Welcome(NamedTuple):
-    """The answer to an Ask. `due_in_s` is 0 if unknown; `frames` is how many I lately heard from you."""
+    """The answer to an Ask. `due_in_s` is 0 if unknown; `frames` is how many I think you lately sent."""
 
     nonce: int
     now_s: int
@@ -176,7 +176,7 @@ class Disown(NamedTuple):
 
 
 class Piece(NamedTuple):
-    """Part of the readings that I hand to my parent."""
+    """That row of the outer code over the readings that I hand to my parent."""
 
     number: int
     data: bytes
@@ -204,6 +204,8 @@ class Census(NamedTuple):
 
 
 class WantPieces(NamedTuple):
+    """I need so many more."""
+
     token: int
     pieces: int
 

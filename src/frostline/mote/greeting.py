@@ -21,7 +21,7 @@ from frostline.mote.timers import STEP_S, Nag, Patience
 _FIRST_HELLOS = 10  # enough to tell a good link from a grey one
 _HELLOS_FOR_NEWCOMER = 5
 _HELLO_GAP_S = 30
-_ASKS = Patience(3)
+_ASKS = 3
 _FRESH_S = 60  # an answer later than this may be a replay
 _MOST_WELCOMES = 8
 _ROSTER_TRIES = Patience(12)
@@ -90,7 +90,8 @@ class Greeting:
         parts = self._parts
         self._calling = calling
         self._nonce, self._asked_s = parts.rng.getrandbits(28), parts.clock.lived_s
-        self._asking.start(self._say_ask, _ASKS, self._asking.stop)
+        tries = parts.neighbours.tries_to_reach_any() if calling else _ASKS
+        self._asking.start(self._say_ask, Patience(tries, STEP_S * _ASKS / tries), self._asking.stop)
 
     def _say_ask(self) -> None:
         self._parts.radio.send(Ask(self._nonce, self._calling, self._parts.clock.now_tick))
@@ -107,7 +108,7 @@ class Greeting:
         clock = parts.clock
         for mote, ask in self._welcomes.items():
             if due_in_s if ask.calling else clock.exact or clock.now_tick > ask.now_tick + 1:
-                frames = parts.neighbours[mote].frames
+                frames = parts.neighbours[mote].frames_sent
                 parts.radio.send(Welcome(ask.nonce, int(clock.now_s), clock.exact, due_in_s, frames))
         self._welcomes.clear()
 
@@ -124,7 +125,7 @@ class Greeting:
         if clock.exact or self._calling:
             self._asking.stop()
         if clock.lived_s - self._booted_s < _FRESH_S:
-            parts.radio.inherit(min(welcome.frames * 5 // 4, FRAMES_PER_HOUR - 300))
+            parts.radio.inherit(min(welcome.frames, FRAMES_PER_HOUR - 300))
         self.schedule.hear_due(welcome.due_in_s)
 
     # The roster

@@ -38,6 +38,11 @@ class Neighbour:
         return (heard if heard > 0.3 else 0.3) / (self.sent + 1)
 
     @property
+    def frames_sent(self) -> int:
+        """A high guess at how many it has lately sent."""
+        return int(1.15 * self.frames / max(self.inward, _USUAL[0]))
+
+    @property
     def outward(self) -> float:
         """Reports are only as fine as `_NEWS`. Within that, our own long count is the better guide."""
         inward = self.inward
@@ -123,6 +128,11 @@ class Neighbours:
         better = sorted((n.inward for n in self.table.values()), reverse=True)[: len(self.table) // 2 + 1]
         self.usual = min(max(sum(better) / max(len(better), 1), _USUAL[0]), _USUAL[1])
 
+    @property
+    def tries_factor(self) -> float:
+        """How many times more tries a question and its answer take here than over good links."""
+        return (_USUAL[1] / self.usual) ** 2
+
     def _grade(self, mote: int) -> float:
         neighbour = self[mote]
         return min(neighbour.inward, neighbour.outward) / self.usual
@@ -152,15 +162,27 @@ class Neighbours:
         """A fair guess at the link to it, where `outward` is a wary one."""
         return max(self[mote].outward, self.usual * self.is_good(mote), _USUAL[0])
 
+    def with_spares(self, count: int, mote: int) -> int:
+        """On a poor link asking again costs several frames, so most of the likely loss is sent unasked."""
+        delivery = self.delivery(mote)
+        loss = 1 - delivery
+        return count and count + int(count * max(0.75 * loss / delivery - 0.06, 0) + 4 * loss**2)
+
     def patience(self, mote: int) -> Patience:
         """Enough tries to make a death likelier than bad luck. On a poor link they come faster."""
         if not self.is_usable(mote):
             # Promise 7 does not count on such a link, so no round should wait long for it.
-            return Patience(_LEAST_TRIES, STEP_S / 2)
+            return Patience(round(_LEAST_TRIES * self.tries_factor), STEP_S / 2)
         neighbour = self[mote]
         both_ways = neighbour.inward * neighbour.outward
-        tries = min(max(round(-12 / log(1 - 0.9 * both_ways)), _LEAST_TRIES), _MOST_TRIES)
+        most = max(_MOST_TRIES, round(_LEAST_TRIES * self.tries_factor))
+        tries = min(max(round(-14 / log(1 - 0.9 * both_ways)), _LEAST_TRIES), most)
         return Patience(tries, STEP_S * min(max(1.4 * both_ways, 0.3), 1))
+
+    def tries_to_reach_any(self) -> int:
+        """Enough that a question which any neighbour can answer is all but sure of an answer."""
+        answers = sum(neighbour.inward * neighbour.outward for neighbour in self.table.values())
+        return min(max(round(8 / max(answers, 0.1)), 3), _LEAST_TRIES)
 
     def age(self) -> None:
         """Hourly. A link that has delivered only a frame or two and then nothing is a poor one."""

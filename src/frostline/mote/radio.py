@@ -15,6 +15,7 @@ _SLOTS = 65  # an hour, a part slot, and a clock jump too small to notice
 _BUDGET = FRAMES_PER_HOUR - 20
 _HALF_BUDGET = _BUDGET // 2
 _CONTROL_RESERVE = 80  # lets a round that ran out of frames still count and end
+BULK_BUDGET = _BUDGET - _CONTROL_RESERVE
 _UNSAVED_FRAMES = 100
 AIR_BYTES = 17  # MAC and PHY
 
@@ -59,7 +60,12 @@ class Radio:
 
     def bulk_left(self) -> int:
         """How many more frames of readings and codewords may go now."""
-        return max(_BUDGET - _CONTROL_RESERVE - self.spent(), 0)
+        return max(BULK_BUDGET - self.spent(), 0)
+
+    @property
+    def is_weary(self) -> bool:
+        """Whether it has lately sent too much to be at the middle of another round."""
+        return self.own_spent() > BULK_BUDGET / 4
 
     def _charge(self, frames: int) -> None:
         slot = int(self._clock.lived_s // _SLOT_S)

@@ -23,7 +23,7 @@ _GRACE_S = 8 * 60  # for the named root's invitation to arrive
 _CONTEST_S = 8 * 60
 _RETRY_S = 2 * 60
 _ORPHAN_S = 5 * 60  # beyond the likely end of the round that was lost
-_ASKING_S = 5 * STEP_S
+_ASKING_S = 12 * STEP_S
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02
 _MOST_EXPECTED = 16
@@ -168,6 +168,8 @@ class Schedule:
                 parts.timers.after(due_in_s, self._take_turn)
         if verdict.ending != Ending.ORPHANED:
             self._last = verdict
+        if verdict.ending == Ending.SPREAD:
+            parts.source.stalled_s = lived_s
         self._tell_ended(ended)
 
     def mind_deadlines(self) -> None:

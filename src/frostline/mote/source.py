@@ -11,7 +11,8 @@ from frostline.mote.store import CAPACITY_BYTES, MOST_READINGS, READING_FOOTPRIN
 
 _SALTS = 1 << 12
 _KEYS_PER_RECORD = 24
-_URGENT_S = 1.6 * HOUR_S  # a reading this young goes in every round that can seal
+# A reading this young goes in every round that can seal. The longer holds if it came after the last stall.
+_URGENT_S = 1.6 * HOUR_S, 3 * HOUR_S
 _STILL_IN_TIME_S = HOUR_S / 3
 _EXPIRY_S = WINDOW_S + AGREEMENT_S  # a jump too small to notice must not expire a reading early
 
@@ -21,6 +22,7 @@ class Source:
         self.notices: list[Notice] = []
         self._rom, self._clock, self._store, self._rng = rom, clock, store, rng
         self._asked_s = clock.lived_s
+        self.stalled_s = clock.lived_s  # when a round was last too small to seal
         # A counter alone would come back from the past with a rollback.
         self._salt = rng.randrange(_SALTS)
         # Its own readings must leave room for a window of everybody's codewords.
@@ -49,8 +51,9 @@ class Source:
         once it is old, only as the round has room, so that a backlog does not delay new readings.
         """
         chosen, backlog = [], 0
+        urgent_s = min(max(self._clock.lived_s - self.stalled_s, _URGENT_S[0]), _URGENT_S[1])
         for reading in self._store.pending.values():
-            if reading.tried and not (can_seal and self._clock.age_s(reading.born) < _URGENT_S):
+            if reading.tried and not (can_seal and self._clock.age_s(reading.born) < urgent_s):
                 backlog += 1
                 if not can_seal or self._rng.random() >= backlog_share:
                     continue

@@ -10,7 +10,9 @@ from math import exp, log
 
 from frostline.formats.frames import MOST_BATCHES, Census, Verdict
 from frostline.formats.reading import TICK_S
+from frostline.formats.survey import HOUR_S
 from frostline.mote.parts import Parts
+from frostline.mote.radio import BULK_BUDGET
 from frostline.mote.spread.relay import Relay
 
 LOAD_PER_FOLD = 16  # the load that makes a mote e times as dear
@@ -23,7 +25,7 @@ _PRESSED_WEIGHT = 0.6
 _AMPLE_FRAMES = 1_200
 
 _SEVERAL_LISTENERS = 1.08  # a burst must go on until the unluckiest has enough
-_CONTROL_FRAMES_PER_BATCH = 3
+_CONTROL_FRAMES_PER_BATCH = 2.4  # were none lost
 _FEW_MOTES = 8  # a subtree this small may go short rather than hold the whole round back
 
 
@@ -72,15 +74,23 @@ class Load:
         return _SPENT_PRICE * shortage * spent_weight + _BOOTED_PRICE * is_booted * weight
 
 
+def _frames_to_pass(rows: int, delivery: float) -> float:
+    return rows * _SEVERAL_LISTENERS / delivery + _CONTROL_FRAMES_PER_BATCH / delivery**2
+
+
+def seconds_to_fill_trunk(parts: Parts) -> float:
+    """How long readings may pile up before one round of them costs the trunk half its budget."""
+    batches = BULK_BUDGET / 2 / _frames_to_pass(parts.shape.width, parts.neighbours.usual)
+    return HOUR_S * batches * parts.shape.readings / parts.rom.readings_per_hour
+
+
 def batches_within_budget(parts: Parts, spread: type[Relay], census: Census, peers: Iterable[int]) -> int:
     """How many batches a relay can pass on. Any more would be spread in vain."""
     if census.motes <= _FEW_MOTES:
         return MOST_BATCHES
-    width = parts.shape.width
     delivery = min(map(parts.neighbours.delivery, peers), default=parts.neighbours.usual)
-    frames_per_row = _SEVERAL_LISTENERS / delivery
-    outwards = width * frames_per_row + _CONTROL_FRAMES_PER_BATCH
-    inwards = spread.rows_for(census.motes, parts.rom) * frames_per_row + _CONTROL_FRAMES_PER_BATCH
+    outwards = _frames_to_pass(parts.shape.width, delivery)
+    inwards = _frames_to_pass(spread.rows_for(census.motes, parts.rom), delivery)
     left = parts.radio.bulk_left() - census.readings
     from_below = min(census.batches, left / outwards)
     return max(int(from_below + (left - from_below * outwards) / inwards), 0)

@@ -3,11 +3,15 @@
 A mote lines up its own readings and those that its children hand it, closes as many full batches as that
 makes, and hands the rest to its parent. It remembers where each went, so that when the verdict comes back it
 can tell each child whether all of that child's readings made it.
+
+What is handed over is cut into n symbols and sent as rows of the outer code, so any n pieces will do.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from zlib import crc32
 
+from frostline.coding import outer
+from frostline.coding.basis import Basis, combine
 from frostline.formats.frames import PIECE_BYTES, Census, Piece
 from frostline.formats.reading import READING_BYTES
 from frostline.mote.parts import Parts
@@ -15,10 +19,22 @@ from frostline.mote.round.tree import Child
 from frostline.mote.store import OwnReading
 
 MOST_COLLECTED = 160  # readings of others, held in RAM; a mote's own stay on flash
+_PIECE_NUMBERS = 128  # as many as one byte of a frame can name
 
 
-def pieces_in(census: Census) -> int:
-    return -(-census.readings * READING_BYTES // PIECE_BYTES)
+def _cut(readings: int) -> tuple[int, int]:
+    """How many symbols so many readings are cut into, and the bytes of each."""
+    symbols = -(-readings * READING_BYTES // PIECE_BYTES)
+    return symbols, -(-readings * READING_BYTES // max(symbols, 1))
+
+
+def _solve(pieces: dict[int, bytes], symbols: int) -> bytes:
+    if not symbols:
+        return b""
+    basis = Basis(symbols)
+    for number, data in pieces.items():
+        basis.absorb(outer.row(number, symbols) + data)
+    return basis.solve() or b""
 
 
 class Gather:
@@ -30,30 +46,38 @@ class Gather:
         self._collected: list[bytes] = []
         self._places: dict[int, range] = {}  # by child: its readings among those collected
         self._unreadable: set[int] = set()
+        self._number = 0  # of the last piece sent
+
+    @property
+    def _room_bytes(self) -> int:
+        return (MOST_COLLECTED - len(self._collected)) * READING_BYTES
 
     def hold(self, child: Child, piece: Piece, children: Iterable[Child]) -> None:
         """Pieces take from the same room as readings. Those dropped for it are asked for again."""
-        room_bytes = (MOST_COLLECTED - len(self._collected)) * READING_BYTES
+        room_bytes = self._room_bytes - len(piece.data) - sum(map(len, child.pieces.values()))
+        if room_bytes < 0 or piece.number >= _PIECE_NUMBERS or not piece.data:
+            return
         child.pieces[piece.number] = piece.data
-        for holder in child, *(other for other in children if other is not child):
-            held_bytes = sum(map(len, holder.pieces.values()))
+        for other in (other for other in children if other is not child):
+            held_bytes = sum(map(len, other.pieces.values()))
             if held_bytes > room_bytes:
-                holder.pieces.clear()
+                other.pieces.clear()
             else:
                 room_bytes -= held_bytes
 
     def collect(self, mote: int, child: Child, census: Census) -> int:
-        """Take a child's readings, or return a bitmap of the pieces still missing."""
-        if len(self._collected) + census.readings > MOST_COLLECTED:
+        """Take a child's readings, or return how many more pieces that needs."""
+        symbols, symbol_bytes = _cut(census.readings)
+        if symbols * symbol_bytes > self._room_bytes:
             child.pieces.clear()
             return 0  # with no place here, they will hear that they did not make it
-        numbers = range(pieces_in(census))
-        if missing := sum(1 << number for number in numbers if number not in child.pieces):
-            return missing
-        stream = b"".join(child.pieces[number] for number in numbers)
+        child.pieces = {number: data for number, data in child.pieces.items() if len(data) == symbol_bytes}
+        if len(child.pieces) < symbols:
+            return symbols - len(child.pieces)
+        stream = _solve(child.pieces, symbols)[: census.readings * READING_BYTES]
         child.pieces.clear()
-        if crc32(stream) != census.handed or len(stream) != census.readings * READING_BYTES:
-            return (1 << len(numbers)) - 1  # a replayed piece from before the child rebooted
+        if crc32(stream) != census.handed:
+            return symbols  # a replayed piece from before the child rebooted
         self._places[mote] = range(len(self._collected), len(self._collected) + census.readings)
         self._collected += (stream[at : at + READING_BYTES] for at in range(0, len(stream), READING_BYTES))
         return 0
@@ -78,9 +102,13 @@ class Gather:
                 self._unreadable.add(place)
         return readings
 
-    def pieces(self, wanted: int = -1) -> list[Piece]:
-        starts = enumerate(range(0, len(self.handed), PIECE_BYTES))
-        return [Piece(n, self.handed[at : at + PIECE_BYTES]) for n, at in starts if wanted >> n & 1]
+    def pieces(self, parent: int, wanted: int) -> Iterator[Piece]:
+        """Fresh pieces of what is handed over, enough for a parent that lacks so many."""
+        symbols, symbol_bytes = _cut(len(self.handed) // READING_BYTES)
+        content = self.handed.ljust(symbols * symbol_bytes, b"\0")
+        for _ in range(self._parts.neighbours.with_spares(min(wanted, symbols), parent)):
+            self._number = (self._number + 1) % _PIECE_NUMBERS
+            yield Piece(self._number, combine(outer.row(self._number, symbols), content))
 
     def passed(self, passed_here: int, handed_passed: bool) -> tuple[list[OwnReading], set[int]]:
         """The own readings that passed, and the children all of whose readings did."""

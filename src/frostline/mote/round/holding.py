@@ -1,5 +1,6 @@
 """From the plan to the pledge: launching this mote's batches, and putting a codeword of each on flash."""
 
+from contextlib import suppress
 from functools import partial
 
 from frostline.formats.batch import BatchName, pack_batch
@@ -12,6 +13,7 @@ from frostline.mote.spread.relay import Relay
 from frostline.mote.timers import STEP_S, Action, Timers
 
 STALLED_S = 60 * STEP_S
+_FLASH_TRIES = 10  # a pledge takes many operations, so a flaky chip would otherwise never be counted
 
 
 class Holding:
@@ -69,11 +71,11 @@ class Holding:
             return 0
         if self.stored != every_batch(self._plan):
             standing.miss()
-        try:
-            standing.pledge()
-        except OSError:
-            return 0
-        return self.stored
+        for _ in range(_FLASH_TRIES):
+            with suppress(OSError):
+                standing.pledge()
+                return self.stored
+        return 0
 
 
 def every_batch(plan: Plan) -> int:

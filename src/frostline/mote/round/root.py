@@ -7,7 +7,7 @@ from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
 from frostline.mote.margin import backed_needed, fewest_holders, usual_slack
 from frostline.mote.parts import Parts
-from frostline.mote.round.effort import LOAD_PER_FOLD
+from frostline.mote.round.effort import LOAD_PER_FOLD, seconds_to_fill_trunk
 from frostline.mote.spread.relay import Relay
 from frostline.mote.store import KEEP_S
 
@@ -20,6 +20,7 @@ _REST_S = 90  # after a round, while its verdict travels
 _SLOT_STEPS = 5  # between batches, were no frame ever lost
 _YIELD_S = 10 * 60
 _WARY_PERIOD_S = 35 * 60  # no closer, or three rounds would draw on one hour's frames
+_SHORTEST_PERIOD_S = 25 * 60  # for want of frames; any closer, and growing trees would eat the gain
 _RELIEF_PERIOD_S = (25 * 60, 50 * 60)  # drawn at random, or the sides of a healed partition might never meet
 _GROWTH_S = 120, 5.5  # to grow the tree and take the census: at least, and for each mote across the basin
 _DEAREST = LOAD_PER_FOLD  # no discount makes the busiest neighbourhood cheaper than this
@@ -102,6 +103,7 @@ class Root:
             needed = backed_needed(rom.deployed, self._roster_size, rom.quorum, blind)
             ending, passed = Ending.SEALED, sum((count >= needed) << n for n, count in enumerate(counts))
             period_s = min(_SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s, self._longest_period_s(counts))
+            period_s = min(period_s, max(seconds_to_fill_trunk(self._parts), _SHORTEST_PERIOD_S))
             if passed != everything or (census.backlog and self._last.ending == Ending.SPREAD):
                 period_s = 0
             elif census.backlog > self._parts.shape.readings or census.batches > plan.batches:

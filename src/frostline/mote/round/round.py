@@ -170,7 +170,7 @@ class Round:
 
     def hear_piece(self, sender: int, piece: frames.Piece) -> None:
         child = self.tree.children.get(sender)
-        if child and not child.census and piece.number < self._parts.shape.readings:
+        if child and not child.census:
             self._gather.hold(child, piece, self.tree.children.values())
 
     def hear_census(self, sender: int, census: Census) -> None:
@@ -218,11 +218,11 @@ class Round:
         if self.tree.parent is None:
             self._decide_plan(self._census)
         else:
-            self._hand_over(-1)
+            self._hand_over(self._parts.shape.readings)
 
     def _hand_over(self, pieces: int) -> None:
-        assert self._census
-        for piece in self._gather.pieces(pieces):
+        assert self._census and self.tree.parent is not None
+        for piece in self._gather.pieces(self.tree.parent, pieces):
             self._parts.radio.send(piece)
         self._send_upwards(self._census, LAZY_S if self._census.motes == 1 else 0)
 
@@ -347,7 +347,9 @@ class Round:
 
     def _conclude(self, verdict: Verdict, handed_passed: bool) -> None:
         if self.seating:
-            verdict = self.seating.with_sound_successor(verdict, self._parts.neighbours)
+            verdict = self.seating.with_sound_successor(
+                verdict, self._parts.neighbours, self._parts.radio.is_weary
+            )
         self.verdict = verdict = verdict._replace(children=())
         holding, gather = self._holding, self._gather
         if holding:

@@ -40,12 +40,19 @@ class Seating:
     def is_next_root(self, verdict: Verdict) -> bool:
         return verdict.next_position == self.plan.position + 1
 
-    def with_sound_successor(self, verdict: Verdict, neighbours: Neighbours) -> Verdict:
-        """A round must not hang on a poor link, so a mote takes the turn of anyone beyond one."""
+    def with_sound_successor(self, verdict: Verdict, neighbours: Neighbours, is_weary: bool) -> Verdict:
+        """A round must not hang on a poor link, so a mote takes the turn of anyone beyond one.
+
+        Nor on a root that is short of frames: that one leaves its turn to its least burdened child.
+        """
+        is_sound = neighbours.is_usable if is_weary else neighbours.is_good
         for child in self.seats:
             side = self.sides[child]
-            if 0 < verdict.next_position - side.position <= side.motes and not neighbours.is_good(child):
-                return verdict._replace(next_position=self.plan.position + 1)
+            if 0 < verdict.next_position - side.position <= side.motes and not is_sound(child):
+                verdict = verdict._replace(next_position=self.plan.position + 1)
+        heirs = [self.sides[child] for child in self.seats if is_sound(child) and self.passes_on(child)]
+        if is_weary and heirs and self.is_next_root(verdict):
+            return verdict._replace(next_position=min(heirs, key=lambda side: side.motes).position + 1)
         return verdict
 
     def bridges(self) -> list[int]:

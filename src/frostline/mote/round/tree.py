@@ -124,7 +124,7 @@ class Tree:
             self._timers.after(min(due_s for _, due_s in self._prods.values()) - now_s, self._send_prods)
 
     def _watch(self) -> None:
-        long_ago_s = self._timers.now_s - _QUIET_S
+        long_ago_s = self._timers.now_s - _QUIET_S * self._parts.neighbours.tries_factor
         for peer in self._awaited():
             if self.heard_s.get(peer, long_ago_s) < long_ago_s:
                 self.prod(peer)

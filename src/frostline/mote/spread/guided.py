@@ -114,19 +114,20 @@ class Guided(Relay):
     def _pass_on(self, number: int, batch: OpenBatch) -> None:
         """One burst for all: a row that two neighbours need goes once, and counts towards a whole batch."""
         takers: dict[int, list[int]] = {}
-        needs_whole = False
+        needs_whole, with_spares = None, self._parts.neighbours.with_spares
         for peer in sorted(batch.owed, key=lambda peer: self._need_of(peer)[1]):
             rows = outer.members(self._runs[peer], self._rows_in_use)
             if not rows or len(takers.keys() | rows) > self._width:
-                needs_whole = True
+                needs_whole = peer
                 break
             for row in rows:
                 takers.setdefault(row, []).append(peer)
         for _, group in groupby(enumerate(sorted(takers)), lambda item: (item[1] - item[0], takers[item[1]])):
             rows = [row for _, row in group]
-            self._send_mixes(number, batch.basis, Run(rows[0], len(rows)), len(rows))
-        if needs_whole:
-            self._send_mixes(number, batch.basis, WHOLE, self._width - len(takers))
+            count = with_spares(len(rows), takers[rows[0]][0])
+            self._send_mixes(number, batch.basis, Run(rows[0], len(rows)), count)
+        if needs_whole is not None:
+            self._send_mixes(number, batch.basis, WHOLE, with_spares(self._width - len(takers), needs_whole))
 
     def _learnt(self, number: int, basis: Basis) -> None:
         pass  # a mix of half a run would need its coefficients spelt out

@@ -23,6 +23,8 @@ _MOST_ROW_BYTES = 23_360  # which long ones reach first
 _CROWDED = 0.7
 _BURST_OVER_S = STEP_S / 4
 _CROSSING_S = STEP_S / 6  # a request this soon after a burst was sent before the burst was heard
+_COMPLAIN_AGAIN_S = STEP_S / 2
+_MOST_COMPLAINTS = 6
 _LULL_SLOTS = 5
 _MOST_MISSING = 24
 _MOST_REQUESTS = 64  # for one batch, so that no confused neighbour can spend the whole budget
@@ -162,11 +164,14 @@ class Relay(ABC):
         # A leaf holds nobody up, so it waits to be asked and tells of all its losses in one frame.
         if sender == self._feeders[number] and not self._is_leaf:
             self._timers.after(_BURST_OVER_S, self._complain)
-            self._awaited = number
+            self._awaited, self._complaints = number, 0
 
     def _complain(self) -> None:
-        if not self.done >> self._awaited & 1:
+        """Until codewords come: that takes one frame to get through, where answering a prod takes two."""
+        if not self.done >> self._awaited & 1 and self._complaints < _MOST_COMPLAINTS:
+            self._complaints += 1
             self._parts.radio.send(self.status())
+            self._timers.after(_COMPLAIN_AGAIN_S, self._complain)
 
     def status(self) -> Status:
         missing: list[int] = []
@@ -191,7 +196,9 @@ class Relay(ABC):
                 sent *= now_s - at_s < _CROSSING_S
                 count = min(missing.get(number, most), most)
                 if count > sent:
-                    self._send(number, batch.basis, sender, count - sent)
+                    self._send(
+                        number, batch.basis, sender, self._parts.neighbours.with_spares(count - sent, sender)
+                    )
                     batch.bursts[need] = now_s, count
                 self._await_confirmation(sender)
 
@@ -227,7 +234,10 @@ class Relay(ABC):
         self._keep(number, row)
 
     def _await_confirmation(self, peer: int) -> None:
-        self._tree.prod(peer, _BURST_OVER_S + self._parts.neighbours.patience(peer).first_wait_s)
+        """Its own complaints come first."""
+        self._tree.prod(
+            peer, _BURST_OVER_S + 1.6 * _COMPLAIN_AGAIN_S / self._parts.neighbours.delivery(peer) ** 2
+        )
 
     def _to_store(self, basis: Basis) -> bytes:
         return self._fresh_mix(basis)
