@@ -175,3 +175,17 @@ def test_the_native_kernels_survive_arguments_that_are_no_echelon():
         for kernel in (native.lacks, native.absorb):
             with suppress(ValueError):
                 kernel(rows, pivots, width, rng.randbytes(rng.randrange(40)))
+
+
+@pytest.mark.parametrize("rank", range(7))
+def test_an_orthogonal_vector_passes_the_span_and_little_else(rank: int) -> None:
+    rng, basis = random.Random(rank), Basis(6)
+    while basis.rank < rank:
+        basis.absorb(bytes(rng.choice([0, rng.randrange(256)]) for _ in range(9)))
+    inside = [basis.mix(rng.randbytes(rank))[:6].ljust(6, b"\0") for _ in range(100)]
+    outside = [vector for _ in range(100) if basis.lacks(vector := rng.randbytes(6))]
+
+    def caught(vectors: list[bytes]) -> int:
+        return sum(any(plain.combine(basis.orthogonal(rng.randbytes(6)), vector)) for vector in vectors)
+
+    assert caught(inside) == 0 and caught(outside) >= len(outside) - 3

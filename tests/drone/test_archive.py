@@ -53,6 +53,13 @@ def test_an_hour_has_the_verdict_of_the_last_flight_that_judged_it(archive: Arch
     ]
 
 
+def test_an_hour_is_not_cleared_by_its_lost_batch_leaving_the_window(archive: Archive) -> None:
+    archive.end_flight({1: "undecodable", 2: "undecodable"}, {1: 3, 2: 3})
+    archive.begin_flight(SURVEY, PLACES, 49.9 * 3_600)
+    archive.end_flight({1: "complete", 2: "complete"}, {})
+    assert [hour.verdict for hour in archive.hours()] == ["undecodable", "complete"]
+
+
 def test_a_mote_that_falls_silent_keeps_its_last_health(archive: Archive) -> None:
     health = Health(7_200.0, 1, 20, 1_000, 9, 0.0, 0)
     archive.note_mote(1, "current", health)

@@ -7,9 +7,9 @@ from functools import partial
 import click
 
 from frostline.audit.workers import cores, share_out
-from tests.fuzz import answers, flash, frames
+from tests.fuzz import answers, flash, frames, visits
 
-_FUZZERS = {"frames": frames.run, "flash": flash.run, "answers": answers.run}
+_FUZZERS = {"frames": frames.run, "flash": flash.run, "answers": answers.run, "visits": visits.run}
 _CASES_PER_SEED = 5_000
 
 

@@ -10,6 +10,7 @@ from frostline.cli.demo import demo
 from frostline.cli.down import down
 from frostline.cli.export import export
 from frostline.cli.fault import fault
+from frostline.cli.fly import fly
 from frostline.cli.inspect import inspect
 from frostline.cli.plan import plan
 from frostline.cli.reading import reading
@@ -33,6 +34,7 @@ def frostline() -> None:
 
 frostline.add_command(check)
 frostline.add_command(decode)
+frostline.add_command(fly)
 frostline.add_command(inspect)
 frostline.add_command(demo)
 frostline.add_command(export)

@@ -58,6 +58,17 @@ class Basis:
             raise ValueError(f"{len(vectors)} bytes are not whole vectors of {self.width}")
         return lacks(self._rows, self._pivots, self.width, vectors) if self.rank < self.width else 0
 
+    def orthogonal(self, weights: bytes) -> bytes:
+        """A vector orthogonal to the span's coefficients, uniformly random if the `width` weights are."""
+        free = [column for column in range(self.width) if column not in self._pivots]
+        if not self.rank or not free:
+            return weights if free else bytes(self.width)
+        columns = b"".join([self._rows[column :: self._length] for column in free])
+        sums, vector = combine(bytes(weights[column] for column in free), columns), bytearray(weights)
+        for pivot, total in zip(self._pivots, sums, strict=True):
+            vector[pivot] = total
+        return bytes(vector)
+
     def solve(self) -> bytes | None:
         """The source symbols, concatenated, or None short of full rank."""
         if self.rank < self.width:

@@ -15,7 +15,7 @@ from frostline.drone.decode import Hour, Recovered
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
-from frostline.formats.survey import HOUR_S, Survey, tag
+from frostline.formats.survey import HOUR_S, WINDOW_S, Survey, tag
 
 _APPLICATION_ID = 0x46524F31  # "FRO1"; another layout of the tables takes another number
 _SCHEMA = """
@@ -36,7 +36,8 @@ CREATE TABLE hours (
 CREATE TABLE batches (name BLOB PRIMARY KEY, sealed INTEGER NOT NULL);
 CREATE TABLE awaiting_seal (name BLOB NOT NULL, reading TEXT NOT NULL, PRIMARY KEY (name, reading));
 CREATE TABLE codewords (
-    name BLOB NOT NULL, mote INTEGER NOT NULL, row BLOB NOT NULL, PRIMARY KEY (name, mote));
+    name BLOB NOT NULL, mote INTEGER NOT NULL, row BLOB NOT NULL,
+    PRIMARY KEY (name, mote, row)) WITHOUT ROWID;
 """
 _READING = ", ".join(Recovered._fields)
 # A reading is kept once: sealed if anyone says so, and with a sealed batch's name if it has one.
@@ -53,9 +54,9 @@ class Health(NamedTuple):
     heard_s: float
     pending: int  # its own readings that await a seal
     codewords: int
-    room_bytes: int  # of flash, for more that must be kept
-    neighbours: int
-    clock_error_s: float  # its stamps' lead on true time
+    room_bytes: int | None  # of flash. This and the next two are not in a finished run's record
+    neighbours: int | None
+    clock_error_s: float | None  # its stamps' lead on true time
     roster_version: int
 
 
@@ -130,9 +131,6 @@ class Archive:
         """By mote, for those that have any."""
         return dict(self._run("SELECT mote, count(*) FROM readings GROUP BY mote"))
 
-    def reading_ids_of(self, mote: int) -> list[str]:
-        return [reading for (reading,) in self._run("SELECT reading FROM readings WHERE mote = ?", (mote,))]
-
     def hours(self) -> list[Hour]:
         """Each hour's verdict by the last flight that judged it."""
         query = f"""
@@ -161,9 +159,9 @@ class Archive:
         """Those that were rebuilt, and whether each is known to have sealed."""
         return {BatchName.unpack(name): bool(sealed) for name, sealed in self._run("SELECT * FROM batches")}
 
-    def codewords(self, name: BatchName) -> dict[int, bytes]:
-        """By mote, of a batch that is not yet rebuilt."""
-        return dict(self._run("SELECT mote, row FROM codewords WHERE name = ?", (name.pack(),)))
+    def codewords(self, name: BatchName) -> list[tuple[int, bytes]]:
+        """Each with its mote, of a batch that is not yet rebuilt."""
+        return self._run("SELECT mote, row FROM codewords WHERE name = ?", (name.pack(),)).fetchall()
 
     # Writing
 
@@ -198,7 +196,7 @@ class Archive:
             self._run(f"UPDATE motes SET {columns} WHERE mote = ?", (*health, mote))
 
     def add_codeword(self, name: BatchName, mote: int, row: bytes) -> None:
-        self._run("INSERT OR REPLACE INTO codewords VALUES (?, ?, ?)", (name.pack(), mote, row))
+        self._run("INSERT OR IGNORE INTO codewords VALUES (?, ?, ?)", (name.pack(), mote, row))
 
     def add_readings(self, readings: Iterable[Recovered]) -> None:
         self._connection.executemany(_ADD_READING, ((*reading, self._flight) for reading in readings))
@@ -225,4 +223,11 @@ class Archive:
     def end_flight(self, verdicts: Mapping[int, Verdict], missing_rank: Mapping[int, int]) -> None:
         rows = ((hour, self._flight, said, missing_rank.get(hour, 0)) for hour, said in verdicts.items())
         self._connection.executemany("INSERT INTO hours VALUES (?, ?, ?, ?)", rows)
+        # The oldest hour is only partly in the window, so this flight cannot clear it of an earlier loss.
+        self._run(
+            "DELETE FROM hours WHERE hour = :hour AND flight = :flight AND 'undecodable' = ("
+            " SELECT verdict FROM hours WHERE hour = :hour AND flight < :flight ORDER BY flight DESC) AND ("
+            f" SELECT at_s - {WINDOW_S} > :hour * {HOUR_S} FROM flights WHERE flight = :flight)",
+            {"hour": min(verdicts, default=0), "flight": self._flight},
+        )
         self._run("UPDATE flights SET finished = 1 WHERE flight = ?", (self._flight,))

@@ -53,7 +53,7 @@ class Drone:
             current = self._is_current(body)
             yield Pulled(mote, pack_answer_file(self._survey, AnswerFile(flight, current, body)), current)
         if roll_call:
-            self._call_roll(challenges.keys())
+            self.roster = roster_after(self.roster, challenges.keys(), self._survey)
 
         def briefing_for(mote: int) -> bytes:
             return pack_request(key_of(mote), Briefing(challenges[mote], link.now_s(), self.roster))
@@ -65,11 +65,12 @@ class Drone:
     def _is_current(self, body: Body) -> bool:
         return body.current and body.roster_version == self.roster.version and body.mote in self.roster
 
-    def _call_roll(self, answered: Collection[int]) -> None:
-        standing = sum(mote in self.roster for mote in answered)
-        if 2 * standing <= self.roster.size or standing < self._survey.quorum:
-            return
-        called = Roster.of(self.roster.version + 1, answered, self._survey.deployed)
-        # With the same members, a new version would only put behind those who miss the briefing.
-        if called.members != self.roster.members:
-            self.roster = called
+
+def roster_after(roster: Roster, answered: Collection[int], survey: Survey) -> Roster:
+    """The outcome of a roll call. One that falls short writes nobody off."""
+    standing = sum(mote in roster for mote in answered)
+    if 2 * standing <= roster.size or standing < survey.quorum:
+        return roster
+    called = Roster.of(roster.version + 1, answered, survey.deployed)
+    # With the same members, a new version would only put behind those who miss the briefing.
+    return roster if called.members == roster.members else called

@@ -18,7 +18,7 @@ from frostline.formats.survey import HOUR_S, WINDOW_S
 Verdict = Literal["complete", "unconfirmed", "undecodable"]
 
 # Against a quorum, one mote's word that a batch was sealed is not enough: that mote may be captured.
-_WITNESSES_OF_A_SEAL = 2
+WITNESSES_OF_A_SEAL = 2
 
 
 def judge_hours(
@@ -36,15 +36,18 @@ def judge_hours(
     verdicts: dict[int, Verdict] = dict.fromkeys(hours, "complete" if has_quorum else "unconfirmed")
     is_missed = _was_sealed if has_quorum else _may_be_sealed
     for name, claims in failed.items():
-        in_window = name.start_tick * TICK_S + LATEST_READING_S > now_s - WINDOW_S
-        if in_window and is_missed([claim for claim in claims if claim.flight.at_s == now_s]):
+        if is_in_window(name, now_s) and is_missed([claim for claim in claims if claim.flight.at_s == now_s]):
             verdicts.update((hour, "undecodable") for hour in name.hours() if hour in hours)
     return verdicts
 
 
+def is_in_window(name: BatchName, now_s: float) -> bool:
+    return name.start_tick * TICK_S + LATEST_READING_S > now_s - WINDOW_S
+
+
 def _was_sealed(claims: list[Claim]) -> bool:
     witnesses = {claim.mote for claim in claims if claim.current and claim.state is BatchState.SEALED}
-    return len(witnesses) >= _WITNESSES_OF_A_SEAL
+    return len(witnesses) >= WITNESSES_OF_A_SEAL
 
 
 def _may_be_sealed(claims: list[Claim]) -> bool:

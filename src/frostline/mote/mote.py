@@ -12,6 +12,7 @@ from frostline.formats.frames import CODED, open_frame
 from frostline.formats.records import Fate
 from frostline.formats.requests import Briefing, parse_request
 from frostline.formats.survey import HOUR_S, Rom
+from frostline.formats.visit import is_visit_frame
 from frostline.mote.clock import HEARTBEAT_S, LAST_S, Clock
 from frostline.mote.greeting import Greeting
 from frostline.mote.neighbours import Neighbours
@@ -22,6 +23,7 @@ from frostline.mote.radio import AIR_BYTES, Radio
 from frostline.mote.refill import Refill
 from frostline.mote.round.round import Round
 from frostline.mote.schedule import Schedule
+from frostline.mote.serving import VISIT_S, MoteStock, Serving
 from frostline.mote.source import Source
 from frostline.mote.standing import Standing
 from frostline.mote.store import Store
@@ -32,8 +34,6 @@ _CHORES_S = 20 * 60
 _CHORES_PER_SCRUB = 5
 _SETTLE_S = 6 * 60  # after a boot, while links are measured
 _AFTER_ROUND_S = 25 * 60  # one refill then serves a run of failed rounds
-_DRONE_WITHIN_S = 20
-_BRIEFING_WITHIN_S = 20 * 60  # of its pull; a later one may have been held back, and its time is not taken
 _LOAD_KEPT = 0.985  # from hour to hour, so that load is a matter of the last three days
 
 _ROUND_EARS: dict[type, Callable[[Round, int, Any], None]] = {
@@ -100,6 +100,8 @@ class Mote:
             frames.Copy: refill.hear_copy,
             frames.Invite: self._hear_invite,
         }
+        self._stock = MoteStock(parts, greeting)
+        self._serving = Serving(rom.own_key, self._stock, rng)
         self._challenge, self._pulled_s = b"", 0.0
         self._chores_done = rng.randrange(_CHORES_PER_SCRUB)
         if store.damaged:
@@ -151,6 +153,8 @@ class Mote:
     def serve(self, request: bytes, clock_s: float) -> bytes | None:
         self._look_at_clock(clock_s)
         try:
+            if is_visit_frame(request):
+                return self._serving.serve(request)
             asked = parse_request(self.parts.rom.own_key, request)
             if isinstance(asked, Briefing):
                 return self._take_briefing(asked)
@@ -250,10 +254,8 @@ class Mote:
         if briefing.challenge != self._challenge or not 0 <= briefing.now_s <= LAST_S:
             return None
         self._challenge = b""  # so that a replay cannot turn the clock back
-        if abs(parts.clock.stamp_s - self._pulled_s) < _BRIEFING_WITHIN_S:
-            parts.clock.set_exact(briefing.now_s, within_s=_DRONE_WITHIN_S)
-            parts.standing.clock_became_exact()
-            parts.timers.within(0, parts.standing.save)  # or a boot would bring expired rounds back
+        if abs(parts.clock.stamp_s - self._pulled_s) < VISIT_S:
+            self._stock.take_time(briefing.now_s)
         if briefing.roster.version > parts.standing.roster.version:
             parts.standing.adopt(briefing.roster)
         return b"ok"

@@ -43,4 +43,5 @@ class Core(Protocol):
         """Take a reading from the sensor and return its id once it is on flash, or raise `Refused`."""
 
     def serve(self, request: bytes, clock_s: float) -> bytes | None:
-        """Answer the drone, or return None to a request that is not authentic."""
+        """Answer the drone, or return None to a request that is not authentic. The answer to a frame of a
+        visit is a burst, for the host to cut into frames (formats/visit.py)."""

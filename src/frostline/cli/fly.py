@@ -1,0 +1,70 @@
+"""`frostline fly`: pull what is new from the motes, in frames, into the drone's archive."""
+
+import json
+import math
+import sys
+from pathlib import Path
+
+import click
+
+from frostline.cli.decode import INCOMPLETE
+from frostline.errors import UserError
+
+
+@click.command()
+@click.argument("run", type=Path)
+@click.option(
+    "--flight", type=int, metavar="N", help="Meet the motes as this flight did.  [default: the last]"
+)
+@click.option(
+    "--route",
+    default="random",
+    show_default=True,
+    metavar="random|lawnmower|FILE",
+    help="Take whoever answers, sweep the basin, or follow a CSV of waypoints (x,y in metres).",
+)
+@click.option("--reach", "reach_m", default=100.0, show_default=True, help="The radio's, in metres.")
+@click.option("--loss", default=0.1, show_default=True, help="The chance that a frame is lost.")
+@click.option("--seed", default=1, show_default=True, help="Of the random order and the losses.")
+@click.option(
+    "--roll-call", is_flag=True, help="Fly on to the last mote, and write off those that are silent."
+)
+@click.option("--out", type=Path, metavar="DIR", help="The drone's folder.  [default: RUN/drone]")
+@click.option("--json", "as_json", is_flag=True, help="Print the outcome as JSON.")
+def fly(
+    run: Path,
+    flight: int | None,
+    route: str,
+    reach_m: float,
+    loss: float,
+    seed: int,
+    roll_call: bool,
+    out: Path | None,
+    as_json: bool,
+) -> None:
+    """Fly over the motes of RUN, decode on the way, and stop when sure.
+
+    Readings go into DIR/archive.sqlite, so the next flight pulls only what is new. Exits 0 if every hour is
+    complete, 1 if not, and 2 on misuse.
+
+    \b
+    Example:
+      frostline sim scenarios/small.toml --out runs/small
+      frostline fly runs/small --route lawnmower
+    """
+    from frostline.cli.flying import fly_and_file, lines_of, plan_route
+    from frostline.testbed.drone_link import DroneLink
+    from frostline.testbed.season import stream
+    from frostline.testbed.stand_ins import StandIns
+
+    if not 0 <= loss < 1:
+        raise UserError(f"--loss is {loss:g}; make it at least 0 and less than 1")
+    if not 1 <= reach_m < math.inf:
+        raise UserError(f"--reach is {reach_m:g}; make it a metre or more")
+    motes = StandIns(run, flight)
+    plan = plan_route(route, motes.site.positions_m, reach_m, stream(seed, "route", motes.now_s()))
+    link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
+    facts = fly_and_file(motes.site, link, plan, roll_call, out or run / "drone")
+    click.echo(json.dumps(facts, indent=2) if as_json else "\n".join(lines_of(facts)))
+    if not facts["complete"]:
+        sys.exit(INCOMPLETE)

@@ -1,0 +1,163 @@
+"""A flight as its pilot sees it: the route, progress by hour, the files left behind, and what to do next."""
+
+import csv
+import random
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from rich.console import Console
+from rich.live import Live
+from rich.text import Text
+
+from frostline.drone.archive import open_archive
+from frostline.drone.routes import Point, lawnmower, met_along, where_next
+from frostline.drone.sortie import Site, Sortie
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.testbed.drone_link import DroneLink
+from frostline.testbed.run_folder import writing
+from frostline.testbed.sheets import read_waypoints
+
+_VISITS = "flight,at,order,mote,x,y,state,codewords,useful,received_bytes,sent_bytes,energy_mj"
+_BARS = "·▁▂▃▄▅▆▇█"
+_SPARE_WAYPOINTS = 3
+_MOST_SHOWN = 8
+
+
+class Route(NamedTuple):
+    motes: list[int]  # in the order of meeting
+    flown_m: Mapping[int, float]  # by then. Empty for a random order, which is no path
+
+
+def plan_route(name: str, positions_m: Sequence[Point], reach_m: float, rng: random.Random) -> Route:
+    if name == "random":
+        return Route(rng.sample(range(len(positions_m)), len(positions_m)), {})
+    if name != "lawnmower" and not Path(name).exists():
+        raise UserError(f"unknown --route {name!r}; use random, lawnmower or a CSV file of waypoints")
+    path = lawnmower(positions_m, reach_m) if name == "lawnmower" else read_waypoints(Path(name), "--route")
+    if not (flown_m := met_along(path, positions_m, reach_m)):
+        raise UserError(f"{name} passes within {reach_m:g} m of no mote; use the metres of motes.csv")
+    return Route(list(flown_m), flown_m)
+
+
+def fly_and_file(site: Site, link: DroneLink, route: Route, roll_call: bool, out: Path) -> dict[str, Any]:
+    """Fly, leave the drone's files in `out`, and return the facts of the flight."""
+    if roll_call and (left_out := site.survey.deployed - len(route.motes)):
+        raise UserError(f"a roll call must cover the basin, but this route leaves out {left_out:,} motes")
+    with writing(out):
+        out.mkdir(parents=True, exist_ok=True)
+    with open_archive(out / "archive.sqlite", create=True) as archive:
+        sortie = Sortie(site, link, archive)
+        _fly(site, sortie, route, roll_call)
+        outcome = sortie.land()
+        new_readings, hours = archive.flights()[sortie.number].new_readings, archive.hours()
+    _add_visits(out / "visits.csv", site, sortie, link)
+    visits, bill = sortie.visits, link.total()
+    states = Counter(visit.state for visit in visits.values())
+    tried = [mote for mote, visit in visits.items() if visit.state != "silent"]
+    untried = [mote for mote in range(site.survey.deployed) if mote in site.roster and mote not in visits]
+    places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
+    waypoints = where_next(site.positions_m, tried, untried, places) if untried and places else []
+    _write_waypoints(out / "next.csv", waypoints)
+    return {
+        "flight": sortie.number,
+        "at": round(sortie.at_s / HOUR_S, 6),
+        "complete": set(outcome.verdicts.values()) == {"complete"},
+        "new_readings": new_readings,
+        "hours": [
+            hour._asdict() | {"verdict": verdict, "missing_rank": outcome.missing_rank.get(hour.hour, 0)}
+            for hour in hours
+            if (verdict := outcome.verdicts.get(hour.hour))
+        ],
+        "motes": {state: states[state] for state in ("current", "behind", "silent")},
+        "motes_pulled": sum(visit.useful > 0 for visit in visits.values()),
+        "quorum": site.survey.quorum,
+        "suspects": sorted(sortie.hold.suspects),
+        "received_bytes": bill.received_bytes,
+        "sent_bytes": bill.sent_bytes,
+        "air_s": round(bill.air_s, 3),
+        "energy_mj": round(bill.energy_mj, 3),
+        "busiest_mote_mj": round(max(each.energy_mj for each in link.bills.values()), 3),
+        "flown_m": round(max(route.flown_m[mote] for mote in visits)) if route.flown_m else None,
+        "roster": {"version": sortie.roster.version, "motes": sortie.roster.size, "called": roll_call},
+        "next_waypoints": waypoints,
+        "folder": str(out),
+    }
+
+
+def lines_of(facts: Mapping[str, Any]) -> Iterator[str]:
+    motes, new, folder = facts["motes"], facts["new_readings"], Path(facts["folder"])
+    verdicts = Counter(hour["verdict"] for hour in facts["hours"])
+    tally = ", ".join(f"{count} {verdict}" for verdict, count in sorted(verdicts.items())) or "none judged"
+    yield f"flight {facts['flight']} at hour {facts['at']:g}: {new:,} new readings; hours: {tally}"
+    flown = "" if facts["flown_m"] is None else f", in {facts['flown_m'] / 1_000:.1f} km"
+    yield (
+        f"motes: {motes['current']:,} current (a quorum is {facts['quorum']:,}), {motes['behind']:,} behind,"
+        f" {motes['silent']:,} silent; {facts['motes_pulled']:,} added rank{flown}"
+    )
+    ratio = f" ({facts['received_bytes'] / (new * PAYLOAD_BYTES):.2f} times the readings)" if new else ""
+    yield (
+        f"radio: {facts['received_bytes']:,} bytes received{ratio}, {facts['sent_bytes']:,} sent,"
+        f" {facts['air_s']:.1f} s on the air"
+    )
+    yield f"energy: {facts['energy_mj']:,.0f} mJ in all, {facts['busiest_mote_mj']:.0f} at the busiest mote"
+    if (roster := facts["roster"])["called"]:
+        yield f"roll call: the roster is version {roster['version']}, of {roster['motes']:,} motes"
+    if facts["suspects"]:
+        yield f"dropped false codewords from motes {_some([str(mote) for mote in facts['suspects']])}"
+    yield f"archive: {folder / 'archive.sqlite'}"
+    if short := [f"{h['hour']} lacks {h['missing_rank']}" for h in facts["hours"] if h["missing_rank"]]:
+        yield f"rank missing, by hour: {_some(short)}"
+    if facts["next_waypoints"]:
+        places = _some([f"({x:.0f}, {y:.0f})" for x, y in facts["next_waypoints"]])
+        yield f"fly over {places}, with --route {folder / 'next.csv'}"
+    elif short or not facts["hours"]:
+        yield "fly again later, or elsewhere: no mote on this route that answered has what is missing"
+    elif not facts["complete"]:
+        yield f"all that is known of is rebuilt; to be sure, one flight must hear {facts['quorum']:,} current"
+
+
+def _some(items: Sequence[str]) -> str:
+    more = len(items) - _MOST_SHOWN
+    return ", ".join(items[:_MOST_SHOWN]) + (f" and {more} more" if more > 0 else "")
+
+
+def _fly(site: Site, sortie: Sortie, route: Route, roll_call: bool) -> None:
+    """On a terminal, each hour is a bar that fills with its rank."""
+    console = Console(stderr=True)
+    with Live(console=console, transient=True) as live:
+        for _ in sortie.fly(route.motes, to_the_end=roll_call):
+            if console.is_terminal:
+                live.update(Text(progress_of(sortie, site.survey.quorum)))
+        for told, _ in enumerate(sortie.call_roll() if roll_call else (), 1):
+            live.update(f"handing out the roster: {told:,} motes")
+
+
+def progress_of(sortie: Sortie, quorum: int) -> str:
+    ranks, hours = sortie.hold.ranks(), sortie.hours
+    bars = (_BARS[(len(_BARS) - 1) * have // need] for have, need in (ranks.get(h, (0, 1)) for h in hours))
+    return (
+        f"hour {hours.start} {''.join(bars)} {hours.stop - 1}\n{len(sortie.hold.unfinished):,} batches short"
+        f" of rank; heard {len(sortie.hold.current):,} current motes of a quorum of {quorum:,}"
+    )
+
+
+def _add_visits(path: Path, site: Site, sortie: Sortie, link: DroneLink) -> None:
+    flight = sortie.number, round(sortie.at_s / HOUR_S, 6)
+    with writing(path), path.open("a", newline="") as file:
+        writer = csv.writer(file, lineterminator="\n")
+        writer.writerows([] if file.tell() else [_VISITS.split(",")])
+        for order, (mote, *visit) in enumerate(sortie.visits.values()):
+            bill = link.bills[mote]
+            costs = bill.received_bytes, bill.sent_bytes, round(bill.energy_mj, 3)
+            writer.writerow((*flight, order, mote, *site.positions_m[mote], *visit, *costs))
+
+
+def _write_waypoints(path: Path, waypoints: Sequence[Point]) -> None:
+    with writing(path):
+        if waypoints:
+            path.write_text("".join(f"{x},{y}\n" for x, y in [("x", "y"), *waypoints]))
+        else:
+            path.unlink(missing_ok=True)

@@ -1,0 +1,82 @@
+"""Which codewords to ask a mote for, and asking for them.
+
+A codeword from a mote picked at random nearly always adds rank. Along a path most do not, for neighbours
+hold the same rows. There are two cures (journal/pulling.md). A *check* lets the mote keep back what would add
+nothing, but takes a quarter of a codeword to send. A *rest* passes over the next few motes, which is free
+while the flight must go on anyway to hear a quorum.
+"""
+
+import random
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from frostline.drone.hold import Hold
+from frostline.drone.talk import Talk
+from frostline.drone.unfinished import Unfinished
+from frostline.formats.visit import MOST_FETCHED, TAIL_BYTES, Fetch, Goods, parse_codewords
+
+_TRIES_PER_RANK = 4  # a rest leaves this many tries for each missing rank, among the motes still to come
+_LONGEST_REST = 24  # about as many motes as share a row
+_MOST_ROWS = 2  # that one codeword can unfold into. With more, a liar could fill a batch by itself
+
+
+class Thrift(NamedTuple):
+    """Which cures a batch takes up, once some mote has had nothing new for it."""
+
+    checks: bool
+    rests: bool
+
+
+THRIFTY = Thrift(checks=True, rests=True)
+OUTRIGHT = Thrift(checks=False, rests=False)
+
+
+class Puller:
+    def __init__(self, hold: Hold, talk: Talk, rng: random.Random) -> None:
+        self.codewords = self.useful = 0
+        self._hold, self._talk, self._rng = hold, talk, rng
+
+    def requests(self, batches: Sequence[Unfinished], thrift: Thrift) -> list[tuple[list[Unfinished], bytes]]:
+        """For the batches of one round: which to ask for together, and their checks."""
+        mote, hold = self._talk.mote, self._hold
+        outright, checked = [], []
+        for batch in batches:
+            word = hold.words[batch.name]
+            if mote not in word.owing or (mote in batch.givers and thrift != OUTRIGHT):
+                continue
+            if thrift == OUTRIGHT or not word.has_outcome:  # or the mote would not count
+                outright.append(batch)
+            elif mote in hold.suspects:
+                continue
+            elif batch.resting:
+                batch.resting -= 1
+            elif thrift.checks and batch.has_missed and not batch.is_spoilt:
+                checked.append(batch)
+            else:
+                outright.append(batch)
+        requests = [(outright[at : at + MOST_FETCHED], b"") for at in range(0, len(outright), MOST_FETCHED)]
+        room = TAIL_BYTES // hold.width
+        for at in range(0, len(checked), room):
+            some = checked[at : at + room]
+            requests.append((some, b"".join(batch.check(self._rng) for batch in some)))
+        return requests
+
+    def pull(self, batches: Sequence[Unfinished], checks: bytes, motes_to_come: int) -> None:
+        """Batches may rest only if there are `motes_to_come`."""
+        wanted = {batch.name.number: batch for batch in batches}
+        start_tick, nonce, *_ = batches[0].name
+        goods = self._talk.ask(Fetch(start_tick, nonce, sum(1 << number for number in wanted), checks), Goods)
+        given, gained = Counter[int](), set()
+        for number, row in parse_codewords(goods):
+            given[number] += 1
+            if number in wanted and given[number] <= _MOST_ROWS:
+                self.codewords += 1
+                if self._hold.take_codeword(wanted[number], self._talk.mote, row):
+                    self.useful += 1
+                    gained.add(number)
+        for number, batch in wanted.items():
+            if number not in gained and not batch.is_spoilt:
+                batch.has_missed = True
+                batch.resting = min(motes_to_come // (_TRIES_PER_RANK * batch.missing_rank), _LONGEST_REST)
+        self._hold.solve(batches)

@@ -1,0 +1,97 @@
+"""What the tests of flights in frames share: real motes to fly over, and made-up ones that can lie."""
+
+import random
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from frostline.drone.archive import MoteRow, open_archive
+from frostline.drone.decode import Recovered
+from frostline.drone.sortie import Outcome, Site, Sortie
+from frostline.errors import Malformed
+from frostline.formats.answer import Answer, Held
+from frostline.formats.roster import Roster
+from frostline.formats.survey import HOUR_S
+from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.mote.serving import Serving
+from frostline.testbed.drone_link import DroneLink, Serve
+from frostline.testbed.simulator import Simulator
+from frostline.testbed.stand_ins import AnswerStock
+from tests.drone import synthetic
+
+SURVEY = replace(synthetic.SURVEY, protocol=DEFAULT_PROTOCOL, readings_per_hour=200)
+WIDTH = PROTOCOLS[SURVEY.protocol].shape(SURVEY.rom(0)).coefficient_bytes
+
+
+class Basin(NamedTuple):
+    site: Site
+    serve: Serve
+    now_s: Any
+
+
+def real(simulator: Simulator) -> Basin:
+    """The simulator's own cores, at the hour that it has reached."""
+    mesh, drone = simulator.mesh, simulator.drone
+
+    def serve(mote: int, frame: bytes) -> bytes | None:
+        return dict(mesh.exchange([mote], lambda _: frame)).get(mote)
+
+    places = simulator.season.basin.positions_m
+    site = Site(simulator.survey, places, drone.roster, lambda roster: setattr(drone, "roster", roster))
+    return Basin(site, serve, mesh.now_s)
+
+
+def made_up(holdings: Mapping[int, Iterable[Held]], hour: float = 3.0, behind: Sequence[int] = ()) -> Basin:
+    """Motes that hold these codewords. All others are silent."""
+    servings = {}
+    for mote, held in holdings.items():
+        stock = AnswerStock(Answer(mote, mote not in behind, 0, b"", list(held), []), hour * HOUR_S)
+        servings[mote] = Serving(SURVEY.key_of(mote), stock, random.Random(mote))
+
+    def serve(mote: int, frame: bytes) -> bytes | None:
+        try:
+            return servings[mote].serve(frame) if mote in servings else None
+        except Malformed:
+            return None
+
+    places = [(float(mote), 0.0) for mote in range(SURVEY.deployed)]
+    site = Site(SURVEY, places, Roster.everyone(SURVEY.deployed), lambda roster: None)
+    return Basin(site, serve, lambda: hour * HOUR_S)
+
+
+class Flown(NamedTuple):
+    sortie: Sortie
+    link: DroneLink
+    outcome: Outcome
+    readings: list[Recovered]  # the whole archive's
+    motes: list[MoteRow]
+
+    @property
+    def verdicts(self) -> set[str]:
+        return set(self.outcome.verdicts.values())
+
+    @property
+    def rank(self) -> int:
+        return sum(visit.useful for visit in self.sortie.visits.values())
+
+    @property
+    def codewords(self) -> int:
+        return sum(visit.codewords for visit in self.sortie.visits.values())
+
+
+def fly(
+    basin: Basin,
+    folder: Path,
+    route: Iterable[int],
+    loss: float = 0.1,
+    roll_call: bool = False,
+    **options: Any,
+) -> Flown:
+    link = DroneLink(basin.serve, basin.now_s, loss, random.Random(1))
+    folder.mkdir(exist_ok=True)
+    with open_archive(folder / "archive.sqlite", create=True) as archive:
+        sortie = Sortie(basin.site, link, archive)
+        list(sortie.fly(list(route), to_the_end=roll_call, **options))
+        list(sortie.call_roll() if roll_call else ())
+        return Flown(sortie, link, sortie.land(), list(archive.readings()), archive.motes())

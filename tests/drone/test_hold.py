@@ -1,0 +1,133 @@
+"""Promises 4 and 5 for a flight in frames, on made-up motes that hold exactly what would trip it."""
+
+import random
+from pathlib import Path
+
+import pytest
+
+from frostline.drone.pulling import OUTRIGHT, THRIFTY
+from frostline.formats.answer import BatchState, Held
+from frostline.formats.reading import reading_id
+from tests.drone.sorties import SURVEY, WIDTH, Flown, fly, made_up
+from tests.drone.synthetic import Batch, close_batch, draw_batch, scramble
+
+QUORUM = range(SURVEY.quorum)
+MORE = range(SURVEY.quorum + 40)
+
+
+@pytest.fixture
+def rng() -> random.Random:
+    return random.Random(1)
+
+
+def ids(*batches: Batch) -> set[str]:
+    return {reading_id(raw) for batch in batches for raw in batch.readings}
+
+
+def found(flown: Flown) -> set[str]:
+    return {reading.reading for reading in flown.readings}
+
+
+def blind(batch: Batch, rng: random.Random, state: BatchState = BatchState.SEALED, lacking: int = 1) -> Held:
+    return batch.codeword(rng.randbytes(WIDTH - lacking) + bytes(lacking), state)
+
+
+def test_a_batch_that_only_the_last_of_a_quorum_hold_is_not_missed(
+    rng: random.Random, tmp_path: Path
+) -> None:
+    common, rare = draw_batch(rng, 1.2, WIDTH), draw_batch(rng, 2.2, WIDTH)
+    holdings = {mote: [common.mix(rng)] + [rare.mix(rng)] * (mote >= SURVEY.quorum - 2) for mote in MORE}
+    flown = fly(made_up(holdings), tmp_path / "short", QUORUM)
+    assert flown.outcome == (
+        {0: "complete", 1: "complete", 2: "undecodable", 3: "complete"},
+        {2: WIDTH - 2},
+        WIDTH - 2,
+    )
+    flown = fly(made_up(holdings), tmp_path / "long", MORE)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(common, rare)
+    assert len(flown.sortie.visits) == SURVEY.quorum + WIDTH - 2
+
+
+@pytest.mark.parametrize("state", list(BatchState)[:2])
+@pytest.mark.parametrize("key", [20, 21, 22, 100])
+def test_it_finds_the_one_mote_of_a_quorum_with_the_last_rank(
+    rng: random.Random, tmp_path: Path, key: int, state: BatchState
+) -> None:
+    batch = draw_batch(rng, 2.2, WIDTH)
+    holdings = {mote: [batch.mix(rng, state) if mote == key else blind(batch, rng, state)] for mote in QUORUM}
+    flown = fly(made_up(holdings), tmp_path, QUORUM)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(batch)
+
+
+def test_a_mote_whose_codeword_never_came_does_not_count(rng: random.Random, tmp_path: Path) -> None:
+    """Nobody here knows that the batch sealed, so only every row of a quorum can show that it did not."""
+    batch = draw_batch(rng, 2.2, WIDTH)
+    basin = made_up({mote: [blind(batch, rng, BatchState.OPEN)] for mote in QUORUM})
+    assert fly(basin, tmp_path / "all", QUORUM).verdicts == {"complete"}
+
+    def serve(mote: int, frame: bytes) -> bytes | None:
+        is_hail = frame[1 + frame[0]] == 0
+        return basin.serve(mote, frame) if mote != 30 or is_hail else None
+
+    assert "complete" not in fly(basin._replace(serve=serve), tmp_path / "cut", QUORUM).verdicts
+
+
+def test_rank_adds_up_across_flights(rng: random.Random, tmp_path: Path) -> None:
+    batch = draw_batch(rng, 2.2, WIDTH)
+    basin = made_up({mote: [blind(batch, rng, lacking=3) if mote < 50 else batch.mix(rng)] for mote in MORE})
+    assert fly(basin, tmp_path, range(50)).outcome.missing_rank == {2: 3}
+    flown = fly(basin, tmp_path, range(50, 53))
+    assert flown.verdicts == {"unconfirmed"} and found(flown) == ids(batch)
+
+
+def test_thrift_spares_the_codewords_that_would_add_nothing(rng: random.Random, tmp_path: Path) -> None:
+    batch = draw_batch(rng, 2.2, WIDTH)
+    basin = made_up({mote: [blind(batch, rng) if mote < 150 else batch.mix(rng)] for mote in QUORUM})
+    assert fly(basin, tmp_path / "outright", QUORUM, thrift=OUTRIGHT).codewords == 151
+    assert fly(basin, tmp_path / "thrifty", QUORUM, thrift=THRIFTY).codewords == WIDTH + 1
+
+
+@pytest.mark.parametrize("liars", [[0], [0, 1, 2], [1, 3, 5, 7, 9, 11], [WIDTH - 1]])
+@pytest.mark.parametrize("lie", ["data", "coefficients", "length", "flood"])
+def test_liars_change_no_value_and_spoil_nothing(
+    rng: random.Random, tmp_path: Path, lie: str, liars: list[int]
+):
+    def falsify(held: Held) -> list[Held]:
+        return {
+            "data": [scramble(held, rng)],
+            "coefficients": [held._replace(row=rng.randbytes(WIDTH) + held.row[WIDTH:])],
+            "length": [held._replace(row=held.row[:-1])],
+            "flood": [held._replace(row=rng.randbytes(len(held.row))) for _ in range(WIDTH)],
+        }[lie]
+
+    batches = [draw_batch(rng, hour, WIDTH) for hour in (0.2, 1.2, 1.3, 2.2, 2.3)]
+    holdings = {mote: [batch.mix(rng) for batch in batches] for mote in QUORUM}
+    holdings |= {mote: [false for held in holdings[mote] for false in falsify(held)] for mote in liars}
+    flown = fly(made_up(holdings), tmp_path, QUORUM)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(*batches)
+    assert flown.sortie.hold.suspects and flown.sortie.hold.suspects <= set(liars)
+
+
+def test_a_captured_mote_cannot_pass_off_a_batch_with_readings_left_out(rng: random.Random, tmp_path: Path):
+    batch = draw_batch(rng, 2.2, WIDTH)
+    forged = close_batch(batch.name, batch.readings[:2], WIDTH)
+    holdings = {mote: [batch.mix(rng)] for mote in QUORUM} | {0: [forged.mix(rng) for _ in range(2 * WIDTH)]}
+    for _ in range(WIDTH):  # the archive gathers its rows from flight to flight
+        rng.shuffle(holdings[0])
+        fly(made_up(holdings), tmp_path, [0], thrift=OUTRIGHT)
+    flown = fly(made_up(holdings), tmp_path, QUORUM)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(batch)
+
+
+def test_one_motes_word_makes_no_seal(rng: random.Random, tmp_path: Path) -> None:
+    unsealed, phantom = draw_batch(rng, 1.2, WIDTH), draw_batch(rng, 2.2, WIDTH)
+    holdings = {mote: [unsealed.mix(rng, BatchState.UNSEALED)] for mote in QUORUM}
+    flown = fly(made_up(holdings | {0: [unsealed.mix(rng), phantom.mix(rng)]}), tmp_path, QUORUM)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(unsealed)
+    assert {reading.state for reading in flown.readings} == {"pending"}
+
+
+def test_a_forged_reading_in_a_true_batch_is_dropped(rng: random.Random, tmp_path: Path) -> None:
+    batch = draw_batch(rng, 2.2, WIDTH)
+    carrier = close_batch(batch.name, [*batch.readings, batch.readings[0][:-5] + bytes(5)], WIDTH)
+    assert found(fly(made_up({mote: [carrier.mix(rng)] for mote in QUORUM}), tmp_path, QUORUM)) == ids(batch)

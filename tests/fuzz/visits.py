@@ -1,0 +1,117 @@
+"""A seeded fuzzer for visits, both ways. A case is one hostile request or reply, most with a valid tag.
+
+A real mote at some stage of a real season takes hostile requests, as from a drone gone mad. Then the real
+drone flies over that season's motes, of which one is captured and bends its replies.
+"""
+
+import random
+from collections import Counter
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import get_args
+
+from frostline.drone.decode import decode
+from frostline.drone.sortie import Site
+from frostline.drone.talk import Talk
+from frostline.errors import Malformed
+from frostline.formats import visit
+from frostline.formats.answer import parse_answer_file
+from frostline.formats.roster import Roster
+from frostline.formats.survey import FRAME_BYTES
+from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.serving import Serving
+from frostline.testbed.drone_link import DroneLink
+from frostline.testbed.stand_ins import AnswerStock
+from tests.drone.sorties import Basin, fly
+from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording
+from tests.mote.tables import assert_small_tables_are_small, assert_within_caps
+
+_CASES_PER_SIEGE = 250
+
+
+def run(seed: int, cases: int) -> Counter[str]:
+    """Raise on a crash, a table past its cap, a wrong value or a spoilt flight. Return how far cases got."""
+    reached = Counter[str]()
+    for first in range(0, cases, _CASES_PER_SIEGE):
+        rng = random.Random(f"{seed}/{first}")
+        recorded = recording(rng.choice(list(PROTOCOLS)))
+        try:
+            replies = _mislead_the_drone(rng, recorded, reached)
+            _besiege_a_mote(rng, recorded, _CASES_PER_SIEGE - replies, reached)
+        except Exception as error:
+            error.add_note(f"seed {seed}, the siege from case {first}")
+            raise
+    return reached
+
+
+def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached: Counter[str]) -> None:
+    tape = rng.choice(recorded.tapes)
+    desk = tape.boot()
+    desk.play(tape.events[: rng.randrange(len(tape.events))])
+    key, link = desk.rom.own_key, DroneLink(lambda _, frame: desk.call("serve", frame), float, 0, rng)
+    lines = desk.mote._stock.catalogue()
+    likely = [0, 1, 255, *(field for line in lines for field in line)]
+    for _ in range(cases):
+        challenge = Talk(link, 0, key, rng.randbytes(8))._challenge
+        request = invent(rng, rng.choice(get_args(visit.Request)), likely)
+        if isinstance(request, visit.Fetch) and lines and rng.random() < 0.7:
+            line = rng.choice(lines)
+            request = request._replace(start_tick=line.start_tick, nonce=line.nonce)
+        frame = visit.Exchange(key, challenge, request).request_frame(rng.getrandbits(rng.choice([0, 0, 64])))
+        frame = rng.choices([frame, mutate(rng, frame), rng.randbytes(len(frame))], [8, 1, 1])[0]
+        if burst := desk.call("serve", frame):
+            assert len(frame) <= FRAME_BYTES and len(burst) <= 64 * FRAME_BYTES
+            reached[type(request).__name__] += 1
+        assert_within_caps(desk.mote)
+        desk.wait(rng.choice([0, 0, 1]))
+    assert_small_tables_are_small(desk.mote)
+    assert_no_wrong_value(desk.reboot(), recorded, 10, rng)
+
+
+class _Captured(Serving):
+    lies: Counter[str]
+
+    def _reply(self, request: visit.Request) -> visit.Reply:
+        reply, rng = super()._reply(request), self._rng
+        if rng.random() < 0.4:
+            return reply
+        self.lies[f"false {type(reply).__name__}"] += 1
+        likely = [0, *integers_in(reply)]
+        return (
+            bend(rng, reply, likely)
+            if rng.random() < 0.9
+            else invent(rng, rng.choice(get_args(visit.Reply)), likely)
+        )
+
+
+def _mislead_the_drone(rng: random.Random, recorded: Recording, reached: Counter[str]) -> int:
+    survey, servings = recorded.survey, {}
+    files = [parse_answer_file(survey, raw) for raw in rng.sample(recorded.files, len(recorded.files))]
+    now_s, lies = files[0].flight.at_s, Counter[str]()
+    for file in files:
+        stock = AnswerStock(file.body.unpack(), now_s)
+        servings[file.body.mote] = Serving(survey.key_of(file.body.mote), stock, rng)
+    liar = servings[files[rng.randrange(3)].body.mote]
+    liar.__class__, liar.lies = _Captured, lies
+
+    def serve(mote: int, frame: bytes) -> bytes | None:
+        try:
+            return servings[mote].serve(frame)
+        except Malformed:
+            return None
+
+    roster = Roster.of(max(file.body.roster_version for file in files), servings, survey.deployed)
+    site = Site(survey, [(0.0, 0.0)] * survey.deployed, roster, lambda roster: None)
+    with TemporaryDirectory() as folder:
+        flown = fly(Basin(site, serve, lambda: now_s), Path(folder), servings)
+    found = {(reading.mote, reading.payload) for reading in flown.readings}
+    whole = decode(survey, recorded.files)
+    assert found <= recorded.offered
+    assert found >= {
+        (reading.mote, reading.payload) for reading in whole.readings if reading.state == "sealed"
+    }
+    if sum(file.current for file in files) > survey.quorum:
+        assert flown.verdicts == {"complete"}
+        reached["sure despite a liar"] += 1
+    reached += lies
+    return lies.total()
