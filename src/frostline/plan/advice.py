@@ -26,17 +26,14 @@ _NO_WAY = 1e9  # the cost of a mote that is cut off, so that joining it comes be
 
 def advise(
     site: Site, quorum: int, extra: int, on_progress: Callable[[int], None] = lambda _: None
-) -> Points:
-    """Places for at most `extra` motes, the most useful first."""
-    chosen = np.empty((0, 2))
-    lattice = _lattice(site)
-    while len(chosen) < extra:
-        chain = _best_chain(site.with_motes(chosen), lattice, quorum, extra - len(chosen))
-        if not len(chain):
-            break
-        chosen = np.concatenate([chosen, chain])
-        on_progress(len(chosen))
-    return chosen
+) -> list[Points]:
+    """Chains of places for at most `extra` motes in all, the most useful first. Half a chain is no use."""
+    chains, lattice, placed = [], _lattice(site), 0
+    while placed < extra and len(chain := _best_chain(site, lattice, quorum, extra - placed)):
+        chains.append(chain)
+        site, placed = site.with_motes(chain), placed + len(chain)
+        on_progress(placed)
+    return chains
 
 
 def _lattice(site: Site) -> Points:

@@ -42,11 +42,12 @@ def write_papers(plan: Plan) -> None:
 
 
 def extra_motes(plan: Plan) -> list[dict[str, float]]:
-    """In the order of their use, with degrees if the site is on the Earth."""
+    """The most useful chain first, with degrees if the site is on the Earth."""
     origin, motes = plan.proposal.origin, []
-    for mote, (x_m, y_m) in enumerate(plan.extra_m.tolist(), len(plan.proposal.site.basin)):
+    places = [(number, *place) for number, chain in enumerate(plan.chains_m, 1) for place in chain.tolist()]
+    for mote, (chain, x_m, y_m) in enumerate(places, len(plan.proposal.site.basin)):
         degrees = dict(zip(("longitude", "latitude"), origin.locate(x_m, y_m), strict=True)) if origin else {}
-        motes.append({"id": mote, "x": x_m, "y": y_m, **degrees})
+        motes.append({"id": mote, "chain": chain, "x": x_m, "y": y_m, **degrees})
     return motes
 
 
@@ -88,11 +89,15 @@ def _map(plan: Plan) -> BasinMap:
     """Every layer has a place for the extra motes, which are absent from those of the site as given."""
     given, last = plan.trials[0], plan.trials[-1]
     extra = (0, len(plan.extra_m))
-    energies_mj = [np.pad(given.energy.mean_mj, extra, constant_values=np.nan), last.energy.mean_mj]
+    energies_mj = [
+        np.pad(np.nan_to_num(given.energy.mean_mj), extra, constant_values=np.nan),
+        last.energy.mean_mj,
+    ]
     ramp, life = energy_ramp(energies_mj), given.energy.life_layer(1)
+    note = "Radio energy an hour, as given. Idle listening is left out."
     layers = [
-        Layer("Energy", "Radio energy an hour, as given. Idle listening is left out.", ramp, energies_mj[0]),
-        life._replace(planes=np.pad(life.planes, extra, constant_values=np.nan)),
+        Layer("Energy", note, ramp, energies_mj[0], absent=_ROLES[-1]),
+        life._replace(planes=np.pad(life.planes, extra, constant_values=np.nan), absent=_ROLES[-1]),
         Layer(
             "Layout",
             "The motes as given, and where extra ones would help most.",
@@ -102,6 +107,6 @@ def _map(plan: Plan) -> BasinMap:
     ]
     if last is not given:
         note = "Radio energy an hour once the extra motes are placed, on the same scale."
-        layers.append(Layer("Energy with extra", note, ramp, energies_mj[1]))
+        layers.append(Layer("With extra", note, ramp, energies_mj[1]))
     pins = [Pin(f"neck {number}", neck.place_m) for number, neck in enumerate(plan.necks, 1)]
     return BasinMap(last.site.points, last.site.ground, layers, pins)

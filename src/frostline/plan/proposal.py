@@ -51,8 +51,8 @@ def read_proposal(path: Path, options: Options) -> Proposal:
         outline, seed = None if path.suffix == ".csv" else path, 1 if options.seed is None else options.seed
         season = Season(path.stem, seed, 0, options.readings_per_hour, _basin(path, outline, seed, options))
     if outline is None:
-        return Proposal(season, Site.of(season.basin), None)
-    site = Site.of(season.basin, placement.read_outline(outline, ""))
+        return Proposal(season, Site.of(season.basin, None, options.range_m), None)
+    site = Site.of(season.basin, placement.read_outline(outline, ""), options.range_m)
     return Proposal(season, site, placement.locate_outline(outline, "")[1])
 
 

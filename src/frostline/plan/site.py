@@ -25,12 +25,12 @@ class Site:
     delivery: float
 
     @classmethod
-    def of(cls, basin: Basin, ground: shapely.Geometry | None = None) -> "Site":
-        """The radio is read off the good links. Without an outline, the ground is what the motes cover."""
+    def of(cls, basin: Basin, ground: shapely.Geometry | None, range_m: float | None = None) -> "Site":
+        """What is not given is read off the motes: the ground that they cover, and their good links."""
         good, points = Graph(basin.links).good, np.array(basin.positions_m)
         if not good.nnz:
             raise UserError("no link delivers half both ways; give more motes, more range or less loss")
-        range_m = max(range_for(points, (good.nnz - 1) / len(basin)), 1)
+        range_m = range_m or max(range_for(points, (good.nnz - 1) / len(basin)), 1)
         return cls(basin, ground or ground_under(points, range_m), range_m, float(np.median(good.data)))
 
     @cached_property

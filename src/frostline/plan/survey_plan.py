@@ -49,7 +49,8 @@ class Plan:
         self.quorum = quorum_of(season.readings_per_hour)
         say("looking for necks")
         self.necks = find_necks(site, self.quorum)
-        self.extra_m = advise(site, self.quorum, extra, lambda done: say(f"placed {done} of {extra} motes"))
+        self.chains_m = advise(site, self.quorum, extra, lambda done: say(f"placed {done} of {extra} motes"))
+        self.extra_m = np.concatenate([np.empty((0, 2)), *self.chains_m])
         sites = [site, site.with_motes(self.extra_m)] if len(self.extra_m) else [site]
         jobs = min(jobs, len(sites))
 
@@ -91,7 +92,7 @@ class Plan:
             f" ({-self.gain:+.0%})"
         )
         if rejoined := int((~before.joined).sum() - (~after.joined).sum()):
-            return f"{change}, and {counted(rejoined, 'mote')} that had been cut off were joined."
+            return f"{change}, and they joined up {counted(rejoined, 'mote')} that had been cut off."
         if abs(self.gain) < _NOISE:
             return f"{change}. That is within the noise of a short run, so they are not shown to help."
         return f"{change}." if self.gain > 0 else f"{change}. Do not place them."

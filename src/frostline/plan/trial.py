@@ -90,5 +90,5 @@ class Trial:
 
     def _quorum(self) -> Budget:
         left, quorum = len(self.joined) * _SURVIVING_PERCENT // 100, self.record.survey.quorum
-        detail = f"{left:,} left after losing 40%; it is {quorum:,}"
+        detail = f"{left:,} for {quorum:,} after losing 40%"
         return Budget("Quorum", left >= quorum, detail, "add motes, or lower k")

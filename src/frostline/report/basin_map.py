@@ -39,13 +39,14 @@ class Ramp(NamedTuple):
 
 
 class Layer(NamedTuple):
-    """With styles, a plane holds each mote's index among them. With a ramp, it holds amounts, or nan."""
+    """With styles, a plane holds each mote's index among them. With a ramp: amounts, nan if absent."""
 
     name: str
     note: str
     paint: Sequence[Style] | Ramp
     planes: ArrayLike
     plane_of_moment: Sequence[int] = (0,)
+    absent: Style = Style("not up", "#9aa5b1", "cross")
 
 
 class Pin(NamedTuple):
@@ -95,6 +96,7 @@ def _pack_layer(layer: Layer) -> dict[str, object]:
         "note": layer.note,
         "ramp": paint._asdict() if isinstance(paint, Ramp) else None,
         "styles": None if isinstance(paint, Ramp) else [style._asdict() for style in paint],
+        "absent": layer.absent._asdict(),
         "planes": _deflate(numbers.astype("<u2").tobytes()),
         "plane_of_moment": list(layer.plane_of_moment),
     }

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from frostline.audit.record import Mask, Record
 from frostline.errors import UserError
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
-from frostline.report.basin_map import Layer, Ramp
+from frostline.report.basin_map import Layer, Ramp, Style
 from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Limit, Line, hours_axis
 from frostline.report.page import unit_for
 from frostline.testbed.figures import rows_of
@@ -137,6 +137,7 @@ class Energy:
             Ramp(unit, low / length, high / length, step=0.02, is_high_dark=False),
             self.life_hours / length,
             [0] * moments,
+            Style("destroyed, or never up", GREY, "cross"),
         )
 
 

@@ -16,7 +16,7 @@ let player = null;
 
 function show() {
   map.paint(layer, moment);
-  element("legend").replaceChildren(...(layer.ramp ? rampLegend(layer.ramp) : stylesLegend()));
+  element("legend").replaceChildren(...(layer.ramp ? rampLegend(layer.ramp) : layer.styles.flatMap(legendEntry)));
   element("layer-note").textContent = layer.note;
   element("probe").hidden = true;
   each("[data-layer]", (button) => button.setAttribute("aria-pressed", map.layers[button.dataset.layer] === layer));
@@ -30,20 +30,18 @@ function show() {
 function rampLegend({ low, high, unit, is_high_dark }) {
   const bar = make("span", { className: "ramp" });
   bar.style.background = `linear-gradient(to ${is_high_dark ? "right" : "left"}, ${RAMP})`;
-  return [figure(low, 1), bar, `${figure(high, 1)} ${unit}`];
+  return [figure(low, 1), bar, `${figure(high, 1)} ${unit}`, ...legendEntry(layer.absent, ABSENT)];
 }
 
-function stylesLegend() {
-  const counts = layer.styles.map(() => 0);
-  for (const value of map.plane(layer, moment)) counts[value]++;
-  return layer.styles.flatMap((style, number) => {
-    if (!layer.planes.includes(number)) return [];
-    const entry = make("span", { className: counts[number] ? "entry" : "entry none" });
-    const mark = make("canvas", { width: 28, height: 28 });
-    paintMarks(mark.getContext("2d"), style, [[14, 14]], 9);
-    entry.append(mark, `${style.label} ${figure(counts[number])}`);
-    return [entry];
-  });
+// Whatever the layer ever shows keeps its place, so that the legend holds still while the slider moves.
+function legendEntry(style, value) {
+  if (!layer.planes.includes(value)) return [];
+  const count = map.plane(layer, moment).filter((one) => one === value).length;
+  const entry = make("span", { className: count ? "entry" : "entry none" });
+  const mark = make("canvas", { width: 28, height: 28 });
+  paintMarks(mark.getContext("2d"), style, [[14, 14]], 9);
+  entry.append(mark, `${style.label} ${figure(count)}`);
+  return [entry];
 }
 
 function describe(mote) {

@@ -1,7 +1,6 @@
 // The map's picture: what report/basin_map.py packed, painted on a canvas. controls.js says what to show.
 
 const ABSENT = 0xffff;
-const NO_VALUE = { colour: "#b9c2cc", shape: "cross" };
 const RAMP = ["#f7e7a6", "#f5b95a", "#e8793f", "#c2414f", "#7d2565", "#2d1450"];
 const SHADES = 24;
 const MARGIN_PX = 16;
@@ -20,13 +19,13 @@ function shade(share) {
   return `rgb(${[1, 3, 5].map((at) => Math.round(mix(at)))})`;
 }
 
-const RAMP_STYLES = [NO_VALUE, ...Array.from({ length: SHADES }, (_, n) => ({ colour: shade(n / (SHADES - 1)), shape: "dot" }))];
+const RAMP_STYLES = Array.from({ length: SHADES }, (_, n) => ({ colour: shade(n / (SHADES - 1)), shape: "dot" }));
 
 function styleNumber({ ramp }, value) {
   if (!ramp) return value;
-  if (value === ABSENT) return 0;
+  if (value === ABSENT) return SHADES;
   const share = Math.min(Math.max((value * ramp.step - ramp.low) / (ramp.high - ramp.low || 1), 0), 1);
-  return 1 + Math.round((ramp.is_high_dark ? share : 1 - share) * (SHADES - 1));
+  return Math.round((ramp.is_high_dark ? share : 1 - share) * (SHADES - 1));
 }
 
 function paintMarks(pen, { colour, shape }, places, radius) {
@@ -107,7 +106,7 @@ class BasinMap {
     Object.assign(pen, { fillStyle: "#fbfdff", strokeStyle: "#b4c4d4", lineWidth: 1 });
     pen.fill("evenodd");
     pen.stroke();
-    const styles = layer.styles ?? RAMP_STYLES;
+    const styles = layer.styles ?? [...RAMP_STYLES, layer.absent];
     const places = styles.map(() => []);
     this.plane(layer, moment).forEach((value, mote) => places[styleNumber(layer, value)].push(this.placeOf(mote)));
     styles.forEach((style, number) => paintMarks(pen, style, places[number], this.radius));

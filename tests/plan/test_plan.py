@@ -1,0 +1,139 @@
+"""Planning, on two lobes that are joined by a neck, inside ground that would allow a second way."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+import shapely
+from click.testing import CliRunner, Result
+
+from frostline.cli.main import frostline
+from frostline.errors import UserError
+from frostline.formats.origin import Origin
+from frostline.plan.advice import advise
+from frostline.plan.necks import find_necks
+from frostline.plan.proposal import Options, read_proposal
+from frostline.plan.site import Site
+from frostline.testbed.figures import rows_of
+from frostline.testbed.placement import links_within
+from frostline.testbed.resolve import load_season, season_from
+from frostline.testbed.season import Basin
+from tests.report.browser import PHONE_PX, opened
+
+RANGE_M, QUORUM = 45, 46
+LOBE = [(30.0 * column, 30.0 * row) for column in range(7) for row in range(12)]
+LOBES = [*LOBE, *((x + 280, y) for x, y in LOBE)]
+NECK = [(205.0, 0.0), (230.0, 0.0), (255.0, 0.0)]
+OUTLINE = Path(__file__).parents[2] / "scenarios" / "long-tongue.geojson"
+
+
+def site_of(places: list[tuple[float, float]], ground: shapely.Geometry | None = None) -> Site:
+    return Site.of(Basin(places, [100.0] * len(places), links_within(np.array(places), RANGE_M, 0.1)), ground)
+
+
+def plan(folder: Path, places: list[tuple[float, float]], *options: object) -> Result:
+    (folder / "site.csv").write_text(
+        "id,x,y\n" + "".join(f"{n},{x},{y}\n" for n, (x, y) in enumerate(places))
+    )
+    arguments = ["plan", folder / "site.csv", "--range-m", RANGE_M, "--out", folder / "plan", "--jobs", 1]
+    return CliRunner().invoke(frostline, list(map(str, [*arguments, *options])), catch_exceptions=False)
+
+
+@pytest.fixture(scope="module")
+def made(tmp_path_factory: pytest.TempPathFactory) -> dict:
+    result = plan(tmp_path_factory.mktemp("neck"), LOBES + NECK, "-k", 85, "--extra", 6, "--json")
+    assert result.exit_code == 0
+    return json.loads(result.output)
+
+
+@pytest.mark.parametrize("width", [1, 2])
+def test_a_neck_is_found_with_its_width(width: int) -> None:
+    bridge = [(x, y + 30 * row) for x, y in NECK for row in range(width)]
+    neck = find_necks(site_of(LOBES + bridge), QUORUM)[0]
+    assert 150 <= neck.place_m[0] <= 330
+    assert neck.place_m[1] <= 60
+    assert neck.width == width
+    assert len(LOBE) / 2 < neck.beyond <= len(LOBE)
+
+
+def test_open_ground_has_no_neck() -> None:
+    assert find_necks(site_of([(30.0 * (n // 14), 30.0 * (n % 14)) for n in range(196)]), QUORUM) == []
+
+
+def test_advice_is_a_second_way_and_keeps_to_the_ground() -> None:
+    ground = shapely.box(-10, -10, 490, 340) - shapely.box(190, 20, 270, 250)
+    site = site_of(LOBES + NECK, ground)
+    (places,) = advise(site, QUORUM, 2)
+    assert shapely.contains_xy(ground, places).all()
+    wider = site.with_motes(places)
+    without_neck = ~np.isin(np.arange(len(wider.basin)), len(LOBES) + np.arange(len(NECK)))
+    assert wider.graph.largest_part(without_neck)[: len(LOBES)].all()
+
+
+def test_motes_that_are_cut_off_are_joined_first() -> None:
+    site = site_of([*LOBES, *NECK, (530.0, 300.0)], shapely.box(-10, -10, 600, 340))
+    assert not site.graph.largest_part().all()
+    assert site.with_motes(*advise(site, QUORUM, 1)).graph.largest_part().all()
+
+
+def test_the_advice_is_measured_and_helps(made: dict) -> None:
+    before, after = made["as_given"], made["with_extra"]
+    assert before["holds"]
+    assert after["motes"] == before["motes"] + len(made["extra_motes"])
+    assert made["gain"] == pytest.approx(1 - after["figures"]["busiest_mj"] / before["figures"]["busiest_mj"])
+    assert made["gain"] > 0.15
+    assert after["batteries"]["first_hours"] > before["batteries"]["first_hours"]
+
+
+def test_the_folder_holds_a_season_with_the_extra_motes(made: dict) -> None:
+    folder = Path(made["map"]).parent
+    basin = load_season(folder / "scenario.toml").basin
+    extra = [(float(row["x"]), float(row["y"])) for row in rows_of(folder / "extra-motes.csv")]
+    assert basin.positions_m == LOBES + NECK + extra
+    assert all(basin.links)
+
+
+def test_the_map_in_a_browser(made: dict) -> None:
+    with opened(Path(made["map"]), PHONE_PX) as page:
+        before = page.picture()
+        page.press("With extra")
+        assert page.picture() != before
+        page.press("Layout")
+        assert page.legend() == {"as given": len(LOBES + NECK), "extra": len(made["extra_motes"])}
+        assert page.overflow_px() == 0
+
+
+def test_budgets_that_fail_say_what_to_do(tmp_path: Path) -> None:
+    result = plan(tmp_path, [*LOBE[:30], (900.0, 0.0)], "-k", 40, "--hours", 2, "--extra", 0)
+    assert result.exit_code == 1
+    for words in ("fails: 1 mote cut off", "fails: 0% within", "fails: 18 for 46", "for quorum: add motes"):
+        assert words in result.output
+    assert "Not every budget holds" in (tmp_path / "plan" / "plan.html").read_text()
+    with pytest.raises(UserError, match="is in use"):
+        plan(tmp_path, LOBE, "-k", 40)
+
+
+def test_an_outline_gets_the_layout_of_its_scenario() -> None:
+    proposal = read_proposal(OUTLINE, Options(motes=200, readings_per_hour=50, seed=4))
+    table = {"name": "same", "seed": 4, "hours": 1, "readings_per_hour": 50}
+    table |= {"basin": {"motes": 200, "outline": str(OUTLINE)}, "radio": {"neighbours": 10, "loss": 0.1}}
+    assert proposal.site.basin == season_from(table).basin
+    assert proposal.origin == Origin.of_box(20, 70, 70.03193)
+
+
+@pytest.mark.parametrize(
+    ("path", "options", "message"),
+    [
+        (OUTLINE, Options(motes=9), "-k is missing"),
+        (OUTLINE, Options(readings_per_hour=9), "--motes is missing"),
+        (OUTLINE, Options(9, 9, range_m=5, neighbours=5), "--neighbours is given"),
+        (OUTLINE, Options(9, 9, range_m=0.1), "no link delivers half"),
+        (OUTLINE, Options(1, 9), "no link delivers half"),
+        (OUTLINE.with_suffix(".toml"), Options(loss=0), "--loss is given"),
+        (Path("absent.csv"), Options(readings_per_hour=9), "absent.csv"),
+    ],
+)
+def test_misuse(path: Path, options: Options, message: str) -> None:
+    with pytest.raises(UserError, match=message):
+        read_proposal(path, options)
