@@ -47,7 +47,7 @@ def tables(rom: Rom, shape: BatchShape) -> dict[str, Table]:
         # The flash is the cap: all of a round's batches are full but the last.
         "codeword addresses": Table(FLASH_BYTES // shape.footprint + MOST_SHELVES, 18, _addresses),
         "neighbours": Table(
-            MOST_NEIGHBOURS, 20 + 8 + 4 * 8 + 2 * 16, lambda mote: len(mote.parts.neighbours.table)
+            MOST_NEIGHBOURS, 20 + 8 + 4 * 8 + 2 * 16 + 4, lambda mote: len(mote.parts.neighbours.table)
         ),
         # Id, token, census, pledge with 30 shortfalls, seat, and when it was last heard and prodded.
         "children": Table(MOST_CHILDREN, 40 + 12 * 16 + (58 + 30 * 12) + 48 + 32, _children),

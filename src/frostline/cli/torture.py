@@ -42,6 +42,9 @@ scheduler_option = click.option(
 
 @click.command()
 @seeds_option("1..100")
+@click.option(
+    "--motes", type=click.IntRange(300), default=300, help="At least so many; 3000 makes the budgets bind."
+)
 @jobs_option
 @scheduler_option
 @click.option("--processes", is_flag=True, help="Use one process a mote, and by default one seed at a time.")
@@ -52,6 +55,7 @@ scheduler_option = click.option(
 )
 def torture(
     seeds: range,
+    motes: int,
     jobs: int | None,
     scheduler: str | None,
     processes: bool,
@@ -66,12 +70,12 @@ def torture(
         playing = partial(play.on_processes, protocol=protocol, hour_seconds=hour_seconds)
     else:
         playing = partial(play.in_simulator, protocol=protocol)
-    options = f" --protocol {protocol}" + " --processes" * processes
+    options = f" --motes {motes} --protocol {protocol}" + " --processes" * processes
     options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""
     jobs = jobs or (1 if processes else None)
     began_s, counted = time.monotonic(), []
     parent = keep or _FAILURES_FOLDER
-    for outcome in campaign.torture(seeds, playing, parent, keep is not None, jobs, scheduler):
+    for outcome in campaign.torture(seeds, playing, parent, keep is not None, jobs, scheduler, motes):
         _print_outcome(outcome, options)
         counted += [outcome] * outcome.counts
     failed = sorted(outcome.seed for outcome in counted if outcome.failures)

@@ -18,6 +18,8 @@ _GOOD, _USABLE, _GREY = 0.66, 0.42, 0.35  # of a usual link. Promise 7 counts li
 _GREY_HOPS = 450
 _LINKS_PER_HELLO = 24
 _LEAST_TRIES, _MOST_TRIES = 16, 40
+_FLUKE = 0.001  # a streak as unlikely as this means that the link has changed
+_TELLING_STREAKS = 6, 15
 _NEWS = 0.25  # a change in a link that is worth a Hello
 
 
@@ -30,6 +32,7 @@ class Neighbour:
     told: float = 0.0  # how well we last said that we hear it
     frames: int = 1  # heard lately
     load: int = 0
+    streak: int = 0  # frames in a row with none lost
 
     @property
     def inward(self) -> float:
@@ -79,6 +82,9 @@ class Neighbours:
             neighbour.sequence = sequence
             neighbour.heard += 1
             neighbour.sent += gap if gap < _LONGEST_GAP else _LONGEST_GAP
+            neighbour.streak = streak = (neighbour.streak + 1) * (gap == 1)
+            if _TELLING_STREAKS[0] <= streak <= _TELLING_STREAKS[1] and neighbour.inward**streak < _FLUKE:
+                neighbour.heard = neighbour.sent = streak  # the weather has cleared
             if neighbour.sent > _MEMORY_FRAMES:
                 neighbour.heard *= 0.75
                 neighbour.sent *= 0.75

@@ -16,7 +16,7 @@ from frostline.audit.promises.base import Checker
 from frostline.audit.record import WINDOW_HOURS, Offered
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 
-_MOST_MOTES = 3_000  # beyond this the promise sets no pace
+PACED_MOTES = 3_000  # beyond this the promise sets no pace
 _PERCENT_IN_TIME = 99
 _BACKLOG_HOURS = 6
 
@@ -40,7 +40,7 @@ class Sealing(Checker):
         finding.figures.update(most_silent=max(self.history.silent), silent_at_end=self.history.silent[-1])
         sealed = [row.at for row in self.record.ledger if row.sealed_at < math.inf]
         finding.figures["newest_sealed_hour"] = max(sealed, default=0)
-        if survey.deployed > _MOST_MOTES:
+        if survey.deployed > PACED_MOTES:
             margins = [self._check_any_seal()]
         elif survey.protocol == DEFAULT_PROTOCOL:
             margins = [self._check_tier(_FAST), self._check_tier(_SLOW), self._check_backlogs()]

@@ -11,7 +11,7 @@ from pathlib import Path
 from frostline.audit.check import check_run
 from frostline.audit.finding import Finding
 from frostline.audit.sweep import sweep
-from frostline.audit.torture.draw import Drawn, draw
+from frostline.audit.torture.draw import USUAL_MOTES, Drawn, draw
 from frostline.errors import UserError
 from frostline.formats.survey import quorum_of
 
@@ -46,10 +46,10 @@ class Outcome:
         return bool(self.failures or (self.sealed and self.quorums))
 
 
-def try_seed(play: Play, parent: Path, keep: bool, seed: int) -> Outcome:
+def try_seed(play: Play, parent: Path, keep: bool, seed: int, motes: int = USUAL_MOTES) -> Outcome:
     folder = _new_folder(parent, seed)
     try:
-        outcome = _play_and_check(play, folder, seed)
+        outcome = _play_and_check(play, folder, seed, motes)
         keep = keep or bool(outcome.failures)
         return outcome
     finally:
@@ -58,11 +58,17 @@ def try_seed(play: Play, parent: Path, keep: bool, seed: int) -> Outcome:
 
 
 def torture(
-    seeds: range, play: Play, parent: Path, keep: bool, jobs: int | None, scheduler: str | None = None
+    seeds: range,
+    play: Play,
+    parent: Path,
+    keep: bool,
+    jobs: int | None,
+    scheduler: str | None = None,
+    motes: int = USUAL_MOTES,
 ) -> Iterator[Outcome]:
     """Outcomes as they come. For each seed that does not count, the next one beyond `seeds` is tried."""
     spares = iter(range(seeds.stop, seeds.stop + _SPARE_SEEDS + len(seeds) // 10))
-    work = partial(try_seed, play, parent.absolute() if scheduler else parent, keep)
+    work = partial(try_seed, play, parent.absolute() if scheduler else parent, keep, motes=motes)
     waiting: Sequence[int] = seeds
     while waiting:
         void = 0
@@ -84,8 +90,8 @@ def _new_folder(parent: Path, seed: int) -> Path:
             folder = parent / f"seed-{seed}.{next(attempts)}"
 
 
-def _play_and_check(play: Play, folder: Path, seed: int) -> Outcome:
-    drawn = draw(seed, folder)
+def _play_and_check(play: Play, folder: Path, seed: int, motes: int) -> Outcome:
+    drawn = draw(seed, folder, motes)
     outcome = partial(Outcome, seed, drawn.table["name"], drawn.table["hours"], folder)
     try:
         play(drawn, folder)

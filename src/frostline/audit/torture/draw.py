@@ -11,6 +11,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from frostline.audit.promises.sealing import PACED_MOTES
 from frostline.audit.torture.storm import Table, Weather
 from frostline.audit.torture.terrain import GROUNDS, Terrain, draw_terrain
 from frostline.audit.torture.traffic import TRAFFIC, draw_traffic
@@ -18,6 +19,7 @@ from frostline.formats.survey import quorum_of
 from frostline.testbed.season import stream
 from frostline.testbed.sheets import DEFAULT_BATTERY_J
 
+USUAL_MOTES = 300
 _LONG_EVERY = 25
 _QUIET_START_HOURS = 1.2
 _HEALED_HOURS = 6.4  # long enough for a backlog to fall due
@@ -33,10 +35,11 @@ class Drawn(NamedTuple):
     healed_at: float
 
 
-def draw(seed: int, folder: Path) -> Drawn:
+def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES) -> Drawn:
     """Writes the scenario's layout, links and readings in `folder`."""
     rng = stream(seed, "torture")
-    motes = rng.choice((300, 300, 315, 330))
+    motes = fewest_motes * rng.choice((20, 20, 21, 22)) // 20
+    motes = min(motes, max(fewest_motes, PACED_MOTES))  # promise 7 sets no pace beyond
     k = 4 * motes // 15
     ground, grey, traffic = rng.choice(GROUNDS), rng.random() < 0.4, rng.choice(TRAFFIC)
     is_long = seed % _LONG_EVERY == 0
