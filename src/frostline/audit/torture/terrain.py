@@ -17,6 +17,7 @@ from frostline.testbed import placement
 Deliveries = dict[tuple[int, int], float]
 
 _CAMPERS_SHARE = 0.25
+_MOTES_PER_CAMP = 300  # of the basin: a larger one has more camps, not denser ones
 
 
 def _square(rng: random.Random) -> shapely.Geometry:
@@ -78,7 +79,7 @@ def draw_terrain(kind: str, grey: bool, motes: int, rng: random.Random) -> Terra
         shapely.transform(ground, lambda unit: unit * scale_m), motes - campers, generator
     )
     range_m = placement.range_for(points, rng.uniform(12, 16) if grey else rng.uniform(9, 13))
-    camps = points[generator.integers(rng.randint(1, 3), size=campers)]
+    camps = points[generator.integers(rng.randint(1, 3) * max(motes // _MOTES_PER_CAMP, 1), size=campers)]
     points = np.concatenate([points, (camps + generator.normal(0, range_m / 2, (campers, 2))).round(2)])
     generator.shuffle(points)
     pairs = sorted(KDTree(points).query_pairs(range_m))
