@@ -3,8 +3,11 @@
 from pathlib import Path
 
 import pytest
+from click.testing import CliRunner
 from selenium.webdriver import ActionChains, Keys
 
+from frostline.cli.main import frostline
+from frostline.drone.archive import open_archive
 from frostline.report.run_report import RunReport
 from tests.report.browser import DESK_PX, PHONE_PX, Page, opened
 from tests.report.runs import FROZEN, MOTES, SLID, simulate
@@ -67,6 +70,15 @@ def test_layers_zoom_and_asking_about_a_mote(landslide: RunReport) -> None:
         head, *lines = page["probe"].text.splitlines()
         mote = int(head.split()[1])
         assert f"Energy: {landslide.energy.hourly_mj[3, mote]:.0f} mJ" in lines
+
+
+def test_whom_a_flight_of_ones_own_pulled(run: Path) -> None:
+    CliRunner().invoke(frostline, ["fly", str(run)], catch_exceptions=False)
+    with open_archive(run / "drone" / "archive.sqlite") as archive:
+        pulled = sum(row.state == "current" for row in archive.motes())
+    with opened(RunReport(run, quick=True).write()) as page:
+        page.press("Archive")
+        assert 0 < page.legend()["pulled"] == pulled < MOTES - SLID
 
 
 def test_a_run_with_nothing_in_it(tmp_path: Path) -> None:

@@ -117,13 +117,15 @@ def test_runs_with_little_in_them(tmp_path: Path, changes: dict[str, Any], expec
     assert "Every promise kept" not in words
 
 
-def test_a_run_that_was_killed(run: Path) -> None:
+def test_a_run_that_was_killed(landslide: RunReport, run: Path) -> None:
     (run / "run.json").unlink()
-    (run / "ledger.csv").write_text("at,mote,payload,outcome,reading,sealed_at,expired_at\n")
     report = RunReport(run)
     assert "This run has not finished" in words_of(report)
-    assert report.record.hours == 4
-    assert not any(finding.breaches for finding in report.findings)
+    assert (report.record.hours, report.findings, report.figures) == (4, [], landslide.figures)
+    (run / "ledger.csv").write_text("at,mote,payload,outcome,reading,sealed_at,expired_at\n")
+    words = words_of(RunReport(run))
+    assert "nothing is known of its readings" in words
+    assert "of 0 accepted" not in words
 
 
 def test_what_is_no_run_is_refused_and_the_old_page_stays(run: Path) -> None:

@@ -92,11 +92,14 @@ def read_record(path: Path) -> Record:
 
 
 def read_unfinished(path: Path) -> Record:
-    """A run with no run.json and so no ledger, up to the last thing that it recorded."""
+    """A run with no run.json, up to the last thing that it recorded. It is not fit to be judged: the ledger
+    may be empty, and faults still in force may be missing."""
     survey = read_survey(path / "survey.toml")
     record = _Reader(path, survey.deployed).record(survey, 0, 0)
     times = [row.hour + 1.0 for row in record.radio] + [one.at for one in record.faults]
-    return replace(record, hours=max([0.0, *times, *(one.at for one in record.flights)]))
+    times += [one.at for one in record.flights]
+    times += [at for row in record.ledger for at in (row.at, row.sealed_at, row.expired_at) if at < math.inf]
+    return replace(record, hours=max(times, default=0))
 
 
 class _Reader:

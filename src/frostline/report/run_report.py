@@ -23,7 +23,7 @@ _MOST_RANK_CHARTS = 6
 
 
 class RunReport:
-    """With `quick`, or with no ledger to hold them to, the flights' answers are not opened."""
+    """With `quick` the flights' answers are not opened. An unfinished run is not judged at all."""
 
     def __init__(
         self, run: Path, jobs: int = 1, quick: bool = False, say: Callable[[str], None] = lambda _: None
@@ -32,7 +32,7 @@ class RunReport:
         self.is_finished = (run / "run.json").exists() or not (run / "survey.toml").exists()
         self.record = record = read_record(run) if self.is_finished else read_unfinished(run)
         self.facts = json.loads((run / "run.json").read_text()) if self.is_finished else {}
-        self.is_quick = bool(record.flights) and (quick or not self.is_finished)
+        self.is_quick = quick and bool(record.flights)
         self._history = history = History(record)
         self._necks = binding_necks(history)
         self.pulls: dict[int, Pull] = {}
@@ -42,8 +42,9 @@ class RunReport:
             self.pulls[haul.flight.number] = pull_of(haul)
             recovered.update(haul.everyone.returned)
 
-        flights = [] if self.is_quick else record.flights
-        self.findings = list(check_history(history, flights, jobs, on_haul, say).values())
+        flights = [] if quick else record.flights
+        findings = check_history(history, flights, jobs, on_haul, say) if self.is_finished else {}
+        self.findings = list(findings.values())
         say("drawing")
         self.figures, self.energy = figures_of(run), Energy(record)
         self.waiting = why_pending(history, self._necks, recovered)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -10,6 +11,8 @@ from numpy.typing import NDArray
 from frostline.audit.history import History
 from frostline.audit.obstacles import Neck
 from frostline.audit.record import Mask, Record
+from frostline.drone.archive import open_archive
+from frostline.errors import UserError
 from frostline.report.basin_map import BasinMap, Layer, Moment, Pin, Ramp, Style, ground_under
 from frostline.report.charts import BLUE, GREY, ORANGE, PURPLE, RED, TEAL, Axis, Chart, Line, hours_axis
 from frostline.report.energy import Energy, energy_ramp
@@ -36,6 +39,13 @@ _PULLS = (
     Style("pulled", TEAL),
     Style("behind", ORANGE, "diamond"),
     _DEAD,
+)
+_VISITS = dict(
+    zip(
+        ("unvisited", "current", "behind", "silent"),
+        (*_PULLS[:-1], _DEAD._replace(label="silent")),
+        strict=True,
+    )
 )
 _DEEDS = {
     "destroy": "destroyed",
@@ -99,7 +109,7 @@ def season_map(history: History, readings: Readings, energy: Energy, necks: Sequ
     if record.radio:
         metered = np.clip(np.ceil(hours).astype(int) - 1, 0, len(energy.hourly_mj) - 1)
         shown, plane_of_moment = np.unique(metered, return_inverse=True)
-        note = "Radio energy in the whole hour up to this one, or around it. Idle listening is left out."
+        note = "Radio energy in the hour that leads up to this moment. Idle listening is left out."
         planes = energy.hourly_mj[shown]
         layers.append(Layer("Energy", note, energy_ramp(energy.hourly_mj), planes, plane_of_moment.tolist()))
     if energy.lives():
@@ -107,6 +117,8 @@ def season_map(history: History, readings: Readings, energy: Energy, necks: Sequ
     if record.flights:
         note = "Who answered the latest flight up to this hour. A mote that is behind is no part of a quorum."
         layers.append(Layer("Drone", note, _PULLS, [_pulls(history, hour) for hour in hours], each))
+    if (archive := record.path / "drone" / "archive.sqlite").exists():
+        layers.append(_archive_layer(archive, record.survey.deployed, len(hours)))
     pins = [
         Pin(
             "neck",
@@ -156,7 +168,16 @@ def _pulls(history: History, hour: float) -> NDArray[np.intp]:
     return pulls
 
 
+def _archive_layer(path: Path, motes: int, moments: int) -> Layer:
+    with open_archive(path) as archive:
+        states = [list(_VISITS).index(row.state) for row in archive.motes()]
+    if len(states) != motes:
+        raise UserError(f"{path} is not of this run; move it away")
+    note = "Whom ‘frostline fly’ has pulled, on all its flights. It stops as soon as it is sure."
+    return Layer("Archive", note, list(_VISITS.values()), states, [0] * moments)
+
+
 def _caption(history: History, readings: Readings, hour: float) -> str:
-    sealed, silent = int((readings.sealed_at <= hour).sum()), history.silent[history.spell(hour)]
-    pending = readings.pending(hour).sum()
-    return f"{counted(sealed, 'reading')} sealed, {pending:,} pending; {counted(silent, 'mote')} silent"
+    sealed, pending = int((readings.sealed_at <= hour).sum()), readings.pending(hour).sum()
+    ledger = f"{counted(sealed, 'reading')} sealed, {pending:,} pending; " if history.record.ledger else ""
+    return f"{ledger}{counted(history.silent[history.spell(hour)], 'mote')} silent"
