@@ -102,7 +102,8 @@ def test_inspect_prints_the_coefficients_of_an_hour():
         assert list(map(json.loads, frostline(*INSPECT, *flags, "one").stdout.splitlines())) == expected
 
 
-def test_starting_the_decoder_loads_no_heavy_library():
-    script = "import sys, frostline.cli.main, frostline.drone.export; print(*sys.modules)"
-    loaded = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True)
-    assert not {"numpy", "scipy", "rich", "shapely"} & set(loaded.stdout.split())
+def test_a_decode_loads_no_heavy_library_and_no_other_command():
+    script = "import atexit, sys; atexit.register(lambda: print(*sys.modules)); import frostline.__main__"
+    command = [sys.executable, "-c", script, *DECODE, *ANSWERS]
+    loaded = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert not {"numpy", "scipy", "rich", "shapely", "frostline.cli.run"} & set(loaded.stdout.split())

@@ -22,6 +22,10 @@ def decode(survey_path: Path, out: Path, paths: tuple[Path, ...]) -> None:
     """Rebuild the readings from answer files.
 
     Exits 0 if every hour is complete, 1 if not, and 2 on misuse.
+
+    \b
+    Example:
+      frostline decode --survey RUN/survey.toml --out decoded RUN/flights/0/*.bin
     """
     from frostline.drone import decode as decoder
     from frostline.drone.export import write_decoded

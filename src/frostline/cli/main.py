@@ -1,55 +1,37 @@
 """The `frostline` command. Every failure that a person can mend leaves here as one line."""
 
 import sys
+from importlib import import_module
 
 import click
 
-from frostline.cli.check import check
-from frostline.cli.decode import decode
-from frostline.cli.demo import demo
-from frostline.cli.down import down
-from frostline.cli.export import export
-from frostline.cli.fault import fault
-from frostline.cli.fly import fly
-from frostline.cli.inspect import inspect
-from frostline.cli.plan import plan
-from frostline.cli.reading import reading
-from frostline.cli.report import report
-from frostline.cli.run import run
-from frostline.cli.sim import sim
-from frostline.cli.snapshot import snapshot
-from frostline.cli.status import status
-from frostline.cli.submit import submit
-from frostline.cli.torture import torture
-from frostline.cli.up import up
 from frostline.errors import UserError
 
 MISUSE = 2
 
+# Each is the function of that name in the module of that name.
+_COMMANDS = (
+    *("sim", "run", "demo", "check", "torture", "report", "plan"),
+    *("up", "status", "submit", "reading", "fault", "snapshot", "down"),
+    *("fly", "export", "decode", "inspect"),
+)
 
-@click.group()
+
+class _LazyGroup(click.Group):
+    """Imports only the command that is run, so that none starts slower for the sake of the others."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted(_COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        for name in [cmd_name] if cmd_name in _COMMANDS else _COMMANDS:  # all, for "did you mean"
+            self.add_command(getattr(import_module(f"frostline.cli.{name}"), name))
+        return super().get_command(ctx, cmd_name)
+
+
+@click.group(cls=_LazyGroup)
 def frostline() -> None:
     """A coded vault for sensor readings on a mesh of weak radio motes."""
-
-
-frostline.add_command(check)
-frostline.add_command(decode)
-frostline.add_command(fly)
-frostline.add_command(inspect)
-frostline.add_command(demo)
-frostline.add_command(export)
-frostline.add_command(plan)
-frostline.add_command(report)
-frostline.add_command(run)
-frostline.add_command(sim)
-frostline.add_command(torture)
-frostline.add_command(up)
-frostline.add_command(status)
-frostline.add_command(submit)
-frostline.add_command(reading)
-frostline.add_command(fault)
-frostline.add_command(snapshot)
-frostline.add_command(down)
 
 
 def main(command: click.Command = frostline) -> None:
