@@ -124,9 +124,10 @@ class History:
         """The roster from each instant on."""
         roster = ~self.mask([])
         rosters = {0.0: roster}
-        for flight in self.record.flights:
-            answered = self.mask(flight.current)
+        here = [(flight.at, list(flight.current)) for flight in self.record.flights if flight.roll_call]
+        for at, motes in sorted([*here, *self.record.roll_calls_elsewhere.items()], key=lambda call: call[0]):
+            answered = self.mask(motes)
             standing = int((answered & roster).sum())
-            if flight.roll_call and 2 * standing > roster.sum() and standing >= self.record.survey.quorum:
-                roster = rosters[flight.at] = answered
+            if 2 * standing > roster.sum() and standing >= self.record.survey.quorum:
+                roster = rosters[at] = answered
         return rosters

@@ -5,7 +5,7 @@ import json
 import math
 from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -74,6 +74,8 @@ class Record:
     ledger: list[Offered]
     radio: list[RadioHour]
     flights: list[Flight]
+    # Who answered the roll calls whose files lie on another host, by time.
+    roll_calls_elsewhere: dict[float, list[int]] = field(default_factory=dict)
 
     def answer(self, flight: Flight, mote: int) -> bytes:
         return (self.path / "flights" / str(flight.number) / f"{mote}.bin").read_bytes()
@@ -121,6 +123,7 @@ class _Reader:
             ledger=self._rows("ledger.csv", self._offered),
             radio=self._rows("radio.csv", self._radio_hour),
             flights=self._rows("flights.csv", self._flight),
+            roll_calls_elsewhere=self._roll_calls(),
         )
 
     def _rows(self, name: str, parse: Callable[[dict[str, str]], _Row]) -> list[_Row]:
@@ -152,6 +155,15 @@ class _Reader:
         for fault, mote in self._rows("faults.csv", hit):
             motes[fault].append(mote)
         return [Fault(*fault[1:], hit_motes) for fault, hit_motes in motes.items()]
+
+    def _roll_calls(self) -> dict[float, list[int]]:
+        answered = defaultdict(list)
+        if (self._path / "roll_calls.csv").exists():
+            for at, mote in self._rows(
+                "roll_calls.csv", lambda row: (float(row["at"]), self._mote(row["mote"]))
+            ):
+                answered[at].append(mote)
+        return dict(answered)
 
     def _offered(self, row: dict[str, str]) -> Offered:
         offer = float(row["at"]), self._mote(row["mote"]), bytes.fromhex(row["payload"])

@@ -13,6 +13,7 @@ MISUSE = 2
 _COMMANDS = (
     *("sim", "run", "demo", "check", "torture", "report", "plan"),
     *("up", "status", "submit", "reading", "fault", "snapshot", "down"),
+    *("key", "host", "merge"),
     *("fly", "export", "decode", "inspect"),
 )
 

@@ -16,7 +16,7 @@ _LONGEST_HOUR_S = 86_400
 _STOP_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
 
 
-def _check_pace(_context: click.Context, _option: click.Parameter, seconds: float | None) -> float | None:
+def check_pace(_context: click.Context, _option: click.Parameter, seconds: float | None) -> float | None:
     if seconds is not None and not 0.01 <= seconds <= _LONGEST_HOUR_S:
         raise UserError(f"--hour-seconds is {seconds:g}; make it a number from 0.01 to {_LONGEST_HOUR_S}")
     return seconds
@@ -26,7 +26,7 @@ hour_seconds_option = click.option(
     "--hour-seconds",
     type=float,
     metavar="S",
-    callback=_check_pace,
+    callback=check_pace,
     help="Real seconds to a survey hour. By default, the clock slows whenever this machine needs it to.",
 )
 

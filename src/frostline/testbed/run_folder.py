@@ -78,6 +78,10 @@ class RunFolder:
     def add_kinds(self, rows: Iterable[KindRow]) -> None:
         self._add_rows("kinds.csv", rows)
 
+    def add_table(self, name: str, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+        """A file that only some runners write."""
+        self._add_rows(name, [header, *rows], mode="w")
+
     def add_flight(self, flight: Flight, pulled: Iterable[tuple[int, bytes, bool]]) -> None:
         """Exhaust `pulled`, which gives each answer's mote, its file, and whether it is current."""
         folder = self.path / "flights" / str(flight.number)

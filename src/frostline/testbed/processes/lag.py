@@ -29,7 +29,7 @@ class Lag:
             for from_s, until_s, worst_s in self._spells
         ]
 
-    def warning(self) -> str | None:
+    def warning(self, who: str = "this machine") -> str | None:
         troubles = []
         if spells := self.spells():
             when = ", ".join(f"{spell['at']:.2f}-{spell['until']:.2f}" for spell in spells[:3])
@@ -39,4 +39,4 @@ class Lag:
             troubles.append(f"dropped {self.dropped:,} datagrams")
         if not troubles:
             return None
-        return f"this machine {' and '.join(troubles)}; seals may be late, so try a larger --hour-seconds"
+        return f"{who} {' and '.join(troubles)}; seals may be late, so try a larger --hour-seconds"

@@ -52,11 +52,11 @@ def ports(count: int, first: int | None) -> list[int]:
     return list(range(first, first + count))
 
 
-def open_port(port: int) -> socket.socket:
+def open_port(port: int, interface: str = LOOPBACK) -> socket.socket:
     link = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     try:
         link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES)
-        link.bind((LOOPBACK, port))
+        link.bind((interface, port))
     except OSError as error:
         link.close()
         why = "it is busy" if error.errno == errno.EADDRINUSE else error.strerror

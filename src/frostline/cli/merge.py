@@ -1,0 +1,47 @@
+"""`frostline merge`: join the records of a run's hosts into one folder for `check` and `report`."""
+
+import json
+from collections import Counter
+from dataclasses import asdict
+from pathlib import Path
+
+import click
+
+from frostline.cli.key import key_option
+from frostline.cli.running import print_summary
+
+
+@click.command()
+@click.argument("scenario", type=Path)
+@click.argument("folders", type=Path, nargs=-1, required=True)
+@key_option
+@click.option("--out", type=Path, metavar="RUN", required=True, help="A new folder for the run.")
+@click.option("--json", "as_json", is_flag=True, help="Print the figures as JSON.")
+def merge(scenario: Path, folders: tuple[Path, ...], key_file: Path, out: Path, as_json: bool) -> None:
+    """Join what the hosts of SCENARIO wrote in FOLDERS. That of the keeper which flew is enough.
+
+    For example: frostline merge scenarios/small.toml runs/hosts --key survey.key --out runs/merged
+    """
+    from frostline.testbed.figures import figures_of
+    from frostline.testbed.hosts.merge import Merge
+    from frostline.testbed.hosts.terms import read_secret
+    from frostline.testbed.resolve import load_season
+
+    merged = Merge(load_season(scenario), read_secret(key_file), folders)
+    merged.write(out)
+    outages = Counter(outage.kind for outage in merged.outages)
+    busiest = max(merged.hosts, key=lambda row: row.mean_cores)
+    for warning in merged.warnings:
+        click.echo(f"frostline: {warning}", err=True)
+    if as_json:
+        figures = {name: None if value != value else value for name, value in asdict(figures_of(out)).items()}
+        facts = {"outages": outages, "busiest_host": busiest._asdict(), "warnings": merged.warnings}
+        click.echo(json.dumps(figures | facts, indent=2))
+        return
+    print_summary(out)
+    told = ", ".join(f"{count} {kind}" for kind, count in sorted(outages.items())) or "none"
+    click.echo(f"hosts: {len(merged.hosts):,}; outages: {told}")
+    click.echo(
+        f"busiest host: {busiest.host}, {busiest.mean_cores:.2f} cores,"
+        f" {busiest.peak_cores:.2f} in its busiest survey minute"
+    )
