@@ -27,7 +27,7 @@ KEY = SURVEY.key_of(2999)
 NAME = BatchName(0x010203, 0x04050607, 8, 9)
 PAYLOAD = bytes(range(64))
 READING = sign_reading(KEY, 2999, 0xABC, 3619.9, PAYLOAD)
-HALF_ALIKE = [READING[:30] + bytes([n]) * 40 + READING[70:] for n in range(3)]
+HALF_ALIKE = [sign_reading(KEY, 2999, 0, 0, PAYLOAD[:23] + bytes([n]) * 40 + PAYLOAD[63:]) for n in range(3)]
 ANSWER = Answer(
     2999, True, 513, b"12345678", [Held(NAME, 2, b"abcde", BatchState.UNSEALED)], [Own(READING, True)]
 )
@@ -36,6 +36,11 @@ ANSWER = Answer(
 def damaged(raw: bytes) -> list[bytes]:
     """With each byte changed in turn, and with a byte too many."""
     return [raw[:at] + bytes([raw[at] ^ 0x10]) + raw[at + 1 :] for at in range(len(raw))] + [raw + b"\1"]
+
+
+def unlike_any_other(n: int) -> bytes:
+    source, salt = divmod(0x01010101 * n, 1 << 12)
+    return sign_reading(SURVEY.key_of(source), source, salt, 0x010101 * n * TICK_S, bytes([n]) * 64)
 
 
 def assert_guards_every_byte(parse, raw: bytes) -> None:
@@ -63,37 +68,56 @@ def test_only_its_source_can_sign_a_reading():
 
 @pytest.mark.parametrize(("width", "symbol_bytes"), [(1, 94), (8, 75), (28, 76), (64, 40)])
 def test_a_batch_holds_its_capacity_and_no_more(width, symbol_bytes):
-    *readings, extra = (bytes([n]) * len(READING) for n in range(batch_capacity(width, symbol_bytes) + 1))
-    content = pack_batch(KEY, NAME, readings, width)
+    *readings, extra = map(unlike_any_other, range(batch_capacity(width, symbol_bytes) + 1))
+    content = pack_batch(SURVEY.mesh_key, NAME, readings, width)
     assert len(content) % width == 0
-    assert len(content) <= width * symbol_bytes < len(pack_batch(KEY, NAME, [*readings, extra], width))
-    assert unpack_batch(KEY, NAME, content) == readings
+    assert (
+        len(content)
+        <= width * symbol_bytes
+        < len(pack_batch(SURVEY.mesh_key, NAME, [*readings, extra], width))
+    )
+    assert unpack_batch(SURVEY, NAME, content) == readings
 
 
 def test_bytes_that_all_readings_share_are_written_once():
-    readings = [READING[:9] + bytes([n, 255 - n]) + READING[11:] for n in range(50)]
-    content = pack_batch(KEY, NAME, readings, 1)
-    assert len(content) < 2 * len(readings) + 100
-    assert unpack_batch(KEY, NAME, content) == readings
+    readings = [sign_reading(KEY, 2999, 0, 0, bytes([n, 255 - n]) + PAYLOAD[2:]) for n in range(50)]
+    content = pack_batch(SURVEY.mesh_key, NAME, readings, 1)
+    assert len(content) < 2 * len(readings) + 110
+    assert unpack_batch(SURVEY, NAME, content) == readings
+
+
+@pytest.mark.parametrize("count", [3, 5, 6, 55, 255])
+@pytest.mark.parametrize("forgeries", [1, 2, 3])
+def test_forgeries_in_a_batch_are_located_or_void_it(count, forgeries):
+    rng, readings = random.Random(count), list(map(unlike_any_other, range(count)))
+    false = rng.sample(range(count), forgeries)
+    given = [rng.choice(damaged(raw)[:-1]) if place in false else raw for place, raw in enumerate(readings)]
+    content = pack_batch(SURVEY.mesh_key, NAME, given, 1)
+    if forgeries > 2 and count > 5:
+        with pytest.raises(Malformed):
+            unpack_batch(SURVEY, NAME, content)
+    else:
+        expected = [None if place in false else raw for place, raw in enumerate(readings)]
+        assert unpack_batch(SURVEY, NAME, content) == expected
 
 
 def test_a_readings_place_holds_its_own_bytes_and_no_others():
     """Promise 1's checker counts a reading's holders by this."""
-    content = pack_batch(KEY, NAME, HALF_ALIKE, 8)
+    content = pack_batch(SURVEY.mesh_key, NAME, HALF_ALIKE, 8)
     for number, reading in enumerate(HALF_ALIKE):
         assert bytes(content[at] for at in place_of(content, number)) == reading[30:70]
-    alone = pack_batch(KEY, NAME, [READING], 8)
-    assert bytes(alone[at] for at in place_of(alone, 0)) == READING
+    alone = pack_batch(SURVEY.mesh_key, NAME, [READING], 8)
+    assert bytes(alone[at] for at in place_of(alone, 0)) == READING[:71]
 
 
 @pytest.mark.parametrize("readings", [[READING, READING], HALF_ALIKE], ids=["alike", "half alike"])
 def test_a_batchs_digest_binds_its_name_and_every_byte(readings):
-    content = pack_batch(KEY, NAME, readings, 8)
+    content = pack_batch(SURVEY.mesh_key, NAME, readings, 8)
     for wrong in [b"", content.rstrip(b"\0")[:-1], *damaged(content)]:
         with pytest.raises(Malformed):
-            unpack_batch(KEY, NAME, wrong)
+            unpack_batch(SURVEY, NAME, wrong)
     assert BatchName.unpack(bytes(range(1, 10))) == NAME
-    assert_guards_every_byte(lambda name: unpack_batch(KEY, BatchName.unpack(name), content), NAME.pack())
+    assert_guards_every_byte(lambda name: unpack_batch(SURVEY, BatchName.unpack(name), content), NAME.pack())
 
 
 @pytest.mark.parametrize("deployed", [1, 8, 9, 3000])

@@ -147,7 +147,9 @@ class Haul:
         name, width, length = pile.shape
         with suppress(Malformed):
             content, size = pile.basis.solve() or b"", length - width
-            for number, raw in enumerate(unpack_batch(self.record.survey.mesh_key, name, content)):
+            for number, raw in enumerate(unpack_batch(self.record.survey, name, content)):
+                if not raw:
+                    continue
                 place = place_of(content, number)
                 symbols = range(place[0] // size, place[-1] // size + 1)
                 self.symbols[reading_id(raw)][len(self.batches)] = symbols

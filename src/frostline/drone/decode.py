@@ -120,7 +120,7 @@ class _Decoder:
         return [Suspect(mote, self._polluted[mote], self._forged[mote]) for mote in motes]
 
     def _rebuild(self, name: BatchName, piles: list[Pile]) -> bool:
-        rebuilt = rebuild(self._survey.mesh_key, piles, self._polluted, self._rng)
+        rebuilt = rebuild(self._survey, piles, self._polluted, self._rng)
         self._polluted.update(rebuilt.polluters)
         sealed = BatchState.SEALED
         for version in rebuilt.versions:
@@ -130,7 +130,7 @@ class _Decoder:
 
     def _recover_version(self, batch: str, version: Version, sealed: bool) -> None:
         for raw in version.readings:
-            if is_authentic(self._survey, raw):
+            if raw:
                 self._recover(raw, sealed, batch)
             elif len(version.holders) == 1:  # any more, and the forger cannot be told from those it fooled
                 self._forged.update(version.holders)

@@ -83,7 +83,8 @@ class Hold:
         return batch.add(mote, row)
 
     def take_own(self, mote: int, readings: Iterable[bytes]) -> None:
-        self._archive.add_readings(self._recover((raw for raw in readings if source_of(raw) == mote), ""))
+        own = (raw for raw in readings if source_of(raw) == mote and is_authentic(self._survey, raw))
+        self._archive.add_readings(_recovered(own, ""))
 
     def solve(self, batches: Iterable[Unfinished]) -> None:
         for batch in batches:
@@ -153,7 +154,7 @@ class Hold:
         if name in self._rebuilt:
             self._awaiting_seal.add(name)
         elif name not in self.unfinished:
-            batch = Unfinished(name, self.width, self._survey.mesh_key, self.suspects)
+            batch = Unfinished(name, self.width, self._survey, self.suspects)
             self.unfinished[name] = batch
             for mote, row in self._archive.codewords(name):
                 batch.add(mote, row)
@@ -161,7 +162,7 @@ class Hold:
     def _finish(self, batch: Unfinished, solved: Solved) -> None:
         name = batch.name
         del self.unfinished[name]
-        self._archive.add_batch(name, self._recover(solved.readings, str(name)))
+        self._archive.add_batch(name, _recovered(solved.readings, str(name)))
         self._rebuilt[name] = False
         self._rebuilt_in.update(name.hours())
         self._awaiting_seal.add(name)
@@ -171,9 +172,9 @@ class Hold:
                 if not liars.isdisjoint(other.givers):
                     other.drop_suspects()
 
-    def _recover(self, readings: Iterable[bytes], batch: str) -> list[Recovered]:
-        authentic = (raw for raw in readings if is_authentic(self._survey, raw))
-        return [Recovered(*describe_reading(raw), "pending", batch) for raw in authentic]
+
+def _recovered(readings: Iterable[bytes], batch: str) -> list[Recovered]:
+    return [Recovered(*describe_reading(raw), "pending", batch) for raw in readings]
 
 
 def _round_of(name: BatchName) -> tuple[int, int, int]:

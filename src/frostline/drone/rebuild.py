@@ -17,6 +17,7 @@ from frostline.drone.search import find_content
 from frostline.errors import Malformed
 from frostline.formats.answer import BatchState, Flight, Shape
 from frostline.formats.batch import unpack_batch
+from frostline.formats.survey import Survey
 
 
 class Claim(NamedTuple):
@@ -47,7 +48,7 @@ class Pile:
 class Version(NamedTuple):
     """A content that verified."""
 
-    readings: list[bytes]
+    readings: list[bytes | None]  # None for a forgery
     holders: set[int]  # gave a codeword of it
     dissenters: set[int]  # gave a codeword of its shape that is not of it
 
@@ -58,16 +59,16 @@ class Rebuilt(NamedTuple):
     polluters: set[int]
 
 
-def rebuild(mesh_key: bytes, piles: list[Pile], suspects: Container[int], rng: random.Random) -> Rebuilt:
+def rebuild(survey: Survey, piles: list[Pile], suspects: Container[int], rng: random.Random) -> Rebuilt:
     """`piles` share a name. The rows of `suspects` are tried last."""
-    if len(piles) == 1 and (agreed := _unanimous(mesh_key, piles[0])):
+    if len(piles) == 1 and (agreed := _unanimous(survey, piles[0])):
         return Rebuilt([agreed], True, set())
     given = [(pile, pile.by_mote()) for pile in piles]
     given.sort(key=lambda pair: -len(pair[1]))
     versions: list[Version] = []
     best, best_shape = Version([], set(), set()), None
     for pile, rows in given:
-        for version in _versions(mesh_key, pile, rows, suspects, rng):
+        for version in _versions(survey, pile, rows, suspects, rng):
             versions.append(version)
             if len(version.holders) > len(best.holders):
                 best, best_shape = version, pile.shape
@@ -78,26 +79,26 @@ def rebuild(mesh_key: bytes, piles: list[Pile], suspects: Container[int], rng: r
     return Rebuilt(versions, not polluters.difference(*(version.holders for version in versions)), set())
 
 
-def _unanimous(mesh_key: bytes, pile: Pile) -> Version | None:
+def _unanimous(survey: Survey, pile: Pile) -> Version | None:
     """What the search would find when nobody lies, without making an object for each row."""
     name, width, length = pile.shape
     content = solve(pile.rows, width, length)
     if content is None or misfits(pile.rows, width, content):
         return None
     try:
-        return Version(unpack_batch(mesh_key, name, content), {claim.mote for claim in pile.claims}, set())
+        return Version(unpack_batch(survey, name, content), {claim.mote for claim in pile.claims}, set())
     except Malformed:
         return None
 
 
 def _versions(
-    mesh_key: bytes, pile: Pile, given: dict[int, list[bytes]], suspects: Container[int], rng: random.Random
+    survey: Survey, pile: Pile, given: dict[int, list[bytes]], suspects: Container[int], rng: random.Random
 ) -> Iterator[Version]:
     name, width, _ = pile.shape
 
     def verifies(content: bytes) -> bool:
         try:
-            unpack_batch(mesh_key, name, content)
+            unpack_batch(survey, name, content)
         except Malformed:
             return False
         return True
@@ -108,7 +109,7 @@ def _versions(
         content = find_content(width, [given[mote] for mote in unexplained], verifies, rng)
         if content is None:
             return
-        version = Version(unpack_batch(mesh_key, name, content), set(), set())
+        version = Version(unpack_batch(survey, name, content), set(), set())
         wrong = set(misfits(pile.rows, width, content))
         for place, claim in enumerate(pile.claims):
             (version.dissenters if place in wrong else version.holders).add(claim.mote)

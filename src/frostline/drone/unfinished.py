@@ -14,6 +14,7 @@ from frostline.coding.basis import Basis, misfits
 from frostline.drone.search import find_content
 from frostline.errors import Malformed
 from frostline.formats.batch import BatchName, unpack_batch
+from frostline.formats.survey import Survey
 
 # Every mote has the digest's key, so one that supplied all the rank of a narrow batch could make it up.
 _FEWEST_GIVERS = 3
@@ -25,12 +26,12 @@ class Solved(NamedTuple):
 
 
 class Unfinished:
-    def __init__(self, name: BatchName, width: int, mesh_key: bytes, suspects: Container[int]) -> None:
+    def __init__(self, name: BatchName, width: int, survey: Survey, suspects: Container[int]) -> None:
         self.name = name
         self.givers: set[int] = set()
         self.has_missed = False  # some mote had nothing new for it
         self.resting = 0  # motes to pass over before the next is asked
-        self._width, self._mesh_key, self._suspects = width, mesh_key, suspects
+        self._width, self._survey, self._suspects = width, survey, suspects
         # By the length of a row, which differs between batches and is all that a liar may choose of a shape.
         self._rows: dict[int, dict[int, list[bytes]]] = defaultdict(dict)
         self._bases: dict[int, Basis] = defaultdict(lambda: Basis(width))
@@ -89,7 +90,7 @@ class Unfinished:
 
     def _solved_by(self, content: bytes) -> Solved | None:
         try:
-            readings = unpack_batch(self._mesh_key, self.name, content)
+            readings = list(filter(None, unpack_batch(self._survey, self.name, content)))
         except Malformed:
             return None
         given = self._rows[self._width + len(content) // self._width]

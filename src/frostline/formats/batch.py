@@ -1,23 +1,26 @@
 """A batch: readings closed under a name, never to change, and the only thing that is ever coded.
 
-Its content is a count, the readings, a keyed digest of the name and both, then zeros up to a multiple of
-the width. A byte that is the same in every reading, such as the top of the stamp, is written once. So a
-symbol is as short as the content allows, and differs in length between batches.
+Its content is a count, the readings without their tags, the syndromes of those tags, a keyed digest of the
+name and all that, then zeros up to a multiple of the width. A byte that is the same in every reading, such as
+the top of the stamp, is written once. So a symbol is as short as the content allows, and differs in length
+between batches.
 """
 
 from collections.abc import Sequence
 from functools import lru_cache
 from hmac import compare_digest
 from itertools import groupby
+from operator import add
 from typing import NamedTuple
 
 from frostline.errors import Malformed
-from frostline.formats.reading import READING_BYTES, TICK_S
-from frostline.formats.survey import HOUR_S, tag
+from frostline.formats.reading import BODY_BYTES, READING_BYTES, TICK_S, true_tag
+from frostline.formats.survey import HOUR_S, Survey, tag
+from frostline.formats.syndromes import false_places, syndrome_bytes, syndromes_of
 
 NAME_BYTES = 9
 LATEST_READING_S = 30 * 60  # after its round began
-_MASK_BYTES = -(-READING_BYTES // 8)  # a bit for each byte of a reading: set if all readings share it
+_MASK_BYTES = -(-BODY_BYTES // 8)  # a bit for each byte of a reading: set if all readings share it
 _HEAD_BYTES = 1 + _MASK_BYTES
 _DIGEST_BYTES = 8
 _MOST_READINGS = 255  # the count is a byte
@@ -49,31 +52,46 @@ class BatchName(NamedTuple):
         return f"{self.start_tick}-{self.nonce:08x}-{self.number}-{self.reach_hours}"
 
 
+@lru_cache(maxsize=_MASKS_KEPT)
 def batch_capacity(width: int, symbol_bytes: int) -> int:
     """How many readings fit in `width` symbols of this size."""
-    return min(max(0, (width * symbol_bytes - _HEAD_BYTES - _DIGEST_BYTES) // READING_BYTES), _MOST_READINGS)
+    room = width * symbol_bytes - _HEAD_BYTES - _DIGEST_BYTES
+    counts = range(1, _MOST_READINGS + 1)
+    return sum(count * BODY_BYTES + syndrome_bytes(count) <= room for count in counts)
 
 
 def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], width: int) -> bytes:
     if any(len(reading) != READING_BYTES for reading in readings):
         raise ValueError(f"a reading has {READING_BYTES} bytes")
-    columns = [bytes(column) for column in zip(*readings, strict=True)]
+    columns = [bytes(column) for column in zip(*readings, strict=True)][:BODY_BYTES]
     shared = [at for at, column in enumerate(columns) if len(set(column)) == 1]
     own = [column for at, column in enumerate(columns) if at not in shared]
     head = bytes((len(readings),)) + sum(1 << at for at in shared).to_bytes(_MASK_BYTES)
     body = head + bytes(columns[at][0] for at in shared) + b"".join(map(bytes, zip(*own, strict=True)))
+    body += syndromes_of([reading[BODY_BYTES:] for reading in readings])
     content = body + _digest(mesh_key, name, body)
     return content + bytes(-len(content) % width)
 
 
-def unpack_batch(mesh_key: bytes, name: BatchName, content: bytes) -> list[bytes]:
+def unpack_batch(survey: Survey, name: BatchName, content: bytes) -> list[bytes | None]:
+    """Its readings, each vouched for by its source's tag, with None in the place of a forgery."""
     count, shared = int.from_bytes(content[:1]), _shared_in(content)
-    start = _HEAD_BYTES + len(shared)
-    end = start + count * (READING_BYTES - len(shared))
+    tags_start = _HEAD_BYTES + len(shared) + count * (BODY_BYTES - len(shared))
+    end = tags_start + syndrome_bytes(count)
     digest, padding = content[end : end + _DIGEST_BYTES], content[end + _DIGEST_BYTES :]
-    if any(padding) or not compare_digest(digest, _digest(mesh_key, name, content[:end])):
+    if any(padding) or not compare_digest(digest, _digest(survey.mesh_key, name, content[:end])):
         raise Malformed("a batch does not match its digest")
-    shared_start, own_bytes = _HEAD_BYTES, READING_BYTES - len(shared)
+    bodies = _bodies_in(content, count, shared, tags_start)
+    tags = [true_tag(survey, body) for body in bodies]
+    readings: list[bytes | None] = list(map(add, bodies, tags))
+    for place in false_places(tags, content[tags_start:end]):
+        readings[place] = None
+    return readings
+
+
+def _bodies_in(content: bytes, count: int, shared: tuple[int, ...], end: int) -> list[bytes]:
+    start = _HEAD_BYTES + len(shared)
+    shared_start, own_bytes = _HEAD_BYTES, BODY_BYTES - len(shared)
     columns = []  # each is one stretch of every reading
     for is_shared, size in _stretches(shared):
         if is_shared:
@@ -88,8 +106,8 @@ def unpack_batch(mesh_key: bytes, name: BatchName, content: bytes) -> list[bytes
 def place_of(content: bytes, reading: int) -> range:
     """Where that reading's own bytes lie in a batch's content or, if it has none, the shared ones."""
     shared = len(_shared_in(content))
-    start = _HEAD_BYTES + shared + reading * (READING_BYTES - shared)
-    return range(start, start + READING_BYTES - shared) or range(_HEAD_BYTES, start)
+    start = _HEAD_BYTES + shared + reading * (BODY_BYTES - shared)
+    return range(start, start + BODY_BYTES - shared) or range(_HEAD_BYTES, start)
 
 
 def _shared_in(content: bytes) -> tuple[int, ...]:
@@ -98,12 +116,12 @@ def _shared_in(content: bytes) -> tuple[int, ...]:
 
 @lru_cache(maxsize=_MASKS_KEPT)
 def _set_bits(mask: int) -> tuple[int, ...]:
-    return tuple(at for at in range(READING_BYTES) if mask >> at & 1)
+    return tuple(at for at in range(BODY_BYTES) if mask >> at & 1)
 
 
 @lru_cache(maxsize=_MASKS_KEPT)
 def _stretches(shared: tuple[int, ...]) -> list[tuple[bool, int]]:
-    return [(key, len(list(same))) for key, same in groupby(range(READING_BYTES), shared.__contains__)]
+    return [(key, len(list(same))) for key, same in groupby(range(BODY_BYTES), shared.__contains__)]
 
 
 def _digest(mesh_key: bytes, name: BatchName, body: bytes) -> bytes:

@@ -15,9 +15,10 @@ TICK_S = 20  # fine enough for a time good to a minute, and three bytes of it la
 LAST_TICK = (1 << 24) - 1
 SALT_BITS = 12
 _PAYLOAD_START = 7
-_TAG_BYTES = 4
-READING_BYTES = _PAYLOAD_START + PAYLOAD_BYTES + _TAG_BYTES
-_FIELDS = struct.Struct(f">I3s{PAYLOAD_BYTES}s{_TAG_BYTES}s")  # source and salt, tick, payload, tag
+TAG_BYTES = 4
+BODY_BYTES = _PAYLOAD_START + PAYLOAD_BYTES
+READING_BYTES = BODY_BYTES + TAG_BYTES
+_FIELDS = struct.Struct(f">I3s{PAYLOAD_BYTES}s{TAG_BYTES}s")  # source and salt, tick, payload, tag
 
 
 class Reading(NamedTuple):
@@ -50,7 +51,7 @@ def describe_reading(raw: bytes) -> tuple[str, int, float, bytes]:
     """
     head, tick, payload, _ = _FIELDS.unpack(raw)
     source, digits = head >> SALT_BITS, raw.hex()
-    name = f"{source}-{digits[8:14]}-{digits[5:8]}{digits[-2 * _TAG_BYTES :]}"
+    name = f"{source}-{digits[8:14]}-{digits[5:8]}{digits[-2 * TAG_BYTES :]}"
     return name, source, float(int.from_bytes(tick) * TICK_S), payload
 
 
@@ -66,11 +67,13 @@ def source_of(raw: bytes) -> int:
 
 
 def is_authentic(survey: Survey, raw: bytes) -> bool:
-    source = source_of(raw)
-    if len(raw) != READING_BYTES or source >= survey.deployed:
-        return False
-    return compare_digest(raw[-_TAG_BYTES:], _source_tag(survey.key_of(source), raw[:-_TAG_BYTES]))
+    return len(raw) == READING_BYTES and compare_digest(raw[BODY_BYTES:], true_tag(survey, raw[:BODY_BYTES]))
+
+
+def true_tag(survey: Survey, body: bytes) -> bytes:
+    """Nobody has the key of a mote that was never deployed, so such a source fails like any other forgery."""
+    return _source_tag(survey.key_of(source_of(body)), body)
 
 
 def _source_tag(own_key: bytes, body: bytes) -> bytes:
-    return tag(own_key, b"reading", body, _TAG_BYTES)
+    return tag(own_key, b"reading", body, TAG_BYTES)
