@@ -7,7 +7,6 @@ import signal
 import subprocess
 import sys
 from collections.abc import Iterator
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +15,7 @@ import pytest
 from frostline.formats.survey import quorum_of
 from frostline.testbed.recovery import recover
 from frostline.testbed.scenario import write_scenario
-from tests.testbed.puppets import GIVE_UP_S, state_of, wait_until
+from tests.testbed.puppets import GIVE_UP_S, descendants, state_of, wait_until
 from tests.testbed.toys import rows, scenario
 
 FROSTLINE = Path(sys.executable).with_name("frostline")
@@ -25,15 +24,6 @@ FROSTLINE = Path(sys.executable).with_name("frostline")
 def command(folder: Path, *flags: str, **changes: Any) -> list[str | Path]:
     write_scenario(folder / "toy.toml", scenario(**changes))
     return [FROSTLINE, "run", folder / "toy.toml", "--out", folder / "run", *flags]
-
-
-def descendants(process: int) -> list[int]:
-    found = []
-    for children in Path(f"/proc/{process}/task").glob("*/children"):
-        with suppress(OSError):
-            for child in map(int, children.read_text().split()):
-                found += [child, *descendants(child)]
-    return found
 
 
 @pytest.fixture

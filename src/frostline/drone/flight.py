@@ -40,8 +40,22 @@ class Drone:
     def fly(self, motes: Sequence[int], link: Link, roll_call: bool) -> Iterator[Pulled]:
         """Yield each authentic answer. Exhaust it: the roll call and the briefings follow the last one."""
         key_of = self._survey.key_of
-        flight = Flight(link.now_s(), self._rng.randbytes(NONCE_BYTES))
         challenges: dict[int, bytes] = {}
+        yield from self.pull(motes, link, challenges)
+        if roll_call:
+            self.roster = roster_after(self.roster, challenges.keys(), self._survey)
+
+        def briefing_for(mote: int) -> bytes:
+            return pack_request(key_of(mote), Briefing(challenges[mote], link.now_s(), self.roster))
+
+        # A mote that misses its briefing is merely behind at the next flight, so the replies decide nothing.
+        for _ in link.exchange(sorted(challenges), briefing_for):
+            pass
+
+    def pull(self, motes: Sequence[int], link: Link, challenges: dict[int, bytes]) -> Iterator[Pulled]:
+        """The first half of a flight. It notes each answer's challenge, which a briefing must echo."""
+        key_of = self._survey.key_of
+        flight = Flight(link.now_s(), self._rng.randbytes(NONCE_BYTES))
         for mote, reply in link.exchange(motes, lambda mote: pack_request(key_of(mote), Pull(flight.nonce))):
             try:
                 body = parse_answer(key_of(mote), flight.nonce, reply)
@@ -52,15 +66,6 @@ class Drone:
             challenges[mote] = body.challenge
             current = self._is_current(body)
             yield Pulled(mote, pack_answer_file(self._survey, AnswerFile(flight, current, body)), current)
-        if roll_call:
-            self.roster = roster_after(self.roster, challenges.keys(), self._survey)
-
-        def briefing_for(mote: int) -> bytes:
-            return pack_request(key_of(mote), Briefing(challenges[mote], link.now_s(), self.roster))
-
-        # A mote that misses its briefing is merely behind at the next flight, so the replies decide nothing.
-        for _ in link.exchange(sorted(challenges), briefing_for):
-            pass
 
     def _is_current(self, body: Body) -> bool:
         return body.current and body.roster_version == self.roster.version and body.mote in self.roster

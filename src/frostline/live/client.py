@@ -2,6 +2,7 @@
 
 import fcntl
 import math
+import socket
 import subprocess
 import sys
 import threading
@@ -10,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from os import PathLike
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, TYPE_CHECKING, Any
 
 import msgspec
 
@@ -21,6 +22,9 @@ from frostline.live import orders
 from frostline.live.journal import Checkpoint, home_of, is_live, open_journal
 from frostline.live.status import Injected, Reading, Status, injected
 from frostline.testbed.season import FaultKind
+
+if TYPE_CHECKING:
+    from frostline.live.airspace import Airspace
 
 DEFAULT_SCENARIO = Path(__file__).with_name("default.toml")
 DEFAULT_HOUR_SECONDS = 60.0  # a seal takes about half a minute, and the window lasts 48
@@ -175,6 +179,18 @@ class LiveMesh:
                 return reading
             self._pause()
 
+    # The drone
+
+    @contextmanager
+    def take_off(self) -> Iterator["Airspace"]:
+        """The mesh's clock is held, and other orders wait, until this ends. `frostline fly` uses it."""
+        from frostline.live.airspace import Airspace
+
+        with self._connect() as link:
+            airspace = Airspace(self.run, link)
+            yield airspace
+            airspace.land()
+
     def _deploy(self, scenario: Path, protocol: str | None) -> None:
         from frostline.live.folder import deploy
         from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
@@ -223,12 +239,15 @@ class LiveMesh:
             raise self._is_down()
         time.sleep(_POLL_WALL_S)
 
-    def _order(self, order: orders.Order) -> Any:
+    def _connect(self) -> socket.socket:
         link = orders.connect(home_of(self.run))
         if link is None:
             self._checkpoint()
             raise self._is_down()
-        with link:
+        return link
+
+    def _order(self, order: orders.Order) -> Any:
+        with self._connect() as link:
             return orders.send(link, order)
 
     def _operate(self, order: orders.Order) -> Any:

@@ -4,21 +4,23 @@ Between two legs the clock is held. Then faults end, one order is carried out, a
 names the next leg's end, the horizon. So however the keeper dies, the next one knows a time that no mote has
 passed, and goes on from there. To the motes, and in faults.csv, the gap is a crash of them all.
 
-Readings are submitted while the clock runs.
+Readings are submitted while the clock runs. A flight is one order, and so one instant.
 """
 
 import random
+import time
 from collections import deque
-from collections.abc import Callable
 from functools import partial
 
 from frostline.drone.flight import Drone
 from frostline.errors import UserError
+from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.live import orders
 from frostline.live.desk import Answer, Desk
 from frostline.live.folder import LiveFolder
 from frostline.live.journal import Checkpoint, Journal
+from frostline.live.status import injected
 from frostline.live.weather import Weather
 from frostline.testbed import sheets
 from frostline.testbed.figures import rows_of
@@ -30,9 +32,10 @@ from frostline.testbed.processes.fleet import Fleet
 from frostline.testbed.processes.mote_process import MoteFactory
 from frostline.testbed.processes.pace import Pace
 from frostline.testbed.processes.stage import LOOK_S, Stage
-from frostline.testbed.season import Offer
+from frostline.testbed.season import Fault, Flight, Offer
 
 _LEG_WALL_S = 0.5  # at most, at the quickest pace; an order waits for a leg's end
+_MOST_SUBMISSIONS_A_STEP = 16  # each waits for the disk
 
 
 class Keeper(Stage):
@@ -53,6 +56,7 @@ class Keeper(Stage):
         if self._saved.horizon_s:
             fleet.prepare(survey, factory, fleet.relay_of)
             self._weather.resume(max(self._saved.now_s, self._journal.last_word_s()))
+            self._between_legs()
         else:
             fleet.start(survey, factory)
         self._settle()
@@ -64,15 +68,11 @@ class Keeper(Stage):
         while not self._stopping:
             horizon_s = min(self.now_s() + leg_s, self._hour_ends_s(), self._weather.next_end_s())
             self._save(horizon_s)
-            while not self._step(horizon_s, pace):
-                while desk.submissions:
-                    submit, answer = desk.submissions.popleft()
-                    _trying(answer, partial(self._submit, submit, answer))
+            self._run_leg(horizon_s, pace, desk)
             self._between_legs()
             # One at an instant, because the run's files do not tell the order of things within one.
             if desk.orders:
-                order, answer = desk.orders.popleft()
-                _trying(answer, partial(self._carry_out, order, answer))
+                self._carry_out(*desk.orders.popleft(), desk)
 
     def stop(self) -> None:
         self._stopping = True
@@ -87,6 +87,15 @@ class Keeper(Stage):
 
     def _hour_ends_s(self) -> float:
         return (self._meter.hour + 1.0) * HOUR_S
+
+    def _run_leg(self, horizon_s: float, pace: Pace, desk: Desk) -> None:
+        watched_wall_s = time.monotonic()
+        while not self._step(horizon_s, pace):
+            for _ in range(min(len(desk.submissions), _MOST_SUBMISSIONS_A_STEP)):
+                self._submit(*desk.submissions.popleft())
+            if time.monotonic() - watched_wall_s > _LEG_WALL_S:  # the clock may be waiting for a dead mote
+                watched_wall_s = time.monotonic()
+                self._watch()
 
     def _between_legs(self) -> None:
         self._look()
@@ -122,23 +131,68 @@ class Keeper(Stage):
             self._killed.append(killed.mote)
             self._watch()
 
-    def _carry_out(self, order: orders.Order, answer: Answer) -> None:
+    def _carry_out(self, order: orders.Order, answer: Answer, desk: Desk) -> None:
         self._settle()
+        if isinstance(order, orders.TakeOff):
+            answer.set_result(orders.Clearance(self.now_s(), self._drone.roster))
+            self._attend_flight(desk)
+            return
         result: object = None
-        match order:
-            case orders.Inject(keys, for_hours):
-                result = self._weather.inject(keys, for_hours)
-            case orders.Snapshot():
-                result = self._weather.take_snapshot()
-            case orders.Stop():
-                self.stop()
+        try:
+            match order:
+                case orders.Inject(keys, for_hours):
+                    result = self._weather.plan(keys, for_hours)
+                case orders.Snapshot():
+                    result = self._weather.take_snapshot()
+                case orders.Stop():
+                    self.stop()
+        except UserError as error:  # nothing has changed yet
+            answer.set_exception(error)
+            return
+        if isinstance(result, Fault):
+            self._weather.strike(result)
+            result = injected(result)
         self._save()
         answer.set_result(result)
 
+    def _attend_flight(self, desk: Desk) -> None:
+        """Carry the drone's frames. The flight is recorded as it lands, or with the roster that it makes."""
+        flights = self._saved.flights
+        while True:
+            order, answer = desk.airborne.get()
+            match order:
+                case orders.Serve(mote, request):
+                    answer.set_result(self._serve(mote, request))
+                case orders.KeepRoster(roster):
+                    self._record_flight(roster)
+                    answer.set_result(None)
+                case None:
+                    if self._saved.flights == flights:
+                        self._record_flight(None)
+                    answer.set_result(None)
+                    return
+
+    def _serve(self, mote: int, request: bytes) -> bytes | None:
+        motes = [mote] if mote in self._fleet.addresses else []
+        return dict(self.exchange(motes, lambda _: request)).get(mote)
+
+    def _record_flight(self, called: Roster | None) -> None:
+        """Take whole answers for the checker, and tell the motes nothing."""
+        motes = tuple(mote for mote in self._fleet.addresses if called is None or mote in called)
+        flight = Flight(self._saved.flights, self.now_s(), motes, roll_call=called is not None)
+        self._folder.add_flight(flight, self._drone.pull(motes, self, {}))
+        self._saved.flights += 1
+        self._drone.roster = called or self._drone.roster
+        self._save()
+
     def _submit(self, submit: orders.Submit, answer: Answer) -> None:
-        mote = sheets.mote_id(submit.mote, len(self._fleet.addresses), "")
-        if len(submit.payload) != PAYLOAD_BYTES:
-            raise UserError(f"the payload has {len(submit.payload)} bytes; a reading holds {PAYLOAD_BYTES}")
+        try:
+            mote = sheets.mote_id(submit.mote, len(self._fleet.addresses), "")
+            if (size := len(submit.payload)) != PAYLOAD_BYTES:
+                raise UserError(f"the payload has {size} bytes; a reading holds {PAYLOAD_BYTES}")
+        except UserError as error:
+            answer.set_exception(error)
+            return
         number = self._journal.offering(Offer(self.now_s(), mote, submit.payload))
         answered = partial(self._answered, number, answer)
         if self._board.is_up(mote):
@@ -160,13 +214,6 @@ class Keeper(Stage):
     def _noticed(self, packed: bytes) -> None:
         _, at_s, notice = wire.unpack_notice(packed)
         self._journal.noticed(notice, at_s)
-
-
-def _trying(answer: Answer, action: Callable[[], None]) -> None:
-    try:
-        action()
-    except UserError as error:
-        answer.set_exception(error)
 
 
 def _meter_at(saved: Checkpoint, folder: LiveFolder, journal: Journal) -> Meter:

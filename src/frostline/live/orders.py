@@ -15,6 +15,7 @@ import msgspec
 from msgspec import Struct
 
 from frostline.errors import UserError
+from frostline.formats.roster import Roster
 
 LONGEST_LINE_BYTES = 16 << 20
 
@@ -37,7 +38,28 @@ class Stop(Struct, tag=True):
     pass
 
 
-Order = Submit | Inject | Snapshot | Stop
+class TakeOff(Struct, tag=True):
+    """The clock is then held, and the connection takes `Serve` and `KeepRoster` until it closes."""
+
+
+class Serve(Struct, tag=True):
+    mote: int
+    request: bytes
+
+
+class KeepRoster(Struct, tag=True):
+    roster: Roster
+
+
+Order = Submit | Inject | Snapshot | Stop | TakeOff
+FlightOrder = Serve | KeepRoster
+
+
+class Clearance(Struct):
+    """The answer to a `TakeOff`."""
+
+    now_s: float
+    roster: Roster
 
 
 class Receipt(Struct):
@@ -74,7 +96,7 @@ def connect(home: Path) -> socket.socket | None:
     return link
 
 
-def send(link: socket.socket, order: Order) -> Any:
+def send(link: socket.socket, order: Order | FlightOrder) -> Any:
     """Raises `ConnectionError` if the keeper goes before it answers."""
     link.sendall(msgspec.json.encode(order) + b"\n")
     with link.makefile("rb") as lines:

@@ -6,7 +6,6 @@ harmless, because its motes have not run since. The clock is held during every c
 
 import math
 import shutil
-from bisect import bisect_right
 from collections.abc import Callable, Iterable
 from dataclasses import replace
 from typing import Any
@@ -15,7 +14,6 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.live.folder import LiveFolder
 from frostline.live.journal import Checkpoint
-from frostline.live.status import Injected, injected
 from frostline.testbed.processes.faults import Faults
 from frostline.testbed.processes.flash_file import put_image
 from frostline.testbed.processes.fleet import Fleet
@@ -24,6 +22,7 @@ from frostline.testbed.scenario import KEYS_OF_KIND
 from frostline.testbed.season import Fault, FaultKind
 
 _LONGEST_HOURS = 1e6
+_ROUNDING_S = HOUR_S / 2_000  # a snapshot's hour is printed with three decimals
 
 
 class Weather:
@@ -34,26 +33,25 @@ class Weather:
         self._folder, self._saved, self._save = folder, saved, save
 
     def resume(self, stopped_s: float) -> None:
-        """Go through the past with no mote running, up to the horizon. Then boot those that nothing holds."""
+        """Go through the past with no mote running, up to the horizon. The next `end_due` boots them."""
         saved, faults, motes = self._saved, self._faults, self._fleet.addresses
         faults.destroy(saved.dead)
         for mote, skew_s in saved.skews_s.items():
             self._board.skew_s[mote] = skew_s
         for fault in saved.in_force:
             self._set_clock(fault.at_s)
-            faults.begin(fault)
+            self._begin(fault)
         self._set_clock(stopped_s)
         # A battery may have run out since the checkpoint, or somebody may have taken a file.
         lost = [mote for mote in motes if mote not in faults.dead and not self._fleet.flash_of(mote).exists()]
         if lost:
-            faults.begin(self._fault("destroy", lost, None))
-        outage = self._fault("crash", (mote for mote in motes if mote not in faults.dead), saved.horizon_s)
-        faults.begin(outage)
+            self._strike_in_the_past("destroy", lost, None)
+        outage = self._strike_in_the_past("crash", sorted(motes.keys() - faults.dead), saved.horizon_s)
         saved.in_force = [*(fault for fault in saved.in_force if fault.until_s is not None), outage]
         self._set_clock(saved.horizon_s)
-        self.end_due()
 
-    def inject(self, keys: dict[str, Any], for_hours: float | None) -> Injected:
+    def plan(self, keys: dict[str, Any], for_hours: float | None) -> Fault:
+        """The fault that an operator means. Nothing happens until it is given to `strike`."""
         now_s, kind = self._board.now_s(), keys.get("kind")
         table = keys | {"at": now_s / HOUR_S}
         lasts = any(kind == one and "until" in needed for one, needed in KEYS_OF_KIND.items())
@@ -69,15 +67,21 @@ class Weather:
         if not fault.motes:
             raise UserError("that selects no living mote; widen the selection")
         fault = replace(fault, at_s=now_s, until_s=None if for_hours is None else now_s + for_hours * HOUR_S)
-        if kind == "rollback":
-            fault = self._with_snapshots(fault)
+        return replace(fault, to_s=self._snapshot_before(fault.to_s)) if kind == "rollback" else fault
+
+    def strike(self, fault: Fault) -> None:
         self._saved.faults += 1
-        self._strike(fault)
-        return injected(fault)
+        self._saved.in_force.append(fault)
+        self._save()
+        self._begin(fault)
+        if fault.until_s is None:
+            self._saved.in_force.remove(fault)
+        self.end_due()
 
     def reboot(self, mote: int) -> None:
         if mote not in self._faults.dead:
-            self._strike(self._fault("crash", [mote], self._board.now_s()))
+            now_s = self._board.now_s()
+            self.strike(Fault(self._saved.faults, "crash", now_s, (mote,), until_s=now_s))
 
     def next_end_s(self) -> float:
         return min((one.until_s for one in self._saved.in_force if one.until_s is not None), default=math.inf)
@@ -99,29 +103,25 @@ class Weather:
         self._saved.snapshots_s.append(self._board.now_s())
         return self._board.now_s() / HOUR_S
 
-    def _with_snapshots(self, rollback: Fault) -> Fault:
-        # `to` may be a snapshot's hour as it was printed, so rounded down.
-        number = bisect_right(self._saved.snapshots_s, rollback.to_s + HOUR_S / 1_000) - 1
-        if number < 0:
-            raise UserError(
-                "no snapshot is that old; take one with `frostline snapshot`, and roll back later"
-            )
-        for mote in rollback.motes:
-            image = (self._folder.snapshot(number) / self._fleet.flash_of(mote).name).read_bytes()
-            put_image(self._faults.snapshot_of(mote, rollback), image)
-        return replace(rollback, to_s=self._saved.snapshots_s[number])
+    def _snapshot_before(self, to_s: float) -> float:
+        older_s = [at_s for at_s in self._saved.snapshots_s if at_s <= to_s + _ROUNDING_S]
+        if not older_s:
+            raise UserError("no snapshot is that old; take one with `frostline snapshot`, then roll back")
+        return older_s[-1]
 
-    def _strike(self, fault: Fault) -> None:
-        self._saved.in_force.append(fault)
-        self._save()
+    def _begin(self, fault: Fault) -> None:
+        if fault.kind == "rollback":
+            folder = self._folder.snapshot(self._saved.snapshots_s.index(fault.to_s))
+            for mote in fault.motes:
+                image = (folder / self._fleet.flash_of(mote).name).read_bytes()
+                put_image(self._faults.snapshot_of(mote, fault), image)
         self._faults.begin(fault)
-        if fault.until_s is None:
-            self._saved.in_force.remove(fault)
-        self.end_due()
 
-    def _fault(self, kind: FaultKind, motes: Iterable[int], until_s: float | None) -> Fault:
+    def _strike_in_the_past(self, kind: FaultKind, motes: Iterable[int], until_s: float | None) -> Fault:
+        fault = Fault(self._saved.faults, kind, self._board.now_s(), tuple(motes), until_s)
         self._saved.faults += 1
-        return Fault(self._saved.faults - 1, kind, self._board.now_s(), tuple(motes), until_s)
+        self._faults.begin(fault)
+        return fault
 
     def _set_clock(self, now_s: float) -> None:
         self._board.run_from(now_s, now_s, 1.0)

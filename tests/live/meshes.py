@@ -1,0 +1,46 @@
+"""Small live meshes that are always stopped again."""
+
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from frostline.live import LiveMesh
+from frostline.testbed.scenario import write_scenario
+from tests.testbed.puppets import descendants, state_of, wait_until
+from tests.testbed.toys import scenario
+
+
+@contextmanager
+def live_mesh(folder: Path, hour_seconds: float = 1, **changes: Any) -> Iterator[LiveMesh]:
+    """Four motes, unless `changes` say otherwise. Its folder is `folder / "run"`."""
+    write_scenario(folder / "toy.toml", scenario(**changes))
+    mesh = LiveMesh(folder / "run")
+    try:
+        mesh.up(folder / "toy.toml", hour_seconds=hour_seconds)
+        yield mesh
+    finally:
+        kill(mesh)
+
+
+def processes_of(mesh: LiveMesh) -> list[int]:
+    """The keeper, the nursery, the motes in order of boot, and the relay."""
+    keeper = mesh.status().process
+    return [keeper, *descendants(keeper)] if keeper else []
+
+
+def kill(mesh: LiveMesh) -> None:
+    processes = processes_of(mesh)
+    for process in processes:
+        with suppress(ProcessLookupError):
+            os.kill(process, signal.SIGKILL)
+    wait_until(lambda: not any(map(state_of, processes)))
+
+
+def frostline(*arguments: object) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-m", "frostline", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True)

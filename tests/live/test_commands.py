@@ -1,0 +1,104 @@
+"""A live mesh's commands, as a person or a script meets them."""
+
+import json
+import stat
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from frostline.live import LiveMesh, orders
+from frostline.live.journal import home_of
+from tests.live.meshes import frostline, live_mesh
+from tests.testbed.toys import rows
+
+
+@pytest.fixture(scope="module")
+def mesh(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LiveMesh]:
+    folder = tmp_path_factory.mktemp("live") / ("deeper than a socket's path may be " * 4)
+    folder.mkdir()
+    with live_mesh(folder, hour_seconds=60) as mesh:
+        yield mesh
+
+
+@pytest.mark.parametrize(
+    ("words", "mend"),
+    [
+        ("submit 4 x", "from 0 to 3"),
+        (f"submit 0 {'x' * 65}", "holds 64"),
+        ("submit 0 xyz --hex", "leave --hex out"),
+        ("reading 0-1", "that `submit` gave"),
+        ("fault destroy", "one of --motes"),
+        ("fault crash --all", "give --for"),
+        ("fault crash --all --for nan", "give --for"),
+        ("fault destroy --all --for 1", "remove --for"),
+        ("fault corrupt --all", "needs `bits`"),
+        ("fault destroy --fraction 2", "from 0 to 1"),
+        ("fault destroy --fraction 0", "widen"),
+        ("fault rollback --all --for 1", "frostline snapshot"),
+        ("up --scenario other.toml", "choose another folder"),
+        ("up --hour-seconds 5", "frostline down"),
+    ],
+)
+def test_what_a_person_can_mend_gets_one_line_and_changes_nothing(
+    mesh: LiveMesh, words: str, mend: str
+) -> None:
+    command, *rest = words.split()
+    done = frostline(command, mesh.run, *rest)
+    [line] = done.stderr.splitlines()
+    assert (done.returncode, mend in line) == (2, True), line
+    status = mesh.status()
+    assert (status.motes_up, status.faults, sum(status.readings.values())) == (4, [], 0)
+
+
+def test_only_the_owner_can_reach_the_socket_and_the_keys(mesh: LiveMesh) -> None:
+    assert [stat.S_IMODE(folder.stat().st_mode) for folder in (mesh.run, home_of(mesh.run))] == [0o700] * 2
+
+
+def test_a_silent_or_senseless_client_holds_nobody_up(mesh: LiveMesh) -> None:
+    with orders.connect(home_of(mesh.run)) as silent, orders.connect(home_of(mesh.run)) as senseless:
+        silent.sendall(b'{"type": ')
+        senseless.sendall(b"\xff\n")
+        assert b"does not understand" in senseless.recv(1_000)
+        mesh.wait_until(mesh.status().hour + 0.01)
+
+
+@pytest.mark.parametrize("command", ["status", "down", "snapshot", "up"])
+def test_another_folder_is_left_alone(tmp_path: Path, command: str) -> None:
+    (tmp_path / "notes.txt").touch()
+    done = frostline(command, tmp_path)
+    assert (done.returncode, "live mesh" in done.stderr) == (2, True)
+    assert [path.name for path in tmp_path.iterdir()] == ["notes.txt"]
+
+
+def test_every_kind_of_fault_strikes_and_is_recorded(tmp_path: Path) -> None:
+    def fault(words: str) -> dict[str, object]:
+        return json.loads(frostline("fault", mesh.run, *words.split(), "--json").stdout)
+
+    def flash(mote: int) -> bytes:
+        return (mesh.run / f"flash/{mote}.bin").read_bytes()
+
+    with live_mesh(tmp_path, hour_seconds=10) as mesh:
+        for mote in 0, 1:
+            mesh.submit(mote, b"older")
+        to = frostline("snapshot", mesh.run).stdout.split()[-1]
+        newer = json.loads(frostline("submit", mesh.run, 0, b"newer".hex(), "--hex", "--json").stdout)
+        fault(f"rollback --motes 0 --for 0.01 --to {to}")
+        fault("wipe --motes 1 --for 99")
+        assert (b"older" in flash(0), b"newer" in flash(0), b"older" in flash(1)) == (True, False, False)
+        assert frostline("submit", mesh.run, 1, "x").returncode == 1
+        fault("crash --motes 2,3 --for 0")
+        fault("freeze --motes 2 --for 0.01")
+        fault("corrupt --all --bits 3")
+        fault("partition --disc 0 0 0.5 --for 1")
+        fault("loss --fraction 0.5 --for 1 --loss 0.5")
+        fault("echo --all --for 1 --chance 0.5 --delay 0.1")
+        fault("skew --motes 3 --hours -2")
+        assert frostline("reading", mesh.run, newer["id"], "--timeout", 0).returncode == 1
+        assert fault("destroy --motes 0")["motes"] == [0]
+        assert "cannot seal" in frostline("reading", mesh.run, newer["id"], "--wait").stdout
+        assert frostline("status", mesh.run).returncode == frostline("down", mesh.run).returncode == 0
+        assert frostline("status", mesh.run).returncode == 1
+        assert "frostline up" in frostline("submit", mesh.run, 2, "x").stderr
+    assert len({row["kind"] for row in rows(tmp_path, "faults.csv")}) == 10
+    assert frostline("check", mesh.run, "--jobs", 1).returncode == 0

@@ -1,0 +1,122 @@
+"""What outlasts `down`, and the death of any or all of a live mesh's processes."""
+
+import os
+import random
+import re
+import signal
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
+
+import pytest
+
+from frostline.errors import UserError
+from frostline.live import LiveMesh, NotAccepted
+from tests.live.meshes import kill, live_mesh, processes_of
+from tests.testbed.puppets import state_of, wait_until
+from tests.testbed.toys import rows
+
+
+@pytest.mark.parametrize("stop", [LiveMesh.down, kill])
+def test_time_flash_faults_and_meters_carry_on(tmp_path: Path, stop: Callable[[LiveMesh], object]) -> None:
+    with live_mesh(tmp_path) as mesh:
+        reading = mesh.submit(0, b"before")
+        mesh.inject("destroy", motes=[3])
+        frozen = mesh.inject("freeze", motes=[2], for_hours=1e5)
+        mesh.inject("partition", motes=[1], for_hours=1e5)
+        mesh.inject("skew", motes=[1], hours=1_000)
+        mesh.wait_until(hour := int(mesh.status().hour) + 1.2)
+        processes = processes_of(mesh)
+        stop(mesh)
+        assert not any(map(state_of, processes))
+        assert mesh.reading(reading.id) == reading
+        status = mesh.up()
+        assert status.hour >= hour
+        assert (status.motes_up, status.motes_destroyed, status.faults[0]) == (2, 1, frozen)
+        assert b"before" in (mesh.run / "flash/0.bin").read_bytes()
+        with pytest.raises(NotAccepted, match="frozen"):
+            mesh.submit(2, b"")
+        stamp_ticks = int(mesh.submit(1, b"").id.split("-")[1], 16)
+        assert stamp_ticks * 20 / 3_600 > 1_000
+        mesh.wait_until(status.hour + 2)
+        end = mesh.down().hour
+    radio = rows(tmp_path, "radio.csv")
+    assert [int(row["hour"]) for row in radio if row["mote"] == "0"] == list(range(int(end)))
+    heard_since = {(row["mote"], row["rx_frames"]) for row in radio if int(row["hour"]) > hour}
+    assert heard_since == {("0", "0"), ("1", "0")}
+    faults = sorted(rows(tmp_path, "faults.csv"), key=lambda row: int(row["fault"]))
+    assert [row["kind"] for row in faults] == ["destroy", "freeze", "partition", "skew", *["crash"] * 3]
+    assert float(faults[1]["at"]) == pytest.approx(frozen.at)
+    assert [row["outcome"] for row in rows(tmp_path, "ledger.csv")] == ["accepted", "refused", "accepted"]
+
+
+def test_a_battery_is_not_refilled_by_a_restart(tmp_path: Path) -> None:
+    """Idling alone would take mote 0's in ten hours."""
+    (tmp_path / "motes.csv").write_text("id,x,y,battery_j\n0,0,0,4\n1,0,1,99\n2,1,0,99\n3,1,1,99\n")
+    with live_mesh(tmp_path, basin={"layout": "motes.csv"}) as mesh:
+        for hour in 2.5, 4.5:
+            mesh.wait_until(hour)
+            kill(mesh)
+            mesh.up()
+        wait_until(lambda: mesh.status().motes_destroyed)
+        mesh.wait_until(mesh.status().hour + 1)
+        mesh.down()
+    [drained] = (float(row["at"]) for row in rows(tmp_path, "faults.csv") if row["kind"] == "drained")
+    frames_mj = sum(float(row["energy_mj"]) for row in rows(tmp_path, "radio.csv") if row["mote"] == "0")
+    assert frames_mj > 20
+    assert drained == pytest.approx((4_000 - frames_mj) / 400, abs=0.02)
+
+
+def test_the_ledger_and_the_flash_agree_after_kills_under_load(tmp_path: Path) -> None:
+    rng, numbers, accepted = random.Random(1), count(), {}
+
+    def submit_until_killed(mote: int) -> None:
+        with suppress(UserError):
+            while True:
+                with suppress(NotAccepted):
+                    payload = f"<reading {next(numbers)}>".encode()
+                    accepted[mesh.submit(mote, payload).id] = mote, payload
+
+    with live_mesh(tmp_path, hour_seconds=60) as mesh, ThreadPoolExecutor(4) as clients:
+        for _ in range(4):
+            mesh.up()
+            enough = len(accepted) + rng.randrange(1, 40)
+            running = clients.map(submit_until_killed, range(4))
+            wait_until(lambda enough=enough: len(accepted) >= enough)
+            kill(mesh)
+            list(running)
+        assert "killed" in mesh.status().failure
+        assert not mesh.down().failure
+    ledger = rows(tmp_path, "ledger.csv")
+    assert accepted.keys() <= {row["reading"] for row in ledger}
+    flashes = [(mesh.run / f"flash/{mote}.bin").read_bytes() for mote in range(4)]
+    assert all(payload in flashes[mote] for mote, payload in accepted.values())
+    offered = {bytes.fromhex(row["payload"]).rstrip(b"\0") for row in ledger}
+    assert set(re.findall(rb"<reading \d+>", b"".join(flashes))) <= offered
+
+
+def test_a_mote_that_is_killed_boots_again_and_the_death_of_a_relay_is_told(tmp_path: Path) -> None:
+    with live_mesh(tmp_path) as mesh:
+        before = processes_of(mesh)
+        os.kill(before[2], signal.SIGKILL)
+        wait_until(lambda: set(processes_of(mesh)) - set(before))
+        mesh.submit(0, b"back")
+        os.kill(before[-1], signal.SIGKILL)
+        wait_until(lambda: not state_of(before[0]))
+        assert mesh.status().failure == "the relay process was killed by SIGKILL"
+        assert mesh.up().motes_up == 4
+        mesh.down()
+    assert [row["mote"] for row in rows(tmp_path, "faults.csv")] == ["0", "0", "1", "2", "3"]
+
+
+def test_several_ups_at_once_start_one_keeper_and_sigterm_finishes_the_folder(tmp_path: Path) -> None:
+    with live_mesh(tmp_path) as mesh, ThreadPoolExecutor(3) as operators:
+        mesh.down()
+        [keeper] = {status.process for status in operators.map(lambda _: mesh.up(), range(3))}
+        assert not (mesh.run / "run.json").exists()
+        os.kill(keeper, signal.SIGTERM)
+        wait_until(lambda: not state_of(keeper))
+        assert (mesh.run / "run.json").exists()
+        assert not mesh.status().failure
