@@ -3,6 +3,7 @@
 import json
 import math
 import sys
+from contextlib import nullcontext
 from pathlib import Path
 
 import click
@@ -14,7 +15,7 @@ from frostline.errors import UserError
 @click.command()
 @click.argument("run", type=Path)
 @click.option(
-    "--flight", type=int, metavar="N", help="Meet the motes as this flight did.  [default: the last]"
+    "--flight", type=int, metavar="N", help="Meet the motes as this flight did.  [default: live, or the last]"
 )
 @click.option(
     "--route",
@@ -42,7 +43,7 @@ def fly(
     out: Path | None,
     as_json: bool,
 ) -> None:
-    """Fly over the motes of RUN, decode on the way, and stop when sure.
+    """Fly over a live mesh or a finished run, decode on the way, and stop when sure.
 
     Readings go into DIR/archive.sqlite, so the next flight pulls only what is new. Exits 0 if every hour is
     complete, 1 if not, and 2 on misuse.
@@ -53,6 +54,8 @@ def fly(
       frostline fly runs/small --route lawnmower
     """
     from frostline.cli.flying import fly_and_file, lines_of, plan_route
+    from frostline.live import LiveMesh
+    from frostline.live.journal import is_live
     from frostline.testbed.drone_link import DroneLink
     from frostline.testbed.season import stream
     from frostline.testbed.stand_ins import StandIns
@@ -61,10 +64,11 @@ def fly(
         raise UserError(f"--loss is {loss:g}; make it at least 0 and less than 1")
     if not 1 <= reach_m < math.inf:
         raise UserError(f"--reach is {reach_m:g}; make it a metre or more")
-    motes = StandIns(run, flight)
-    plan = plan_route(route, motes.site.positions_m, reach_m, stream(seed, "route", motes.now_s()))
-    link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
-    facts = fly_and_file(motes.site, link, plan, roll_call, out or run / "drone")
+    live = flight is None and is_live(run)
+    with LiveMesh(run).take_off() if live else nullcontext(StandIns(run, flight)) as motes:
+        plan = plan_route(route, motes.site.positions_m, reach_m, stream(seed, "route", motes.now_s()))
+        link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
+        facts = fly_and_file(motes.site, link, plan, roll_call, out or run / "drone")
     click.echo(json.dumps(facts, indent=2) if as_json else "\n".join(lines_of(facts)))
     if not facts["complete"]:
         sys.exit(INCOMPLETE)

@@ -157,17 +157,18 @@ class Keeper(Stage):
 
     def _attend_flight(self, desk: Desk) -> None:
         """Carry the drone's frames. The flight is recorded as it lands, or with the roster that it makes."""
-        flights = self._saved.flights
+        flights, met_motes = self._saved.flights, False
         while True:
             order, answer = desk.airborne.get()
             match order:
                 case orders.Serve(mote, request):
+                    met_motes = True
                     answer.set_result(self._serve(mote, request))
                 case orders.KeepRoster(roster):
                     self._record_flight(roster)
                     answer.set_result(None)
                 case None:
-                    if self._saved.flights == flights:
+                    if met_motes and self._saved.flights == flights:
                         self._record_flight(None)
                     answer.set_result(None)
                     return

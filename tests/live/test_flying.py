@@ -1,0 +1,76 @@
+"""`frostline fly` over a live mesh that is large enough to seal."""
+
+import csv
+import json
+import random
+import subprocess
+import sys
+from datetime import datetime, timedelta
+from pathlib import Path
+
+from frostline.drone.archive import open_archive
+from frostline.live import LiveMesh
+from tests.live.meshes import frostline, kill, live_mesh
+from tests.testbed.toys import rows
+
+EXAMPLE = Path(__file__).parents[2] / "examples" / "ground_temperature.py"
+
+
+def test_temperatures_survive_a_landslide_and_come_out_of_tsp_equal(tmp_path: Path) -> None:
+    import tsp  # slow to load
+
+    rng, hours, run = random.Random(1), 2, tmp_path / "run"
+    times = [datetime(2030, 1, 1) + timedelta(hours=hour) for hour in range(20 * hours)]
+    profiles = [[rng.randint(-30_000, 10_000) / 1_000 for _ in range(3)] for _ in times]
+    with (tmp_path / "ground.csv").open("w") as file:
+        lines = ([time.isoformat(), *profile] for time, profile in zip(times, profiles, strict=True))
+        csv.writer(file).writerows([["timestamp", 0.0, 0.25, 1.5], *lines])
+    subprocess.run([sys.executable, EXAMPLE, tmp_path / "ground.csv", run, f"--hours={hours}"], check=True)
+    destroyed = {int(row["mote"]) for row in rows(tmp_path, "faults.csv")}
+    assert len(destroyed) == 48
+    assert destroyed & set(range(0, 120, 6))
+    for borehole in range(20):
+        read = tsp.read_tsp(str(run / f"exports/boreholes/mote-{6 * borehole}.csv"))
+        stretch = slice(borehole * hours, (borehole + 1) * hours)
+        assert read.values.tolist() == profiles[stretch]
+        assert [time.replace(tzinfo=None) for time in read.times] == times[stretch]
+    assert_promises_kept(LiveMesh(run))
+
+
+def test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume(tmp_path: Path) -> None:
+    def fly(*flags: object) -> dict[str, object]:
+        return json.loads(frostline("fly", mesh.run, "--json", *flags).stdout)
+
+    basin = {"basin": {"motes": 100}, "radio": {"neighbours": 12, "loss": 0.1}, "readings_per_hour": 30}
+    with live_mesh(tmp_path, **basin) as mesh:
+        before = mesh.wait(mesh.submit(0, b"before").id)
+        assert before.state == "sealed"
+        lost = mesh.inject("destroy", disc=(0, 0, 0.4)).motes
+        stuck = mesh.submit(min(set(range(100)) - set(lost)), b"stuck")
+        mesh.wait_until(stuck.at + 1.5)
+        assert mesh.reading(stuck.id).state == "pending"
+        facts = fly("--roll-call")
+        assert (facts["complete"], facts["roster"]) == (True, {"version": 1, "motes": 60, "called": True})
+        kill(mesh)
+        assert mesh.up().roster == 60
+        assert mesh.wait(stuck.id).state == "sealed"
+        with mesh.take_off() as airspace:
+            airspace.serve(stuck.mote, b"nonsense")
+        facts = fly("--out", tmp_path / "other drone")
+        assert facts["roster"]["version"] == 1
+        # Motes that all boot at once cannot show that they were not all rolled back (docs/design.md).
+        assert {hour["verdict"] for hour in facts["hours"]} == {"unconfirmed"}
+        mesh.down()
+    with open_archive(tmp_path / "other drone/archive.sqlite") as archive:
+        assert {(one.reading, one.state) for one in archive.readings()} == {
+            (before.id, "sealed"),
+            (stuck.id, "sealed"),
+        }
+    assert [row["roll_call"] for row in rows(tmp_path, "flights.csv")] == ["1", "0", "0"]
+    assert_promises_kept(mesh)
+
+
+def assert_promises_kept(mesh: LiveMesh) -> None:
+    findings = json.loads(frostline("check", mesh.run, "--json", "--jobs", 1).stdout)
+    assert findings["kept"], findings
+    assert [promise["verdict"] for promise in findings["promises"][:4]] == ["kept"] * 4
