@@ -19,6 +19,7 @@ from frostline.plan.strain import Tree, roots, sent, strain_of
 _SPOTS_PER_RANGE = 4
 _MOST_SPOTS = 6_000
 _STRAINED_SHARE = 0.05  # spots are sought round these motes, and round those that are cut off
+_LEAST_JOINED = 1 / 3  # of the motes. A mesh in smaller pieces needs another radio, not a few more motes
 _TOLL = 0.3  # for a spot, as a share of the dearest relay's price
 _TREES = 18
 _NO_WAY = 1e9  # the cost of a mote that is cut off, so that joining it comes before all else
@@ -28,7 +29,11 @@ def advise(
     site: Site, quorum: int, extra: int, on_progress: Callable[[int], None] = lambda _: None
 ) -> list[Points]:
     """Chains of places for at most `extra` motes in all, the most useful first. Half a chain is no use."""
-    chains, lattice, placed = [], _lattice(site), 0
+    if site.graph.largest_part().mean() < _LEAST_JOINED:
+        return []
+    step_m = site.range_m / _SPOTS_PER_RANGE
+    lattice = np.concatenate([_lattice(part, step_m) for part in shapely.get_parts(site.ground)])
+    chains, placed = [], 0
     while placed < extra and len(chain := _best_chain(site, lattice, quorum, extra - placed)):
         chains.append(chain)
         site, placed = site.with_motes(chain), placed + len(chain)
@@ -36,12 +41,11 @@ def advise(
     return chains
 
 
-def _lattice(site: Site) -> Points:
-    west, south, east, north = site.ground.bounds
-    step_m = site.range_m / _SPOTS_PER_RANGE
+def _lattice(ground: shapely.Geometry, step_m: float) -> Points:
+    west, south, east, north = ground.bounds
     x_m, y_m = np.meshgrid(np.arange(west, east, step_m), np.arange(south, north, step_m))
     spots = np.column_stack([x_m.ravel(), y_m.ravel()]).round(2)
-    inside: Points = spots[shapely.contains_xy(site.ground, spots)]
+    inside: Points = spots[shapely.contains_xy(ground, spots)]
     return inside
 
 
