@@ -19,10 +19,11 @@ from frostline.audit.record import Flight, read_record
 _CHECKERS = (Saved, Quorum, Kept, Exact, Unpoisoned, Budgets, Sealing, CatchingUp)
 
 
-def check_run(path: Path, jobs: int = 1) -> dict[str, Finding]:
+def check_run(path: Path, jobs: int = 1, say: Callable[[str], None] = lambda _: None) -> dict[str, Finding]:
     """A finding for each promise, by its number. The same folder always gives the same findings."""
+    say("reading the record")
     history = History(read_record(path))
-    return check_history(history, history.record.flights, jobs)
+    return check_history(history, history.record.flights, jobs, say=say)
 
 
 def check_history(

@@ -8,6 +8,8 @@ from pathlib import Path
 import click
 
 from frostline.audit.finding import Finding
+from frostline.cli.running import status_line
+from frostline.errors import UserError
 
 BREACH = 1
 _COLOURS = {"kept": "green", "BREACHED": "bold red", "untested": "yellow"}
@@ -20,11 +22,17 @@ jobs_option = click.option("--jobs", type=click.IntRange(min=1), help="Cores to 
 @click.option("--json", "as_json", is_flag=True, help="Print the findings as JSON instead of a table.")
 @jobs_option
 def check(run: Path, as_json: bool, jobs: int | None) -> None:
-    """Hold a run's record against each promise. Exits 1 on a breach."""
+    """Hold a run's record against each promise. Exits 1 on a breach.
+
+    For example: frostline check runs/small
+    """
     from frostline.audit.check import check_run
     from frostline.audit.workers import cores
 
-    findings = list(check_run(run, jobs or cores()).values())
+    if (run / "live").is_dir() and not (run / "run.json").exists():
+        raise UserError(f"{run} is a live mesh that has not been stopped; first run `frostline down {run}`")
+    with status_line() as say:
+        findings = list(check_run(run, jobs or cores(), say).values())
     kept = not any(finding.breaches for finding in findings)
     if as_json:
         promises = [{"verdict": finding.verdict, **asdict(finding)} for finding in findings]

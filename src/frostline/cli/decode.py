@@ -9,6 +9,8 @@ from pathlib import Path
 import click
 
 from frostline.cli.answer_files import files_argument, no_answers, read_files, survey_option, warn_ignored
+from frostline.cli.scripting import json_option, print_json
+from frostline.errors import UserError
 
 INCOMPLETE = 1
 _MOST_SUSPECTS_SHOWN = 20
@@ -17,8 +19,9 @@ _MOST_SUSPECTS_SHOWN = 20
 @click.command()
 @survey_option
 @click.option("--out", required=True, type=Path, metavar="DIR", help="The folder for the CSV files.")
+@json_option
 @files_argument
-def decode(survey_path: Path, out: Path, paths: tuple[Path, ...]) -> None:
+def decode(survey_path: Path, out: Path, as_json: bool, paths: tuple[Path, ...]) -> None:
     """Rebuild the readings from answer files.
 
     Exits 0 if every hour is complete, 1 if not, and 2 on misuse.
@@ -39,7 +42,10 @@ def decode(survey_path: Path, out: Path, paths: tuple[Path, ...]) -> None:
             read.append(path)
             yield raw
 
-    decoded = decoder.decode(read_survey(survey_path), contents())
+    if out.is_file():
+        raise UserError(f"{out} is a file; give --out a folder")
+    survey = read_survey(survey_path)
+    decoded = decoder.decode(survey, contents())
     for place, reason in decoded.ignored:
         warn_ignored(read[place], reason)
     if not decoded.hours:
@@ -48,11 +54,22 @@ def decode(survey_path: Path, out: Path, paths: tuple[Path, ...]) -> None:
     if decoded.suspects:
         motes = ", ".join(str(suspect.mote) for suspect in decoded.suspects[:_MOST_SUSPECTS_SHOWN])
         click.echo(f"frostline: dropped false data from motes {motes}; see {out / 'suspects.csv'}", err=True)
-    verdicts = Counter(hour.verdict for hour in decoded.hours)
-    click.echo(
-        f"{len(decoded.readings):,} readings ({sum(found.state == 'pending' for found in decoded.readings):,}"
-        f" pending) from {len(read) - len(decoded.ignored):,} answers; hours: "
-        + ", ".join(f"{count} {verdict}" for verdict, count in sorted(verdicts.items()))
+    pending, answers = (
+        sum(one.state == "pending" for one in decoded.readings),
+        len(read) - len(decoded.ignored),
     )
+    if as_json:
+        counts = {"readings": len(decoded.readings), "pending": pending, "answers": answers}
+        print_json(
+            {"complete": decoded.complete, **counts, "hours": [one._asdict() for one in decoded.hours]}
+        )
+    else:
+        verdicts = Counter(hour.verdict for hour in decoded.hours)
+        click.echo(
+            f"{len(decoded.readings):,} readings ({pending:,} pending) from {answers:,} answers; hours: "
+            + ", ".join(f"{count} {verdict}" for verdict, count in sorted(verdicts.items()))
+        )
+        if not decoded.complete:
+            click.echo(f"Add more answers: those of any {survey.quorum:,} current motes complete every hour.")
     if not decoded.complete:
         sys.exit(INCOMPLETE)

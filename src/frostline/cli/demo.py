@@ -22,6 +22,8 @@ def demo(out: Path | None, hour_seconds: float | None) -> None:
     """Run a small survey through a landslide, fly the drone, and check what it brings back.
 
     Exits 1 unless every sealed reading comes back exact.
+
+    For example: frostline demo --out runs/demo
     """
     from frostline.mote.protocols import DEFAULT_PROTOCOL
     from frostline.report.run_report import RunReport
@@ -30,6 +32,7 @@ def demo(out: Path | None, hour_seconds: float | None) -> None:
 
     out = out or next(path for number in count(1) if not (path := Path(f"runs/demo-{number}")).exists())
     season = load_season(_SCENARIO)
+    click.echo(f"{len(season.basin):,} mote processes, {season.hours:g} survey hours")
     run_on_processes(season, out, DEFAULT_PROTOCOL, hour_seconds=hour_seconds)
     print_summary(out)
 

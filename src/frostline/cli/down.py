@@ -4,7 +4,9 @@ from typing import TYPE_CHECKING
 
 import click
 
-from frostline.cli.live_mesh import json_option, mesh_argument, print_status, spinner
+from frostline.cli.live_mesh import mesh_argument, print_status
+from frostline.cli.running import status_line
+from frostline.cli.scripting import json_option
 
 if TYPE_CHECKING:
     from frostline.live import LiveMesh
@@ -18,6 +20,7 @@ def down(mesh: "LiveMesh", as_json: bool) -> None:
 
     For example: frostline down runs/live && frostline check runs/live
     """
-    with spinner("stopping the motes"):
+    with status_line() as say:
+        say("stopping the motes")
         status = mesh.down()
     print_status(mesh, status, as_json)

@@ -4,7 +4,8 @@ from typing import TYPE_CHECKING, Any, get_args
 
 import click
 
-from frostline.cli.live_mesh import describe_fault, json_option, mesh_argument, print_json
+from frostline.cli.live_mesh import describe_fault, mesh_argument
+from frostline.cli.scripting import json_option, print_json
 from frostline.errors import UserError
 from frostline.testbed.season import FaultKind
 

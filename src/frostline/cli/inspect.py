@@ -15,7 +15,10 @@ from frostline.errors import Malformed
 @click.option("--hour", type=int, help="Only the batches that may hold readings of this hour.")
 @files_argument
 def inspect(survey_path: Path, hour: int | None, paths: tuple[Path, ...]) -> None:
-    """Print a JSON line for each codeword in answer files."""
+    """Print a JSON line for each codeword in answer files.
+
+    For example: frostline inspect --survey RUN/survey.toml --hour 2 RUN/flights/0/17.bin
+    """
     import msgspec
 
     from frostline.formats.answer import BatchState, Shape, parse_answer_file

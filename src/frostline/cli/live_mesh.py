@@ -1,12 +1,13 @@
 """What the commands of a live mesh have in common: its folder, waiting, and how things are printed."""
 
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
+
+from frostline.cli.running import status_line
+from frostline.cli.scripting import print_json
 
 if TYPE_CHECKING:
     from frostline.live import Injected, LiveMesh, Status
@@ -21,26 +22,10 @@ def _mesh_in(_context: click.Context, _argument: click.Parameter, run: Path) -> 
 
 
 mesh_argument = click.argument("mesh", metavar="RUN", type=Path, callback=_mesh_in)
-json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, for a script.")
 wait_option = click.option("--wait", is_flag=True, help="Wait for the seal, and exit 1 if none comes.")
 timeout_option = click.option(
     "--timeout", type=click.FloatRange(min=0), metavar="S", help="As --wait, for S real seconds at most."
 )
-
-
-@contextmanager
-def spinner(doing: str) -> Iterator[None]:
-    """Off a terminal it shows nothing."""
-    from rich.console import Console
-
-    with Console(stderr=True).status(doing):
-        yield
-
-
-def print_json(value: object) -> None:
-    import msgspec
-
-    click.echo(msgspec.json.encode(value))
 
 
 def print_status(mesh: "LiveMesh", status: "Status", as_json: bool) -> None:
@@ -76,7 +61,8 @@ def follow_reading(
 ) -> None:
     waits = wait or timeout is not None
     if waits:
-        with spinner(f"waiting for {reading_id} to seal"):
+        with status_line() as say:
+            say(f"waiting for {reading_id} to seal")
             reading = mesh.wait(reading_id, float("inf") if timeout is None else timeout)
     else:
         reading = mesh.reading(reading_id)

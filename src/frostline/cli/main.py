@@ -10,12 +10,15 @@ from frostline.errors import UserError
 MISUSE = 2
 
 # Each is the function of that name in the module of that name.
-_COMMANDS = (
-    *("sim", "run", "demo", "check", "torture", "report", "plan"),
-    *("up", "status", "submit", "reading", "fault", "snapshot", "down"),
-    *("key", "host", "merge"),
-    *("fly", "export", "decode", "inspect"),
-)
+_SECTIONS = {
+    "Play a scenario": ("demo", "sim", "run", "plan"),
+    "Keep a mesh live": ("up", "status", "submit", "reading", "fault", "snapshot", "down"),
+    "Bring the readings home": ("fly", "export", "decode", "inspect"),
+    "See whether the promises held": ("check", "report", "torture"),
+    "Use many machines": ("key", "host", "merge"),
+}
+_COMMANDS = [name for names in _SECTIONS.values() for name in names]
+_WHOLE_SENTENCE = 200
 
 
 class _LazyGroup(click.Group):
@@ -26,13 +29,29 @@ class _LazyGroup(click.Group):
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         for name in [cmd_name] if cmd_name in _COMMANDS else _COMMANDS:  # all, for "did you mean"
-            self.add_command(getattr(import_module(f"frostline.cli.{name}"), name))
+            self.add_command(_load(name))
         return super().get_command(ctx, cmd_name)
 
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        for title, names in _SECTIONS.items():
+            with formatter.section(title):
+                formatter.write_dl(
+                    [(name, _load(name).get_short_help_str(_WHOLE_SENTENCE)) for name in names]
+                )
 
-@click.group(cls=_LazyGroup)
+
+def _load(name: str) -> click.Command:
+    command: click.Command = getattr(import_module(f"frostline.cli.{name}"), name)
+    return command
+
+
+@click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
+@click.version_option(package_name="frostline")
 def frostline() -> None:
-    """A coded vault for sensor readings on a mesh of weak radio motes."""
+    """A coded vault for sensor readings on a mesh of weak radio motes.
+
+    Start with `frostline demo`. Every command's --help has an example.
+    """
 
 
 def main(command: click.Command = frostline) -> None:

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 import click
 
 from frostline.cli.running import pcap_option, print_summary, progress_bar, scenario_arguments
+from frostline.cli.scripting import json_option
 from frostline.errors import UserError
 
 if TYPE_CHECKING:
@@ -36,6 +37,7 @@ hour_seconds_option = click.option(
 @hour_seconds_option
 @click.option("--port", type=int, help="The first of the UDP ports to use. By default, any free ones.")
 @pcap_option
+@json_option
 def run(
     scenario: Path,
     out: Path,
@@ -44,6 +46,7 @@ def run(
     hour_seconds: float | None,
     port: int | None,
     pcap: Path | None,
+    as_json: bool,
 ) -> None:
     """Run SCENARIO with one process a mote, on this machine's loopback.
 
@@ -52,7 +55,7 @@ def run(
     from frostline.testbed.resolve import load_season
 
     run_on_processes(load_season(scenario), out, protocol, hours, hour_seconds, port, pcap)
-    print_summary(out)
+    print_summary(out, as_json)
 
 
 def _stop(_number: int, _frame: object) -> None:
@@ -80,9 +83,9 @@ def run_on_processes(
     for number in _STOP_SIGNALS:
         if signal.getsignal(number) is not signal.SIG_IGN:
             signal.signal(number, _stop)
-    click.echo(f"{len(season.basin):,} mote processes, {hours:g} survey hours")
+    title = f"{season.name}: {len(season.basin):,} mote processes"
     try:
-        with capture(pcap) as sniff, progress_bar(season.name, hours) as show_hour:
+        with capture(pcap) as sniff, progress_bar(title, hours) as show_hour:
             lag = conduct(season, out, protocol, Mote, hour_seconds, hours, port, show_hour, sniff)
     except RunFailed as failure:
         raise click.ClickException(f"the run failed: {failure}") from failure

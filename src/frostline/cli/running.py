@@ -7,6 +7,7 @@ from typing import TypeVar
 
 import click
 
+from frostline.cli.scripting import print_json
 from frostline.errors import UserError
 
 _Command = TypeVar("_Command", bound=Callable[..., None])
@@ -30,7 +31,10 @@ hours_option = click.option(
     "--hours", type=float, metavar="H", callback=_check_hours, help="Stop at this hour."
 )
 protocol_option = click.option(
-    "--protocol", metavar="NAME", callback=_pick_protocol, help="The way of spreading."
+    "--protocol",
+    metavar="NAME",
+    callback=_pick_protocol,
+    help="The way of spreading, such as guided or gossip.",
 )
 pcap_option = click.option(
     "--pcap",
@@ -82,7 +86,10 @@ def status_line() -> Iterator[Callable[[str], None]]:
         yield lambda doing: progress.update(task, description=doing, refresh=True)
 
 
-def print_summary(run: Path) -> None:
+def print_summary(run: Path, as_json: bool = False) -> None:
     from frostline.testbed.figures import figures_of
 
-    click.echo("\n".join([f"run: {run}", *figures_of(run).lines()]))
+    if as_json:
+        print_json(figures_of(run))
+    else:
+        click.echo("\n".join([f"run: {run}", *figures_of(run).lines()]))

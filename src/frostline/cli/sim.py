@@ -5,12 +5,16 @@ from pathlib import Path
 import click
 
 from frostline.cli.running import pcap_option, print_summary, progress_bar, scenario_arguments
+from frostline.cli.scripting import json_option
 
 
 @click.command()
 @scenario_arguments
 @pcap_option
-def sim(scenario: Path, out: Path, protocol: str, hours: float | None, pcap: Path | None) -> None:
+@json_option
+def sim(
+    scenario: Path, out: Path, protocol: str, hours: float | None, pcap: Path | None, as_json: bool
+) -> None:
     """Run SCENARIO in the simulator. The same seed gives the same bytes.
 
     For example: frostline sim scenarios/small.toml --out runs/small --hours 2
@@ -23,4 +27,4 @@ def sim(scenario: Path, out: Path, protocol: str, hours: float | None, pcap: Pat
     with capture(pcap) as sniff, progress_bar(season.name, season.last_hour(hours)) as show_hour:
         tap = (lambda at_s, sender, frame, _receivers: sniff(at_s, sender, frame)) if sniff else None
         Simulator(season, out, protocol, tap=tap).run(hours, show_hour)
-    print_summary(out)
+    print_summary(out, as_json)

@@ -4,7 +4,8 @@ from typing import TYPE_CHECKING
 
 import click
 
-from frostline.cli.live_mesh import json_option, mesh_argument, print_json
+from frostline.cli.live_mesh import mesh_argument
+from frostline.cli.scripting import json_option, print_json
 
 if TYPE_CHECKING:
     from frostline.live import LiveMesh

@@ -5,7 +5,8 @@ from typing import TYPE_CHECKING
 
 import click
 
-from frostline.cli.live_mesh import json_option, mesh_argument, print_status
+from frostline.cli.live_mesh import mesh_argument, print_status
+from frostline.cli.scripting import json_option
 
 if TYPE_CHECKING:
     from frostline.live import LiveMesh

@@ -4,6 +4,7 @@ import re
 import sys
 import time
 from collections.abc import Callable
+from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -13,6 +14,7 @@ import click
 from frostline.cli.check import BREACH, jobs_option
 from frostline.cli.run import hour_seconds_option
 from frostline.cli.running import protocol_option
+from frostline.cli.scripting import print_json
 from frostline.errors import UserError
 
 if TYPE_CHECKING:
@@ -53,6 +55,7 @@ scheduler_option = click.option(
 @click.option(
     "--keep", type=Path, metavar="DIR", help=f"Keep every seed here. Else failures go to {_FAILURES_FOLDER}."
 )
+@click.option("--json", "as_json", is_flag=True, help="Print a line of JSON for each seed instead.")
 def torture(
     seeds: range,
     motes: int,
@@ -62,8 +65,12 @@ def torture(
     hour_seconds: float | None,
     protocol: str,
     keep: Path | None,
+    as_json: bool,
 ) -> None:
-    """Check every promise on seasons of storms drawn from seeds. Exits 1 on any failure."""
+    """Check every promise on seasons of storms drawn from seeds. Exits 1 on any failure.
+
+    For example: frostline torture --seeds 1..8
+    """
     from frostline.audit.torture import campaign, play
 
     if processes:
@@ -76,7 +83,10 @@ def torture(
     began_s, counted = time.monotonic(), []
     parent = keep or _FAILURES_FOLDER
     for outcome in campaign.torture(seeds, playing, parent, keep is not None, jobs, scheduler, motes):
-        _print_outcome(outcome, options)
+        if as_json:
+            print_json(asdict(outcome) | {"folder": str(outcome.folder), "counts": outcome.counts})
+        else:
+            _print_outcome(outcome, options)
         counted += [outcome] * outcome.counts
     failed = sorted(outcome.seed for outcome in counted if outcome.failures)
     margins = [outcome.figure("2", "margin") for outcome in counted if outcome.quorums]
@@ -84,10 +94,11 @@ def torture(
         f"{len(counted):,} of {len(seeds):,} seeds counted, {len(failed):,} failed;"
         f" {sum(outcome.sealed for outcome in counted):,} readings sealed,"
         f" {sum(outcome.quorums for outcome in counted):,} quorums decoded,"
-        f" least margin {min(margins, default=0):+} motes; {time.monotonic() - began_s:,.0f} s"
+        f" least margin {min(margins, default=0):+} motes; {time.monotonic() - began_s:,.0f} s",
+        err=as_json,
     )
     if failed:
-        click.echo(f"failed: {' '.join(map(str, failed))}")
+        click.echo(f"failed: {' '.join(map(str, failed))}", err=as_json)
     if failed or len(counted) < len(seeds):
         sys.exit(BREACH)
 

@@ -5,7 +5,9 @@ from typing import TYPE_CHECKING
 
 import click
 
-from frostline.cli.live_mesh import json_option, mesh_argument, print_status, spinner
+from frostline.cli.live_mesh import mesh_argument, print_status
+from frostline.cli.running import status_line
+from frostline.cli.scripting import json_option
 
 if TYPE_CHECKING:
     from frostline.live import LiveMesh
@@ -36,6 +38,7 @@ def up(
 
     For example: frostline up runs/live --scenario scenarios/small.toml
     """
-    with spinner("booting the motes"):
+    with status_line() as say:
+        say("booting the motes")
         status = mesh.up(scenario, hour_seconds=hour_seconds, protocol=protocol)
     print_status(mesh, status, as_json)

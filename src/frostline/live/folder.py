@@ -1,7 +1,7 @@
 """A live mesh's folder: a run's folder that can be finished and then reopened.
 
 Its CSV files only grow, and each checkpoint notes their sizes. Reopening cuts them back to those, which drops
-both the half-written rows of a killed keeper and what finishing added. Each finish makes the ledger anew.
+both the half-written rows of a killed keeper and what finishing added. The ledger is copied from the journal.
 """
 
 import os
@@ -24,6 +24,8 @@ _OWNER_ONLY = 0o700
 
 def deploy(run: Path, season: Season, protocol: str, hour_seconds: float) -> None:
     """Make the folder of a mesh that has yet to boot."""
+    if run.is_file():
+        raise UserError(f"{run} is a file; name a folder for the mesh, and give a scenario with --scenario")
     if run.exists() and any(run.iterdir()):
         raise UserError(f"{run} is neither empty nor a live mesh; choose another folder")
     motes = len(season.basin)

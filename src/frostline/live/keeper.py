@@ -101,6 +101,7 @@ class Keeper(Stage):
         self._look()
         if self.now_s() == self._hour_ends_s():
             self._close_hour()
+            self._folder.write_ledger(self._journal.ledger())  # for a report made meanwhile
         self._weather.end_due()
         while self._killed:
             self._weather.reboot(self._killed.popleft())

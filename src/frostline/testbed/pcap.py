@@ -42,8 +42,12 @@ def capture(path: Path | None) -> Iterator[Sniffer | None]:
         return
     if path.exists():
         raise UserError(f"{path} is already there; choose another --pcap")
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with path.open("xb") as file:
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        file = path.open("xb")
+    except OSError as error:
+        raise UserError(f"cannot write {path}: {error.strerror}; choose another --pcap") from error
+    with file:
 
         def sniff(at_s: float, sender: int, frame: bytes) -> None:
             packet = mac_frame(sender, frame)

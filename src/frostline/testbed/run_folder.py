@@ -95,12 +95,15 @@ class RunFolder:
         self._add_rows(f"flights/{flight.number}/answers.csv", [("mote", "bytes", "state"), *sorted(answers)])
         self._add_rows("flights.csv", [(flight.number, _hours(flight.at_s), int(flight.roll_call))])
 
+    def write_ledger(self, ledger: Iterable[Entry]) -> None:
+        self._add_rows("sorted-ledger.csv", [LEDGER_HEADER, *map(ledger_row, ledger)], mode="w")
+        (self.path / "sorted-ledger.csv").replace(self.path / "ledger.csv")
+
     def finish(
         self, ledger: Iterable[Entry], end_s: float, runner: str, lag_s: float = 0.0, **more: object
     ) -> None:
         """`lag_s` is the furthest that the runner fell behind, in survey seconds. `more` goes in run.json."""
-        self._add_rows("sorted-ledger.csv", [LEDGER_HEADER, *map(ledger_row, ledger)], mode="w")
-        (self.path / "sorted-ledger.csv").replace(self.path / "ledger.csv")
+        self.write_ledger(ledger)
         facts = {
             "name": self._season.name,
             "seed": self._season.seed,

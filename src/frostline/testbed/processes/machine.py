@@ -39,7 +39,7 @@ def require_disk(out: Path, needed_bytes: int) -> None:
     if free_bytes < needed_bytes:
         raise UserError(
             f"this run needs {needed_bytes / 1e6:,.0f} MB and {existing} has {free_bytes / 1e6:,.0f}; "
-            "make room, or choose another --out"
+            "make room, or choose another folder"
         )
 
 
