@@ -29,6 +29,11 @@ def _key_of(master_key: bytes, mote: int) -> bytes:
     return tag(master_key, b"mote", mote.to_bytes(4), 32)
 
 
+@lru_cache(maxsize=4)  # so that simulated motes share one copy
+def _mesh_key_of(master_key: bytes) -> bytes:
+    return tag(master_key, b"mesh", b"", 32)
+
+
 @dataclass(frozen=True, slots=True)
 class Rom:
     """All that a mote is born with. It holds no other mote's key."""
@@ -60,7 +65,7 @@ class Survey:
 
     @property
     def mesh_key(self) -> bytes:
-        return tag(self.master_key, b"mesh", b"", 32)
+        return _mesh_key_of(self.master_key)
 
     def key_of(self, mote: int) -> bytes:
         return _key_of(self.master_key, mote)

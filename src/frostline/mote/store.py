@@ -122,7 +122,8 @@ class Store:
                 if name.number >= MOST_BATCHES:
                     raise Malformed("no round has so many batches")
                 round_name = RoundName(name.start_tick, name.nonce)
-                shelf = self.shelves.setdefault(round_name, Shelf(born, name.reach_hours))
+                if (shelf := self.shelves.get(round_name)) is None:
+                    shelf = self.shelves[round_name] = Shelf(born, name.reach_hours)
                 shelf.addresses[name.number] = address
                 shelf.footprint = max(shelf.footprint, codeword_footprint(len(body) - NAME_BYTES))
             case ReadingRecord(born, fate, raw):

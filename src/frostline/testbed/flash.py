@@ -138,7 +138,8 @@ def _programmed(held: bytes, start: int, data: bytes) -> bytes:
     if start < len(held):
         under = held[start:end].ljust(len(data), ERASED)
         data = (int.from_bytes(under) & int.from_bytes(data)).to_bytes(len(data))
-    return (held[:start].ljust(start, ERASED) + data + held[end:]).rstrip(ERASED)
+    view = memoryview(held)  # so that the block is copied only once
+    return b"".join((view[:start], ERASED * (start - len(held)), data, view[end:])).rstrip(ERASED)
 
 
 def _torn(before: bytes, after: bytes, rng: random.Random) -> bytes:

@@ -22,7 +22,9 @@ class OversizedFrame(Exception):
 
 class Air:
     def __init__(self, links: Links, rng: random.Random) -> None:
-        self._links = links
+        # One object for each id, side by side: each reception looks ids up, and compares them by identity first.
+        ids = list(range(len(links)))
+        self._links = [[(ids[receiver], delivery) for receiver, delivery in out] for out in links]
         self._random = rng.random
         self._deaf: set[int] = set()
         self._filters: dict[Fault, frozenset[int]] = {}

@@ -77,13 +77,7 @@ class Guided(Relay):
         return WHOLE if rows >= self._width else Run(position // share, rows)
 
     def _row(self, body: bytes) -> bytes | None:
-        degree = self._degree
-        if not (data := body[degree + _NAME_BYTES :]):
-            return None
-        first, rows, seed = int.from_bytes(body[:degree]), body[degree], body[degree + 1]
-        if rows >= self._width or (first and not rows):
-            return None
-        return outer.mix(Run(first, rows), seed, *self._code) + data
+        return _spelt_out(body, *self._code)
 
     def _is_enough(self, number: int, basis: Basis) -> bool:
         return basis.rank >= (self._need(number).rows or self._width) and not self._lacks(number, basis)
@@ -112,35 +106,57 @@ class Guided(Relay):
                 self._parts.radio.send(Coded(number, outer.name_of(run, self._seed, self._degree) + data))
 
     def _pass_on(self, number: int, batch: OpenBatch) -> None:
-        """One burst for all: a row that two neighbours need goes once, and counts towards a whole batch."""
-        takers: dict[int, list[int]] = {}
-        needs_whole, with_spares = None, self._parts.neighbours.with_spares
-        for peer in sorted(batch.owed, key=lambda peer: self._need_of(peer)[1]):
-            rows = outer.members(self._runs[peer], self._rows_in_use)
-            if not rows or len(takers.keys() | rows) > self._width:
-                needs_whole = peer
-                break
-            for row in rows:
-                takers.setdefault(row, []).append(peer)
-        for _, group in groupby(enumerate(sorted(takers)), lambda item: (item[1] - item[0], takers[item[1]])):
-            rows = [row for _, row in group]
-            count = with_spares(len(rows), takers[rows[0]][0])
-            self._send_mixes(number, batch.basis, Run(rows[0], len(rows)), count)
-        if needs_whole is not None:
-            self._send_mixes(number, batch.basis, WHOLE, with_spares(self._width - len(takers), needs_whole))
+        peers, with_spares = list(batch.owed), self._parts.neighbours.with_spares
+        needs = tuple([self._runs[peer] for peer in peers])
+        for run, count, taker in _burst_for(needs, self._rows_in_use, self._width):
+            self._send_mixes(number, batch.basis, run, with_spares(count, peers[taker]))
 
     def _learnt(self, number: int, basis: Basis) -> None:
         pass  # a mix of half a run would need its coefficients spelt out
 
     def _narrow(self, batch: OpenBatch) -> None:
         runs = {self._runs[peer] for peer in batch.owed}
+        if WHOLE in runs:
+            return
         rows = {row for run in runs for row in outer.members(run, self._rows_in_use)}
-        if WHOLE not in runs and len(rows) < batch.basis.rank // 2:
+        if len(rows) < batch.basis.rank // 2:
             narrow = self._parts.shape.basis()
             for coefficients in (outer.row(row, self._width, self._degree) for row in sorted(rows)):
                 if data := batch.basis.express(coefficients):
                     narrow.absorb(coefficients + data)
             batch.basis = narrow
+
+
+@lru_cache(maxsize=16)  # simulated neighbours share a process, and so the work
+def _spelt_out(body: bytes, rows_in_use: int, width: int, degree: int) -> bytes | None:
+    if not (data := body[degree + _NAME_BYTES :]):
+        return None
+    first, rows, seed = int.from_bytes(body[:degree]), body[degree], body[degree + 1]
+    if rows >= width or (first and not rows):
+        return None
+    return outer.mix(Run(first, rows), seed, rows_in_use, width, degree) + data
+
+
+@lru_cache(maxsize=1024)  # most of a round's batches go on to the same peers
+def _burst_for(needs: tuple[Run, ...], rows_in_use: int, width: int) -> tuple[tuple[Run, int, int], ...]:
+    """One burst for all: a row that two neighbours need goes once, and counts towards a whole batch.
+
+    Each part of it is a run, how many mixes of that run, and the place in `needs` of one who takes them.
+    """
+    takers: dict[int, list[int]] = {}
+    whole = []
+    for taker, need in sorted(enumerate(needs), key=lambda item: item[1].rows or width):
+        rows = outer.members(need, rows_in_use)
+        if not rows or len(takers.keys() | rows) > width:
+            whole = [(WHOLE, width - len(takers), taker)]
+            break
+        for row in rows:
+            takers.setdefault(row, []).append(taker)
+    burst = []
+    for _, group in groupby(enumerate(sorted(takers)), lambda item: (item[1] - item[0], takers[item[1]])):
+        rows = [row for _, row in group]
+        burst.append((Run(rows[0], len(rows)), len(rows), takers[rows[0]][0]))
+    return (*burst, *whole)
 
 
 @lru_cache(maxsize=4)
