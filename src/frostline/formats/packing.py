@@ -15,7 +15,7 @@ _MOST_BITS = 49
 
 
 def pack_integers(values: Sequence[int]) -> bytes:
-    out = bytearray()
+    out = []
     for value in values:
         while value > 0x7F:
             out.append(value & 0x7F | 0x80)

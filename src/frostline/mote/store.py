@@ -53,15 +53,12 @@ class Shelf:
     reach_hours: int
     footprint: int = 0  # of its longest codeword
     addresses: dict[int, int] = field(default_factory=dict)  # by batch number
+    held: int = 0  # the same numbers, as a bitmap
     sealed: int | None = None  # unknown until the verdict
     outcome_address: int = -1
 
     def is_firm(self, number: int) -> bool:
         return self.sealed is None or bool(self.sealed >> number & 1)
-
-    @property
-    def held(self) -> int:
-        return sum(1 << number for number in self.addresses)
 
     @property
     def firm_bytes(self) -> int:
@@ -125,6 +122,7 @@ class Store:
                 if (shelf := self.shelves.get(round_name)) is None:
                     shelf = self.shelves[round_name] = Shelf(born, name.reach_hours)
                 shelf.addresses[name.number] = address
+                shelf.held |= 1 << name.number
                 shelf.footprint = max(shelf.footprint, codeword_footprint(len(body) - NAME_BYTES))
             case ReadingRecord(born, fate, raw):
                 if len(raw) != READING_BYTES:
@@ -250,6 +248,7 @@ class Store:
 
     def _lose(self, shelf: Shelf, number: int) -> None:
         del shelf.addresses[number]
+        shelf.held &= ~(1 << number)
         if shelf.is_firm(number) and shelf.born not in self.lost:
             self.lost.append(shelf.born)
 

@@ -86,12 +86,16 @@ class Patience(NamedTuple):
         return self.first_wait_s + STEP_S * tries * 3 / max(self.tries, 18)
 
 
+_NO_PATIENCE = Patience(0)
+
+
 class Nag:
     """Says something again and again, until it is stopped or gives up."""
 
     def __init__(self, timers: Timers) -> None:
         self._timers = timers
         self._say: Action | None = None
+        self._patience, self._tries = _NO_PATIENCE, 0
 
     def start(self, say: Action, patience: Patience, give_up: Action) -> None:
         self._say, self._patience, self._give_up = say, patience, give_up

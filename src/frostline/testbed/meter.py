@@ -5,7 +5,6 @@ hour's tally, knows who is up, closes hours into rows of radio.csv, and tells ho
 """
 
 import math
-from array import array
 from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -45,7 +44,9 @@ class KindRow(NamedTuple):
 class Tally:
     def __init__(self, motes: int) -> None:
         self.sent_at_s: list[list[float]] = [[] for _ in range(motes)]
-        self.tx_bytes, self.rx_frames, self.rx_bytes = (array("q", [0]) * motes for _ in range(3))
+        self.tx_bytes = [0] * motes
+        self.rx_frames = [0] * motes
+        self.rx_bytes = [0] * motes
         self.tx_kinds: Counter[tuple[bytes, int]] = Counter()  # frames, by first byte and size
         self.rx_kinds: Counter[tuple[bytes, int]] = Counter()
 

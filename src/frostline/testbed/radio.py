@@ -22,7 +22,7 @@ class OversizedFrame(Exception):
 
 class Air:
     def __init__(self, links: Links, rng: random.Random) -> None:
-        # One object for each id, side by side: each reception looks ids up, and compares them by identity first.
+        # One object for each id: every reception looks ids up, and dicts compare by identity first.
         ids = list(range(len(links)))
         self._links = [[(ids[receiver], delivery) for receiver, delivery in out] for out in links]
         self._random = rng.random

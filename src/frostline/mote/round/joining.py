@@ -55,6 +55,7 @@ class Joining:
         self._nag = Nag(timers)
         self._turns = self._repeats = self._tries = 0
         self._placed = False
+        self._placed_s = self._price_s = self._surcharge_s = 0.0
 
     @property
     def has_prospects(self) -> bool:

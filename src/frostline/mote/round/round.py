@@ -35,6 +35,7 @@ from frostline.mote.timers import STEP_S, Nag, Patience, Timers
 ROUND_LIMIT_S = HOUR_S
 _BRANCH_MOTES = 12  # a subtree this large and its parent watch over each other
 _ORPHANED = Verdict(Ending.ORPHANED, 0, 0, 0, 0, 0, 0, ())
+_NO_PLEDGE = Pledge(0, 0, 0, ())
 
 
 class Round:
@@ -67,6 +68,7 @@ class Round:
         self._census: Census | None = None
         self._holding: Holding | None = None
         self._finished = False
+        self._pledge = _NO_PLEDGE
         self._upwards, self._downwards = Nag(self.timers), Telling(parts, self.timers, self.tree)
         self.timers.after(ROUND_LIMIT_S, self._orphan)
 

@@ -115,6 +115,7 @@ class Relay(ABC):
         self._plan, self._sides = plan, sides
         self._width, self._degree = parts.shape.width, parts.shape.degree
         self._most_rows = most_rows(parts.shape)
+        self._crowded_rows = round(_CROWDED * self._most_rows)
         self._feeders = [
             next((peer for peer, side in sides.items() if side.batches >> number & 1), None)
             for number in range(plan.batches)
@@ -269,7 +270,7 @@ class Relay(ABC):
 
     def _make_room(self) -> None:
         """Past the cap, drop what was only overheard first, then the oldest debt. The count will show it."""
-        if self._rows > round(_CROWDED * self._most_rows):
+        if self._rows > self._crowded_rows:
             self._call_in_debts()
         while self._rows > self._most_rows:
             number = min(self._open, key=lambda number: bool(self._open[number].owed))
