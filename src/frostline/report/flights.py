@@ -24,6 +24,16 @@ class Pull(NamedTuple):
     needed: list[int | None]
     chart: Chart | None
 
+    @property
+    def returned_text(self) -> str:
+        return f"{self.returned:,} of {self.owed:,}"
+
+    @property
+    def needed_text(self) -> str:
+        if not self.needed or None in self.needed:
+            return "more than answered" if self.owed else "–"
+        return " · ".join(f"{motes:,}" for motes in self.needed)
+
 
 def pull_of(haul: Haul) -> Pull:
     returned = sum(row.reading in haul.everyone.returned for row in haul.owed)

@@ -88,7 +88,7 @@ class _Judge:
             Cause.DEAD: history.faults_of(row.mote, ("destroy", "drained")),
             Cause.LOST: history.may_have_lost(row.mote, row.at, self._end),
             Cause.DOWN: not history.up[-1, row.mote],
-            Cause.SPLIT: self._is_split,
+            Cause.SPLIT: self._is_split and history.joined[:, row.mote].any(),
             Cause.CUT_OFF: not is_joined,
             Cause.TOO_FEW: self._are_too_few,
             Cause.SILENT: is_stalled,
