@@ -125,7 +125,7 @@ def return_unverified_values(patch: Patch) -> None:
 
 def take_any_answers_for_a_quorum(patch: Patch) -> None:
     judge = verdicts.judge_hours
-    replace_everywhere(patch, judge, lambda quorum, *rest: judge(0, *rest))
+    replace_everywhere(patch, judge, lambda is_quorum, *rest: judge(lambda motes: True, *rest))
 
 
 def trust_the_first_codewords(patch: Patch) -> None:

@@ -50,7 +50,7 @@ def tables(rom: Rom, shape: BatchShape) -> dict[str, Table]:
             MOST_NEIGHBOURS, 20 + 8 + 4 * 8 + 2 * 16 + 4, lambda mote: len(mote.parts.neighbours.table)
         ),
         # Id, token, census, pledge with 30 shortfalls, seat, and when it was last heard and prodded.
-        "children": Table(MOST_CHILDREN, 40 + 12 * 16 + (58 + 30 * 12) + 48 + 32, _children),
+        "children": Table(MOST_CHILDREN, 40 + 13 * 16 + (58 + 30 * 12) + 48 + 32, _children),
         # The standing one and one that is arriving.
         "bytes of rosters": Table(2 * -(-rom.deployed // 8), 8, _roster_bytes),
     }

@@ -23,10 +23,11 @@ _INSTANT_HOURS = 1e-9  # a crash that ends as it begins still interrupts
 
 
 class History:
-    """`up`, `joined` and `roster` are indexed by spell, then mote."""
+    """`up`, `joined` and `roster` are indexed by spell, then mote, and `stripes` by mote."""
 
     def __init__(self, record: Record) -> None:
         self.record = record
+        self.stripes = np.array([record.survey.stripe_of(mote) for mote in range(record.survey.deployed)])
         self._faults_of: dict[int, list[Fault]] = defaultdict(list)
         for fault in record.faults:
             for mote in fault.motes:
@@ -127,7 +128,7 @@ class History:
         here = [(flight.at, list(flight.current)) for flight in self.record.flights if flight.roll_call]
         for at, motes in sorted([*here, *self.record.roll_calls_elsewhere.items()], key=lambda call: call[0]):
             answered = self.mask(motes)
-            standing = int((answered & roster).sum())
-            if 2 * standing > roster.sum() and standing >= self.record.survey.quorum:
+            standing = np.flatnonzero(answered & roster).tolist()
+            if 2 * len(standing) > roster.sum() and self.record.survey.is_quorum(standing):
                 roster = rosters[at] = answered
         return rosters

@@ -68,7 +68,7 @@ def decode(survey: Survey, files: Iterable[bytes]) -> Decoded:
             decoder.take(parse_answer_file(survey, raw))
         except Malformed as error:
             ignored.append(Ignored(place, str(error)))
-    verdicts = judge_hours(survey.quorum, decoder.answered, decoder.rebuild_all())
+    verdicts = judge_hours(survey.is_quorum, decoder.answered, decoder.rebuild_all())
     # Two stable sorts on plain keys take half as long as one on pairs.
     readings = sorted(decoder.readings.values(), key=attrgetter("reading"))
     readings.sort(key=attrgetter("at_s"))

@@ -73,8 +73,8 @@ class Drone:
 
 def roster_after(roster: Roster, answered: Collection[int], survey: Survey) -> Roster:
     """The outcome of a roll call. One that falls short writes nobody off."""
-    standing = sum(mote in roster for mote in answered)
-    if 2 * standing <= roster.size or standing < survey.quorum:
+    standing = [mote for mote in answered if mote in roster]
+    if 2 * len(standing) <= roster.size or not survey.is_quorum(standing):
         return roster
     called = Roster.of(roster.version + 1, answered, survey.deployed)
     # With the same members, a new version would only put behind those who miss the briefing.

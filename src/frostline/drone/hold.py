@@ -106,10 +106,10 @@ class Hold:
         owing = set[int]().union(*(word.owing for word in unsure))
         answered = (c._replace(current=False) if c.mote in owing else c for c in self.heard.values())
         failed = {name: set(self.words[name].claims.values()) for name in self.unfinished}
-        return judge_hours(self._survey.quorum, answered, failed)
+        return judge_hours(self._survey.is_quorum, answered, failed)
 
     def is_sure(self) -> bool:
-        if len(self.current) < self._survey.quorum:
+        if not self._survey.is_quorum(self.current):
             return False
         if any(self.words[batch.name].has_outcome for batch in self.missed()):  # the usual case, quickly
             return False

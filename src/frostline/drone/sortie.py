@@ -91,7 +91,7 @@ class Sortie:
             if not to_the_end and hold.is_sure():
                 return
         # A quorum holds all that is sealed. So what is still missing is with those that were passed over.
-        for mote in reversed(list(hold.heard) if len(hold.current) >= quorum else []):
+        for mote in reversed(list(hold.heard) if self._survey.is_quorum(hold.current) else []):
             if any(mote in hold.words[batch.name].owing for batch in hold.missed()):
                 yield self._visit(mote, OUTRIGHT, 0)
                 if hold.is_sure():

@@ -5,7 +5,7 @@ name batches that the mesh has since let go.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from math import floor
 from typing import Literal
 
@@ -22,7 +22,7 @@ WITNESSES_OF_A_SEAL = 2
 
 
 def judge_hours(
-    quorum: int, answered: Iterable[Claim], failed: Mapping[BatchName, set[Claim]]
+    is_quorum: Callable[[set[int]], bool], answered: Iterable[Claim], failed: Mapping[BatchName, set[Claim]]
 ) -> dict[int, Verdict]:
     """A verdict for each hour of the newest flight's window, or none if nobody answered."""
     current: dict[Flight, set[int]] = defaultdict(set)
@@ -31,7 +31,7 @@ def judge_hours(
     if not current:
         return {}
     now_s = max(flight.at_s for flight in current)
-    has_quorum = any(flight.at_s == now_s and len(motes) >= quorum for flight, motes in current.items())
+    has_quorum = any(flight.at_s == now_s and is_quorum(motes) for flight, motes in current.items())
     hours = range(max(0, floor((now_s - WINDOW_S) / HOUR_S)), floor(now_s / HOUR_S) + 1)
     verdicts: dict[int, Verdict] = dict.fromkeys(hours, "complete" if has_quorum else "unconfirmed")
     is_missed = _was_sealed if has_quorum else _may_be_sealed

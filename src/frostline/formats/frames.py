@@ -78,9 +78,10 @@ class RosterPart(NamedTuple):
 
 
 class WantShelves(NamedTuple):
-    """Which sealed rounds after this one do you hold?"""
+    """Which sealed rounds of that stripe, after this one, do you hold?"""
 
     to: int
+    stripe: int
     after_tick: int
     after_nonce: int
 
@@ -89,6 +90,7 @@ class Shelves(NamedTuple):
     """Some `ShelfEntry`s, flattened; none at the end of the list."""
 
     to: int
+    stripe: int
     after_tick: int
     stock: int
     entries: tuple[int, ...]
@@ -186,10 +188,12 @@ class Census(NamedTuple):
     """My subtree: its motes, its closed batches, and the readings left over, whose checksum is `handed`.
 
     `can_carry` is how many batches its relays have the frames for. The levels are those of round/effort.py.
+    `bystanders` are motes of other stripes than the round's: they relay, but store and count for nothing.
     """
 
     token: int
     motes: int
+    bystanders: int
     members: int
     steady: int
     serial: int
@@ -201,6 +205,11 @@ class Census(NamedTuple):
     top_level: int
     readings: int
     handed: int
+
+    @property
+    def seats(self) -> int:
+        """The positions that it takes."""
+        return self.motes - self.bystanders
 
 
 class WantPieces(NamedTuple):
@@ -214,7 +223,8 @@ class Plan(NamedTuple):
     """The round's terms. `seats` holds (token, position, first batch) triples, relative to my own.
 
     `serial` is 0 if too few attend to seal. `share` is the way of spreading's own parameter. Batches set
-    out `slot_steps` apart, so that few are in any mote's RAM at once.
+    out `slot_steps` apart, so that few are in any mote's RAM at once. `motes` leaves out bystanders, and a
+    bystander's position is that of the next mote that has one.
     """
 
     serial: int

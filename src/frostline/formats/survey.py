@@ -1,8 +1,12 @@
 """The survey's constants and keys: what the drone carries, and the part of it in each mote's ROM."""
 
+from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass
 from functools import lru_cache
 from hashlib import blake2s
+
+from frostline.formats.stripes import stripe_of, stripe_quorum, stripes_for
 
 PAYLOAD_BYTES = 64
 FRAME_BYTES = 116
@@ -43,10 +47,20 @@ class Rom:
     readings_per_hour: int
     mesh_key: bytes
     own_key: bytes
+    stripes: int
+    stripe: int
+    quorum: int  # of one stripe
 
     @property
-    def quorum(self) -> int:
-        return quorum_of(self.readings_per_hour)
+    def stripe_motes(self) -> int:
+        return -(-self.deployed // self.stripes)
+
+    @property
+    def stripe_readings_per_hour(self) -> int:
+        return -(-self.readings_per_hour // self.stripes)
+
+    def stripe_of(self, mote: int) -> int:
+        return stripe_of(self.mesh_key, self.stripes, mote)
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,6 +78,24 @@ class Survey:
         return quorum_of(self.readings_per_hour)
 
     @property
+    def stripes(self) -> int:
+        return stripes_for(self.readings_per_hour)
+
+    @property
+    def stripe_quorum(self) -> int:
+        return stripe_quorum(self.quorum, self.stripes)
+
+    def stripe_of(self, mote: int) -> int:
+        return stripe_of(self.mesh_key, self.stripes, mote)
+
+    def is_quorum(self, motes: Collection[int]) -> bool:
+        """Whether these distinct motes are enough, and not picked by stripe."""
+        if len(motes) < self.quorum or self.stripes == 1:
+            return len(motes) >= self.quorum
+        counts = Counter(map(self.stripe_of, motes))
+        return all(counts[stripe] >= self.stripe_quorum for stripe in range(self.stripes))
+
+    @property
     def mesh_key(self) -> bytes:
         return _mesh_key_of(self.master_key)
 
@@ -71,4 +103,5 @@ class Survey:
         return _key_of(self.master_key, mote)
 
     def rom(self, mote: int) -> Rom:
-        return Rom(mote, self.deployed, self.readings_per_hour, self.mesh_key, self.key_of(mote))
+        keys, stripes = (self.mesh_key, self.key_of(mote)), (self.stripes, self.stripe_of(mote))
+        return Rom(mote, self.deployed, self.readings_per_hour, *keys, *stripes, self.stripe_quorum)

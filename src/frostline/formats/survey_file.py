@@ -28,7 +28,7 @@ def write_survey(path: Path, survey: Survey) -> None:
         "protocol": survey.protocol,
         "deployed": survey.deployed,
         "readings_per_hour": survey.readings_per_hour,
-        "quorum": survey.quorum,
+        **_derived(survey),
         **_FIXED,
         "master_key": survey.master_key.hex(),
     }
@@ -59,10 +59,15 @@ def _parse(values: dict[str, Any]) -> Survey:
         raise ValueError(f"deployed must be from 1 to {MOST_MOTES}, and readings_per_hour at least 1")
     if not 1 <= len(survey.master_key) <= _MOST_KEY_BYTES:
         raise ValueError(f"master_key must be at most {_MOST_KEY_BYTES} bytes in hex, and not empty")
-    for key, expected in {**_FIXED, "quorum": survey.quorum}.items():
+    for key, expected in (_FIXED | _derived(survey)).items():
         if _take(values, key, int) != expected:
             raise ValueError(f"{key} must be {expected}")
     return survey
+
+
+def _derived(survey: Survey) -> dict[str, int]:
+    striped = {"stripes": survey.stripes, "stripe_quorum": survey.stripe_quorum}
+    return {"quorum": survey.quorum} | (striped if survey.stripes > 1 else {})
 
 
 def _take(values: dict[str, Any], key: str, kind: type[_Value]) -> _Value:

@@ -64,10 +64,10 @@ class Mote:
         clock = store.clock = Clock(clock_s, *(state[:2] if state else (0, 0)), exact=deployed_now)
         store.fit_shelves()
         shape = spread.shape(rom)
-        radio = Radio(rom, clock, shape.trunk_frames(rom.readings_per_hour))
+        radio = Radio(rom, clock, shape.trunk_frames(rom.stripe_readings_per_hour))
         if not deployed_now:
             radio.inherit(state.frames if state else 0)
-        source = Source(rom, clock, store, rng, shape.window_bytes(rom.readings_per_hour))
+        source = Source(rom, clock, store, rng, shape.window_bytes(rom.stripe_readings_per_hour))
         standing = Standing(rom, clock, store, radio)
         self.parts = parts = Parts(
             rom,

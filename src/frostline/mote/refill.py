@@ -2,7 +2,8 @@
 
 It reads the list of sealed rounds a page at a time, from each neighbour in turn, and fetches what it lacks.
 A mote that gained something says so, which sets off any neighbour still short, so a region refills from its
-rim inwards. Copies help the drone, but no count includes them: see standing.py.
+rim inwards. Copies help the drone, but no count includes them: see standing.py. A neighbour of another
+stripe serves as a go-between (errands.py).
 """
 
 from collections.abc import Callable
@@ -23,6 +24,7 @@ from frostline.formats.frames import (
 )
 from frostline.formats.reading import TICK_S
 from frostline.mote.clock import EPOCHS_S
+from frostline.mote.errands import Errands
 from frostline.mote.parts import Parts
 from frostline.mote.timers import STEP_S, Nag, Patience
 
@@ -45,7 +47,7 @@ class Refill:
     def __init__(self, parts: Parts, gained: Callable[[], None]) -> None:
         self.whole = True  # it knows of no sealed batch that it lacks
         self._parts, self._tell_gained = parts, gained
-        self._nag = Nag(parts.timers)
+        self._nag, self._errands = Nag(parts.timers), Errands(parts)
         self._running = self._again = False
         self._was_asked = False  # while short, by a neighbour who will want to know when that changes
         self._fruitless = self._donor = self._asked = 0
@@ -69,11 +71,12 @@ class Refill:
         self._running, self._again = True, False
         self._cursor, self._short = RoundName(0, 0), 0
         self._all_there, self._gained, self._was_busy = True, False, False
-        neighbours = self._parts.neighbours
+        rom, neighbours = self._parts.rom, self._parts.neighbours
         self._donors = sorted(
             neighbours.usable() or neighbours.table,
             key=lambda mote: (
                 not neighbours[mote].frames,
+                rom.stripe_of(mote) != rom.stripe,
                 neighbours.penalty(mote) + self._parts.rng.random(),
             ),
         )
@@ -87,7 +90,7 @@ class Refill:
             return
         self._donor, self._page = self._donors.pop(0), None
         self._donors.insert(_DONORS - 1, self._donor)
-        want = WantShelves(self._donor, *self._cursor)
+        want = WantShelves(self._donor, self._parts.rom.stripe, *self._cursor)
         self._nag.start(lambda: self._parts.radio.send(want), _PAGE_PATIENCE, self._drop_donor)
 
     def _drop_donor(self) -> None:
@@ -95,7 +98,12 @@ class Refill:
         self._next_page()
 
     def hear_shelves(self, sender: int, shelves: Shelves) -> None:
-        if not self._running or sender != self._donor or shelves.to != self._parts.rom.mote:
+        if shelves.to != self._parts.rom.mote:
+            return
+        if shelves.stripe != self._parts.rom.stripe:
+            self._errands.bring_shelves(sender, shelves)
+            return
+        if not self._running or sender != self._donor:
             return
         if shelves.stock == Stock.BUSY:
             self._was_busy = True
@@ -150,6 +158,8 @@ class Refill:
         self._parts.radio.send(WantCopies(self._donor, *_name(self._page[0]), self._asked))
 
     def hear_copy(self, sender: int, copy: Copy) -> None:
+        if self._can_spare():
+            self._errands.bring_copy(sender, copy)
         if not self._page or sender != self._donor or copy.nonce != self._page[0].nonce:
             return
         if copy.number not in batches_in(self._asked):
@@ -192,18 +202,20 @@ class Refill:
 
     # As a donor
 
-    def _will_serve(self, asker: int, to: int) -> bool:
+    def _will_serve(self, asker: int, to: int, stripe: int) -> bool:
         if to != self._parts.rom.mote:
             return False
         if not self._can_spare():
-            self._parts.radio.send(Shelves(asker, 0, Stock.BUSY, ()))
+            self._parts.radio.send(Shelves(asker, stripe, 0, Stock.BUSY, ()))
         return self._can_spare()
 
     def hear_want_shelves(self, sender: int, want: WantShelves) -> None:
-        if (
-            not self._will_serve(sender, want.to)
-            or not RoundName(want.after_tick, want.after_nonce).is_valid()
-        ):
+        rom = self._parts.rom
+        is_valid = RoundName(want.after_tick, want.after_nonce).is_valid() and want.stripe < rom.stripes
+        if not is_valid or not self._will_serve(sender, want.to, want.stripe):
+            return
+        if want.stripe != rom.stripe:
+            self._errands.ask_for_shelves(sender, want)
             return
         self._was_asked |= not self.whole
         entries: list[int] = []
@@ -217,15 +229,16 @@ class Refill:
                 entries += ShelfEntry(*name, shelf.reach_hours, int(age_s // TICK_S), sealed, shelf.held)
                 if len(entries) == _ENTRIES_PER_PAGE * len(ShelfEntry._fields):
                     break
-        self._parts.radio.send(
-            Shelves(sender, want.after_tick, Stock.WHOLE if self.whole else Stock.SHORT, tuple(entries))
-        )
+        stock = Stock.WHOLE if self.whole else Stock.SHORT
+        self._parts.radio.send(Shelves(sender, rom.stripe, want.after_tick, stock, tuple(entries)))
 
     def hear_want_copies(self, sender: int, want: WantCopies) -> None:
-        store = self._parts.store
-        if not self._will_serve(sender, want.to) or not (
-            shelf := store.shelves.get(RoundName(want.start_tick, want.nonce))
-        ):
+        rom, store = self._parts.rom, self._parts.store
+        if not self._will_serve(sender, want.to, stripe := want.nonce % rom.stripes):
+            return
+        if stripe != rom.stripe:
+            self._errands.ask_for_copies(sender, want)
+        if not (shelf := store.shelves.get(RoundName(want.start_tick, want.nonce))):
             return
         for number in batches_in(want.batches & shelf.held)[:_COPIES_PER_REQUEST]:
             if row := store.row_of(shelf, number):

@@ -206,9 +206,11 @@ class Schedule:
 
     def _call(self) -> None:
         parts = self._parts
+        stripes = parts.rom.stripes
+        stripe = (self.round.stripe + 1) % stripes if self.round else parts.rom.stripe  # they take turns
         invite = Invite(
             parts.clock.now_tick,
-            parts.rng.getrandbits(32),
+            parts.rng.getrandbits(32) % ((1 << 32) // stripes) * stripes + stripe,
             parts.standing.roster.version,
             parts.tempo.eighths,
         )

@@ -10,6 +10,7 @@ hole for the drone, but add no rank to the region, so they do not make it count.
 from frostline.formats.frames import RosterPart
 from frostline.formats.records import StateRecord
 from frostline.formats.roster import Roster
+from frostline.formats.stripes import stripe_sizes
 from frostline.formats.survey import Rom
 from frostline.mote.clock import NEVER, Clock, is_exact
 from frostline.mote.radio import Radio
@@ -130,6 +131,7 @@ class Standing:
 
     def _set_roster(self, roster: Roster) -> None:
         self.roster = roster
+        self.stripe_sizes = stripe_sizes(self._rom.mesh_key, self._rom.stripes, roster.members)
         wanted = parts_of(roster)
         parts = {part.part: (at, part) for at, part in self._store.roster_parts if part in wanted}
         self._store.roster_parts = list(parts.values())

@@ -85,6 +85,8 @@ class CatchingUp(Checker):
         history, at, current = self.history, haul.flight.at, haul.flight.current
         spell = history.spell(at)
         graph = history.graph(spell, history.up[spell])
+        if self.record.survey.stripes > 1:  # a neighbour may fetch from its own
+            graph = graph + graph @ graph
         holding = np.zeros((len(haul.debts), self.record.survey.deployed), dtype=np.bool_)
         for place, debt in enumerate(haul.debts):
             for number in debt.batches:
@@ -99,10 +101,15 @@ class CatchingUp(Checker):
         for mote in current:
             if not (setbacks := self._setbacks_by(mote, at)):
                 continue
-            neighbours = graph.indices[graph.indptr[mote] : graph.indptr[mote + 1]].tolist()
+            near = [
+                one
+                for one in graph.indices[graph.indptr[mote] : graph.indptr[mote + 1]].tolist()
+                if one != mote
+            ]
+            neighbours = [one for one in near if history.stripes[one] == history.stripes[mote]]
             givers = [neighbour for neighbour in neighbours if current.get(neighbour)]
             lacking = ~holding[:, mote] & (2 * holding[:, givers].sum(axis=1) > len(neighbours))
-            is_due = bool(givers) and self._is_due(setbacks, neighbours, at)
+            is_due = bool(givers) and self._is_due(setbacks, near, at)
             self.finding.count("refills", is_due)
             for setback in setbacks:
                 if not (lost := int((lacking & sealed_during(setback)).sum())):

@@ -37,10 +37,15 @@ class Exact(Checker):
             self._check_nothing_withheld(haul, trial)
         haul.decode("current motes", current[:quorum])
         haul.decode("the stalest motes", sorted(answered, key=haul.flight.current.__getitem__)[:quorum])
+        picked = None
+        if self.record.survey.stripes > 1:
+            short = haul.rng.randrange(self.record.survey.stripes)
+            others = [mote for mote in current if self.history.stripes[mote] != short]
+            picked = haul.decode("a quorum picked by stripe", others[:quorum])
         for trial in haul.trials:
             self._check_values(trial)
             if trial.motes:
-                self._check_verdicts(haul, trial)
+                self._check_verdicts(haul, trial, is_fair=trial is not picked)
 
     def conclude(self) -> None:
         figures = self.finding.figures
@@ -85,7 +90,7 @@ class Exact(Checker):
             return f"is dated {at:.3f}, but was offered at {row.at:.3f} to a mote with a sound clock"
         return ""
 
-    def _check_verdicts(self, haul: Haul, trial: Trial) -> None:
+    def _check_verdicts(self, haul: Haul, trial: Trial, is_fair: bool) -> None:
         verdicts = {hour.hour: hour.verdict for hour in trial.decoded.hours}
         self.finding.count("verdicts", len(verdicts))
         hours = range(max(0, math.floor(haul.drone_at - WINDOW_HOURS)), math.floor(haul.drone_at) + 1)
@@ -100,7 +105,7 @@ class Exact(Checker):
             and verdicts.get(int(row.at)) == "complete"
         ]
         self.finding.breach(f"{trial.label}: called complete with a sealed reading missing", missing)
-        if sum(haul.flight.current[mote] for mote in trial.motes) >= self.record.survey.quorum:
+        if is_fair and sum(haul.flight.current[mote] for mote in trial.motes) >= self.record.survey.quorum:
             doubted = [
                 f"hour {hour} is {verdict}" for hour, verdict in verdicts.items() if verdict != "complete"
             ]

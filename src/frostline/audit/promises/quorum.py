@@ -3,9 +3,13 @@
 Rank finds the candidates and the public decoder has the last word: a breach is a real quorum whose real
 decode lacks a reading. Every debt meets every shape and one greedy adversary; the weakest then meet
 adversaries that restart and swap. The margin is the quorum less the largest blind set found.
+
+With stripes, shapes are tried as they come, and the adversary may pick freely but for a stripe's quorum of
+each stripe. A blind set's size is then its share of the stripe that it has least of.
 """
 
 import random
+from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
@@ -36,7 +40,7 @@ class Quorum(Checker):
 
     def examine(self, haul: Haul) -> None:
         quorum = self.record.survey.quorum
-        if len(haul.counted) < quorum:
+        if not self.record.survey.is_quorum(haul.counted):
             self.finding.notes.append(f"{haul.name}: only {len(haul.counted)} motes that count answered")
             return
         if not haul.debts:
@@ -48,14 +52,23 @@ class Quorum(Checker):
             self.finding.most(f"needed_{figure}", int(needed.max()))
             self._try(haul, label, motes[:quorum].tolist())
         blind = attack.strongest()
-        self.finding.most("largest_blind_set", len(blind.motes))
+        self.finding.most("largest_blind_set", size := attack.size_of(blind.motes))
         self.finding.count("debts", len(haul.debts))
         self.finding.count("debts_searched_deeply", attack.deeply)
         others = sorted(set(haul.counted).difference(blind.motes.tolist()))
         haul.rng.shuffle(others)
         names = " and ".join(haul.batches[number].name for number in blind.debt.batches) or "no batch"
-        label = f"the adversary's quorum ({len(blind.motes)} motes are blind to {names})"
-        self._try(haul, label, [*blind.motes.tolist(), *others][:quorum])
+        label = f"the adversary's quorum ({size} motes are blind to {names})"
+        self._try(haul, label, self._first_quorum([*blind.motes.tolist(), *others]))
+
+    def _first_quorum(self, motes: list[int]) -> list[int]:
+        survey, taken = self.record.survey, Counter[int]()
+
+        def is_spare(mote: int) -> bool:
+            taken[stripe := self.history.stripes[mote]] += 1
+            return taken[stripe] > survey.stripe_quorum
+
+        return sorted(motes, key=is_spare)[: survey.quorum]
 
     def _try(self, haul: Haul, label: str, motes: list[int]) -> None:
         trial = haul.decode(label, motes)
@@ -68,11 +81,12 @@ class Quorum(Checker):
         self.finding.count("quorums_decoded", not missing)
 
     def conclude(self) -> None:
-        figures, quorum = self.finding.figures, self.record.survey.quorum
+        figures, survey = self.finding.figures, self.record.survey
         if figures:
-            figures["margin"] = quorum - figures["largest_blind_set"]
+            striped = f", {survey.stripe_quorum:,} in each of {survey.stripes} stripes" * (survey.stripes > 1)
+            figures["margin"] = survey.stripe_quorum - figures["largest_blind_set"]
             self.finding.margin = (
-                f"{figures['margin']:+,} motes: quorum {quorum:,},"
+                f"{figures['margin']:+,} motes: quorum {survey.quorum:,}{striped},"
                 f" largest blind set {figures['largest_blind_set']:,};"
                 f" random sets need {figures['needed_random']:,},"
                 f" the worst shape {figures['needed_shape']:,}"
@@ -114,17 +128,22 @@ class _Attack:
             [np.min([never, *(by_batch[number] for number in debt.batches)], axis=0) for debt in haul.debts]
         )
 
+    def size_of(self, motes: Motes) -> int:
+        stripes = self._haul.history.stripes[motes]
+        return int(np.bincount(stripes, minlength=self._haul.record.survey.stripes).min())
+
     def strongest(self) -> _Blind:
         debts = range(len(self._haul.debts))
         first = share_out(lambda debt: self._grow(debt, 0, None), debts, self._jobs)
         shaped = [self.orders[row.argmax()].motes[: row.max() - 1] for row in self.needed]
-        best = [max(pair, key=len) for pair in zip(first, shaped, strict=True)]
-        weakest = sorted(debts, key=lambda debt: -len(best[debt]))[: self.deeply]
+        best = [max(pair, key=self.size_of) for pair in zip(first, shaped, strict=True)]
+        weakest = sorted(debts, key=lambda debt: -self.size_of(best[debt]))[: self.deeply]
         starts = [(debt, start) for debt in weakest for start in (first[debt], shaped[debt], None)]
-        swaps = max(_LEAST_SWAPS, len(self._haul.counted) // _MOTES_PER_SWAP)
+        swaps = max(_LEAST_SWAPS, self.size_of(np.flatnonzero(self._pool)) // _MOTES_PER_SWAP)
         deep = share_out(lambda start: self._grow(start[0], swaps, start[1]), starts, self._jobs)
         found = [*enumerate(best), *((debt, motes) for (debt, _), motes in zip(starts, deep, strict=True))]
-        return max((self._without_a_source(*one) for one in found), key=lambda blind: len(blind.motes))
+        blind = (self._without_a_source(*one) for one in found)
+        return max(blind, key=lambda one: self.size_of(one.motes))
 
     def _grow(self, debt: int, swaps: int, start: Motes | None) -> Motes:
         """Blind to each of the debt's batches in turn, the most widely held first."""

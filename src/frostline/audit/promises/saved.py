@@ -29,7 +29,8 @@ class Saved(Checker):
     def examine(self, haul: Haul) -> None:
         history, at = self.history, haul.flight.at
         seen = [mote for mote in haul.flight.current if not history.may_have_lost(mote, 0, at)]
-        unseen = _bits(~history.mask(seen))
+        absent = ~history.mask(seen)
+        unseen_in = [_bits(absent & (history.stripes == one)) for one in range(self.record.survey.stripes)]
         quarters = [
             (_bits(history.mask(motes[: len(motes) // 4])), label)
             for label, motes in contiguous(self.record.positions_m, haul.rng)
@@ -51,6 +52,8 @@ class Saved(Checker):
             holders = (
                 reduce(or_, (mixers(batch)[one] for batch, symbols in places for one in symbols), 0) & others
             )
+            stripes = {history.stripes[haul.batches[batch].holders[0]] for batch, _ in places}
+            unseen = sum(unseen_in[stripe] for stripe in stripes or range(len(unseen_in)))
             possible = (holders | unseen) & others
             self.finding.least("fewest_holders", possible.bit_count())
             self.finding.least("fewest_holders_seen", holders.bit_count())

@@ -150,7 +150,10 @@ class Sealing(Checker):
         sealed = sum(row.sealed_at < math.inf for row in rows)
         if rows and not sealed and not self._necks:
             self.finding.breach("nothing sealed", [_fate(row) for row in rows])
-        return f"{sealed:,} of {len(rows):,} sealed; no pace is promised at this size" if rows else ""
+        if not rows:
+            return ""
+        in_time = sum(row.sealed_at <= row.at + _SLOW.hours for row in rows) / len(rows)
+        return f"{in_time:.2%} of {len(rows):,} within 3 hours, though no pace is promised at this size"
 
 
 def _fate(row: Offered) -> str:

@@ -90,7 +90,7 @@ def batches_within_budget(parts: Parts, spread: type[Relay], census: Census, pee
         return MOST_BATCHES
     delivery = min(map(parts.neighbours.delivery, peers), default=parts.neighbours.usual)
     outwards = _frames_to_pass(parts.shape.width, delivery)
-    inwards = _frames_to_pass(spread.rows_for(census.motes, parts.rom), delivery)
+    inwards = _frames_to_pass(spread.rows_for(census.seats, parts.rom), delivery)
     left = parts.radio.bulk_left() - census.readings
     from_below = min(census.batches, left / outwards)
     return max(int(from_below + (left - from_below * outwards) / inwards), 0)

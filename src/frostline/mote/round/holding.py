@@ -37,12 +37,13 @@ class Holding:
         self._parts, self._timers, self._finished = parts, timers, finished
         self._name, self._plan, self._gather = name, plan, gather
         self._born = parts.clock.moment()
-        self._room = parts.store.room_bytes() // parts.shape.footprint
+        self._is_seated = seating.is_seated
+        self._room = parts.store.room_bytes() // parts.shape.footprint if seating.is_seated else 0
         for number in seating.own_batches:
             timers.after((number + 1) * plan.slot_steps * STEP_S, partial(self._launch, number))
         wait_s = plan.batches * plan.slot_steps * STEP_S + max(STALLED_S, crossing_s)
         self.ends_s = timers.now_s + wait_s
-        timers.after(wait_s if plan.batches else 0, finished)
+        timers.after(0 if self.relay.done == every_batch(plan) else wait_s, finished)
 
     def _batch_name(self, number: int) -> BatchName:
         return BatchName(*self._name, number, self._plan.reach_hours)
@@ -67,7 +68,7 @@ class Holding:
     def make_durable(self) -> int:
         """The batches for which this mote may be counted."""
         standing = self._parts.standing
-        if not self._plan.serial:
+        if not self._plan.serial or not self._is_seated:
             return 0
         if self.stored != every_batch(self._plan):
             standing.miss()

@@ -51,19 +51,20 @@ class Root:
     def plan(self) -> Plan | None:
         """None to call the round off: one relay that dies during the census can hide half the basin."""
         rom, census, shape, last = self._parts.rom, self._census, self._parts.shape, self._last
+        seats = max(census.seats, 1)
         allowed = rom.quorum - 1 - (self._roster_size - census.members)
         after_failure = last.ending == Ending.CALLED_OFF or (last.ending == Ending.SEALED and not last.passed)
         slack = usual_slack(rom.quorum) + after_failure * int(rom.quorum * _SLACK_AFTER_FAILURE)
-        share = self._spread.share_for(census.motes, shape, allowed - slack)
+        share = self._spread.share_for(seats, shape, allowed - slack)
         serial = self._next_serial()
-        too_few = census.members < fewest_holders(rom.deployed, self._roster_size)
-        if too_few or self._spread.most_blind(census.motes, shape, share) > allowed:
+        too_few = census.members < fewest_holders(rom.stripe_motes, self._roster_size)
+        if too_few or self._spread.most_blind(seats, shape, share) > allowed:
             if last.ending == Ending.SEALED:
                 return None
-            serial, share = 0, self._spread.share_for(census.motes, shape, min(rom.quorum, census.motes // 2))
+            serial, share = 0, self._spread.share_for(seats, shape, min(rom.quorum, seats // 2))
         batches = min(census.batches, census.can_carry, self._flash_batches, MOST_BATCHES)
         slot_steps = round(_SLOT_STEPS / self._parts.neighbours.usual**2)
-        return Plan(serial, census.motes, batches, share, slot_steps, census.reach_hours, 0, 0, ())
+        return Plan(serial, seats, batches, share, slot_steps, census.reach_hours, 0, 0, ())
 
     def call_off(self) -> Verdict:
         """Of two rounds that split the mesh between them, the larger should try again first."""
@@ -79,10 +80,13 @@ class Root:
         return max(census.serial + 2, self._parts.clock.now_tick)
 
     def _flash_room(self) -> int:
-        """Batches that fit now and still leave room, in every hour to come, for the survey's usual rate."""
+        """Batches that fit now and still leave room, in every hour to come, for the survey's usual rate.
+
+        Stripes take turns, so the root's own flash stands for that of any.
+        """
         store, shape = self._parts.store, self._parts.shape
         store.forget_expired()
-        bytes_per_s = shape.window_bytes(self._parts.rom.readings_per_hour) / KEEP_S
+        bytes_per_s = shape.window_bytes(self._parts.rom.stripe_readings_per_hour) / KEEP_S
         room = least = store.room_bytes()
         for left_s, freed in sorted(
             (KEEP_S - self._parts.clock.age_s(shelf.born), shelf.firm_bytes)
@@ -100,31 +104,39 @@ class Root:
         rest_s = _REST_S + took_s / 6
         if plan.serial:
             blind = self._spread.most_blind(plan.motes, self._parts.shape, plan.share)
-            needed = backed_needed(rom.deployed, self._roster_size, rom.quorum, blind)
+            needed = backed_needed(rom.stripe_motes, self._roster_size, rom.quorum, blind)
             ending, passed = Ending.SEALED, sum((count >= needed) << n for n, count in enumerate(counts))
-            period_s = min(_SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s, self._longest_period_s(counts))
-            period_s = min(period_s, max(seconds_to_fill_trunk(self._parts), _SHORTEST_PERIOD_S))
+            period_s = min(
+                _SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s,
+                self._longest_period_s(counts) / rom.stripes,
+                max(seconds_to_fill_trunk(self._parts), _SHORTEST_PERIOD_S / rom.stripes),
+            )
             if passed != everything or (census.backlog and self._last.ending == Ending.SPREAD):
                 period_s = 0
             elif census.backlog > self._parts.shape.readings or census.batches > plan.batches:
-                period_s = min(period_s, _WARY_PERIOD_S)
+                period_s = min(period_s, _WARY_PERIOD_S / rom.stripes)
         else:
             # The trouble may be brief, so the first rounds that cannot seal come soon after one another.
             before_s = self._last.due_ticks * TICK_S if self._last.ending == Ending.SPREAD else 0
             soon_s = max(2 * before_s, took_s + rest_s) + rng.uniform(0, _YIELD_S / 2)
-            ending, passed, period_s = Ending.SPREAD, everything, min(soon_s, rng.uniform(*_RELIEF_PERIOD_S))
+            ending, passed, period_s = (
+                Ending.SPREAD,
+                everything,
+                min(soon_s, rng.uniform(*_RELIEF_PERIOD_S) / rom.stripes),
+            )
         period_s = max(period_s, took_s + rest_s)
         share = self._backlog_share(period_s) if plan.serial and passed == everything else 0
-        successor = 1 + rng.randrange(census.motes)
+        successor = 1 + rng.randrange(plan.motes)
         return Verdict(ending, passed, int(period_s // TICK_S), successor, share, *self._prices, ())
 
     def _longest_period_s(self, counts: list[int]) -> float:
-        """Trouble seldom comes alone. After any, rounds come closer, to leave time for two to fail."""
+        """For one stripe. Trouble seldom comes alone: after any, rounds come closer, so that two may fail."""
         census, last = self._census, self._last
         shaken = max(census.members - census.steady, census.members - min(counts, default=census.members))
         if last.ending != Ending.SEALED or 2 * shaken > usual_slack(self._parts.rom.quorum):
             return _WARY_PERIOD_S
-        return min(max(1.4 * last.due_ticks * TICK_S, _WARY_PERIOD_S), _LONGEST_PERIOD_S)
+        last_s = last.due_ticks * TICK_S * self._parts.rom.stripes
+        return min(max(1.4 * last_s, _WARY_PERIOD_S), _LONGEST_PERIOD_S)
 
     def _backlog_share(self, period_s: float) -> int:
         """At a neck any two rounds in a row draw on one budget, so each may take half of it."""

@@ -25,7 +25,7 @@ from frostline.mote.round.holding import STALLED_S, Holding
 from frostline.mote.round.joining import Joining
 from frostline.mote.round.root import FULL_SHARE, Root
 from frostline.mote.round.seating import Seating, has_stake, seat_in
-from frostline.mote.round.tally import count_backed, is_doomed, is_sane, pledge_of, take_census
+from frostline.mote.round.tally import Role, count_backed, is_doomed, is_sane, pledge_of, role_in, take_census
 from frostline.mote.round.telling import Telling
 from frostline.mote.round.tree import LAZY_S, Tree
 from frostline.mote.spread.relay import Relay
@@ -49,6 +49,7 @@ class Round:
         ended: Callable[["Round"], None],
     ) -> None:
         self.name = frames.RoundName(invite.start_tick, invite.nonce)
+        self.stripe = invite.nonce % parts.rom.stripes
         self.stage = Stage.JOIN  # the last message that this mote has sent or passed on
         self.seating: Seating | None = None
         self.verdict: Verdict | None = None
@@ -63,7 +64,10 @@ class Round:
             parts, self.timers, self.tree, invite, self._load, expected, self._report, self._orphan
         )
         self._parts, self._spread, self._last, self._ended = parts, spread, last, ended
-        self._roster_version, self._roster_size = invite.roster_version, parts.standing.roster.size
+        self._roster_version, self._roster_size = (
+            invite.roster_version,
+            parts.standing.stripe_sizes[self.stripe],
+        )
         self._gather = Gather(parts)
         self._census: Census | None = None
         self._holding: Holding | None = None
@@ -212,10 +216,8 @@ class Round:
         can_seal = last is None or last.ending == Ending.SEALED
         own, backlog = parts.source.choose(can_seal, last.backlog_share / FULL_SHARE if last else 0)
         self._gather.close(own, is_root=self.tree.parent is None)
-        self._is_member = parts.standing.roster.version == self._roster_version and parts.standing.is_member
-        census = take_census(
-            parts, self._spread, self.tree, self._gather, self._is_member, backlog, self._load
-        )
+        self._role = role_in(parts, self.stripe, self._roster_version)
+        census = take_census(parts, self._spread, self.tree, self._gather, self._role, backlog, self._load)
         self._census = census._replace(token=self.joining.token)
         if self.tree.parent is None:
             self._decide_plan(self._census)
@@ -254,8 +256,9 @@ class Round:
         parts, tree = self._parts, self.tree
         self.stage = Stage.PLAN
         self._upwards.stop()
-        self.seating = seating = Seating(plan, tree, self._gather.batches)
-        if plan.serial and not parts.standing.attend(plan.serial):
+        is_seated = self._role != Role.BYSTANDER
+        self.seating = seating = Seating(plan, tree, self._gather.batches, is_seated, parts.rom.stripes)
+        if plan.serial and is_seated and not parts.standing.attend(plan.serial):
             self.missed_something = True
         crossing_s = self.timers.now_s - self._began_s
         self._holding = Holding(
@@ -311,17 +314,18 @@ class Round:
             return
         assert self._holding and self.seating and self._census
         is_ready = self._finished and not self._unpledged()
-        if not is_ready and not is_doomed(self._parts, self._spread, self.seating.plan, self.tree):
+        plan = self.seating.plan
+        if not is_ready and not is_doomed(self._parts, self._spread, plan, self.tree, self._roster_size):
             return
         self.stage = Stage.PLEDGE
         pledges = [child.pledge for child in self.tree.children.values() if child.pledge]
         counts = count_backed(
-            self.seating.plan.batches, self._holding.make_durable() * self._is_member, pledges
+            plan.batches, self._holding.make_durable() * (self._role == Role.MEMBER), pledges
         )
         self._pledge = pledge_of(self.joining.token, counts)
         if self.tree.parent is None:
             took_s = self._parts.clock.lived_s - self.joined_s
-            self._conclude(self._root.verdict(self.seating.plan, counts, took_s), True)
+            self._conclude(self._root.verdict(plan, counts, took_s), True)
         elif self._census.motes > 1:
             self._send_upwards(self._pledge, 0)
         else:
@@ -373,7 +377,7 @@ class Round:
             concerned = [mote for mote in living if not seating or seating.concerns(mote, verdict)]
             self._downwards.start(verdict_for, concerned, concerned)
         sealed = verdict.passed if verdict.ending == Ending.SEALED else 0
-        if holding and self.seating and self.seating.plan.serial:
+        if holding and self.seating and self.seating.plan.serial and self.seating.is_seated:
             # An orphan has missed the verdict at least, which a neighbour can tell.
             self.missed_something |= not seating or sealed & ~holding.stored != 0
         try:

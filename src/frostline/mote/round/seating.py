@@ -11,22 +11,24 @@ _HANDFUL = 4
 class Seating:
     """`plan` holds this mote's own position and first batch. Its children follow it."""
 
-    def __init__(self, plan: Plan, tree: Tree, own_batches: int) -> None:
+    def __init__(self, plan: Plan, tree: Tree, own_batches: int, is_seated: bool, stripes: int) -> None:
         self.sides: dict[int, Side] = {}
         self.seats: dict[int, tuple[int, int, int]] = {}  # by child, as a Plan lists them
         self.plan, self._tree = plan, tree
         self.own_batches = self._numbers(0, own_batches)
-        motes, batches = 1, own_batches
+        self.is_seated, self._takes_turn = is_seated, False
+        seats, batches = int(is_seated), own_batches
         for mote, child in tree.children.items():
             if census := child.census:
                 below = self._numbers(batches, census.batches)
-                self.sides[mote] = Side(plan.position + motes, census.motes, _bitmap(below))
-                self.seats[mote] = child.token, motes, min(batches, MOST_BATCHES)
-                motes += census.motes
+                self.sides[mote] = Side(plan.position + seats, census.seats, census.motes, _bitmap(below))
+                self.seats[mote] = child.token, seats, min(batches, MOST_BATCHES)
+                seats += census.seats
                 batches += census.batches
         if tree.parent is not None:
             above = ~_bitmap(self._numbers(0, batches))
-            self.sides[tree.parent] = Side((plan.position + motes) % plan.motes, plan.motes - motes, above)
+            rest = plan.motes - seats  # the plan does not tell the bystanders above, so they are a guess
+            self.sides[tree.parent] = Side((plan.position + seats) % plan.motes, rest, rest * stripes, above)
 
     def _numbers(self, offset: int, count: int) -> range:
         first = self.plan.first_batch + offset
@@ -38,7 +40,7 @@ class Seating:
         )
 
     def is_next_root(self, verdict: Verdict) -> bool:
-        return verdict.next_position == self.plan.position + 1
+        return self._takes_turn or (self.is_seated and verdict.next_position == self.plan.position + 1)
 
     def with_sound_successor(self, verdict: Verdict, neighbours: Neighbours, is_weary: bool) -> Verdict:
         """A round must not hang on a poor link, so a mote takes the turn of anyone beyond one.
@@ -48,16 +50,18 @@ class Seating:
         is_sound = neighbours.is_usable if is_weary else neighbours.is_good
         for child in self.seats:
             side = self.sides[child]
-            if 0 < verdict.next_position - side.position <= side.motes and not is_sound(child):
-                verdict = verdict._replace(next_position=self.plan.position + 1)
-        heirs = [self.sides[child] for child in self.seats if is_sound(child) and self.passes_on(child)]
+            if 0 < verdict.next_position - side.position <= side.seats and not is_sound(child):
+                self._takes_turn, verdict = True, verdict._replace(next_position=0)
+        sound = (self.sides[child] for child in self.seats if is_sound(child) and self.passes_on(child))
+        heirs = [side for side in sound if side.seats]
         if is_weary and heirs and self.is_next_root(verdict):
+            self._takes_turn = False
             return verdict._replace(next_position=min(heirs, key=lambda side: side.motes).position + 1)
         return verdict
 
     def bridges(self) -> list[int]:
         """The peers whose link had more than a handful of motes on either side."""
-        most = self.plan.motes - _HANDFUL
+        most = 1 + sum(side.motes for side in self.sides.values()) - _HANDFUL
         return [peer for peer, side in self.sides.items() if _HANDFUL < side.motes < most]
 
     def passes_on(self, child: int) -> bool:
@@ -74,7 +78,7 @@ def seat_in(plan: Plan, census: Census, deployed: int) -> Plan | None:
     """The parent's plan as it applies to the mote that sent this census, if it lists that mote."""
     for token, offset, batch_offset in in_groups(plan.seats, 3):
         position = plan.position + offset
-        fits = position + census.motes <= plan.motes <= 2 * deployed and offset > 0
+        fits = max(position + census.seats, 1) <= plan.motes <= 2 * deployed
         if token == census.token and fits and plan.batches <= MOST_BATCHES and plan.reach_hours < 256:
             first_batch = min(plan.first_batch + batch_offset, MOST_BATCHES)
             return plan._replace(position=position, first_batch=first_batch, seats=())

@@ -1,6 +1,7 @@
 """Adding up a subtree: the census before the spreading, and the count of backed motes after it."""
 
 from collections.abc import Iterable
+from enum import Enum, auto
 from math import ceil
 from zlib import crc32
 
@@ -18,19 +19,33 @@ _MOST_SHORTFALLS = 30  # what fits a frame; further batches are counted as held 
 _MOST_REACH_HOURS = 255
 
 
+class Role(Enum):
+    BYSTANDER = auto()  # of another stripe: it only relays
+    GUEST = auto()  # off the round's roster: it stores, but is not counted
+    MEMBER = auto()
+
+
+def role_in(parts: Parts, stripe: int, roster_version: int) -> Role:
+    if stripe != parts.rom.stripe:
+        return Role.BYSTANDER
+    standing = parts.standing
+    return Role.MEMBER if standing.roster.version == roster_version and standing.is_member else Role.GUEST
+
+
 def take_census(
-    parts: Parts, spread: type[Relay], tree: Tree, gather: Gather, is_member: bool, backlog: int, load: Load
+    parts: Parts, spread: type[Relay], tree: Tree, gather: Gather, role: Role, backlog: int, load: Load
 ) -> Census:
     below = [child.census for child in tree.children.values() if child.census]
-    level = load.level()
+    level, is_member = load.level(), role == Role.MEMBER
     oldest_s = max((parts.clock.age_s(reading.born) for reading in gather.own), default=0)
     reach_hours = max(0, ceil(oldest_s / HOUR_S), *(census.reach_hours for census in below))
     census = Census(
         token=0,
         motes=1 + sum(census.motes for census in below),
+        bystanders=(role == Role.BYSTANDER) + sum(census.bystanders for census in below),
         members=is_member + sum(census.members for census in below),
         steady=(is_member and parts.standing.steady) + sum(census.steady for census in below),
-        serial=max([parts.standing.serial, *(census.serial for census in below)]),
+        serial=max([parts.standing.serial * (role != Role.BYSTANDER), *(census.serial for census in below)]),
         batches=gather.batches + sum(census.batches for census in below),
         can_carry=0,
         reach_hours=min(reach_hours, _MOST_REACH_HOURS),
@@ -52,14 +67,14 @@ def take_census(
 def is_sane(census: Census, parts: Parts) -> bool:
     """A mote that changed parent can be in the census twice, which wastes a position and no more."""
     return (
-        census.steady <= census.members <= census.motes
+        census.steady <= census.members <= census.seats
         and 0 < census.motes <= 2 * parts.rom.deployed
         and census.readings < parts.shape.readings
         and max(census.serial, census.batches, census.backlog, census.levels, census.top_level) < 1 << 34
     )
 
 
-def is_doomed(parts: Parts, spread: type[Relay], plan: Plan, tree: Tree) -> bool:
+def is_doomed(parts: Parts, spread: type[Relay], plan: Plan, tree: Tree, roster_size: int) -> bool:
     """Whether this subtree alone has lost so many that nothing can seal, and the round had better end."""
     lost = sum(
         child.census.members - (child.pledge.backed if child.pledge else 0)
@@ -69,9 +84,7 @@ def is_doomed(parts: Parts, spread: type[Relay], plan: Plan, tree: Tree) -> bool
     if not lost or not plan.serial or not plan.batches:
         return False
     blind = spread.most_blind(plan.motes, parts.shape, plan.share)
-    return plan.motes - lost < backed_needed(
-        parts.rom.deployed, parts.standing.roster.size, parts.rom.quorum, blind
-    )
+    return plan.motes - lost < backed_needed(parts.rom.stripe_motes, roster_size, parts.rom.quorum, blind)
 
 
 def count_backed(batches: int, stored: int, pledges: Iterable[Pledge]) -> list[int]:

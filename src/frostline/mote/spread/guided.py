@@ -37,7 +37,7 @@ class Guided(Relay):
 
     @staticmethod
     def shape(rom: Rom) -> BatchShape:
-        return _shape(rom.deployed, rom.quorum)
+        return _shape(rom.stripe_motes, rom.quorum)
 
     @staticmethod
     def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
@@ -60,10 +60,10 @@ class Guided(Relay):
         plan, rows = self._plan, ROWS**self._degree
         self._rows_in_use = min(-(-plan.motes // plan.share), rows) if plan.share else rows
         self._code = self._rows_in_use, self._width, self._degree
-        self._runs = {peer: self._run_of(side.position, side.motes) for peer, side in self._sides.items()}
+        self._runs = {peer: self._run_of(side.position, side.seats) for peer, side in self._sides.items()}
         # What a batch's feeder must give is what everyone but the feeder's side needs.
         self._needs = {
-            peer: self._run_of((side.position + side.motes) % plan.motes, plan.motes - side.motes)
+            peer: self._run_of((side.position + side.seats) % plan.motes, plan.motes - side.seats)
             for peer, side in self._sides.items()
         }
         self._seed = self._parts.rng.randrange(256)

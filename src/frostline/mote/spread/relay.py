@@ -38,6 +38,7 @@ class Side(NamedTuple):
     """The motes beyond one tree link: a run of positions that may wrap, and the batches that start there."""
 
     position: int
+    seats: int  # motes of the round's stripe
     motes: int
     batches: int
 
@@ -110,7 +111,6 @@ class Relay(ABC):
         sides: dict[int, Side],
         keep: Callable[[int, bytes], None],
     ) -> None:
-        self.done = 0
         self._parts, self._timers, self._tree, self._keep = parts, timers, tree, keep
         self._plan, self._sides = plan, sides
         self._width, self._degree = parts.shape.width, parts.shape.degree
@@ -123,7 +123,10 @@ class Relay(ABC):
         self._open: dict[int, OpenBatch] = {}
         self._rows = 0
         self._is_leaf = len(sides) == 1 and tree.parent is not None
-        self._paid_up: set[int] = set()
+        # A bystander has no need of its own, so it takes only what it has to pass on.
+        self._paid_up = {peer for peer, side in sides.items() if not side.seats}
+        unneeded = sum(side.batches for side in sides.values() if side.seats == plan.motes)
+        self.done: int = unneeded & (1 << plan.batches) - 1
         self._prepare()
 
     def _prepare(self) -> None:  # noqa: B027

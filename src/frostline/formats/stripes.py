@@ -1,0 +1,48 @@
+"""Stripes: how a survey with more readings than one flash holds is shared out. docs/scale.md has the why.
+
+Each mote belongs to one stripe for life, and each round is stored by one stripe, which its nonce tells. All
+motes relay for all stripes. To the seal, a stripe is a survey of its own with a quorum of its own.
+"""
+
+from functools import lru_cache
+from hashlib import blake2s
+from math import exp, lgamma, log
+
+READINGS_PER_STRIPE = 800  # an hour; half as many again still fit
+_RISK = 2**-20  # that a quorum picked without the key has too few of some one stripe
+
+
+def stripes_for(readings_per_hour: int) -> int:
+    return max((2 * readings_per_hour + READINGS_PER_STRIPE) // (2 * READINGS_PER_STRIPE), 1)
+
+
+def stripe_of(mesh_key: bytes, stripes: int, mote: int) -> int:
+    """Each run of `stripes` ids is dealt round from a keyed start. So stripes are of one size, and no
+    pattern in the ids or the layout favours any."""
+    if stripes == 1:
+        return 0
+    run, place = divmod(mote, stripes)
+    start = blake2s(run.to_bytes(4), key=mesh_key, person=b"stripe", digest_size=8).digest()
+    return (int.from_bytes(start) + place) % stripes
+
+
+@lru_cache(maxsize=4)  # simulated motes share a process, and so the work
+def stripe_sizes(mesh_key: bytes, stripes: int, members: bytes) -> tuple[int, ...]:
+    """How many of a roster's members are in each stripe."""
+    sizes = [0] * stripes
+    for mote in range(8 * len(members)):
+        sizes[stripe_of(mesh_key, stripes, mote)] += members[mote >> 3] >> (mote & 7) & 1
+    return tuple(sizes)
+
+
+@lru_cache(maxsize=4)
+def stripe_quorum(quorum: int, stripes: int) -> int:
+    """The motes of one stripe that a quorum all but surely has. Dealing varies less than this binomial."""
+    if stripes == 1:
+        return quorum
+    count, tail = -1, 0.0
+    while tail <= _RISK:
+        count += 1
+        ways = lgamma(quorum + 1) - lgamma(count + 1) - lgamma(quorum - count + 1)
+        tail += exp(ways + (quorum - count) * log(stripes - 1) - quorum * log(stripes))
+    return max(count, 1)
