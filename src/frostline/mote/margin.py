@@ -8,6 +8,8 @@ A field of some `degree` has 256 to that power elements.
 from functools import lru_cache
 from math import lgamma, log
 
+from frostline.formats.survey import quorum_of
+
 FEWEST_HOLDERS = 40
 _RISK = -32 * log(2)  # the chance, for one batch, that a larger blind set exists at all
 _FIELD = log(256)
@@ -50,14 +52,14 @@ def blind_with_shares(motes: int, width: int, share: int, degree: int) -> int:
 
 
 @lru_cache(maxsize=4)
-def widest_batch(deployed: int, quorum: int, most: int, degree: int = 1) -> int:
+def widest_batch(deployed: int, quorum: int, readings_per_hour: int, most: int, degree: int = 1) -> int:
     """The most symbols in a batch that can still seal with two thirds of a quorum silent (promise 7).
 
     Where the motes are very many for their readings, chance alone uses up that margin. Batches then stay wide
     enough for a window of them to fit the flash, and fewer motes may be silent.
     """
     allowed = 0.9 * quorum / 3
-    least = min(-(-quorum // _QUORUM_PER_SYMBOL), most)
+    least = min(-(-quorum_of(readings_per_hour) // _QUORUM_PER_SYMBOL), most)
     return max(
         (w for w in range(least, most + 1) if blind_at_full_rank(deployed, w, degree) < allowed),
         default=least,

@@ -23,7 +23,7 @@ class Gossip(Relay):
 
     @staticmethod
     def shape(rom: Rom) -> BatchShape:
-        width = widest_batch(rom.stripe_motes, rom.quorum, _WIDEST)
+        width = widest_batch(rom.stripe_motes, rom.quorum, rom.stripe_readings_per_hour, _WIDEST)
         return BatchShape(width, CODED_BYTES - width)
 
     @staticmethod

@@ -37,7 +37,7 @@ class Guided(Relay):
 
     @staticmethod
     def shape(rom: Rom) -> BatchShape:
-        return _shape(rom.stripe_motes, rom.quorum)
+        return _shape(rom.stripe_motes, rom.quorum, rom.stripe_readings_per_hour)
 
     @staticmethod
     def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
@@ -160,18 +160,23 @@ def _burst_for(needs: tuple[Run, ...], rows_in_use: int, width: int) -> tuple[tu
 
 
 @lru_cache(maxsize=4)
-def _shape(deployed: int, quorum: int) -> BatchShape:
+def _shape(deployed: int, quorum: int, readings_per_hour: int) -> BatchShape:
     """GF(256), if its rows go round with a sixth of a quorum silent. The larger field costs more flash."""
     allowed = quorum - 1 - usual_slack(quorum)
-    plain, silent = _best_shape(deployed, quorum, allowed, 1), quorum // 6
+    plain, larger = (
+        _best_shape(
+            deployed, widest_batch(deployed, quorum, readings_per_hour, _WIDEST, degree), allowed, degree
+        )
+        for degree in (1, 2)
+    )
+    silent = quorum // 6
     if deployed <= ROWS or Guided.share_for(deployed - silent, plain, allowed - silent) != FULL_RANK:
         return plain
-    return _best_shape(deployed, quorum, allowed, 2)
+    return larger
 
 
-def _best_shape(deployed: int, quorum: int, allowed: int, degree: int) -> BatchShape:
+def _best_shape(deployed: int, widest: int, allowed: int, degree: int) -> BatchShape:
     """Flow falls as width times share grows. Shares are whole motes, so a little less width may give more."""
-    widest = widest_batch(deployed, quorum, _WIDEST, degree)
     symbol_bytes = (CODED_BYTES - degree - _NAME_BYTES) // degree * degree
     shapes = [
         BatchShape(width, symbol_bytes, degree) for width in range(widest, widest - 1 - widest // 10, -1)

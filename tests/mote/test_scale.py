@@ -1,0 +1,96 @@
+"""Small likenesses of large surveys: stripes, with fewer readings to a stripe, and the larger field."""
+
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from frostline.audit.check import check_run
+from frostline.drone.decode import decode
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.testbed.simulator import Simulator
+from tests.mote.camp import breaches, camp, pull
+from tests.mote.tables import assert_small_tables_are_small, assert_within_caps
+
+STRIPED = {"basin": {"motes": 300}, "readings_per_hour": 135, "radio": {"neighbours": 8, "loss": 0.1}}
+CORNER = {"x": 0, "y": 0, "fraction": 0.25}
+STORM = [
+    {"at": 0.45, "kind": "crash", "fraction": 0.03, "until": 0.47},
+    {"at": 1.0, "kind": "rollback", "fraction": 0.03, "to": 0.3, "until": 1.1},
+    {"at": 1.2, "kind": "wipe", "fraction": 0.02, "until": 1.25},
+    {"at": 1.2, "kind": "corrupt", "fraction": 0.02, "bits": 200},
+    {"at": 1.3, "kind": "echo", "until": 1.8, "chance": 0.2, "delay": 0.1},
+]
+
+
+@pytest.fixture(autouse=True)
+def three_stripes(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("frostline.formats.stripes.READINGS_PER_STRIPE", 45)
+
+
+def sealed_hours(simulator: Simulator) -> set[int]:
+    return {int(entry.sealed_at_s // HOUR_S) for entry in simulator.mesh.ledger if entry.sealed_at_s}
+
+
+def batches_on(simulator: Simulator, mote: int) -> set:
+    answer = pull(simulator.mesh.cores[mote], simulator.survey.rom(mote), simulator.hour * HOUR_S)
+    return {held.name for held in answer.codewords}
+
+
+def test_stripes_keep_every_promise_through_a_storm_and_a_landslide(tmp_path: Path) -> None:
+    slide = [{"at": 2, "kind": "destroy", "disc": CORNER}, {"at": 2, "kind": "destroy", "fraction": 0.15}]
+    flights = [{"at": 2.001, "fraction": 1}, {"at": 3}, {"at": 4.5}]
+    simulator = camp(tmp_path, DEFAULT_PROTOCOL, **STRIPED, hours=4.5, fault=STORM + slide, flight=flights)
+    simulator.run()
+    survey = simulator.survey
+    assert sealed_hours(simulator) >= {0, 1, 3} and 2 not in sealed_hours(simulator)
+    for mote, core in simulator.mesh.cores.items():
+        assert {name.nonce % 3 for name in batches_on(simulator, mote)} == {survey.stripe_of(mote)}
+        assert_within_caps(core)
+        assert_small_tables_are_small(core)
+    assert {finding.verdict for finding in check_run(tmp_path).values()} == {"kept"}
+
+
+def test_a_quorum_picked_by_stripe_is_never_called_complete(tmp_path: Path) -> None:
+    simulator = camp(tmp_path, DEFAULT_PROTOCOL, **STRIPED, hours=1.2, flight=[{"at": 1.2}])
+    simulator.run()
+    survey = simulator.survey
+    files = {int(path.stem): path.read_bytes() for path in (tmp_path / "flights" / "0").glob("*.bin")}
+    picked = [file for mote, file in files.items() if survey.stripe_of(mote)]
+    assert len(picked) >= survey.quorum
+    assert {hour.verdict for hour in decode(survey, picked).hours} == {"unconfirmed"}
+    assert decode(survey, files.values()).complete
+
+
+def test_a_wiped_mote_refills_through_neighbours_of_other_stripes(tmp_path: Path) -> None:
+    plain = camp(tmp_path / "plain", DEFAULT_PROTOCOL, **STRIPED)
+    links, stripe_of = plain.season.basin.links, plain.survey.stripe_of
+    lonely = [m for m, near in enumerate(links) if all(stripe_of(n) != stripe_of(m) for n, _ in near)]
+    mote = max(lonely, key=lambda mote: len(links[mote]))
+    wipe = {"at": 1.5, "kind": "wipe", "motes": [mote], "until": 1.55}
+    simulator = camp(tmp_path / "run", DEFAULT_PROTOCOL, **STRIPED, hours=2.2, fault=[wipe])
+    simulator.run_until(1.49)
+    before = batches_on(simulator, mote)
+    simulator.run()
+    assert before and before <= batches_on(simulator, mote)
+
+
+def test_the_checker_catches_a_stripe_that_seals_against_the_whole_quorum(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    rom = Survey.rom
+    monkeypatch.setattr(Survey, "rom", lambda survey, mote: replace(rom(survey, mote), quorum=survey.quorum))
+    camp(tmp_path, DEFAULT_PROTOCOL, **STRIPED, hours=0.7, flight=[{"at": 0.7}]).run()
+    assert any("adversary" in breach for breach in breaches(tmp_path)["2"])
+
+
+def test_the_larger_field_keeps_every_promise_through_a_storm(tmp_path: Path) -> None:
+    sparse = STRIPED | {"basin": {"motes": 600}, "readings_per_hour": 20}
+    storm = [fault | {"fraction": 0.01} for fault in STORM]
+    simulator = camp(tmp_path, DEFAULT_PROTOCOL, **sparse, hours=4.5, fault=storm, flight=[{"at": 4.5}])
+    simulator.run()
+    assert simulator.mesh.cores[0].parts.shape.degree == 2
+    findings = check_run(tmp_path)
+    assert {finding.verdict for finding in findings.values()} == {"kept"}
+    assert findings["+"].figures["refills"]
