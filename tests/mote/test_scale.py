@@ -10,6 +10,7 @@ from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.simulator import Simulator
+from tests.drone.sorties import fly, real
 from tests.mote.camp import breaches, camp, pull
 from tests.mote.tables import assert_small_tables_are_small, assert_within_caps
 
@@ -94,3 +95,14 @@ def test_the_larger_field_keeps_every_promise_through_a_storm(tmp_path: Path) ->
     findings = check_run(tmp_path)
     assert {finding.verdict for finding in findings.values()} == {"kept"}
     assert findings["+"].figures["refills"]
+
+
+def test_a_flight_in_frames_goes_on_until_it_has_enough_of_every_stripe(tmp_path: Path) -> None:
+    simulator = camp(tmp_path / "run", DEFAULT_PROTOCOL, **STRIPED, hours=1.2)
+    simulator.run_until(1.2)
+    survey = simulator.survey
+    flown = fly(real(simulator), tmp_path, sorted(range(survey.deployed), key=survey.stripe_of))
+    assert flown.verdicts == {"complete"}
+    assert len(flown.sortie.visits) == 200 + survey.stripe_quorum
+    sealed = {entry.reading for entry in simulator.mesh.ledger if entry.sealed_at_s}
+    assert sealed and sealed <= {reading.reading for reading in flown.readings}
