@@ -50,8 +50,8 @@ class Hold:
         self.suspects: set[int] = set()
         self.heard: dict[int, Claim] = {}  # those whose catalogue is in
         self.current: set[int] = set()  # of them
-        self._survey, self.width, self._archive, self._flight = survey, width, archive, flight
-        self._rng = rng
+        self.width = width
+        self._survey, self._archive, self._flight, self._rng = survey, archive, flight, rng
         self._rebuilt = archive.batches()
         self._awaiting_seal: set[BatchName] = set()  # rebuilt, or spoken of, since the last `tidy`
         self._done: Counter[tuple[int, ...]] = Counter()  # by round: the batches rebuilt and sealed
@@ -142,7 +142,8 @@ class Hold:
                 if solved := batch.search(self._rng):
                     self._finish(batch, solved)
                 failures += not solved
-            self.solve([batch] if self.suspects else [])
+            if self.suspects:  # without their rows it may now be whole
+                self.solve([batch])
 
     def _note(self, name: BatchName, claim: Claim) -> None:
         word = self.words[name]

@@ -17,7 +17,6 @@ from frostline.drone.unfinished import Unfinished
 from frostline.formats.visit import MOST_FETCHED, TAIL_BYTES, Fetch, Goods, parse_codewords
 
 _TRIES_PER_RANK = 4  # a rest leaves this many tries for each missing rank, among the motes still to come
-_LONGEST_REST = 24  # about as many motes as share a row
 _MOST_ROWS = 2  # that one codeword can unfold into. With more, a liar could fill a batch by itself
 
 
@@ -33,13 +32,18 @@ OUTRIGHT = Thrift(checks=False, rests=False)
 
 
 class Puller:
-    def __init__(self, hold: Hold, talk: Talk, rng: random.Random) -> None:
-        self.codewords = self.useful = 0
-        self._hold, self._talk, self._rng = hold, talk, rng
+    """For one visit. `motes_to_come` is how many more the flight will meet in any case."""
 
-    def requests(self, batches: Sequence[Unfinished], thrift: Thrift) -> list[tuple[list[Unfinished], bytes]]:
+    def __init__(
+        self, hold: Hold, talk: Talk, thrift: Thrift, motes_to_come: int, rng: random.Random
+    ) -> None:
+        self.codewords = self.useful = 0
+        self._hold, self._talk, self._thrift, self._rng = hold, talk, thrift, rng
+        self._motes_to_come = motes_to_come if thrift.rests else 0
+
+    def requests(self, batches: Sequence[Unfinished]) -> list[tuple[list[Unfinished], bytes]]:
         """For the batches of one round: which to ask for together, and their checks."""
-        mote, hold = self._talk.mote, self._hold
+        mote, hold, thrift = self._talk.mote, self._hold, self._thrift
         outright, checked = [], []
         for batch in batches:
             word = hold.words[batch.name]
@@ -47,10 +51,8 @@ class Puller:
                 continue
             if thrift == OUTRIGHT or not word.has_outcome:  # or the mote would not count
                 outright.append(batch)
-            elif mote in hold.suspects:
+            elif mote in hold.suspects or self._motes_to_come > batch.rests_until:
                 continue
-            elif batch.resting:
-                batch.resting -= 1
             elif thrift.checks and batch.has_missed and not batch.is_spoilt:
                 checked.append(batch)
             else:
@@ -62,8 +64,7 @@ class Puller:
             requests.append((some, b"".join(batch.check(self._rng) for batch in some)))
         return requests
 
-    def pull(self, batches: Sequence[Unfinished], checks: bytes, motes_to_come: int) -> None:
-        """Batches may rest only if there are `motes_to_come`."""
+    def pull(self, batches: Sequence[Unfinished], checks: bytes) -> None:
         wanted = {batch.name.number: batch for batch in batches}
         start_tick, nonce, *_ = batches[0].name
         goods = self._talk.ask(Fetch(start_tick, nonce, sum(1 << number for number in wanted), checks), Goods)
@@ -77,6 +78,6 @@ class Puller:
                     gained.add(number)
         for number, batch in wanted.items():
             if number not in gained and not batch.is_spoilt:
-                batch.has_missed = True
-                batch.resting = min(motes_to_come // (_TRIES_PER_RANK * batch.missing_rank), _LONGEST_REST)
+                rest = self._motes_to_come // (_TRIES_PER_RANK * batch.missing_rank)
+                batch.has_missed, batch.rests_until = True, max(self._motes_to_come - rest - 1, 0)
         self._hold.solve(batches)

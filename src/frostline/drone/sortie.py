@@ -87,7 +87,7 @@ class Sortie:
         hold, quorum = self.hold, self._survey.quorum
         for place, mote in enumerate(route, 1):
             motes_to_come = min(len(route) - place, max(quorum - len(hold.current), 0))
-            yield self._visit(mote, thrift, motes_to_come * thrift.rests)
+            yield self._visit(mote, thrift, motes_to_come)
             if not to_the_end and hold.is_sure():
                 return
         # A quorum holds all that is sealed. So what is still missing is with those that were passed over.
@@ -141,14 +141,14 @@ class Sortie:
             except Lost:
                 break
             state, health = self._judge(talk)
-            puller = Puller(self.hold, talk, self._rng)
+            puller = Puller(self.hold, talk, thrift, motes_to_come, self._rng)
             try:
                 catalogue = self._catalogues.of(talk)
                 health = health._replace(codewords=sum(line.held.bit_count() for line in catalogue))
                 for batches in self.hold.hear(mote, state == "current", catalogue):
-                    for some, checks in puller.requests(batches, thrift):
+                    for some, checks in puller.requests(batches):
                         with self._archive.saving():
-                            puller.pull(some, checks, motes_to_come)
+                            puller.pull(some, checks)
                 self._pull_pending(talk)
             except (Lost, Malformed):
                 continue

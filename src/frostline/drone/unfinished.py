@@ -14,7 +14,7 @@ from frostline.coding.basis import Basis, misfits
 from frostline.drone.search import find_content
 from frostline.errors import Malformed
 from frostline.formats.batch import BatchName, unpack_batch
-from frostline.formats.survey import Survey
+from frostline.formats.survey import MOST_MOTES, Survey
 
 # Every mote has the digest's key, so one that supplied all the rank of a narrow batch could make it up.
 _FEWEST_GIVERS = 3
@@ -30,7 +30,7 @@ class Unfinished:
         self.name = name
         self.givers: set[int] = set()
         self.has_missed = False  # some mote had nothing new for it
-        self.resting = 0  # motes to pass over before the next is asked
+        self.rests_until = MOST_MOTES  # it is not asked for while more motes than this are to come
         self._width, self._survey, self._suspects = width, survey, suspects
         # By the length of a row, which differs between batches and is all that a liar may choose of a shape.
         self._rows: dict[int, dict[int, list[bytes]]] = defaultdict(dict)
