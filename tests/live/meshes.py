@@ -2,13 +2,14 @@
 
 import os
 import signal
-import subprocess
-import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from click.testing import CliRunner, Result
+
+from frostline.cli import main
 from frostline.live import LiveMesh
 from frostline.testbed.scenario import write_scenario
 from tests.testbed.puppets import descendants, state_of, wait_until
@@ -41,6 +42,6 @@ def kill(mesh: LiveMesh) -> None:
     wait_until(lambda: not any(map(state_of, processes)))
 
 
-def frostline(*arguments: object) -> subprocess.CompletedProcess[str]:
-    command = [sys.executable, "-m", "frostline", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True)
+def frostline(*arguments: object) -> Result:
+    """In this process, which is quicker. A `UserError` is raised, not printed."""
+    return CliRunner().invoke(main.frostline, list(map(str, arguments)), catch_exceptions=False)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from frostline.errors import UserError
 from frostline.live import LiveMesh, orders
 from frostline.live.journal import home_of
 from tests.live.meshes import frostline, live_mesh
@@ -44,9 +45,8 @@ def test_what_a_person_can_mend_gets_one_line_and_changes_nothing(
     mesh: LiveMesh, words: str, mend: str
 ) -> None:
     command, *rest = words.split()
-    done = frostline(command, mesh.run, *rest)
-    [line] = done.stderr.splitlines()
-    assert (done.returncode, mend in line) == (2, True), line
+    with pytest.raises(UserError, match=rf"\A.*{mend}.*\Z"):
+        frostline(command, mesh.run, *rest)
     status = mesh.status()
     assert (status.motes_up, status.faults, sum(status.readings.values())) == (4, [], 0)
 
@@ -66,8 +66,8 @@ def test_a_silent_or_senseless_client_holds_nobody_up(mesh: LiveMesh) -> None:
 @pytest.mark.parametrize("command", ["status", "down", "snapshot", "up"])
 def test_another_folder_is_left_alone(tmp_path: Path, command: str) -> None:
     (tmp_path / "notes.txt").touch()
-    done = frostline(command, tmp_path)
-    assert (done.returncode, "live mesh" in done.stderr) == (2, True)
+    with pytest.raises(UserError, match="live mesh"):
+        frostline(command, tmp_path)
     assert [path.name for path in tmp_path.iterdir()] == ["notes.txt"]
 
 
@@ -86,7 +86,7 @@ def test_every_kind_of_fault_strikes_and_is_recorded(tmp_path: Path) -> None:
         fault(f"rollback --motes 0 --for 0.01 --to {to}")
         fault("wipe --motes 1 --for 99")
         assert (b"older" in flash(0), b"newer" in flash(0), b"older" in flash(1)) == (True, False, False)
-        assert frostline("submit", mesh.run, 1, "x").returncode == 1
+        assert frostline("submit", mesh.run, 1, "x").exit_code == 1
         fault("crash --motes 2,3 --for 0")
         fault("freeze --motes 2 --for 0.01")
         fault("corrupt --all --bits 3")
@@ -94,11 +94,12 @@ def test_every_kind_of_fault_strikes_and_is_recorded(tmp_path: Path) -> None:
         fault("loss --fraction 0.5 --for 1 --loss 0.5")
         fault("echo --all --for 1 --chance 0.5 --delay 0.1")
         fault("skew --motes 3 --hours -2")
-        assert frostline("reading", mesh.run, newer["id"], "--timeout", 0).returncode == 1
+        assert frostline("reading", mesh.run, newer["id"], "--timeout", 0).exit_code == 1
         assert fault("destroy --motes 0")["motes"] == [0]
         assert "cannot seal" in frostline("reading", mesh.run, newer["id"], "--wait").stdout
-        assert frostline("status", mesh.run).returncode == frostline("down", mesh.run).returncode == 0
-        assert frostline("status", mesh.run).returncode == 1
-        assert "frostline up" in frostline("submit", mesh.run, 2, "x").stderr
+        assert frostline("status", mesh.run).exit_code == frostline("down", mesh.run).exit_code == 0
+        assert frostline("status", mesh.run).exit_code == 1
+        with pytest.raises(UserError, match="frostline up"):
+            frostline("submit", mesh.run, 2, "x")
     assert len({row["kind"] for row in rows(tmp_path, "faults.csv")}) == 10
-    assert frostline("check", mesh.run, "--jobs", 1).returncode == 0
+    assert frostline("check", mesh.run, "--jobs", 1).exit_code == 0
