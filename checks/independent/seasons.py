@@ -243,11 +243,13 @@ def blackout() -> Season:
     return s
 
 
-# Real processes take at least 8 s an hour, so only the first three use them.
+# Real processes take at least 8 s an hour, so not every season uses them. The two hardest use both.
 SEASONS = {
     "landslide": ("run", landslide),
     "silence": ("run", silence),
     "amnesia": ("run", amnesia),
+    "heavy-churn-processes": ("run", heavy_churn),
+    "ribbon-processes": ("run", ribbon),
     "window": ("sim", window),
     "heavy-churn": ("sim", heavy_churn),
     "light-churn": ("sim", light_churn),
