@@ -7,6 +7,7 @@ a random quorum of a flight that is added at the very end, so that a run that st
 """
 
 import dataclasses
+import gc
 import tempfile
 import time
 from pathlib import Path
@@ -56,6 +57,7 @@ def _time_decode(survey: Survey, flight: Path) -> str:
     files = [
         path.read_bytes() for path in stream(0, "quorum").sample(answers, min(survey.quorum, len(answers)))
     ]
+    gc.freeze()  # or the decode may pay for a scan of all the simulator's motes
     started_s = time.perf_counter()
     decoded = decode(survey, files)
     elapsed_s = time.perf_counter() - started_s

@@ -14,7 +14,7 @@ from frostline.mote.ports import Core, Flash, Refused
 from frostline.testbed.agenda import Agenda, Rank
 from frostline.testbed.flash import MemoryFlash, PowerCut
 from frostline.testbed.ledger import Ledger
-from frostline.testbed.meter import IDLE_MJ_PER_S, Meter
+from frostline.testbed.meter import Meter
 from frostline.testbed.radio import Air, OversizedFrame
 from frostline.testbed.season import Offer, Season, stream
 
@@ -23,7 +23,6 @@ Tap = Callable[[float, int, bytes, list[int]], None]  # survey seconds, sender, 
 
 AIRTIME_S = 0.005  # a full frame at 250 kbit/s, and the gap after it
 OVERDUE_WAKE_S = 0.001  # so that time passes even if a mote's alarm stays in the past
-FRAIL_MJ = 100_000  # over twenty times what an hour within the frame budget costs at ten neighbours
 
 
 class Mesh:
@@ -137,9 +136,7 @@ class Mesh:
 
     def watch_batteries(self) -> None:
         """Call as each hour opens."""
-        horizon_s = self.now_s() + FRAIL_MJ / IDLE_MJ_PER_S
-        self._frail = {mote for mote in range(len(self.flashes)) if self.meter.spent_at_s(mote) < horizon_s}
-        self._frail -= self.dead
+        self._frail = self.meter.frail(self.now_s()) - self.dead
         for mote in sorted(self._frail):
             self._check_battery(mote)
 

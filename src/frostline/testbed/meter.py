@@ -17,6 +17,7 @@ OVERHEAD_BYTES = 17  # MAC and PHY, paid on every frame
 SEND_MJ_PER_BYTE = 1.67e-3
 RECEIVE_MJ_PER_BYTE = 1.80e-3
 IDLE_MJ_PER_S = 400 / HOUR_S
+FRAIL_MJ = 100_000  # over twenty times what an hour within the frame budget costs at ten neighbours
 
 
 class RadioRow(NamedTuple):
@@ -99,6 +100,11 @@ class Meter:
     def spent_at_s(self, mote: int) -> float:
         """When idling alone ends this battery. It is spent once that time is no longer ahead."""
         return (self._budgets_mj[mote] - self.tally.energy_mj(mote)) / IDLE_MJ_PER_S
+
+    def frail(self, now_s: float) -> set[int]:
+        """The motes whose battery may end within an hour. No other need be watched until then."""
+        horizon_s = now_s + FRAIL_MJ / IDLE_MJ_PER_S
+        return {mote for mote in range(len(self._budgets_mj)) if self.spent_at_s(mote) < horizon_s}
 
     def kinds(self) -> list[KindRow]:
         """The open hour so far, by kind of frame."""

@@ -11,6 +11,11 @@ import math
 import mmap
 import os
 import time
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import NDArray
 
 DOWN = math.inf
 OFF = 0
@@ -22,6 +27,13 @@ _CLOCK_CELLS = 3 + 2 * _LEG_CELLS
 _PAUSE, _LEGS, _TOP_RATE = range(_CLOCK_CELLS - 3, _CLOCK_CELLS)
 _COLUMNS = 10
 _HELD_POLL_WALL_S = 0.01  # a timer that is nearly due must not spin while the clock is held
+
+
+def _array(column: "memoryview[float]") -> "NDArray[np.float64]":
+    """For the conductor, which scans whole columns hundreds of times a second. No mote loads numpy."""
+    import numpy as np
+
+    return np.asarray(column)
 
 
 class Board:
@@ -66,14 +78,15 @@ class Board:
 
     def take_lateness_s(self) -> float:
         """The longest that any mote waited since the last time."""
-        late_s = max(self.late_s)
-        self.late_s.cast("B")[:] = bytes(self.late_s.nbytes)
+        cells = _array(self.late_s)
+        late_s = float(cells.max())
+        cells[:] = 0
         return late_s
 
     def oldest_work_s(self) -> float:
         """Since when something has waited for a processor, or else when something next will."""
-        timers = min(map(max, self.due_s, self.up_since_s))
-        return min(timers, min(filter(None, self.sent_s), default=math.inf))
+        timers_s, sent_s = _array(self.due_s).clip(min=_array(self.up_since_s)), _array(self.sent_s)
+        return float(sent_s.min(where=sent_s != 0, initial=timers_s.min()))
 
     def forget_sent(self) -> None:
         self.sent_s.cast("B")[:] = bytes(self.sent_s.nbytes)

@@ -81,6 +81,7 @@ class Conductor(Stage):
         self._ledger = OpenLedger(folder.path / "ledger.csv")
         self._sensors = Sensors(fleet, self._ledger)
         self._drone = Drone(survey, random.SystemRandom())
+        self._frail: set[int] = set()
         super().__init__(fleet, folder, Meter(season.basin.batteries_j), self._sensors.caller, season.seed)
 
     def play(self, pace: Pace) -> None:
@@ -103,7 +104,10 @@ class Conductor(Stage):
         self._finish(self._ledger, "processes", hour_seconds)
 
     def _look(self) -> None:
-        super()._look()
+        if self._frail - self._faults.dead:
+            super()._look()
+        else:
+            self._watch()  # reading the meters holds the clock and every relay up
         self._pass_on_frames()
         now_s = self._board.now_s()
         self._on_progress(now_s / HOUR_S)
@@ -115,7 +119,7 @@ class Conductor(Stage):
                 self._sniff(*sent)
 
     def _open_hour(self) -> None:
-        hour = self._meter.hour
+        hour, self._frail = self._meter.hour, self._meter.frail(self._agenda.now_s)
         for offer in self._season.offers_in(hour, self._faults.dead):
             self._agenda.add(offer.at_s, Rank.OFFER, self._sensors.offer, offer)
         self._agenda.add(float((hour + 1) * HOUR_S), Rank.HOUR, self._close_hour)
