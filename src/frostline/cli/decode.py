@@ -1,6 +1,5 @@
 """`frostline decode`: rebuild the readings from answer files and nothing else."""
 
-import gc
 import sys
 from collections import Counter
 from collections.abc import Iterator
@@ -34,7 +33,6 @@ def decode(survey_path: Path, out: Path, as_json: bool, paths: tuple[Path, ...])
     from frostline.drone.export import write_decoded
     from frostline.formats.survey_file import read_survey
 
-    gc.disable()  # a decode makes no cycles, and looking for them would take a tenth of its time
     read: list[Path] = []
 
     def contents() -> Iterator[bytes]:
