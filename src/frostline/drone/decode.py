@@ -97,7 +97,7 @@ class _Decoder:
             pile = piles.get(shape)
             if pile is None:
                 pile = piles[shape] = Pile(Shape.unpack(shape))
-            pile.rows += row
+            pile.rows.append(row)
             pile.claims.append(claims[state])
         for raw, sealed in file.body.readings():
             if source_of(raw) == mote and is_authentic(self._survey, raw):

@@ -31,17 +31,16 @@ class Claim(NamedTuple):
 
 @dataclass(slots=True)
 class Pile:
-    """The codewords of one shape. Rows are concatenated, since a flight brings millions of them."""
+    """The codewords of one shape, and who gave each."""
 
     shape: Shape
-    rows: bytearray = field(default_factory=bytearray)
+    rows: list[bytes] = field(default_factory=list)
     claims: list[Claim] = field(default_factory=list)
 
     def by_mote(self) -> dict[int, list[bytes]]:
-        rows, length = bytes(self.rows), self.shape.length
         given = defaultdict(list)
-        for start, claim in zip(range(0, len(rows), length), self.claims, strict=True):
-            given[claim.mote].append(rows[start : start + length])
+        for claim, row in zip(self.claims, self.rows, strict=True):
+            given[claim.mote].append(row)
         return given
 
 
@@ -80,10 +79,11 @@ def rebuild(survey: Survey, piles: list[Pile], suspects: Container[int], rng: ra
 
 
 def _unanimous(survey: Survey, pile: Pile) -> Version | None:
-    """What the search would find when nobody lies, without making an object for each row."""
+    """What the search would find when nobody lies, with no work in Python for each row."""
     name, width, length = pile.shape
-    content = solve(pile.rows, width, length)
-    if content is None or misfits(pile.rows, width, content):
+    rows = b"".join(pile.rows)
+    content = solve(rows, width, length)
+    if content is None or misfits(rows, width, content):
         return None
     try:
         return Version(unpack_batch(survey, name, content), {claim.mote for claim in pile.claims}, set())
@@ -110,7 +110,7 @@ def _versions(
         if content is None:
             return
         version = Version(unpack_batch(survey, name, content), set(), set())
-        wrong = set(misfits(pile.rows, width, content))
+        wrong = set(misfits(b"".join(pile.rows), width, content))
         for place, claim in enumerate(pile.claims):
             (version.dissenters if place in wrong else version.holders).add(claim.mote)
         yield version
