@@ -43,3 +43,19 @@ shared, and the figure is what the neck must carry.
 - That a relay's own load is what matters. Most of a mote's energy goes on hearing others.
 - That a bounded discount would keep trees quick. Prices are paid in waiting, and a neck's load outgrows any bound
   ([rounds.md](rounds.md)).
+
+## A second search, which found nothing
+The model was built again with the wave's own timing, and then gave 98.2 and 70.1 where the simulator gives 98.5 and 70.1. Three layouts
+each, busiest 1% after 8 and 52 rounds:
+
+| in the model | 8 | 52 |
+| --- | --- | --- |
+| as it is | 138 | 98.2 |
+| without the wait for few neighbours left | 146 | 105.2 |
+| a steeper reward for motes at the tip of the wave, so that it grows in fingers | 140 | 97.2 |
+| the same, with steeper prices | 133 | 96.9 |
+| one or two express spines, handed from mote to mote | 137 to 145 | 98.2 to 99.4 |
+| hops made cheaper or dearer against prices | 136 to 138 | 97.2 to 101.4 |
+
+Keeping the root off the rim, or taking the cheapest of ten, moved a simpler model by 1% at most. Growing the tree again from its trunk
+gained 5% there, but that is the same gain as the fingers, which the wait already has. The optimum is flat.

@@ -1,0 +1,30 @@
+"""Promise 7 counts links that deliver only half, where the trunk of a full-size survey has few frames to spare."""
+
+from pathlib import Path
+
+from frostline.formats.survey import HOUR_S
+from frostline.mote.neighbours import Neighbours
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from tests.mote.camp import camp
+
+
+def test_the_full_rate_seals_in_time_with_half_of_all_frames_lost(tmp_path: Path) -> None:
+    season = {"basin": {"motes": 1_200}, "readings_per_hour": 800, "radio": {"neighbours": 10, "loss": 0.5}}
+    simulator = camp(tmp_path, DEFAULT_PROTOCOL, **season, hours=3.5)
+    simulator.run()
+    due = [entry for entry in simulator.mesh.ledger if entry.offer.at_s < 2 * HOUR_S]
+    in_time = [entry for entry in due if 0 < (entry.sealed_at_s or 0) - entry.offer.at_s <= 1.5 * HOUR_S]
+    assert len(in_time) >= 0.99 * len(due) > 0
+
+
+def test_spares_are_sent_in_a_fog_and_stop_soon_after_it() -> None:
+    neighbours = Neighbours(0)
+    for sequence in range(0, 100, 2):
+        neighbours.heard(1, sequence)
+    neighbours.take_stock()
+    assert neighbours.with_spares(37, 1) > 55
+    assert neighbours.with_spares(0, 1) == 0
+    for sequence in range(99, 115):
+        neighbours.heard(1, sequence)
+    neighbours.take_stock()
+    assert neighbours.with_spares(37, 1) < 40
