@@ -4,6 +4,7 @@
 
 grey    links drawn like a real 802.15.4 trace: grey, lopsided and one-way
 few     four readings in five come from a handful of motes
+half    every link loses half its frames
 week    seven days, a flight every 12 hours, steady deaths, and batteries that run out
 and calm itself on each outline given.
 """
@@ -56,6 +57,8 @@ def seasons(folder: Path, outlines: tuple[Path, ...]) -> None:
     ]
     write_rows(folder / "links.csv", "src,dst,delivery", sorted(links))
     write("grey", radio={"links": "links.csv"})
+
+    write("half", radio=calm["radio"] | {"loss": 0.5})
 
     traffic = draw_traffic("few", points, calm["readings_per_hour"], calm["hours"], rng)
     write_rows(folder / "readings.csv", "at,mote,payload", traffic)
