@@ -104,7 +104,7 @@ def _sealing_after_roll_calls(run: Path) -> Iterator[str]:
 def _agreement(real: Path, simulated: Path) -> Iterator[str]:
     def line(name: str, ours: float, theirs: float) -> str:
         difference = f"{ours / theirs - 1:+.1%}" if theirs else ""
-        return f"{name:<24}{ours:>12,.1f}{theirs:>12,.1f}{difference:>10}"
+        return f"{name:<24}{round(ours, 1):>12,}{round(theirs, 1):>12,}{difference:>10}"
 
     yield f"{'':<24}{'processes':>12}{'simulator':>12}"
     figures = figures_of(real), figures_of(simulated)

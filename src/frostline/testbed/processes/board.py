@@ -25,7 +25,7 @@ _CELL_BYTES = 8
 _LEG_CELLS = 4  # the wall clock at its start, survey time then, the rate, the stop
 _CLOCK_CELLS = 3 + 2 * _LEG_CELLS
 _PAUSE, _LEGS, _TOP_RATE = range(_CLOCK_CELLS - 3, _CLOCK_CELLS)
-_COLUMNS = 10
+_COLUMNS = 11
 _HELD_POLL_WALL_S = 0.01  # a timer that is nearly due must not spin while the clock is held
 
 
@@ -34,6 +34,13 @@ def _array(column: "memoryview[float]") -> "NDArray[np.float64]":
     import numpy as np
 
     return np.asarray(column)
+
+
+def _take_largest(column: "memoryview[float]") -> float:
+    cells = _array(column)
+    largest = float(cells.max())
+    cells[:] = 0
+    return largest
 
 
 class Board:
@@ -53,6 +60,7 @@ class Board:
         self.cut_at_s = columns[7]  # when it went
         self.due_s = columns[8]  # since when a frame or a timer waits for it, or will
         self.sent_s = columns[9]  # since when a frame of its own waits for the relay; 0 if none does
+        self.frame_late_s = columns[10]  # as `late_s`, of frames alone
 
     @classmethod
     def create(cls, motes: int, top_rate: float) -> "Board":
@@ -78,10 +86,10 @@ class Board:
 
     def take_lateness_s(self) -> float:
         """The longest that any mote waited since the last time."""
-        cells = _array(self.late_s)
-        late_s = float(cells.max())
-        cells[:] = 0
-        return late_s
+        return _take_largest(self.late_s)
+
+    def take_frame_lateness_s(self) -> float:
+        return _take_largest(self.frame_late_s)
 
     def oldest_work_s(self) -> float:
         """Since when something has waited for a processor, or else when something next will."""

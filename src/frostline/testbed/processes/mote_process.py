@@ -69,11 +69,13 @@ class MoteProcess:
         self._now_s = max(self._now_s, self._board.now_s())
         return self._now_s + self._board.skew_s[self._mote]
 
-    def _note_lateness(self, due_s: float) -> None:
+    def _note_lateness(self, due_s: float, is_frame: bool = False) -> None:
         board, mote = self._board, self._mote
         late_s = self._now_s - max(due_s, board.up_since_s[mote])
         if late_s > board.late_s[mote]:
             board.late_s[mote] = late_s
+        if is_frame and late_s > board.frame_late_s[mote]:
+            board.frame_late_s[mote] = late_s
 
     def _take(self, datagram: bytes, client: Address) -> None:
         if client not in self._friends:
@@ -83,7 +85,7 @@ class MoteProcess:
             clock_s = self._clock_s()
             for sender, sent_s, frame in wire.frames_in(datagram):
                 if sent_s >= self._booted_s:  # the socket outlives a crash, but a radio's buffer does not
-                    self._note_lateness(sent_s)
+                    self._note_lateness(sent_s, is_frame=True)
                     self._core.hear(sender, frame, clock_s)
         elif kind == wire.CALL:
             self._answer(Call.unpack(datagram), client)

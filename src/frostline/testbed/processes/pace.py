@@ -1,9 +1,10 @@
 """How fast the survey's clock runs: at the pace asked for, or else as fast as this machine can follow.
 
 The mesh is idle for most of an hour and then very busy, so no one pace is both quick and safe. Left to
-itself, the clock halves its rate when something has waited too long for a processor, and speeds up again
-while nothing has. It also never runs more than a few seconds ahead of the oldest work that waits, so
-that a process which the scheduler passes over for a while is not taken for dead by its neighbours.
+itself, the clock halves its rate when a frame has waited too long for a processor, and speeds up again
+while none has. It also never runs more than a few seconds ahead of the oldest work that waits, so
+that a process which the scheduler passes over for a while is not taken for dead by its neighbours. That leash
+is enough for timers: among thousands of idle motes one is always late, and no neighbour is waiting for it.
 """
 
 import math
@@ -32,7 +33,7 @@ class Pace:
         self._ticked_wall_s = self._free_wall_s = time.monotonic()
 
     def tick(self, board: Board, late_s: float, stop_s: float) -> None:
-        """`late_s` is the longest wait since the last tick. The clock will not pass `stop_s`."""
+        """`late_s` is the longest wait of a frame since the last tick. The clock will not pass `stop_s`."""
         if self._fixed:
             if board.held:
                 board.run_to(stop_s, self._rate)

@@ -43,7 +43,7 @@ class Stage:
         """Let a moment pass, and do what falls due. True once the clock is held at `stop_s`."""
         agenda, board = self._agenda, self._board
         late_s = board.take_lateness_s()
-        pace.tick(board, late_s, stop_s)
+        pace.tick(board, board.take_frame_lateness_s(), stop_s)
         self._caller.listen(min(board.wall_s_until(min(agenda.next_s, stop_s)), LOOK_WALL_S))
         now_s = board.now_s()
         self.lag.note(now_s, max(late_s, now_s - agenda.next_s))
