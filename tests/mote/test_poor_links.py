@@ -1,4 +1,4 @@
-"""Promise 7 counts links that deliver only half, where the trunk of a full-size survey has few frames to spare."""
+"""Promise 7 counts links that deliver only half, where a full-size trunk has few frames to spare."""
 
 from collections import Counter
 from pathlib import Path
