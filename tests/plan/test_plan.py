@@ -77,6 +77,11 @@ def test_motes_that_are_cut_off_are_joined_first() -> None:
     assert site.with_motes(*advise(site, QUORUM, 1)).graph.largest_part().all()
 
 
+def test_ground_out_of_range_is_counted() -> None:
+    assert site_of(LOBES, shapely.box(0, 0, 180, 330)).covered == pytest.approx(1)
+    assert site_of(LOBE, shapely.box(0, 0, 880, 330)).covered == pytest.approx(0.25, abs=0.01)
+
+
 def test_a_mesh_in_pieces_gets_no_advice() -> None:
     pairs = [(1e5 * pair + x, 0.0) for pair in range(4) for x in (0, 30)]
     assert advise(site_of(pairs, shapely.box(0, -1e6, 1e6, 1e6)), QUORUM, 5) == []

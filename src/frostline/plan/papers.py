@@ -78,6 +78,7 @@ def _trial_summary(trial: Trial) -> dict[str, object]:
     lives = trial.energy.lives()
     return {
         "motes": len(trial.joined),
+        "covered": trial.site.covered,
         "holds": trial.holds,
         "budgets": [budget._asdict() for budget in trial.budgets],
         "figures": trial.figures.for_json(),

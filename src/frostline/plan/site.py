@@ -41,6 +41,15 @@ class Site:
     def graph(self) -> Graph:
         return Graph(self.basin.links)
 
+    @cached_property
+    def covered(self) -> float:
+        """The share of the ground within range of a joined mote. A scatter leaves thin arms empty."""
+        reached = shapely.buffer(
+            shapely.points(self.points[self.graph.largest_part()]), self.range_m, quad_segs=4
+        )
+        ground = shapely.make_valid(self.ground)
+        return float(shapely.union_all(reached).intersection(ground).area / ground.area)
+
     def with_motes(self, places_m: Points) -> "Site":
         """The same site with more motes, which take the next ids and the usual battery."""
         basin, first = self.basin, len(self.basin)

@@ -60,7 +60,8 @@ class Trial:
 
     def _joined(self) -> Budget:
         strays = int((~self.joined).sum())
-        detail = f"{counted(strays, 'mote')} cut off" if strays else "every mote is joined"
+        detail = f"{counted(strays, 'mote')} cut off" if strays else "all motes joined"
+        detail += f", {self.site.covered:.0%} of the ground in range"
         return Budget("Links", not strays, detail, "bridge the gaps, or use a longer range")
 
     def _frames(self) -> Budget:
