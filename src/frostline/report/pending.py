@@ -1,7 +1,7 @@
 """Why each reading that is pending at the end of a run has not sealed, as far as the record can tell.
 
 The causes are tried in order, from those that nothing will cure to mere youth, and a reading gets the first
-that fits. The last fits all, and says that there is no excuse.
+that fits. The last fits all, and says that the record has no reason.
 """
 
 import math
@@ -35,7 +35,7 @@ class Cause(Enum):
     NECK = "A neck is out of frames", "It waits for the budget. A plan says where motes would help."
     BACKLOG = "It is in a backlog", "The way is clear again, and old readings follow new ones."
     BURST = "Its hour had more than k", "The surplus waits for spare frames and flash."
-    OVERDUE = "Overdue", "Nothing in the record excuses the delay."
+    OVERDUE = "Overdue", "Nothing in the record explains the delay."
 
 
 class Waiting(NamedTuple):
