@@ -9,6 +9,7 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.formats.visit import in_pieces
+from frostline.mote.enrolment import parts_of
 from frostline.mote.parts import BatchShape
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.spread.guided import Guided
@@ -139,7 +140,9 @@ def test_a_roll_call_writes_off_the_dead_and_sealing_resumes(tmp_path: Path) -> 
     fly(real(simulator), tmp_path, range(120), roll_call=True)
     called = Roster.of(1, simulator.mesh.cores, 120)
     assert simulator.drone.roster == called
-    assert all(core.parts.standing.roster == called for core in simulator.mesh.cores.values())
+    assert all(
+        core.parts.standing.roster.parts() == parts_of(called) for core in simulator.mesh.cores.values()
+    )
     simulator.run_until(6.0)
     assert_true_to_ledger(fly(real(simulator), tmp_path, range(120)), simulator)
     forgetful = real(simulator)

@@ -16,7 +16,7 @@ from frostline.mote.parts import BatchShape
 from frostline.mote.round.gather import MOST_COLLECTED
 from frostline.mote.round.tree import MOST_CHILDREN
 from frostline.mote.spread.relay import most_rows
-from frostline.mote.store import MOST_READINGS, MOST_SHELVES
+from frostline.mote.store import MOST_READINGS, MOST_SHELVES, ROSTER_PART_BYTES
 
 # Timers, minutes of the frame budget, candidate parents, welcomes, halves of copies and the like.
 SMALL_TABLES_BYTES = 3_072
@@ -51,8 +51,13 @@ def tables(rom: Rom, shape: BatchShape) -> dict[str, Table]:
         ),
         # Id, token, census, pledge with 30 shortfalls, seat, and when it was last heard and prodded.
         "children": Table(MOST_CHILDREN, 40 + 13 * 16 + (58 + 30 * 12) + 48 + 32, _children),
-        # The standing one and one that is arriving.
-        "bytes of rosters": Table(2 * -(-rom.deployed // 8), 8, _roster_bytes),
+        # Of the standing one and one that is arriving.
+        "addresses of roster parts": Table(
+            2 * (rom.deployed // (8 * ROSTER_PART_BYTES) + 2),
+            18,
+            lambda mote: len(mote.parts.store.roster_parts),
+        ),
+        "sizes of stripes": Table(rom.stripes, 16, lambda mote: len(mote.parts.standing.roster.stripe_sizes)),
     }
 
 
@@ -105,7 +110,3 @@ def _addresses(mote: Mote) -> int:
 
 def _children(mote: Mote) -> int:
     return len(mote.schedule.round.tree.children) if mote.schedule.round else 0
-
-
-def _roster_bytes(mote: Mote) -> int:
-    return sum(len(part.members) for _, part in mote.parts.store.roster_parts)

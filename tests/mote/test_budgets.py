@@ -18,9 +18,9 @@ from frostline.formats.frames import (
 from frostline.formats.records import Fate
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, MOST_MOTES, Survey
 from frostline.mote.clock import NEVER
-from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.round.tree import MOST_CHILDREN
-from frostline.mote.store import KEEP_S, MOST_READINGS, MOST_SHELVES
+from frostline.mote.store import CAPACITY_BYTES, KEEP_S, MOST_READINGS, MOST_SHELVES
 from tests.mote.camp import Desk, blank
 from tests.mote.tables import SMALL_TABLES_BYTES, assert_small_tables_are_small, assert_within_caps, tables
 
@@ -33,6 +33,15 @@ def test_the_caps_add_up_to_64_kb_at_full_size(protocol: str) -> None:
     shape = PROTOCOLS[protocol].shape(FULL_SIZE)
     packed = {name: table.cap * table.entry_bits // 8 for name, table in tables(FULL_SIZE, shape).items()}
     assert sum(packed.values()) + SMALL_TABLES_BYTES <= 64 * 1024, packed
+
+
+@pytest.mark.parametrize(("motes", "k"), [(30_000, 800), (12_000, 3_200), (30_000, 8_000), (30_000, 1_199)])
+def test_the_caps_add_up_to_64_kb_in_larger_surveys_too(motes: int, k: int) -> None:
+    rom = Survey("large", motes, k, "", bytes(32)).rom(0)
+    shape = PROTOCOLS[DEFAULT_PROTOCOL].shape(rom)
+    packed = {name: table.cap * table.entry_bits // 8 for name, table in tables(rom, shape).items()}
+    assert sum(packed.values()) + SMALL_TABLES_BYTES <= 64 * 1024, packed
+    assert shape.window_bytes(rom.stripe_readings_per_hour) < CAPACITY_BYTES
 
 
 def test_a_crowd_of_children_with_readings_fits() -> None:

@@ -27,8 +27,8 @@ from frostline.formats.reading import READING_BYTES, TICK_S
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, WINDOW_S, Survey
 from frostline.formats.visit import MARK_BYTES, TAIL_BYTES, Goods, in_pieces, mark_in
+from frostline.mote.enrolment import parts_of
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.standing import parts_of
 
 _CALLS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old hail replayed
 

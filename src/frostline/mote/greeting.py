@@ -15,7 +15,6 @@ from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote.clock import AGREEMENT_S, LAST_S
 from frostline.mote.parts import Parts
 from frostline.mote.schedule import Schedule
-from frostline.mote.standing import parts_of, roster_from
 from frostline.mote.timers import STEP_S, Nag, Patience
 
 _FIRST_HELLOS = 10  # enough to tell a good link from a grey one
@@ -36,7 +35,6 @@ class Greeting:
         self._asked_s = -2.0 * _FRESH_S
         self._booted_s = parts.clock.lived_s
         self._welcomes: dict[int, Ask] = {}  # by asker
-        self._roster_parts: dict[int, RosterPart] = {}
         self._wanted_version = 0
         self._asking, self._wanting = Nag(parts.timers), Nag(parts.timers)
         self._new_hellos = _FIRST_HELLOS // 2
@@ -149,18 +147,12 @@ class Greeting:
             self._parts.timers.within(STEP_S / 2, self._send_roster)
 
     def _send_roster(self) -> None:
-        for part in parts_of(self._parts.standing.roster):
+        for part in self._parts.standing.roster.parts():
             self._parts.radio.send(part)
 
     def hear_roster_part(self, sender: int, part: RosterPart) -> None:
-        standing, deployed = self._parts.standing, self._parts.rom.deployed
-        if part.version <= standing.roster.version or part.part >= len(parts_of(standing.roster)):
-            return
-        if part.version >= self._roster_parts.get(part.part, part).version:
-            self._roster_parts[part.part] = part
-        if roster := roster_from(list(self._roster_parts.values()), deployed):
-            self._roster_parts.clear()
+        standing = self._parts.standing
+        if roster := standing.roster.take(part):
             self._stop_wanting()
-            if roster.version > standing.roster.version:
-                standing.adopt(roster)
-                self.say_hello(2)
+            standing.adopt(roster)
+            self.say_hello(2)

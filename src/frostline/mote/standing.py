@@ -7,43 +7,19 @@ the mote is in *doubt* until the hours before its boot have left the window: cop
 hole for the drone, but add no rank to the region, so they do not make it count.
 """
 
-from frostline.formats.frames import RosterPart
 from frostline.formats.records import StateRecord
 from frostline.formats.roster import Roster
-from frostline.formats.stripes import stripe_sizes
 from frostline.formats.survey import Rom
 from frostline.mote.clock import NEVER, Clock, is_exact
+from frostline.mote.enrolment import Enrolment
 from frostline.mote.radio import Radio
 from frostline.mote.store import Store
-
-_PART_BYTES = 96
-
-
-def parts_of(roster: Roster) -> list[RosterPart]:
-    members = roster.members
-    starts = range(0, len(members), _PART_BYTES)
-    return [
-        RosterPart(roster.version, part, members[at : at + _PART_BYTES]) for part, at in enumerate(starts)
-    ]
-
-
-def roster_from(parts: list[RosterPart], deployed: int) -> Roster | None:
-    """The newest roster of which no part is missing."""
-    like = parts_of(Roster.everyone(deployed))
-    for version in sorted({part.version for part in parts if part.version < 1 << 16}, reverse=True):
-        members = {part.part: part.members for part in parts if part.version == version}
-        if all(len(members.get(part.part, b"")) == len(part.members) for part in like):
-            roster = Roster(version, b"".join(members[part.part] for part in like))
-            if roster.size:  # no roll call writes everyone off
-                return roster
-    return None
 
 
 class Standing:
     def __init__(self, rom: Rom, clock: Clock, store: Store, radio: Radio) -> None:
-        self._rom, self._clock, self._store, self._radio = rom, clock, store, radio
-        stored = roster_from([part for _, part in store.roster_parts], rom.deployed)
-        self._set_roster(stored or Roster.everyone(rom.deployed))
+        self._clock, self._store, self._radio = clock, store, radio
+        self.roster = Enrolment(rom, store)
         self.steady = clock.exact  # whether its memory of rounds is known to have no hole
         self.serial = self._pledged_serial = store.state.serial if store.state else 0
         self._doubt = store.state.doubt if store.state else NEVER
@@ -53,7 +29,7 @@ class Standing:
 
     @property
     def is_member(self) -> bool:
-        return self._rom.mote in self.roster
+        return self.roster.is_member
 
     @property
     def is_current(self) -> bool:
@@ -120,18 +96,4 @@ class Standing:
             self._doubt = self._later(self._doubt, self._missed)
             self._rejoined = self._clock.moment()
         self.save()
-        try:
-            for part in parts_of(roster):
-                self._store.write(part)
-            self._store.sync()
-        except OSError:
-            self._set_roster(self.roster)  # or the parts of each failed try would be kept for ever
-            raise
-        self._set_roster(roster)
-
-    def _set_roster(self, roster: Roster) -> None:
-        self.roster = roster
-        self.stripe_sizes = stripe_sizes(self._rom.mesh_key, self._rom.stripes, roster.members)
-        wanted = parts_of(roster)
-        parts = {part.part: (at, part) for at, part in self._store.roster_parts if part in wanted}
-        self._store.roster_parts = list(parts.values())
+        self.roster.commit(roster)

@@ -37,6 +37,7 @@ _SPARE_BLOCKS = 3  # where the oldest block's firm records go, with power cuts o
 CAPACITY_BYTES = (_BLOCKS - _SPARE_BLOCKS - 3) * (BLOCK_ROOM_BYTES - 80)
 READING_FOOTPRINT = footprint(READING_BYTES + 6)
 _ROOMY = 0.8
+ROSTER_PART_BYTES = 96
 MOST_SHELVES = 320
 MOST_READINGS = 1024  # its own; a settled one makes way for a new one
 
@@ -83,7 +84,7 @@ class Store:
         self.readings: dict[bytes, OwnReading] = {}
         self.pending: dict[bytes, OwnReading] = {}  # those of them whose fate is open
         self.state: StateRecord | None = None
-        self.roster_parts: list[tuple[int, RosterPart]] = []
+        self.roster_parts: dict[tuple[int, int], int] = {}  # addresses, by version and part
         self._flash = flash
         self._log = Log(flash)
         self._state_address = -1
@@ -144,7 +145,7 @@ class Store:
                     raise Malformed("no mote has lived so long")
                 self.state, self._state_address = record, address
             case RosterPart():
-                self.roster_parts.append((address, record))
+                self.roster_parts[record.version, record.part] = address
 
     def _set_fate(self, reading: OwnReading, fate: Fate) -> None:
         reading.fate = reading.fate or fate
@@ -221,9 +222,9 @@ class Store:
         if self.state and (self.lost or self._state_address in block):
             self.state = self._doubting(self.state)
             self._state_address = self._append(self.state)
-        self.roster_parts = [
-            (self._append(part) if address in block else address, part) for address, part in self.roster_parts
-        ]
+        for key in [key for key, address in self.roster_parts.items() if address in block]:
+            if part := self.roster_part(*key):
+                self.roster_parts[key] = self._append(part)
         self._log.drop_oldest()
 
     def _doubting(self, state: StateRecord) -> StateRecord:
@@ -255,6 +256,13 @@ class Store:
     def raw_of(self, reading: OwnReading) -> bytes | None:
         record = self._read(reading.address)
         return record.raw if isinstance(record, ReadingRecord) else None
+
+    def roster_part(self, version: int, number: int) -> RosterPart | None:
+        address = self.roster_parts.get((version, number))
+        if address is not None and isinstance(record := self._read(address), RosterPart):
+            return record
+        self.roster_parts.pop((version, number), None)
+        return None
 
     def codewords(self) -> Iterator[tuple[BatchName, Shelf, bytes]]:
         for name, shelf in self.shelves.items():
@@ -293,7 +301,7 @@ class Store:
     def room_bytes(self) -> int:
         """How much more can be taken on as firm."""
         firm_bytes = sum(shelf.firm_bytes for shelf in self.shelves.values())
-        roster_bytes = sum(footprint(len(part.members) + 6) for _, part in self.roster_parts)
+        roster_bytes = len(self.roster_parts) * footprint(ROSTER_PART_BYTES + 6)
         return CAPACITY_BYTES - firm_bytes - roster_bytes - len(self.pending) * READING_FOOTPRINT
 
     def _live_bytes(self) -> int:

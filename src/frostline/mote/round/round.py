@@ -66,7 +66,7 @@ class Round:
         self._parts, self._spread, self._last, self._ended = parts, spread, last, ended
         self._roster_version, self._roster_size = (
             invite.roster_version,
-            parts.standing.stripe_sizes[self.stripe],
+            parts.standing.roster.stripe_sizes[self.stripe],
         )
         self._gather = Gather(parts)
         self._census: Census | None = None

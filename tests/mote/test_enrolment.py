@@ -1,0 +1,43 @@
+"""A roster of many parts, which is never whole in RAM."""
+
+from frostline.formats.frames import RosterPart, WantRoster
+from frostline.formats.roster import Roster
+from frostline.formats.survey import Survey
+from frostline.mote.enrolment import parts_of
+from tests.mote.camp import Desk
+from tests.mote.tables import assert_within_caps
+
+MOTES = 30_000
+ROM = Survey("wide", MOTES, 800, "", bytes(32)).rom(0)
+FIRST, SECOND = Roster.of(1, range(1, MOTES), MOTES), Roster.of(2, range(0, MOTES, 2), MOTES)
+
+
+def test_a_roster_heard_in_any_order_stands_only_once_whole_and_is_passed_on_after_a_boot() -> None:
+    desk, (last, *others) = Desk(rom=ROM), parts_of(SECOND)
+    for part in [*parts_of(FIRST)[:-1], *reversed(others), *others]:
+        desk.hear(1, part)
+        assert_within_caps(desk.mote)
+    assert desk.pull().roster_version == 0
+    desk.hear(1, last)
+    desk = desk.reboot()
+    roster = desk.mote.parts.standing.roster
+    assert (roster.version, roster.is_member, roster.stripe_sizes) == (2, True, (MOTES // 2,))
+    desk.hear(1, WantRoster(0))
+    desk.wait(5)
+    assert desk.said(RosterPart) == parts_of(SECOND)
+
+
+def test_parts_that_only_add_up_on_flash_do_not_stand_after_a_boot() -> None:
+    """Or a mote could move to a roster without noting what it missed."""
+    desk, (one, *others) = Desk(rom=ROM), parts_of(FIRST)
+    for part in [one, parts_of(SECOND)[0], *others]:
+        desk.hear(1, part)
+    desk.mote.parts.store.sync()
+    assert desk.reboot().pull().roster_version == 0
+
+
+def test_the_drones_roster_overrides_a_neighbours_part() -> None:
+    desk = Desk(rom=ROM)
+    desk.hear(1, parts_of(SECOND)[0]._replace(version=1))
+    desk.brief(0, FIRST)
+    assert desk.reboot().mote.parts.standing.roster.parts() == parts_of(FIRST)
