@@ -6,8 +6,9 @@ operation is already one `bytes.translate` and one integer XOR.
 
 **Choice.** Three stateless kernels in C (`combine`, `absorb`, `lacks`) over `bytearray`s that the Python `Basis`
 owns. A basis written wholly in C would save a Python call each time, but there would then be two of the class
-to keep alike; it was not built. Products come from SSSE3 shuffles where the processor has them, chosen at run
-time, and from a table otherwise. Wider vectors were not tried: most of what is left is the call itself.
+to keep alike; it was not built. Products come from shuffles where the processor has them, chosen at run
+time, and from a table otherwise. The figures below are for SSSE3. [decode-speed.md](decode-speed.md) later moved
+to AVX2, added two kernels for whole batches (`solve`, `misfits`), and replaced the synthetic `speed` benchmark.
 
 `python -m benchmarks.decoder kernels` and `speed`, width 28, symbols of 76 bytes, on a shared 32-core Xeon.
 Ranges are over all the runs made.

@@ -7,8 +7,8 @@ batch; the digest says that it is spoilt, but not by which row.
 The digest is under the mesh key, which a captured mote has. It can give a full set of rows for another content
 under a true batch's name, with readings left out. A decoder that stopped there would call the hour complete.
 So every row is held against the content found, and the batch is what most motes hold. This also names a liar
-wherever its file comes. It means keeping all rows in memory and checking each: 179 MB and about 3.5 s for 920
-answers (see native-kernels.md).
+wherever its file comes. It means keeping all rows in memory and checking each: 163 MB and about 1.5 s for 920
+answers (see decode-speed.md).
 
 ## The search
 Each step runs only if those before it failed, and the digest judges every guess.

@@ -103,7 +103,7 @@ def test_what_is_not_declared_is_not_invented(export):
 
 
 @pytest.mark.parametrize(("suffix", "reader"), [("csv", "read_tsp"), ("nc", "read_netcdf")])
-@pytest.mark.filterwarnings("error::UserWarning:tsp.readers")
+@pytest.mark.filterwarnings("error::UserWarning:tsp.readers", "ignore:Missing pyRSKtools")
 def test_tsp_reads_back_what_the_sensor_gave(export, suffix, reader):
     import tsp  # slow to load, and under the GPL, so only this test uses it
 

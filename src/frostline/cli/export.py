@@ -42,7 +42,7 @@ def export(
 
     \b
     Example:
-      frostline export archive.sqlite --out exports --start 2023-09-01 \\
+      frostline export RUN/drone/archive.sqlite --out exports --start 2023-09-01 \\
         --depths 0,0.2,0.5,1 --netcdf --origin -145.58,65.41
     """
     from frostline.drone.archive import open_archive
