@@ -2,8 +2,8 @@
 
     python -m benchmarks.outages RUN
 
-Readings are sorted by a fixed hour and not by their own wait, or the slow ones would sort themselves. Those of
-the run's last 90 minutes are left out, and so are unsealed ones whose source or its flash was lost.
+Readings are sorted by a fixed hour and not by their own wait, or the slow ones would sort themselves. Those
+of the run's last 90 minutes are left out, and so are unsealed ones whose source or its flash was lost.
 """
 
 import json

@@ -116,6 +116,26 @@ def test_the_drone_flies_on_when_its_keeper_dies_and_each_keeper_can_check_its_o
     assert whole.roster[-1].tolist() == part.roster[-1].tolist()
 
 
+def test_a_keeper_with_an_old_disk_does_not_call_the_roll_again(tmp_path: Path) -> None:
+    loss = [{"at": 0.1, "kind": "destroy", "motes": [0]}]
+    with Crew(
+        tmp_path, 1, 1, Mote, hours=FOR_EVER, basin={"motes": 8}, fault=loss, flight=[{"at": 3}]
+    ) as crew:
+        hangar = tmp_path / "hosts/host-0/hangar.json"
+        crew.start(0)
+        wait_until(hangar.exists)
+        old = hangar.read_bytes()
+        wait_until(lambda: crew.entries(0, journal.Flown))
+        crew.wait_for_hours(2, 0)
+        crew.kill(0)
+        hangar.write_bytes(old)
+        crew.start(0)
+        wait_until(lambda: hangar.read_bytes() != old)
+        crew.wait_for_hours(0.1, 0)
+        crew.wait_for_hours(2, 0)
+    assert len(crew.entries(0, journal.Flown)) == 1
+
+
 def test_a_bug_in_the_mote_does_not_pass_for_a_dead_machine(tmp_path: Path) -> None:
     with Crew(tmp_path, 1, 1, Doomed, hours=FOR_EVER) as crew:
         crew.start(0)

@@ -1,6 +1,5 @@
 """`frostline merge`: join the records of a run's hosts into one folder for `check` and `report`."""
 
-import json
 from collections import Counter
 from dataclasses import asdict
 from pathlib import Path
@@ -9,6 +8,7 @@ import click
 
 from frostline.cli.key import key_option
 from frostline.cli.running import print_summary
+from frostline.cli.scripting import json_option, print_json
 
 
 @click.command()
@@ -16,7 +16,7 @@ from frostline.cli.running import print_summary
 @click.argument("folders", type=Path, nargs=-1, required=True)
 @key_option
 @click.option("--out", type=Path, metavar="RUN", required=True, help="A new folder for the run.")
-@click.option("--json", "as_json", is_flag=True, help="Print the figures as JSON.")
+@json_option
 def merge(scenario: Path, folders: tuple[Path, ...], key_file: Path, out: Path, as_json: bool) -> None:
     """Join what the hosts of SCENARIO wrote in FOLDERS. That of the keeper which flew is enough.
 
@@ -34,9 +34,8 @@ def merge(scenario: Path, folders: tuple[Path, ...], key_file: Path, out: Path, 
     for warning in merged.warnings:
         click.echo(f"frostline: {warning}", err=True)
     if as_json:
-        figures = {name: None if value != value else value for name, value in asdict(figures_of(out)).items()}
         facts = {"outages": outages, "busiest_host": busiest._asdict(), "warnings": merged.warnings}
-        click.echo(json.dumps(figures | facts, indent=2))
+        print_json(asdict(figures_of(out)) | facts)
         return
     print_summary(out)
     told = ", ".join(f"{count} {kind}" for kind, count in sorted(outages.items())) or "none"

@@ -30,6 +30,7 @@ from frostline.testbed.processes.mote_process import MoteFactory
 from frostline.testbed.processes.wire import Address
 
 _LINGER_PATIENCES = 4  # after the end: for a last flight, another keeper's try at it, and the last copies
+_LAST_WORDS_WALL_S = 1.0  # for the keepers to be told of a failure
 _LOOK_UP_WALL_S = 1.0
 
 
@@ -100,7 +101,6 @@ class Host:
         pact, this = self._pact, asyncio.current_task()
         assert this
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, this.cancel)
-        steward.boot()
         handlers = {Pass: steward.pass_on} | (self._keeping() if self._is_keeper else {})
         serve = partial(answer_calls, pact.hosts_key, self._index, handlers)
         server = await asyncio.start_server(serve, sock=listener, backlog=socket.SOMAXCONN)
@@ -108,7 +108,7 @@ class Host:
         try:
             async with asyncio.TaskGroup() as group:
                 chores = [group.create_task(mirror.run()) for mirror in self._mirrors]
-                chores.append(group.create_task(self._locate_peers(gateway)))
+                chores += map(group.create_task, [self._locate_peers(gateway), _raise_from_callbacks()])
                 flying = group.create_task(pilot.run() if self._is_keeper else asyncio.sleep(0))
                 await self._play(steward, journal, on_progress)
                 self._hurry()
@@ -123,10 +123,11 @@ class Host:
 
     async def _play(self, steward: Steward, journal: Journal, on_progress: Callable[[float], None]) -> None:
         try:
+            steward.boot()
             await steward.run(on_progress)
         except RunFailed as failure:  # or a bug in the mote would pass for a machine that died
             journal.add(Failed(self._pact.terms.now_s(), str(failure)))
-            await asyncio.sleep(_LOOK_UP_WALL_S)
+            await asyncio.sleep(_LAST_WORDS_WALL_S)
             raise
 
     def _keeping(self) -> dict[type[Request], Callable[[Any], Awaitable[object]]]:
@@ -145,6 +146,15 @@ class Host:
                     gateway.ask(Gateway.locate, peer, found[0][-1])
                     unknown.discard(peer)
             await asyncio.sleep(_LOOK_UP_WALL_S)
+
+
+async def _raise_from_callbacks() -> None:
+    """The loop would only log what its callbacks raise, such as a full disk, and carry on."""
+    errors: asyncio.Queue[BaseException | None] = asyncio.Queue()
+    asyncio.get_running_loop().set_exception_handler(lambda _, what: errors.put_nowait(what.get("exception")))
+    while True:
+        if (error := await errors.get()) and not isinstance(error, OSError):  # the network's are expected
+            raise error
 
 
 def _listen(interface: str, port: int) -> socket.socket:

@@ -48,6 +48,10 @@ class Merge:
         ]
         if unknown := [row.host for row in self.hosts if not row.lives]:
             self.warnings.append(f"no journal tells of {len(unknown):,} hosts, such as host {unknown[0]}")
+        if refused := sum(row.datagrams_refused for row in self.hosts):
+            self.warnings.append(
+                f"{refused:,} datagrams were not authentic: had a host another key or option?"
+            )
 
     def write(self, out: Path) -> None:
         pact, terms = self._pact, self._pact.terms

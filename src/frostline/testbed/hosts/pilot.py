@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from frostline.drone.flight import Drone
+from frostline.formats.answer import parse_answer_file
 from frostline.testbed.hosts.hangar import Ballot, Claim, Council, Memory, Store
 from frostline.testbed.hosts.journal import Flown, Journal, sync_folder
 from frostline.testbed.hosts.line import Line, Request, Unreachable
@@ -40,7 +41,7 @@ class Pass(Request):
 
 
 class _Grounded(Exception):
-    """The keepers no longer back this flight, so it does not count."""
+    """This try does not count: the keepers no longer back it, or their roster is out of date."""
 
 
 class Pilot:
@@ -107,10 +108,13 @@ class _Sortie:
 
     def fly(self) -> None:
         flight, folder = self._flight, self._pilot.folder / str(self._flight.number)
+        survey = self._pilot.pact.survey
         shutil.rmtree(folder, ignore_errors=True)
         with writing(folder):
             folder.mkdir(parents=True)
             for mote, file, current in self._drone.fly(flight.motes, self, flight.roll_call):
+                if parse_answer_file(survey, file).body.roster_version > self._memory.roster.version:
+                    raise _Grounded  # a keeper came back with an old disk, and one that knows better is away
                 (folder / f"{mote}.bin").write_bytes(file)
                 self._answers.append((mote, len(file), current))
             self._in_loop(self._store())
