@@ -12,7 +12,7 @@ from tempfile import TemporaryDirectory
 import click
 
 from frostline.drone.archive import Archive, open_archive
-from frostline.drone.pulling import OUTRIGHT, THRIFTY, Thrift
+from frostline.drone.pulling import CHECKED, OUTRIGHT, THRIFTY, Thrift
 from frostline.drone.routes import lawnmower, met_along
 from frostline.drone.sortie import Sortie
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, WINDOW_S
@@ -23,7 +23,7 @@ from frostline.testbed.stand_ins import StandIns
 REACH_M = 100
 THRIFTS = {
     "both": THRIFTY,
-    "checks": Thrift(checks=True, rests=False),
+    "checks": CHECKED,
     "rests": Thrift(checks=False, rests=True),
     "neither": OUTRIGHT,
 }

@@ -59,6 +59,14 @@ def test_it_finds_the_one_mote_of_a_quorum_with_the_last_rank(
     assert flown.verdicts == {"complete"} and found(flown) == ids(batch)
 
 
+@pytest.mark.parametrize("key", range(WIDTH + 1, 40, 5))
+def test_no_rank_is_lost_to_a_rest_short_of_a_quorum(rng: random.Random, tmp_path: Path, key: int) -> None:
+    batch = draw_batch(rng, 2.2, WIDTH)
+    holdings = {mote: [batch.mix(rng) if mote == key else blind(batch, rng)] for mote in range(100)}
+    flown = fly(made_up(holdings), tmp_path, range(100))
+    assert flown.verdicts == {"unconfirmed"} and found(flown) == ids(batch)
+
+
 def test_a_mote_whose_codeword_never_came_does_not_count(rng: random.Random, tmp_path: Path) -> None:
     """Nobody here knows that the batch sealed, so only every row of a quorum can show that it did not."""
     batch = draw_batch(rng, 2.2, WIDTH)
@@ -106,6 +114,16 @@ def test_liars_change_no_value_and_spoil_nothing(
     flown = fly(made_up(holdings), tmp_path, QUORUM)
     assert flown.verdicts == {"complete"} and found(flown) == ids(*batches)
     assert flown.sortie.hold.suspects and flown.sortie.hold.suspects <= set(liars)
+    assert max(visit.codewords for visit in flown.sortie.visits.values()) <= 2 * len(batches)
+
+
+def test_a_suspects_true_codeword_is_used_if_no_other_will_do(rng: random.Random, tmp_path: Path) -> None:
+    polluted, scarce = draw_batch(rng, 1.2, WIDTH), draw_batch(rng, 2.2, WIDTH)
+    holdings = {mote: [polluted.mix(rng), blind(scarce, rng)] for mote in QUORUM}
+    holdings[0] = [scramble(polluted.mix(rng), rng), scarce.mix(rng)]
+    holdings |= {mote: [polluted.mix(rng)] for mote in range(1, 20)}  # so that it is found out first
+    flown = fly(made_up(holdings), tmp_path, QUORUM)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(polluted, scarce)
 
 
 def test_a_captured_mote_cannot_pass_off_a_batch_with_readings_left_out(rng: random.Random, tmp_path: Path):

@@ -177,5 +177,6 @@ def test_an_earlier_flights_frames_pass_for_nothing(tmp_path: Path) -> None:
     rng = random.Random(1)
     fly(basin._replace(serve=recording), tmp_path / "first", EVERYONE, loss=0, roll_call=True)
     simulator.run_until(3.5)
-    assert not fly(basin._replace(serve=only_replays), tmp_path / "second", EVERYONE).outcome.verdicts
+    haunted = fly(basin._replace(serve=only_replays), tmp_path / "second", EVERYONE)
+    assert not haunted.verdicts and {mote.state for mote in haunted.motes} == {"silent"}
     assert_true_to_ledger(fly(basin._replace(serve=meddling), tmp_path / "third", EVERYONE), simulator)

@@ -28,6 +28,7 @@ class Thrift(NamedTuple):
 
 
 THRIFTY = Thrift(checks=True, rests=True)
+CHECKED = Thrift(checks=True, rests=False)
 OUTRIGHT = Thrift(checks=False, rests=False)
 
 
@@ -51,8 +52,8 @@ class Puller:
                 continue
             if thrift == OUTRIGHT or not word.has_outcome:  # or the mote would not count
                 outright.append(batch)
-            elif mote in hold.suspects or self._motes_to_come > batch.rests_until:
-                continue
+            elif self._motes_to_come > batch.rests_until or (thrift.rests and mote in hold.suspects):
+                batch.rested_past.add(mote)
             elif thrift.checks and batch.has_missed and not batch.is_spoilt:
                 checked.append(batch)
             else:

@@ -16,9 +16,10 @@ from frostline.drone.archive import Archive, Health, State
 from frostline.drone.catalogues import Catalogues
 from frostline.drone.flight import roster_after
 from frostline.drone.hold import Hold
-from frostline.drone.pulling import OUTRIGHT, THRIFTY, Puller, Thrift
+from frostline.drone.pulling import CHECKED, OUTRIGHT, THRIFTY, Puller, Thrift
 from frostline.drone.routes import Point
 from frostline.drone.talk import Link, Lost, Talk
+from frostline.drone.unfinished import Unfinished
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict
 from frostline.errors import Malformed, UserError
 from frostline.formats import visit
@@ -90,12 +91,9 @@ class Sortie:
             yield self._visit(mote, thrift, motes_to_come)
             if not to_the_end and hold.is_sure():
                 return
-        # A quorum holds all that is sealed. So what is still missing is with those that were passed over.
-        for mote in reversed(list(hold.heard) if self._survey.is_quorum(hold.current) else []):
-            if any(mote in hold.words[batch.name].owing for batch in hold.missed()):
-                yield self._visit(mote, OUTRIGHT, 0)
-                if hold.is_sure():
-                    return
+        yield from self._go_back(CHECKED, lambda batch: batch.rested_past)
+        if self._survey.is_quorum(hold.current):  # it holds all that is sealed, so a check has erred
+            yield from self._go_back(OUTRIGHT, lambda batch: hold.words[batch.name].owing)
         with self._archive.saving():
             hold.tidy(at_any_cost=True)
 
@@ -127,6 +125,12 @@ class Sortie:
         with self._archive.saving():
             self._archive.end_flight(verdicts, missing_rank)
         return Outcome(verdicts, dict(sorted(missing_rank.items())), motes_wanted)
+
+    def _go_back(self, thrift: Thrift, passed_over: Callable[[Unfinished], set[int]]) -> Iterator[Visit]:
+        hold = self.hold
+        for mote in reversed(list(hold.heard)):
+            if any(mote in passed_over(batch) for batch in hold.missed()) and not hold.is_sure():
+                yield self._visit(mote, thrift, 0)
 
     def _hail(self, mote: int) -> Talk:
         nonce = secrets.token_bytes(CHALLENGE_BYTES)

@@ -31,6 +31,7 @@ class Unfinished:
         self.givers: set[int] = set()
         self.has_missed = False  # some mote had nothing new for it
         self.rests_until = MOST_MOTES  # it is not asked for while more motes than this are to come
+        self.rested_past: set[int] = set()  # the motes that were not asked
         self._width, self._survey, self._suspects = width, survey, suspects
         # By the length of a row, which differs between batches and is all that a liar may choose of a shape.
         self._rows: dict[int, dict[int, list[bytes]]] = defaultdict(dict)
