@@ -124,6 +124,15 @@ def test_budgets_that_fail_say_what_to_do(tmp_path: Path) -> None:
         plan(tmp_path, LOBE, "-k", 40)
 
 
+def test_of_measured_links_only_those_good_both_ways_count(tmp_path: Path) -> None:
+    layout, links = tmp_path / "site.csv", tmp_path / "links.csv"
+    layout.write_text("id,x,y\n0,0,0\n1,30,0\n2,100,0\n3,0,200\n")
+    links.write_text("src,dst,delivery\n0,1,0.8\n1,0,0.8\n1,2,0.9\n2,1,0.4\n0,3,1\n")
+    site = read_proposal(layout, Options(readings_per_hour=9, links=links)).site
+    assert site.graph.largest_part().tolist() == [True, True, False, False]
+    assert (site.range_m, site.delivery) == (pytest.approx(30), 0.8)
+
+
 def test_an_outline_gets_the_layout_of_its_scenario() -> None:
     proposal = read_proposal(OUTLINE, Options(motes=200, readings_per_hour=50, seed=4))
     table = {"name": "same", "seed": 4, "hours": 1, "readings_per_hour": 50}

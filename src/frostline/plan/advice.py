@@ -70,7 +70,6 @@ def _best_chain(site: Site, lattice: Points, quorum: int, longest: int) -> Point
                 chain.append(start - motes)
                 start = int(after.parents[start])
             if len(chain) <= longest:
-                savings[tuple(sorted(chain))] += flows[end] * (
-                    (saved[end] - saved[start]) / len(chain) + toll
-                )
+                saved_by_each = (saved[end] - saved[start]) / len(chain) + toll
+                savings[tuple(sorted(chain))] += flows[end] * saved_by_each
     return spots[list(max(savings, key=savings.__getitem__, default=()))]

@@ -7,14 +7,14 @@ from frostline.audit.torture.draw import write_rows
 from frostline.plan.survey_plan import RUNS, Plan
 from frostline.plan.trial import Trial
 from frostline.report.basin_map import BasinMap, Layer, Pin, Style
-from frostline.report.charts import PURPLE, TEAL
+from frostline.report.charts import PALE, PURPLE, TEAL
 from frostline.report.energy import IDLE_MJ_PER_HOUR, energy_ramp
 from frostline.report.page import write_page
 from frostline.testbed.run_folder import writing
 from frostline.testbed.scenario import write_scenario
 
 _ROLES = (
-    Style("as given", "#a9b7c6", "speck"),
+    Style("as given", PALE, "speck"),
     Style("cut off", PURPLE, "ring"),
     Style("extra", TEAL, "diamond"),
 )

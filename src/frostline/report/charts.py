@@ -12,7 +12,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-BLUE, ORANGE, TEAL, RED, PURPLE, GREY = "#2468b4", "#dd7f0b", "#12897b", "#c8322f", "#8a4fbf", "#7b8794"
+BLUE, ORANGE, TEAL, RED, PURPLE = "#2468b4", "#dd7f0b", "#12897b", "#c8322f", "#8a4fbf"
+GREY, PALE = "#7b8794", "#a9b7c6"
 
 _MOST_STEPS = 7
 _GRAIN = 0.2  # percent: points closer than this are one

@@ -14,7 +14,7 @@ from frostline.audit.record import Mask, Record
 from frostline.drone.archive import open_archive
 from frostline.errors import UserError
 from frostline.report.basin_map import BasinMap, Layer, Moment, Pin, Ramp, Style, ground_under
-from frostline.report.charts import BLUE, GREY, ORANGE, PURPLE, RED, TEAL, Axis, Chart, Line, hours_axis
+from frostline.report.charts import BLUE, GREY, ORANGE, PALE, PURPLE, RED, TEAL, Axis, Chart, Line, hours_axis
 from frostline.report.energy import Energy, energy_ramp
 from frostline.report.page import counted
 from frostline.report.readings import PROMISED_HOURS, Readings
@@ -26,7 +26,7 @@ _TIMELINE_POINTS = 600
 _USUAL_NEIGHBOURS = 10
 _DEAD = Style("dead", "#4a5563", "cross")
 _STATES = (
-    Style("nothing to seal", "#a9b7c6", "speck"),
+    Style("nothing to seal", PALE, "speck"),
     Style("all sealed", BLUE),
     Style("pending", "#f0a63a"),
     Style("pending 90+ min", RED, "diamond"),
@@ -34,19 +34,13 @@ _STATES = (
     Style("down", GREY, "ring"),
     _DEAD,
 )
-_PULLS = (
-    Style("not pulled", "#a9b7c6", "speck"),
-    Style("pulled", TEAL),
-    Style("behind", ORANGE, "diamond"),
-    _DEAD,
-)
-_VISITS = dict(
-    zip(
-        ("unvisited", "current", "behind", "silent"),
-        (*_PULLS[:-1], _DEAD._replace(label="silent")),
-        strict=True,
-    )
-)
+_VISITS = {
+    "unvisited": Style("not pulled", PALE, "speck"),
+    "current": Style("pulled", TEAL),
+    "behind": Style("behind", ORANGE, "diamond"),
+    "silent": _DEAD._replace(label="silent"),
+}
+_PULLS = _VISITS["unvisited"], _VISITS["current"], _VISITS["behind"], _DEAD
 _DEEDS = {
     "destroy": "destroyed",
     "drained": "out of battery",
