@@ -4,32 +4,33 @@ BIN := .venv/bin
 .PHONY: setup demo test independent torture fuzz peers lint clean
 
 setup: .venv/ready
+	$(BIN)/python -m frostline.compiled
 
 .venv/ready: pyproject.toml constraints.txt $(wildcard setup.py src/frostline/coding/*.c)
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt --editable '.[dev]'
 	touch $@
 
-demo: setup
+demo: .venv/ready
 	$(BIN)/frostline demo
 
-lint: setup
+lint: .venv/ready
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: lint
+test: lint setup
 	$(BIN)/pytest --quiet --numprocesses auto
 
-torture: setup
+torture: .venv/ready
 	$(BIN)/frostline torture --seeds 1..1000
 
-fuzz: setup
+fuzz: .venv/ready
 	$(BIN)/python -m tests.fuzz
 
 # ONLY="guided gossip" measures just those rows again.
-peers: setup
+peers: .venv/ready
 	$(BIN)/python -m benchmarks.peers $(addprefix --only=,$(ONLY))
 
 independent: setup

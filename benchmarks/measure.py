@@ -14,6 +14,11 @@ from pathlib import Path
 
 import click
 
+from frostline.compiled import prefer_compiled
+
+if __name__ == "__main__":
+    prefer_compiled()  # before the imports that it bears on
+
 from frostline.cli.main import main
 from frostline.cli.running import hours_option, progress_bar, protocol_option
 from frostline.drone.decode import decode

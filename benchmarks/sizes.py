@@ -16,6 +16,11 @@ from pathlib import Path
 
 import click
 
+from frostline.compiled import prefer_compiled
+
+if __name__ == "__main__":
+    prefer_compiled()  # before the imports that it bears on
+
 from frostline.audit.sweep import sweep
 from frostline.cli.check import jobs_option
 from frostline.cli.main import main

@@ -60,7 +60,7 @@ def test_work_whose_worker_dies_is_done_by_another(cluster: Any, tmp_path: Path)
 
 
 def test_a_worker_with_other_code_refuses(cluster: Any, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(sweep_module, "_code_digest", lambda: b"ours")
+    monkeypatch.setattr(sweep_module, "source_digest", lambda: "ours")
     with pytest.raises(UserError, match="has another Frostline"):
         list(sweep(abs, [1], scheduler=cluster.scheduler_address))
 

@@ -9,13 +9,12 @@ import multiprocessing
 import signal
 import sys
 from collections.abc import Callable, Iterator, Sequence
-from functools import cache, partial
-from hashlib import blake2s
-from pathlib import Path
+from functools import partial
 from socket import gethostname
 from typing import TypeVar
 
 from frostline.audit.workers import cores
+from frostline.compiled import source_digest
 from frostline.errors import UserError
 
 _Item = TypeVar("_Item")
@@ -65,7 +64,7 @@ def _on_dask(work: Callable[[_Item], _Result], items: Sequence[_Item], scheduler
     with client:
         if not client.nthreads():
             print(f"frostline: waiting for a worker to join {scheduler}", file=sys.stderr)
-        futures = client.map(partial(_with_same_code, _code_digest(), work), items, pure=False)
+        futures = client.map(partial(_with_same_code, source_digest(), work), items, pure=False)
         try:
             for future in distributed.as_completed(futures, loop=client.loop):
                 yield future.result()
@@ -80,13 +79,7 @@ def _on_dask(work: Callable[[_Item], _Result], items: Sequence[_Item], scheduler
             raise UserError(f"the Dask cluster cannot load the work: {missing}; see docs/sweeps.md") from None
 
 
-def _with_same_code(digest: bytes, work: Callable[[_Item], _Result], item: _Item) -> _Result:
-    if digest != _code_digest():
+def _with_same_code(digest: str, work: Callable[[_Item], _Result], item: _Item) -> _Result:
+    if digest != source_digest():
         raise UserError(f"the Dask worker on {gethostname()} has another Frostline; update it and restart it")
     return work(item)
-
-
-@cache
-def _code_digest() -> bytes:
-    sources = sorted(Path(__file__).parents[1].rglob("*.py"))
-    return blake2s(b"".join(source.read_bytes() for source in sources)).digest()

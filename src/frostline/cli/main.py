@@ -47,11 +47,16 @@ def _load(name: str) -> click.Command:
 
 @click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
 @click.version_option(package_name="frostline")
-def frostline() -> None:
+@click.pass_context
+def frostline(context: click.Context) -> None:
     """A coded vault for sensor readings on a mesh of weak radio motes.
 
     Start with `frostline demo`. Every command's --help has an example.
     """
+    if context.invoked_subcommand == "sim":
+        from frostline.compiled import prefer_compiled
+
+        prefer_compiled()  # here, because reading the command's options already imports the mote
 
 
 def main(command: click.Command = frostline) -> None:

@@ -53,7 +53,7 @@ class Ask(NamedTuple):
     """What time is it? Or, if I am `calling` a round: is one due soon?"""
 
     nonce: int
-    calling: bool
+    calling: int
     now_tick: int
 
 
@@ -62,7 +62,7 @@ class Welcome(NamedTuple):
 
     nonce: int
     now_s: int
-    exact: bool
+    exact: int
     due_in_s: int
     frames: int
 

@@ -72,4 +72,4 @@ class Codec(Generic[Item]):
 
 def _layout(kind: type) -> tuple[int, object]:
     *others, last = kind.__annotations__.values()
-    return (len(others) + 1, None) if last in (int, bool) else (len(others), last)
+    return (len(others) + 1, None) if last is int else (len(others), last)

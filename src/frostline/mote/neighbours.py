@@ -84,7 +84,7 @@ class Neighbours:
             neighbour.sent += gap if gap < _LONGEST_GAP else _LONGEST_GAP
             neighbour.streak = streak = (neighbour.streak + 1) * (gap == 1)
             if _TELLING_STREAKS[0] <= streak <= _TELLING_STREAKS[1] and neighbour.inward**streak < _FLUKE:
-                neighbour.heard = neighbour.sent = streak  # the weather has cleared
+                neighbour.heard = neighbour.sent = float(streak)  # the weather has cleared
             if neighbour.sent > _MEMORY_FRAMES:
                 neighbour.heard *= 0.75
                 neighbour.sent *= 0.75

@@ -112,7 +112,7 @@ class Root:
                 max(seconds_to_fill_trunk(self._parts), _SHORTEST_PERIOD_S / rom.stripes),
             )
             if passed != everything or (census.backlog and self._last.ending == Ending.SPREAD):
-                period_s = 0
+                period_s = 0.0
             elif census.backlog > self._parts.shape.readings or census.batches > plan.batches:
                 period_s = min(period_s, _WARY_PERIOD_S / rom.stripes)
         else:

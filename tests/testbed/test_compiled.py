@@ -1,0 +1,52 @@
+"""The compiled simulator against its plain twin, each in an interpreter of its own."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import frostline
+from frostline.audit.torture.draw import draw
+from frostline.testbed.scenario import write_scenario
+
+_RUN_AND_TELL = """
+import atexit, sys
+from frostline.cli.main import main
+atexit.register(lambda: print(sys.modules["frostline.mote.mote"].__file__))
+main()
+"""
+
+
+def simulate(scenario: Path, out: Path, *options: str, **environment: str) -> str:
+    """Returns the suffix of the file that the mote came from."""
+    command = [sys.executable, "-c", _RUN_AND_TELL, "sim", str(scenario), f"--out={out}", *options]
+    done = subprocess.run(command, env=os.environ | environment, capture_output=True, text=True, check=False)
+    assert done.returncode == 0, done.stderr
+    return Path(done.stdout.splitlines()[-1]).suffix
+
+
+def files_in(run: Path) -> dict[Path, bytes]:
+    return {path.relative_to(run): path.read_bytes() for path in run.rglob("*.*")}
+
+
+@pytest.fixture
+def storm(tmp_path: Path) -> Path:
+    write_scenario(tmp_path / "scenario.toml", draw(4, tmp_path).table)
+    return tmp_path / "scenario.toml"
+
+
+def test_a_storm_gives_the_same_bytes_compiled_and_plain(storm: Path, tmp_path: Path) -> None:
+    if simulate(storm, tmp_path / "compiled") == ".py":
+        pytest.skip("this source has not been compiled; `make setup` does that")
+    assert simulate(storm, tmp_path / "plain", FROSTLINE_PLAIN="1") == ".py"
+    assert files_in(tmp_path / "compiled") == files_in(tmp_path / "plain")
+
+
+def test_after_an_edit_the_source_runs(storm: Path, tmp_path: Path) -> None:
+    edited = shutil.copytree(Path(frostline.__file__).parent, tmp_path / "src" / "frostline")
+    with (edited / "mote" / "timers.py").open("a") as file:
+        file.write("\n")
+    assert simulate(storm, tmp_path / "run", "--hours=0.01", PYTHONPATH=str(edited.parent)) == ".py"
