@@ -1,5 +1,6 @@
 """Each fault, and each lost datagram, on real processes, one step at a time."""
 
+import math
 import os
 import pickle
 import random
@@ -127,6 +128,18 @@ def test_skew_moves_one_clock_for_good_and_rings_its_alarm(rig: Rig) -> None:
     wait_until(lambda: rig.ask(1, "diary") == [b"woke"])
     rig.faults.end(rig.begin("crash", 1))
     assert rig.ask(0, "clocks")[1] < 2e8 < rig.ask(1, "clocks")[0]
+
+
+def test_an_alarm_that_a_skew_rings_is_not_lag(rig: Rig) -> None:
+    """Lag widens the checker's tolerances."""
+    board = rig.board
+    rig.ask(1, "set_alarm", 1e8)
+    board.run_to(board.now_s() + 100, RATE)
+    wait_until(lambda: board.held)
+    rig.begin("skew", 1, skew_s=2e8)
+    wait_until(lambda: board.due_s[1] == math.inf)
+    assert rig.ask(1, "diary") == [b"woke"]
+    assert board.late_s[1] == 0
 
 
 def test_partition_and_loss_stop_frames_until_they_end(rig: Rig) -> None:

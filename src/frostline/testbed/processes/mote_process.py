@@ -80,9 +80,9 @@ class MoteProcess:
     def _take(self, datagram: bytes, client: Address) -> None:
         if client not in self._friends:
             return
-        kind = datagram[:1]
+        # Read for a nudge too: an alarm that a skew has brought forward is due only from now.
+        kind, clock_s = datagram[:1], self._clock_s()
         if kind == wire.AIR:
-            clock_s = self._clock_s()
             for sender, sent_s, frame in wire.frames_in(datagram):
                 if sent_s >= self._booted_s:  # the socket outlives a crash, but a radio's buffer does not
                     self._note_lateness(sent_s, is_frame=True)
