@@ -1,4 +1,4 @@
-"""A sketch of the rounds, thousands of times quicker than the simulator, that says where load cannot be shared.
+"""A sketch of the rounds, far quicker than the simulator, that says where load cannot be shared.
 
 Each round grows the cheapest tree from a random root, as motes do (mote/round/effort.py), and a relay sends
 what the motes beyond it need. No frame is followed. *Strain* is a mote's energy an hour in units of sending
