@@ -1,0 +1,1 @@
+"""What a mote pays as the survey grows (docs/scale.md)."""
