@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo test independent torture fuzz peers lint clean
+.PHONY: setup demo test independent torture fuzz peers scale lint clean
 
 setup: .venv/ready
 	$(BIN)/python -m frostline.compiled
@@ -32,6 +32,9 @@ fuzz: .venv/ready
 # ONLY="guided gossip" measures just those rows again.
 peers: .venv/ready
 	$(BIN)/python -m benchmarks.peers $(addprefix --only=,$(ONLY))
+
+scale: setup
+	$(BIN)/python -m benchmarks.scale
 
 independent: setup
 	$(BIN)/python checks/independent/main.py
