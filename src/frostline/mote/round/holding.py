@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from functools import partial
+from math import sqrt
 
 from frostline.formats.batch import BatchName, pack_batch
 from frostline.formats.frames import Plan, RoundName
@@ -13,6 +14,7 @@ from frostline.mote.spread.relay import Relay
 from frostline.mote.timers import STEP_S, Action, Timers
 
 STALLED_S = 60 * STEP_S
+_CROSSING_S = 2 * STEP_S  # for each mote across the basin: a batch is repaired at every hop, unlike a plan
 _FLASH_TRIES = 10  # a pledge takes many operations, so a flaky chip would otherwise never be counted
 
 
@@ -41,6 +43,7 @@ class Holding:
         self._room = parts.store.room_bytes() // parts.shape.footprint if seating.is_seated else 0
         for number in seating.own_batches:
             timers.after((number + 1) * plan.slot_steps * STEP_S, partial(self._launch, number))
+        crossing_s = max(crossing_s, _CROSSING_S * sqrt(parts.rom.deployed))
         wait_s = plan.batches * plan.slot_steps * STEP_S + max(STALLED_S, crossing_s)
         self.ends_s = timers.now_s + wait_s
         timers.after(0 if self.relay.done == every_batch(plan) else wait_s, finished)

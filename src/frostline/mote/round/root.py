@@ -114,7 +114,7 @@ class Root:
             if passed != everything or (census.backlog and self._last.ending == Ending.SPREAD):
                 period_s = 0.0
             elif census.backlog > self._parts.shape.readings or census.batches > plan.batches:
-                period_s = min(period_s, _WARY_PERIOD_S / rom.stripes)
+                period_s = max(min(period_s, _WARY_PERIOD_S / rom.stripes), self._back_off_s())
         else:
             # The trouble may be brief, so the first rounds that cannot seal come soon after one another.
             before_s = self._last.due_ticks * TICK_S if self._last.ending == Ending.SPREAD else 0
@@ -128,6 +128,12 @@ class Root:
         share = self._backlog_share(period_s) if plan.serial and passed == everything else 0
         successor = 1 + rng.randrange(plan.motes)
         return Verdict(ending, passed, int(period_s // TICK_S), successor, share, *self._prices, ())
+
+    def _back_off_s(self) -> float:
+        """With stripes, rounds come so close that their trees alone would use up a spent neck's frames."""
+        usual = self._parts.rom.stripe_readings_per_hour / self._parts.shape.readings
+        is_starved = 2 * self._census.can_carry < min(self._census.batches, usual)
+        return min(2 * self._last.due_ticks * TICK_S, _SHORTEST_PERIOD_S) if is_starved else 0
 
     def _longest_period_s(self, counts: list[int]) -> float:
         """For one stripe. Trouble seldom comes alone: after any, rounds come closer, so that two may fail."""
