@@ -36,7 +36,7 @@ Relays still solve and send fresh random mixes, which is what lets a listener sa
 
 The price: the outer code has only 256 rows. With more than about 420 of 3,000 motes silent, shares get too small, and the round falls
 back to `whole`. Six hours with 600 silent kept sealing at 131 codewords a mote-hour, five times the usual. A survey of more than about
-5,600 motes at k = 800 is always in that state.
+5,600 motes at k = 800 was always in that state, until it got a larger field ([scale.md](scale.md)).
 
 ## Smaller steps
 Each is a 50-hour run of the calm season; runs of the same code differ by about 1 mJ.

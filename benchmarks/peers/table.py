@@ -33,11 +33,11 @@ def tables(rows: Mapping[str, Row], season: Season, floor: float) -> str:
     return f"{_markdown(_FIGURES, '--:', figures)}\n\n{_markdown(_TERMS, '---', terms)}"
 
 
-def rewrite(page: Path, text: str) -> None:
-    before, start, rest = page.read_text().partition(START)
+def rewrite(page: Path, text: str, marker: str = START) -> None:
+    before, start, rest = page.read_text().partition(marker)
     _, end, after = rest.partition(END)
     if not end:
-        raise UserError(f"{page} has lost its markers; put back {START} and {END}")
+        raise UserError(f"{page} has lost its markers; put back {marker} and {END}")
     page.write_text(f"{before}{start}\n\n{text}\n\n{end}{after}")
 
 

@@ -20,6 +20,7 @@ from frostline.cli.main import main
 _ROOT = Path(__file__).parents[2]
 _CACHE = _ROOT / "runs" / "scale"
 _PAGE = _ROOT / "docs" / "scale.md"
+_MARKER = "<!-- table: `make scale` rewrites from here -->"
 _GROWTHS = {
     "k = 800": [Size(motes, 800, 6) for motes in (3_000, 10_000, 30_000)],
     "k in proportion": [Size(motes, round(motes * 4 / 15), 4) for motes in (3_000, 10_000, 20_000, 30_000)],
@@ -41,7 +42,7 @@ def scale(jobs: int | None) -> None:
         _path(size).write_text(json.dumps(row._asdict(), indent=1))
         click.echo(f"{size.motes:,} motes, k = {size.k:,}: {row.cpu_s:,.0f} s", err=True)
     rows = {size: Row(**json.loads(_path(size).read_text())) for size in sizes}
-    rewrite(_PAGE, text := _table(rows))
+    rewrite(_PAGE, text := _table(rows), _MARKER)
     draw_chart(_GROWTHS, rows, _PAGE.with_suffix(".png"))
     click.echo(text)
 

@@ -50,7 +50,9 @@ def draw_chart(growths: Mapping[str, Sequence[Size]], rows: Mapping[Size, Row], 
             if cost == "frames":
                 pane.plot(motes, bound, "-.", color="seagreen", label="least for a rim mote, by any protocol")
             _dress(pane, f"{growth}: {title}", motes)
-    figure.legend(*lines[0][1].get_legend_handles_labels(), loc="outside lower center", ncols=6, frameon=False)
+    figure.legend(
+        *lines[0][1].get_legend_handles_labels(), loc="outside lower center", ncols=6, frameon=False
+    )
     figure.savefig(path, dpi=100, metadata={"Software": None})
 
 

@@ -67,7 +67,8 @@ def run_trial(size: Size, out: Path) -> Row:
         frames=_spread(_hourly_means(out, "tx_frames")),
         energy_mj=_spread(_hourly_means(out, "energy_mj")),
         peak_frames=figures_of(out).peak_frames,
-        in_time_percent=100 * fmean(sealed <= at + _IN_TIME_S for at, sealed in times_s if at + _IN_TIME_S <= end_s),
+        in_time_percent=100
+        * fmean(sealed <= at + _IN_TIME_S for at, sealed in times_s if at + _IN_TIME_S <= end_s),
         sealed_per_hour=sum(sealed > end_s - _STEADY_HOURS * HOUR_S for sealed in sealed_s) / _STEADY_HOURS,
         cpu_s=time.process_time() - began_s,
     )
