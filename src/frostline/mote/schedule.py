@@ -176,10 +176,11 @@ class Schedule:
         """A round can seal and yet leave a branch out, whose readings would be late if they just waited.
 
         So their sources call a round themselves. A few readings are not worth one, and a branch's are: each
-        has one chance, such that about a fiftieth of an hour's readings bring a call.
+        has one chance, such that about a fiftieth of an hour's readings bring a call. With stripes a round is
+        never far off, and a reading this old is waiting for frames, which a call would only use up.
         """
         parts = self._parts
-        if self._is_busy:
+        if self._is_busy or parts.rom.stripes > 1:
             return
         overdue = parts.source.newly_overdue(_OVERDUE_S)
         can_seal = self._last is None or self._last.ending != Ending.SPREAD
