@@ -28,12 +28,7 @@ _PAGE = _ROOT / "docs" / "scale.md"
 _MARKER = "<!-- table: `make scale` rewrites from here -->"
 _GROWTHS = {
     "k = 800": [Size(motes, 800, 6) for motes in (3_000, 10_000, 30_000)],
-    "k in proportion": [
-        Size(3_000, 800, 4),
-        Size(10_000, 2_667, 4),
-        Size(20_000, 5_333, 4),
-        Size(30_000, 8_000, 3),
-    ],
+    "k in proportion": [Size(motes, round(motes * 4 / 15), 4) for motes in (3_000, 10_000, 20_000, 30_000)],
 }
 _HEADINGS = (
     *("motes", "k", "stripes", "hours", "flash, KiB", "frames", "√n bound", "energy, mJ"),
