@@ -220,22 +220,22 @@ class WantPieces(NamedTuple):
 
 
 class Plan(NamedTuple):
-    """The round's terms. `seats` holds (token, position, first batch) triples, relative to my own.
+    """The round's terms. `children` holds (token, position, first batch) triples, relative to my own.
 
     `serial` is 0 if too few attend to seal. `share` is the way of spreading's own parameter. Batches set
-    out `slot_steps` apart, so that few are in any mote's RAM at once. `motes` leaves out bystanders, and a
-    bystander's position is that of the next mote that has one.
+    out `slot_steps` apart, so that few are in any mote's RAM at once. `seats` is how many positions there
+    are. A bystander has none, and is given that of the next mote that has.
     """
 
     serial: int
-    motes: int
+    seats: int
     batches: int
     share: int
     slot_steps: int
     reach_hours: int
     position: int
     first_batch: int
-    seats: tuple[int, ...]
+    children: tuple[int, ...]
 
 
 class Coded(NamedTuple):

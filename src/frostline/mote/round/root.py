@@ -103,7 +103,7 @@ class Root:
         everything = (1 << plan.batches) - 1
         rest_s = _REST_S + took_s / 6
         if plan.serial:
-            blind = self._spread.most_blind(plan.motes, self._parts.shape, plan.share)
+            blind = self._spread.most_blind(plan.seats, self._parts.shape, plan.share)
             needed = backed_needed(rom.stripe_motes, self._roster_size, rom.quorum, blind)
             ending, passed = Ending.SEALED, sum((count >= needed) << n for n, count in enumerate(counts))
             period_s = min(
@@ -126,7 +126,7 @@ class Root:
             )
         period_s = max(period_s, took_s + rest_s)
         share = self._backlog_share(period_s) if plan.serial and passed == everything else 0
-        successor = 1 + rng.randrange(plan.motes)
+        successor = 1 + rng.randrange(plan.seats)
         return Verdict(ending, passed, int(period_s // TICK_S), successor, share, *self._prices, ())
 
     def _back_off_s(self) -> float:

@@ -157,7 +157,7 @@ class Round:
     def hear_status(self, sender: int, status: Status) -> None:
         self.tree.answered(sender)
         if self._holding and self.seating:
-            if sender in self.seating.seats and status == Status(0, ()):
+            if sender in self.seating.children and status == Status(0, ()):
                 self._downwards.tell([sender])  # it may never have heard the plan
             self._holding.relay.hear_status(sender, status)
 
@@ -267,7 +267,7 @@ class Round:
         self.ends_s = self._holding.ends_s * self.timers.stretch
         for mote in tree.children.keys() - tree.heard_s.keys():
             self._holding.relay.release(mote)
-        if seated := list(seating.seats):
+        if seated := list(seating.children):
             self._downwards.start(seating.plan_for, seated, list(filter(seating.passes_on, seated)))
 
     def hear_coded(self, sender: int, coded: frames.Coded) -> None:

@@ -13,7 +13,7 @@ class Seating:
 
     def __init__(self, plan: Plan, tree: Tree, own_batches: int, is_seated: bool, stripes: int) -> None:
         self.sides: dict[int, Side] = {}
-        self.seats: dict[int, tuple[int, int, int]] = {}  # by child, as a Plan lists them
+        self.children: dict[int, tuple[int, int, int]] = {}  # by child, as a Plan lists them
         self.plan, self._tree = plan, tree
         self.own_batches = self._numbers(0, own_batches)
         self.is_seated, self._takes_turn = is_seated, False
@@ -22,13 +22,13 @@ class Seating:
             if census := child.census:
                 below = self._numbers(batches, census.batches)
                 self.sides[mote] = Side(plan.position + seats, census.seats, census.motes, _bitmap(below))
-                self.seats[mote] = child.token, seats, min(batches, MOST_BATCHES)
+                self.children[mote] = child.token, seats, min(batches, MOST_BATCHES)
                 seats += census.seats
                 batches += census.batches
         if tree.parent is not None:
             above = ~_bitmap(self._numbers(0, batches))
-            rest = plan.motes - seats  # the plan does not tell the bystanders above, so they are a guess
-            self.sides[tree.parent] = Side((plan.position + seats) % plan.motes, rest, rest * stripes, above)
+            rest = plan.seats - seats  # the plan does not tell the bystanders above, so they are a guess
+            self.sides[tree.parent] = Side((plan.position + seats) % plan.seats, rest, rest * stripes, above)
 
     def _numbers(self, offset: int, count: int) -> range:
         first = self.plan.first_batch + offset
@@ -36,7 +36,7 @@ class Seating:
 
     def plan_for(self, children: list[int]) -> Plan:
         return self.plan._replace(
-            seats=tuple(value for mote in children for value in self.seats.get(mote, ()))
+            children=tuple(value for mote in children for value in self.children.get(mote, ()))
         )
 
     def is_next_root(self, verdict: Verdict) -> bool:
@@ -48,11 +48,11 @@ class Seating:
         Nor on a root that is short of frames: that one leaves its turn to its least burdened child.
         """
         is_sound = neighbours.is_usable if is_weary else neighbours.is_good
-        for child in self.seats:
+        for child in self.children:
             side = self.sides[child]
             if 0 < verdict.next_position - side.position <= side.seats and not is_sound(child):
                 self._takes_turn, verdict = True, verdict._replace(next_position=0)
-        sound = (self.sides[child] for child in self.seats if is_sound(child) and self.passes_on(child))
+        sound = (self.sides[child] for child in self.children if is_sound(child) and self.passes_on(child))
         heirs = [side for side in sound if side.seats]
         if is_weary and heirs and self.is_next_root(verdict):
             self._takes_turn = False
@@ -76,12 +76,12 @@ class Seating:
 
 def seat_in(plan: Plan, census: Census, deployed: int) -> Plan | None:
     """The parent's plan as it applies to the mote that sent this census, if it lists that mote."""
-    for token, offset, batch_offset in in_groups(plan.seats, 3):
+    for token, offset, batch_offset in in_groups(plan.children, 3):
         position = plan.position + offset
-        fits = max(position + census.seats, 1) <= plan.motes <= 2 * deployed
+        fits = max(position + census.seats, 1) <= plan.seats <= 2 * deployed
         if token == census.token and fits and plan.batches <= MOST_BATCHES and plan.reach_hours < 256:
             first_batch = min(plan.first_batch + batch_offset, MOST_BATCHES)
-            return plan._replace(position=position, first_batch=first_batch, seats=())
+            return plan._replace(position=position, first_batch=first_batch, children=())
     return None
 
 

@@ -83,8 +83,8 @@ def is_doomed(parts: Parts, spread: type[Relay], plan: Plan, tree: Tree, roster_
     )
     if not lost or not plan.serial or not plan.batches:
         return False
-    blind = spread.most_blind(plan.motes, parts.shape, plan.share)
-    return plan.motes - lost < backed_needed(parts.rom.stripe_motes, roster_size, parts.rom.quorum, blind)
+    blind = spread.most_blind(plan.seats, parts.shape, plan.share)
+    return plan.seats - lost < backed_needed(parts.rom.stripe_motes, roster_size, parts.rom.quorum, blind)
 
 
 def count_backed(batches: int, stored: int, pledges: Iterable[Pledge]) -> list[int]:

@@ -58,21 +58,21 @@ class Guided(Relay):
 
     def _prepare(self) -> None:
         plan, rows = self._plan, ROWS**self._degree
-        self._rows_in_use = min(-(-plan.motes // plan.share), rows) if plan.share else rows
+        self._rows_in_use = min(-(-plan.seats // plan.share), rows) if plan.share else rows
         self._code = self._rows_in_use, self._width, self._degree
         self._runs = {peer: self._run_of(side.position, side.seats) for peer, side in self._sides.items()}
         # What a batch's feeder must give is what everyone but the feeder's side needs.
         self._needs = {
-            peer: self._run_of((side.position + side.seats) % plan.motes, plan.motes - side.seats)
+            peer: self._run_of((side.position + side.seats) % plan.seats, plan.seats - side.seats)
             for peer, side in self._sides.items()
         }
         self._seed = self._parts.rng.randrange(256)
 
-    def _run_of(self, position: int, motes: int) -> Run:
-        share, everyone = self._plan.share, self._plan.motes
+    def _run_of(self, position: int, seats: int) -> Run:
+        share, everyone = self._plan.share, self._plan.seats
         if share == FULL_RANK or everyone > share * self._rows_in_use:
             return WHOLE
-        laps, last = divmod(position + max(motes, 1) - 1, everyone)
+        laps, last = divmod(position + max(seats, 1) - 1, everyone)
         rows = min(laps * self._rows_in_use + last // share - position // share + 1, self._rows_in_use)
         return WHOLE if rows >= self._width else Run(position // share, rows)
 

@@ -125,7 +125,7 @@ class Relay(ABC):
         self._is_leaf = len(sides) == 1 and tree.parent is not None
         # A bystander has no need of its own, so it takes only what it has to pass on.
         self._paid_up = {peer for peer, side in sides.items() if not side.seats}
-        unneeded = sum(side.batches for side in sides.values() if side.seats == plan.motes)
+        unneeded = sum(side.batches for side in sides.values() if side.seats == plan.seats)
         self.done: int = unneeded & (1 << plan.batches) - 1
         self._prepare()
 
