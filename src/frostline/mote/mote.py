@@ -7,23 +7,21 @@ from typing import Any
 
 from frostline.errors import Malformed
 from frostline.formats import frames
-from frostline.formats.answer import Answer, BatchState, Held, Own, pack_answer
 from frostline.formats.frames import CODED, open_frame
-from frostline.formats.records import Fate
-from frostline.formats.requests import Briefing, parse_request
 from frostline.formats.survey import HOUR_S, Rom
 from frostline.formats.visit import is_visit_frame
-from frostline.mote.clock import HEARTBEAT_S, LAST_S, Clock
+from frostline.mote.clock import HEARTBEAT_S, Clock
 from frostline.mote.greeting import Greeting
 from frostline.mote.neighbours import Neighbours
 from frostline.mote.parts import Parts
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.mote.pulling import Pulling
 from frostline.mote.radio import AIR_BYTES, Radio
 from frostline.mote.refill import Refill
 from frostline.mote.round.round import Round
 from frostline.mote.schedule import Schedule
-from frostline.mote.serving import VISIT_S, MoteStock, Serving
+from frostline.mote.serving import MoteStock, Serving
 from frostline.mote.source import Source
 from frostline.mote.standing import Standing
 from frostline.mote.store import Store
@@ -102,7 +100,7 @@ class Mote:
         }
         self._stock = MoteStock(parts, greeting)
         self._serving = Serving(rom.own_key, self._stock, rng)
-        self._challenge, self._pulled_s = b"", 0.0
+        self._pulling = Pulling(parts, self._stock, self._note_damage)
         self._chores_done = rng.randrange(_CHORES_PER_SCRUB)
         if store.damaged:
             store.lost.append(clock.moment())  # who knows what
@@ -153,12 +151,7 @@ class Mote:
     def serve(self, request: bytes, clock_s: float) -> bytes | None:
         self._look_at_clock(clock_s)
         try:
-            if is_visit_frame(request):
-                return self._serving.serve(request)
-            asked = parse_request(self.parts.rom.own_key, request)
-            if isinstance(asked, Briefing):
-                return self._take_briefing(asked)
-            return pack_answer(self.parts.rom.own_key, asked.nonce, self._answer())
+            return (self._serving if is_visit_frame(request) else self._pulling).serve(request)
         except (Malformed, OSError):
             return None
         finally:
@@ -225,43 +218,3 @@ class Mote:
     def _round_ended(self, ended: Round) -> None:
         if ended.missed_something:
             self._refill.start(_AFTER_ROUND_S)
-
-    # The drone
-
-    def _answer(self) -> Answer:
-        parts = self.parts
-        store = parts.store
-        store.forget_expired()
-        codewords = [
-            Held(name, parts.shape.coefficient_bytes, plain, _state_of(shelf.sealed, name.number))
-            for name, shelf, row in store.codewords()
-            for plain in parts.shape.plain_rows(row)
-        ]
-        readings = [
-            Own(raw, reading.fate == Fate.SEALED)
-            for reading in store.readings.values()
-            if reading.fate != Fate.EXPIRED and (raw := store.raw_of(reading))
-        ]
-        self._note_damage()
-        self._challenge, self._pulled_s = parts.rng.randbytes(8), parts.clock.stamp_s
-        standing = parts.standing
-        return Answer(
-            parts.rom.mote, standing.is_current, standing.roster.version, self._challenge, codewords, readings
-        )
-
-    def _take_briefing(self, briefing: Briefing) -> bytes | None:
-        parts = self.parts
-        if briefing.challenge != self._challenge or not 0 <= briefing.now_s <= LAST_S:
-            return None
-        self._challenge = b""  # so that a replay cannot turn the clock back
-        if abs(parts.clock.stamp_s - self._pulled_s) < VISIT_S:
-            self._stock.take_time(briefing.now_s)
-        if briefing.roster.version > parts.standing.roster.version:
-            parts.standing.adopt(briefing.roster)
-        return b"ok"
-
-
-def _state_of(sealed: int | None, number: int) -> BatchState:
-    if sealed is None:
-        return BatchState.OPEN
-    return BatchState.SEALED if sealed >> number & 1 else BatchState.UNSEALED
