@@ -8,7 +8,8 @@ from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FLASH_BYTES
 from frostline.mote.clock import NEVER
-from frostline.mote.store import Store, codeword_footprint
+from frostline.mote.inventory import codeword_footprint
+from frostline.mote.store import Store
 from tests.mote.camp import MOTES, Desk
 
 ROW_BYTES = 140

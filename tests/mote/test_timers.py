@@ -47,6 +47,6 @@ def test_a_state_too_old_for_timers_counts_as_damage() -> None:
     list(log.replay())
     log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0)))
     log.sync()
-    store = Store(flash)
+    store = Store(flash, 0.0)
     assert store.state is None
     assert store.damaged

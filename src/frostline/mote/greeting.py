@@ -19,18 +19,18 @@ from frostline.mote.timers import STEP_S, Nag, Patience
 
 _FIRST_HELLOS = 10  # enough to tell a good link from a grey one
 _HELLOS_FOR_NEWCOMER = 5
+_HELLOS_WITH_LINKS = 3  # the last of a series, when links are best known
 _HELLO_GAP_S = 30
 _ASKS = 3
 _FRESH_S = 60  # an answer later than this may be a replay
 _MOST_WELCOMES = 8
+_MOST_INHERITED_FRAMES = FRAMES_PER_HOUR - 300  # no neighbour's word may silence a mote
 _ROSTER_TRIES = Patience(12)
 
 
 class Greeting:
-    schedule: Schedule  # set by the mote: each needs the other
-
-    def __init__(self, parts: Parts) -> None:
-        self._parts = parts
+    def __init__(self, parts: Parts, schedule: Schedule) -> None:
+        self._parts, self._schedule = parts, schedule
         self._hellos_left = self._flags = self._nonce = 0
         self._asked_s = -2.0 * _FRESH_S
         self._booted_s = parts.clock.lived_s
@@ -38,6 +38,9 @@ class Greeting:
         self._wanted_version = 0
         self._asking, self._wanting = Nag(parts.timers), Nag(parts.timers)
         self._new_hellos = _FIRST_HELLOS // 2
+        self._calling = False  # whether the last Ask was about a round
+
+    def introduce(self) -> None:
         self.say_hello(_FIRST_HELLOS)
 
     def say_hello(self, times: int = 1, flags: int = 0) -> None:
@@ -52,7 +55,7 @@ class Greeting:
         if self._new_hellos:
             self._new_hellos -= 1
             flags |= HELLO_NEW
-        elif self._hellos_left <= 3:
+        elif self._hellos_left <= _HELLOS_WITH_LINKS:
             parts.neighbours.take_stock()
             links, is_all = parts.neighbours.links_to_tell()
             flags |= HELLO_ALL * is_all
@@ -67,7 +70,7 @@ class Greeting:
         parts = self._parts
         parts.neighbours.hear_hello(sender, hello)
         if hello.flags & HELLO_NEW:
-            self.schedule.expect(sender)
+            self._schedule.expect(sender)
             self.say_hello(_HELLOS_FOR_NEWCOMER)
         if (
             parts.clock.lived_s < 2 * AGREEMENT_S
@@ -95,14 +98,14 @@ class Greeting:
         self._parts.radio.send(Ask(self._nonce, self._calling, self._parts.clock.now_tick))
 
     def hear_ask(self, sender: int, ask: Ask) -> None:
-        self.schedule.expect(sender)
+        self._schedule.expect(sender)
         self._parts.clock.at_least(ask.now_tick * TICK_S)
         if len(self._welcomes) < _MOST_WELCOMES:
             self._welcomes[sender] = ask
             self._parts.timers.within(self._parts.rng.uniform(0, STEP_S / 2), self._welcome)
 
     def _welcome(self) -> None:
-        parts, due_in_s = self._parts, self.schedule.due_in_s()
+        parts, due_in_s = self._parts, self._schedule.due_in_s()
         clock = parts.clock
         for mote, ask in self._welcomes.items():
             if due_in_s if ask.calling else clock.exact or clock.now_tick > ask.now_tick + 1:
@@ -123,8 +126,8 @@ class Greeting:
         if clock.exact or self._calling:
             self._asking.stop()
         if clock.lived_s - self._booted_s < _FRESH_S:
-            parts.radio.inherit(min(welcome.frames, FRAMES_PER_HOUR - 300))
-        self.schedule.hear_due(welcome.due_in_s)
+            parts.radio.inherit(min(welcome.frames, _MOST_INHERITED_FRAMES))
+        self._schedule.hear_due(welcome.due_in_s)
 
     # The roster
 

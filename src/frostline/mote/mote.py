@@ -10,7 +10,7 @@ from frostline.formats import frames
 from frostline.formats.frames import CODED, open_frame
 from frostline.formats.survey import HOUR_S, Rom
 from frostline.formats.visit import is_visit_frame
-from frostline.mote.clock import HEARTBEAT_S, Clock
+from frostline.mote.clock import HEARTBEAT_S
 from frostline.mote.greeting import Greeting
 from frostline.mote.neighbours import Neighbours
 from frostline.mote.parts import Parts
@@ -30,8 +30,8 @@ from frostline.mote.timers import Timers
 
 _CHORES_S = 20 * 60
 _CHORES_PER_SCRUB = 5
-_SETTLE_S = 6 * 60  # after a boot, while links are measured
-_AFTER_ROUND_S = 25 * 60  # one refill then serves a run of failed rounds
+_REFILL_AFTER_S = 6 * 60  # so that links are measured first
+_REFILL_AFTER_ROUND_S = 25 * 60  # one refill then serves a run of failed rounds
 _LOAD_KEPT = 0.985  # from hour to hour, so that load is a matter of the last three days
 
 _ROUND_EARS: dict[type, Callable[[Round, int, Any], None]] = {
@@ -57,14 +57,12 @@ class Mote:
         self, rom: Rom, flash: Flash, rng: Random, clock_s: float, protocol: str = DEFAULT_PROTOCOL
     ) -> None:
         spread = PROTOCOLS[protocol]
-        store = Store(flash)
-        state, deployed_now = store.state, store.blank and clock_s == 0
-        clock = store.clock = Clock(clock_s, *(state[:2] if state else (0, 0)), exact=deployed_now)
-        store.fit_shelves()
+        store = Store(flash, clock_s)
+        clock, deployed_now = store.clock, store.clock.exact
         shape = spread.shape(rom)
         radio = Radio(rom, clock, shape.trunk_frames(rom.stripe_readings_per_hour))
         if not deployed_now:
-            radio.inherit(state.frames if state else 0)
+            radio.inherit(store.state.frames if store.state else 0)
         source = Source(rom, clock, store, rng, shape.window_bytes(rom.stripe_readings_per_hour))
         standing = Standing(rom, clock, store, radio)
         self.parts = parts = Parts(
@@ -81,11 +79,9 @@ class Mote:
             source,
         )
         self.outbox, self.notices = radio.outbox, source.notices
-        self._greeting = greeting = Greeting(parts)
+        self.schedule = Schedule(parts, spread, self._ask_if_round_is_due, self._round_ended)
+        self._greeting = greeting = Greeting(parts, self.schedule)
         self._refill = refill = Refill(parts, lambda: greeting.say_hello(2, frames.HELLO_REFILLED))
-        self.schedule = greeting.schedule = Schedule(
-            parts, spread, lambda: greeting.ask(calling=True), self._round_ended
-        )
         self._ears: dict[type, Callable[[int, Any], None]] = {
             frames.Hello: self._hear_hello,
             frames.Ask: greeting.hear_ask,
@@ -101,14 +97,19 @@ class Mote:
         self._stock = MoteStock(parts, greeting)
         self._serving = Serving(rom.own_key, self._stock, rng)
         self._pulling = Pulling(parts, self._stock, self._note_damage)
+        greeting.introduce()
+        self.schedule.await_first_round()
         self._chores_done = rng.randrange(_CHORES_PER_SCRUB)
-        if store.damaged:
-            store.lost.append(clock.moment())  # who knows what
+        self._boot(deployed_now)
+
+    def _boot(self, deployed_now: bool) -> None:
+        parts = self.parts
+        if parts.store.damaged:
+            parts.store.lost.append(parts.clock.moment())  # who knows what
         if not deployed_now:
-            greeting.ask()
-            refill.start(_SETTLE_S)
+            self._catch_up()
         parts.timers.after(0, self._heartbeat)
-        parts.timers.after(rng.uniform(0.5, 1) * _CHORES_S, self._chores)
+        parts.timers.after(parts.rng.uniform(0.5, 1) * _CHORES_S, self._chores)
         self._settle()
 
     def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
@@ -131,7 +132,7 @@ class Mote:
                 else:
                     self._ears[type(message)](sender, message)
             except OSError:
-                pass
+                pass  # a failing flash loses this frame, and no more
             self._settle()
 
     def wake(self, clock_s: float) -> None:
@@ -158,6 +159,7 @@ class Mote:
             self._settle()
 
     def _settle(self) -> None:
+        """After every input: see to what it left undone, and tell the host when to wake the mote."""
         parts = self.parts
         if self.outbox and parts.radio.should_save():
             parts.timers.within(0, parts.standing.save)
@@ -168,7 +170,7 @@ class Mote:
     def _note_damage(self) -> None:
         store = self.parts.store
         while lost := list(store.lost):  # saving the doubt may come upon more damage
-            self._refill.start(_SETTLE_S)
+            self._refill.start(_REFILL_AFTER_S)
             with suppress(OSError):
                 self.parts.standing.note_damage(lost)
             del store.lost[: len(lost)]
@@ -179,8 +181,11 @@ class Mote:
 
     def _slept(self) -> None:
         self.schedule.slept()
+        self._catch_up()
+
+    def _catch_up(self) -> None:
         self._greeting.ask()
-        self._refill.start(_SETTLE_S)
+        self._refill.start(_REFILL_AFTER_S)
 
     def _heartbeat(self) -> None:
         self.parts.timers.after(HEARTBEAT_S, self._heartbeat)
@@ -215,6 +220,9 @@ class Mote:
         self._greeting.hear_of_roster(sender, invite.roster_version)
         self.schedule.hear_invite(sender, invite)
 
+    def _ask_if_round_is_due(self) -> None:
+        self._greeting.ask(calling=True)
+
     def _round_ended(self, ended: Round) -> None:
         if ended.missed_something:
-            self._refill.start(_AFTER_ROUND_S)
+            self._refill.start(_REFILL_AFTER_ROUND_S)

@@ -8,11 +8,12 @@ from frostline.coding.basis import Basis, whole
 from frostline.formats.batch import batch_capacity
 from frostline.formats.survey import HOUR_S, Rom
 from frostline.mote.clock import Clock
+from frostline.mote.inventory import codeword_footprint
 from frostline.mote.neighbours import Neighbours
 from frostline.mote.radio import Radio
 from frostline.mote.source import Source
 from frostline.mote.standing import Standing
-from frostline.mote.store import KEEP_S, Store, codeword_footprint
+from frostline.mote.store import KEEP_S, Store
 from frostline.mote.tempo import Tempo
 from frostline.mote.timers import Timers
 

@@ -25,8 +25,10 @@ _RETRY_S = 2 * 60
 _ORPHAN_S = 5 * 60  # beyond the likely end of the round that was lost
 _ASKING_S = 12 * STEP_S
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
-_WORTH_A_ROUND = 0.02
+_WORTH_A_ROUND = 0.02  # of an hour's readings
+_NONCE_BITS = 32
 _MOST_EXPECTED = 16
+_MOST_LEFT = 8  # rounds remembered, so as not to join one twice
 
 
 class Schedule:
@@ -43,6 +45,8 @@ class Schedule:
         self._left: list[RoundName] = []
         self._due_s: float | None = None  # in lived time, if anyone has said
         self._insist = False
+
+    def await_first_round(self) -> None:
         self._contest_after(_FIRST_ROUND_S)
 
     @property
@@ -83,7 +87,7 @@ class Schedule:
         if running := self.running:
             running.tree.doubt_parent()
         else:
-            self._contest_after(_FIRST_ROUND_S)
+            self.await_first_round()
 
     def hear_invite(self, sender: int, invite: Invite) -> None:
         if self._shuns(sender):
@@ -127,7 +131,7 @@ class Schedule:
         if self.round:
             self.round.timers.clear()
             self._remember_tree(self.round)
-            self._left = [*self._left[-7:], self.round.name]
+            self._left = [*self._left, self.round.name][-_MOST_LEFT:]
         for action in self._ask_first, self._call, self._take_turn:
             parts.timers.cancel(action)
         self._insist, self._declined = False, None
@@ -169,7 +173,7 @@ class Schedule:
         if verdict.ending != Ending.ORPHANED:
             self._last = verdict
         if verdict.ending == Ending.SPREAD:
-            parts.source.stalled_s = lived_s
+            parts.source.note_stall()
         self._tell_ended(ended)
 
     def mind_deadlines(self) -> None:
@@ -209,10 +213,7 @@ class Schedule:
         parts = self._parts
         stripes = parts.rom.stripes
         stripe = (self.round.stripe + 1) % stripes if self.round else parts.rom.stripe  # they take turns
-        invite = Invite(
-            parts.clock.now_tick,
-            parts.rng.getrandbits(32) % ((1 << 32) // stripes) * stripes + stripe,
-            parts.standing.roster.version,
-            parts.tempo.eighths,
-        )
+        draw = parts.rng.getrandbits(_NONCE_BITS) % ((1 << _NONCE_BITS) // stripes)
+        nonce = draw * stripes + stripe  # so that the round's name tells its stripe
+        invite = Invite(parts.clock.now_tick, nonce, parts.standing.roster.version, parts.tempo.eighths)
         self._enter(invite).joining.lead()

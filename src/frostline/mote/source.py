@@ -6,8 +6,9 @@ from frostline.formats.reading import reading_id, sign_reading
 from frostline.formats.records import Fate, FateRecord, ReadingRecord
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, WINDOW_S, Rom
 from frostline.mote.clock import AGREEMENT_S, Clock
+from frostline.mote.inventory import MOST_READINGS, OwnReading
 from frostline.mote.ports import Notice, Refused
-from frostline.mote.store import CAPACITY_BYTES, MOST_READINGS, READING_FOOTPRINT, OwnReading, Store
+from frostline.mote.store import CAPACITY_BYTES, READING_FOOTPRINT, Store
 
 _SALTS = 1 << 12
 _KEYS_PER_RECORD = 24
@@ -22,7 +23,7 @@ class Source:
         self.notices: list[Notice] = []
         self._rom, self._clock, self._store, self._rng = rom, clock, store, rng
         self._asked_s = clock.lived_s
-        self.stalled_s = clock.lived_s  # when a round was last too small to seal
+        self._stalled_s = clock.lived_s
         # A counter alone would come back from the past with a rollback.
         self._salt = rng.randrange(_SALTS)
         # Its own readings must leave room for a window of everybody's codewords.
@@ -51,7 +52,7 @@ class Source:
         once it is old, only as the round has room, so that a backlog does not delay new readings.
         """
         chosen, backlog = [], 0
-        urgent_s = min(max(self._clock.lived_s - self.stalled_s, _URGENT_S[0]), _URGENT_S[1])
+        urgent_s = min(max(self._clock.lived_s - self._stalled_s, _URGENT_S[0]), _URGENT_S[1])
         for reading in self._store.pending.values():
             if reading.tried and not (can_seal and self._clock.age_s(reading.born) < urgent_s):
                 backlog += 1
@@ -60,6 +61,10 @@ class Source:
             if self._store.raw_of(reading):
                 chosen.append(reading)
         return chosen, backlog
+
+    def note_stall(self) -> None:
+        """A round was too small to seal."""
+        self._stalled_s = self._clock.lived_s
 
     def newly_overdue(self, after_s: float) -> int:
         """How many pending readings have reached that age since last asked, and could still be in time."""

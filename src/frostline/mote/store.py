@@ -7,93 +7,56 @@ while there is room to spare. Nothing is erased for its age alone, so even a wro
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field
-from hashlib import blake2s
 from zlib import crc32
 
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
-from frostline.formats.frames import MOST_BATCHES, RosterPart, RoundName
+from frostline.formats.frames import RosterPart, RoundName
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.records import (
-    KEY_BYTES,
     RECORDS,
     CodewordRecord,
     Fate,
-    FateRecord,
     OutcomeRecord,
     ReadingRecord,
     Record,
     StateRecord,
 )
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
-from frostline.mote.clock import EPOCHS_S, GAP_S, LAST_S, Clock
+from frostline.mote.clock import EPOCHS_S, GAP_S, Clock
+from frostline.mote.inventory import Inventory, OwnReading, Shelf
 from frostline.mote.log import BLOCK_ROOM_BYTES, Log, LogFull, footprint
 from frostline.mote.ports import Flash
 
 KEEP_S = EPOCHS_S + 2 * GAP_S
 _BLOCKS = FLASH_BYTES // BLOCK_BYTES
 _SPARE_BLOCKS = 3  # where the oldest block's firm records go, with power cuts on the way
-CAPACITY_BYTES = (_BLOCKS - _SPARE_BLOCKS - 3) * (BLOCK_ROOM_BYTES - 80)
-READING_FOOTPRINT = footprint(READING_BYTES + 6)
-_ROOMY = 0.8
+_SLACK_BLOCKS = 3  # so that a lap of the log always frees something
+_BLOCK_TAIL_BYTES = 80  # unused on average, as no entry spans two blocks
+CAPACITY_BYTES = (_BLOCKS - _SPARE_BLOCKS - _SLACK_BLOCKS) * (BLOCK_ROOM_BYTES - _BLOCK_TAIL_BYTES)
+_RECORD_HEAD_BYTES = 6  # the kind, and the fields before a reading or a part of the roster
+READING_FOOTPRINT = footprint(_RECORD_HEAD_BYTES + READING_BYTES)
 ROSTER_PART_BYTES = 96
+_ROSTER_PART_FOOTPRINT = footprint(_RECORD_HEAD_BYTES + ROSTER_PART_BYTES)
+_ROOMY = 0.8  # of the capacity: below this, what is not firm goes along too
 MOST_SHELVES = 320
-MOST_READINGS = 1024  # its own; a settled one makes way for a new one
 
 
-def codeword_footprint(row_bytes: int) -> int:
-    return footprint(5 + NAME_BYTES + row_bytes)
+class Store(Inventory):
+    """It also starts the mote's clock, which goes on from the state on flash."""
 
-
-@dataclass(slots=True)
-class Shelf:
-    """One round's codewords."""
-
-    born: int
-    reach_hours: int
-    footprint: int = 0  # of its longest codeword
-    addresses: dict[int, int] = field(default_factory=dict)  # by batch number
-    held: int = 0  # the same numbers, as a bitmap
-    sealed: int | None = None  # unknown until the verdict
-    outcome_address: int = -1
-
-    def is_firm(self, number: int) -> bool:
-        return self.sealed is None or bool(self.sealed >> number & 1)
-
-    @property
-    def firm_bytes(self) -> int:
-        firm = len(self.addresses) if self.sealed is None else (self.held & self.sealed).bit_count()
-        return firm * self.footprint + 24
-
-
-@dataclass(slots=True)
-class OwnReading:
-    key: bytes
-    born: int
-    address: int
-    fate: Fate = Fate.PENDING
-    tried: bool = False  # it has been in a round; a reboot forgets
-
-
-class Store:
-    clock: Clock  # set by the mote, which needs `state` to make it
-
-    def __init__(self, flash: Flash) -> None:
-        self.shelves: dict[RoundName, Shelf] = {}
-        self.readings: dict[bytes, OwnReading] = {}
-        self.pending: dict[bytes, OwnReading] = {}  # those of them whose fate is open
-        self.state: StateRecord | None = None
-        self.roster_parts: dict[tuple[int, int], int] = {}  # addresses, by version and part
+    def __init__(self, flash: Flash, clock_s: float) -> None:
+        super().__init__()
         self._flash = flash
         self._log = Log(flash)
-        self._state_address = -1
         self._block_sums = [0] * _BLOCKS
-        self.lost: list[int] = []  # when each codeword found damaged was born
         self.damaged = False  # at boot
         records = self._replay()
         self.damaged |= self._log.damaged
-        self.blank = not records and not self.damaged
+        deployed_now = not records and not self.damaged and clock_s == 0
+        lived_s, now_s = (self.state.lived_s, self.state.now_s) if self.state else (0, 0)
+        self.clock = Clock(clock_s, lived_s, now_s, exact=deployed_now)
+        self._fit_shelves()
 
     def _replay(self) -> int:
         outcomes: dict[RoundName, tuple[int, int]] = {}
@@ -112,47 +75,6 @@ class Store:
             if name in outcomes:
                 shelf.sealed, shelf.outcome_address = outcomes[name]
         return count
-
-    def _index(self, address: int, record: Record) -> None:
-        match record:
-            case CodewordRecord(born, body):
-                name = BatchName.unpack(body[:NAME_BYTES])
-                if name.number >= MOST_BATCHES:
-                    raise Malformed("no round has so many batches")
-                round_name = RoundName(name.start_tick, name.nonce)
-                if (shelf := self.shelves.get(round_name)) is None:
-                    shelf = self.shelves[round_name] = Shelf(born, name.reach_hours)
-                shelf.addresses[name.number] = address
-                shelf.held |= 1 << name.number
-                shelf.footprint = max(shelf.footprint, codeword_footprint(len(body) - NAME_BYTES))
-            case ReadingRecord(born, fate, raw):
-                if len(raw) != READING_BYTES:
-                    raise Malformed("not a reading")
-                key = blake2s(raw, digest_size=KEY_BYTES).digest()
-                if key not in self.readings and len(self.readings) >= MOST_READINGS:
-                    self.readings.pop(
-                        next((old.key for old in self.readings.values() if old.fate), b""), None
-                    )
-                reading = self.readings.setdefault(key, OwnReading(key, born, address))
-                reading.address = address
-                self._set_fate(reading, Fate(fate))
-            case FateRecord(fate, keys):
-                for at in range(0, len(keys), KEY_BYTES):
-                    if settled := self.readings.get(keys[at : at + KEY_BYTES]):
-                        self._set_fate(settled, Fate(fate))
-            case StateRecord():
-                if record.lived_s > 2 * LAST_S:  # a float that large is too coarse for a timer to move on
-                    raise Malformed("no mote has lived so long")
-                self.state, self._state_address = record, address
-            case RosterPart():
-                self.roster_parts[record.version, record.part] = address
-
-    def _set_fate(self, reading: OwnReading, fate: Fate) -> None:
-        reading.fate = reading.fate or fate
-        if reading.fate == Fate.PENDING:
-            self.pending[reading.key] = reading
-        else:
-            self.pending.pop(reading.key, None)
 
     # Writing. Each may raise OSError, and nothing is durable before `sync`.
 
@@ -247,12 +169,6 @@ class Store:
         self._lose(shelf, number)
         return None
 
-    def _lose(self, shelf: Shelf, number: int) -> None:
-        del shelf.addresses[number]
-        shelf.held &= ~(1 << number)
-        if shelf.is_firm(number) and shelf.born not in self.lost:
-            self.lost.append(shelf.born)
-
     def raw_of(self, reading: OwnReading) -> bytes | None:
         record = self._read(reading.address)
         return record.raw if isinstance(record, ReadingRecord) else None
@@ -289,7 +205,7 @@ class Store:
             if reading.fate != Fate.PENDING and age_s(reading.born) > KEEP_S:
                 del self.readings[reading.key]
 
-    def fit_shelves(self) -> None:
+    def _fit_shelves(self) -> None:
         """After a boot: the log still holds rounds that had been forgotten."""
         self.forget_expired()
         age_s = self.clock.age_s
@@ -301,7 +217,7 @@ class Store:
     def room_bytes(self) -> int:
         """How much more can be taken on as firm."""
         firm_bytes = sum(shelf.firm_bytes for shelf in self.shelves.values())
-        roster_bytes = len(self.roster_parts) * footprint(ROSTER_PART_BYTES + 6)
+        roster_bytes = len(self.roster_parts) * _ROSTER_PART_FOOTPRINT
         return CAPACITY_BYTES - firm_bytes - roster_bytes - len(self.pending) * READING_FOOTPRINT
 
     def _live_bytes(self) -> int:

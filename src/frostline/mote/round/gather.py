@@ -14,9 +14,9 @@ from frostline.coding import outer
 from frostline.coding.basis import Basis, combine
 from frostline.formats.frames import PIECE_BYTES, Census, Piece
 from frostline.formats.reading import READING_BYTES
+from frostline.mote.inventory import OwnReading
 from frostline.mote.parts import Parts
 from frostline.mote.round.tree import Child
-from frostline.mote.store import OwnReading
 
 MOST_COLLECTED = 160  # readings of others, held in RAM; a mote's own stay on flash
 _PIECE_NUMBERS = 128  # as many as one byte of a frame can name
