@@ -1,41 +1,43 @@
 """One mote's part in one round. Messages run up and down the tree in turn:
 
     Invite, Join   down   the tree grows                                   joining.py
-    Census         up     who attends; readings meet and close as batches  gather.py
-    Plan           down   each mote gets a position, each batch a number
-    Coded          out    batches spread; each mote stores a mix           spread/
+    Census         up     who attends; readings meet and close as batches  gather.py, tally.py
+    Plan           down   each mote gets a position, each batch a number   root.py, seating.py
+    Coded          out    batches spread; each mote stores a mix           holding.py, ../spread/
     Pledge         up     backed codewords are on flash, and counted       tally.py
-    Verdict        down   sources seal; the next root is named             root.py
+    Verdict        down   sources seal; the next root is named             root.py, closing.py
 
+This module is only the order of those stages. reporting.py sees messages up the tree, and telling.py down.
 A mote pledges to one parent, once, under a token that a reboot forgets, so no count can hold it twice.
 """
 
 from collections.abc import Callable, Iterable
-from functools import partial
 
 from frostline.formats import frames
 from frostline.formats.frames import Ack, Census, Disown, Ending, Plan, Pledge, Stage, Status, Verdict
-from frostline.formats.records import Fate
 from frostline.formats.survey import HOUR_S
 from frostline.mote.neighbours import MOST_NEIGHBOURS
 from frostline.mote.parts import Parts
+from frostline.mote.round.closing import Closing, passed_for
 from frostline.mote.round.effort import Load
 from frostline.mote.round.gather import Gather
 from frostline.mote.round.holding import STALLED_S, Holding
 from frostline.mote.round.joining import Joining
+from frostline.mote.round.reporting import Reporting
 from frostline.mote.round.root import FULL_SHARE, Root
 from frostline.mote.round.seating import Seating, has_stake, seat_in
-from frostline.mote.round.tally import Role, count_backed, is_doomed, is_sane, pledge_of, role_in, take_census
+from frostline.mote.round.tally import Role, count_backed, is_doomed, pledge_of, role_in, take_census
 from frostline.mote.round.telling import Telling
 from frostline.mote.round.tree import LAZY_S, Tree
 from frostline.mote.spread.relay import Relay
 from frostline.mote.tempo import stretch_of
-from frostline.mote.timers import STEP_S, Nag, Patience, Timers
+from frostline.mote.timers import STEP_S, Timers
 
 ROUND_LIMIT_S = HOUR_S
 _BRANCH_MOTES = 12  # a subtree this large and its parent watch over each other
 _ORPHANED = Verdict(Ending.ORPHANED, 0, 0, 0, 0, 0, 0, ())
 _NO_PLEDGE = Pledge(0, 0, 0, ())
+_NOTHING_YET = Status(0, ())
 
 
 class Round:
@@ -64,16 +66,17 @@ class Round:
             parts, self.timers, self.tree, invite, self._load, expected, self._report, self._orphan
         )
         self._parts, self._spread, self._last, self._ended = parts, spread, last, ended
-        self._roster_version, self._roster_size = (
-            invite.roster_version,
-            parts.standing.roster.stripe_sizes[self.stripe],
-        )
+        self._roster_version = invite.roster_version
+        self._roster_size = parts.standing.roster.stripe_sizes[self.stripe]
+        self._role = Role.BYSTANDER  # until the census
+        self._root: Root | None = None
         self._gather = Gather(parts)
         self._census: Census | None = None
         self._holding: Holding | None = None
         self._finished = False
         self._pledge = _NO_PLEDGE
-        self._upwards, self._downwards = Nag(self.timers), Telling(parts, self.timers, self.tree)
+        self._upwards = Reporting(parts, self.timers, self.tree, self._orphan)
+        self._downwards = Telling(parts, self.timers, self.tree)
         self.timers.after(ROUND_LIMIT_S, self._orphan)
 
     @property
@@ -99,10 +102,10 @@ class Round:
 
     def _awaited(self) -> list[int]:
         if self.stage == Stage.JOIN:
-            return [mote for mote, child in self.tree.living_children() if not child.census]
+            return self.tree.unreported()
         if self.verdict or not self._census:
             return []
-        awaited = [mote for mote in self._unpledged() if self._finished or self._is_branch(mote)]
+        awaited = [mote for mote in self.tree.unpledged() if self._finished or self._is_branch(mote)]
         if self.tree.parent is not None and self._census.motes >= _BRANCH_MOTES:
             awaited.append(self.tree.parent)
         return awaited
@@ -122,7 +125,7 @@ class Round:
 
     def _orphan(self) -> None:
         if not self.verdict:
-            self._conclude(_ORPHANED, False)
+            self._conclude(_ORPHANED)
 
     def hear_disown(self, sender: int, disown: Disown) -> None:
         if disown.to == self._parts.rom.mote:
@@ -152,22 +155,14 @@ class Round:
         elif self.stage == Stage.PLEDGE and sender == self.tree.parent:
             radio.send(self._pledge)
         else:
-            radio.send(self._holding.relay.status() if self._holding else Status(0, ()))
+            radio.send(self._holding.relay.status() if self._holding else _NOTHING_YET)
 
     def hear_status(self, sender: int, status: Status) -> None:
         self.tree.answered(sender)
         if self._holding and self.seating:
-            if sender in self.seating.children and status == Status(0, ()):
+            if sender in self.seating.children and status == _NOTHING_YET:
                 self._downwards.tell([sender])  # it may never have heard the plan
             self._holding.relay.hear_status(sender, status)
-
-    def _send_upwards(self, message: Census | Pledge, slack_s: float) -> None:
-        assert self.tree.parent is not None
-        self.tree.forget_acks(self.stage)  # the children will overhear this, which says as much
-        tries, wait_s = self._parts.neighbours.patience(self.tree.parent)
-        self._upwards.start(
-            partial(self._parts.radio.send, message), Patience(tries, wait_s + slack_s), self._orphan
-        )
 
     # The census
 
@@ -186,16 +181,8 @@ class Round:
         if not child or sender not in self.tree.heard_s or self.verdict:
             return
         if not child.census:
-            if census.token != child.token or not is_sane(census, self._parts):
-                self.tree.lose(sender)  # it has another parent after all
+            if not self._upwards.take_census(sender, census, self._gather):
                 return
-            child.censuses += 1
-            # Its readings are left out if they take too long to come.
-            in_time = child.censuses < self._parts.neighbours.patience(sender).tries
-            if in_time and (missing := self._gather.collect(sender, child, census)):
-                self._parts.radio.send(frames.WantPieces(child.token, missing))
-                return
-            child.census = census
         elif self.seating:
             self._downwards.tell([sender])
             return
@@ -205,7 +192,8 @@ class Round:
 
     def hear_want_pieces(self, sender: int, want: frames.WantPieces) -> None:
         if sender == self.tree.parent and want.token == self.joining.token and self.stage == Stage.CENSUS:
-            self._hand_over(want.pieces)
+            assert self._census
+            self._upwards.send_census(self._census, self._gather, want.pieces)
 
     def _report(self) -> None:
         """Once no more children can join and all have reported."""
@@ -222,13 +210,7 @@ class Round:
         if self.tree.parent is None:
             self._decide_plan(self._census)
         else:
-            self._hand_over(self._parts.shape.readings)
-
-    def _hand_over(self, pieces: int) -> None:
-        assert self._census and self.tree.parent is not None
-        for piece in self._gather.pieces(self.tree.parent, pieces):
-            self._parts.radio.send(piece)
-        self._send_upwards(self._census, LAZY_S if self._census.motes == 1 else 0)
+            self._upwards.send_census(self._census, self._gather, parts.shape.readings)
 
     # The plan, and the spreading
 
@@ -238,7 +220,7 @@ class Round:
         if plan := self._root.plan():
             self._begin(plan)
         else:
-            self._conclude(self._root.call_off(), False)
+            self._conclude(self._root.call_off())
 
     def hear_plan(self, sender: int, plan: Plan) -> None:
         if sender != self.tree.parent:
@@ -249,7 +231,8 @@ class Round:
             if is_first:
                 self._begin(seat)
             # Passing the plan on says that it came. A leaf with no batch of its own holds nobody up.
-            if not is_first if self._census.motes > 1 else self._census.batches:
+            must_ack = not is_first if self._census.motes > 1 else self._census.batches > 0
+            if must_ack:
                 self._parts.radio.send(Ack(Stage.PLAN, 0, ()))
 
     def _begin(self, plan: Plan) -> None:
@@ -278,19 +261,16 @@ class Round:
 
     def _ask_for_plan(self) -> None:
         if self.stage == Stage.CENSUS:
-            self._parts.radio.send(Status(0, ()))
+            self._parts.radio.send(_NOTHING_YET)
 
     # The count
 
     def _finish(self) -> None:
         self._finished = True
-        for mote in self._unpledged():
+        for mote in self.tree.unpledged():
             if self.seating and self.seating.sides[mote].motes == 1:
                 self.tree.prod(mote, LAZY_S)  # a leaf pledges just once unless it is asked again
         self._pledge_if_ready()
-
-    def _unpledged(self) -> list[int]:
-        return [mote for mote, child in self.tree.living_children() if child.census and not child.pledge]
 
     def hear_pledge(self, sender: int, pledge: Pledge) -> None:
         if not self._holding or sender not in self.tree.heard_s:
@@ -298,38 +278,28 @@ class Round:
         self._holding.relay.release(sender)
         if sender == self.tree.parent:
             self._upwards.stop()
-            return
-        child = self.tree.children[sender]
-        if pledge.token != child.token or not child.census or pledge.backed > child.census.members:
-            self.tree.lose(sender)
-            return
-        child.pledge = child.pledge or pledge
-        self._downwards.heard_by(sender)
-        if child.census.motes > 1:
-            self.tree.ack(Stage.PLEDGE, child.token, 0)
-        self._pledge_if_ready()
+        elif self._upwards.take_pledge(sender, pledge):
+            self._downwards.heard_by(sender)
+            self._pledge_if_ready()
 
     def _pledge_if_ready(self) -> None:
         if self.stage != Stage.PLAN:
             return
         assert self._holding and self.seating and self._census
-        is_ready = self._finished and not self._unpledged()
+        is_ready = self._finished and not self.tree.unpledged()
         plan = self.seating.plan
         if not is_ready and not is_doomed(self._parts, self._spread, plan, self.tree, self._roster_size):
             return
         self.stage = Stage.PLEDGE
         pledges = [child.pledge for child in self.tree.children.values() if child.pledge]
-        counts = count_backed(
-            plan.batches, self._holding.make_durable() * (self._role == Role.MEMBER), pledges
-        )
+        durable = self._holding.make_durable()
+        counts = count_backed(plan.batches, durable if self._role == Role.MEMBER else 0, pledges)
         self._pledge = pledge_of(self.joining.token, counts)
-        if self.tree.parent is None:
+        if self._root:
             took_s = self._parts.clock.lived_s - self.joined_s
-            self._conclude(self._root.verdict(plan, counts, took_s), True)
-        elif self._census.motes > 1:
-            self._send_upwards(self._pledge, 0)
+            self._conclude(self._root.verdict(plan, counts, took_s), handed_passed=True)
         else:
-            self._parts.radio.send(self._pledge)
+            self._upwards.send_pledge(self._pledge, is_leaf=self._census.motes == 1)
 
     # The verdict
 
@@ -338,20 +308,20 @@ class Round:
             return
         if self.verdict:
             self._downwards.heard_by(sender)
-        mark = next((mark for mark in verdict.children if mark >> 1 == self.joining.token), None)
-        if sender == self.tree.parent and mark is not None:
+        handed_passed = passed_for(self.joining.token, verdict)
+        if sender == self.tree.parent and handed_passed is not None:
             if self.verdict or not self.tree.living_children():
                 self._parts.radio.send(Ack(Stage.VERDICT, 0, ()))
             if not self.verdict:
-                self._conclude(verdict, bool(mark & 1))
+                self._conclude(verdict, handed_passed)
         elif not self.verdict and verdict.ending != Ending.ORPHANED:
             self.stale = True
             if self.is_idle and self.seating and not self.seating.is_next_root(verdict):
-                self._conclude(verdict, False)
+                self._conclude(verdict)
             elif self.tree.parent is not None:
                 self.tree.prod(self.tree.parent, STALLED_S)
 
-    def _conclude(self, verdict: Verdict, handed_passed: bool) -> None:
+    def _conclude(self, verdict: Verdict, handed_passed: bool = False) -> None:
         if self.seating:
             verdict = self.seating.with_sound_successor(
                 verdict, self._parts.neighbours, self._parts.radio.is_weary
@@ -364,27 +334,11 @@ class Round:
         self._upwards.stop()
         self.joining.stop()
         self.tree.stop_prodding()
-        seating = self.seating if verdict.ending >= Ending.SPREAD else None
-        own, children = gather.passed(
-            verdict.passed >> seating.plan.first_batch if seating else 0, handed_passed
-        )
-
-        def verdict_for(some: list[int]) -> Verdict:
-            marks = (2 * self.tree.children[mote].token + (mote in children) for mote in some)
-            return verdict._replace(children=tuple(marks))
-
-        if living := [mote for mote, _ in self.tree.living_children()]:
-            concerned = [mote for mote in living if not seating or seating.concerns(mote, verdict)]
-            self._downwards.start(verdict_for, concerned, concerned)
-        sealed = verdict.passed if verdict.ending == Ending.SEALED else 0
+        closing = Closing(verdict, handed_passed, self.tree, self.seating, gather)
+        closing.tell_children(self._downwards)
         if holding and self.seating and self.seating.plan.serial and self.seating.is_seated:
-            # An orphan has missed the verdict at least, which a neighbour can tell.
-            self.missed_something |= not seating or sealed & ~holding.stored != 0
+            self.missed_something |= closing.missed_any(holding.stored)
         try:
-            if seating:
-                for reading in gather.own if verdict.ending == Ending.SEALED else own:
-                    reading.tried = True
-                self._parts.store.set_outcome(self.name, sealed)
-                self._parts.source.settle(own if sealed else [], Fate.SEALED)
+            closing.record(self._parts, self.name)
         finally:
             self._ended(self)

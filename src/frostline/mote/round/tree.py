@@ -43,6 +43,12 @@ class Tree:
     def living_children(self) -> list[tuple[int, Child]]:
         return [(mote, child) for mote, child in self.children.items() if mote in self.heard_s]
 
+    def unreported(self) -> list[int]:
+        return [mote for mote, child in self.living_children() if not child.census]
+
+    def unpledged(self) -> list[int]:
+        return [mote for mote, child in self.living_children() if child.census and not child.pledge]
+
     def attach(self, parent: int) -> None:
         self.parent = parent
         self.heard_s[parent] = self._timers.now_s
@@ -70,14 +76,9 @@ class Tree:
 
     def _send_acks(self) -> None:
         for stage, tokens in self._acks.items():
+            attempt = self._attempt if stage == Stage.JOIN else 0
             for at in range(0, len(tokens), _NAMES_PER_FRAME):
-                self._parts.radio.send(
-                    Ack(
-                        stage,
-                        self._attempt * (stage == Stage.JOIN),
-                        tuple(tokens[at : at + _NAMES_PER_FRAME]),
-                    )
-                )
+                self._parts.radio.send(Ack(stage, attempt, tuple(tokens[at : at + _NAMES_PER_FRAME])))
         self._acks.clear()
 
     def prod(self, peer: int, delay_s: float = 0.0) -> None:
