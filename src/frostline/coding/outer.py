@@ -17,7 +17,7 @@ ROWS = 256  # to the power of the degree
 
 
 class Run(NamedTuple):
-    """`count` rows from `first` on, wrapping around. No rows at all stands for the whole batch."""
+    """So many `rows` from `first` on, wrapping around. No rows at all stands for the whole batch."""
 
     first: int
     rows: int

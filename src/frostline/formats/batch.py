@@ -19,6 +19,7 @@ from frostline.formats.survey import HOUR_S, Survey, tag
 from frostline.formats.syndromes import false_places, syndrome_bytes, syndromes_of
 
 NAME_BYTES = 9
+MOST_REACH_HOURS = 255  # a byte of the name
 LATEST_READING_S = 30 * 60  # after its round began
 _MASK_BYTES = -(-BODY_BYTES // 8)  # a bit for each byte of a reading: set if all readings share it
 _HEAD_BYTES = 1 + _MASK_BYTES

@@ -9,7 +9,7 @@ stripe serves as a go-between (errands.py).
 from collections.abc import Callable
 from zlib import crc32
 
-from frostline.formats.batch import BatchName
+from frostline.formats.batch import MOST_REACH_HOURS, BatchName
 from frostline.formats.frames import (
     MOST_BATCHES,
     Copy,
@@ -52,6 +52,9 @@ class Refill:
         self._was_asked = False  # while short, by a neighbour who will want to know when that changes
         self._fruitless = self._donor = self._asked = 0
         self._cursor = RoundName(0, 0)
+        self._donors: list[int] = []
+        self._short = 0  # donors passed over in this pass
+        self._all_there = self._gained = self._was_busy = False  # in this pass
         self._page: list[ShelfEntry] | None = None
         self._halves: dict[int, Copy] = {}
 
@@ -121,7 +124,9 @@ class Refill:
         self._all_there &= shelves.stock == Stock.WHOLE
         entries = (ShelfEntry(*entry) for entry in in_groups(shelves.entries, len(ShelfEntry._fields)))
         self._page = [
-            e for e in entries if _name(e).is_valid() and _name(e) > self._cursor and e.reach_hours < 256
+            e
+            for e in entries
+            if _name(e).is_valid() and _name(e) > self._cursor and e.reach_hours <= MOST_REACH_HOURS
         ]
         if self._page:
             self._fetch()
@@ -223,9 +228,8 @@ class Refill:
             age_s = max(self._parts.clock.age_s(shelf.born), 0)
             may_be_sealed = age_s > _OPEN_S if shelf.sealed is None else shelf.sealed
             if name > (want.after_tick, want.after_nonce) and may_be_sealed and age_s < EPOCHS_S:
-                sealed = (shelf.sealed or 0) % (
-                    1 << MOST_BATCHES
-                )  # a false verdict must not overfill a frame
+                # A false verdict must not overfill a frame.
+                sealed = (shelf.sealed or 0) % (1 << MOST_BATCHES)
                 entries += ShelfEntry(*name, shelf.reach_hours, int(age_s // TICK_S), sealed, shelf.held)
                 if len(entries) == _ENTRIES_PER_PAGE * len(ShelfEntry._fields):
                     break

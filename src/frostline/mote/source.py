@@ -12,8 +12,9 @@ from frostline.mote.store import CAPACITY_BYTES, READING_FOOTPRINT, Store
 
 _SALTS = 1 << 12
 _KEYS_PER_RECORD = 24
+_LEAST_PENDING = 64  # that a mote will hold, however full the window
 # A reading this young goes in every round that can seal. The longer holds if it came after the last stall.
-_URGENT_S = 1.6 * HOUR_S, 3 * HOUR_S
+_LEAST_URGENT_S, _MOST_URGENT_S = 1.6 * HOUR_S, 3 * HOUR_S
 _STILL_IN_TIME_S = HOUR_S / 3
 _EXPIRY_S = WINDOW_S + AGREEMENT_S  # a jump too small to notice must not expire a reading early
 
@@ -27,7 +28,8 @@ class Source:
         # A counter alone would come back from the past with a rollback.
         self._salt = rng.randrange(_SALTS)
         # Its own readings must leave room for a window of everybody's codewords.
-        self._most_pending = min(max((CAPACITY_BYTES - window_bytes) // READING_FOOTPRINT, 64), MOST_READINGS)
+        fitting = (CAPACITY_BYTES - window_bytes) // READING_FOOTPRINT
+        self._most_pending = min(max(fitting, _LEAST_PENDING), MOST_READINGS)
         for reading in store.readings.values():
             self._notify(reading)  # the power may have gone between a seal and its notice
 
@@ -52,7 +54,7 @@ class Source:
         once it is old, only as the round has room, so that a backlog does not delay new readings.
         """
         chosen, backlog = [], 0
-        urgent_s = min(max(self._clock.lived_s - self._stalled_s, _URGENT_S[0]), _URGENT_S[1])
+        urgent_s = min(max(self._clock.lived_s - self._stalled_s, _LEAST_URGENT_S), _MOST_URGENT_S)
         for reading in self._store.pending.values():
             if reading.tried and not (can_seal and self._clock.age_s(reading.born) < urgent_s):
                 backlog += 1

@@ -17,12 +17,19 @@ from frostline.mote.spread.relay import Relay
 
 LOAD_PER_FOLD = 16  # the load that makes a mote e times as dear
 _FOLD_BYTES_PER_TRUNK_FRAME = 140  # which is about a third of what a turn on the trunk costs
-_PRICES = 0.1, 24.0  # in hops. Dearer would stall the tree; cheaper is lost in the handshake
+_LEAST_PRICE, _MOST_PRICE = (
+    0.1,
+    24.0,
+)  # in hops. Dearer would stall the tree; cheaper is lost in the handshake
 _SPENT_PRICE = 50  # for a mote with no frames left
 _BOOTED_PRICE = 1.5
 _PRESSED_S = 45 * 60  # between rounds
 _PRESSED_WEIGHT = 0.6
-_AMPLE_FRAMES = 1_200
+_AMPLE_TURNS, _AMPLE_FRAMES = (
+    3,
+    1_200,
+)  # with frames for so many turns on the trunk, or so many, it is not short
+_MOST_DISCOUNT_FOLDS = 3  # that apply to a surcharge, at half their worth
 
 _SEVERAL_LISTENERS = 1.08  # a burst must go on until the unluckiest has enough
 _CONTROL_FRAMES_PER_BATCH = 2.4  # were none lost
@@ -34,7 +41,9 @@ class Load:
 
     def __init__(self, parts: Parts, last: Verdict | None, minded: bool) -> None:
         self._parts = parts
-        self._reference = last.mean_level + last.discount if minded and last and last.mean_level else None
+        self._reference: int | None = None  # the level at which a relay costs one hop
+        if minded and last and last.mean_level:
+            self._reference = last.mean_level + last.discount
         self._discount = last.discount if last else 0
         self._is_pressed = last is not None and last.due_ticks * TICK_S < _PRESSED_S
         radio = parts.radio
@@ -55,7 +64,7 @@ class Load:
         """In hops. The jitter breaks ties, and makes each tree a new one."""
         parts = self._parts
         folds = 0.0 if self._reference is None else (self.level() - self._reference) / LOAD_PER_FOLD
-        price = exp(min(max(folds, log(_PRICES[0])), log(_PRICES[1])))
+        price = exp(min(max(folds, log(_LEAST_PRICE)), log(_MOST_PRICE)))
         return price * parts.rng.uniform(0.9, 1.1)
 
     def surcharge(self, stretch: float) -> float:
@@ -65,10 +74,10 @@ class Load:
         After a boot the shortage is only assumed, and as a whole region may share it, it must cost little.
         """
         radio = self._parts.radio
-        wanted = min(3 * radio.trunk_frames, _AMPLE_FRAMES)
+        wanted = min(_AMPLE_TURNS * radio.trunk_frames, _AMPLE_FRAMES)
         assumed = radio.spent() - radio.own_spent()
         shortage = max(1 - (radio.bulk_left() + assumed) / wanted, 0) if radio.bulk_left() else 1
-        weight = exp(-min(self._discount / LOAD_PER_FOLD, 3) / 2)
+        weight = exp(-min(self._discount / LOAD_PER_FOLD, _MOST_DISCOUNT_FOLDS) / 2)
         spent_weight = max(weight, _PRESSED_WEIGHT / stretch) if self._is_pressed else weight
         is_booted = radio.bulk_left() < radio.trunk_frames
         return _SPENT_PRICE * shortage * spent_weight + _BOOTED_PRICE * is_booted * weight

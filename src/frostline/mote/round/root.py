@@ -13,16 +13,19 @@ from frostline.mote.store import KEEP_S
 
 FULL_SHARE = 127  # of the backlog
 
-_SEAL_WITHIN_S = 88 * 60
+_SEAL_WITHIN_S = 88 * 60  # promise 7 gives 90 minutes
 _ROUNDS_TO_SEAL = 2.7  # a reading must outlast a round that fails slowly, and the one that follows
 _LONGEST_PERIOD_S = 57 * 60
 _REST_S = 90  # after a round, while its verdict travels
+_REST_SHARE = 6  # and longer by one part in so many of what the round took
 _SLOT_STEPS = 5  # between batches, were no frame ever lost
-_YIELD_S = 10 * 60
+_YIELD_S = 10 * 60  # at most, to a rival round that had more of the mesh
 _WARY_PERIOD_S = 35 * 60  # no closer, or three rounds would draw on one hour's frames
+_EASING = 1.4  # from one calm period to the next
 _SHORTEST_PERIOD_S = 25 * 60  # for want of frames; any closer, and growing trees would eat the gain
 _RELIEF_PERIOD_S = (25 * 60, 50 * 60)  # drawn at random, or the sides of a healed partition might never meet
-_GROWTH_S = 120, 5.5  # to grow the tree and take the census: at least, and for each mote across the basin
+_LEAST_GROWTH_S = 120  # to grow the tree and take the census,
+_GROWTH_PER_MOTE_S = 5.5  # and more for each mote across the basin
 _DEAREST = LOAD_PER_FOLD  # no discount makes the busiest neighbourhood cheaper than this
 _MOST_DISCOUNT = 1 << 12
 _SLACK_AFTER_FAILURE = 0.2  # of a quorum, besides the usual
@@ -42,7 +45,7 @@ class Root:
         self._last = last or Verdict(Ending.SEALED, 1, _LONGEST_PERIOD_S // TICK_S, 0, 0, 0, 0, ())
         self._flash_batches = self._flash_room()
         # Prices are paid in time. Where they make the tree slow to grow, all are lowered alike.
-        target_s = _GROWTH_S[0] + _GROWTH_S[1] * sqrt(parts.rom.deployed)
+        target_s = _LEAST_GROWTH_S + _GROWTH_PER_MOTE_S * sqrt(parts.rom.deployed)
         discount = self._last.discount + round(LOAD_PER_FOLD * log(max(grew_s, 1) / target_s))
         mean_level = census.levels // census.motes
         most = min(census.top_level - mean_level - _DEAREST, _MOST_DISCOUNT)
@@ -64,7 +67,17 @@ class Root:
             serial, share = 0, self._spread.share_for(seats, shape, min(rom.quorum, seats // 2))
         batches = min(census.batches, census.can_carry, self._flash_batches, MOST_BATCHES)
         slot_steps = round(_SLOT_STEPS / self._parts.neighbours.usual**2)
-        return Plan(serial, seats, batches, share, slot_steps, census.reach_hours, 0, 0, ())
+        return Plan(
+            serial,
+            seats,
+            batches,
+            share,
+            slot_steps,
+            census.reach_hours,
+            position=0,
+            first_batch=0,
+            children=(),
+        )
 
     def call_off(self) -> Verdict:
         """Of two rounds that split the mesh between them, the larger should try again first."""
@@ -88,10 +101,9 @@ class Root:
         store.forget_expired()
         bytes_per_s = shape.window_bytes(self._parts.rom.stripe_readings_per_hour) / KEEP_S
         room = least = store.room_bytes()
-        for left_s, freed in sorted(
-            (KEEP_S - self._parts.clock.age_s(shelf.born), shelf.firm_bytes)
-            for shelf in store.shelves.values()
-        ):
+        age_s = self._parts.clock.age_s
+        expiries = sorted((KEEP_S - age_s(shelf.born), shelf.firm_bytes) for shelf in store.shelves.values())
+        for left_s, freed in expiries:
             least = min(least, int(room - left_s * bytes_per_s))
             room += freed
         least = min(least, int(room - KEEP_S * bytes_per_s))
@@ -101,7 +113,7 @@ class Root:
     def verdict(self, plan: Plan, counts: list[int], took_s: float) -> Verdict:
         rom, rng, census = self._parts.rom, self._parts.rng, self._census
         everything = (1 << plan.batches) - 1
-        rest_s = _REST_S + took_s / 6
+        rest_s = _REST_S + took_s / _REST_SHARE
         if plan.serial:
             blind = self._spread.most_blind(plan.seats, self._parts.shape, plan.share)
             needed = backed_needed(rom.stripe_motes, self._roster_size, rom.quorum, blind)
@@ -119,11 +131,8 @@ class Root:
             # The trouble may be brief, so the first rounds that cannot seal come soon after one another.
             before_s = self._last.due_ticks * TICK_S if self._last.ending == Ending.SPREAD else 0
             soon_s = max(2 * before_s, took_s + rest_s) + rng.uniform(0, _YIELD_S / 2)
-            ending, passed, period_s = (
-                Ending.SPREAD,
-                everything,
-                min(soon_s, rng.uniform(*_RELIEF_PERIOD_S) / rom.stripes),
-            )
+            ending, passed = Ending.SPREAD, everything
+            period_s = min(soon_s, rng.uniform(*_RELIEF_PERIOD_S) / rom.stripes)
         period_s = max(period_s, took_s + rest_s)
         share = self._backlog_share(period_s) if plan.serial and passed == everything else 0
         successor = 1 + rng.randrange(plan.seats)
@@ -142,7 +151,7 @@ class Root:
         if last.ending != Ending.SEALED or 2 * shaken > usual_slack(self._parts.rom.quorum):
             return _WARY_PERIOD_S
         last_s = last.due_ticks * TICK_S * self._parts.rom.stripes
-        return min(max(1.4 * last_s, _WARY_PERIOD_S), _LONGEST_PERIOD_S)
+        return min(max(_EASING * last_s, _WARY_PERIOD_S), _LONGEST_PERIOD_S)
 
     def _backlog_share(self, period_s: float) -> int:
         """At a neck any two rounds in a row draw on one budget, so each may take half of it."""

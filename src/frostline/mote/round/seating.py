@@ -1,5 +1,6 @@
 """Positions and batch numbers, handed down the tree so that every subtree has a run of each."""
 
+from frostline.formats.batch import MOST_REACH_HOURS
 from frostline.formats.frames import MOST_BATCHES, Census, Plan, Verdict, in_groups
 from frostline.mote.neighbours import Neighbours
 from frostline.mote.round.tree import Tree
@@ -79,7 +80,8 @@ def seat_in(plan: Plan, census: Census, deployed: int) -> Plan | None:
     for token, offset, batch_offset in in_groups(plan.children, 3):
         position = plan.position + offset
         fits = max(position + census.seats, 1) <= plan.seats <= 2 * deployed
-        if token == census.token and fits and plan.batches <= MOST_BATCHES and plan.reach_hours < 256:
+        is_sane = plan.batches <= MOST_BATCHES and plan.reach_hours <= MOST_REACH_HOURS
+        if token == census.token and fits and is_sane:
             first_batch = min(plan.first_batch + batch_offset, MOST_BATCHES)
             return plan._replace(position=position, first_batch=first_batch, children=())
     return None

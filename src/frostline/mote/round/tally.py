@@ -5,6 +5,7 @@ from enum import Enum, auto
 from math import ceil
 from zlib import crc32
 
+from frostline.formats.batch import MOST_REACH_HOURS
 from frostline.formats.frames import Census, Plan, Pledge, batches_in
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import HOUR_S
@@ -16,7 +17,7 @@ from frostline.mote.round.tree import Tree
 from frostline.mote.spread.relay import Relay
 
 _MOST_SHORTFALLS = 30  # what fits a frame; further batches are counted as held by nobody
-_MOST_REACH_HOURS = 255
+_MOST_SUM = 1 << 34  # larger ones would overfill the parent's frame
 
 
 class Role(Enum):
@@ -48,7 +49,7 @@ def take_census(
         serial=max([parts.standing.serial * (role != Role.BYSTANDER), *(census.serial for census in below)]),
         batches=gather.batches + sum(census.batches for census in below),
         can_carry=0,
-        reach_hours=min(reach_hours, _MOST_REACH_HOURS),
+        reach_hours=min(reach_hours, MOST_REACH_HOURS),
         backlog=backlog + sum(census.backlog for census in below),
         levels=level + sum(census.levels for census in below),
         top_level=max([level, *(census.top_level for census in below)]),
@@ -70,7 +71,7 @@ def is_sane(census: Census, parts: Parts) -> bool:
         census.steady <= census.members <= census.seats
         and 0 < census.motes <= 2 * parts.rom.deployed
         and census.readings < parts.shape.readings
-        and max(census.serial, census.batches, census.backlog, census.levels, census.top_level) < 1 << 34
+        and max(census.serial, census.batches, census.backlog, census.levels, census.top_level) < _MOST_SUM
     )
 
 

@@ -122,6 +122,7 @@ class Relay(ABC):
         ]
         self._open: dict[int, OpenBatch] = {}
         self._rows = 0
+        self._awaited = self._complaints = 0  # the batch that its feeder last sent, and how often since
         self._is_leaf = len(sides) == 1 and tree.parent is not None
         # A bystander has no need of its own, so it takes only what it has to pass on.
         self._paid_up = {peer for peer, side in sides.items() if not side.seats}
