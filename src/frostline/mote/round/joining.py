@@ -89,12 +89,19 @@ class Joining:
             self._failed()
         elif self._candidates:
             self._asking = min(self._candidates, key=self._candidates.__getitem__)
-            self.token = self._tokens.setdefault(self._asking, self._parts.rng.randrange(_TOKENS))
+            self.token = self._tokens.setdefault(self._asking, self._fresh_token())
             self._tries = 0
             patience = self._parts.neighbours.patience(self._asking)
             self._nag.start(self._ask, patience.hasty(), self._try_another)
         else:
             self._timers.after(_OPEN_S, self._choose)  # unless another invites first
+
+    def _fresh_token(self) -> int:
+        """Two parents that knew this mote by one token would both count it."""
+        token = self._parts.rng.randrange(_TOKENS)
+        while token in self._tokens.values():
+            token = (token + 1) % _TOKENS
+        return token
 
     def _ask(self) -> None:
         assert self._asking is not None
