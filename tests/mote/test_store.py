@@ -2,6 +2,8 @@
 
 import random
 
+import pytest
+
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import MOST_BATCHES, RoundName
 from frostline.formats.records import CodewordRecord
@@ -10,6 +12,7 @@ from frostline.formats.survey import FLASH_BYTES
 from frostline.mote.clock import NEVER
 from frostline.mote.inventory import codeword_footprint
 from frostline.mote.store import Store
+from frostline.testbed.flash import MemoryFlash
 from tests.mote.camp import MOTES, Desk
 
 ROW_BYTES = 140
@@ -49,3 +52,26 @@ def test_a_verdict_for_a_round_that_expires_as_it_is_written_is_harmless() -> No
         store.write(CodewordRecord(NEVER, BatchName(tick, 0, 0, 0).pack() + bytes(ROW_BYTES)))
         store.set_outcome(RoundName(tick, 0), 1)
     assert not desk.pull().codewords
+
+
+def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time() -> None:
+    class Hiccup(MemoryFlash):
+        fails_at = -1
+
+        def read(self, address: int, size: int) -> bytes:
+            if address == self.fails_at:
+                self.fails_at = -1
+                raise OSError("the chip does not answer")
+            return super().read(address, size)
+
+    flash = Hiccup()
+    store = Desk(flash).mote.parts.store
+    shelve(store, 1, None)
+    store.sync()
+    addresses = store.shelves[RoundName(1, 0)].addresses
+    flash.program(addresses[7] + 20, bytes(20))
+    flash.fails_at = addresses[3]
+    with pytest.raises(OSError, match="chip"):
+        store.scrub()
+    store.scrub()
+    assert store.lost and 7 not in addresses

@@ -190,10 +190,10 @@ class Store(Inventory):
         """Read the codewords of each block that has changed since the last scrub, to find damage early."""
         sums = [crc32(self._flash.read(block * BLOCK_BYTES, BLOCK_BYTES)) for block in range(_BLOCKS)]
         changed = {block for block in range(_BLOCKS) if sums[block] != self._block_sums[block]}
-        self._block_sums = sums
         for shelf in self.shelves.values():
             for number in [n for n, address in shelf.addresses.items() if address // BLOCK_BYTES in changed]:
                 self.row_of(shelf, number)
+        self._block_sums = sums  # only now, so that a read that fails is made again
 
     # Room
 
