@@ -1,8 +1,8 @@
 """A roster of many parts, which is never whole in RAM."""
 
-from frostline.formats.frames import RosterPart, WantRoster
+from frostline.formats.frames import Invite, RosterPart, WantRoster
 from frostline.formats.roster import Roster
-from frostline.formats.survey import Survey
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.enrolment import parts_of
 from tests.mote.camp import Desk
 from tests.mote.tables import assert_within_caps
@@ -41,3 +41,13 @@ def test_the_drones_roster_overrides_a_neighbours_part() -> None:
     desk.hear(1, parts_of(SECOND)[0]._replace(version=1))
     desk.brief(0, FIRST)
     assert desk.reboot().mote.parts.standing.roster.parts() == parts_of(FIRST)
+
+
+def test_a_roster_that_leaves_a_stripe_empty_only_stops_its_rounds() -> None:
+    survey = Survey("striped", 64, 1_600, "", bytes(32))
+    desk = Desk(rom=survey.rom(0))
+    others = [mote for mote in range(64) if survey.stripe_of(mote) != desk.rom.stripe]
+    desk.hear(1, *parts_of(Roster.of(1, others, 64)))
+    desk.offer()
+    desk.wait(HOUR_S)
+    assert desk.said(Invite) and not desk.notices

@@ -81,7 +81,7 @@ class Root:
 
     def call_off(self) -> Verdict:
         """Of two rounds that split the mesh between them, the larger should try again first."""
-        absent = max(1 - self._census.members / self._roster_size, 0)
+        absent = max(1 - self._census.members / max(self._roster_size, 1), 0)
         wait_s = _REST_S + absent * self._parts.rng.uniform(0, _YIELD_S)
         return Verdict(Ending.CALLED_OFF, 0, int(wait_s // TICK_S), 0, 0, *self._prices, ())
 
