@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from frostline.formats.reading import parse_reading, reading_id
+from frostline.formats.reading import describe_reading, reading_id
 from frostline.formats.survey_file import write_survey
 from tests.drone.synthetic import SURVEY, answer_file, draw_batch, honest_files, scramble
 
@@ -44,7 +44,7 @@ def test_a_quorum_exits_0_and_writes_the_tables():
     header, *readings = table("readings.csv")
     assert header == ["reading", "mote", "at", "payload", "state", "batch"]
     raw = BATCHES[1].readings[0]
-    source, _, _, payload = parse_reading(raw)
+    _, source, _, payload = describe_reading(raw)
     assert [
         reading_id(raw),
         str(source),

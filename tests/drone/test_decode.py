@@ -6,7 +6,7 @@ import pytest
 
 from frostline.drone.decode import Decoded, decode
 from frostline.formats.answer import BatchState, Own
-from frostline.formats.reading import parse_reading, reading_id
+from frostline.formats.reading import describe_reading, reading_id
 from tests.drone.synthetic import SURVEY, answer_file, close_batch, draw_batch, honest_files, take_reading
 
 QUORUM = range(SURVEY.quorum)
@@ -29,7 +29,7 @@ def test_a_quorum_gives_back_every_reading_exactly(rng):
         (reading_id(raw), source, at_s, payload, "sealed", str(batch.name))
         for batch in batches
         for raw in batch.readings
-        for source, _, at_s, payload in [parse_reading(raw)]
+        for _, source, at_s, payload in [describe_reading(raw)]
     }
     assert sorted(decoded.readings) == sorted(expected)
     assert decoded.hours == [(hour, "complete", count, 0) for hour, count in enumerate([1, 8, 15, 0])]

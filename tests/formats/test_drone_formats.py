@@ -17,7 +17,14 @@ from frostline.formats.answer import (
     parse_answer_file,
 )
 from frostline.formats.batch import BatchName, batch_capacity, pack_batch, place_of, unpack_batch
-from frostline.formats.reading import LAST_TICK, TICK_S, is_authentic, parse_reading, reading_id, sign_reading
+from frostline.formats.reading import (
+    LAST_TICK,
+    TICK_S,
+    describe_reading,
+    is_authentic,
+    reading_id,
+    sign_reading,
+)
 from frostline.formats.requests import Briefing, Pull, pack_request, parse_request
 from frostline.formats.roster import Roster
 from frostline.formats.survey_file import read_survey, write_survey
@@ -51,13 +58,14 @@ def assert_guards_every_byte(parse, raw: bytes) -> None:
 
 def test_a_reading_has_the_documented_bytes():
     assert READING[:71] == bytes.fromhex("00bb7abc 0000b4") + PAYLOAD
-    assert parse_reading(READING) == (2999, 0xABC, 3600.0, PAYLOAD)
+    assert describe_reading(READING)[1:] == (2999, 3600.0, PAYLOAD)
+    assert reading_id(READING).startswith("2999-0000b4-abc")
     assert reading_id(READING) == f"2999-0000b4-abc{READING[71:].hex()}"
 
 
 @pytest.mark.parametrize(("at_s", "stamp_s"), [(-1e9, 0), (1e12, LAST_TICK * TICK_S)])
 def test_a_wild_clock_is_clamped(at_s, stamp_s):
-    assert parse_reading(sign_reading(KEY, 1, 0, at_s, PAYLOAD)).at_s == stamp_s
+    assert describe_reading(sign_reading(KEY, 1, 0, at_s, PAYLOAD))[2] == stamp_s
 
 
 def test_only_its_source_can_sign_a_reading():

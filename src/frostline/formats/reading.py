@@ -6,9 +6,7 @@ forge it. Only the drone checks it.
 
 import struct
 from hmac import compare_digest
-from typing import NamedTuple
 
-from frostline.errors import Malformed
 from frostline.formats.survey import MOST_MOTES, PAYLOAD_BYTES, Survey, tag
 
 TICK_S = 20  # fine enough for a time good to a minute, and three bytes of it last ten years
@@ -19,13 +17,6 @@ TAG_BYTES = 4
 BODY_BYTES = _PAYLOAD_START + PAYLOAD_BYTES
 READING_BYTES = BODY_BYTES + TAG_BYTES
 _FIELDS = struct.Struct(f">I3s{PAYLOAD_BYTES}s{TAG_BYTES}s")  # source and salt, tick, payload, tag
-
-
-class Reading(NamedTuple):
-    source: int
-    salt: int
-    at_s: float
-    payload: bytes
 
 
 def tick_of(at_s: float) -> int:
@@ -53,13 +44,6 @@ def describe_reading(raw: bytes) -> tuple[str, int, float, bytes]:
     source, digits = head >> SALT_BITS, raw.hex()
     name = f"{source}-{digits[8:14]}-{digits[5:8]}{digits[-2 * TAG_BYTES :]}"
     return name, source, float(int.from_bytes(tick) * TICK_S), payload
-
-
-def parse_reading(raw: bytes) -> Reading:
-    if len(raw) != READING_BYTES:
-        raise Malformed(f"a reading has {READING_BYTES} bytes, not {len(raw)}")
-    _, source, at_s, payload = describe_reading(raw)
-    return Reading(source, int.from_bytes(raw[:4]) % (1 << SALT_BITS), at_s, payload)
 
 
 def source_of(raw: bytes) -> int:
