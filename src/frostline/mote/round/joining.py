@@ -49,7 +49,7 @@ class Joining:
         self._expected = set(expected)  # neighbours whom this mote must see into the round
         self._tell_closed, self._failed = closed, failed
         self._asking: int | None = None
-        self._candidates: dict[int, float] = {}  # when each one's path would arrive, in lived time
+        self._candidates: dict[int, float] = {}  # when each one's path would arrive, in the round's time
         self._tokens: dict[int, int] = {}
         self._asked_s: list[float] = []  # in lived time
         self._nag = Nag(timers)
