@@ -13,7 +13,7 @@ from frostline.plan.strain import strain_of
 from frostline.report.page import counted
 
 _MOST_NECKS = 5
-_LEAST_STRAIN = 2  # times the mean. On open ground the highest is about 1.5
+_LEAST_STRAIN = 2  # times the mean. On open ground the highest is about 1.6
 _RADII = 2, 4, 6  # in radio ranges: a neck's own motes, and then wider looks for its two sides
 
 

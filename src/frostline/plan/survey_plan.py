@@ -18,7 +18,7 @@ from frostline.report.page import counted
 from frostline.testbed.run_folder import writing
 
 RUNS = "as-given", "with-extra"
-_NOISE = 0.1  # motes placed at random moved the busiest 1% by up to this share (journal/planning.md)
+_NOISE = 0.1  # motes placed at random moved the busiest 1% by 6% (journal/planning.md)
 
 
 class Load(NamedTuple):

@@ -1,0 +1,57 @@
+# Where extra motes help
+
+## The problem
+On Baltoro the busiest 1% spent 322 mJ an hour, against 99 on a square. A planner should say where a few more motes would lower that. But a
+simulated hour of 3,000 motes takes 20 s, so places cannot be tried one by one in the simulator.
+
+## A sketch to search with
+`plan/strain.py` grows 48 priced trees and adds up what each mote would send and hear. It takes 0.07 s. Mote by mote it correlated with
+seven or eight simulated hours at 0.93 on Baltoro and 0.87 on Hintereisferner, and much the same for prices as the 3rd or the 10th power of
+load in place of the 6th. It only proposes: every figure of energy in a plan is the simulator's.
+
+## Options
+30 motes added to 3,000, k = 800, ten neighbours, 10% loss, seed 1, 12 simulated hours. The busiest 1%, in mJ an hour:
+
+| the 30 motes go | Baltoro | Hintereisferner | Kesselwandferner |
+| --- | --: | --: | --: |
+| nowhere | 323 | 186 | 141 |
+| at random | 308 | 175 | 134 |
+| beside the 30 motes that the sketch finds busiest | 299 | 191 | 145 |
+| **in chains that the trees would pay a toll to use** | **232** | **163** | **119** |
+
+The obvious advice, more motes at the neck, does no better than chance. Nine tenths of a mote's energy goes on hearing, and a newcomer in the
+crowd hears all the same frames. The chains go elsewhere: across gaps that the scatter left, along the margins out of earshot, and on Baltoro
+up empty side arms that close a loop round the trunk.
+
+The sketch expects nothing from random motes, so their 5 or 6% is taken as the noise of a short run. A plan does not vouch for a gain under 10%.
+
+In the sketch, where Baltoro starts at 2.35 and Hintereisferner at 1.43, tolls of 0.01, 0.1 and 0.3 gave 1.95, 1.95 and 1.93, and 1.23, 1.16 and
+1.15. Sketching the five best chains of each step in full, to pick among them, gained nothing and took nearly twice as long. It was dropped.
+
+## The command, as it is
+All its runs at this size, with 30 extra motes, after the protocol had become somewhat cheaper. Every budget held in each. Seed 2 is a new layout,
+and like Kesselwandferner and the square it had no part in choosing the toll.
+
+| site | seed | hours | necks | busiest 1%, mJ | change | first battery, years |
+| --- | --: | --: | --: | --- | --: | --- |
+| Baltoro | 1 | 8 | 5 | 284 → 230 | −19% | 3.1 → 3.5 |
+| | 1 | 50 | 5 | 300 → 221 | −26% | 3.0 → 3.6 |
+| | 2 | 8 | 5 | 290 → 231 | −21% | 3.0 → 3.5 |
+| Hintereisferner | 1 | 8 | 4 | 184 → 163 | −12% | 3.7 → 3.7 |
+| | 2 | 8 | 2 | 162 → 153 | −5% | 3.9 → 3.9 |
+| Kesselwandferner | 1 | 8 | 0 | 131 → 136 | +4% | 4.2 → 4.1 |
+| | 1 | 30 | 0 | 117 → 103 | −12% | 4.3 → 4.5 |
+| | 2 | 8 | 0 | 127 → 118 | −7% | 4.2 → 4.2 |
+| the square | 1 | 8 | 0 | 128 → 122 | −5% | 4.1 → 4.1 |
+
+So the advice is worth taking where necks are severe, and small or unproven where they are not. Baltoro stays at twice the square's figure:
+its trunk is a few radio ranges wide for 30 km, and all that passes must be heard there.
+
+The flash projection from eight hours, 138 KB, errs on the safe side of the 119 KB that Baltoro's 50 hours gave.
+
+## Wrong guesses
+- That a radio's range could be read back from the links. On a grid that gave 42 m for a radio of 45, so a range that is given is now kept.
+- That any neck would show a gain. The first test site had k = 40, where the busiest motes spend only half more than the mean, and its ground
+  left no room for a second way. Six motes gained 4%, and the plan rightly called that noise. The test now has k = 85 and a gap that can be bridged.
+- That "all motes are joined" says much about an outline. The scatter moves strays until it is true, and leaves whole arms of Baltoro empty. The
+  plan now also gives the share of the ground that is in range.
