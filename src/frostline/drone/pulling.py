@@ -17,6 +17,7 @@ from frostline.drone.unfinished import Unfinished
 from frostline.formats.visit import MOST_FETCHED, TAIL_BYTES, Fetch, Goods, parse_codewords
 
 _TRIES_PER_RANK = 4  # a rest leaves this many tries for each missing rank, among the motes still to come
+_LONGEST_REST = 24  # about as many motes as share a row. A longer one only keeps readings waiting
 _MOST_ROWS = 2  # that one codeword can unfold into. With more, a liar could fill a batch by itself
 
 
@@ -79,6 +80,6 @@ class Puller:
                     gained.add(number)
         for number, batch in wanted.items():
             if number not in gained and not batch.is_spoilt:
-                rest = self._motes_to_come // (_TRIES_PER_RANK * batch.missing_rank)
+                rest = min(self._motes_to_come // (_TRIES_PER_RANK * batch.missing_rank), _LONGEST_REST)
                 batch.has_missed, batch.rests_until = True, max(self._motes_to_come - rest - 1, 0)
         self._hold.solve(batches)
