@@ -62,9 +62,9 @@ def test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume(tmp_path: Path) -> 
         assert {hour["verdict"] for hour in facts["hours"]} == {"unconfirmed"}
         mesh.down()
     with open_archive(tmp_path / "other drone/archive.sqlite") as archive:
-        assert {(one.reading, one.state) for one in archive.readings()} == {
-            (before.id, "sealed"),
-            (stuck.id, "sealed"),
+        assert {(one.reading, one.payload.rstrip(b"\0"), one.state) for one in archive.readings()} == {
+            (before.id, b"before", "sealed"),
+            (stuck.id, b"stuck", "sealed"),
         }
     assert [row["roll_call"] for row in rows(tmp_path, "flights.csv")] == ["1", "0", "0"]
     assert_promises_kept(mesh)

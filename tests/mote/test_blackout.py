@@ -1,0 +1,30 @@
+"""Every mote loses power at once, as when a live mesh is resumed."""
+
+from pathlib import Path
+
+from frostline.drone.decode import decode
+from frostline.formats.survey import HOUR_S, WINDOW_S
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from tests.mote.camp import camp
+
+BASIN = {"basin": {"motes": 100}, "readings_per_hour": 30, "radio": {"neighbours": 12, "loss": 0.1}}
+BLACKOUT = {"at": 1.5, "kind": "crash", "fraction": 1, "until": 1.52}
+VERDICTS = {1.4: "complete", 3: "unconfirmed", 50.1: "complete"}  # by the hour of the flight
+
+
+def test_a_quorum_always_decodes_and_is_sure_again_once_the_blackout_leaves_the_window(
+    tmp_path: Path,
+) -> None:
+    flights = [{"at": at} for at in VERDICTS]
+    simulator = camp(tmp_path, DEFAULT_PROTOCOL, **BASIN, hours=50.1, fault=[BLACKOUT], flight=flights)
+    simulator.run()
+    for number, (at, verdict) in enumerate(VERDICTS.items()):
+        files = sorted((tmp_path / "flights" / str(number)).glob("*.bin"))[: simulator.survey.quorum]
+        decoded = decode(simulator.survey, [path.read_bytes() for path in files])
+        assert {hour.verdict for hour in decoded.hours} == {verdict}
+        owed = {
+            (entry.reading, entry.offer.payload)
+            for entry in simulator.mesh.ledger
+            if entry.sealed_at_s and entry.sealed_at_s <= at * HOUR_S < entry.offer.at_s + WINDOW_S
+        }
+        assert owed and owed <= {(found.reading, found.payload) for found in decoded.readings}
