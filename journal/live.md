@@ -10,7 +10,7 @@ takes the latest that it has heard as a lower bound, and a roster's version, bec
 | --- | --- |
 | let it run on by the wall clock | at a minute an hour, one night's stop expires the window ten times over |
 | save it now and then | after a kill it steps back, behind stamps that are already on flash |
-| **save where the clock will stop, before it runs** | a resumed keeper jumps there. It costs one commit a leg, and at most a survey minute of outage |
+| **save where the clock will stop, before it runs** | a resumed warden jumps there. It costs one commit a leg, and at most a survey minute of outage |
 
 Holding the clock between legs also gave the faults, the snapshots and the flights one quiet instant to happen in.
 
@@ -32,7 +32,7 @@ rolled back with the rest of the flash.
   (Ahajjam et al., 2025), took 14 minutes. All 1,440 profiles sealed. Then 48 motes were destroyed, 10 of them sources, with
   720 profiles not yet pulled. All 5,760 values, and their times, came out of `tsp` equal, from the CSV and from the NetCDF.
 - **A storm** of ten minutes and 31 survey hours, with a client submitting throughout: 13 kills of every process (3 of them while
-  `fly` ran), 5 of the keeper alone, 7 of a mote, 6 aimed at the drone, 2 clean stops, and 17 faults of all ten kinds. Each of the 906 ids
+  `fly` ran), 5 of the warden alone, 7 of a mote, 6 aimed at the drone, 2 clean stops, and 17 faults of all ten kinds. Each of the 906 ids
   given out was in the ledger with its payload, and `frostline check` found every promise kept.
 - At the default pace `up` took 1.3 s, a submission 7 ms (the median of 40), and all the processes a sixth of a core.
 

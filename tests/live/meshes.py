@@ -29,9 +29,9 @@ def live_mesh(folder: Path, hour_seconds: float = 1, **changes: Any) -> Iterator
 
 
 def processes_of(mesh: LiveMesh) -> list[int]:
-    """The keeper, the nursery, the motes in order of boot, and the relay."""
-    keeper = mesh.status().process
-    return [keeper, *descendants(keeper)] if keeper else []
+    """The warden, the nursery, the motes in order of boot, and the relay."""
+    warden = mesh.status().process
+    return [warden, *descendants(warden)] if warden else []
 
 
 def kill(mesh: LiveMesh) -> None:

@@ -9,7 +9,7 @@ import pytest
 
 from frostline.errors import UserError
 from frostline.live import LiveMesh, orders
-from frostline.live.journal import home_of
+from frostline.live.logbook import home_of
 from tests.live.meshes import frostline, live_mesh
 from tests.testbed.toys import rows
 

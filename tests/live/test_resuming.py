@@ -111,12 +111,12 @@ def test_a_mote_that_is_killed_boots_again_and_the_death_of_a_relay_is_told(tmp_
     assert [row["mote"] for row in rows(tmp_path, "faults.csv")] == ["0", "0", "1", "2", "3"]
 
 
-def test_several_ups_at_once_start_one_keeper_and_sigterm_finishes_the_folder(tmp_path: Path) -> None:
+def test_several_ups_at_once_start_one_warden_and_sigterm_finishes_the_folder(tmp_path: Path) -> None:
     with live_mesh(tmp_path) as mesh, ThreadPoolExecutor(3) as operators:
         mesh.down()
-        [keeper] = {status.process for status in operators.map(lambda _: mesh.up(), range(3))}
+        [warden] = {status.process for status in operators.map(lambda _: mesh.up(), range(3))}
         assert not (mesh.run / "run.json").exists()
-        os.kill(keeper, signal.SIGTERM)
-        wait_until(lambda: not state_of(keeper))
+        os.kill(warden, signal.SIGTERM)
+        wait_until(lambda: not state_of(warden))
         assert (mesh.run / "run.json").exists()
         assert not mesh.status().failure

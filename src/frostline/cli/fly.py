@@ -55,7 +55,7 @@ def fly(
     """
     from frostline.cli.flying import fly_and_file, lines_of, plan_route
     from frostline.live import LiveMesh
-    from frostline.live.journal import is_live
+    from frostline.live.logbook import is_live
     from frostline.testbed.drone_link import DroneLink
     from frostline.testbed.season import stream
     from frostline.testbed.stand_ins import StandIns

@@ -1,6 +1,6 @@
 """The motes of a live mesh as a drone meets them. Each request reaches the mote's own process.
 
-The keeper holds the roster, whichever archive the drone carries, so two drones cannot give one version two
+The warden holds the roster, whichever archive the drone carries, so two drones cannot give one version two
 meanings.
 """
 

@@ -19,7 +19,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.survey_file import read_survey
 from frostline.live import orders
-from frostline.live.journal import Checkpoint, home_of, is_live, open_journal
+from frostline.live.logbook import Checkpoint, home_of, is_live, open_logbook
 from frostline.live.status import Injected, Reading, Status, injected
 from frostline.testbed.season import FaultKind
 
@@ -72,7 +72,7 @@ class LiveMesh:
         while not self._is_running():
             with self._lock() as lock:
                 if lock:
-                    self._start_keeper(lock, "same" if hour_seconds is None else str(hour_seconds))
+                    self._start_warden(lock, "same" if hour_seconds is None else str(hour_seconds))
                     break
             time.sleep(_POLL_WALL_S)
         status = self.status()
@@ -92,13 +92,13 @@ class LiveMesh:
             with self._lock() as lock:
                 if lock:
                     if self._checkpoint().process is not None:
-                        self._start_keeper(lock, "none")
+                        self._start_warden(lock, "none")
                     return self.status()
             time.sleep(_POLL_WALL_S)
 
     def status(self) -> Status:
-        with open_journal(self.run) as journal:
-            saved, readings = journal.checkpoint(), journal.counts()
+        with open_logbook(self.run) as logbook:
+            saved, readings = logbook.checkpoint(), logbook.counts()
         survey, running = read_survey(self.run / "survey.toml"), self._is_running()
         was_killed = saved.process is not None and not running
         return Status(
@@ -162,8 +162,8 @@ class LiveMesh:
         return self.reading(receipt.reading)
 
     def reading(self, reading_id: str) -> Reading:
-        with open_journal(self.run) as journal:
-            found, dead = journal.find(reading_id), journal.checkpoint().dead
+        with open_logbook(self.run) as logbook:
+            found, dead = logbook.find(reading_id), logbook.checkpoint().dead
         if found is None:
             raise UserError(f"no mote of {self.run} accepted {reading_id!r}; give an id that `submit` gave")
         mote, at_s, state, settled_s = found
@@ -202,7 +202,7 @@ class LiveMesh:
 
     @contextmanager
     def _lock(self) -> Iterator[IO[bytes] | None]:
-        """None if a keeper has it."""
+        """None if a warden has it."""
         with (home_of(self.run) / "lock").open("ab") as lock:
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -211,23 +211,23 @@ class LiveMesh:
             else:
                 yield lock
 
-    def _start_keeper(self, lock: IO[bytes], pace: str) -> None:
+    def _start_warden(self, lock: IO[bytes], pace: str) -> None:
         """Returns once it listens, or has done its work."""
-        log = home_of(self.run) / "keeper.log"
+        log = home_of(self.run) / "warden.log"
         command = [sys.executable, "-m", "frostline.live.daemon", str(self.run.absolute()), pace]
         with log.open("ab") as output:
-            keeper = subprocess.Popen(
+            warden = subprocess.Popen(
                 command, stdin=lock, stdout=output, stderr=output, start_new_session=True
             )
-        threading.Thread(target=keeper.wait, daemon=True).start()  # so that it leaves no zombie
-        while keeper.returncode is None and not self._is_running():
+        threading.Thread(target=warden.wait, daemon=True).start()  # so that it leaves no zombie
+        while warden.returncode is None and not self._is_running():
             time.sleep(_POLL_WALL_S)
-        if keeper.returncode:
+        if warden.returncode:
             raise UserError(f"the mesh did not start: {self._checkpoint().failure or f'see {log}'}")
 
     def _checkpoint(self) -> Checkpoint:
-        with open_journal(self.run) as journal:
-            return journal.checkpoint()
+        with open_logbook(self.run) as logbook:
+            return logbook.checkpoint()
 
     def _is_running(self) -> bool:
         if link := orders.connect(home_of(self.run)):

@@ -1,4 +1,4 @@
-"""The keeper's process: `python -m frostline.live.daemon RUN PACE`, in the background and with no terminal.
+"""The warden's process: `python -m frostline.live.daemon RUN PACE`, in the background and with no terminal.
 
 PACE is real seconds to a survey hour, `same` for those of last time, or `none` to finish the folder and go.
 Whoever starts it hands it the mesh's lock, as its standard input, so that it holds the lock while it lives.
@@ -13,8 +13,8 @@ from pathlib import Path
 from frostline.errors import UserError
 from frostline.live.desk import Desk
 from frostline.live.folder import LiveFolder
-from frostline.live.journal import Journal, home_of, open_journal
-from frostline.live.keeper import Keeper
+from frostline.live.logbook import Logbook, home_of, open_logbook
+from frostline.live.warden import Warden
 from frostline.mote.mote import Mote
 from frostline.testbed.processes.fleet import Fleet
 from frostline.testbed.processes.pace import Pace
@@ -22,34 +22,34 @@ from frostline.testbed.processes.pace import Pace
 
 def main() -> None:
     run, pace = Path(sys.argv[1]), sys.argv[2]
-    with open_journal(run) as journal:
+    with open_logbook(run) as logbook:
         try:
-            _keep(run, journal, pace)
+            _keep(run, logbook, pace)
         except Exception as error:
             if not isinstance(error, UserError):
                 traceback.print_exc()
-            saved = journal.checkpoint()
+            saved = logbook.checkpoint()
             saved.failure = str(error).partition("\n")[0] or repr(error)
-            journal.save(saved)
+            logbook.save(saved)
             sys.exit(1)
 
 
-def _keep(run: Path, journal: Journal, asked: str) -> None:
-    saved = journal.checkpoint()
+def _keep(run: Path, logbook: Logbook, asked: str) -> None:
+    saved = logbook.checkpoint()
     saved.process, saved.failure = os.getpid(), ""
     if asked not in ("same", "none"):
         saved.hour_seconds = float(asked)
-    journal.save(saved)
+    logbook.save(saved)
     folder, pace = LiveFolder(run, saved), Pace(None, saved.hour_seconds)
     with Fleet(folder.season.basin, run / "flash", pace.top_rate, None) as fleet:
-        keeper = Keeper(fleet, folder, journal, saved)
+        warden = Warden(fleet, folder, logbook, saved)
         for number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP:
-            signal.signal(number, lambda *_: keeper.stop())
-        keeper.boot(Mote)
+            signal.signal(number, lambda *_: warden.stop())
+        warden.boot(Mote)
         if asked != "none":
             with Desk(home_of(run)) as desk:
-                keeper.keep(pace, desk)
-        keeper.finish()
+                warden.keep(pace, desk)
+        warden.finish()
 
 
 if __name__ == "__main__":

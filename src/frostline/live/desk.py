@@ -1,5 +1,5 @@
-"""The keeper's end of the socket. A thread for each client does the waiting, so that a slow or silent one
-cannot hold the mesh up. The threads only pass orders on; the keeper carries them out.
+"""The warden's end of the socket. A thread for each client does the waiting, so that a slow or silent one
+cannot hold the mesh up. The threads only pass orders on; the warden carries them out.
 """
 
 import threading
@@ -38,7 +38,7 @@ class Desk(ThreadingUnixStreamServer):
     request_queue_size = SOMAXCONN
 
     def __init__(self, home: Path) -> None:
-        """The caller holds the mesh's lock, so a socket that is already there is a dead keeper's."""
+        """The caller holds the mesh's lock, so a socket that is already there is a dead warden's."""
         self.submissions: deque[tuple[Submit, Answer]] = deque()
         self.orders: deque[tuple[Order, Answer]] = deque()
         self.airborne: SimpleQueue[tuple[FlightOrder | None, Answer]] = SimpleQueue()  # None: it has landed

@@ -1,7 +1,7 @@
 """A live mesh's folder: a run's folder that can be finished and then reopened.
 
 Its CSV files only grow, and each checkpoint notes their sizes. Reopening cuts them back to those, which drops
-both the half-written rows of a killed keeper and what finishing added. The ledger is copied from the journal.
+both the half-written rows of a killed warden and what finishing added. The ledger is copied from the logbook.
 """
 
 import os
@@ -13,7 +13,7 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FLASH_BYTES, Survey
 from frostline.formats.survey_file import read_survey
-from frostline.live.journal import Checkpoint, create_journal, home_of
+from frostline.live.logbook import Checkpoint, create_logbook, home_of
 from frostline.testbed import sheets
 from frostline.testbed.processes import machine
 from frostline.testbed.run_folder import RunFolder, writing
@@ -36,7 +36,7 @@ def deploy(run: Path, season: Season, protocol: str, hour_seconds: float) -> Non
         run.chmod(_OWNER_ONLY)  # for the keys in survey.toml
     RunFolder(run, season, survey)
     sizes = {path.name: path.stat().st_size for path in run.glob("*.csv") if path.name != "ledger.csv"}
-    create_journal(run, Checkpoint(season.seed, hour_seconds, Roster.everyone(motes), sizes))
+    create_logbook(run, Checkpoint(season.seed, hour_seconds, Roster.everyone(motes), sizes))
 
 
 class LiveFolder(RunFolder):

@@ -1,7 +1,7 @@
-"""What a client asks of the keeper, and how: a line of JSON each way on a Unix socket.
+"""What a client asks of the warden, and how: a line of JSON each way on a Unix socket.
 
 The socket is in a folder that only its owner can enter, which is all the access control there is. Questions
-do not come this way: a client answers them from the journal, so they can be asked of a mesh that is down.
+do not come this way: a client answers them from the logbook, so they can be asked of a mesh that is down.
 """
 
 import os
@@ -85,7 +85,7 @@ def socket_address(home: Path) -> Iterator[str]:
 
 
 def connect(home: Path) -> socket.socket | None:
-    """None if no keeper is listening."""
+    """None if no warden is listening."""
     link = socket.socket(socket.AF_UNIX)
     try:
         with socket_address(home) as address:
@@ -97,7 +97,7 @@ def connect(home: Path) -> socket.socket | None:
 
 
 def send(link: socket.socket, order: Order | FlightOrder) -> Any:
-    """Raises `ConnectionError` if the keeper goes before it answers."""
+    """Raises `ConnectionError` if the warden goes before it answers."""
     link.sendall(msgspec.json.encode(order) + b"\n")
     with link.makefile("rb") as lines:
         line = lines.readline()

@@ -1,4 +1,4 @@
-"""The faults of a live mesh: those that an operator injects, and those that outlast a keeper.
+"""The faults of a live mesh: those that an operator injects, and those that outlast a warden.
 
 A fault is in the checkpoint before it strikes. Resuming strikes again with each that is still there, which is
 harmless, because its motes have not run since. The clock is held during every call.
@@ -13,7 +13,7 @@ from typing import Any
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.live.folder import LiveFolder
-from frostline.live.journal import Checkpoint
+from frostline.live.logbook import Checkpoint
 from frostline.testbed.processes.faults import Faults
 from frostline.testbed.processes.flash_file import put_image
 from frostline.testbed.processes.fleet import Fleet

@@ -2,7 +2,7 @@
 
 An offer is written before its mote sees it, and a seal before its mote gets the receipt. The rest is one
 `Checkpoint`, saved whenever the clock is let run a little further. Whatever a call writes is on disk when it
-returns. Clients read the same file while the keeper writes it.
+returns. Clients read the same file while the warden writes it.
 """
 
 import sqlite3
@@ -42,7 +42,7 @@ class Checkpoint(Struct):
     sizes: dict[str, int]  # of the run's files that only grow; what lies beyond is cut off on resuming
     now_s: float = 0.0
     horizon_s: float = 0.0  # no mote has seen a later time
-    process: int | None = None  # the keeper, until it has finished the run's folder
+    process: int | None = None  # the warden, until it has finished the run's folder
     motes_up: int = 0
     dead: set[int] = set()
     skews_s: dict[int, float] = {}
@@ -60,24 +60,24 @@ def home_of(run: Path) -> Path:
 
 
 def is_live(run: Path) -> bool:
-    return (home_of(run) / "journal.sqlite").exists()
+    return (home_of(run) / "logbook.sqlite").exists()
 
 
-def create_journal(run: Path, checkpoint: Checkpoint) -> None:
+def create_logbook(run: Path, checkpoint: Checkpoint) -> None:
     """It appears whole or not at all."""
     draft = home_of(run) / "draft.sqlite"
     with _connected(draft) as connection:
         connection.executescript(_SCHEMA)
-        Journal(connection).save(checkpoint)
-    draft.rename(draft.with_stem("journal"))
+        Logbook(connection).save(checkpoint)
+    draft.rename(draft.with_stem("logbook"))
 
 
 @contextmanager
-def open_journal(run: Path) -> Iterator["Journal"]:
+def open_logbook(run: Path) -> Iterator["Logbook"]:
     if not is_live(run):
         raise UserError(f"{run} holds no live mesh; `frostline up` starts one in a new folder")
-    with _connected(home_of(run) / "journal.sqlite") as connection:
-        yield Journal(connection)
+    with _connected(home_of(run) / "logbook.sqlite") as connection:
+        yield Logbook(connection)
 
 
 @contextmanager
@@ -90,7 +90,7 @@ def _connected(path: Path) -> Iterator[sqlite3.Connection]:
         raise UserError(f"{path}: {error}; make room on the disk, or restore the file") from error
 
 
-class Journal:
+class Logbook:
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._connection, self._run = connection, connection.execute
 

@@ -1,7 +1,7 @@
 """Keeps a mesh running, in legs of at most a survey minute.
 
 Between two legs the clock is held. Then faults end, one order is carried out, and a checkpoint is saved that
-names the next leg's end, the horizon. So however the keeper dies, the next one knows a time that no mote has
+names the next leg's end, the horizon. So however the warden dies, the next one knows a time that no mote has
 passed, and goes on from there. To the motes, and in faults.csv, the gap is a crash of them all.
 
 Readings are submitted while the clock runs. A flight is one order, and so one instant.
@@ -19,7 +19,7 @@ from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.live import orders
 from frostline.live.desk import Answer, Desk
 from frostline.live.folder import LiveFolder
-from frostline.live.journal import Checkpoint, Journal
+from frostline.live.logbook import Checkpoint, Logbook
 from frostline.live.status import injected
 from frostline.live.weather import Weather
 from frostline.testbed import sheets
@@ -38,13 +38,13 @@ _LEG_WALL_S = 0.5  # at most, at the quickest pace; an order waits for a leg's e
 _MOST_SUBMISSIONS_A_STEP = 16  # each waits for the disk
 
 
-class Keeper(Stage):
-    def __init__(self, fleet: Fleet, folder: LiveFolder, journal: Journal, saved: Checkpoint) -> None:
+class Warden(Stage):
+    def __init__(self, fleet: Fleet, folder: LiveFolder, logbook: Logbook, saved: Checkpoint) -> None:
         caller = Caller(fleet.client_link, fleet.board, fleet.addresses, self._noticed)
-        super().__init__(fleet, folder, _meter_at(saved, folder, journal), caller, saved.seed)
+        super().__init__(fleet, folder, _meter_at(saved, folder, logbook), caller, saved.seed)
         self._stopping = False
         self.lag.worst_s = saved.lag_s
-        self._live_folder, self._journal, self._saved = folder, journal, saved
+        self._live_folder, self._logbook, self._saved = folder, logbook, saved
         self._weather = Weather(fleet, self._faults, folder, saved, self._save)
         self._drone = Drone(folder.survey, random.SystemRandom())
         self._drone.roster = saved.roster
@@ -55,7 +55,7 @@ class Keeper(Stage):
         fleet, survey = self._fleet, self._live_folder.survey
         if self._saved.horizon_s:
             fleet.prepare(survey, factory, fleet.relay_of)
-            self._weather.resume(max(self._saved.now_s, self._journal.last_word_s()))
+            self._weather.resume(max(self._saved.now_s, self._logbook.last_word_s()))
             self._between_legs()
         else:
             fleet.start(survey, factory)
@@ -81,9 +81,9 @@ class Keeper(Stage):
         self._settle()
         self._read_meters()
         self._save()
-        self._finish(self._journal.ledger(), "live", hour_seconds=self._saved.hour_seconds)
+        self._finish(self._logbook.ledger(), "live", hour_seconds=self._saved.hour_seconds)
         self._saved.process = None
-        self._journal.save(self._saved)
+        self._logbook.save(self._saved)
 
     def _hour_ends_s(self) -> float:
         return (self._meter.hour + 1.0) * HOUR_S
@@ -101,7 +101,7 @@ class Keeper(Stage):
         self._look()
         if self.now_s() == self._hour_ends_s():
             self._close_hour()
-            self._folder.write_ledger(self._journal.ledger())  # for a report made meanwhile
+            self._folder.write_ledger(self._logbook.ledger())  # for a report made meanwhile
         self._weather.end_due()
         while self._killed:
             self._weather.reboot(self._killed.popleft())
@@ -115,7 +115,7 @@ class Keeper(Stage):
         saved.dead, saved.roster, saved.lag_s = self._faults.dead, self._drone.roster, self.lag.worst_s
         saved.skews_s = {mote: skew_s for mote, skew_s in enumerate(board.skew_s) if skew_s}
         self._live_folder.sync(saved.sizes)
-        self._journal.save(saved, self._unsaved)
+        self._logbook.save(saved, self._unsaved)
         self._unsaved.clear()
 
     def _count(self, tally: Tally) -> None:
@@ -195,7 +195,7 @@ class Keeper(Stage):
         except UserError as error:
             answer.set_exception(error)
             return
-        number = self._journal.offering(Offer(self.now_s(), mote, submit.payload))
+        number = self._logbook.offering(Offer(self.now_s(), mote, submit.payload))
         answered = partial(self._answered, number, answer)
         if self._board.is_up(mote):
             self._caller.call(mote, wire.OFFER, submit.payload, answered)
@@ -207,18 +207,18 @@ class Keeper(Stage):
         if reply is None:
             answer.set_result(orders.Receipt())
         elif reply.granted:
-            self._journal.answered(number, reply.at_s, "accepted", reply.body.decode())
+            self._logbook.answered(number, reply.at_s, "accepted", reply.body.decode())
             answer.set_result(orders.Receipt(reading=reply.body.decode()))
         else:
-            self._journal.answered(number, reply.at_s, "refused")
+            self._logbook.answered(number, reply.at_s, "refused")
             answer.set_result(orders.Receipt(refusal=reply.body.decode()))
 
     def _noticed(self, packed: bytes) -> None:
         _, at_s, notice = wire.unpack_notice(packed)
-        self._journal.noticed(notice, at_s)
+        self._logbook.noticed(notice, at_s)
 
 
-def _meter_at(saved: Checkpoint, folder: LiveFolder, journal: Journal) -> Meter:
+def _meter_at(saved: Checkpoint, folder: LiveFolder, logbook: Logbook) -> Meter:
     """The last whole hour is counted again, for the 60 minutes that straddle it and the open one."""
     hour, batteries_j = int(saved.now_s // HOUR_S), list(folder.season.basin.batteries_j)
     for row in rows_of(folder.path / "radio.csv"):
@@ -226,9 +226,9 @@ def _meter_at(saved: Checkpoint, folder: LiveFolder, journal: Journal) -> Meter:
             batteries_j[int(row["mote"])] -= float(row["energy_mj"]) / 1_000
     meter = Meter(batteries_j)
     meter.hour = hour - 1
-    for tally in journal.tallies(hour - 1):
+    for tally in logbook.tallies(hour - 1):
         meter.tally.add(tally)
     meter.close_hour(lambda _mote: 0)
-    for tally in journal.tallies(hour):
+    for tally in logbook.tallies(hour):
         meter.tally.add(tally)
     return meter
