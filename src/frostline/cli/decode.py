@@ -30,7 +30,7 @@ def decode(survey_path: Path, out: Path, as_json: bool, paths: tuple[Path, ...])
       frostline decode --survey RUN/survey.toml --out decoded RUN/flights/0/*.bin
     """
     from frostline.drone import decode as decoder
-    from frostline.drone.export import write_decoded
+    from frostline.drone.decode_folder import write_decoded
     from frostline.formats.survey_file import read_survey
 
     read: list[Path] = []

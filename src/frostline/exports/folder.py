@@ -5,8 +5,8 @@ from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from frostline.drafts import drafting
 from frostline.drone.archive import Archive, MoteRow
-from frostline.drone.export import drafting
 from frostline.errors import UserError
 from frostline.exports.boreholes import Borehole, LeftOut, read_boreholes, write_tsp
 from frostline.exports.geojson import write_motes

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import jinja2
 
+from frostline.drafts import drafting
 from frostline.errors import UserError
 
 _UNITS = ("years", 365.25 * 24), ("days", 24), ("hours", 1), ("min", 1 / 60)
@@ -38,12 +39,11 @@ def write_page(path: Path, template: str, **context: object) -> None:
         lstrip_blocks=True,
     )
     environment.filters.update(span=span, number=number, counted=counted)
-    text, draft = environment.get_template(template).render(context), path.with_suffix(".draft")
+    text = environment.get_template(template).render(context)
     try:
-        draft.write_text(text, encoding="utf-8")
-        draft.replace(path)
+        with drafting() as draft:
+            draft(path).write_text(text, encoding="utf-8")
     except OSError as error:
-        draft.unlink(missing_ok=True)
         raise UserError(
             f"cannot write {path}: {error.strerror}; make room, or use a copy elsewhere"
         ) from error

@@ -1,10 +1,10 @@
 """A decode's folder: readings.csv, hours.csv and suspects.csv."""
 
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable
 from itertools import chain
 from pathlib import Path
 
+from frostline.drafts import drafting
 from frostline.drone.decode import Decoded, Hour, Suspect
 from frostline.formats.survey import HOUR_S
 
@@ -24,27 +24,6 @@ def write_decoded(folder: Path, decoded: Decoded) -> None:
         for name, lines in tables.items():
             with draft(folder / name).open("w", newline="") as file:
                 file.writelines(lines)
-
-
-@contextmanager
-def drafting() -> Iterator[Callable[[Path], Path]]:
-    """Yields a function that says where to write a file aside. They take their places once all are written.
-
-    So a full disk, or any other failure, leaves what was there as it was.
-    """
-    drafts: dict[Path, Path] = {}
-
-    def draft(path: Path) -> Path:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        return drafts.setdefault(path, path.with_name(f"{path.name}.part"))
-
-    try:
-        yield draft
-        for path, aside in drafts.items():
-            aside.replace(path)
-    finally:
-        for aside in drafts.values():
-            aside.unlink(missing_ok=True)
 
 
 def _line(cells: Iterable[object]) -> str:
