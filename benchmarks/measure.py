@@ -20,7 +20,8 @@ if __name__ == "__main__":
     prefer_compiled()  # before the imports that it bears on
 
 from frostline.cli.main import main
-from frostline.cli.running import hours_option, progress_bar, protocol_option
+from frostline.cli.progress import progress_bar
+from frostline.cli.running import hours_option, protocol_option
 from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.testbed.figures import figures_of

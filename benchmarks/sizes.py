@@ -22,10 +22,9 @@ if __name__ == "__main__":
     prefer_compiled()  # before the imports that it bears on
 
 from frostline.audit.sweep import sweep
-from frostline.cli.check import jobs_option
 from frostline.cli.main import main
 from frostline.cli.running import hours_option, protocol_option
-from frostline.cli.torture import scheduler_option, seeds_option
+from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
 from frostline.testbed.figures import Figures, figures_of
 from frostline.testbed.resolve import load_season, season_from
 from frostline.testbed.season import Season

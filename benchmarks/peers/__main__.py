@@ -16,9 +16,8 @@ from benchmarks.peers.floor import floor_frames
 from benchmarks.peers.table import rewrite, tables
 from benchmarks.peers.trial import Row, run_trial
 from frostline.audit.sweep import sweep
-from frostline.cli.check import jobs_option
 from frostline.cli.main import main
-from frostline.cli.torture import scheduler_option
+from frostline.cli.sweeping import jobs_option, scheduler_option
 from frostline.testbed.resolve import load_season
 from frostline.testbed.season import Season
 

@@ -19,8 +19,8 @@ from benchmarks.peers.table import rewrite
 from benchmarks.scale.chart import draw_chart, rim_frames
 from benchmarks.scale.trial import Row, Size, run_trial
 from frostline.audit.sweep import sweep
-from frostline.cli.check import jobs_option
 from frostline.cli.main import main
+from frostline.cli.sweeping import jobs_option
 
 _ROOT = Path(__file__).parents[2]
 _CACHE = _ROOT / "runs" / "scale"

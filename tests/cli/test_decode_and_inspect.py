@@ -2,6 +2,8 @@
 
 import csv
 import json
+import os
+import pty
 import random
 import subprocess
 import sys
@@ -54,6 +56,17 @@ def test_a_quorum_exits_0_and_writes_the_tables():
         str(BATCHES[1].name),
     ] in readings
     assert table("hours.csv")[:2] == [["hour", "verdict", "readings", "pending"], ["0", "complete", "8", "0"]]
+
+
+def test_progress_shows_on_a_terminal_and_is_not_even_loaded_elsewhere():
+    command = [sys.executable, "-X", "importtime", "-m", "frostline", *DECODE, *ANSWERS]
+    assert "rich.console" not in subprocess.run(command, capture_output=True, text=True, check=True).stderr
+    screen, terminal = pty.openpty()
+    command = [sys.executable, "-m", "frostline", *DECODE, *ANSWERS]
+    subprocess.run(command, stderr=terminal, env=os.environ | {"TERM": "xterm"}, check=True)
+    assert "rebuilding the batches" in os.read(screen, 1 << 16).decode(errors="replace")
+    os.close(screen)
+    os.close(terminal)
 
 
 def test_too_few_answers_exit_1():

@@ -8,18 +8,18 @@ from pathlib import Path
 import click
 
 from frostline.audit.finding import Finding
-from frostline.cli.running import status_line
+from frostline.cli.progress import status_line
+from frostline.cli.scripting import json_option
+from frostline.cli.sweeping import jobs_option
 from frostline.errors import UserError
 
 BREACH = 1
 _COLOURS = {"kept": "green", "BREACHED": "bold red", "untested": "yellow"}
 
-jobs_option = click.option("--jobs", type=click.IntRange(min=1), help="Cores to use; all by default.")
-
 
 @click.command()
 @click.argument("run", type=Path)
-@click.option("--json", "as_json", is_flag=True, help="Print the findings as JSON instead of a table.")
+@json_option
 @jobs_option
 def check(run: Path, as_json: bool, jobs: int | None) -> None:
     """Hold a run's record against each promise. Exits 1 on a breach.

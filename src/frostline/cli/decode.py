@@ -2,17 +2,19 @@
 
 import sys
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import click
 
 from frostline.cli.answer_files import files_argument, no_answers, read_files, survey_option, warn_ignored
+from frostline.cli.progress import status_line
 from frostline.cli.scripting import json_option, print_json
 from frostline.errors import UserError
 
 INCOMPLETE = 1
 _MOST_SUSPECTS_SHOWN = 20
+_FILES_BETWEEN_UPDATES = 100
 
 
 @click.command()
@@ -35,15 +37,19 @@ def decode(survey_path: Path, out: Path, as_json: bool, paths: tuple[Path, ...])
 
     read: list[Path] = []
 
-    def contents() -> Iterator[bytes]:
+    def contents(say: Callable[[str], None]) -> Iterator[bytes]:
         for path, raw in read_files(paths):
+            if len(read) % _FILES_BETWEEN_UPDATES == 0:
+                say(f"reading answers: {len(read):,} of {len(paths):,}")
             read.append(path)
             yield raw
+        say("rebuilding the batches")
 
     if out.is_file():
         raise UserError(f"{out} is a file; give --out a folder")
     survey = read_survey(survey_path)
-    decoded = decoder.decode(survey, contents())
+    with status_line() as say:
+        decoded = decoder.decode(survey, contents(say))
     for place, reason in decoded.ignored:
         warn_ignored(read[place], reason)
     if not decoded.hours:

@@ -1,22 +1,22 @@
 """`frostline export`: the drone's archive as CSV, NetCDF and GeoJSON."""
 
 import json
-import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING
 
 import click
 
+from frostline.cli.progress import tracked
+from frostline.cli.scripting import json_option
 from frostline.errors import UserError
 
 if TYPE_CHECKING:
     from frostline.exports.folder import Exported
     from frostline.formats.origin import Origin
     from frostline.formats.probe import Probe
-
-_Item = TypeVar("_Item")
 
 
 @click.command()
@@ -27,7 +27,7 @@ _Item = TypeVar("_Item")
 @click.option("--netcdf", is_flag=True, help="With --depths, also write each mote as CF NetCDF.")
 @click.option("--origin", metavar="LON,LAT", help="Where x = y = 0 is, in degrees.")
 @click.option("--outline", type=Path, metavar="FILE", help="Or the outline that the basin was made from.")
-@click.option("--json", "as_json", is_flag=True, help="Print the counts as JSON.")
+@json_option
 def export(
     path: Path,
     out: Path,
@@ -53,7 +53,7 @@ def export(
         raise UserError("--netcdf writes ground temperatures; give --depths too, as in --depths 0,0.2,0.5")
     site = Site(_start(start), _origin(origin, outline), _probe(depths))
     with open_archive(path) as archive:
-        exported = write_exports(archive, site, out, netcdf, _with_progress)
+        exported = write_exports(archive, site, out, netcdf, partial(tracked, "boreholes"))
     click.echo(json.dumps(exported._asdict(), indent=2) if as_json else "\n".join(_summary(exported, out)))
     if site.origin is None and not as_json:
         click.echo("places are in the basin's metres; --origin or --outline gives longitude and latitude")
@@ -98,11 +98,6 @@ def _probe(text: str | None) -> "Probe | None":
         return None if text is None else Probe([float(depth) for depth in text.split(",")])
     except ValueError as error:
         raise UserError(f"--depths is {text!r}: {error}; write them as in 0,0.2,0.5") from error
-
-
-def _with_progress(motes: Sequence[_Item]) -> Iterator[_Item]:
-    with click.progressbar(motes, label="boreholes", file=sys.stderr, hidden=not sys.stderr.isatty()) as bar:
-        yield from bar
 
 
 def _summary(exported: "Exported", out: Path) -> Iterator[str]:

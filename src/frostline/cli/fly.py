@@ -9,6 +9,7 @@ from pathlib import Path
 import click
 
 from frostline.cli.decode import INCOMPLETE
+from frostline.cli.scripting import json_option
 from frostline.errors import UserError
 
 
@@ -31,7 +32,7 @@ from frostline.errors import UserError
     "--roll-call", is_flag=True, help="Fly on to the last mote, and write off those that are silent."
 )
 @click.option("--out", type=Path, metavar="DIR", help="The drone's folder.  [default: RUN/drone]")
-@click.option("--json", "as_json", is_flag=True, help="Print the outcome as JSON.")
+@json_option
 def fly(
     run: Path,
     flight: int | None,

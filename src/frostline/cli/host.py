@@ -8,8 +8,9 @@ from pathlib import Path
 import click
 
 from frostline.cli.key import key_option
+from frostline.cli.progress import progress_bar
 from frostline.cli.run import check_pace
-from frostline.cli.running import hours_option, progress_bar, protocol_option
+from frostline.cli.running import hours_option, protocol_option
 from frostline.errors import UserError
 
 

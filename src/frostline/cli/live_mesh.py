@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from frostline.cli.running import status_line
+from frostline.cli.progress import status_line
 from frostline.cli.scripting import print_json
 
 if TYPE_CHECKING:

@@ -9,8 +9,9 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from frostline.cli.check import jobs_option
-from frostline.cli.running import status_line
+from frostline.cli.progress import status_line
+from frostline.cli.scripting import json_option
+from frostline.cli.sweeping import jobs_option
 from frostline.formats.survey import MOST_MOTES
 
 if TYPE_CHECKING:
@@ -52,7 +53,7 @@ _COUNT, _POSITIVE = click.IntRange(1, MOST_MOTES), _Number(0, 1e9, min_open=True
     "--hours", type=click.IntRange(min=2), default=8, metavar="H", help="To simulate; 8 by default."
 )
 @click.option("--out", type=Path, metavar="DIR", help="A new folder. By default, runs/plan-N.")
-@click.option("--json", "as_json", is_flag=True, help="Print the plan as JSON instead.")
+@json_option
 @jobs_option
 def plan(
     site: Path, extra: int | None, hours: int, out: Path | None, as_json: bool, jobs: int | None, **given: Any

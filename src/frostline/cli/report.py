@@ -5,14 +5,15 @@ from pathlib import Path
 
 import click
 
-from frostline.cli.check import jobs_option
-from frostline.cli.running import status_line
+from frostline.cli.progress import status_line
+from frostline.cli.scripting import json_option
+from frostline.cli.sweeping import jobs_option
 
 
 @click.command()
 @click.argument("run", type=Path)
 @click.option("--quick", is_flag=True, help="Leave the flights' answers unopened, and their checks undone.")
-@click.option("--json", "as_json", is_flag=True, help="Also print the page's findings as JSON.")
+@json_option
 @jobs_option
 def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
     """Write RUN/report.html, which works offline: a map by the hour, promises, seals, energy, batteries.

@@ -1,7 +1,6 @@
-"""What the commands that play a scenario have in common: their arguments, a progress bar and a summary."""
+"""What the commands that play a scenario have in common: their arguments and a summary."""
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
@@ -51,39 +50,6 @@ def scenario_arguments(command: _Command) -> _Command:
         "--out", type=path, metavar="RUN", required=True, help="A new folder for the run."
     )
     return click.argument("scenario", type=path)(out_option(protocol_option(hours_option(command))))
-
-
-@contextmanager
-def progress_bar(name: str, hours: float) -> Iterator[Callable[[float], None]]:
-    """Yields a function that takes the survey hour reached. Off a terminal it shows nothing."""
-    from rich.console import Console
-    from rich.progress import BarColumn, Progress, TextColumn, TimeRemainingColumn
-
-    console = Console(stderr=True)
-    columns = (
-        TextColumn("{task.description}", markup=False),
-        BarColumn(),
-        TextColumn("hour {task.completed:.1f} of {task.total:g}"),
-        TimeRemainingColumn(),
-    )
-    with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as progress:
-        task = progress.add_task(name, total=hours)
-        yield lambda hour: progress.update(task, completed=hour)
-
-
-@contextmanager
-def status_line() -> Iterator[Callable[[str], None]]:
-    """Yields a function that takes what is being done now. Off a terminal it shows nothing."""
-    from rich.console import Console
-    from rich.progress import Progress, TextColumn
-
-    console = Console(stderr=True)
-    column = TextColumn("{task.description}…", markup=False)
-    # Drawn only when told, since workers are forked meanwhile and a thread could leave them a held lock.
-    quiet = not console.is_terminal
-    with Progress(column, console=console, transient=True, auto_refresh=False, disable=quiet) as progress:
-        task = progress.add_task("")
-        yield lambda doing: progress.update(task, description=doing, refresh=True)
 
 
 def print_summary(run: Path, as_json: bool = False) -> None:

@@ -4,7 +4,8 @@ from pathlib import Path
 
 import click
 
-from frostline.cli.running import pcap_option, print_summary, progress_bar, scenario_arguments
+from frostline.cli.progress import progress_bar
+from frostline.cli.running import pcap_option, print_summary, scenario_arguments
 from frostline.cli.scripting import json_option
 
 

@@ -1,9 +1,7 @@
 """`frostline torture`: draw hard seasons from seeds, play them, and check every promise on each."""
 
-import re
 import sys
 import time
-from collections.abc import Callable
 from dataclasses import asdict
 from functools import partial
 from pathlib import Path
@@ -11,35 +9,17 @@ from typing import TYPE_CHECKING
 
 import click
 
-from frostline.cli.check import BREACH, jobs_option
+from frostline.cli.check import BREACH
 from frostline.cli.run import hour_seconds_option
 from frostline.cli.running import protocol_option
 from frostline.cli.scripting import print_json
-from frostline.errors import UserError
+from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
 
 if TYPE_CHECKING:
     from frostline.audit.torture.campaign import Outcome
 
 _FAILURES_FOLDER = Path("runs/torture")
 _MOST_FAILURES_SHOWN = 4  # of one seed; `frostline check` on its folder shows all
-
-
-def _parse_seeds(_context: click.Context, _option: click.Parameter, text: str) -> range:
-    match = re.fullmatch(r"([0-9]{1,9})(?:\.\.([0-9]{1,9}))?", text)
-    if not match or not (seeds := range(int(match[1]), int(match[2] or match[1]) + 1)):
-        raise UserError(f"--seeds is {text!r}; give one seed, or the first and the last as in 1..100")
-    return seeds
-
-
-def seeds_option(default: str) -> Callable[[Callable[..., None]], Callable[..., None]]:
-    return click.option(
-        "--seeds", default=default, metavar="A..B", callback=_parse_seeds, help="Both ends included."
-    )
-
-
-scheduler_option = click.option(
-    "--scheduler", metavar="ADDRESS", help="Run on this Dask cluster, as in tcp://HOST:8786, and not here."
-)
 
 
 @click.command()

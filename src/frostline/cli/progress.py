@@ -1,0 +1,50 @@
+"""Progress on long work. It goes to the standard error, and off a terminal it shows nothing."""
+
+import sys
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from typing import TypeVar
+
+import click
+
+_Item = TypeVar("_Item")
+
+
+@contextmanager
+def progress_bar(name: str, hours: float) -> Iterator[Callable[[float], None]]:
+    """Yields a function that takes the survey hour reached."""
+    from rich.console import Console
+    from rich.progress import BarColumn, Progress, TextColumn, TimeRemainingColumn
+
+    console = Console(stderr=True)
+    columns = (
+        TextColumn("{task.description}", markup=False),
+        BarColumn(),
+        TextColumn("hour {task.completed:.1f} of {task.total:g}"),
+        TimeRemainingColumn(),
+    )
+    with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as progress:
+        task = progress.add_task(name, total=hours)
+        yield lambda hour: progress.update(task, completed=hour)
+
+
+@contextmanager
+def status_line() -> Iterator[Callable[[str], None]]:
+    """Yields a function that takes what is being done now."""
+    if not sys.stderr.isatty():
+        yield lambda _doing: None  # without loading rich, for which `decode` has no time
+        return
+    from rich.console import Console
+    from rich.progress import Progress, TextColumn
+
+    console = Console(stderr=True)
+    column = TextColumn("{task.description}…", markup=False)
+    # Drawn only when told, since workers are forked meanwhile and a thread could leave them a held lock.
+    with Progress(column, console=console, transient=True, auto_refresh=False) as progress:
+        task = progress.add_task("")
+        yield lambda doing: progress.update(task, description=doing, refresh=True)
+
+
+def tracked(label: str, items: Sequence[_Item]) -> Iterator[_Item]:
+    with click.progressbar(items, label=label, file=sys.stderr, hidden=not sys.stderr.isatty()) as bar:
+        yield from bar
