@@ -10,7 +10,7 @@ to keep alike; it was not built. Products come from shuffles where the processor
 time, and from a table otherwise. The figures below are for SSSE3. [decode-speed.md](decode-speed.md) later moved
 to AVX2, added two kernels for whole batches (`solve`, `misfits`), and replaced the synthetic `speed` benchmark.
 
-`python -m benchmarks.decoder kernels` and `speed`, width 28, symbols of 76 bytes, on a shared 32-core Xeon.
+`python -m benchmarks.kernels` and that `speed` benchmark, width 28, symbols of 76 bytes, on a shared 32-core Xeon.
 Ranges are over all the runs made.
 
 | | plain | native |

@@ -19,7 +19,7 @@ Each step runs only if those before it failed, and the digest judges every guess
 3. Leave out each mote of the first guess in turn. This is certain against a lone liar.
 4. Random orders of motes, until 200 rows a mote or 30,000 in all have been drawn.
 
-`python -m benchmarks.decoder pollution`: one batch of width 28, the liars' files first, 20 seeds. *Related*
+`python -m benchmarks.pollution`: one batch of width 28, the liars' files first, 20 seeds. *Related*
 errors are multiples of one vector, as when one bad frame is re-mixed downstream. No decode of a batch took more
 than 73 ms on average.
 

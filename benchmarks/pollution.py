@@ -1,35 +1,15 @@
-"""The decoder on synthetic answers: `python -m benchmarks.decoder kernels|pollution`."""
+"""How many liars the decoder sees through, on synthetic answers: `python -m benchmarks.pollution`."""
 
 import random
-import sys
 import time
-import timeit
 from collections.abc import Callable
 
-from frostline.coding.basis import Basis, combine, whole
+from frostline.coding.basis import combine
 from frostline.drone.decode import decode
 from tests.drone.synthetic import SURVEY, answer_file, draw_batch, pollute
 
 WIDTH = 28
-REPEATS = 3
 TRIALS = 20
-
-
-def kernels() -> None:
-    rng = random.Random(1)
-    source, half = whole(WIDTH, rng.randbytes(WIDTH * 76)), Basis(WIDTH)
-    rows = [source.mix(rng.randbytes(WIDTH)) for _ in range(WIDTH)]
-    for row in rows[: WIDTH // 2]:
-        half.absorb(row)
-    inside, outside = rows[0][:WIDTH], b"".join(row[:WIDTH] for row in rows[-4:])
-    for name, call, calls in [
-        ("absorb, from empty to full", lambda: list(map(Basis(WIDTH).absorb, rows)), WIDTH),
-        ("express, at half rank", lambda: half.express(inside), 1),
-        ("lacks 4 vectors, at half rank", lambda: half.lacks(outside), 1),
-        ("mix, at full rank", lambda: source.mix(inside), 1),
-    ]:
-        times_s = timeit.repeat(call, number=1000, repeat=REPEATS)
-        print(f"{name}: {', '.join(f'{time_s * 1000 / calls:.2f}' for time_s in times_s)} µs")
 
 
 def pollution() -> None:
@@ -57,4 +37,4 @@ def pollution() -> None:
 
 
 if __name__ == "__main__":
-    {"kernels": kernels, "pollution": pollution}[sys.argv[1]]()
+    pollution()
