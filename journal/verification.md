@@ -37,6 +37,22 @@ Longer runs of the torture were begun at three commits before it and stopped, wi
 Promise 7 also held at 3508737 with every link losing 30% (7 hours) and 35% (4 hours), and with 135 motes failing afresh every 6 minutes
 (5 hours). The calm season's worst shape is close to the aim of 750, and is not bounded by it: the bound is 906.
 
+## A test whose expectation was changed
+`test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume` first expected `complete` after a kill of the whole mesh and a resume. It now
+expects that before the kill, and `unconfirmed` after. Someone who wrote neither form checked the change. The first form was never
+committed, so it was judged from [its description](live.md).
+
+- **The first form was wrong.** `complete` is owed only when a quorum of `current` motes answers. After any boot a mote is `behind` until fresh
+  evidence shows that it lacks nothing, which may take until the lost hours leave the window. When all boot at once there is no such
+  evidence: a rollback of them all looks the same, and there `complete` could be false.
+- **What is owed is still demanded.** Motes that only crashed count towards a quorum even while `behind`. The test's `frostline check` holds
+  them to that: it decoded 9 quorums over the three flights, and in the last two all 60 motes were `behind`.
+- **The new form was not quite as strict.** The first also demanded that verdicts recover, and the new one would pass if they never did.
+  `tests/mote/test_blackout.py` now demands it, in the simulator: `complete`, then `unconfirmed`, then `complete` once the blackout has left
+  the window, each from a bare quorum with every sealed reading exact. The live test now also compares the payloads. Both passed as first written.
+
+The cost stays: after a resume, hours are `unconfirmed` for 48 survey hours. A live mesh has not been watched to the end of those.
+
 ## Broken, and known
 - **Promise 7 with every link at exactly a half, at k = 800.** The relays can carry 6 to 13 batches a round where 15 an hour are due, and
   rounds fail as frames run out. The run was stopped after two hours with most readings unsealed. At k = 160 it held. Splitting a

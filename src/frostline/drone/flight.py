@@ -1,6 +1,6 @@
 """A flight: pull each mote, hold the roll call, then brief each mote that answered.
 
-The drone is the only keeper of true time and of the roster. Every file of a flight bears the instant at
+The drone is the only source of true time and of the roster. Every file of a flight bears the instant at
 which it began, so what a quorum of them owes is all that was sealed by then.
 """
 
