@@ -52,3 +52,31 @@ Of torture seeds 1 and 2 on processes, seed 2 breached promise 7 (96.8% within 9
 hours earlier. One source of many readings missed two verdicts in a row: its own answer held those batches as open while
 others held them as sealed, so no notice was lost. The simulator kept the promise on that seed, but with the same basin
 and traffic and `seed` set to 101 to 118 it breached it twice (105 and 112, both 98.5%).
+
+## 3,000 processes, and what held the clock back
+
+`benchmarks/processes.py` measures this. All runs here are of the default protocol, and were made while other work kept the 32 cores
+busy, so wall times are high and vary. Those of 3,000 motes ran under `nice`.
+
+An hour after the first takes about 125 CPU-seconds: 110 in the motes, 11 in eight relays and 4 in the conductor. Booting and the first Hellos take over 200 more.
+So processors are ample, and the wall time is set by how fast the clock dares to run in the quiet nine tenths of an hour.
+
+| held the clock back | mend | effect |
+| --- | --- | --- |
+| The conductor read every relay's meters each survey minute, and meanwhile neither clock nor relays moved | only while some battery is under 100 J | with the next, the conductor's CPU-seconds an hour fell from 5.6 to 3.9 |
+| It scanned 3,000 cells three times a tick, and ticked every 4 ms with a leash of 2 survey seconds | numpy, and 2 ms | a tick takes 70 µs |
+| Any one late timer halved the rate for all | only late frames do; the leash holds timers | 600 motes, both at once: 16.1 and 16.8 s an hour became 13.5 and 14.3 |
+
+| scenario | load before | s an hour | CPU-seconds an hour | GB (PSS) | check | against the simulator: frames, mean energy, busiest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| `calm.toml`, 3 hours | 44 | 31.9 | 204 | 16.0 | clean | −1.7%, −3.7%, +6.0% |
+| `landslide.toml` squeezed into 3 hours | 25 | 52.7 | 263 | 11.5 | clean | +17.7%, +16.8%, +17.9% |
+| the same at 500 motes, in 8 hours | 50 | 12.8 | 15 | 2.6 | clean | +3.6%, +3.9%, +11.0% |
+
+The times include 15 to 30 s of start-up at 3,000 motes. **These runs do not show 20 s an hour**; that takes an idle machine.
+
+**What differs from the simulator.** There an answer comes within 5 ms. Here it may wait a survey second or two, longer than the motes' shortest waits,
+so some questions are asked twice: in the calm run Joins, Acks and Prods were 14 to 16% more. Those frames are short. Codewords, half of all frames and
+most of the energy, follow the shape of each hour's tree, and the motes' randomness is not the simulator's; they were 7% fewer. In the squeezed landslide
+the processes had sealed 13% more readings by the end, and every kind of frame that a round sends was 9 to 42% higher, nearly all of it in the hour of the
+roll call. That looks like one round more, which in three hours outweighs the rest; rounds were not counted.
