@@ -3,7 +3,8 @@
     python -m benchmarks.outages RUN
 
 Readings are sorted by a fixed hour and not by their own wait, or the slow ones would sort themselves. Those
-of the run's last 90 minutes are left out, and so are unsealed ones whose source or its flash was lost.
+of the run's last 90 minutes are left out, and so are unsealed ones whose source lost its flash, died or was
+left on an island.
 """
 
 import json
@@ -35,7 +36,7 @@ def main(run: Path) -> None:
 
     waits_minutes = defaultdict(list)
     for row in record.ledger:
-        is_lost = history.may_have_lost(row.mote, row.at, record.hours) or not history.up[-1, row.mote]
+        is_lost = history.may_have_lost(row.mote, row.at, record.hours) or not history.joined[-1, row.mote]
         is_counted = row.outcome == "accepted" and row.at <= record.hours - _LAST_HOURS
         if is_counted and (row.sealed_at < math.inf or not is_lost):
             waits_minutes[lot_of(row)].append(60 * (row.sealed_at - row.at))

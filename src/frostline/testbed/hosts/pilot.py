@@ -27,7 +27,7 @@ from frostline.testbed.hosts.terms import Pact
 from frostline.testbed.run_folder import writing
 from frostline.testbed.season import Flight
 
-_CLOCKS_AGREE_WALL_S = 0.1
+_CLOCKS_AGREE_WALL_S = 0.2
 _MOTES_A_REQUEST = 4
 _HOSTS_AT_ONCE = 32  # any more, and a briefing's time would be stale before it left
 
