@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo test independent torture fuzz peers scale lint clean
+.PHONY: setup demo test independent outsider torture fuzz peers scale lint clean
 
 setup: .venv/ready
 	$(BIN)/python -m frostline.compiled
@@ -38,6 +38,9 @@ scale: setup
 
 independent: setup
 	$(BIN)/python checks/independent/main.py
+
+outsider: setup
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python checks/outsider/main.py $(SEASONS)
 
 clean:
 	rm -rf .venv build runs src/*.egg-info src/frostline/coding/*.so

@@ -1,0 +1,64 @@
+"""The vault as an outsider meets it: a command, its CSV files and its processes."""
+
+import contextlib
+import csv
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+PROGRAM = Path(sys.executable).with_name("frostline")
+PATIENCE_S = 1500
+
+
+def call(*words, exits=(0,)):
+    done = subprocess.run([PROGRAM, *map(str, words)], capture_output=True, text=True, timeout=PATIENCE_S)
+    if done.returncode not in exits or "Traceback" in done.stderr:
+        raise RuntimeError(f"frostline {words[0]} exited {done.returncode}: {done.stderr[-600:]}")
+    return done
+
+
+def start(log, *words):
+    with log.open("a") as output:
+        return subprocess.Popen([PROGRAM, *map(str, words)], stdout=output, stderr=output)
+
+
+def read_table(path):
+    with path.open(newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def write_table(path, header, rows):
+    with path.open("w", newline="") as file:
+        csv.writer(file).writerows([header.split(","), *rows])
+
+
+def family(root):
+    """The process `root` and its descendants, parents first. Nothing else is ever signalled."""
+    children = {}
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError, IndexError):
+            parent = int(path.read_text().rpartition(")")[2].split()[1])
+            children.setdefault(parent, []).append(int(path.parent.name))
+    found = [root]
+    for process in found:
+        found.extend(children.get(process, []))
+    return found
+
+
+def mote_processes(root):
+    """Each mote's process, known by the flash file that it holds open."""
+    found = {}
+    for process in family(root)[1:]:
+        with contextlib.suppress(OSError):
+            for descriptor in Path(f"/proc/{process}/fd").iterdir():
+                target = descriptor.readlink()
+                if target.parent.name == "flash" and target.stem.isdigit():
+                    found[int(target.stem)] = process
+    return found
+
+
+def signal_all(processes, number):
+    for process in processes:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process, number)
