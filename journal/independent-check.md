@@ -10,11 +10,11 @@ No sealed reading was lost and no hour was wrongly called `complete`. Promise 7,
 
 | finding | mend |
 | --- | --- |
-| 1, 5: poor links | links are judged against the mote's usual one, and retried faster. `ribbon` and `fog` pass. On real processes `ribbon` still sealed only 98.07% in time ([verification.md](verification.md)) |
-| 2: churn | rounds run at a measured tempo ([rounds.md](rounds.md)). Both seasons pass in the simulator; `heavy-churn` on real processes did not |
+| 1, 5: poor links | links are judged against the mote's usual one, and retried faster. `ribbon` and `fog` pass. On real processes `ribbon` sealed only 98.07% in time until the tempo was mended ([tempo.md](tempo.md)) |
+| 2: churn | rounds run at a measured tempo ([rounds.md](rounds.md)). Both seasons pass in the simulator; `heavy-churn` on real processes did only once the tempo was mended |
 | 3: shared keys | a simulated survey's key also depends on its name and size |
 | 4: `behind` after a blackout | kept, as the only safe answer ([time-and-standing.md](time-and-standing.md)), and now said in the design |
-| 6: a freeze as lag | a frame that its sender held while frozen no longer counts. One run still reported 115 s, which was not traced |
+| 6: a freeze as lag | a frame that its sender held while frozen no longer counts. The 100 s still reported in `amnesia` was an alarm that a skew brought forward, which no longer counts either |
 | 7: documents | filled in |
 
 ## Findings
@@ -98,5 +98,4 @@ Single runs of the same seasons; the whole command was not repeated.
 | `heavy-churn` | 4062180 | simulator | 379 of 453 | 200 of 233 | **259 of 1,118 sealed** |
 | `blackout` | f9853a5 | simulator | 0 of 374 | 0 of 189 | still 0 of 300 `current` at 8.9 |
 
-The command only simulates `ribbon`, so it can pass there while the stall remains. To see it, give the season's
-`scenario/scenario.toml` to `frostline run`.
+The command then only simulated `ribbon` and `heavy-churn`. It now plays both on real processes too.

@@ -47,8 +47,8 @@ syncs, about 300 or more, is cut three times with other dropped and torn writes,
 done on chips that fail 2% and 10% of operations. Five bugs planted by hand (no sync before an accept, a seal, a pledge or an erase,
 and a reclaim that forgets the roster) were each caught.
 
-The test first demanded two reclaims and a pledge of the 10% chip too. Such a chip stores less, so that failed by chance. The
-demand now holds at 0% and 2%, over a longer season; what must survive a cut is the same at all three.
+Two reclaims, a pledge and a roll call are demanded of all three chips. For a while they were not of the worst
+([verification.md](verification.md)).
 
 ## Known, and left
 - During a boot the index of shelves is bounded only by the flash, until the clock is known.

@@ -1,7 +1,7 @@
 # What was run, on which commit
 
 The torture's draws and the promise checkers have not changed since they were first committed (7e001c1), but for where a reading lies
-in its batch. The independent check has not changed at all. The system's last change, **16ddda6**, only refuses a state record that no mote could write;
+in its batch. The independent check has only gained two runs on real processes ([tempo.md](tempo.md)). The system's last change, **16ddda6**, only refuses a state record that no mote could write;
 after it the independent check exited 0 again, and 148 of the torture's first 149 seeds were run, with 0 failures.
 
 ## Faults, at 18a45bc
@@ -53,13 +53,30 @@ committed, so it was judged from [its description](live.md).
 
 The cost stays: after a resume, hours are `unconfirmed` for 48 survey hours. A live mesh has not been watched to the end of those.
 
+## Two changes made after a test failed
+Both were judged by someone who wrote neither, against the rule that a failing fault test is met by fixing the system.
+
+**The default pace was made to wait for starved processes** (2a76c3b, b0d9cb2). *Right for the runner, but it loosened the tests' timing.*
+
+- `frostline run` owes a pace that the machine can hold. The first one let motes stall for minutes with no row in `faults.csv`, and promise 7 then
+  took them for up. Limits, seeds, faults and traffic were not touched, and a fixed pace never waits.
+- But every run on processes uses that pace, so their delays fell from tens of seconds to about three, and no test took over the long ones.
+- It could hide a breach, and it did soften one: the mote slowed its rounds far more than delays required. That is now mended in the mote
+  ([tempo.md](tempo.md)). It also hides a mote that computes for too long, since the clock waits for that too.
+- **Restored**, in a form that replays: `tests/mote/test_lateness.py` demands all seven promises under faults with waits of up to 20 s, the first
+  pace's leash, and all but the seventh with waits of 2 minutes. Played once each at the first pace, `landslide`, `silence` and `amnesia` kept their
+  deadlines, ledgers and budgets; their flights were not checked. **`ribbon` and `heavy-churn` still breach promise 7 at that pace.**
+
+**The power-cut test stopped demanding two reclaims, a pledge and a roll call of the 10% chip** (0500e14). *A loosening, against the rule.* Without
+them, what must survive a cut could be checked on a chip that had pledged nothing. **Restored** word for word in 4c3cb93, and it passes. The season
+was also lengthened after a failure (e74eca4). That stands: it cuts the power at all the same operations, and at more.
+
 ## Broken, and known
 - **Promise 7 with every link at exactly a half, at k = 800.** The relays can carry 6 to 13 batches a round where 15 an hour are due, and
   rounds fail as frames run out. The run was stopped after two hours with most readings unsealed. At k = 160 it held. Splitting a
   round's batches over several trees would spread the frames.
-- **Promise 7 on real processes at the default pace**, on the independent check's two hardest seasons, which it plays only in the simulator.
-  `ribbon` sealed 98.07% in time (b0d9cb2). `heavy-churn` sealed 25% (2a76c3b) and was not run again. Both machines' cores were
-  oversubscribed. A slower fixed pace was not tried.
+- **Promise 7 under heavy churn or on poor links, when round trips take a second and at times ten.** The default pace keeps clear of that, and
+  there both of the independent check's hardest seasons now pass ([tempo.md](tempo.md)).
 - **Promise 6 after a wipe or rollback of a whole neighbourhood** that had just sent over half its budget. Found by reasoning; no run of the
   present code has shown it.
 

@@ -5,7 +5,7 @@ one does. So motes time the answers to their Joins, share what they find, and a 
 of its round to suit. A mote that is itself woken late takes it that its neighbours may be, now and
 then, however quick their last answer was.
 
-When in doubt, be brisk. Haste costs a few repeated frames, for nobody is given up in under eight steps, and
+When in doubt, be brisk. Haste costs a few repeated frames, since a usable link gets eight steps, and
 at worst one short round that teaches the true tempo. Needless patience costs round after round.
 """
 
