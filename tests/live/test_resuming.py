@@ -97,6 +97,22 @@ def test_the_ledger_and_the_flash_agree_after_kills_under_load(tmp_path: Path) -
     assert set(re.findall(rb"<reading \d+>", b"".join(flashes))) <= offered
 
 
+def test_motes_that_are_killed_together_all_boot_again_even_with_no_flash_file(tmp_path: Path) -> None:
+    with live_mesh(tmp_path) as mesh:
+        _warden, nursery, *motes, _relay = before = processes_of(mesh)
+        os.kill(nursery, signal.SIGSTOP)  # so that it finds them dead all at once
+        for process in motes[:3]:
+            os.kill(process, signal.SIGKILL)
+        wait_until(lambda: not any(map(state_of, motes[:3])))
+        (tmp_path / "run" / "flash" / "0.bin").unlink()
+        os.kill(nursery, signal.SIGCONT)
+        wait_until(lambda: len(set(processes_of(mesh)) - set(before)) == 3)
+        assert mesh.submit(0, b"again").id
+        mesh.down()
+    faults = {row["mote"]: row["kind"] for row in rows(tmp_path, "faults.csv")}
+    assert faults == {"0": "wipe", "1": "crash", "2": "crash"}
+
+
 def test_a_mote_that_is_killed_boots_again_and_the_death_of_a_relay_is_told(tmp_path: Path) -> None:
     with live_mesh(tmp_path) as mesh:
         before = processes_of(mesh)

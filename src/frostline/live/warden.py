@@ -125,12 +125,12 @@ class Warden(Stage):
 
     def _watch(self) -> None:
         """A mote that is killed from outside has crashed, and boots again."""
-        try:
-            super()._watch()
-        except MoteKilled as killed:
-            self._board.switch_off(killed.mote)
-            self._killed.append(killed.mote)
-            self._watch()
+        while True:
+            try:
+                return super()._watch()
+            except MoteKilled as killed:
+                self._board.switch_off(killed.mote)
+                self._killed.append(killed.mote)
 
     def _carry_out(self, order: orders.Order, answer: Answer, desk: Desk) -> None:
         self._settle()

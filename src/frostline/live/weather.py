@@ -15,7 +15,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.live.folder import LiveFolder
 from frostline.live.logbook import Checkpoint
 from frostline.testbed.processes.faults import Faults
-from frostline.testbed.processes.flash_file import put_image
+from frostline.testbed.processes.flash_file import is_image, put_image
 from frostline.testbed.processes.fleet import Fleet
 from frostline.testbed.resolve import lone_fault
 from frostline.testbed.scenario import KEYS_OF_KIND
@@ -81,7 +81,8 @@ class Weather:
     def reboot(self, mote: int) -> None:
         if mote not in self._faults.dead:
             now_s = self._board.now_s()
-            self.strike(Fault(self._saved.faults, "crash", now_s, (mote,), until_s=now_s))
+            kind: FaultKind = "crash" if is_image(self._fleet.flash_of(mote)) else "wipe"
+            self.strike(Fault(self._saved.faults, kind, now_s, (mote,), until_s=now_s))
 
     def next_end_s(self) -> float:
         return min((one.until_s for one in self._saved.in_force if one.until_s is not None), default=math.inf)

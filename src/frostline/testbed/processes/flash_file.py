@@ -84,6 +84,10 @@ class FileFlash:
         self._board.flash_bytes[self._mote] = self._chip.used_bytes()
 
 
+def is_image(path: Path) -> bool:
+    return path.exists() and path.stat().st_size >= FLASH_BYTES
+
+
 def put_image(path: Path, image: bytes) -> None:
     """Written in full and in place, so that the mote's own writes never need more of the disk."""
     with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:  # noqa: PTH123

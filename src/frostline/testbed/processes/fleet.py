@@ -19,7 +19,7 @@ from frostline.formats.survey import Survey
 from frostline.testbed.processes import machine
 from frostline.testbed.processes.board import OFF, Board
 from frostline.testbed.processes.child import Child
-from frostline.testbed.processes.flash_file import BLANK_IMAGE, put_image
+from frostline.testbed.processes.flash_file import BLANK_IMAGE, is_image, put_image
 from frostline.testbed.processes.mote_process import Berth, MoteFactory
 from frostline.testbed.processes.nursery import Nursery
 from frostline.testbed.processes.relay import Relay
@@ -95,6 +95,8 @@ class Fleet(ExitStack):
         self._nursery.ask(Nursery.send, motes, signal.SIGCONT)
         for mote in off:
             board.boot[mote] = self._boots
+            if not is_image(self.flash_of(mote)):  # somebody took it while the mote was down
+                put_image(self.flash_of(mote), BLANK_IMAGE)
         if refusal := self._nursery.ask(Nursery.boot, off):
             raise UserError(
                 f"cannot start a mote's process: {refusal}; raise `ulimit -u`, or use fewer motes"

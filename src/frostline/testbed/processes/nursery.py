@@ -67,15 +67,20 @@ class Nursery:
                 os.waitpid(self._process_of.pop(mote), 0)
 
     def failure(self) -> RunFailed | None:
-        """What happened, if a mote ended without being told to."""
-        with suppress(BlockingIOError):
-            return RunFailed(self._last_words.recv(DATAGRAM_BYTES).decode(errors="replace"))
+        """What happened, if a mote ended without being told to. Each call tells of one."""
+        if words := self._hear_last_words():
+            return words
         with suppress(ChildProcessError):
             while (ended := os.waitpid(-1, os.WNOHANG))[0]:
                 mote = next(mote for mote, process in self._process_of.items() if process == ended[0])
                 del self._process_of[mote]
                 if self._board.boot[mote] != OFF:
-                    return self.failure() or MoteKilled(mote, os.waitstatus_to_exitcode(ended[1]))
+                    return self._hear_last_words() or MoteKilled(mote, os.waitstatus_to_exitcode(ended[1]))
+        return None
+
+    def _hear_last_words(self) -> RunFailed | None:
+        with suppress(BlockingIOError):
+            return RunFailed(self._last_words.recv(DATAGRAM_BYTES).decode(errors="replace"))
         return None
 
     def _become(self, mote: int, nursery: int) -> NoReturn:
