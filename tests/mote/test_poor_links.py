@@ -4,10 +4,21 @@ from collections import Counter
 from pathlib import Path
 
 from frostline.formats.frames import Coded, Prod, Status, kind_of
+from frostline.formats.survey import HOUR_S
 from frostline.mote.neighbours import Neighbours
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.resolve import season_from
 from frostline.testbed.simulator import Simulator
+from tests.mote.camp import camp
+
+
+def test_the_full_rate_seals_in_time_with_half_of_all_frames_lost(tmp_path: Path) -> None:
+    season = {"basin": {"motes": 1_200}, "readings_per_hour": 800, "radio": {"neighbours": 10, "loss": 0.5}}
+    simulator = camp(tmp_path, DEFAULT_PROTOCOL, **season, hours=3.5)
+    simulator.run()
+    due = [entry for entry in simulator.mesh.ledger if entry.offer.at_s < 2 * HOUR_S]
+    in_time = [entry for entry in due if 0 < (entry.sealed_at_s or 0) - entry.offer.at_s <= 1.5 * HOUR_S]
+    assert len(in_time) >= 0.99 * len(due) > 0
 
 
 def test_with_half_of_all_frames_lost_asking_again_costs_less_than_the_codewords(tmp_path: Path) -> None:

@@ -24,7 +24,7 @@ from frostline.audit.workers import share_out
 _RANDOM_ORDERS = 8
 _WEAKEST_DEBTS = 3  # and one more for every `_DEBTS_PER_WEAK_ONE`
 _DEBTS_PER_WEAK_ONE = 40
-_SWAPS = 30, 200  # at least and at most: each one costs as much as the basin is large
+_LEAST_SWAPS = 30
 _MOTES_PER_SWAP = 15  # a larger basin has more places to try
 _ROWS_WORTH_FORKING = 200_000
 
@@ -139,7 +139,7 @@ class _Attack:
         best = [max(pair, key=self.size_of) for pair in zip(first, shaped, strict=True)]
         weakest = sorted(debts, key=lambda debt: -self.size_of(best[debt]))[: self.deeply]
         starts = [(debt, start) for debt in weakest for start in (first[debt], shaped[debt], None)]
-        swaps = int(np.clip(self.size_of(np.flatnonzero(self._pool)) // _MOTES_PER_SWAP, *_SWAPS))
+        swaps = max(_LEAST_SWAPS, self.size_of(np.flatnonzero(self._pool)) // _MOTES_PER_SWAP)
         deep = share_out(lambda start: self._grow(start[0], swaps, start[1]), starts, self._jobs)
         found = [*enumerate(best), *((debt, motes) for (debt, _), motes in zip(starts, deep, strict=True))]
         blind = (self._without_a_source(*one) for one in found)
