@@ -11,7 +11,7 @@ from datetime import UTC, datetime
 
 from basins import lay_out, traffic, write_scenario
 from drone import Drone
-from program import PATIENCE_S, call, family, mote_processes, signal_all, start
+from program import PATIENCE_S, call, family, mote_processes, read_table, signal_all, start
 from record import Fault, read_run
 
 HOST_HOUR_S = 20
@@ -103,6 +103,29 @@ def free_port():
             return address[1]
 
 
+def merge(folder, scenario):
+    """Answers have no second copy (docs/hosts.md). The lost disk must cost its own, aloud, and nothing else.
+
+    They are then copied back for a second merge, so that they are judged too.
+    """
+    words = "merge", scenario, *(folder / f"host{index}" for index in range(4))
+    words += "--key", folder / "survey.key", "--out"
+    bare, whole, lost = folder / "bare", folder / "run", list(folder.glob("lost-disk/host-0/flights/*"))
+    warnings = call(*words, bare).stderr
+    for flown in lost:
+        shutil.copytree(flown, folder / "host0" / flown.relative_to(folder / "lost-disk"), dirs_exist_ok=True)
+    call(*words, whole)
+    troubles = [
+        f"{name} depends on the lost disk"
+        for name in ("ledger.csv", "faults.csv", "radio.csv")
+        if read_table(bare / name) != read_table(whole / name)
+    ]
+    missing = len(read_table(whole / "flights.csv")) - len(read_table(bare / "flights.csv"))
+    if not missing == warnings.count("left out") == len(lost):
+        troubles.append(f"{len(lost)} flights were on the lost disk and {missing} are missing: {warnings}")
+    return troubles
+
+
 def hosts(folder):
     """Four hosts. One is killed, one paused, and a keeper of the records returns with an empty disk."""
     motes, hours = len(lay_out(folder, "wedge")), 9
@@ -145,13 +168,10 @@ def hosts(folder):
         for process in running:
             if process.poll() is None:
                 signal_all(family(process.pid), signal.SIGKILL)
-    # Answers have no second copy (docs/hosts.md), so they alone are saved from the lost disk.
-    for flown in folder.glob("lost-disk/host-0/flights/*"):
-        shutil.copytree(flown, folder / "host0" / flown.relative_to(folder / "lost-disk"), dirs_exist_ok=True)
-    folders = [folder / f"host{index}" for index in range(4)]
-    call("merge", scenario, *folders, "--key", folder / "survey.key", "--out", folder / "run")
+    troubles = merge(folder, scenario)
     record = gather(folder / "run", offers, [])
     record.faults += faults
+    record.troubles += troubles
     record.troubles += [f"host {index} exited {code}" for index, code in enumerate(exits) if code]
     if len(record.flights) != len(flights):
         record.troubles.append(f"{len(record.flights)} of {len(flights)} flights were flown")

@@ -88,6 +88,7 @@ def test_the_next_flight_pulls_only_what_is_new(tmp_path: Path) -> None:
     assert_true_to_ledger(second, simulator)
     afresh = fly(real(simulator), tmp_path / "afresh", EVERYONE)
     assert first.rank + second.rank == afresh.rank > first.rank and second.codewords < afresh.codewords
+    assert second.codewords <= 1.1 * second.rank  # rank alone would not show old codewords pulled again
     was_pending = {reading.reading for reading in first.readings if reading.state == "pending"}
     assert {reading.state for reading in second.readings if reading.reading in was_pending} == {"sealed"}
 
