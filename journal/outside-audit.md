@@ -73,4 +73,5 @@ No limit was loosened, and no workload, fault or seed changed.
    never started. They now come from below that range, and are tested for UDP too.
 2. `hosts` demanded every flight in the merge, though it takes away the disk of the keeper that flew. hosts.md, which came later, says
    that answers have no second copy. That keeper's answers alone are now copied back after the last host ends, so that they are judged too.
+   A merge without them comes first, and must differ only by those flights ([verification.md](verification.md)).
 3. Stricter: killed motes must have a process again within 60 real seconds. Before, a clock that crept kept the check waiting.

@@ -1,7 +1,7 @@
 # What was run, on which commit
 
-The torture's draws and the promise checkers have not changed since they were first committed (7e001c1), but for where a reading lies
-in its batch. The independent check has only gained two runs on real processes ([tempo.md](tempo.md)). The system's last change, **16ddda6**, only refuses a state record that no mote could write;
+The torture's draws and the promise checkers have changed since they were first committed (7e001c1) only for the batch's format,
+stripes, hosts and larger basins ([below](#changes-made-after-a-test-failed)). The independent check has only gained two runs on real processes ([tempo.md](tempo.md)). The system's last change, **16ddda6**, only refuses a state record that no mote could write;
 after it the independent check exited 0 again, and 148 of the torture's first 149 seeds were run, with 0 failures.
 
 ## Faults, at 18a45bc
@@ -53,8 +53,8 @@ committed, so it was judged from [its description](live.md).
 
 The cost stays: after a resume, hours are `unconfirmed` for 48 survey hours. A live mesh has not been watched to the end of those.
 
-## Two changes made after a test failed
-Both were judged by someone who wrote neither, against the rule that a failing fault test is met by fixing the system.
+## Changes made after a test failed
+Each was judged by someone who did not write it, against the rule that a failing fault test is met by fixing the system.
 
 **The default pace was made to wait for starved processes** (2a76c3b, b0d9cb2). *Right for the runner, but it loosened the tests' timing.*
 
@@ -70,6 +70,32 @@ Both were judged by someone who wrote neither, against the rule that a failing f
 **The power-cut test stopped demanding two reclaims, a pledge and a roll call of the 10% chip** (0500e14). *A loosening, against the rule.* Without
 them, what must survive a cut could be checked on a chip that had pledged nothing. **Restored** word for word in 4c3cb93, and it passes. The season
 was also lengthened after a failure (e74eca4). That stands: it cuts the power at all the same operations, and at more.
+
+**The outsider's check, after its first run** ([outside-audit.md](outside-audit.md)). Only the later form was committed, so the first was judged from its logs.
+
+- *Ports: the check was wrong.* Host 2 found its UDP port busy and never started. No demand changed.
+- *The reboot deadline: stricter.* It adds a way to fail, and the breach still showed in run 2.
+- *Answers copied back: the check was wrong, but its replacement was weaker.* `merge` already left out, aloud, flights whose answers lay
+  elsewhere, and no seal rests on a flight's files. But no merge of the disks as they really were was judged any longer. **Restored:** one now comes first.
+  It must give the same ledger, faults and meters, and lack and name just the lost flights. On run 2's disks it does: 4 of 7. The season was not played again.
+
+**Two tests of flights.** Their first forms were never committed.
+
+- *The wrong clock: the test was wrong.* Neighbours set a clock that is 5 hours out within a second, so the drone rightly saw no error. Cut off, the
+  mote can be set only by the drone, and both values are still held to a second.
+- *The next flight: sound, with a gap.* The sum of rank is exact, but old codewords pulled again add no rank, and up to 158 would have passed where 55
+  are needed. **Tightened** to a tenth over the rank.
+
+**`test_blackout.py` and the live test's payloads** only add demands, and close the gap that they were written for.
+
+**Every other edit** to tests and checkers from 77f21ab to 84c0491 was read. Two had loosened something, neither after a failure that is on record:
+
+- 5d8b633 put a count of frames in the place of promise 7 with half of all frames lost. **Restored** word for word beside it, and it passes.
+- 244e72b capped the adversary at 200 swaps, which weakened it above 3,000 motes. **Restored.** Blind sets measured at such sizes in between come
+  from the weaker search. At 30,000 motes a made-up batch takes 0.09 s a swap, so a flight's deep search takes 25 CPU-minutes or more.
+
+With one stripe, the checkers' changes for stripes demand what they did before. With several, a quorum picked by stripe need not be `complete`, as the promise
+says. The torture's draws for seeds 1 to 50, with all five grounds, are byte for byte those of 77f21ab.
 
 ## Broken, and known
 - **Promise 7 with every link at exactly a half, at k = 800.** The relays can carry 6 to 13 batches a round where 15 an hour are due, and
