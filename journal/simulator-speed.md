@@ -8,7 +8,7 @@ counters. So two versions ran at once, **pinned to the same core**, where they s
 Each pair's run folders were compared too, and no step below changed a byte.
 
 ## Where the time went
-An hour is 0.9 million receptions, 0.2 million wakings and 43 million calls. A profile by line is flat: no line has over 4%, and the first
+An hour is 0.9 million receptions, 0.2 million wakings and 43 million calls. A profile by line is flat: the dearest line has 4%, and the first
 thirty have about a third. A call costs 456 ns among 3,000 motes and 335 among 100, so about a quarter is waiting for memory and the rest is the interpreter.
 
 | tried | gain | kept |
@@ -39,7 +39,7 @@ All 50 hours with the flight, compiled, once, on the busy machine: **10.8 s a su
 ## Keeping the twins alike
 The risk is a compiled copy that is stale, or that behaves otherwise: it checks types as it runs, and evaluates generators eagerly.
 So it is filed under a digest of the source, only `frostline sim` and two benchmarks ask for it, and a test plays a storm both ways.
-Torture seeds 1 to 16 and 21 to 50, over all five protocols, gave the same bytes both ways, and 68 more ran compiled without an error.
+Torture seeds 1 to 16 and 21 to 50, over all five protocols, gave the same bytes both ways, and 64 more ran compiled without an error.
 
 ## A decode that took 2 s, or 0.2
 `benchmarks/measure.py` decodes in the process that holds the simulator. A decode makes many objects, which sometimes sets off a full garbage
