@@ -80,3 +80,7 @@ so some questions are asked twice: in the calm run Joins, Acks and Prods were 14
 most of the energy, follow the shape of each hour's tree, and the motes' randomness is not the simulator's; they were 7% fewer. In the squeezed landslide
 the processes had sealed 13% more readings by the end, and every kind of frame that a round sends was 9 to 42% higher, nearly all of it in the hour of the
 roll call. That looks like one round more, which in three hours outweighs the rest; rounds were not counted.
+
+**Memory grows with the hours.** Among 300 motes at k = 250, a process's private memory went from 4.9 MB at hour 3 to 5.8 at hour 33. Collecting garbage hourly
+took 0.25 MB off, but left the slope, about 25 KB an hour. Its cause was not found; capped caches filling and shared pages being copied are the likely ones.
+At that slope 3,000 motes take about 20 GB by hour 49.

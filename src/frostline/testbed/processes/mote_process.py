@@ -4,6 +4,7 @@ Whatever waits in the socket is taken before any timer, so that a mote which was
 does not give up on a neighbour whose answer has already come.
 """
 
+import gc
 import random
 import select
 import socket
@@ -12,7 +13,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
-from frostline.formats.survey import FRAME_BYTES, Rom
+from frostline.formats.survey import FRAME_BYTES, HOUR_S, Rom
 from frostline.mote.ports import Core, Flash, Refused
 from frostline.testbed.processes import wire
 from frostline.testbed.processes.board import Board
@@ -48,6 +49,7 @@ class MoteProcess:
         self._served = 0, Reply(0.0, False, b"")  # the drone's last call
         self._unreceipted: dict[bytes, None] = {}
         self._remind_wall_s = 0.0
+        self._collect_s = self._now_s + self._mote % HOUR_S  # so that not all do it at once
         flash = FileFlash(berth.flash, board, self._mote)
         self._core = factory(berth.rom, flash, random.SystemRandom(), self._clock_s(), berth.protocol)
 
@@ -63,6 +65,13 @@ class MoteProcess:
             elif (clock_s := self._clock_s()) >= core.wake_at_s:
                 self._note_lateness(due_s)
                 core.wake(clock_s)
+                self._collect_hourly()
+
+    def _collect_hourly(self) -> None:
+        """Ended rounds are cycles, and a mote makes too few objects for Python to look for them unasked."""
+        if self._now_s >= self._collect_s:
+            self._collect_s = self._now_s + HOUR_S
+            gc.collect()
 
     def _clock_s(self) -> float:
         """Notes true time, which never steps back here, and gives the mote's own."""
