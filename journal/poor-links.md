@@ -32,3 +32,8 @@ coincidence, so it went back to half.
 
 No rule can close the gap. To a mote, and to all its neighbours, a crash of two hours and a rollback by two hours are the same. Promise 6
 then asks for an hour's silence, and promise 7 for a trunk within that hour.
+
+## Many motes, few readings
+Working the seal's inequality over a grid of sizes showed a band in which promise 7 could not hold: at k = 40 from 500 to 1,000 motes, at k = 120 from
+2,000 to 3,000. There the rows of GF(256) went round, but its chance margin took more than a third of a quorum. Such surveys now use GF(65,536), as wide
+ones do. A test covers the grid.

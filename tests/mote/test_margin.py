@@ -90,3 +90,12 @@ def test_a_wide_survey_still_seals_on_shares_with_two_thirds_of_a_quorum_silent(
     share = Guided.share_for(motes - silent, shape, 919 - silent)
     assert share != FULL_RANK
     assert Guided.most_blind(motes - silent, shape, share) + silent < 920
+
+
+@pytest.mark.parametrize("readings_per_hour", [10, 20, 30, 40, 60, 80, 120, 200, 400, 800])
+def test_at_any_size_a_round_can_seal_with_two_thirds_of_a_quorum_silent(readings_per_hour: int) -> None:
+    for deployed in range(max(100, 2 * readings_per_hour), 3_001, 100):
+        rom = Survey("sizes", deployed, readings_per_hour, "guided", bytes(32)).rom(0)
+        shape, heard = Guided.shape(rom), deployed - 2 * rom.quorum // 3
+        blind = Guided.most_blind(heard, shape, FULL_RANK)
+        assert heard >= backed_needed(deployed, deployed, rom.quorum, blind), deployed

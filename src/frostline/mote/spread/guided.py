@@ -161,7 +161,10 @@ def _burst_for(needs: tuple[Run, ...], rows_in_use: int, width: int) -> tuple[tu
 
 @lru_cache(maxsize=4)
 def _shape(deployed: int, quorum: int, readings_per_hour: int) -> BatchShape:
-    """GF(256), if its rows go round with a sixth of a quorum silent. The larger field costs more flash."""
+    """GF(256), if its rows go round with a sixth of a quorum silent, and chance leaves room for two thirds.
+
+    The larger field costs more flash.
+    """
     allowed = quorum - 1 - usual_slack(quorum)
     plain, larger = (
         _best_shape(
@@ -169,10 +172,10 @@ def _shape(deployed: int, quorum: int, readings_per_hour: int) -> BatchShape:
         )
         for degree in (1, 2)
     )
-    silent = quorum // 6
-    if deployed <= ROWS or Guided.share_for(deployed - silent, plain, allowed - silent) != FULL_RANK:
-        return plain
-    return larger
+    few, many = quorum // 6, 2 * quorum // 3
+    goes_round = deployed <= ROWS or Guided.share_for(deployed - few, plain, allowed - few) != FULL_RANK
+    has_room = many + Guided.most_blind(max(deployed - many, 0), plain, FULL_RANK) < quorum
+    return plain if goes_round and has_room else larger
 
 
 def _best_shape(deployed: int, widest: int, allowed: int, degree: int) -> BatchShape:
