@@ -109,8 +109,8 @@ def test_motes_that_are_killed_together_all_boot_again_even_with_no_flash_file(t
         wait_until(lambda: len(set(processes_of(mesh)) - set(before)) == 3)
         assert mesh.submit(0, b"again").id
         mesh.down()
-    faults = {row["mote"]: row["kind"] for row in rows(tmp_path, "faults.csv")}
-    assert faults == {"0": "wipe", "1": "crash", "2": "crash"}
+    faults = sorted((row["mote"], row["kind"]) for row in rows(tmp_path, "faults.csv"))
+    assert faults == [("0", "crash"), ("0", "wipe"), ("1", "crash"), ("2", "crash")]
 
 
 def test_a_mote_that_is_killed_boots_again_and_the_death_of_a_relay_is_told(tmp_path: Path) -> None:

@@ -79,9 +79,12 @@ class Weather:
         self.end_due()
 
     def reboot(self, mote: int) -> None:
-        if mote not in self._faults.dead:
-            now_s = self._board.now_s()
-            kind: FaultKind = "crash" if is_image(self._fleet.flash_of(mote)) else "wipe"
+        """Its kill is a crash. If its flash went too, that is a wipe besides."""
+        if mote in self._faults.dead:
+            return
+        now_s = self._board.now_s()
+        kinds: list[FaultKind] = ["crash"] if is_image(self._fleet.flash_of(mote)) else ["wipe", "crash"]
+        for kind in kinds:
             self.strike(Fault(self._saved.faults, kind, now_s, (mote,), until_s=now_s))
 
     def next_end_s(self) -> float:
