@@ -21,7 +21,7 @@ lint: .venv/ready
 	$(BIN)/lint-imports
 
 test: lint setup
-	$(BIN)/pytest --quiet --numprocesses auto
+	$(BIN)/pytest --quiet --numprocesses $$(nproc)
 
 torture: .venv/ready
 	$(BIN)/frostline torture --seeds 1..1000
