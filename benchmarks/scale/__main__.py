@@ -1,7 +1,7 @@
 """Simulate 3,000 to 30,000 motes, at fixed k and in proportion, and redo docs/scale.md's table and chart.
 
 Each run and its row are kept in runs/scale/, and only those that are missing are measured: delete a row to
-measure it again. All take about three hours of one core, and the largest 5 GB.
+measure it again. All take about two hours of one core, and the largest 5 GB.
 """
 
 import json

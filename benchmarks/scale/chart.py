@@ -11,7 +11,8 @@ from matplotlib.ticker import NullFormatter, StrMethodFormatter
 from benchmarks.scale.trial import Row, Size
 from frostline.formats.survey import FLASH_BYTES, FRAME_BYTES, FRAMES_PER_HOUR, PAYLOAD_BYTES
 
-_SERIES = {"mean": "#6baed6", "busiest 1%": "#08519c", "worst": "#d95f02"}
+# Colour and marker size: the three often coincide.
+_SERIES = {"mean": ("#6baed6", 11), "busiest 1%": ("#08519c", 7), "worst": ("#d95f02", 3.5)}
 _COSTS = {
     "flash_kib": ("flash for a full window, KiB", FLASH_BYTES / 1024),
     "frames": ("frames a mote-hour", FRAMES_PER_HOUR),
@@ -37,19 +38,20 @@ def draw_chart(growths: Mapping[str, Sequence[Size]], rows: Mapping[Size, Row], 
         motes, bound = [size.motes for size in sizes], [rim_frames(size) for size in sizes]
         for pane, (cost, (title, budget)) in zip(panes, _COSTS.items(), strict=True):
             columns = list(zip(*(getattr(rows[size], cost) for size in sizes), strict=True))
-            for (label, colour), values in zip(_SERIES.items(), columns, strict=True):
-                pane.plot(motes, values, "o-", color=colour, label=label)
+            for (label, (colour, marker)), values in zip(_SERIES.items(), columns, strict=True):
+                pane.plot(motes, values, "o-", color=colour, markersize=marker, label=label)
             if budget:
                 pane.axhline(budget, color="black", linestyle=":", label="budget")
             if cost == "flash_kib":
                 pane.set_ylim(0, 1.1 * FLASH_BYTES / 1024)
             else:
-                pane.set_yscale("log")
                 slope = [columns[0][0] * sqrt(count / motes[0]) for count in motes]
                 pane.plot(motes, slope, "--", color="grey", label="growth as √n")
             if cost == "frames":
+                pane.set_yscale("log")
                 pane.plot(motes, bound, "-.", color="seagreen", label="least for a rim mote, by any protocol")
             _dress(pane, f"{growth}: {title}", motes)
+    lines[0][-1].set_ylim(bottom=0)
     figure.legend(
         *lines[0][1].get_legend_handles_labels(), loc="outside lower center", ncols=6, frameon=False
     )
