@@ -1,14 +1,21 @@
-"""Measure the peers and the vault's protocols on calm.toml's basin, and redo docs/peers.md's table and chart.
+"""Measure the peers and the vault's protocols on calm.toml, and redo docs/peers.md's table and chart.
 
-Each row is kept in runs/peers/. With --only, the other rows come from there, or are measured if they are not
-there. All rows take about 30 minutes of one core.
+A seed draws the layout, the readings and the losses. Every entrant runs on one seed before any runs on the
+next, and each trial is kept in runs/peers/. With --only, the other entrants' trials come from there, or are
+measured if they are not there. Each seed takes about 30 minutes of one core.
 """
 
 import json
-from functools import partial
+import tomllib
 from pathlib import Path
+from statistics import median
 
 import click
+
+from frostline.compiled import prefer_compiled
+
+if __name__ == "__main__":
+    prefer_compiled()  # before the imports that it bears on
 
 from benchmarks.peers.chart import draw_chart
 from benchmarks.peers.entrants import ENTRANTS
@@ -17,8 +24,8 @@ from benchmarks.peers.table import rewrite, tables
 from benchmarks.peers.trial import Row, run_trial
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
-from frostline.cli.sweeping import jobs_option, scheduler_option
-from frostline.testbed.resolve import load_season
+from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
+from frostline.testbed.resolve import season_from
 from frostline.testbed.season import Season
 
 _ROOT = Path(__file__).parents[2]
@@ -29,32 +36,43 @@ _PAGE = _ROOT / "docs" / "peers.md"
 
 @click.command(help=__doc__)
 @click.option("--only", multiple=True, type=click.Choice(list(ENTRANTS)), help="A row to measure again.")
+@seeds_option("1..3")
 @jobs_option
 @scheduler_option
-def peers(only: tuple[str, ...], jobs: int | None, scheduler: str | None) -> None:
-    due = [name for name in ENTRANTS if name in only or not only or not _cached(name)]
-    click.echo(f"measuring {', '.join(due)}", err=True)
+def peers(only: tuple[str, ...], seeds: range, jobs: int | None, scheduler: str | None) -> None:
+    scenario = tomllib.loads(_SCENARIO.read_text())
+    seasons = [season_from(scenario | {"seed": seed}, _SCENARIO) for seed in seeds]
+    due = [
+        (name, season)
+        for season in seasons
+        for name in reversed(ENTRANTS)  # the vault's trials, which take longest, first
+        if name in only or not only or not _cached(name, season.seed)
+    ]
+    click.echo(f"measuring {len(due)} trials", err=True)
     _CACHE.mkdir(parents=True, exist_ok=True)
-    season = load_season(_SCENARIO)
-    longest_first = due[::-1]  # the vault's rows
-    for name, fresh in sweep(partial(_measure, season), longest_first, jobs, scheduler):
-        (_CACHE / f"{name}.json").write_text(json.dumps(fresh._asdict(), indent=1))
-        click.echo(f"{name}: {fresh.hours} survey hours in {fresh.cpu_s:.0f} s", err=True)
-    rows = {name: row for name in ENTRANTS if (row := _cached(name))}
-    floor = floor_frames(season)
-    text = tables(rows, season, floor)
+    for name, seed, fresh in sweep(_measure, due, jobs, scheduler):
+        _file_of(name, seed).write_text(json.dumps(fresh._asdict(), indent=1))
+        click.echo(f"{name}, seed {seed}: {fresh.hours} survey hours in {fresh.cpu_s:.0f} s", err=True)
+    trials = {name: [row for seed in seeds if (row := _cached(name, seed))] for name in ENTRANTS}
+    floor = median(map(floor_frames, seasons))
+    text = tables(trials, seasons[0], floor)
     rewrite(_PAGE, text)
-    draw_chart(rows, season, floor, _PAGE.with_suffix(".png"))
+    draw_chart(trials, seasons[0], floor, _PAGE.with_suffix(".png"))
     click.echo(text)
 
 
-def _measure(season: Season, name: str) -> tuple[str, Row]:
-    return name, run_trial(name, ENTRANTS[name], season)
+def _measure(trial: tuple[str, Season]) -> tuple[str, int, Row]:
+    name, season = trial
+    return name, season.seed, run_trial(name, ENTRANTS[name], season)
 
 
-def _cached(name: str) -> Row | None:
+def _file_of(name: str, seed: int) -> Path:
+    return _CACHE / f"{name}-{seed}.json"
+
+
+def _cached(name: str, seed: int) -> Row | None:
     try:
-        return Row(**json.loads((_CACHE / f"{name}.json").read_text()))
+        return Row(**json.loads(_file_of(name, seed).read_text()))
     except (FileNotFoundError, ValueError, TypeError):
         return None
 

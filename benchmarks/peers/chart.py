@@ -1,7 +1,8 @@
-"""The rows as a chart: a panel for each kind of figure, a line for each entrant, and the limit if any."""
+"""The trials as a chart: a panel for each kind of figure, a line for each entrant, and the limit if any."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
+from statistics import median
 from typing import NamedTuple
 
 from matplotlib.axes import Axes
@@ -9,7 +10,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import NullFormatter, StrMethodFormatter
 
 from benchmarks.peers.entrants import ENTRANTS
-from benchmarks.peers.table import KIB
+from benchmarks.peers.table import KIB, column
 from benchmarks.peers.trial import Row
 from frostline.formats.survey import FLASH_BYTES, quorum_of
 from frostline.testbed.season import Season
@@ -21,59 +22,63 @@ _LABEL_BOX = {"facecolor": "white", "edgecolor": "none", "pad": 0.5}  # or a lim
 
 class _Panel(NamedTuple):
     title: str
-    series: dict[str, list[float]]
+    series: dict[str, list[list[float]]]  # by entrant, then by seed
     limit: tuple[str, float] | None = None
     logarithmic: bool = True
 
 
-def draw_chart(rows: Mapping[str, Row], season: Season, floor: float, path: Path) -> None:
-    def column(field: str, unit: int = 1) -> list[float]:
-        return [getattr(row, field) / unit for row in rows.values()]
+def draw_chart(trials: Mapping[str, Sequence[Row]], season: Season, floor: float, path: Path) -> None:
+    def columns(field: str, unit: int = 1) -> list[list[float]]:
+        return [column(rows, field, unit) for rows in trials.values()]
 
     panels = (
         _Panel(
             "Frames a mote-hour",
-            {"mean": column("frames"), "busiest 1%": column("busiest_frames")},
+            {"mean": columns("frames"), "busiest 1%": columns("busiest_frames")},
             ("cut-set floor", floor),
         ),
-        _Panel("Energy, mJ a mote-hour", {"mean": column("energy_mj"), "busiest 1%": column("busiest_mj")}),
+        _Panel("Energy, mJ a mote-hour", {"mean": columns("energy_mj"), "busiest 1%": columns("busiest_mj")}),
         _Panel(
-            "Flash for 48 hours, KiB", {"mean": column("flash_bytes", KIB)}, ("budget", FLASH_BYTES / KIB)
+            "Flash for 48 hours, KiB", {"mean": columns("flash_bytes", KIB)}, ("budget", FLASH_BYTES / KIB)
         ),
         _Panel(
             "Motes needed to decode all",
-            {kind: column(f"needed_{kind}") for kind in ("random", "patch", "adversary")},
+            {kind: columns(f"needed_{kind}") for kind in ("random", "patch", "adversary")},
             ("quorum", quorum_of(season.readings_per_hour)),
             logarithmic=False,
         ),
     )
-    figure = Figure(figsize=(13, 2 + 0.62 * len(rows)), layout="constrained")
+    figure = Figure(figsize=(13, 2 + 0.62 * len(trials)), layout="constrained")
     figure.suptitle(
         f"{len(season.basin):,} motes, {season.readings_per_hour:,} readings an hour. Shorter is better."
-        " Only the vault (shaded) pays for its routes, tags and seals."
+        " Bars are medians, and whiskers the range of the seeds.\n"
+        "Only the vault (shaded) pays for its routes, tags and seals."
     )
     panes = figure.subplots(1, len(panels), sharey=True)
     for pane, panel in zip(panes, panels, strict=True):
         _draw_panel(pane, panel)
-        for place, name in enumerate(rows):
+        for place, name in enumerate(trials):
             if not ENTRANTS[name].peer:
                 pane.axhspan(place - 0.5, place + 0.5, color=_VAULT_BAND, zorder=0)
-    panes[0].set_yticks(range(len(rows)), [ENTRANTS[name].title.replace(", ", ",\n") for name in rows])
-    panes[0].set_ylim(len(rows) - 0.5, -0.5)
+    panes[0].set_yticks(range(len(trials)), [ENTRANTS[name].title.replace(", ", ",\n") for name in trials])
+    panes[0].set_ylim(len(trials) - 0.5, -0.5)
     figure.savefig(path, dpi=100, metadata={"Software": None})
 
 
 def _draw_panel(pane: Axes, panel: _Panel) -> None:
     height = 0.8 / max(len(panel.series), 2)
-    for number, (label, values) in enumerate(panel.series.items()):
+    for number, (label, entrants) in enumerate(panel.series.items()):
         offset = (number - (len(panel.series) - 1) / 2) * height
-        places = [place + offset for place in range(len(values))]
-        bars = pane.barh(places, values, height, label=label, color=_COLOURS[number])
-        pane.bar_label(bars, fmt="{:,.0f}", padding=2, fontsize=8, bbox=_LABEL_BOX)
+        places = [place + offset for place in range(len(entrants))]
+        medians = [median(seeds) for seeds in entrants]
+        below = [median(seeds) - min(seeds) for seeds in entrants]
+        above = [max(seeds) - median(seeds) for seeds in entrants]
+        bars = pane.barh(places, medians, height, xerr=[below, above], label=label, color=_COLOURS[number])
+        pane.bar_label(bars, [f"{value:,.0f}" for value in medians], padding=2, fontsize=8, bbox=_LABEL_BOX)
     if panel.limit:
         label, value = panel.limit
         pane.axvline(value, color="black", linestyle=":", linewidth=1, label=f"{label}: {value:.3g}")
-    most = max(map(max, panel.series.values()))
+    most = max(max(seeds) for entrants in panel.series.values() for seeds in entrants)
     if panel.logarithmic:
         pane.set(xscale="log", xlim=(1, 3.5 * most), xlabel="logarithmic scale")
         pane.xaxis.set_minor_formatter(NullFormatter())

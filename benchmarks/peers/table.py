@@ -1,7 +1,12 @@
-"""The rows as Markdown, and their place on the page. A figure that breaks a promise is set in bold."""
+"""The trials as Markdown, and their place on the page.
 
+A figure is the median of the seeds, with their range. It is set in bold if any seed breaks a promise.
+"""
+
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
+from statistics import median
 
 from benchmarks.peers.entrants import ENTRANTS
 from benchmarks.peers.trial import Row
@@ -22,14 +27,14 @@ _FIGURES = (
     "adversary",
     "lost to the landslide",
 )
-_TERMS = ("name", "hours", "readings spread", "CPU seconds", "favours")
+_TERMS = ("name", "seeds", "hours", "readings spread", "CPU seconds", "favours")
 _EVERY_PEERS_FAVOURS = "no tags, seals, frame budget or flash budget"
 
 
-def tables(rows: Mapping[str, Row], season: Season, floor: float) -> str:
-    figures = [[ENTRANTS[name].title, *_figures(row, season)] for name, row in rows.items()]
+def tables(trials: Mapping[str, Sequence[Row]], season: Season, floor: float) -> str:
+    figures = [[ENTRANTS[name].title, *_figures(rows, season)] for name, rows in trials.items()]
     figures.append(["Cut-set floor", f"{floor:.1f}", *[""] * (len(_FIGURES) - 1)])
-    terms = [[ENTRANTS[name].title, *_terms(name, row)] for name, row in rows.items()]
+    terms = [[ENTRANTS[name].title, *_terms(name, rows)] for name, rows in trials.items()]
     return f"{_markdown(_FIGURES, '--:', figures)}\n\n{_markdown(_TERMS, '---', terms)}"
 
 
@@ -41,26 +46,35 @@ def rewrite(page: Path, text: str, marker: str = START) -> None:
     page.write_text(f"{before}{start}\n\n{text}\n\n{end}{after}")
 
 
-def _figures(row: Row, season: Season) -> list[str]:
+def column(rows: Sequence[Row], field: str, unit: int = 1) -> list[float]:
+    return [getattr(row, field) / unit for row in rows]
+
+
+def _figures(rows: Sequence[Row], season: Season) -> list[str]:
     quorum = quorum_of(season.readings_per_hour)
-    needed = row.needed_random, row.needed_patch, row.needed_adversary
+    needed = (column(rows, f"needed_{kind}") for kind in ("random", "patch", "adversary"))
     return [
-        *(_within(frames, FRAMES_PER_HOUR) for frames in (row.frames, row.busiest_frames)),
-        *(f"{energy_mj:,.0f}" for energy_mj in (row.energy_mj, row.busiest_mj)),
-        _within(row.flash_bytes / KIB, FLASH_BYTES / KIB),
-        *("**never**" if motes > len(season.basin) else _within(motes, quorum) for motes in needed),
-        _within(row.lost, 0),
+        *(_cell(column(rows, field), FRAMES_PER_HOUR) for field in ("frames", "busiest_frames")),
+        *(_cell(column(rows, field)) for field in ("energy_mj", "busiest_mj")),
+        _cell(column(rows, "flash_bytes", KIB), FLASH_BYTES / KIB),
+        *("**never**" if max(motes) > len(season.basin) else _cell(motes, quorum) for motes in needed),
+        _cell(column(rows, "lost"), 0),
     ]
 
 
-def _terms(name: str, row: Row) -> list[str]:
+def _terms(name: str, rows: Sequence[Row]) -> list[str]:
     entrant = ENTRANTS[name]
     favours = f"{entrant.favours}; {_EVERY_PEERS_FAVOURS}" if entrant.peer else entrant.favours
-    return [f"`{name}`", str(row.hours), f"{row.owed:,} of {row.offered:,}", f"{row.cpu_s:.0f}", favours]
+    hours, owed, offered, cpu_s = (
+        _cell(column(rows, field)) for field in ("hours", "owed", "offered", "cpu_s")
+    )
+    return [f"`{name}`", str(len(rows)), hours, f"{owed} of {offered}", cpu_s, favours]
 
 
-def _within(figure: float, limit: float) -> str:
-    return f"{figure:,.0f}" if figure <= limit else f"**{figure:,.0f}**"
+def _cell(figures: Sequence[float], limit: float = math.inf) -> str:
+    least, middle, most = (f"{pick:,.0f}" for pick in (min(figures), median(figures), max(figures)))
+    text = middle if least == most else f"{middle} ({least} to {most})"
+    return text if max(figures) <= limit else f"**{text}**"
 
 
 def _markdown(heads: Sequence[str], rule: str, lines: Iterable[Sequence[str]]) -> str:

@@ -93,13 +93,15 @@ def test_the_floor_of_a_chain() -> None:
 
 
 def test_the_page_is_rewritten_between_its_markers_only(tmp_path: Path) -> None:
-    rows, page = {"copies": run_trial("copies", brief("copies"), SEASON)}, tmp_path / "peers.md"
+    row, page = run_trial("copies", brief("copies"), SEASON), tmp_path / "peers.md"
+    trials = {"copies": [row._replace(lost=lost) for lost in (0, 9, 0)]}
     page.write_text(f"before\n{START}\nstale\n{END}\nafter\n")
-    rewrite(page, tables(rows, SEASON, 1.5))
-    draw_chart(rows, SEASON, 1.5, tmp_path / "peers.png")
+    rewrite(page, tables(trials, SEASON, 1.5))
+    draw_chart(trials, SEASON, 1.5, tmp_path / "peers.png")
     text = page.read_text()
     assert text.startswith("before\n") and text.endswith("after\n") and "stale" not in text
     assert f"| **{MOTES - 40}** |" in text  # an adversary's quorum breaks the promise
+    assert "| **0 (0 to 9)** |" in text  # and so does one seed of three
     assert (tmp_path / "peers.png").stat().st_size
     page.write_text("no markers")
     with pytest.raises(UserError):
