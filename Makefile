@@ -30,7 +30,7 @@ fuzz: .venv/ready
 	$(BIN)/python -m tests.fuzz
 
 # ONLY="guided gossip" measures just those rows again.
-peers: .venv/ready
+peers: setup
 	$(BIN)/python -m benchmarks.peers $(addprefix --only=,$(ONLY))
 
 scale: setup

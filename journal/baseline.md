@@ -4,15 +4,51 @@ Later versions are compared with commit `3f71461`: the vault end to end, in the 
 default protocol. Neighbours swap and re-mix codewords until every mote has had full rank for a batch, and each stores one fresh mix.
 That is easy to prove and costly. [spreading.md](spreading.md) tells what replaced it.
 
-In a checkout of either commit:
+## Against the final version
+In a checkout of either commit, with SEED as 1, 2 or 3:
 
     make setup
-    .venv/bin/python benchmarks/measure.py scenarios/calm.toml --hours 4
+    sed "s/^seed = .*/seed = $SEED/" scenarios/calm.toml > seeded.toml
+    .venv/bin/python benchmarks/measure.py seeded.toml --hours 3
 
-That is 3,000 motes, 800 readings an hour, a tenth of the frames lost, and no faults. The script and the scenario are the same in both.
+    # for the motes needed and the verdict: the same hours, with a flight at their end
+    sed "s/^hours = .*/hours = 3/; s/^at = .*/at = 2.99/" seeded.toml > flown.toml
+    .venv/bin/frostline sim flown.toml --out runs/flown-$SEED && .venv/bin/frostline check runs/flown-$SEED
 
-## Against guided spreading
-`791ed3b` has `guided` as its default. The two commits ran in turn, three times each with no warm-up, on an otherwise idle AMD EPYC machine.
+That is 3,000 motes, 800 readings an hour, a tenth of the frames lost, and no faults. The baseline and `b8b7e2c` ran in turn, seed by seed, with
+no warm-up, on a 32-core AMD EPYC machine that ran nothing but a run's two simulations. These are all the runs.
+
+| | baseline, seed 1 | 2 | 3 | final, seed 1 | 2 | 3 |
+| --- | --: | --: | --: | --: | --: | --: |
+| energy of the busiest 1%, mJ a mote-hour | 1,057.3 | 1,185.0 | 1,011.2 | 196.4 | 190.0 | 198.1 |
+| mean energy, mJ a mote-hour | 646.3 | 696.9 | 603.6 | 55.9 | 50.6 | 54.6 |
+| frames sent a mote-hour | 377.3 | 406.2 | 356.2 | 36.4 | 33.1 | 35.7 |
+| most frames from one mote in 60 minutes | 1,480 | 1,480 | 1,355 | 847 | 828 | 808 |
+| seal time of those that sealed, median, minutes | 29.4 | 28.5 | 31.4 | 24.9 | 24.3 | 24.3 |
+| the same, 99th percentile | 73.9 | 66.1 | 68.8 | 58.5 | 57.8 | 57.9 |
+| sealed at the end, of 2,400 accepted; the rest are pending | 2,233 | 1,126 | 2,142 | 1,877 | 1,890 | 1,882 |
+| most flash on one mote, bytes | 12,288 | 16,384 | 12,288 | 8,192 | 8,192 | 8,192 |
+| motes needed, of a quorum of 920: at random | 31 | 24 | 25 | 42 | 42 | 42 |
+| the same, in the worst shape | 187 | 25 | 25 | 708 | 715 | 691 |
+| the same, against the adversary (its largest blind set, plus one) | 416 | 55 | 82 | 811 | 820 | 818 |
+| `frostline check` | clean | **a breach** | clean | clean | clean | clean |
+| readings decoded from a random 920 motes, pending ones included | 2,289 | 2,163 | 2,220 | 2,035 | 2,041 | 2,037 |
+| that decode, s | 0.53 | 1.53 | 0.22 | 0.14 | 0.07 | 0.07 |
+| simulator, s a survey hour | 127.07 | 212.44 | 135.38 | 15.00 | 11.29 | 13.78 |
+
+By medians, the busiest 1% spend 5.4 times less and the mean mote 12 times less, and the simulator, which is now compiled, is 10 times as fast.
+
+**The baseline wins on motes needed**, because the final version spends the quorum's slack to save frames. On two seeds it had also sealed more
+when the run was cut off, and on all three the drone got more readings. On seed 2 it sealed under half, and its checker found one promise breached.
+Which one was not kept, but the quorum's margin there was 866 motes. Each commit was judged by its own checker.
+
+Three hours is what the baseline's speed allowed. That is too short for the busiest 1% to even out: [the peers' page](../docs/peers.md) has 24 hours.
+Costs here are divided by hours run, not by readings sealed as they are there, so pending readings flatter the means of both.
+
+One later commit changes the mote: `0b4249c` picks another field for sparse surveys. After it, seed 1 gave `measure.py` the same figures, times apart.
+
+## Against the first guided spreading
+This was `measure.py scenarios/calm.toml --hours 4`, when `791ed3b` had made `guided` the default. The two commits ran in turn, three times each with no warm-up, on an otherwise idle AMD EPYC machine.
 The simulator is deterministic, so these figures were the same in all three runs: they are one seed, not three samples.
 
 | | baseline, `3f71461` | guided, `791ed3b` |
@@ -49,8 +85,8 @@ Only the times vary. Every run, in order:
 The simulator's time includes its start and one closing flight over all motes. More than the protocol changed between the two commits, so the
 gain is not the protocol's alone.
 
-## The simulator's speed
-The aim is at most 15 s a survey hour on one core, in 8 GB. Commit `7e0aeda` ran the same command with `--hours 8` under `/usr/bin/time`,
+## The simulator's speed, before it was compiled
+The aim is at most 15 s a survey hour on one core, in 8 GB. Commit `7e0aeda` ran `measure.py` with `--hours 8` under `/usr/bin/time`,
 three times, on an idle machine of the same kind.
 
 | run | simulator, s a survey hour | peak memory, MiB | decode of 5,883 readings, s |
@@ -59,6 +95,6 @@ three times, on an idle machine of the same kind.
 | 2 | 19.99 | 508 | 1.82 |
 | 3 | 21.56 | 522 | 2.57 |
 
-**The speed misses the aim**, by 44% at the median. The start and the closing flight were not timed apart, but twice the hours did not lower
+**That missed the aim**, by 44% at the median; [simulator-speed.md](simulator-speed.md) tells what was done. The start and the closing flight were not timed apart, but twice the hours did not lower
 the figure, so they are unlikely to explain it. Memory is far inside the aim, though eight hours do not fill the window. The busiest 1% spent
 141.5 mJ a mote-hour and the mean mote 57.9.

@@ -44,6 +44,9 @@ With free coefficients and routes by hops. The rounds are the fewest tried at wh
 | 20 | 1 | 69 | 801 | 815 |
 | 40 | 1 | 143 | 800 | 816 |
 
+That was on seed 1. On seed 3, with its coefficients paid for, 16 rounds failed: the adversary's figure was 1,509. With 18 it
+was 821, for 355 frames and 740 mJ. The table keeps 16, the cheaper, and shows the failure.
+
 Only the abstract and the openings of Albano and Gao's paper and slides were to hand, so the details are not checked
 against it: push only, r counted as 1 + distance / mean spacing, and relays that forward without mixing.
 

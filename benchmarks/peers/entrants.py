@@ -22,7 +22,7 @@ _ROUNDS = 16  # at 14 an adversary finds a quorum that fails
 _VAULT_HOURS = 24  # its roots move from round to round, so its busiest motes take long to even out
 _SLOW_VAULT_HOURS = {"gossip": 5}
 _TREES = "load-balanced Steiner trees and acknowledgements from an oracle"
-_PATHS = "positions, load-balanced routes and acknowledgements from an oracle; rounds tuned to this layout"
+_PATHS = "positions, load-balanced routes and acknowledgements from an oracle; rounds tuned on seed 1"
 
 
 class Design(NamedTuple):
