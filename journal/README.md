@@ -1,0 +1,13 @@
+# The journal
+
+One page a decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures are of the commit that each
+page names; [verification.md](verification.md) has the latest, and what is known to be broken.
+
+| | |
+| --- | --- |
+| energy | [baseline](baseline.md), [spreading](spreading.md), [sharing the load](sharing-the-load.md), [sources' tags](tags.md), [peers](peers.md) |
+| sealing through faults | [rounds](rounds.md), [poor links](poor-links.md), [tempo](tempo.md), [time and standing](time-and-standing.md), [the flash log](flash-log.md) |
+| the drone | [pulling](pulling.md), [decode speed](decode-speed.md), [polluted codewords](pollution-search.md), [native kernels](native-kernels.md) |
+| size | [scale](scale.md), [processes](processes.md), [hosts](hosts.md) |
+| tools | [the simulator](simulator.md), [its speed](simulator-speed.md), [a live mesh](live.md), [planning](planning.md) |
+| checking | [the adversary](adversary.md), [testing the mote](testing-the-mote.md), [an independent check](independent-check.md), [an outsider's audit](outside-audit.md) |
