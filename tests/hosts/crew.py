@@ -45,6 +45,14 @@ class Crew(ExitStack):
             ),
         ]
 
+    def hold_later_flights(self) -> Path:
+        """Before `start`. They go as usual once the returned file exists."""
+        gate = self.folder / "gate"
+        self.command[2] = (
+            f"import tests.hosts.gate as g; g.hold_later_flights({str(gate)!r}); {self.command[2]}"
+        )
+        return gate
+
     def start(self, *hosts: int) -> None:
         lives = {host: len(self.lives(host)) for host in hosts}
         for host in hosts:

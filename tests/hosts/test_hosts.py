@@ -94,6 +94,7 @@ def test_the_drone_flies_on_when_its_keeper_dies_and_each_keeper_can_check_its_o
     mesh = {"basin": {"motes": 60}, "radio": {"neighbours": 10, "loss": 0.1}, "readings_per_hour": 16}
     flights = [{"at": 1}, {"at": 2.5}]
     with Crew(tmp_path, 3, 6, Mote, hours=FOR_EVER, flight=flights, **mesh) as crew:
+        gate = crew.hold_later_flights()
         crew.start(0, 1, 2)
         wait_until(lambda: any(crew.entries(host, journal.Flown, (host + 1) % 3) for host in range(3)))
         [first] = [
@@ -102,6 +103,7 @@ def test_the_drone_flies_on_when_its_keeper_dies_and_each_keeper_can_check_its_o
         others = [host for host in range(3) if host != first]
         wait_until(lambda: all(crew.entries(first, journal.Flown, keeper) for keeper in others))
         crew.kill(first)
+        gate.touch()
         wait_until(lambda: any(crew.entries(host, journal.Flown) for host in others))
         crew.wait_for_hours(0.1, *others)
     crew.merge(0, 1, 2)
