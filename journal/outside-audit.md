@@ -75,3 +75,12 @@ No limit was loosened, and no workload, fault or seed changed.
    that answers have no second copy. That keeper's answers alone are now copied back after the last host ends, so that they are judged too.
    A merge without them comes first, and must differ only by those flights ([verification.md](verification.md)).
 3. Stricter: killed motes must have a process again within 60 real seconds. Before, a clock that crept kept the check waiting.
+
+## The mends, and later runs
+Breach 1 was the nursery's: looking for a dead mote's last words, it reaped the other dead motes too, and told of only one. For breach 2, a mote with no
+flash file now boots on a blank one (84c0491).
+
+| run | result |
+| --- | --- |
+| 3, on 84c0491 | five seasons held. `signals` **failed**: the kill of the mote whose file was taken was recorded only as a wipe. It is now a crash as well |
+| 4, on 25869df | all six held, with the check unchanged |

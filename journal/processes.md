@@ -84,3 +84,13 @@ roll call. That looks like one round more, which in three hours outweighs the re
 **Memory grows with the hours.** Among 300 motes at k = 250, a process's private memory went from 4.9 MB at hour 3 to 5.8 at hour 33. Collecting garbage hourly
 took 0.25 MB off, but left the slope, about 25 KB an hour. Its cause was not found; capped caches filling and shared pages being copied are the likely ones.
 At that slope 3,000 motes take about 20 GB by hour 49.
+
+## The whole landslide
+All 62 hours on 3,000 processes, once, at 25869df, with about ten of the 32 cores busy with other work: **18.2 s and 154 CPU-seconds a survey hour, and at
+most 20.7 GB**. The check was clean, no datagram was dropped, and sealing resumed 4 minutes after the roll call.
+
+| | processes | simulator | |
+| --- | --: | --: | --: |
+| frames a mote-hour | 43.2 | 43.7 | −1% |
+| mean mJ | 68.6 | 69.5 | −1% |
+| busiest 1% | 104.7 | 101.8 | +3% |

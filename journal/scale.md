@@ -35,7 +35,7 @@ motes in place of 23.
 | --- | --- | --- | --- |
 | 30,000 motes, on paper | two copies of the roster, 7,500 bytes, in RAM that had 236 to spare | the roster stays on flash | its addresses take 185 bytes |
 | 30,000 motes, k = 800 | 3 of 9 rounds lost a batch or two. Motes gave a batch as long to arrive as the census and the plan had taken, but it is repaired at every hop: in the next run it took up to 157 s of round time longer than they | the wait grows as √n | 0 of 8 rounds, on another seed |
-| the check, 10,000 motes | the deep search grew as n²: 318 s | at most 200 swaps, as at 3,000 | 141 s, and a blind set of 841 in another run, against 858 |
+| the check, 10,000 motes | the deep search grew as n²: 318 s | at most 200 swaps, as at 3,000; taken back, since it weakened the checker | 141 s, and a blind set of 841 in another run, against 858 |
 | a test with small stripes | batches were sized by the stripe's quorum, and came out one reading long; readings were late | by the stripe's readings | in time |
 | `neck.toml` | a round cut short by the budget called the next one sooner. Trees alone then ate the neck's frames, and most rounds carried nothing | such rounds back off | overdue sources called rounds instead |
 | the same | as above | with stripes they do not call | 58 batches in the next 160 minutes after the first hour, against 37 |

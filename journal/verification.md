@@ -1,41 +1,47 @@
 # What was run, on which commit
 
-The torture's draws and the promise checkers have changed since they were first committed (7e001c1) only for the batch's format,
-stripes, hosts and larger basins ([below](#changes-made-after-a-test-failed)). The independent check has only gained two runs on real processes ([tempo.md](tempo.md)). The system's last change, **16ddda6**, only refuses a state record that no mote could write;
-after it the independent check exited 0 again, and 148 of the torture's first 149 seeds were run, with 0 failures.
+The mote last changed in 0b4249c, which picks another field for sparse surveys and leaves those below as they were. The last change to anything that
+runs is 25869df. Edits to tests and checkers were read by someone who did not make them ([below](#changes-made-after-a-test-failed)).
 
-## Faults, at 18a45bc
-| check | result |
-| --- | --- |
-| `make torture` | 1,000 of 1,000 seeds counted and none failed: 921,411 readings sealed, 19,350 quorums decoded, least margin 15 motes. 18 minutes on 30 busy cores |
-| seeds 1 to 10 on real processes | none failed: 7,824 sealed, 186 quorums decoded |
-| `make independent` | every promise that it tried is kept |
-| `make fuzz` | **hung** on a flash image whose state record claimed 500,000 years, at which a float is too coarse for a timer to move. Mended in 16ddda6; the same million frames, flash images and answer files then ran clean, in 142 s on 24 cores |
-| `make test`, fresh clone | 616 tests pass; 18 CPU-minutes |
-| `make demo`, fresh clone, 2 cores | 262 of 262 sealed readings exact, from all 180 motes and from a corner quorum; 107 s with set-up |
-| 600 real processes, k = 160, 8 hours | clean; all of 1,041 due sealed within 90 minutes |
-| `scenarios/expiry.toml`: 600 motes, 60 hours | clean; all of 9,365 due sealed within 90 minutes |
-
-Longer runs of the torture were begun at three commits before it and stopped, with no failure, when the system changed again.
+## Faults
+| check | commit | result |
+| --- | --- | --- |
+| `make torture` | cf9c99f | 1,000 of 1,000 seeds counted and none failed: 922,220 readings sealed, 19,380 quorums decoded, least margin 14 motes |
+| the same | 25869df | @TORTURE@ |
+| `frostline torture --motes 3000`, seeds 1 to 24 | 73dcb99 | none failed: 174,616 sealed, 444 quorums, least margin 83. At 77f21ab one of the five seeds that were run to their end sealed only 98.8% in time |
+| seeds 1 to 10 on real processes | 84c0491 | none failed: 7,845 sealed, 183 quorums decoded |
+| `make independent` | 84c0491, 25869df | @INDEP@ |
+| `make outsider` | 25869df | every promise held, after three runs that found breaches in the live mesh ([outside-audit.md](outside-audit.md)) |
+| `make fuzz` | 25869df | a million each of frames, flash images, answers and visits, clean |
+| `make demo`, fresh clone, 2 cores | 25869df | 261 of 261 sealed readings exact; 145 s with set-up, on a busy machine |
+| `make test`, fresh clone, 2 cores | @FRESH@ |
 
 ## Full size, in the simulator
-`frostline check` is clean on each. Energy is mJ a mote-hour. p99 is over all sealed readings, backlogs included.
+At 9382ec3. `frostline check` is clean on each. Energy is mJ a mote-hour. p99 is over all sealed readings, backlogs included.
 
-| season | commit | hours | frames | mean | busiest 1% | p99 to seal, min | random | worst shape | largest blind set |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| calm | 7e0aeda | 50 | 41.8 | 69.6 | 98.6 | 59 | 45 | 747 | 818 |
-| calm | 2a76c3b | 50 | 41.2 | 68.6 | 96.5 | 59 | 44 | 724 | 817 |
-| calm | 791ed3b | 50 | 41.9 | 69.4 | 98.6 | 65 | 44 | 724 | 819 |
-| landslide at hour 49.4, roll call at 54 | 7e0aeda | 62 | 44.8 | 71.9 | 104.2 | 331 | 55 | 752 | 830 |
-| Hintereisferner, 20% loss and five faults | 7e0aeda | 52 | 66.1 | 105.0 | 186.1 | 543 | 56 | 741 | 808 |
-| Baltoro | 2a76c3b | 50 | 48.9 | 89.0 | 321.9 | 61 | 43 | 802 | 831 |
-| Kesselwandferner | 791ed3b | 50 | 43.2 | 72.9 | 116.4 | 65 | 43 | 759 | 823 |
-| grey links | 791ed3b | 50 | 41.3 | 74.4 | 105.4 | 66 | 44 | 747 | 821 |
-| a few busy motes | 791ed3b | 50 | 40.5 | 66.9 | 95.6 | 65 | 46 | 713 | 819 |
-| calm, `gossip` | 791ed3b | 3 | 322 | 524 | 791 | 75 | 25 | 25 | 54 |
+| season | hours | frames | mean | busiest 1% | p99 to seal, min | random | worst shape | largest blind set |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| calm | 50 | 40.1 | 66.6 | 93.4 | 59 | 44 | 738 | 820 |
+| landslide at hour 49.4, roll call at 54 | 62 | 43.7 | 69.5 | 101.8 | 349 | 50 | 765 | 833 |
+| Hintereisferner, 20% loss and five faults | 52 | 60.6 | 100.4 | 180.3 | 560 | 57 | 739 | 807 |
+| Baltoro | 50 | 46.4 | 85.0 | 303.8 | 60 | 44 | 809 | 828 |
+| Kesselwandferner | 50 | 41.3 | 68.8 | 110.4 | 59 | 44 | 756 | 828 |
+| grey links | 50 | 38.9 | 70.4 | 100.6 | 58 | 43 | 709 | 813 |
+| every link at a half | 50 | 134.9 | 114.2 | 222.7 | 40 | 46 | 734 | 822 |
+| a few busy motes | 50 | 39.3 | 64.2 | 93.1 | 58 | 45 | 724 | 826 |
+| a week | 168 | 45.2 | 69.4 | 98.6 | 59 | 48 | 711 | 819 |
+| 30,000 motes | 6 | 43.7 | 71.5 | 171.6 | 60 | 36 | 766 | 837 |
 
-Promise 7 also held at 3508737 with every link losing 30% (7 hours) and 35% (4 hours), and with 135 motes failing afresh every 6 minutes
-(5 hours). The calm season's worst shape is close to the aim of 750, and is not bounded by it: the bound is 906.
+The calm season's worst shape is close to the aim of 750, and is not bounded by it: the bound is 906. Earlier commits gave 724 to 747.
+
+**The week** had 14 flights, 336 motes destroyed and 103 batteries spent, and every survivor's log wrapped. Seal times do not creep, and energy has no
+steady trend, but the fifth day was dear, for a reason that was not found. The same week at 77f21ab was clean too, at 100.3 mJ.
+
+| day | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| mean mJ | 64 | 71 | 67 | 68 | 78 | 72 | 65 |
+| busiest 1% of that day | 109 | 109 | 104 | 105 | 141 | 129 | 119 |
+| p99 to seal, min | 58 | 59 | 59 | 59 | 62 | 59 | 59 |
 
 ## A test whose expectation was changed
 `test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume` first expected `complete` after a kill of the whole mesh and a resume. It now
@@ -97,18 +103,18 @@ was also lengthened after a failure (e74eca4). That stands: it cuts the power at
 With one stripe, the checkers' changes for stripes demand what they did before. With several, a quorum picked by stripe need not be `complete`, as the promise
 says. The torture's draws for seeds 1 to 50, with all five grounds, are byte for byte those of 77f21ab.
 
+**The drone flies on when its keeper dies** failed once, on two starved cores: the first keeper had flown both flights before the test's kill landed, so
+none was left for the others. Later flights now wait for the kill. *The test was wrong, and the new one is as strict:* it fails if no other keeper steps in, and passes with the kill 20 s late.
+
 ## Broken, and known
-- **Promise 7 with every link at exactly a half, at k = 800.** The relays can carry 6 to 13 batches a round where 15 an hour are due, and
-  rounds fail as frames run out. The run was stopped after two hours with most readings unsealed. At k = 160 it held. Splitting a
-  round's batches over several trees would spread the frames.
 - **Promise 7 under heavy churn or on poor links, when round trips take a second and at times ten.** The default pace keeps clear of that, and
-  there both of the independent check's hardest seasons now pass ([tempo.md](tempo.md)).
-- **Promise 6 after a wipe or rollback of a whole neighbourhood** that had just sent over half its budget. Found by reasoning; no run of the
-  present code has shown it.
+  there both of the independent check's hardest seasons pass ([tempo.md](tempo.md)).
+- **A neck can hold readings back with its motes just short of the 1,350 frames** at which the checker excuses it. Seen once, at ded4b7c: k = 1,100, 40%
+  loss and a single file of motes, with 98.76% sealed in time and 1,348 frames sent. That season has passed since, and nothing was done for its cause.
+- **Promises 2 and 6 after a whole region is rolled back**, in the two corners of [the promises](../docs/promises.md#where-the-promises-stop). Found by
+  reasoning; no run of the present code has shown either. Mending them would break promise 7 after a plain crash ([poor-links.md](poor-links.md)).
 
 ## Not reached
-- **The simulator takes 20 to 22 s a survey hour** at 3,000 motes on an idle machine ([baseline.md](baseline.md)), where the aim is 15. A
-  profile is flat: about a million receptions an hour, each touching a dozen objects.
-- **A whole week** (`benchmarks/seasons.py`) has not been run and checked. Two runs, at a37ae7c and 791ed3b, were stopped at about 95 hours,
-  still sealing about once an hour, in rounds of 9 to 14 minutes.
-- 30,000 motes have not been run.
+- **15 frames a mote-hour** ([spreading.md](spreading.md)).
+- **15 s a survey hour in plain Python.** The simulator takes 11 with the compiled mote, and 18 without ([simulator-speed.md](simulator-speed.md)).
+- **The survey on 1,000 machines** has not been run.
