@@ -3,7 +3,9 @@
 import os
 import random
 import re
+import select
 import signal
+import socket
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -14,8 +16,9 @@ import pytest
 
 from frostline.errors import UserError
 from frostline.live import LiveMesh, NotAccepted
+from frostline.live.orders import socket_address
 from tests.live.meshes import kill, live_mesh, processes_of
-from tests.testbed.puppets import state_of, wait_until
+from tests.testbed.puppets import GIVE_UP_S, state_of, wait_until
 from tests.testbed.toys import rows
 
 
@@ -111,6 +114,20 @@ def test_motes_that_are_killed_together_all_boot_again_even_with_no_flash_file(t
         mesh.down()
     faults = sorted((row["mote"], row["kind"]) for row in rows(tmp_path, "faults.csv"))
     assert faults == [("0", "crash"), ("0", "wipe"), ("1", "crash"), ("2", "crash")]
+
+
+def test_a_dying_warden_whose_socket_still_listens_is_not_taken_for_alive(tmp_path: Path) -> None:
+    with live_mesh(tmp_path) as mesh, socket.socket(socket.AF_UNIX) as dying, ThreadPoolExecutor() as pool:
+        kill(mesh)
+        (mesh.run / "live/socket").unlink()
+        with socket_address(mesh.run / "live") as address:
+            dying.bind(address)
+        dying.listen()
+        resumed = pool.submit(mesh.up)
+        select.select([dying], [], [], GIVE_UP_S)
+        dying.close()
+        resumed.result()
+        assert mesh.submit(0, b"resumed").id
 
 
 def test_a_mote_that_is_killed_boots_again_and_the_death_of_a_relay_is_told(tmp_path: Path) -> None:

@@ -230,9 +230,7 @@ class LiveMesh:
             return logbook.checkpoint()
 
     def _is_running(self) -> bool:
-        if link := orders.connect(home_of(self.run)):
-            link.close()
-        return link is not None
+        return orders.is_attended(home_of(self.run))
 
     def _pause(self) -> None:
         if not self._is_running():

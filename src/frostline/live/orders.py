@@ -7,7 +7,7 @@ do not come this way: a client answers them from the logbook, so they can be ask
 import os
 import socket
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +18,7 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 
 LONGEST_LINE_BYTES = 16 << 20
+_TAKEN_WITHIN_WALL_S = 5.0
 
 
 class Submit(Struct, tag=True):
@@ -94,6 +95,20 @@ def connect(home: Path) -> socket.socket | None:
         link.close()
         return None
     return link
+
+
+def is_attended(home: Path) -> bool:
+    """A killed warden's socket listens until its last thread has gone, so a call must also be taken."""
+    if not (link := connect(home)):
+        return False
+    with link, suppress(TimeoutError):  # one that is only slow, or stopped, is still there
+        try:
+            link.settimeout(_TAKEN_WITHIN_WALL_S)
+            link.shutdown(socket.SHUT_WR)
+            link.recv(1)
+        except ConnectionError:
+            return False
+    return True
 
 
 def send(link: socket.socket, order: Order | FlightOrder) -> Any:
