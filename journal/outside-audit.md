@@ -84,3 +84,4 @@ flash file now boots on a blank one (84c0491).
 | --- | --- |
 | 3, on 84c0491 | five seasons held. `signals` **failed**: the kill of the mote whose file was taken was recorded only as a wipe. It is now a crash as well |
 | 4, on 25869df | all six held, with the check unchanged |
+| 5, on ece7ebf | all six held |

@@ -1,7 +1,7 @@
 # What was run, on which commit
 
 The mote last changed in 0b4249c, which picks another field for sparse surveys and leaves those below as they were. The last change to anything that
-runs is 25869df. Edits to tests and checkers were read by someone who did not make them ([below](#changes-made-after-a-test-failed)).
+runs is ece7ebf, in the live mesh's client alone: `up` straight after a kill could take the dying warden for a running one, which failed a test once. Edits to tests and checkers were read by someone who did not make them ([below](#changes-made-after-a-test-failed)).
 
 ## Faults
 | check | commit | result |
@@ -11,10 +11,11 @@ runs is 25869df. Edits to tests and checkers were read by someone who did not ma
 | `frostline torture --motes 3000`, seeds 1 to 24 | 73dcb99 | none failed: 174,616 sealed, 444 quorums, least margin 83. At 77f21ab one of the five seeds that were run to their end sealed only 98.8% in time |
 | seeds 1 to 10 on real processes | 84c0491 | none failed: 7,845 sealed, 183 quorums decoded |
 | `make independent` | 84c0491, 25869df | every promise that it tried is kept, both times, with `ribbon` and `heavy-churn` on real processes too |
-| `make outsider` | 25869df | every promise held, after three runs that found breaches in the live mesh ([outside-audit.md](outside-audit.md)) |
+| `make outsider` | 25869df, ece7ebf | every promise held, after three runs that found breaches in the live mesh ([outside-audit.md](outside-audit.md)) |
 | `make fuzz` | 25869df | a million each of frames, flash images, answers and visits, clean |
 | `make demo`, fresh clone, 2 cores | 25869df | 261 of 261 sealed readings exact; 145 s with set-up, on a busy machine |
 | `make test`, fresh clone, 2 cores | 25869df | 989 tests pass, in 13 minutes with set-up. The run before it had one failure, of a test that was wrong (below) |
+| `make test`, 32 cores | ece7ebf | 990 tests pass, four times out of four |
 
 ## Full size, in the simulator
 At 9382ec3. `frostline check` is clean on each. Energy is mJ a mote-hour. p99 is over all sealed readings, backlogs included.
