@@ -1,7 +1,7 @@
 # What was run, on which commit
 
-The mote last changed in 0b4249c, which picks another field for sparse surveys and leaves those below as they were. The last change to anything that
-runs is ece7ebf, in the live mesh's client alone: `up` straight after a kill could take the dying warden for a running one, which failed a test once. Edits to tests and checkers were read by someone who did not make them ([below](#changes-made-after-a-test-failed)).
+The mote's behaviour last changed in 0b4249c, which picks another field for sparse surveys and leaves those below as they were. The last change to any
+behaviour is ece7ebf, in the live mesh's client alone: `up` straight after a kill could take the dying warden for a running one, which failed a test once. Edits to tests and checkers were read by someone who did not make them ([below](#changes-made-after-a-test-failed)).
 
 ## Faults
 | check | commit | result |

@@ -17,18 +17,14 @@ from frostline.mote.spread.relay import Relay
 
 LOAD_PER_FOLD = 16  # the load that makes a mote e times as dear
 _FOLD_BYTES_PER_TRUNK_FRAME = 140  # which is about a third of what a turn on the trunk costs
-_LEAST_PRICE, _MOST_PRICE = (
-    0.1,
-    24.0,
-)  # in hops. Dearer would stall the tree; cheaper is lost in the handshake
+_LEAST_PRICE = 0.1  # in hops; any cheaper is lost in the handshake
+_MOST_PRICE = 24.0  # any dearer would stall the tree
 _SPENT_PRICE = 50  # for a mote with no frames left
 _BOOTED_PRICE = 1.5
 _PRESSED_S = 45 * 60  # between rounds
 _PRESSED_WEIGHT = 0.6
-_AMPLE_TURNS, _AMPLE_FRAMES = (
-    3,
-    1_200,
-)  # with frames for so many turns on the trunk, or so many, it is not short
+_AMPLE_TURNS = 3  # a mote with frames for so many turns on the trunk is not short,
+_AMPLE_FRAMES = 1_200  # nor is one with so many frames
 _MOST_DISCOUNT_FOLDS = 3  # that apply to a surcharge, at half their worth
 
 _SEVERAL_LISTENERS = 1.08  # a burst must go on until the unluckiest has enough
