@@ -17,7 +17,6 @@ import click
 import numpy as np
 from scipy.spatial import KDTree
 
-from frostline.audit.torture.draw import write_rows
 from frostline.audit.torture.terrain import grey_pair
 from frostline.audit.torture.traffic import draw_traffic
 from frostline.cli.main import main
@@ -25,7 +24,7 @@ from frostline.testbed.placement import range_for
 from frostline.testbed.resolve import load_season
 from frostline.testbed.scenario import write_scenario
 from frostline.testbed.season import stream
-from frostline.testbed.sheets import DEFAULT_BATTERY_J
+from frostline.testbed.sheets import DEFAULT_BATTERY_J, write_rows
 
 CALM = Path(__file__).parents[1] / "scenarios" / "calm.toml"
 GREY_NEIGHBOURS = 13  # of whom about ten are good both ways

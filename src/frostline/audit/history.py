@@ -16,7 +16,8 @@ from scipy.sparse.csgraph import connected_components
 from frostline.audit.record import Fault, Mask, Motes, Record
 
 BOOTS = ("crash", "wipe", "rollback")
-_HOLDS_DOWN = (*BOOTS, "freeze", "destroy", "drained")
+DEATHS = ("destroy", "drained")
+_HOLDS_DOWN = (*BOOTS, "freeze", *DEATHS)
 _CUTS_LINKS = ("partition", "loss")
 _GOOD_DELIVERY = 0.5 - 1e-9  # at least half, whatever the rounding of a product
 _INSTANT_HOURS = 1e-9  # a crash that ends as it begins still interrupts

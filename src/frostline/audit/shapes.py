@@ -28,10 +28,14 @@ def distances_m(positions_m: Points, point_m: Points) -> Points:
     return distances
 
 
+def corners_of(positions_m: Points) -> Points:
+    (west, south), (east, north) = positions_m.min(axis=0), positions_m.max(axis=0)
+    return np.array([(west, south), (west, north), (east, south), (east, north)])
+
+
 def contiguous(positions_m: Points, rng: random.Random) -> Iterator[Order]:
     """Corners, patches spread evenly over the basin, and strips along its edges and through it."""
-    (west, south), (east, north) = positions_m.min(axis=0), positions_m.max(axis=0)
-    for corner in np.array([(west, south), (west, north), (east, south), (east, north)]):
+    for corner in corners_of(positions_m):
         yield _by(f"the corner at {_place(corner)}", distances_m(positions_m, corner))
     clearance_m = np.full(len(positions_m), math.inf)
     centre = positions_m[rng.randrange(len(positions_m))]

@@ -3,7 +3,6 @@
 import numpy as np
 
 from frostline.audit.record import WINDOW_HOURS
-from frostline.audit.torture.draw import write_rows
 from frostline.plan.survey_plan import RUNS, Plan
 from frostline.plan.trial import Trial
 from frostline.report.basin_map import BasinMap, Layer, Pin, Style
@@ -12,6 +11,7 @@ from frostline.report.energy import IDLE_MJ_PER_HOUR, energy_ramp
 from frostline.report.page import write_page
 from frostline.testbed.run_folder import writing
 from frostline.testbed.scenario import write_scenario
+from frostline.testbed.sheets import write_rows
 
 _ROLES = (
     Style("as given", PALE, "speck"),

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from frostline.audit.obstacles import BINDING_FRAMES
+from frostline.audit.promises.sealing import FAST_TIER, PERCENT_IN_TIME
 from frostline.audit.record import WINDOW_HOURS, read_record
 from frostline.errors import UserError
 from frostline.formats.survey import FRAMES_PER_HOUR
@@ -17,13 +18,11 @@ from frostline.mote.store import CAPACITY_BYTES
 from frostline.plan.site import Site
 from frostline.report.energy import Energy
 from frostline.report.page import counted
-from frostline.report.readings import PROMISED_HOURS
 from frostline.testbed.figures import figures_of
 from frostline.testbed.season import Season
 from frostline.testbed.simulator import Simulator
 
 _SURVIVING_PERCENT = 60  # promise 2
-_IN_TIME_PERCENT = 99  # promise 7
 
 
 class Budget(NamedTuple):
@@ -82,12 +81,12 @@ class Trial:
         return Budget("Flash", needed_bytes <= CAPACITY_BYTES, detail, "lower k")
 
     def _sealing(self) -> Budget:
-        due = [row for row in self.record.ledger if row.at + PROMISED_HOURS <= self.record.hours]
+        due = [row for row in self.record.ledger if row.at + FAST_TIER.hours <= self.record.hours]
         if not due:
             return Budget("Sealing", None, "no reading came early enough", "simulate more --hours")
-        percent = 100 * sum(row.sealed_at <= row.at + PROMISED_HOURS for row in due) / len(due)
+        percent = 100 * sum(row.sealed_at <= row.at + FAST_TIER.hours for row in due) / len(due)
         detail = f"{math.floor(10 * percent) / 10:g}% within 90 min"
-        return Budget("Sealing", percent >= _IN_TIME_PERCENT, detail, "add motes, or lower k")
+        return Budget("Sealing", percent >= PERCENT_IN_TIME, detail, "add motes, or lower k")
 
     def _quorum(self) -> Budget:
         left, quorum = len(self.joined) * _SURVIVING_PERCENT // 100, self.record.survey.quorum

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from frostline.audit.history import DEATHS
 from frostline.audit.record import Mask, Record
 from frostline.errors import UserError
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
@@ -66,7 +67,7 @@ class Energy:
         self._batteries_mj = 1_000 * _read_batteries_j(record.path / "motes.csv", shape[1])
         self.life_hours: Amounts = self._batteries_mj / (self.mean_mj + IDLE_MJ_PER_HOUR)
         for fault in record.faults:
-            if fault.kind in ("destroy", "drained"):
+            if fault.kind in DEATHS:
                 self.life_hours[fault.motes] = fault.at if fault.kind == "drained" else math.nan
         self._is_projected: Mask = ~np.isnan(self.life_hours)
 

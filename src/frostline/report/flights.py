@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from frostline.audit.haul import Batch, Haul
 from frostline.audit.record import Flight, Motes
-from frostline.audit.shapes import distances_m
+from frostline.audit.shapes import corners_of, distances_m
 from frostline.report.charts import BLUE, ORANGE, SHARE, TEAL, Axis, Chart, Limit, Line
 
 
@@ -42,12 +42,10 @@ def pull_of(haul: Haul) -> Pull:
         return Pull(haul.flight, len(haul.owed), returned, [], None)
     motes, quorum = np.array(list(haul.flight.current)), haul.record.survey.quorum
     points = haul.record.positions_m[motes]
-    (west, south), (east, north) = points.min(axis=0), points.max(axis=0)
-    corners = np.array([(west, south), (west, north), (east, south), (east, north)])
     ways = {
         ("at random", BLUE): [np.random.default_rng(haul.flight.number).random(len(motes))],
         ("from a side", TEAL): [*points.T, *-points.T],
-        ("from a corner", ORANGE): [distances_m(points, corner) for corner in corners],
+        ("from a corner", ORANGE): [distances_m(points, corner) for corner in corners_of(points)],
     }
     lines, needed = [], []
     for (label, colour), keys in ways.items():

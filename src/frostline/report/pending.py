@@ -12,13 +12,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from frostline.audit.history import History
+from frostline.audit.history import DEATHS, History
 from frostline.audit.obstacles import Neck, lasting_split
+from frostline.audit.promises.sealing import FAST_TIER, SLOW_TIER
 from frostline.audit.record import Offered
 from frostline.mote.margin import fewest_holders
-from frostline.report.readings import PROMISED_HOURS
-
-_PROMISED_HOURS_WHEN_MANY_ARE_SILENT = 3
 
 
 class Cause(Enum):
@@ -73,28 +71,26 @@ class _Judge:
         self._is_split = lasting_split(history) is not None
         self._offered = Counter(int(row.at) for row in history.record.ledger)
         self._silent_sixths = 6 * np.array(history.silent) / self._survey.quorum
+        self._is_stalled = self._silent_sixths[-1] > SLOW_TIER.silent_sixths
         roster, joined = int(history.roster[-1].sum()), int(history.joined[-1].sum())
         self._are_too_few = joined < fewest_holders(self._survey.deployed, min(roster, joined))
 
     def cause_of(self, row: Offered) -> Cause:
         history = self._history
-        silent_sixths = self._silent_sixths[history.spell(row.at) :]
-        allowed_hours = PROMISED_HOURS if silent_sixths.max() <= 1 else _PROMISED_HOURS_WHEN_MANY_ARE_SILENT
-        is_stalled, is_joined = silent_sixths[-1] > 4, history.joined[-1, row.mote]
-        was_stalled = silent_sixths.max() > 4 or not history.stays(
-            history.joined, row.mote, row.at, self._end
-        )
+        most_silent_sixths = self._silent_sixths[history.spell(row.at) :].max()
+        tier = FAST_TIER if most_silent_sixths <= FAST_TIER.silent_sixths else SLOW_TIER
+        was_cut_off = not history.stays(history.joined, row.mote, row.at, self._end)
         fits = {
-            Cause.DEAD: history.faults_of(row.mote, ("destroy", "drained")),
+            Cause.DEAD: history.faults_of(row.mote, DEATHS),
             Cause.LOST: history.may_have_lost(row.mote, row.at, self._end),
             Cause.DOWN: not history.up[-1, row.mote],
             Cause.SPLIT: self._is_split and history.joined[:, row.mote].any(),
-            Cause.CUT_OFF: not is_joined,
+            Cause.CUT_OFF: not history.joined[-1, row.mote],
             Cause.TOO_FEW: self._are_too_few,
-            Cause.SILENT: is_stalled,
-            Cause.YOUNG: self._end - row.at <= allowed_hours,
+            Cause.SILENT: self._is_stalled,
+            Cause.YOUNG: self._end - row.at <= tier.hours,
             Cause.NECK: row.at - 1 < self._last_neck_hour,
-            Cause.BACKLOG: was_stalled,
+            Cause.BACKLOG: was_cut_off or most_silent_sixths > SLOW_TIER.silent_sixths,
             Cause.BURST: self._offered[int(row.at)] > self._survey.readings_per_hour,
         }
         return next((cause for cause in fits if fits[cause]), Cause.OVERDUE)

@@ -5,10 +5,10 @@ import math
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from frostline.audit.promises.sealing import FAST_TIER
 from frostline.audit.record import Mask, Record
 from frostline.report.charts import BLUE, ORANGE, SHARE, Axis, Chart, Limit, Line, hours_axis
 
-PROMISED_HOURS = 1.5
 _MINUTES_UP_TO_HOURS = 3
 
 
@@ -41,8 +41,8 @@ class Readings:
             return []
         waits, hour_of = (self.sealed_at - self.at)[sealed], self.at[sealed].astype(int)
         unit, scale = ("minutes", 60) if waits.max() <= _MINUTES_UP_TO_HOURS else ("hours", 1)
-        axis = Axis.holding(unit, scale * max(waits.max(), PROMISED_HOURS))
-        limit = Limit("90 min", scale * PROMISED_HOURS)
+        axis = Axis.holding(unit, scale * max(waits.max(), FAST_TIER.hours))
+        limit = Limit("90 min", scale * FAST_TIER.hours)
         shares = 100 * np.arange(1, len(waits) + 1) / len(self.at)
         within = Line("of all accepted readings", BLUE, scale * np.sort(waits), shares)
         hourly = [scale * waits[hour_of == hour] for hour in range(hour_of.max() + 1)]

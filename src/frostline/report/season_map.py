@@ -8,8 +8,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.audit.history import History
+from frostline.audit.history import DEATHS, History
 from frostline.audit.obstacles import Neck
+from frostline.audit.promises.sealing import FAST_TIER
 from frostline.audit.record import Mask, Record
 from frostline.drone.archive import open_archive
 from frostline.errors import UserError
@@ -17,7 +18,7 @@ from frostline.report.basin_map import BasinMap, Layer, Moment, Pin, Ramp, Style
 from frostline.report.charts import BLUE, GREY, ORANGE, PALE, PURPLE, RED, TEAL, Axis, Chart, Line, hours_axis
 from frostline.report.energy import Energy, energy_ramp
 from frostline.report.page import counted
-from frostline.report.readings import PROMISED_HOURS, Readings
+from frostline.report.readings import Readings
 from frostline.testbed.placement import range_for
 
 _MOST_HOURS_SHOWN = 200  # a longer run is shown every so many hours
@@ -131,7 +132,7 @@ def season_map(history: History, readings: Readings, energy: Energy, necks: Sequ
 
 
 def _dead(history: History, hour: float) -> Mask:
-    fatal = (one for one in history.record.faults if one.kind in ("destroy", "drained") and one.at <= hour)
+    fatal = (one for one in history.record.faults if one.kind in DEATHS and one.at <= hour)
     return history.mask([mote for fault in fatal for mote in fault.motes])
 
 
@@ -143,7 +144,7 @@ def _states(history: History, readings: Readings, hour: float) -> NDArray[np.int
             np.ones_like(history.up[spell]),
             readings.by_mote(readings.sealed_at <= hour) > 0,
             readings.by_mote(pending) > 0,
-            readings.by_mote(pending & (readings.at < hour - PROMISED_HOURS)) > 0,
+            readings.by_mote(pending & (readings.at < hour - FAST_TIER.hours)) > 0,
             ~history.joined[spell],
             ~history.up[spell],
             _dead(history, hour),

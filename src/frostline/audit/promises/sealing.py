@@ -17,18 +17,18 @@ from frostline.audit.record import WINDOW_HOURS, Offered
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 
 PACED_MOTES = 3_000  # beyond this the promise sets no pace
-_PERCENT_IN_TIME = 99
+PERCENT_IN_TIME = 99
 _BACKLOG_HOURS = 6
 
 
-class _Tier(NamedTuple):
+class Tier(NamedTuple):
     figure: str
     hours: float
     silent_sixths: int  # of a quorum
 
 
-_FAST = _Tier("90_minutes", 1.5, 1)
-_SLOW = _Tier("3_hours", 3, 4)
+FAST_TIER = Tier("90_minutes", 1.5, 1)
+SLOW_TIER = Tier("3_hours", 3, 4)
 
 
 class Sealing(Checker):
@@ -43,9 +43,9 @@ class Sealing(Checker):
         if survey.deployed > PACED_MOTES:
             margins = [self._check_any_seal()]
         elif survey.protocol == DEFAULT_PROTOCOL:
-            margins = [self._check_tier(_FAST), self._check_tier(_SLOW), self._check_backlogs()]
+            margins = [self._check_tier(FAST_TIER), self._check_tier(SLOW_TIER), self._check_backlogs()]
         else:
-            margins = [self._check_tier(_FAST)]
+            margins = [self._check_tier(FAST_TIER)]
         finding.margin = "; ".join(filter(None, margins))
         finding.notes += [f"hour {neck.hour}: {neck.description}" for neck in self._necks]
         finding.notes += filter(None, [lasting_split(self.history)])
@@ -60,10 +60,10 @@ class Sealing(Checker):
         up, spell = self.history.up, self.history.spell
         return Counter(int(row.at) for row in self.record.ledger if up[spell(row.at), row.mote])
 
-    def _is_quiet(self, tier: _Tier, silent: int) -> bool:
+    def _is_quiet(self, tier: Tier, silent: int) -> bool:
         return 6 * silent <= tier.silent_sixths * self.record.survey.quorum
 
-    def _is_in(self, tier: _Tier, row: Offered) -> bool:
+    def _is_in(self, tier: Tier, row: Offered) -> bool:
         history, deadline = self.history, row.at + tier.hours
         return (
             deadline <= self.record.hours
@@ -92,14 +92,14 @@ class Sealing(Checker):
         worst_first = sorted(missed, key=lambda hour: -missed[hour])
         return sum(owed.values()), sum(missed.values()), [row for hour in worst_first for row in late[hour]]
 
-    def _check_tier(self, tier: _Tier) -> str:
+    def _check_tier(self, tier: Tier) -> str:
         rows = [row for row in self.record.ledger if self._is_in(tier, row)]
         owed, missed, late = self._tally([(row, row.at + tier.hours) for row in rows])
         if not owed:
             return ""
         self.finding.figures |= {f"owed_in_{tier.figure}": owed, f"sealed_in_{tier.figure}": owed - missed}
         summary = f"{1 - missed / owed:.2%} of {owed:,} within {tier.figure.replace('_', ' ')}"
-        if 100 * (owed - missed) < _PERCENT_IN_TIME * owed:
+        if 100 * (owed - missed) < PERCENT_IN_TIME * owed:
             hours = ", ".join(
                 f"{count} of hour {hour}"
                 for hour, count in Counter(int(row.at) for row in late).most_common(4)
@@ -120,7 +120,7 @@ class Sealing(Checker):
 
     def _backlog_deadlines(self) -> list[tuple[Offered, float]]:
         history = self.history
-        quiet = np.array([self._is_quiet(_SLOW, silent) for silent in history.silent])
+        quiet = np.array([self._is_quiet(SLOW_TIER, silent) for silent in history.silent])
 
         @cache
         def clear_stretches(mote: int) -> list[tuple[float, float]]:
@@ -128,7 +128,7 @@ class Sealing(Checker):
 
         backlogs = defaultdict(list)
         for row in self.record.ledger:
-            if row.outcome == "accepted" and not self._is_in(_SLOW, row):
+            if row.outcome == "accepted" and not self._is_in(SLOW_TIER, row):
                 for healed, until in clear_stretches(row.mote):
                     if row.at < healed < row.sealed_at:
                         backlogs[healed].append((row, until))
@@ -146,13 +146,13 @@ class Sealing(Checker):
         return list(deadlines.items())
 
     def _check_any_seal(self) -> str:
-        rows = [row for row in self.record.ledger if self._is_in(_SLOW, row)]
+        rows = [row for row in self.record.ledger if self._is_in(SLOW_TIER, row)]
         sealed = sum(row.sealed_at < math.inf for row in rows)
         if rows and not sealed and not self._necks:
             self.finding.breach("nothing sealed", [_fate(row) for row in rows])
         if not rows:
             return ""
-        in_time = sum(row.sealed_at <= row.at + _SLOW.hours for row in rows) / len(rows)
+        in_time = sum(row.sealed_at <= row.at + SLOW_TIER.hours for row in rows) / len(rows)
         return f"{in_time:.2%} of {len(rows):,} within 3 hours, though no pace is promised at this size"
 
 

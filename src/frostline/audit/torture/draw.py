@@ -4,10 +4,8 @@ A season longer than the window has a storm at each end. Ground and deaths are d
 hold together, so that sealing is owed again after the last roll call.
 """
 
-import csv
 import math
 import random
-from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,7 +15,7 @@ from frostline.audit.torture.terrain import GROUNDS, Terrain, draw_terrain
 from frostline.audit.torture.traffic import TRAFFIC, draw_traffic
 from frostline.formats.survey import quorum_of
 from frostline.testbed.season import stream
-from frostline.testbed.sheets import DEFAULT_BATTERY_J
+from frostline.testbed.sheets import DEFAULT_BATTERY_J, write_rows
 
 USUAL_MOTES = 300
 _LONG_EVERY = 25
@@ -94,8 +92,3 @@ def _write_terrain(folder: Path, terrain: Terrain, batteries_j: dict[int, float]
         "src,dst,delivery",
         sorted((*link, share) for link, share in terrain.deliveries.items()),
     )
-
-
-def write_rows(path: Path, header: str, rows: Iterable[Sequence[object]]) -> None:
-    with path.open("w", newline="") as file:
-        csv.writer(file, lineterminator="\n").writerows([header.split(","), *rows])
