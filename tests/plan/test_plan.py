@@ -1,6 +1,7 @@
 """Planning, on two lobes that are joined by a neck, inside ground that would allow a second way."""
 
 import json
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +16,8 @@ from frostline.plan.advice import advise
 from frostline.plan.necks import find_necks
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.site import Site
+from frostline.plan.survey_plan import Plan
+from frostline.plan.trial import Trial, play
 from frostline.testbed.figures import rows_of
 from frostline.testbed.placement import links_within
 from frostline.testbed.resolve import load_season, season_from
@@ -122,6 +125,33 @@ def test_budgets_that_fail_say_what_to_do(tmp_path: Path) -> None:
     assert "Not every budget holds" in (tmp_path / "plan" / "plan.html").read_text()
     with pytest.raises(UserError, match="is in use"):
         plan(tmp_path, LOBE, "-k", 40)
+
+
+def test_the_flash_needed_is_not_lowered_by_hours_that_have_expired(tmp_path: Path) -> None:
+    """A short run is rewritten as 200 hours whose flash was full by the end of the first window."""
+    table = {"name": "long", "seed": 1, "hours": 2, "readings_per_hour": 30}
+    season = season_from(table | {"basin": {"motes": 60}, "radio": {"neighbours": 12, "loss": 0.1}})
+    site, run = Site.of(season.basin, None), tmp_path / "run"
+    play(season, site, 2, run, lambda _: None)
+    (run / "run.json").write_text(json.dumps({"hours": 200, "lag_s": 0}))
+    ledger = [f"{n / 30},0,00,accepted,{n},{n / 30 + 0.01}," for n in range(200 * 30)]
+    (run / "ledger.csv").write_text(
+        "\n".join(["at,mote,payload,outcome,reading,sealed_at,expired_at", *ledger])
+    )
+    with (run / "radio.csv").open("a") as radio:
+        radio.writelines(f"{hour},0,0,0,0,0,0,{240 * 1024},0\n" for hour in (47, 199))
+    (flash,) = (budget for budget in Trial(site, run).budgets if budget.name == "Flash")
+    assert not flash.holds
+    assert "take 245 of" in flash.detail
+
+
+def test_hours_past_the_end_of_a_scenarios_readings_are_refused(tmp_path: Path) -> None:
+    proposal = read_proposal(OUTLINE, Options(motes=50, readings_per_hour=9))
+    season = replace(proposal.season, traffic={hour: proposal.season.offers_in(hour) for hour in range(2)})
+    with pytest.raises(UserError, match="readings last 2 hours, and --hours is 3"):
+        Plan(replace(proposal, season=season), tmp_path / "plan", extra=0, hours=3)
+    assert not (tmp_path / "plan").exists()
+    assert Plan(replace(proposal, season=season), tmp_path / "plan", extra=0, hours=2).trials
 
 
 def test_of_measured_links_only_those_good_both_ways_count(tmp_path: Path) -> None:

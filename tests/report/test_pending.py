@@ -42,6 +42,8 @@ def fault(kind: str, motes: range, until: float = math.inf) -> list[Fault]:
         (Cause.SPLIT, {"faults": fault("partition", range(60, MOTES), until=11)}),
         (Cause.CUT_OFF, {"faults": fault("destroy", range(1, 3))}),
         (Cause.TOO_FEW, {"faults": fault("destroy", range(40, MOTES))}),
+        (Cause.TOO_FEW, {"faults": fault("destroy", range(60, MOTES))}),  # a roll call needs more than half
+        (Cause.SILENT, {"faults": fault("destroy", range(61, MOTES))}),
         (Cause.SILENT, {"faults": fault("destroy", range(100, MOTES))}),
         (Cause.YOUNG, {"ledger": [OLD._replace(at=8.6)]}),
         (Cause.YOUNG, {"ledger": [OLD._replace(at=7.1)], "faults": fault("destroy", range(110, MOTES))}),

@@ -85,6 +85,11 @@ class History:
         stale = self.faults_of(mote, ("wipe", "rollback", "corrupt", "skew"), at)
         return bool(stale) or not self.stays(self.roster, mote, 0, at)
 
+    def makes_a_roster(self, answered: Mask, roster: Mask) -> bool:
+        """Whether a roll call with these answers would write the rest of `roster` off."""
+        standing = np.flatnonzero(answered & roster).tolist()
+        return 2 * len(standing) > roster.sum() and self.record.survey.is_quorum(standing)
+
     def graph(self, spell: int, among: Mask) -> csr_array:
         """The links that deliver at least half both ways, between those of `among` that are up."""
         one, other = self._ends
@@ -129,7 +134,6 @@ class History:
         here = [(flight.at, list(flight.current)) for flight in self.record.flights if flight.roll_call]
         for at, motes in sorted([*here, *self.record.roll_calls_elsewhere.items()], key=lambda call: call[0]):
             answered = self.mask(motes)
-            standing = np.flatnonzero(answered & roster).tolist()
-            if 2 * len(standing) > roster.sum() and self.record.survey.is_quorum(standing):
+            if self.makes_a_roster(answered, roster):
                 roster = rosters[at] = answered
         return rosters

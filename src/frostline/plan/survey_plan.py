@@ -16,6 +16,7 @@ from frostline.plan.proposal import Proposal
 from frostline.plan.trial import Trial, play
 from frostline.report.page import counted
 from frostline.testbed.run_folder import writing
+from frostline.testbed.season import Season
 
 RUNS = "as-given", "with-extra"
 _NOISE = 0.1  # motes placed at random moved the busiest 1% by 6% (journal/planning.md)
@@ -42,6 +43,7 @@ class Plan:
     ) -> None:
         if out.exists() and (not out.is_dir() or any(out.iterdir())):
             raise UserError(f"{out} is in use; choose another --out")
+        _refuse_idle_hours(proposal.season, hours)
         with writing(out):
             out.mkdir(parents=True, exist_ok=True)
         self.proposal, self.out, self.hours = proposal, out, hours
@@ -96,3 +98,13 @@ class Plan:
         if abs(self.gain) < _NOISE:
             return f"{change}. That is within the noise of a short run, so they are not shown to help."
         return f"{change}." if self.gain > 0 else f"{change}. Do not place them."
+
+
+def _refuse_idle_hours(season: Season, hours: int) -> None:
+    """Hours after a scenario's own readings end would pass for a cheap survey."""
+    busy_hours = hours if season.traffic is None else max(season.traffic, default=-1) + 1
+    if hours > busy_hours:
+        raise UserError(
+            f"the scenario's readings last {counted(busy_hours, 'hour')}, and --hours is {hours};"
+            " give fewer hours, or leave [traffic] out"
+        )

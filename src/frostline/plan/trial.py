@@ -70,13 +70,17 @@ class Trial:
         return Budget("Frames", peak < BINDING_FRAMES, detail, "widen the necks, or lower k")
 
     def _flash(self) -> Budget:
-        """The usual mote's bytes for each sealed reading, times a full window's readings."""
-        if not self.figures.sealed:
+        """The usual mote's bytes for each sealed reading, times a full window's readings.
+
+        Only the first window is looked at, since later the log erases what has expired.
+        """
+        last_hour = min(self.record.radio[-1].hour, WINDOW_HOURS - 1)
+        sealed = sum(row.sealed_at <= last_hour + 1 for row in self.record.ledger)
+        if not sealed:
             return Budget("Flash", None, "nothing sealed to judge by", "mend the sealing first")
-        last_hour = self.record.radio[-1].hour
         used_bytes = np.median([row.flash_bytes for row in self.record.radio if row.hour == last_hour])
         window = (WINDOW_HOURS + 1) * self.record.survey.readings_per_hour
-        needed_bytes = float(used_bytes) / self.figures.sealed * window
+        needed_bytes = float(used_bytes) / sealed * window
         detail = f"48 hours take {needed_bytes / 1024:,.0f} of {CAPACITY_BYTES / 1024:,.0f} KB"
         return Budget("Flash", needed_bytes <= CAPACITY_BYTES, detail, "lower k")
 

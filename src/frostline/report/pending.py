@@ -73,7 +73,9 @@ class _Judge:
         self._silent_sixths = 6 * np.array(history.silent) / self._survey.quorum
         self._is_stalled = self._silent_sixths[-1] > SLOW_TIER.silent_sixths
         roster, joined = int(history.roster[-1].sum()), int(history.joined[-1].sum())
-        self._are_too_few = joined < fewest_holders(self._survey.deployed, min(roster, joined))
+        can_write_off = history.makes_a_roster(history.up[-1], history.roster[-1])
+        least_joined = fewest_holders(self._survey.deployed, min(roster, joined))
+        self._are_too_few = joined < least_joined or (self._is_stalled and not can_write_off)
 
     def cause_of(self, row: Offered) -> Cause:
         history = self._history
