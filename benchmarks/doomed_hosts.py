@@ -1,0 +1,33 @@
+"""Which machines a landslide takes: the quarter of the hosts nearest its middle, and a further 15% at random.
+
+    python -m benchmarks.doomed_hosts SCENARIO HOSTS
+
+It prints their indices, one a line. The keepers are spared, as the record and the drone's roster are theirs.
+"""
+
+import random
+import sys
+from pathlib import Path
+
+import numpy as np
+
+from frostline.testbed.hosts.terms import share_out
+from frostline.testbed.resolve import load_season
+
+_KEEPERS = 3
+_MIDDLE = 0.26, 0.33  # of the basin's width and height, as in scenarios/landslide-hosts.toml
+
+
+def main(scenario: Path, hosts: int) -> None:
+    season = load_season(scenario)
+    positions_m = np.array(season.basin.positions_m)
+    middle_m = positions_m.min(axis=0) + np.ptp(positions_m, axis=0) * _MIDDLE
+    shares = share_out(season.basin, list(range(len(season.basin))), hosts)
+    distances_m = [np.linalg.norm(positions_m[share].mean(axis=0) - middle_m) for share in shares]
+    nearest = sorted(range(_KEEPERS, hosts), key=distances_m.__getitem__)
+    scattered = random.Random(season.seed).sample(nearest[hosts // 4 :], round(0.15 * hosts))
+    print(*sorted(nearest[: hosts // 4] + scattered), sep="\n")
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]), int(sys.argv[2]))
