@@ -8,6 +8,7 @@ import random
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import NamedTuple, Protocol
 
+from frostline.drone.decode import decode
 from frostline.errors import Malformed
 from frostline.formats.answer import NONCE_BYTES, AnswerFile, Body, Flight, pack_answer_file, parse_answer
 from frostline.formats.requests import Briefing, Pull, pack_request
@@ -39,30 +40,55 @@ class Drone:
 
     def fly(self, motes: Sequence[int], link: Link, roll_call: bool) -> Iterator[Pulled]:
         """Yield each authentic answer. Exhaust it: the roll call and the briefings follow the last one."""
-        key_of = self._survey.key_of
         challenges: dict[int, bytes] = {}
         yield from self.pull(motes, link, challenges)
+        self.brief(link, challenges, roll_call)
+
+    def pull(self, motes: Sequence[int], link: Link, challenges: dict[int, bytes]) -> Iterator[Pulled]:
+        """The first half of a flight. It notes each answer's challenge, which a briefing must echo."""
+        return self._ask(self._take_off(link), motes, link, challenges)
+
+    def pull_moving(self, motes: Sequence[int], link: Link, challenges: dict[int, bytes]) -> list[Pulled]:
+        """As `pull`, from a mesh whose clock cannot be held.
+
+        A batch that is spread and sealed meanwhile may be in the last few answers only, and so look lost.
+        By then the others have it too, so they are asked once more.
+        """
+        flight = self._take_off(link)
+        answers = {pulled.mote: pulled for pulled in self._ask(flight, motes, link, challenges)}
+        has_quorum = self._survey.is_quorum([mote for mote, _, current in answers.values() if current])
+        if has_quorum and not decode(self._survey, (pulled.file for pulled in answers.values())).complete:
+            answers |= {pulled.mote: pulled for pulled in self._ask(flight, list(answers), link, challenges)}
+        return list(answers.values())
+
+    def brief(self, link: Link, challenges: dict[int, bytes], roll_call: bool) -> None:
+        """The second half."""
         if roll_call:
             self.roster = roster_after(self.roster, challenges.keys(), self._survey)
 
         def briefing_for(mote: int) -> bytes:
-            return pack_request(key_of(mote), Briefing(challenges[mote], link.now_s(), self.roster))
+            briefing = Briefing(challenges[mote], link.now_s(), self.roster)
+            return pack_request(self._survey.key_of(mote), briefing)
 
         # A mote that misses its briefing is merely behind at the next flight, so the replies decide nothing.
         for _ in link.exchange(sorted(challenges), briefing_for):
             pass
 
-    def pull(self, motes: Sequence[int], link: Link, challenges: dict[int, bytes]) -> Iterator[Pulled]:
-        """The first half of a flight. It notes each answer's challenge, which a briefing must echo."""
-        key_of = self._survey.key_of
-        flight = Flight(link.now_s(), self._rng.randbytes(NONCE_BYTES))
+    def _take_off(self, link: Link) -> Flight:
+        return Flight(link.now_s(), self._rng.randbytes(NONCE_BYTES))
+
+    def _ask(
+        self, flight: Flight, motes: Sequence[int], link: Link, challenges: dict[int, bytes]
+    ) -> Iterator[Pulled]:
+        key_of, answered = self._survey.key_of, set()
         for mote, reply in link.exchange(motes, lambda mote: pack_request(key_of(mote), Pull(flight.nonce))):
             try:
                 body = parse_answer(key_of(mote), flight.nonce, reply)
             except Malformed:
                 continue
-            if body.mote != mote or mote in challenges:
+            if body.mote != mote or mote in answered:
                 continue
+            answered.add(mote)
             challenges[mote] = body.challenge
             current = self._is_current(body)
             yield Pulled(mote, pack_answer_file(self._survey, AnswerFile(flight, current, body)), current)

@@ -109,14 +109,16 @@ class _Sortie:
     def fly(self) -> None:
         flight, folder = self._flight, self._pilot.folder / str(self._flight.number)
         survey = self._pilot.pact.survey
+        challenges: dict[int, bytes] = {}
         shutil.rmtree(folder, ignore_errors=True)
         with writing(folder):
             folder.mkdir(parents=True)
-            for mote, file, current in self._drone.fly(flight.motes, self, flight.roll_call):
+            for mote, file, current in self._drone.pull_moving(flight.motes, self, challenges):
                 if parse_answer_file(survey, file).body.roster_version > self._memory.roster.version:
                     raise _Grounded  # a keeper came back with an old disk, and one that knows better is away
                 (folder / f"{mote}.bin").write_bytes(file)
                 self._answers.append((mote, len(file), current))
+            self._drone.brief(self, challenges, flight.roll_call)
             self._in_loop(self._store())
             for path in folder.iterdir():
                 with path.open("rb") as written:

@@ -1,0 +1,43 @@
+"""Flights over real motes that go on sealing while the drone is among them."""
+
+from pathlib import Path
+
+import pytest
+
+from frostline.drone.decode import Decoded, decode
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from tests.mote.camp import MOTES, camp
+
+STRAGGLERS = 2
+
+
+class Slow:
+    """A link on which the last motes answer an hour after the rest, the first time."""
+
+    def __init__(self, out: Path, delay_hours: float) -> None:
+        self.simulator = camp(out, DEFAULT_PROTOCOL, hours=4)
+        self.simulator.run_until(2)
+        self.now_s = self.simulator.mesh.now_s
+        self.pulls = 0
+        self._delay_hours = delay_hours
+
+    def exchange(self, motes, request_for):
+        self.pulls += 1
+        yield from self.simulator.mesh.exchange(motes[:-STRAGGLERS], request_for)
+        self.simulator.run_until(2 + self._delay_hours)
+        yield from self.simulator.mesh.exchange(motes[-STRAGGLERS:], request_for)
+
+    def decode(self, way: str) -> Decoded:
+        answers = getattr(self.simulator.drone, way)(range(MOTES), self, {})
+        return decode(self.simulator.survey, [pulled.file for pulled in answers])
+
+
+@pytest.mark.parametrize(("way", "complete"), [("pull", False), ("pull_moving", True)])
+def test_a_batch_sealed_beneath_a_flight_looks_lost_unless_the_drone_asks_again(tmp_path, way, complete):
+    assert Slow(tmp_path, delay_hours=1).decode(way).complete == complete
+
+
+def test_nobody_is_asked_twice_for_nothing(tmp_path):
+    link = Slow(tmp_path, delay_hours=0)
+    assert link.decode("pull_moving").complete
+    assert link.pulls == 1
