@@ -42,9 +42,9 @@ class Weather:
             self._set_clock(fault.at_s)
             self._begin(fault)
         self._set_clock(stopped_s)
-        # A battery may have run out since the checkpoint, or somebody may have taken a file.
-        lost = [mote for mote in motes if mote not in faults.dead and not self._fleet.flash_of(mote).exists()]
-        if lost:
+        # A battery may have run out since the checkpoint, or somebody may have taken a file or cut it short.
+        flash_of = self._fleet.flash_of
+        if lost := [mote for mote in motes if mote not in faults.dead and not is_image(flash_of(mote))]:
             self._strike_in_the_past("destroy", lost, None)
         outage = self._strike_in_the_past("crash", sorted(motes.keys() - faults.dead), saved.horizon_s)
         saved.in_force = [*(fault for fault in saved.in_force if fault.until_s is not None), outage]

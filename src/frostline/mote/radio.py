@@ -78,7 +78,7 @@ class Radio:
     def send(self, message: Message) -> None:
         """Past the budget a frame is dropped, which to the rest of the protocol is just loss."""
         kind = type(message)
-        if self.spent() >= _BUDGET - _CONTROL_RESERVE * (kind is Coded or kind is Piece):
+        if self.spent() >= (BULK_BUDGET if kind is Coded or kind is Piece else _BUDGET):
             return
         self._charge(1)
         self.sent += 1

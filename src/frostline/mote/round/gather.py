@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from zlib import crc32
 
 from frostline.coding import outer
-from frostline.coding.basis import Basis, combine
+from frostline.coding.basis import combine, solve
 from frostline.formats.frames import PIECE_BYTES, Census, Piece
 from frostline.formats.reading import READING_BYTES
 from frostline.mote.inventory import OwnReading
@@ -26,15 +26,6 @@ def _cut(readings: int) -> tuple[int, int]:
     """How many symbols so many readings are cut into, and the bytes of each."""
     symbols = -(-readings * READING_BYTES // PIECE_BYTES)
     return symbols, -(-readings * READING_BYTES // max(symbols, 1))
-
-
-def _solve(pieces: dict[int, bytes], symbols: int) -> bytes:
-    if not symbols:
-        return b""
-    basis = Basis(symbols)
-    for number, data in pieces.items():
-        basis.absorb(outer.row(number, symbols) + data)
-    return basis.solve() or b""
 
 
 class Gather:
@@ -74,7 +65,9 @@ class Gather:
         child.pieces = {number: data for number, data in child.pieces.items() if len(data) == symbol_bytes}
         if len(child.pieces) < symbols:
             return symbols - len(child.pieces)
-        stream = _solve(child.pieces, symbols)[: census.readings * READING_BYTES]
+        rows = b"".join(outer.row(number, symbols) + data for number, data in child.pieces.items())
+        content = solve(rows, symbols, symbols + symbol_bytes) if symbols else None
+        stream = (content or b"")[: census.readings * READING_BYTES]
         child.pieces.clear()
         if crc32(stream) != census.handed:
             return symbols  # a replayed piece from before the child rebooted

@@ -14,7 +14,7 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
-from frostline.formats.survey import FLASH_BYTES, HOUR_S
+from frostline.formats.survey import HOUR_S
 from frostline.testbed.agenda import Agenda, Rank
 from frostline.testbed.fault_plan import plan_faults
 from frostline.testbed.hosts.disk import STAMP_WALL_S, Disk
@@ -26,7 +26,7 @@ from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.processes import wire
 from frostline.testbed.processes.child import Child
 from frostline.testbed.processes.faults import Faults
-from frostline.testbed.processes.flash_file import BLANK_IMAGE, put_image
+from frostline.testbed.processes.flash_file import BLANK_IMAGE, is_image, put_image
 from frostline.testbed.processes.fleet import Fleet
 from frostline.testbed.processes.relay import Relay
 from frostline.testbed.processes.sensors import Sensors
@@ -57,7 +57,7 @@ class Steward:
         disk, faults, now_s = self._disk, self._faults, self._terms.now_s()
         as_of_s = disk.flash_as_of_s if now_s else None
         for path in map(self._fleet.flash_of, self._share):
-            if as_of_s is None or not path.exists() or path.stat().st_size != FLASH_BYTES:
+            if as_of_s is None or not is_image(path):
                 with writing(path):
                     put_image(path, BLANK_IMAGE)
         self._journal.add(Booted(now_s, self._host, self._terms, self._pact.fingerprint, as_of_s))

@@ -59,7 +59,7 @@ class Pact:
         self.survey = Survey(
             season.name, len(season.basin), season.readings_per_hour, terms.protocol, master_key
         )
-        self.shares = _share_out(season.basin, list(range(len(season.basin))), terms.hosts)
+        self.shares = share_out(season.basin, list(range(len(season.basin))), terms.hosts)
         self.host_of = {mote: host for host, share in enumerate(self.shares) for mote in share}
 
     @cached_property
@@ -82,7 +82,7 @@ def digest_of(season: Season) -> str:
     return blake2s(msgspec.msgpack.encode(season), digest_size=16).hexdigest()
 
 
-def _share_out(basin: Basin, motes: list[int], hosts: int) -> list[list[int]]:
+def share_out(basin: Basin, motes: list[int], hosts: int) -> list[list[int]]:
     """Cut across the longer side again and again: shares are equal and compact, and so are runs of them."""
     if hosts == 1:
         return [sorted(motes)]
@@ -93,7 +93,7 @@ def _share_out(basin: Basin, motes: list[int], hosts: int) -> list[list[int]]:
     motes = sorted(motes, key=lambda mote: basin.positions_m[mote][longer])
     half = hosts // 2
     cut = len(motes) * half // hosts
-    return _share_out(basin, motes[:cut], half) + _share_out(basin, motes[cut:], hosts - half)
+    return share_out(basin, motes[:cut], half) + share_out(basin, motes[cut:], hosts - half)
 
 
 def make_secret(path: Path) -> None:
