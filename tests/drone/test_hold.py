@@ -7,9 +7,12 @@ import pytest
 
 from frostline.drone.pulling import OUTRIGHT, THRIFTY
 from frostline.formats.answer import BatchState, Held
+from frostline.formats.frames import MOST_BATCHES
 from frostline.formats.reading import reading_id
+from frostline.mote.parts import BatchShape
+from frostline.mote.spread.guided import Guided
 from tests.drone.sorties import SURVEY, WIDTH, Flown, fly, made_up
-from tests.drone.synthetic import Batch, close_batch, draw_batch, scramble
+from tests.drone.synthetic import Batch, close_batch, draw_batch, scramble, take_reading
 
 QUORUM = range(SURVEY.quorum)
 MORE = range(SURVEY.quorum + 40)
@@ -78,6 +81,28 @@ def test_a_mote_whose_codeword_never_came_does_not_count(rng: random.Random, tmp
         return basin.serve(mote, frame) if mote != 30 or is_hail else None
 
     assert "complete" not in fly(basin._replace(serve=serve), tmp_path / "cut", QUORUM).verdicts
+
+
+def test_a_batch_that_has_left_the_window_keeps_no_mote_from_counting(rng: random.Random, tmp_path: Path):
+    """Motes keep a round a little longer than it is owed, and never learn how some rounds ended."""
+    batch = draw_batch(rng, 2.2, WIDTH)
+    holdings = {mote: [blind(batch, rng, BatchState.OPEN)] for mote in QUORUM}
+    for hour in (39.0, 51.0):
+        assert fly(made_up(holdings, hour), tmp_path, QUORUM).verdicts == {"complete"}
+
+
+def test_every_check_of_a_round_of_many_narrow_batches_is_heeded(
+    rng: random.Random, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Guided, "shape", lambda rom: BatchShape(2, 108))
+    first = draw_batch(rng, 2.2, 2).name
+    batches = [
+        close_batch(first._replace(number=number), [take_reading(rng, number, 2.2)], 2)
+        for number in range(MOST_BATCHES)
+    ]
+    rows = b"\1\0", b"\2\0", b"\0\1"  # the second adds nothing, so the third is asked for with checks
+    holdings = {mote: [batch.codeword(row) for batch in batches] for mote, row in enumerate(rows)}
+    assert found(fly(made_up(holdings), tmp_path, holdings)) == ids(*batches)
 
 
 def test_rank_adds_up_across_flights(rng: random.Random, tmp_path: Path) -> None:

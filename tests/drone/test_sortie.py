@@ -1,6 +1,7 @@
 """Flights in frames over real motes, held against the ledger."""
 
 import random
+import shutil
 from pathlib import Path
 
 import pytest
@@ -77,6 +78,19 @@ def test_stand_ins_give_what_the_real_motes_give(calm: Simulator, tmp_path: Path
     actual = fly(real(calm), tmp_path / "actual", EVERYONE)
     assert (played.readings, played.outcome) == (actual.readings, actual.outcome)
     assert played.sortie.visits == actual.sortie.visits
+
+
+def test_stand_ins_know_of_a_roll_call_whose_answers_stayed_on_another_host(tmp_path: Path) -> None:
+    destroy = {"at": 0.1, "kind": "destroy", "motes": [0]}
+    simulator = play(tmp_path, 3.0, fault=[destroy], flight=[{"at": 0.5}, {"at": 3.0}])
+    run = tmp_path / "run"
+    shutil.rmtree(run / "flights/0")
+    (run / "flights/1").rename(run / "flights/0")
+    (run / "flights.csv").write_text("flight,at,roll_call\n0,3.0,1\n")
+    calls = [*(f"0.5,{mote}" for mote in EVERYONE[1:]), *(f"4.0,{mote}" for mote in EVERYONE[2:])]
+    (run / "roll_calls.csv").write_text("\n".join(["at,mote", *calls]))
+    motes = StandIns(run)
+    assert_true_to_ledger(fly(Basin(motes.site, motes.serve, motes.now_s), tmp_path, EVERYONE), simulator)
 
 
 def test_the_next_flight_pulls_only_what_is_new(tmp_path: Path) -> None:

@@ -2,8 +2,8 @@
 
 The verdicts are the decoder's own (`verdicts.py`), on fewer bytes. The decoder sees every codeword of every
 mote. Here a mote's catalogue stands in for its codewords of batches that are rebuilt, where they could add
-nothing. So a mote counts towards the quorum once the drone has its catalogue and, of each batch that is
-neither rebuilt nor of known outcome, its codeword.
+nothing. So a mote counts towards the quorum once the drone has its catalogue and, of each batch of the
+window that is neither rebuilt nor of known outcome, its codeword.
 """
 
 import random
@@ -102,8 +102,8 @@ class Hold:
         self._awaiting_seal.clear()
 
     def verdicts(self) -> dict[int, Verdict]:
-        unsure = (self.words[name] for name in self.unfinished if not self.words[name].has_outcome)
-        owing = set[int]().union(*(word.owing for word in unsure))
+        missed = (self.words[batch.name] for batch in self.missed())
+        owing = set[int]().union(*(word.owing for word in missed if not word.has_outcome))
         answered = (c._replace(current=False) if c.mote in owing else c for c in self.heard.values())
         failed = {name: set(self.words[name].claims.values()) for name in self.unfinished}
         return judge_hours(self._survey.is_quorum, answered, failed)

@@ -60,7 +60,7 @@ class Puller:
             else:
                 outright.append(batch)
         requests = [(outright[at : at + MOST_FETCHED], b"") for at in range(0, len(outright), MOST_FETCHED)]
-        room = TAIL_BYTES // hold.width
+        room = min(TAIL_BYTES // hold.width, MOST_FETCHED)
         for at in range(0, len(checked), room):
             some = checked[at : at + room]
             requests.append((some, b"".join(batch.check(self._rng) for batch in some)))

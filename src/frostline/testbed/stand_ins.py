@@ -7,6 +7,7 @@ that gave no answer is silent, and what the drone tells a stand-in changes nothi
 
 import random
 from collections import defaultdict
+from collections.abc import Iterable
 from functools import lru_cache
 from pathlib import Path
 
@@ -31,7 +32,7 @@ class StandIns:
     def __init__(self, run: Path, flight: int | None = None) -> None:
         """The last flight, unless another is named."""
         self._survey = survey = read_survey(run / "survey.toml")
-        positions_m, _ = read_layout(run / "motes.csv", "the run")
+        positions_m, _ = read_layout(run / "motes.csv", "")
         try:
             flights = list(rows_of(run / "flights.csv"))
             if not flights:
@@ -41,10 +42,8 @@ class StandIns:
                 raise UserError(f"{run} has no flight {flight}; give --flight from 0 to {len(flights) - 1}")
             self._now_s = float(flights[flight]["at"]) * HOUR_S
             roster = Roster.everyone(survey.deployed)
-            for earlier in flights[:flight]:
-                if int(earlier["roll_call"]):
-                    answers = rows_of(run / "flights" / earlier["flight"] / "answers.csv")
-                    roster = roster_after(roster, {int(row["mote"]) for row in answers}, survey)
+            for answered in _roll_calls(run, flights[:flight], float(flights[flight]["at"])):
+                roster = roster_after(roster, answered, survey)
             if len(positions_m) != survey.deployed or not 0 <= self._now_s < float("inf"):
                 raise ValueError("its files disagree")
         except (KeyError, IndexError, TypeError, ValueError) as error:
@@ -66,6 +65,20 @@ class StandIns:
         answer = parse_answer_file(self._survey, (self._folder / f"{mote}.bin").read_bytes()).body.unpack()
         stock = AnswerStock(answer, self._now_s)
         return Serving(self._survey.key_of(answer.mote), stock, random.Random(answer.challenge))
+
+
+def _roll_calls(run: Path, flights: Iterable[dict[str, str]], before_hour: float) -> list[set[int]]:
+    """Who answered each, in order. A run on many machines also has those whose answers stayed elsewhere."""
+    elsewhere: dict[float, set[int]] = defaultdict(set)
+    if (run / "roll_calls.csv").exists():
+        for row in rows_of(run / "roll_calls.csv"):
+            elsewhere[float(row["at"])].add(int(row["mote"]))
+    calls = [(at, answered) for at, answered in elsewhere.items() if at < before_hour]
+    for flight in flights:
+        if int(flight["roll_call"]):
+            answers = rows_of(run / "flights" / flight["flight"] / "answers.csv")
+            calls.append((float(flight["at"]), {int(row["mote"]) for row in answers}))
+    return [answered for _, answered in sorted(calls, key=lambda call: call[0])]
 
 
 class AnswerStock:
