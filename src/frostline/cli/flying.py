@@ -36,7 +36,7 @@ def plan_route(name: str, positions_m: Sequence[Point], reach_m: float, rng: ran
         return Route(rng.sample(range(len(positions_m)), len(positions_m)), {})
     if name != "lawnmower" and not Path(name).exists():
         raise UserError(f"unknown --route {name!r}; use random, lawnmower or a CSV file of waypoints")
-    path = lawnmower(positions_m, reach_m) if name == "lawnmower" else read_waypoints(Path(name), "--route")
+    path = lawnmower(positions_m, reach_m) if name == "lawnmower" else read_waypoints(Path(name), "--route ")
     if not (flown_m := met_along(path, positions_m, reach_m)):
         raise UserError(f"{name} passes within {reach_m:g} m of no mote; use the metres of motes.csv")
     return Route(list(flown_m), flown_m)

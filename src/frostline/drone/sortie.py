@@ -20,13 +20,13 @@ from frostline.drone.pulling import CHECKED, OUTRIGHT, THRIFTY, Puller, Thrift
 from frostline.drone.routes import Point
 from frostline.drone.talk import Link, Lost, Talk
 from frostline.drone.unfinished import Unfinished
-from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict
+from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
 from frostline.errors import Malformed, UserError
 from frostline.formats import visit
 from frostline.formats.answer import CHALLENGE_BYTES, Flight
 from frostline.formats.reading import READING_BYTES, TICK_S
 from frostline.formats.roster import Roster
-from frostline.formats.survey import HOUR_S, WINDOW_S, Survey
+from frostline.formats.survey import Survey
 from frostline.formats.visit import MARK_BYTES, TAIL_BYTES, Goods, in_pieces, mark_in
 from frostline.mote.enrolment import parts_of
 from frostline.mote.protocols import PROTOCOLS
@@ -79,7 +79,7 @@ class Sortie:
     @property
     def hours(self) -> range:
         """Those that were in the window when it set out, and still are."""
-        return range(max(0, floor((self._link.now_s() - WINDOW_S) / HOUR_S)), floor(self.at_s / HOUR_S) + 1)
+        return range(hours_in_window(self._link.now_s()).start, hours_in_window(self.at_s).stop)
 
     def fly(
         self, route: Sequence[int], to_the_end: bool = False, thrift: Thrift = THRIFTY

@@ -32,13 +32,17 @@ def judge_hours(
         return {}
     now_s = max(flight.at_s for flight in current)
     has_quorum = any(flight.at_s == now_s and is_quorum(motes) for flight, motes in current.items())
-    hours = range(max(0, floor((now_s - WINDOW_S) / HOUR_S)), floor(now_s / HOUR_S) + 1)
+    hours = hours_in_window(now_s)
     verdicts: dict[int, Verdict] = dict.fromkeys(hours, "complete" if has_quorum else "unconfirmed")
     is_missed = _was_sealed if has_quorum else _may_be_sealed
     for name, claims in failed.items():
         if is_in_window(name, now_s) and is_missed([claim for claim in claims if claim.flight.at_s == now_s]):
             verdicts.update((hour, "undecodable") for hour in name.hours() if hour in hours)
     return verdicts
+
+
+def hours_in_window(now_s: float) -> range:
+    return range(max(0, floor((now_s - WINDOW_S) / HOUR_S)), floor(now_s / HOUR_S) + 1)
 
 
 def is_in_window(name: BatchName, now_s: float) -> bool:

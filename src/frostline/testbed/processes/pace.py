@@ -13,8 +13,8 @@ import time
 from frostline.formats.survey import HOUR_S
 from frostline.testbed.processes.board import SPEED_UP_WALL_S, Board
 
-TICK_WALL_S = 0.01  # at most
-LOOK_WALL_S = 0.002  # so that the leash alone does not slow a quiet mesh
+TICK_WALL_S = 0.01  # the most that usually passes between ticks. A long stall earns no more speed than two
+LOOK_WALL_S = 0.002  # the longest sleep between ticks, so that the leash alone does not slow a quiet mesh
 _QUICKEST_HOUR_WALL_S = 8  # any quicker, and a scheduler's hiccup outlasts the motes' patience
 _FIRST_HOUR_WALL_S = 120  # every mote speaks as it boots
 _TOO_LATE_S = 1.0  # about one of the motes' retries
