@@ -52,13 +52,15 @@ class Drone:
         """As `pull`, from a mesh whose clock cannot be held.
 
         A batch that is spread and sealed meanwhile may be in the last few answers only, and so look lost.
-        By then the others have it too, so they are asked once more.
+        By then the others have it too, so they are asked once more. One that has lost its flash or
+        rebooted in between keeps its first answer.
         """
         flight = self._take_off(link)
         answers = {pulled.mote: pulled for pulled in self._ask(flight, motes, link, challenges)}
         has_quorum = self._survey.is_quorum([mote for mote, _, current in answers.values() if current])
         if has_quorum and not decode(self._survey, (pulled.file for pulled in answers.values())).complete:
-            answers |= {pulled.mote: pulled for pulled in self._ask(flight, list(answers), link, challenges)}
+            again = self._ask(flight, list(answers), link, challenges)
+            answers |= {pulled.mote: pulled for pulled in again if pulled.current}
         return list(answers.values())
 
     def brief(self, link: Link, challenges: dict[int, bytes], roll_call: bool) -> None:
