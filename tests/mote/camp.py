@@ -16,10 +16,9 @@ from frostline.formats.requests import Briefing, Pull, pack_request
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, Rom, Survey
 from frostline.mote.mote import Mote
-from frostline.mote.ports import Flash, Notice
+from frostline.mote.ports import Flash, MoteFactory, Notice
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.flash import MemoryFlash
-from frostline.testbed.mesh import MoteFactory
 from frostline.testbed.resolve import season_from
 from frostline.testbed.simulator import Simulator
 

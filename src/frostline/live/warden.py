@@ -22,6 +22,7 @@ from frostline.live.folder import LiveFolder
 from frostline.live.logbook import Checkpoint, Logbook
 from frostline.live.status import injected
 from frostline.live.weather import Weather
+from frostline.mote.ports import MoteFactory
 from frostline.testbed import sheets
 from frostline.testbed.figures import rows_of
 from frostline.testbed.meter import Meter, Tally
@@ -29,7 +30,6 @@ from frostline.testbed.processes import wire
 from frostline.testbed.processes.caller import Caller
 from frostline.testbed.processes.child import MoteKilled
 from frostline.testbed.processes.fleet import Fleet
-from frostline.testbed.processes.mote_process import MoteFactory
 from frostline.testbed.processes.pace import Pace
 from frostline.testbed.processes.stage import LOOK_S, Stage
 from frostline.testbed.season import Fault, Flight, Offer

@@ -4,7 +4,11 @@ Whoever hosts a mote calls one of `Core`'s methods with the mote's own clock, th
 `outbox`, passes on and clears `notices`, and calls `wake` once that clock reaches `wake_at_s`.
 """
 
+from collections.abc import Callable
+from random import Random
 from typing import Literal, NamedTuple, Protocol
+
+from frostline.formats.survey import Rom
 
 
 class Flash(Protocol):
@@ -45,3 +49,6 @@ class Core(Protocol):
     def serve(self, request: bytes, clock_s: float) -> bytes | None:
         """Answer the drone, or return None to a request that is not authentic. The answer to a frame of a
         visit is a burst, for the host to cut into frames (formats/visit.py)."""
+
+
+MoteFactory = Callable[[Rom, Flash, Random, float, str], Core]  # the clock at boot, and the protocol's name

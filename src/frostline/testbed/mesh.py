@@ -6,11 +6,10 @@ of the project's every experiment, so it does the least that it can.
 """
 
 import math
-import random
 from collections.abc import Callable, Iterator, Sequence
 
-from frostline.formats.survey import FRAME_BYTES, HOUR_S, Rom, Survey
-from frostline.mote.ports import Core, Flash, Refused
+from frostline.formats.survey import FRAME_BYTES, HOUR_S, Survey
+from frostline.mote.ports import Core, MoteFactory, Refused
 from frostline.testbed.agenda import Agenda, Rank
 from frostline.testbed.flash import MemoryFlash, PowerCut
 from frostline.testbed.ledger import Ledger
@@ -18,7 +17,6 @@ from frostline.testbed.meter import Meter
 from frostline.testbed.radio import Air, OversizedFrame
 from frostline.testbed.season import Offer, Season, stream
 
-MoteFactory = Callable[[Rom, Flash, random.Random, float, str], Core]
 Tap = Callable[[float, int, bytes, list[int]], None]  # survey seconds, sender, frame, receivers
 
 AIRTIME_S = 0.005  # a full frame at 250 kbit/s, and the gap after it

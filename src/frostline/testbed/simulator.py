@@ -11,11 +11,12 @@ from pathlib import Path
 from frostline.drone.flight import Drone
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.mote import Mote
+from frostline.mote.ports import MoteFactory
 from frostline.testbed.agenda import Agenda, Rank
 from frostline.testbed.fault_plan import plan_faults
 from frostline.testbed.flash import BLANK, Snapshot
 from frostline.testbed.huge_pages import gather_into_huge_pages
-from frostline.testbed.mesh import Mesh, MoteFactory, Tap
+from frostline.testbed.mesh import Mesh, Tap
 from frostline.testbed.radio import RADIO_FAULTS
 from frostline.testbed.run_folder import RunFolder
 from frostline.testbed.season import Fault, Flight, Season, stream

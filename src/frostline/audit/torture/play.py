@@ -9,8 +9,8 @@ from pathlib import Path
 from frostline.audit.torture.draw import Drawn
 from frostline.audit.torture.storm import Table
 from frostline.formats.survey import HOUR_S
+from frostline.mote.ports import MoteFactory
 from frostline.testbed.fault_plan import BROWN_OUT_S
-from frostline.testbed.mesh import MoteFactory
 from frostline.testbed.resolve import season_from
 from frostline.testbed.scenario import write_scenario
 from frostline.testbed.season import Flight

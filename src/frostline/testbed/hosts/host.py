@@ -13,6 +13,7 @@ from functools import partial
 from typing import Any
 
 from frostline.errors import UserError
+from frostline.mote.ports import MoteFactory
 from frostline.testbed.hosts.copies import Append, Mirror, Shelf
 from frostline.testbed.hosts.directory import Directory
 from frostline.testbed.hosts.disk import Disk
@@ -26,7 +27,6 @@ from frostline.testbed.hosts.terms import Pact
 from frostline.testbed.processes import machine
 from frostline.testbed.processes.child import Child, RunFailed
 from frostline.testbed.processes.fleet import Fleet
-from frostline.testbed.processes.mote_process import MoteFactory
 from frostline.testbed.processes.wire import Address
 
 _LINGER_PATIENCES = 4  # after the end: for a last flight, another keeper's try at it, and the last copies

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from frostline.drone.flight import Drone
 from frostline.formats.survey import FLASH_BYTES, HOUR_S, Survey
+from frostline.mote.ports import MoteFactory
 from frostline.testbed.agenda import Rank
 from frostline.testbed.fault_plan import plan_faults
 from frostline.testbed.meter import Meter
@@ -20,7 +21,6 @@ from frostline.testbed.pcap import Sniffer
 from frostline.testbed.processes import machine
 from frostline.testbed.processes.fleet import Fleet
 from frostline.testbed.processes.lag import Lag
-from frostline.testbed.processes.mote_process import MoteFactory
 from frostline.testbed.processes.open_ledger import SLOT_BYTES, OpenLedger
 from frostline.testbed.processes.pace import Pace
 from frostline.testbed.processes.relay import Relay

@@ -16,11 +16,12 @@ from typing import Any
 
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
+from frostline.mote.ports import MoteFactory
 from frostline.testbed.processes import machine
 from frostline.testbed.processes.board import OFF, Board
 from frostline.testbed.processes.child import Child
 from frostline.testbed.processes.flash_file import BLANK_IMAGE, is_image, put_image
-from frostline.testbed.processes.mote_process import Berth, MoteFactory
+from frostline.testbed.processes.mote_process import Berth
 from frostline.testbed.processes.nursery import Nursery
 from frostline.testbed.processes.relay import Relay
 from frostline.testbed.processes.wire import Address

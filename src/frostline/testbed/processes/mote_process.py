@@ -9,19 +9,16 @@ import random
 import select
 import socket
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, Rom
-from frostline.mote.ports import Core, Flash, Refused
+from frostline.mote.ports import MoteFactory, Refused
 from frostline.testbed.processes import wire
 from frostline.testbed.processes.board import Board
 from frostline.testbed.processes.flash_file import FileFlash
 from frostline.testbed.processes.wire import Address, Call, Piece, Reply
 from frostline.testbed.radio import OversizedFrame
-
-MoteFactory = Callable[[Rom, Flash, random.Random, float, str], Core]
 
 _LONGEST_SLEEP_WALL_S = 60.0
 

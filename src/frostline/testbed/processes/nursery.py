@@ -15,9 +15,10 @@ from contextlib import suppress
 from multiprocessing.connection import Connection
 from typing import NoReturn
 
+from frostline.mote.ports import MoteFactory
 from frostline.testbed.processes.board import OFF, Board
 from frostline.testbed.processes.child import MoteKilled, RunFailed, answer, die_with
-from frostline.testbed.processes.mote_process import Berth, MoteFactory, MoteProcess
+from frostline.testbed.processes.mote_process import Berth, MoteProcess
 from frostline.testbed.processes.wire import DATAGRAM_BYTES, Address
 
 
