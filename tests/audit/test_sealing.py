@@ -62,6 +62,17 @@ def test_one_in_a_hundred_may_be_late(late: int, verdict: str) -> None:
     assert judge(record(lambda at: math.inf if at < late / K else at + 1)).verdict == verdict
 
 
+def test_beyond_the_paced_size_sealing_must_not_stop(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("frostline.audit.promises.sealing.PACED_MOTES", MOTES - 1)
+    assert judge(record(lambda at: at + 5)).verdict == "kept"
+    stopped = record(lambda at: at + 1 if at < 1 else math.inf)
+    assert judge(stopped).verdict == "BREACHED"
+    assert judge(record(lambda at: at + 0.01 if at < 17.9 else math.inf)).verdict == "kept"
+    other = replace(stopped, survey=replace(SURVEY, protocol="other"))
+    assert judge(other).verdict == "BREACHED"
+    assert judge(replace(other, faults=[fault("destroy", 5)])).verdict == "kept"
+
+
 def test_other_protocols_are_held_to_the_first_tier_only() -> None:
     run = record(lambda at: math.inf, survey=replace(SURVEY, protocol="other"))
     assert judge(run).verdict == "BREACHED"
@@ -88,9 +99,20 @@ def test_a_roll_call_needs_more_than_half_of_the_roster(answered: int, silent: i
 def test_only_some_faults_excuse_a_mote_from_counting() -> None:
     kinds = ["crash", "freeze", "partition", "loss", "echo", "wipe", "rollback", "corrupt", "skew"]
     faults = [Fault(kind, 1, 2, 0, 0, [mote]) for mote, kind in enumerate(kinds)]
-    history = History(record(lambda at: at, *faults, flights=[roll_call(3, 59)]))
+    history = History(
+        record(lambda at: at, *faults, flights=[Flight(0, 3, True, dict.fromkeys(range(59), False))])
+    )
     assert [mote for mote in range(MOTES) if history.is_excused(mote, 4)] == [5, 6, 7, 8, 59]
     assert not any(history.is_excused(mote, 0.9) for mote in range(MOTES))
+    seen_current = History(record(lambda at: at, *faults, flights=[roll_call(3, 59)]))
+    assert [mote for mote in range(MOTES) if seen_current.is_excused(mote, 4)] == [7, 8, 59]
+
+
+def test_an_excuse_ends_once_the_mote_is_seen_to_be_current() -> None:
+    faults = Fault("wipe", 1, 2, 0, 0, [0]), Fault("crash", 10, 11, 0, 0, [0])
+    history = History(record(lambda at: at, *faults, flights=[roll_call(6, MOTES)]))
+    assert history.is_excused(0, 5)
+    assert not history.is_excused(0, 11.5)
 
 
 @pytest.mark.parametrize(
@@ -109,6 +131,15 @@ def test_a_backlog_has_six_hours_or_twice_its_wait(
     )
 
 
+def test_a_reading_lost_long_ago_does_not_lengthen_a_backlogs_wait() -> None:
+    def seal(at: float) -> float:
+        return math.inf if at < 1 / K or 12 < at < 14 else at + 1
+
+    wipe = Fault("wipe", 0.1, 0.2, 0, 0, [0])
+    run = record(seal, wipe, fault("partition", 20, at=12, until=14))
+    assert "a backlog is late" in judge(run).breaches[0]
+
+
 @pytest.mark.parametrize(("sealed_share", "verdict"), [(0.36, "kept"), (0.3, "BREACHED")])
 def test_of_an_overload_only_k_an_hour_are_owed(sealed_share: float, verdict: str) -> None:
     run = record(lambda at: at + 1 if at * 2 % 1 < sealed_share + 0.01 else math.inf, per_hour=3 * K)
@@ -121,6 +152,11 @@ def test_a_binding_neck_excuses_a_delay_and_is_named(busy_mote: int, verdict: st
     finding = judge(record(lambda at: at + (2 if 5 < at < 6 else 1), radio=radio))
     assert finding.verdict == verdict
     assert any("neck, mote 30" in note for note in finding.notes) == (verdict == "kept")
+
+
+def test_a_neck_excuses_a_delay_but_not_for_ever() -> None:
+    radio = [RadioHour(5, 30, 1_490, 0, 1_490, 0)]
+    assert judge(record(lambda at: math.inf if 5 < at < 6 else at + 1, radio=radio)).verdict == "BREACHED"
 
 
 def test_a_lasting_split_is_named() -> None:

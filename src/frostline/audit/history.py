@@ -82,8 +82,15 @@ class History:
 
     def is_excused(self, mote: int, at: float) -> bool:
         """Whether the mote is one of those that do not count towards a quorum while they are behind."""
-        stale = self.faults_of(mote, ("wipe", "rollback", "corrupt", "skew"), at)
-        return bool(stale) or not self.stays(self.roster, mote, 0, at)
+        seen = (one.at for one in self.record.flights if one.at < at and one.current.get(mote))
+        current_at = max(seen, default=0)
+        # A mote may find damage or a wrong clock only later, so those excuses do not end.
+        stale = self.faults_of(mote, ("corrupt", "skew"), at) + [
+            fault
+            for fault in self.faults_of(mote, ("wipe", "rollback"), at)
+            if fault.until + self.record.lag_hours >= current_at
+        ]
+        return bool(stale) or not self.stays(self.roster, mote, current_at, at)
 
     def makes_a_roster(self, answered: Mask, roster: Mask) -> bool:
         """Whether a roll call with these answers would write the rest of `roster` off."""

@@ -81,7 +81,7 @@ class Sealing(Checker):
         late: dict[int, list[Offered]] = defaultdict(list)
         for row, deadline in deadlines:
             is_late = row.sealed_at > deadline
-            if is_late and any(row.at - 1 < neck.hour < deadline for neck in self._necks):
+            if is_late and self._is_excused_by_a_neck(row, deadline):
                 self.finding.count("delays_excused_by_a_neck")
                 continue
             offered[int(row.at)] += 1
@@ -91,6 +91,20 @@ class Sealing(Checker):
         missed = {hour: max(0, owed[hour] - offered[hour] + len(late[hour])) for hour in offered}
         worst_first = sorted(missed, key=lambda hour: -missed[hour])
         return sum(owed.values()), sum(missed.values()), [row for hour in worst_first for row in late[hour]]
+
+    def _is_excused_by_a_neck(self, row: Offered, deadline: float) -> bool:
+        """What waited for a neck is a backlog from the end of the neck's hour, and is due as one."""
+        due, is_held = deadline, False
+        for neck in self._necks:
+            if row.at - 1 < neck.hour < due:
+                freed, is_held = neck.hour + 1, True
+                due = max(due, freed + max(_BACKLOG_HOURS, 2 * (freed - row.at)))
+        return is_held and (
+            row.sealed_at <= due
+            or row.outcome != "accepted"
+            or due > row.at + WINDOW_HOURS
+            or not self._is_in(SLOW_TIER._replace(hours=due - row.at), row)
+        )
 
     def _check_tier(self, tier: Tier) -> str:
         rows = [row for row in self.record.ledger if self._is_in(tier, row)]
@@ -130,7 +144,7 @@ class Sealing(Checker):
         for row in self.record.ledger:
             if row.outcome == "accepted" and not self._is_in(SLOW_TIER, row):
                 for healed, until in clear_stretches(row.mote):
-                    if row.at < healed < row.sealed_at:
+                    if row.at < healed < row.sealed_at and not self._is_gone(row, healed):
                         backlogs[healed].append((row, until))
         deadlines: dict[Offered, float] = {}
         for healed, waiting in sorted(backlogs.items()):
@@ -145,6 +159,11 @@ class Sealing(Checker):
                     deadlines.setdefault(row, deadline)
         return list(deadlines.items())
 
+    def _is_gone(self, row: Offered, by: float) -> bool:
+        """Out of the window, or lost with its source's flash, and so waiting for nothing."""
+        is_lost = row.sealed_at == math.inf and self.history.may_have_lost(row.mote, row.at, by)
+        return is_lost or row.at + WINDOW_HOURS <= by
+
     def _check_any_seal(self) -> str:
         rows = [row for row in self.record.ledger if self._is_in(SLOW_TIER, row)]
         sealed = sum(row.sealed_at < math.inf for row in rows)
@@ -152,8 +171,20 @@ class Sealing(Checker):
             self.finding.breach("nothing sealed", [_fate(row) for row in rows])
         if not rows:
             return ""
+        if sealed:
+            self._check_no_stop(rows)
         in_time = sum(row.sealed_at <= row.at + SLOW_TIER.hours for row in rows) / len(rows)
         return f"{in_time:.2%} of {len(rows):,} within 3 hours, though no pace is promised at this size"
+
+    def _check_no_stop(self, rows: list[Offered]) -> None:
+        """The last seal must not leave more readings waiting than even a paced survey may have late."""
+        last_seal = max(row.sealed_at for row in self.record.ledger if row.sealed_at < math.inf)
+        tier = SLOW_TIER if self.record.survey.protocol == DEFAULT_PROTOCOL else FAST_TIER
+        patient = tier._replace(hours=_BACKLOG_HOURS)
+        stuck = [_fate(row) for row in rows if row.at > last_seal and self._is_in(patient, row)]
+        is_excused = any(neck.hour + 1 > last_seal for neck in self._necks)
+        if not is_excused and 100 * (len(rows) - len(stuck)) < PERCENT_IN_TIME * len(rows):
+            self.finding.breach(f"nothing sealed after hour {last_seal:.3f}", stuck)
 
 
 def _fate(row: Offered) -> str:
