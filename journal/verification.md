@@ -107,7 +107,25 @@ says. The torture's draws for seeds 1 to 50, with all five grounds, are byte for
 **The drone flies on when its keeper dies** failed once, on two starved cores: the first keeper had flown both flights before the test's kill landed, so
 none was left for the others. Later flights now wait for the kill. *The test was wrong, and the new one is as strict:* it fails if no other keeper steps in, and passes with the kill 20 s late.
 
+**Four gaps in the checker** were closed, not after a failure. Torture seeds 1 to 120 pass with all four, and against the old checker no backlog's deadline
+is later and no mote stops counting.
+
+- *A reading lost long ago lengthened a backlog's wait: right.* In 15 seeds, 1,033 deadlines come sooner and 869 are new. Mended to go by the window and
+  not by the mote's report of expiry, or a reading expired too early would have been let off.
+- *A neck excused a delay for ever: right, and it found a breach* (below). The promise names no time after a neck. The 6 hours or more that are
+  given exceed what stopping the clock while the neck binds would give. A reading without a clear way since its offer is still excused for good.
+- *A wipe, rollback or write-off excused a mote for ever: right.* 37 more answers count, in 10 of 824 flights. One test's flight now finds its motes
+  `behind`, since it had pinned the gap. It demands what it did, and its old flight is kept beside it, with the excuses that remain.
+- *Beyond 3,000 motes one seal was enough: right, but it asked too much.* One stuck reading was a breach, where smaller surveys may have 1% late, and other
+  protocols were held to the second tier's silence. Both are mended. A calm run of 3,100 motes passes.
+
 ## Broken, and known
+- **Promise 7: a backlog drains too slowly through a narrow neck.** Two lobes of 625 motes, joined by a file of five whose links deliver 0.52, at k = 800.
+  `Root._backlog_share` keeps room for k new readings an hour however few come, so a neck that carries fewer passes one batch of backlog a round.
+  After 4 hours at k and then 100 an hour, the neck bound until hour 5 and the backlog lasted until hour 17, mostly at a third of the budget. After a
+  partition of 2 hours, 241 of 691 in the backlog were late with no mote above 596 frames, which the old checker calls a breach too.
+- **Promise 7: halves that heal across one poor link can be slow to meet.** On that ground, in one seed of four, it took 2.2 hours, and only 92.9% sealed within
+  90 minutes. A mote repeats an invitation only for neighbours that it expects, and after a partition it no longer expects the one across the link.
 - **Promise 7 under heavy churn or on poor links, when round trips take a second and at times ten.** The default pace keeps clear of that, and
   there both of the independent check's hardest seasons pass ([tempo.md](tempo.md)).
 - **A neck can hold readings back with its motes just short of the 1,350 frames** at which the checker excuses it. Seen once, at ded4b7c: k = 1,100, 40%
