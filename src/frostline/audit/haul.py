@@ -20,7 +20,7 @@ from frostline.audit.record import WINDOW_HOURS, Flight, Motes, Offered
 from frostline.coding.basis import Basis
 from frostline.drone.decode import Decoded, decode
 from frostline.errors import Malformed
-from frostline.formats.answer import Shape, parse_answer_file
+from frostline.formats.answer import BatchState, Shape, parse_answer_file
 from frostline.formats.batch import place_of, unpack_batch
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import HOUR_S
@@ -34,6 +34,7 @@ class Batch(NamedTuple):
     name: str
     holders: Motes
     vectors: NDArray[np.uint8]
+    has_failed: bool = False  # its holders say that it did not seal, and none that it did
 
     def needed(self, places: Motes, pool: int) -> int:
         """How many motes give full rank when taken by `places`, or more than `pool` if those never do."""
@@ -78,6 +79,7 @@ class _Pile:
         self.basis = Basis(shape.width)
         self.holders = array("q")
         self.vectors = bytearray()
+        self.states: set[int] = set()
 
 
 class Haul:
@@ -135,9 +137,10 @@ class Haul:
                 continue  # the mote then holds nothing, as the decoder will find too
             self.drone_at = file.flight.at_s / HOUR_S
             self.own_sealed.update((reading_id(raw), sealed) for raw, sealed in file.body.readings())
-            for shape, _, row in file.body.codewords():
+            for shape, state, row in file.body.codewords():
                 pile = piles.get(shape) or piles.setdefault(shape, _Pile(Shape.unpack(shape)))
                 pile.holders.append(mote)
+                pile.states.add(state)
                 pile.vectors += row[: pile.width]
                 if pile.basis.rank < pile.width:
                     pile.basis.absorb(row)
@@ -154,7 +157,8 @@ class Haul:
                 symbols = range(place[0] // size, place[-1] // size + 1)
                 self.symbols[reading_id(raw)][len(self.batches)] = symbols
         vectors = np.frombuffer(pile.vectors, dtype=np.uint8).reshape(-1, width)
-        self.batches.append(Batch(str(name), np.array(pile.holders, dtype=np.intp), vectors))
+        has_failed = BatchState.UNSEALED in pile.states and BatchState.SEALED not in pile.states
+        self.batches.append(Batch(str(name), np.array(pile.holders, dtype=np.intp), vectors, has_failed))
 
     def _place_the_rest(self) -> None:
         """A batch with a polluted codeword does not solve plainly, but the decoder may still know it."""

@@ -88,9 +88,14 @@ class CatchingUp(Checker):
         if self.record.survey.stripes > 1:  # a neighbour may fetch from its own
             graph = graph + graph @ graph
         holding = np.zeros((len(haul.debts), self.record.survey.deployed), dtype=np.bool_)
+        owing = np.ones_like(holding)
         for place, debt in enumerate(haul.debts):
-            for number in debt.batches:
-                holding[place, haul.batches[number].holders] = True
+            batches = [haul.batches[number] for number in debt.batches]
+            for batch in batches:
+                holding[place, batch.holders] = True
+            # A reading whose batch failed in one stripe, and that sealed in another, is owed by that alone.
+            if sealing := [batch.holders for batch in batches if not batch.has_failed]:
+                owing[place] = np.isin(history.stripes, history.stripes[np.concatenate(sealing)])
         sealed_at = np.array([min(row.sealed_at for row in debt.readings) for debt in haul.debts])
 
         @cache
@@ -108,7 +113,8 @@ class CatchingUp(Checker):
             ]
             neighbours = [one for one in near if history.stripes[one] == history.stripes[mote]]
             givers = [neighbour for neighbour in neighbours if current.get(neighbour)]
-            lacking = ~holding[:, mote] & (2 * holding[:, givers].sum(axis=1) > len(neighbours))
+            is_at_hand = 2 * holding[:, givers].sum(axis=1) > len(neighbours)
+            lacking = owing[:, mote] & ~holding[:, mote] & is_at_hand
             is_due = bool(givers) and self._is_due(setbacks, near, at)
             self.finding.count("refills", is_due)
             for setback in setbacks:

@@ -39,7 +39,7 @@ class Saved(Checker):
         @cache
         def mixers(number: int) -> list[int]:
             """For each of a batch's symbols, the motes with a codeword in which it has some weight."""
-            _, holders, vectors = haul.batches[number]
+            _, holders, vectors, _ = haul.batches[number]
             masks = np.zeros((vectors.shape[1], self.record.survey.deployed), dtype=np.bool_)
             rows, symbols = vectors.nonzero()
             masks[symbols, holders[rows]] = True
