@@ -118,6 +118,16 @@ is later and no mote stops counting.
   `behind`, since it had pinned the gap. It demands what it did, and its old flight is kept beside it, with the excuses that remain.
 - *Beyond 3,000 motes one seal was enough: right, but it asked too much.* One stuck reading was a breach, where smaller surveys may have 1% late, and other
   protocols were held to the second tier's silence. Both are mended. A calm run of 3,100 motes passes.
+- *Those mends were read in their turn.* Against the old checker they excuse no more delays, put off no deadline and count no fewer motes. In an hour of
+  more than k offers the share owed is taken of more readings, so a count of late ones can move either way there.
+
+**With stripes, a mote had to copy batches that had failed.** Torture seed 3 at 6,000 motes called nine motes not refilled. *The checker was wrong.*
+
+- Each of the nine holds every sealed batch of its stripe, 123 or 129. They lack only batches that no holder calls sealed, whose readings sealed in
+  others. No promise rests on those, and with one stripe a mote that held the sealed batch was never asked for them.
+- *The replacement had a gap:* the holders' word that a batch failed was enough, if another stripe had any trace of its readings. **Tightened** by the reader:
+  that other batch must be called sealed, and be on some mote of every quorum of its stripe. Seed 3 passes this check, with the same 43 refills at its last flight.
+- With one stripe it demands just what it did. With three, `tests/audit/test_catching_up.py` has it catch motes that do not refill.
 
 ## Broken, and known
 - **Promise 7: a backlog drains too slowly through a narrow neck.** Two lobes of 625 motes, joined by a file of five whose links deliver 0.52, at k = 800.

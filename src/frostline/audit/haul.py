@@ -34,7 +34,7 @@ class Batch(NamedTuple):
     name: str
     holders: Motes
     vectors: NDArray[np.uint8]
-    has_failed: bool = False  # its holders say that it did not seal, and none that it did
+    state: BatchState = BatchState.OPEN  # by its holders' word, where a seal outweighs a failure
 
     def needed(self, places: Motes, pool: int) -> int:
         """How many motes give full rank when taken by `places`, or more than `pool` if those never do."""
@@ -157,8 +157,9 @@ class Haul:
                 symbols = range(place[0] // size, place[-1] // size + 1)
                 self.symbols[reading_id(raw)][len(self.batches)] = symbols
         vectors = np.frombuffer(pile.vectors, dtype=np.uint8).reshape(-1, width)
-        has_failed = BatchState.UNSEALED in pile.states and BatchState.SEALED not in pile.states
-        self.batches.append(Batch(str(name), np.array(pile.holders, dtype=np.intp), vectors, has_failed))
+        said = (state for state in (BatchState.SEALED, BatchState.UNSEALED) if state in pile.states)
+        holders = np.array(pile.holders, dtype=np.intp)
+        self.batches.append(Batch(str(name), holders, vectors, next(said, BatchState.OPEN)))
 
     def _place_the_rest(self) -> None:
         """A batch with a polluted codeword does not solve plainly, but the decoder may still know it."""

@@ -15,6 +15,7 @@ from frostline.audit.haul import Haul
 from frostline.audit.history import BOOTS
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import WINDOW_HOURS, Mask
+from frostline.formats.answer import BatchState
 
 _REFILL_HOURS = 3
 
@@ -88,14 +89,10 @@ class CatchingUp(Checker):
         if self.record.survey.stripes > 1:  # a neighbour may fetch from its own
             graph = graph + graph @ graph
         holding = np.zeros((len(haul.debts), self.record.survey.deployed), dtype=np.bool_)
-        owing = np.ones_like(holding)
         for place, debt in enumerate(haul.debts):
-            batches = [haul.batches[number] for number in debt.batches]
-            for batch in batches:
-                holding[place, batch.holders] = True
-            # A reading whose batch failed in one stripe, and that sealed in another, is owed by that alone.
-            if sealing := [batch.holders for batch in batches if not batch.has_failed]:
-                owing[place] = np.isin(history.stripes, history.stripes[np.concatenate(sealing)])
+            for number in debt.batches:
+                holding[place, haul.batches[number].holders] = True
+        owing = self._owing(haul)
         sealed_at = np.array([min(row.sealed_at for row in debt.readings) for debt in haul.debts])
 
         @cache
@@ -127,6 +124,30 @@ class CatchingUp(Checker):
                     unfilled.append(case)
         self.finding.breach(f"{haul.name}: current after a boot without having caught up", unearned)
         self.finding.breach(f"{haul.name}: alone, yet not refilled within {_REFILL_HOURS} hours", unfilled)
+
+    def _owing(self, haul: Haul) -> Mask:
+        """By debt, then mote. A stripe need not copy a failed batch whose readings sealed in another.
+
+        Outcomes are the motes' own word, so that other batch must also be on some mote of every quorum of
+        its stripe.
+        """
+        stripes, survey = self.history.stripes, self.record.survey
+        counted = self.history.mask(haul.counted)
+
+        @cache
+        def is_saved(number: int) -> bool:
+            batch = haul.batches[number]
+            without = counted & (stripes == stripes[batch.holders[0]])
+            without[batch.holders] = False
+            return batch.state == BatchState.SEALED and int(without.sum()) < survey.stripe_quorum
+
+        owing = np.ones((len(haul.debts), survey.deployed), dtype=np.bool_)
+        for place, debt in enumerate(haul.debts):
+            if any(map(is_saved, debt.batches)):
+                batches = (haul.batches[number] for number in debt.batches)
+                holders = [batch.holders for batch in batches if batch.state != BatchState.UNSEALED]
+                owing[place] = np.isin(stripes, stripes[np.concatenate(holders)])
+        return owing
 
     def _was_corrupted(self, mote: int, since: _Setback, by: float) -> bool:
         return any(fault.at >= since.until for fault in self.history.faults_of(mote, ["corrupt"], by))

@@ -1,0 +1,89 @@
+"""With stripes, a mote must copy what sealed in its own, and not what failed there and sealed in another."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from frostline.audit.haul import Batch, Haul
+from frostline.audit.history import History
+from frostline.audit.promises.catching_up import CatchingUp
+from frostline.audit.record import read_record
+from frostline.formats.answer import BatchState
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.refill import Refill
+from tests.mote.camp import camp
+from tests.mote.test_scale import CORNER, STRIPED
+
+# Rounds fail from the landslide to the roll call. Their readings then seal in whichever stripe has its turn.
+SEASON = STRIPED | {
+    "hours": 5.4,
+    "fault": [
+        {"at": 0.5, "kind": "destroy", "disc": CORNER},
+        {"at": 0.5, "kind": "destroy", "fraction": 0.15},
+        {"at": 2.3, "kind": "wipe", "fraction": 0.03, "until": 2.35},
+    ],
+    "flight": [{"at": 1.5}, {"at": 5.4}],
+}
+
+
+@pytest.fixture(scope="module", autouse=True)
+def three_stripes() -> Iterator[None]:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("frostline.formats.stripes.READINGS_PER_STRIPE", 45)
+        yield
+
+
+@pytest.fixture(scope="module")
+def sound_run(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    out = tmp_path_factory.mktemp("sound")
+    camp(out, DEFAULT_PROTOCOL, **SEASON).run()
+    return out
+
+
+def last_haul(run: Path) -> Haul:
+    history = History(read_record(run))
+    return Haul(history, history.record.flights[-1])
+
+
+def is_unfilled(haul: Haul) -> bool:
+    checker = CatchingUp(haul.history, 1)
+    checker.examine(haul)
+    assert checker.finding.figures["refills"]
+    assert all("not refilled" in breach for breach in checker.finding.breaches)
+    return bool(checker.finding.breaches)
+
+
+def test_a_batch_that_failed_need_not_be_copied(sound_run: Path) -> None:
+    assert not is_unfilled(last_haul(sound_run))
+
+
+@pytest.mark.parametrize("state", [BatchState.SEALED, BatchState.UNSEALED])
+def test_it_must_unless_one_is_known_to_have_failed_and_another_to_have_sealed(
+    sound_run: Path, state: BatchState
+) -> None:
+    haul = last_haul(sound_run)
+    haul.batches = [
+        one._replace(state=BatchState.OPEN) if one.state == state else one for one in haul.batches
+    ]
+    assert is_unfilled(haul)
+
+
+def test_a_seal_that_too_few_motes_hold_excuses_nobody(sound_run: Path) -> None:
+    def thinned(batch: Batch) -> Batch:
+        return batch._replace(holders=batch.holders[:1]) if batch.state == BatchState.SEALED else batch
+
+    haul = last_haul(sound_run)
+    haul.batches = list(map(thinned, haul.batches))
+    assert is_unfilled(haul)
+
+
+def test_a_mote_that_does_not_refill_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Refill, "_lacking", lambda refill, entry: [])
+    camp(tmp_path, DEFAULT_PROTOCOL, **SEASON).run()
+    haul = last_haul(tmp_path)
+    assert is_unfilled(haul)
+    # Also if it is judged only by readings that failed in some stripe.
+    failed = {number for number, batch in enumerate(haul.batches) if batch.state == BatchState.UNSEALED}
+    haul.debts = [debt for debt in haul.debts if failed.intersection(debt.batches)]
+    assert is_unfilled(haul)
