@@ -103,6 +103,7 @@ class Schedule:
                 return
             if self.round and not self._prefers(name, sender):
                 self._declined = sender, invite
+                self.expect(sender)
                 self.round.tree.doubt_parent()
                 return
             self._enter(invite)

@@ -26,6 +26,7 @@ _MOST_CANDIDATES = 16
 _FIRST_REPEAT_S = 12 * STEP_S
 _REPEAT_S = 2 * STEP_S
 _MOST_REPEATS = 10
+_CALLS_TO_STRANGERS = 6  # repeats; with the first, 99% cross a link that delivers half
 # Children may join for this long. It adds to a round once, not at every hop, so it can be generous.
 _OPEN_S = _FIRST_REPEAT_S + _MOST_REPEATS * _REPEAT_S + _LONGEST_PENALTY_S
 
@@ -39,6 +40,7 @@ class Joining:
         invite: Invite,
         load: Load,
         expected: Iterable[int],
+        is_cut_off: bool,
         closed: Action,
         failed: Action,
     ) -> None:
@@ -47,6 +49,8 @@ class Joining:
         self.heard: set[int] = set()  # neighbours known to be in the round
         self._parts, self._timers, self._tree, self._invite, self._load = parts, timers, tree, invite, load
         self._expected = set(expected)  # neighbours whom this mote must see into the round
+        # A part too small to seal cannot know which of its motes has a way to the rest, so all of them call.
+        self._calls = _CALLS_TO_STRANGERS * is_cut_off
         self._tell_closed, self._failed = closed, failed
         self._asking: int | None = None
         self._candidates: dict[int, float] = {}  # when each one's path would arrive, in the round's time
@@ -153,7 +157,7 @@ class Joining:
             for mote, neighbour in neighbours.table.items()
             if mote not in self.heard and neighbour.frames
         )
-        if not to_win and self._expected <= self.heard:
+        if not to_win and not self._calls and self._expected <= self.heard:
             self._close()
             return
         wait_s = min(
@@ -171,7 +175,7 @@ class Joining:
         self._timers.after(_OPEN_S, self._close)
 
     def _repeat(self) -> None:
-        if self._expected - self.heard and self._repeats < _MOST_REPEATS:
+        if self._repeats < (_MOST_REPEATS if self._expected - self.heard else self._calls):
             self._repeats += 1
             self._parts.radio.send(self._invite)
             self._timers.after(_REPEAT_S, self._repeat)

@@ -62,8 +62,17 @@ class Round:
         self._began_s = self.timers.now_s
         self.tree = Tree(parts, self.timers, self._awaited, self._lost)
         self._load = Load(parts, last, spread.minds_load)
+        is_cut_off = last is not None and last.ending == Ending.SPREAD
         self.joining = Joining(
-            parts, self.timers, self.tree, invite, self._load, expected, self._report, self._orphan
+            parts,
+            self.timers,
+            self.tree,
+            invite,
+            self._load,
+            expected,
+            is_cut_off,
+            self._report,
+            self._orphan,
         )
         self._parts, self._spread, self._last, self._ended = parts, spread, last, ended
         self._roster_version = invite.roster_version
