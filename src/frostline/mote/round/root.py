@@ -157,8 +157,10 @@ class Root:
         """At a neck any two rounds in a row draw on one budget, so each may take half of it."""
         two_rounds = self._census.can_carry + self._last.passed.bit_count()
         batches = min(two_rounds / 2, self._flash_batches, MOST_BATCHES)
-        fresh = self._parts.rom.readings_per_hour * period_s / HOUR_S
         size = self._parts.shape.readings
+        # Room is kept for as many new readings as this round met, or a narrow neck would have none to spare.
+        met = self._census.batches * size - self._census.backlog * self._last.backlog_share / FULL_SHARE
+        fresh = min(self._parts.rom.readings_per_hour * period_s / HOUR_S, max(met, 0))
         # Some always goes, or the last few readings, too few to hurry for, could wait for ever.
         spare = max(batches * size - fresh, size)
         return min(max(int(FULL_SHARE * spare / max(self._census.backlog, 1)), 0), FULL_SHARE)

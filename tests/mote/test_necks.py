@@ -1,0 +1,54 @@
+"""Two lobes whose only way to each other is poor: after a partition they must meet, and pass their backlog."""
+
+from itertools import product
+from pathlib import Path
+
+import pytest
+
+from frostline.formats.frames import Census, Ending, Verdict
+from frostline.formats.survey import Survey
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.round.root import FULL_SHARE, Root
+from frostline.mote.spread.guided import Guided
+from frostline.testbed.sheets import write_rows
+from tests.mote.camp import Desk, blank, breaches, camp
+
+SIDE = 7  # of the smaller lobe, which alone cannot seal
+COLUMNS = 18  # with an empty one between the lobes
+HEALS_HOUR = 12  # by when each end of the link has forgotten ever hearing the other
+
+
+def write_lobes(folder: Path) -> dict[str, dict[str, str]]:
+    places = [(x, y) for x, y in product(range(COLUMNS), range(SIDE)) if x != SIDE]
+    links = [
+        (one, other, 0.9)
+        for (one, here), (other, there) in product(enumerate(places), repeat=2)
+        if max(abs(here[0] - there[0]), abs(here[1] - there[1])) == 1
+    ]
+    links += [(SIDE**2 - 1, SIDE**2, 0.5), (SIDE**2, SIDE**2 - 1, 0.5)]
+    write_rows(folder / "motes.csv", "id,x,y", [(mote, 50 * x, 50 * y) for mote, (x, y) in enumerate(places)])
+    write_rows(folder / "links.csv", "src,dst,delivery", links)
+    return {"basin": {"layout": str(folder / "motes.csv")}, "radio": {"links": str(folder / "links.csv")}}
+
+
+@pytest.mark.parametrize(("seed", "parts_hour"), [(1, 2), (2, 2), (3, 2), (6, 0), (7, 0)])
+def test_lobes_meet_again_across_one_poor_link(tmp_path: Path, seed: int, parts_hour: int) -> None:
+    """Each of these breaches promise 7 unless a part that cannot seal repeats its invitations."""
+    partition = {"at": parts_hour, "until": HEALS_HOUR, "kind": "partition", "motes": list(range(SIDE**2))}
+    season = {"seed": seed, "hours": HEALS_HOUR + 4, "readings_per_hour": 90, "fault": [partition]}
+    camp(tmp_path / "run", DEFAULT_PROTOCOL, **season, **write_lobes(tmp_path)).run()
+    assert not breaches(tmp_path / "run")
+
+
+@pytest.mark.parametrize(("new_batches", "least", "most"), [(1, 5, 7), (7, 0.9, 1.1)])
+def test_a_backlog_gets_the_room_at_a_neck_that_new_readings_leave(
+    new_batches: int, least: float, most: float
+) -> None:
+    parts = Desk(rom=Survey("neck", 1_200, 800, DEFAULT_PROTOCOL, bytes(32)).rom(0)).mote.parts
+    census = blank(
+        Census, motes=1_200, members=1_200, steady=1_200, batches=new_batches, can_carry=7, backlog=1_000
+    )
+    root = Root(parts, Guided, census, 1_200, blank(Verdict, ending=Ending.SEALED, passed=2**7 - 1), 100)
+    plan = root.plan()
+    share = root.verdict(plan, [1_200] * plan.batches, 100).backlog_share / FULL_SHARE
+    assert least < share * census.backlog / parts.shape.readings < most
