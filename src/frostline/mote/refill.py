@@ -141,6 +141,11 @@ class Refill:
         self._all_there &= not wanted & ~entry.held
         return batches_in(wanted & entry.held)
 
+    def _is_known_sealed(self, entry: ShelfEntry) -> bool:
+        """Only such a gain is news. If a root dies all lack part of its round, and would stir one another."""
+        shelf = self._parts.store.shelves.get(_name(entry))
+        return bool(entry.sealed or (shelf and shelf.sealed))
+
     def _fetch(self) -> None:
         parts = self._parts
         while self._page:
@@ -180,7 +185,7 @@ class Refill:
         born = parts.clock.moment(entry.age_ticks * TICK_S)
         # A copy must never take the place of a backed codeword that has arrived meanwhile.
         if copy.number not in self._lacking(entry) or (fits and parts.store.add_codeword(name, born, row)):
-            self._gained = True
+            self._gained |= self._is_known_sealed(entry)
             self._asked ^= 1 << copy.number
             if not self._asked:
                 self._nag.stop()

@@ -1,0 +1,45 @@
+"""What catching up may cost."""
+
+from collections import Counter
+from pathlib import Path
+
+from frostline.formats.frames import WantShelves, kind_of
+from frostline.formats.survey import HOUR_S
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.testbed.resolve import season_from
+from frostline.testbed.simulator import Simulator
+
+MOTES = 400
+SEASON = {
+    "name": "rootless",
+    "seed": 1,
+    "hours": 4,
+    "readings_per_hour": 250,
+    "basin": {"motes": MOTES},
+    "radio": {"neighbours": 10, "loss": 0.1},
+}
+MOST_ASKS_A_PASS = 5  # two donors passed over, a page, the empty page after it, and one request lost
+
+
+def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilling(tmp_path: Path) -> None:
+    sent: Counter[type] = Counter()
+    simulator = Simulator(
+        season_from(SEASON),
+        tmp_path,
+        DEFAULT_PROTOCOL,
+        tap=lambda _at, _sender, frame, _heard: sent.update([kind_of(frame)]),
+    )
+    simulator.run_until(1)
+    while (root := spreading_root(simulator)) is None:
+        assert simulator.hour < 2
+        simulator.run_until(simulator.hour + 1 / HOUR_S)
+    simulator.mesh.kill(root)
+    simulator.run()
+    assert MOTES < sent[WantShelves] < 2 * MOST_ASKS_A_PASS * MOTES
+
+
+def spreading_root(simulator: Simulator) -> int | None:
+    for mote, core in simulator.mesh.cores.items():
+        if (running := core.schedule.running) and running.seating and running.tree.parent is None:
+            return mote
+    return None
