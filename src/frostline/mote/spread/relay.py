@@ -193,19 +193,23 @@ class Relay(ABC):
             return
         need, most = self._need_of(sender)
         missing = {pair[0]: pair[1] for pair in in_groups(status.missing, 2)}
-        now_s = self._timers.now_s
         for number, batch in self._open.items():
             if sender in batch.owed and batch.requests < _MOST_REQUESTS:
                 batch.requests += 1
-                at_s, sent = batch.bursts.get(need, (0.0, 0))
-                sent *= now_s - at_s < _CROSSING_S
-                count = min(missing.get(number, most), most)
-                if count > sent:
-                    self._send(
-                        number, batch.basis, sender, self._parts.neighbours.with_spares(count - sent, sender)
-                    )
-                    batch.bursts[need] = now_s, count
+                self._repair(number, batch, sender, need, min(missing.get(number, most), most))
                 self._await_confirmation(sender)
+
+    def _repair(self, number: int, batch: OpenBatch, peer: int, need: Hashable, lacks: int) -> None:
+        now_s = self._timers.now_s
+        at_s, last = batch.bursts.get(need, (0.0, 0))
+        count = lacks
+        if now_s - at_s < _CROSSING_S:
+            count -= last
+        elif 0 < last <= lacks:
+            count = 1  # a whole burst is seldom lost. It may wait in a queue, which another would lengthen
+        if count > 0:
+            self._send(number, batch.basis, peer, self._parts.neighbours.with_spares(count, peer))
+            batch.bursts[need] = now_s, lacks
 
     def release(self, peer: int) -> None:
         """A peer has pledged or is lost: nothing more is owed to it."""

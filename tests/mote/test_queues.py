@@ -1,0 +1,67 @@
+"""Frames that wait their turn, as on a busy host or a shared channel, are late but not lost."""
+
+import math
+import random
+from collections import Counter, deque
+from functools import partial
+from pathlib import Path
+
+from frostline.formats.frames import Coded, Stage, kind_of
+from frostline.formats.survey import Rom
+from frostline.mote.mote import Mote
+from frostline.mote.ports import Flash
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.testbed.resolve import season_from
+from frostline.testbed.simulator import Simulator
+
+SEASON = {
+    "name": "queue",
+    "seed": 1,
+    "hours": 1.7,
+    "readings_per_hour": 400,
+    "basin": {"motes": 600},
+    "radio": {"neighbours": 10, "loss": 0.1},
+}
+
+
+class Queued:
+    """A mote that hears late, but only while batches spread, so that the round's tempo cannot foresee it."""
+
+    def __init__(
+        self, delay_s: float, rom: Rom, flash: Flash, rng: random.Random, clock_s: float, protocol: str
+    ) -> None:
+        self._mote = mote = Mote(rom, flash, rng, clock_s, protocol)
+        self.outbox, self.notices, self.offer, self.serve = mote.outbox, mote.notices, mote.offer, mote.serve
+        self._delay_s = delay_s
+        self._queue: deque[tuple[float, int, bytes]] = deque()
+
+    @property
+    def wake_at_s(self) -> float:
+        return min(self._queue[0][0] if self._queue else math.inf, self._mote.wake_at_s)
+
+    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
+        running = self._mote.schedule.running
+        is_spreading = running is not None and running.stage == Stage.PLAN
+        self._queue.append((clock_s + self._delay_s * is_spreading, sender, frame))
+
+    def wake(self, clock_s: float) -> None:
+        while self._queue and self._queue[0][0] <= clock_s:
+            self._mote.hear(*self._queue.popleft()[1:], clock_s)
+        if self._mote.wake_at_s <= clock_s:
+            self._mote.wake(clock_s)
+
+
+def busiest_codewords(out: Path, delay_s: float) -> int:
+    sent: Counter[int] = Counter()
+
+    def tap(_at_s: float, sender: int, frame: bytes, _heard: list[int]) -> None:
+        sent[sender] += kind_of(frame) is Coded
+
+    simulator = Simulator(season_from(SEASON), out, DEFAULT_PROTOCOL, partial(Queued, delay_s), tap)
+    simulator.run()
+    assert sum(entry.sealed_at_s is not None for entry in simulator.mesh.ledger) > 400
+    return max(sent.values())
+
+
+def test_a_burst_that_is_only_late_is_not_sent_again(tmp_path: Path) -> None:
+    assert busiest_codewords(tmp_path / "late", 1) < 2 * busiest_codewords(tmp_path / "prompt", 0)
