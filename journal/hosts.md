@@ -64,7 +64,7 @@ the last 90 minutes, and unsealed ones whose source was lost or left on an islan
 | worst lag, survey seconds | 16 | 23 |
 | a keeper's copies; the answers of three flights | 20 MB; 101 MB | 20 MB; 99 MB |
 
-B's 1,321 frames were one mote's, in the calm last hour; why was not looked into. In both runs every failure is in `faults.csv` with the right kind, and
+B's 1,321 frames were one mote's, in the calm last hour: on the trunk, it sent bursts again that were only late ([dear-hours.md](dear-hours.md)). In both runs every failure is in `faults.csv` with the right kind, and
 nothing else is but a freeze of about a survey minute at most as a restarted host's motes boot.
 
 ## Bottlenecks, and how they moved

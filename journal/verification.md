@@ -36,7 +36,7 @@ At 9382ec3. `frostline check` is clean on each. Energy is mJ a mote-hour. p99 is
 The calm season's worst shape is close to the aim of 750, and is not bounded by it: the bound is 906. Earlier commits gave 724 to 747.
 
 **The week** had 14 flights, 336 motes destroyed and 103 batteries spent, and every survivor's log wrapped. Seal times do not creep, and energy has no
-steady trend, but the fifth day was dear, for a reason that was not found. The same week at 77f21ab was clean too, at 100.3 mJ.
+steady trend, but the fifth day was dear, as three relays died in mid-round ([dear-hours.md](dear-hours.md)). The same week at 77f21ab was clean too, at 100.3 mJ.
 
 | day | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
 | --- | --: | --: | --: | --: | --: | --: | --: |
