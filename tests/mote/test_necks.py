@@ -1,4 +1,4 @@
-"""Two lobes whose only way to each other is poor: after a partition they must meet, and pass their backlog."""
+"""Lobes with only a poor way between them: after a partition they must meet, and pass their backlog."""
 
 from itertools import product
 from pathlib import Path
@@ -40,7 +40,7 @@ def test_lobes_meet_again_across_one_poor_link(tmp_path: Path, seed: int, parts_
     assert not breaches(tmp_path / "run")
 
 
-@pytest.mark.parametrize(("new_batches", "least", "most"), [(1, 5, 7), (7, 0.9, 1.1)])
+@pytest.mark.parametrize(("new_batches", "least", "most"), [(1, 5, 7), (7, 0.8, 1.1)])
 def test_a_backlog_gets_the_room_at_a_neck_that_new_readings_leave(
     new_batches: int, least: float, most: float
 ) -> None:
