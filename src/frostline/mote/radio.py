@@ -6,7 +6,7 @@ more if its flash or a neighbour says so.
 
 from collections import deque
 
-from frostline.formats.frames import Coded, Message, Piece, pack_frame
+from frostline.formats.frames import Coded, Join, Message, Piece, pack_frame
 from frostline.formats.survey import FRAMES_PER_HOUR, Rom
 from frostline.mote.clock import Clock
 
@@ -17,6 +17,9 @@ _HALF_BUDGET = _BUDGET // 2
 _CONTROL_RESERVE = 80  # lets a round that ran out of frames still count and end
 BULK_BUDGET = _BUDGET - _CONTROL_RESERVE
 _UNSAVED_FRAMES = 100
+# In a thick fog unanswered Joins alone would take the whole budget, which a wipe would then forget.
+_JOINS_AT_ONCE = 120
+_JOIN_EVERY_S = 15
 AIR_BYTES = 17  # MAC and PHY
 
 
@@ -33,6 +36,7 @@ class Radio:
         self._sequence = 0
         self._slots: deque[list[int]] = deque()  # [slot, frames]
         self._spent = self._known = 0
+        self._joins_repaid_s = 0.0  # in lived time
 
     def spent(self) -> int:
         """Frames that count against the budget now."""
@@ -75,10 +79,20 @@ class Radio:
             self._slots.append([slot, frames])
         self._spent += frames
 
+    def _take_join(self) -> bool:
+        """From a bucket that fills steadily, so that a mote can ask again as soon as the fog lifts."""
+        owed_s = max(self._joins_repaid_s - self._clock.lived_s, 0) + _JOIN_EVERY_S
+        if owed_s > _JOINS_AT_ONCE * _JOIN_EVERY_S:
+            return False
+        self._joins_repaid_s = self._clock.lived_s + owed_s
+        return True
+
     def send(self, message: Message) -> None:
         """Past the budget a frame is dropped, which to the rest of the protocol is just loss."""
         kind = type(message)
         if self.spent() >= (BULK_BUDGET if kind is Coded or kind is Piece else _BUDGET):
+            return
+        if kind is Join and not self._take_join():
             return
         self._charge(1)
         self.sent += 1
