@@ -27,6 +27,7 @@ _ASKING_S = 12 * STEP_S
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02  # of an hour's readings
 _NONCE_BITS = 32
+_RIVALS_TICKS = 2 * 60 // TICK_S  # rounds that begin closer than this may be rivals, of which one will come
 _MOST_EXPECTED = 16
 _MOST_LEFT = 8  # rounds remembered, so as not to join one twice
 
@@ -41,6 +42,7 @@ class Schedule:
         self._expected: set[int] | None = None  # the last tree joined everyone, so its links can again
         self._bridges: list[int] = []
         self._newcomers: set[int] = set()
+        self._shunned: RoundName | None = None  # the first since this mote was last in a round
         self._declined: tuple[int, Invite] | None = None
         self._left: list[RoundName] = []
         self._due_s: float | None = None  # in lived time, if anyone has said
@@ -90,9 +92,11 @@ class Schedule:
             self.await_first_round()
 
     def hear_invite(self, sender: int, invite: Invite) -> None:
-        if self._shuns(sender):
-            return
         name = RoundName(invite.start_tick, invite.nonce)
+        if self._shuns(sender, name):
+            if not self.round or name > self.round.name:
+                self._shunned = self._shunned or name
+            return
         if not self.round or name != self.round.name:
             is_outdated = invite.roster_version < self._parts.standing.roster.version
             if not name.is_valid() or name in self._left or is_outdated:
@@ -111,7 +115,7 @@ class Schedule:
         self.round.notice(sender)
         self.round.joining.hear_invite(sender)
 
-    def _shuns(self, sender: int) -> bool:
+    def _shuns(self, sender: int, name: RoundName) -> bool:
         """A grey link would hold the whole round up, so it is used only where it may be the only way."""
         neighbours = self._parts.neighbours
         if not neighbours.is_grey(sender) or not neighbours.usable():
@@ -119,7 +123,8 @@ class Schedule:
         fell_short = self._last is not None and self._last.ending != Ending.SEALED
         seating = self.round and self.round.seating
         was_bridge = sender in (seating.bridges() if seating else self._bridges)
-        return not fell_short and not was_bridge
+        was_left_out = self._shunned and name.start_tick > self._shunned.start_tick + _RIVALS_TICKS
+        return not fell_short and not was_bridge and not was_left_out
 
     def _prefers(self, name: RoundName, sender: int) -> bool:
         running = self.running
@@ -135,7 +140,7 @@ class Schedule:
             self._left = [*self._left, self.round.name][-_MOST_LEFT:]
         for action in self._ask_first, self._call, self._take_turn:
             parts.timers.cancel(action)
-        self._insist, self._declined = False, None
+        self._insist, self._declined, self._shunned = False, None, None
         parts.neighbours.take_stock()
         expected = parts.neighbours.usable() if self._expected is None else self._expected | self._newcomers
         self._newcomers = set()
