@@ -3,6 +3,7 @@
 import random
 
 from frostline.formats.frames import Disown, Invite, Join
+from frostline.formats.survey import FRAMES_PER_HOUR
 from tests.mote.camp import Desk
 
 
@@ -20,3 +21,30 @@ def test_two_parents_never_know_a_mote_by_one_token() -> None:
         desk.hear(parent, Disown(0))
     tokens = {join.to: join.token for join in desk.said(Join)}
     assert tokens[1] != tokens[2]
+
+
+def test_a_grey_link_is_taken_once_shunning_it_has_cost_a_round() -> None:
+    """Replays can make a good link look grey, and it may be the only way."""
+    desk, good, grey = Desk(), 1, 2
+    for frame in range(20):
+        desk.mote.parts.neighbours.heard(good, frame)
+        desk.mote.parts.neighbours.heard(grey, 6 * frame)
+    for nonce in 1, 2:
+        assert not desk.mote.schedule.round
+        desk.hear(grey, Invite(desk.mote.parts.clock.now_tick, nonce, 0, 8))
+        desk.wait(300)
+    assert {join.to for join in desk.said(Join)} == {grey}
+
+
+def test_joins_that_nobody_answers_leave_most_of_the_budget_and_never_stop_for_long() -> None:
+    desk = Desk()
+    radio, join = desk.mote.parts.radio, Join(1, 0, 0, 8, 0)
+    for _ in range(20):
+        before = len(desk.said(Join))
+        desk.wait(60)
+        desk.call("wake")
+        for _ in range(100):
+            radio.send(join)
+        desk.call("wake")
+        assert len(desk.said(Join)) > before
+    assert radio.spent() < FRAMES_PER_HOUR / 4
