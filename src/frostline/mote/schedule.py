@@ -123,8 +123,13 @@ class Schedule:
         fell_short = self._last is not None and self._last.ending != Ending.SEALED
         seating = self.round and self.round.seating
         was_bridge = sender in (seating.bridges() if seating else self._bridges)
-        was_left_out = self._shunned and name.start_tick > self._shunned.start_tick + _RIVALS_TICKS
-        return not fell_short and not was_bridge and not was_left_out
+        return not fell_short and not was_bridge and not self._was_left_out_before(name)
+
+    def _was_left_out_before(self, name: RoundName) -> bool:
+        """While its own rounds come on time, one that a mote shunned was only some island's."""
+        if not self._shunned or name.start_tick <= self._shunned.start_tick + _RIVALS_TICKS:
+            return False
+        return self._due_s is None or self._parts.clock.lived_s > self._due_s + _GRACE_S
 
     def _prefers(self, name: RoundName, sender: int) -> bool:
         running = self.running
