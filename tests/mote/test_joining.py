@@ -1,10 +1,15 @@
 """Choosing a parent."""
 
 import random
+from pathlib import Path
+from typing import Any
 
 from frostline.formats.frames import Disown, Invite, Join
-from frostline.formats.survey import FRAMES_PER_HOUR
-from tests.mote.camp import Desk
+from frostline.formats.survey import FRAMES_PER_HOUR, Rom
+from frostline.mote.mote import Mote
+from frostline.mote.ports import Flash
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from tests.mote.camp import Desk, breaches, camp
 
 
 class Stuck(random.Random):
@@ -48,3 +53,23 @@ def test_joins_that_nobody_answers_leave_most_of_the_budget_and_never_stop_for_l
         desk.call("wake")
         assert len(desk.said(Join)) > before
     assert radio.spent() < FRAMES_PER_HOUR / 4
+
+
+class FewTokens(random.Random):
+    """Tokens from so few that siblings often draw the same. A mote's own lie a multiple of 64 apart."""
+
+    def randrange(self, *bounds: int) -> int:
+        return 64 * super().randrange(8) if bounds == (1 << 20,) else super().randrange(*bounds)
+
+
+def test_a_mote_that_draws_a_siblings_token_seals_nothing_falsely(tmp_path: Path) -> None:
+    """Its parent's answer to the sibling looks like one to it, and the parent may never have heard it."""
+
+    def unlucky(rom: Rom, flash: Flash, rng: random.Random, *rest: Any) -> Mote:
+        return Mote(rom, flash, FewTokens(rng.random()), *rest)
+
+    season = {"hours": 12, "radio": {"neighbours": 10, "loss": 0.4}, "flight": [{"at": 12}]}
+    simulator = camp(tmp_path, DEFAULT_PROTOCOL, unlucky, **season)
+    simulator.run()
+    assert sum(entry.sealed_at_s is not None for entry in simulator.mesh.ledger) > 300
+    assert not breaches(tmp_path).keys() - {"7"}

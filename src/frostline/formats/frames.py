@@ -220,7 +220,7 @@ class WantPieces(NamedTuple):
 
 
 class Plan(NamedTuple):
-    """The round's terms. `children` holds (token, position, first batch) triples, relative to my own.
+    """The round's terms. `children` holds (ticket, position, first batch) triples, relative to my own.
 
     `serial` is 0 if too few attend to seal. `share` is the way of spreading's own parameter. Batches set
     out `slot_steps` apart, so that few are in any mote's RAM at once. `seats` is how many positions there

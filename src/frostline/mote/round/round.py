@@ -235,7 +235,7 @@ class Round:
         if sender != self.tree.parent:
             if not self.verdict:
                 self._downwards.heard_by(sender)
-        elif self._census and (seat := seat_in(plan, self._census, self._parts.rom.deployed)):
+        elif self._census and (seat := seat_in(plan, self._census, self._parts.rom)):
             is_first = self.stage == Stage.CENSUS
             if is_first:
                 self._begin(seat)

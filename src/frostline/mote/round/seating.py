@@ -2,8 +2,9 @@
 
 from frostline.formats.batch import MOST_REACH_HOURS
 from frostline.formats.frames import MOST_BATCHES, Census, Plan, Verdict, in_groups
+from frostline.formats.survey import Rom
 from frostline.mote.neighbours import Neighbours
-from frostline.mote.round.tree import Tree
+from frostline.mote.round.tree import Tree, ticket_of
 from frostline.mote.spread.relay import Side
 
 _HANDFUL = 4
@@ -23,7 +24,7 @@ class Seating:
             if census := child.census:
                 below = self._numbers(batches, census.batches)
                 self.sides[mote] = Side(plan.position + seats, census.seats, census.motes, _bitmap(below))
-                self.children[mote] = child.token, seats, min(batches, MOST_BATCHES)
+                self.children[mote] = ticket_of(mote, child.token), seats, min(batches, MOST_BATCHES)
                 seats += census.seats
                 batches += census.batches
         if tree.parent is not None:
@@ -75,13 +76,13 @@ class Seating:
         return census is None or has_stake(census) or verdict.next_position == self.sides[child].position + 1
 
 
-def seat_in(plan: Plan, census: Census, deployed: int) -> Plan | None:
+def seat_in(plan: Plan, census: Census, rom: Rom) -> Plan | None:
     """The parent's plan as it applies to the mote that sent this census, if it lists that mote."""
-    for token, offset, batch_offset in in_groups(plan.children, 3):
+    for ticket, offset, batch_offset in in_groups(plan.children, 3):
         position = plan.position + offset
-        fits = max(position + census.seats, 1) <= plan.seats <= 2 * deployed
+        fits = max(position + census.seats, 1) <= plan.seats <= 2 * rom.deployed
         is_sane = plan.batches <= MOST_BATCHES and plan.reach_hours <= MOST_REACH_HOURS
-        if token == census.token and fits and is_sane:
+        if ticket == ticket_of(rom.mote, census.token) and fits and is_sane:
             first_batch = min(plan.first_batch + batch_offset, MOST_BATCHES)
             return plan._replace(position=position, first_batch=first_batch, children=())
     return None

@@ -17,6 +17,15 @@ _QUIET_S = 48 * STEP_S
 _NAMES_PER_FRAME = 24
 
 
+def ticket_of(mote: int, token: int) -> int:
+    """What a plan calls a child.
+
+    A mote that draws a sibling's token may take the sibling's answer for its own, unknown to the parent. It
+    must not take the seat too, or it would seal readings that nobody collected.
+    """
+    return token ^ mote
+
+
 @dataclass(slots=True)
 class Child:
     token: int
@@ -57,7 +66,10 @@ class Tree:
         """False if that would confuse two children, or two lives of one."""
         if mote in self.children:
             return self.children[mote].token == token
-        taken = any(child.token == token for child in self.children.values())
+        taken = any(
+            child.token == token or ticket_of(other, child.token) == ticket_of(mote, token)
+            for other, child in self.children.items()
+        )
         if taken or mote == self.parent or len(self.children) >= MOST_CHILDREN:
             return False
         self.children[mote] = Child(token)
