@@ -15,28 +15,28 @@ In a checkout of either commit, with SEED as 1, 2 or 3:
     sed "s/^hours = .*/hours = 3/; s/^at = .*/at = 2.99/" seeded.toml > flown.toml
     .venv/bin/frostline sim flown.toml --out runs/flown-$SEED && .venv/bin/frostline check runs/flown-$SEED
 
-That is 3,000 motes, 800 readings an hour, a tenth of the frames lost, and no faults. The baseline and `b8b7e2c` ran in turn, seed by seed, with
-no warm-up, on a 32-core AMD EPYC machine that ran nothing but a run's two simulations. These are all the runs.
+That is 3,000 motes, 800 readings an hour, a tenth of the frames lost, and no faults. The baseline and `938f42e` ran in turn, seed by seed, with
+no warm-up, on a busy 32-core machine. The baseline's motes needed and verdicts are from an earlier run of the same seeds, which gave the same energy and frames.
 
 | | baseline, seed 1 | 2 | 3 | final, seed 1 | 2 | 3 |
 | --- | --: | --: | --: | --: | --: | --: |
-| energy of the busiest 1%, mJ a mote-hour | 1,057.3 | 1,185.0 | 1,011.2 | 196.4 | 190.0 | 198.1 |
-| mean energy, mJ a mote-hour | 646.3 | 696.9 | 603.6 | 55.9 | 50.6 | 54.6 |
-| frames sent a mote-hour | 377.3 | 406.2 | 356.2 | 36.4 | 33.1 | 35.7 |
-| most frames from one mote in 60 minutes | 1,480 | 1,480 | 1,355 | 847 | 828 | 808 |
-| seal time of those that sealed, median, minutes | 29.4 | 28.5 | 31.4 | 24.9 | 24.3 | 24.3 |
-| the same, 99th percentile | 73.9 | 66.1 | 68.8 | 58.5 | 57.8 | 57.9 |
-| sealed at the end, of 2,400 accepted; the rest are pending | 2,233 | 1,126 | 2,142 | 1,877 | 1,890 | 1,882 |
+| energy of the busiest 1%, mJ a mote-hour | 1,057.3 | 1,185.0 | 1,011.2 | 195.6 | 187.8 | 189.4 |
+| mean energy, mJ a mote-hour | 646.3 | 696.9 | 603.6 | 51.0 | 53.9 | 52.1 |
+| frames sent a mote-hour | 377.3 | 406.2 | 356.2 | 33.9 | 35.3 | 34.6 |
+| most frames from one mote in 60 minutes | 1,480 | 1,480 | 1,355 | 939 | 850 | 840 |
+| seal time of those that sealed, median, minutes | 29.4 | 28.5 | 31.4 | 24.7 | 24.3 | 24.2 |
+| the same, 99th percentile | 73.9 | 66.1 | 68.8 | 58.2 | 58.0 | 57.7 |
+| sealed at the end, of 2,400 accepted; the rest are pending | 2,233 | 1,126 | 2,142 | 1,877 | 1,892 | 1,883 |
 | most flash on one mote, bytes | 12,288 | 16,384 | 12,288 | 8,192 | 8,192 | 8,192 |
 | motes needed, of a quorum of 920: at random | 31 | 24 | 25 | 42 | 42 | 42 |
-| the same, in the worst shape | 187 | 25 | 25 | 708 | 715 | 691 |
-| the same, against the adversary (its largest blind set, plus one) | 416 | 55 | 82 | 811 | 820 | 818 |
+| the same, in the worst shape | 187 | 25 | 25 | 710 | 688 | 687 |
+| the same, against the adversary (its largest blind set, plus one) | 416 | 55 | 82 | 820 | 813 | 807 |
 | `frostline check` | clean | **a breach** | clean | clean | clean | clean |
-| readings decoded from a random 920 motes, pending ones included | 2,289 | 2,163 | 2,220 | 2,035 | 2,041 | 2,037 |
-| that decode, s | 0.53 | 1.53 | 0.22 | 0.14 | 0.07 | 0.07 |
-| simulator, s a survey hour | 127.07 | 212.44 | 135.38 | 15.00 | 11.29 | 13.78 |
+| readings decoded from a random 920 motes, pending ones included | 2,289 | 2,163 | 2,220 | 2,037 | 2,043 | 2,038 |
+| that decode, s | 0.22 | 1.47 | 0.19 | 0.07 | 0.06 | 0.06 |
+| simulator, s a survey hour | 93.05 | 99.82 | 90.06 | 9.16 | 7.93 | 11.07 |
 
-By medians, the busiest 1% spend 5.4 times less and the mean mote 12 times less, and the simulator, which is now compiled, is 10 times as fast.
+By medians, the busiest 1% spend 5.6 times less and the mean mote 12 times less, and the simulator, which is now compiled, is 10 times as fast.
 
 **The baseline wins on motes needed**, because the final version spends the quorum's slack to save frames. On two seeds it had also sealed more
 when the run was cut off, and on all three the drone got more readings. On seed 2 it sealed under half, and its checker found one promise breached.
@@ -45,7 +45,7 @@ Which one was not kept, but the quorum's margin there was 866 motes. Each commit
 Three hours is what the baseline's speed allowed. That is too short for the busiest 1% to even out: [the peers' page](../docs/peers.md) has 24 hours.
 Costs here are divided by hours run, not by readings sealed as they are there, so pending readings flatter the means of both.
 
-One later commit changes the mote: `0b4249c` picks another field for sparse surveys. After it, seed 1 gave `measure.py` the same figures, times apart.
+At `b8b7e2c` the busiest 1% were at 196.4, 190.0 and 198.1. Two later commits change the mote, for grey links and [twin tokens](twin-tokens.md).
 
 ## Against the first guided spreading
 This was `measure.py scenarios/calm.toml --hours 4`, when `791ed3b` had made `guided` the default. The two commits ran in turn, three times each with no warm-up, on an otherwise idle AMD EPYC machine.

@@ -38,7 +38,7 @@ In the model, the simulator's 3,000 motes lie in 100 squares, and each square se
 | 10 ms | 1,480, 1,480, 1,480 | 1,112, 712, 1,133 | **307, 114, 314** | 53, 59, 57 | **950**, 2,053, **901** | 1,891, 1,883, 1,856 |
 
 At 5 ms nothing was amiss before, on one seed. A radio takes about 5 ms and neighbours share a channel, which the simulator leaves out, so the margin was thin.
-Neither mend has been run on real processes or machines.
+On [1,000 machines](hosts.md#the-survey-on-1000-machines), with both mends, no mote sent more than 911.
 
 ## What the mends cost elsewhere
 Any change draws other trees, so single pairs differ by a few percent either way. Those of seed 1, grey links and the glaciers are against the runs at 9382ec3.

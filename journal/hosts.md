@@ -24,6 +24,45 @@ own cores, with packets of 1,500 bytes. Their processors differ by up to a facto
 | **A**: `landslide-hosts.toml`, on an earlier mote | 100 | 100, 3,000 | 120 | 11 | all kept |
 | a thousand hosts, 400 of them destroyed | 10 of 8 cores | 1,000, 3,000 | 75 | 2.7 | all kept, but see below |
 | **B**: as A, at commit b8b7e2c | 100 | 100, 3,000 | 120 | 11 | all kept |
+| rehearsal of C, small: 16 hosts lost with 3 machines | 10 | 40, 120 | 75 | 9 | all kept |
+| rehearsal of C, at full load: 32 hosts lost with 4 machines | 10 of 8 cores | 80, 3,000 | 120 | 6.5 | all kept |
+| **C**: `thousand-hosts.toml`, at commit 5c4c97a | 1,000 | 1,000, 3,000 | 75 | 9 | all kept |
+
+## The survey on 1,000 machines
+One run, of 11 real minutes. Each machine had three motes and one core, but for the three keepers with four. A round trip took about 2 ms, nothing was added to
+it, and `--patience` was 10. The scenario has no faults. At hour 4.4 the hosts of 400 machines were killed, and seconds later the machines themselves destroyed: the 250 nearest one
+point of the basin and 150 at random, by `python -m benchmarks.doomed_hosts scenarios/thousand-hosts.toml 1000`. The drone flew over the far side three survey minutes later,
+called the roll at 4.9, and flew again at 8.9. The first keeper flew all three, and the run was merged and checked on it alone.
+
+`merge` found the 400 hosts that were lost and **no other outage**: no stall and no cut excused any delay.
+
+| | |
+| --- | --- |
+| `frostline check` | every promise kept |
+| readings | 7,200 offered, 1,440 of them to dead machines; 5,760 accepted, 5,235 sealed |
+| sealed before the loss, and after the roll call | 3,384 and 1,851. None in between; the first after it at hour 5.36 |
+| left pending | 422 of the last 66 minutes, 63 whose sources died, and 40 older ones, with 44 living motes left on islands |
+| time to seal: median, p99, worst | 29.4, 60.0 and 67.7 minutes. Promise 7 was owed 3,468 within 90 minutes, and all were |
+| promise 2 | largest blind set 827 of a quorum of 920; 49 random motes decode, and 729 in the worst shape |
+| promise 4 | 106,474 values and 190 verdicts checked |
+| frames a mote-hour; most of one mote in 60 minutes | 35.6; 911 |
+| mJ a mote-hour: mean, and busiest 1% | 50.3 and 139.4, over too few hours for turns to even out |
+| cores of the median host: mean, and in its busiest survey minute | 0.04, 0.15 |
+| the most of any host but a keeper; of a keeper | 0.05, 0.35; 0.17, 0.99 |
+| lag: the median host's worst, and the worst of all | 1.9 and 16 survey seconds |
+| peers of a host; datagrams that it sent | median 7, at most 14; median 28,900, at most 79,100 |
+| a keeper's copies; the answers of three flights | 46 MB; 66 MB |
+
+- **Nothing was near its limit but a keeper,** in its busiest minute. All the hosts together used 37 cores on average, so the thousand machines show that
+  the design spreads, and not that it needs them.
+- **A death can be dated early.** All 400 died at hour 4.4, but the record has some from 4.2: their last meters had not been copied, and no peer lived to say when it last heard them.
+- The 48-hour window never filled, and no machine came back. Runs A and B have those that do.
+- Two later commits change the mote, be3c550 and caafbcb ([necks](necks.md#what-the-torture-then-found), [twin tokens](twin-tokens.md)). They were not run on many machines.
+- With its rehearsals the run took 438 core-hours, of which 187 went on starting the machines.
+
+**A batch sealed beneath a flight** could be in the last few answers only, and make its hour `undecodable` despite a quorum. No run showed it, but
+`tests/drone/test_moving_mesh.py` does. The decoder could excuse a batch that most motes have never heard of, but a real loss would then be called `complete`. So the drone
+decodes what it has, and asks once more if that falls short.
 
 ## The survey on 100 machines
 Each had one core, but for the three keepers with two. Between any two, a round trip took 10 ms and up to 2 more, and 1% of packets were lost each
@@ -77,7 +116,7 @@ nothing else is but a freeze of about a survey minute at most as a restarted hos
   three, that run lacked one seal of 1,293 and 2% of the frames a mote-hour.
 - **Too many hosts on a core.** With twelve to a core, that run's first round starved them: 2,071 stalls and 337 cuts, and its seals came 20 minutes late.
   The record says so, and the checker then owes only 57 readings to promise 7. **A clean check of an overloaded run says little about sealing**, so read `merge`'s
-  count of outages first. The run shows that the keepers, the drone and the merge work with 1,000 hosts, and not how 1,000 machines will do.
+  count of outages first. The run shows that the keepers, the drone and the merge work with 1,000 hosts, and run C shows how 1,000 machines do.
 
 ## What the tests found
 A host that was restarted within a second of a scenario's `wipe` wiped the mote again, losing a reading that had been accepted in between: the stamp beside

@@ -44,3 +44,14 @@ remembered links, seed 1 sealed only 94.2% of what was not excused.
 The checker's threshold was not moved to let a change pass, and no change that fails it was taken. What is needed is a way to tell from outside that a
 budget binds, such as the root's own word that it turned batches away for want of frames. With that, the third row is the one to take: it seals a quarter more than
 the thrashing's median. `frostline plan` warns of such a neck before anything is deployed.
+
+## What the torture then found
+Any change draws other trees. After these, 2 of the 1,000 seeds failed, each on a defect that was older.
+
+**Seed 581, promise 6.** In a fog of 90% loss, unanswered `Join`s took motes' whole budgets. A patch was then wiped, forgot those frames, and one mote reached 1,707 in an hour.
+That is [the known corner](poor-links.md#tried-and-taken-back-assuming-more-after-a-boot), which cannot be closed, but nothing needed those frames. `Join`s now come from a bucket of
+120 that gains one every 15 s. An hourly cap would have kept motes out after the fog had lifted. The season's most is now 1,318.
+
+**Seed 611, promise 7.** Old replays made a link of 0.8 look like 0.15, so a mote shunned its only way out for three rounds. Now one that has been left out by shunning takes the grey link.
+The first form of that passed all 1,000 seeds and **cost 15% on grey links**, 114 mJ against 99, which only the full-size run showed. The likely cause was motes on time taking an island's round for one
+that they had missed, so it now applies only to a mote whose own round is overdue. The estimate itself is still open to replays more than 128 frames old.

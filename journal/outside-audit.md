@@ -27,7 +27,8 @@ Each season's folder is kept in `runs/outsider/TIME/`, with `breaches.txt`, the 
 | Hosts may die, pause or lose their disks | hosts.md | all of the above on the merged run; a ledger row for each offer; every flight flown |
 
 **Not checked:** the 64 KB of tables; forged frames and captured motes; energy; probes, NetCDF and GeoJSON; that the archive holds
-no key; real networks between hosts; and all of scale.md, since stripes and the larger field begin far above these 156 motes.
+no key; real networks between hosts; pending readings whose source does not answer; a budget that binds, or a log that wraps; a roll call that falls short; healing across
+one poor link; the drone's second ask; hosts that are cut off, have old disks or never return; `plan`, `report` and captures; and all of scale.md, since stripes and the larger field begin far above these 156 motes.
 
 ## Seasons
 | name | runs on | motes, quorum | what happens |
