@@ -22,7 +22,7 @@ The torture's basins are a tenth of the size, and its seasons short.
 | --- | --- |
 | wider tokens | two more bytes in six kinds of frame, and still only a chance |
 | a parent that sees twins trusts neither | it need not see them, as here |
-| **a plan calls a child by token XOR id** | no more bytes. Twins now always differ, and a parent keeps these tickets unique as well |
+| **a plan calls a child by token plus id** | it fits the same three bytes. Twins now always differ, and a parent keeps these tickets unique as well |
 
 A mote without a seat launches no batch and seals nothing, so the plan is the only frame that has to change. The twin waits, is disowned, and tries the next round. To get
 a seat falsely it must now match one sibling's token and another's ticket, about 2⁻²⁰ times as often.

@@ -72,7 +72,8 @@ class Refill:
 
     def _begin_pass(self) -> None:
         self._running, self._again = True, False
-        self._cursor, self._short = RoundName(0, 0), 0
+        # After a pass in vain the donors are known to be short, and one that gains will say so.
+        self._cursor, self._short = RoundName(0, 0), _MOST_SHORT_DONORS if self._fruitless else 0
         self._all_there, self._gained, self._was_busy = True, False, False
         rom, neighbours = self._parts.rom, self._parts.neighbours
         self._donors = sorted(

@@ -23,7 +23,7 @@ def ticket_of(mote: int, token: int) -> int:
     A mote that draws a sibling's token may take the sibling's answer for its own, unknown to the parent. It
     must not take the seat too, or it would seal readings that nobody collected.
     """
-    return token ^ mote
+    return token + mote
 
 
 @dataclass(slots=True)
