@@ -45,7 +45,7 @@ Which one was not kept, but the quorum's margin there was 866 motes. Each commit
 Three hours is what the baseline's speed allowed. That is too short for the busiest 1% to even out: [the peers' page](../docs/peers.md) has 24 hours.
 Costs here are divided by hours run, not by readings sealed as they are there, so pending readings flatter the means of both.
 
-At `b8b7e2c` the busiest 1% were at 196.4, 190.0 and 198.1. Two later commits change the mote, for grey links and [twin tokens](twin-tokens.md).
+At `b8b7e2c` the busiest 1% were at 196.4, 190.0 and 198.1. Later commits change the mote, for grey links, refills and [twin tokens](twin-tokens.md).
 
 ## Against the first guided spreading
 This was `measure.py scenarios/calm.toml --hours 4`, when `791ed3b` had made `guided` the default. The two commits ran in turn, three times each with no warm-up, on an otherwise idle AMD EPYC machine.

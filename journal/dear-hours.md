@@ -64,5 +64,7 @@ The week's seed 3 went from 119.9 to 94.3 over 48 hours, but that says little, a
 ## Left open
 - **A relay that dies during the census can make the round cost six times the usual.** In seed 3, hour 18, one hid 502 motes: too few to call the round off, and too
   many for shares, so it ran at full rank, and the hour cost 360 mJ. It was seen once in 350 hours of steady deaths. Calling such a round off once would save that, and delay seals under churn. Not tried.
+- **After a root's death nobody counts as whole again,** since each finds its donors short, so any neighbour's news sets off more passes. That put `tests/mote/test_refill.py` over its
+  limit, at 4,160 requests. A repeated pass no longer passes over short donors, which brought it to 3,093, but the cause remains.
 - **An orphan still reads the whole list of rounds twice,** to learn of one. With a full window that is about four times the pages of the table above.
 - **Nothing slows a round for a queue.** At 10 ms a frame the busiest mote still sends up to 1,133, and slower channels were not measured with the mend.

@@ -57,7 +57,7 @@ called the roll at 4.9, and flew again at 8.9. The first keeper flew all three, 
   the design spreads, and not that it needs them.
 - **A death can be dated early.** All 400 died at hour 4.4, but the record has some from 4.2: their last meters had not been copied, and no peer lived to say when it last heard them.
 - The 48-hour window never filled, and no machine came back. Runs A and B have those that do.
-- Two later commits change the mote, be3c550 and caafbcb ([necks](necks.md#what-the-torture-then-found), [twin tokens](twin-tokens.md)). They were not run on many machines.
+- Three later commits change the mote, be3c550, caafbcb and 1259435 ([necks](necks.md#what-the-torture-then-found), [twin tokens](twin-tokens.md)). They were not run on many machines.
 - With its rehearsals the run took 438 core-hours, of which 187 went on starting the machines.
 
 **A batch sealed beneath a flight** could be in the last few answers only, and make its hour `undecodable` despite a quorum. No run showed it, but

@@ -86,3 +86,9 @@ flash file now boots on a blank one (84c0491).
 | 3, on 84c0491 | five seasons held. `signals` **failed**: the kill of the mote whose file was taken was recorded only as a wipe. It is now a crash as well |
 | 4, on 25869df | all six held, with the check unchanged |
 | 5, on ece7ebf | all six held |
+| 6 and 7, on 5c4c97a and caafbcb | all six held, both times |
+| 8, on 1259435 | all six held |
+
+This check tells `complete` from the other two verdicts, but not those from each other. That was tried once by hand, at caafbcb, on 47 sets of real answers whose rank was
+worked out apart from the decoder: 155 hours that lacked a sealed batch were all `undecodable`, 152 of full rank without a quorum all `unconfirmed`, and 48 with one all `complete`.
+Without a quorum of current motes, a batch that never got a verdict can make an hour `undecodable` though nothing is missing.

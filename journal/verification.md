@@ -1,48 +1,57 @@
 # What was run, on which commit
 
-The mote's behaviour last changed in 0b4249c, which picks another field for sparse surveys and leaves those below as they were. The last change to any
-behaviour is ece7ebf, in the live mesh's client alone: `up` straight after a kill could take the dying warden for a running one, which failed a test once. Edits to tests and checkers were read by someone who did not make them ([below](#changes-made-after-a-test-failed)).
+The last change to any behaviour is 1259435, in the mote. Edits to tests and checkers were read by someone who did not make them
+([below](#changes-made-after-a-test-failed)). Runs that failed are listed too.
 
 ## Faults
 | check | commit | result |
 | --- | --- | --- |
-| `make torture` | cf9c99f | 1,000 of 1,000 seeds counted and none failed: 922,220 readings sealed, 19,380 quorums decoded, least margin 14 motes |
-| the same | 25869df | the same figures, and none failed |
+| `make torture` | 3fd3ded | **2 of 1,000 seeds failed**, and the mote was mended ([necks.md](necks.md#what-the-torture-then-found)) |
+| the same | 938f42e, caafbcb | none failed |
+| the same | 1259435 | 1,000 of 1,000 seeds counted and none failed: 920,900 readings sealed, 19,371 quorums decoded, least margin 14 motes |
+| every link at a half, 3,000 motes, 50 hours | 3fd3ded | **one reading sealed on nobody**, mended in caafbcb ([twin-tokens.md](twin-tokens.md)) |
+| `frostline torture --motes 6000`, seeds 1 to 6, in two stripes | 011a8c4 | five passed. Seed 3 failed a checker that was wrong (below) |
+| 30,000 motes for 6.5 hours: crashes, wipes, then 40% destroyed and a roll call | 011a8c4 | clean, with a margin of 61 motes; 99% sealed within 65 minutes |
+| 1,000 machines, 400 of them destroyed | 5c4c97a | clean ([hosts.md](hosts.md#the-survey-on-1000-machines)) |
 | `frostline torture --motes 3000`, seeds 1 to 24 | 73dcb99 | none failed: 174,616 sealed, 444 quorums, least margin 83. At 77f21ab one of the five seeds that were run to their end sealed only 98.8% in time |
 | seeds 1 to 10 on real processes | 84c0491 | none failed: 7,845 sealed, 183 quorums decoded |
-| `make independent` | 84c0491, 25869df | every promise that it tried is kept, both times, with `ribbon` and `heavy-churn` on real processes too |
-| `make outsider` | 25869df, ece7ebf | every promise held, after three runs that found breaches in the live mesh ([outside-audit.md](outside-audit.md)) |
+| `make independent` | 5c4c97a, caafbcb, 1259435 | every promise that it tried is kept, each time, with `ribbon` and `heavy-churn` on real processes too |
+| `make outsider` | 5c4c97a, caafbcb, 1259435 | every promise held each time. Its first three runs found breaches in the live mesh ([outside-audit.md](outside-audit.md)) |
 | `make fuzz` | 25869df | a million each of frames, flash images, answers and visits, clean |
-| `make demo`, fresh clone, 2 cores | 25869df | 261 of 261 sealed readings exact; 145 s with set-up, on a busy machine |
-| `make test`, fresh clone, 2 cores | 25869df | 989 tests pass, in 13 minutes with set-up. The run before it had one failure, of a test that was wrong (below) |
-| `make test`, 32 cores | ece7ebf | 990 tests pass, four times out of four |
+| `make test`, fresh clone, 2 cores | caafbcb | **2 of 1,022 failed.** The mote was mended for both in 1259435, and neither test was touched |
+| the same | 1259435 | 1,022 tests pass, in 13 minutes |
+| `make demo`, fresh clone, 2 cores | 1259435 | 262 of 262 sealed readings exact; 113 s with set-up |
 
 ## Full size, in the simulator
-At 9382ec3. `frostline check` is clean on each. Energy is mJ a mote-hour. p99 is over all sealed readings, backlogs included.
+At caafbcb, but for the week at 938f42e and 30,000 motes at 9382ec3. `frostline check` is clean on each. Energy is mJ a mote-hour. p99 is over all sealed readings, backlogs included.
 
 | season | hours | frames | mean | busiest 1% | p99 to seal, min | random | worst shape | largest blind set |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| calm | 50 | 40.1 | 66.6 | 93.4 | 59 | 44 | 738 | 820 |
-| landslide at hour 49.4, roll call at 54 | 62 | 43.7 | 69.5 | 101.8 | 349 | 50 | 765 | 833 |
-| Hintereisferner, 20% loss and five faults | 52 | 60.6 | 100.4 | 180.3 | 560 | 57 | 739 | 807 |
-| Baltoro | 50 | 46.4 | 85.0 | 303.8 | 60 | 44 | 809 | 828 |
-| Kesselwandferner | 50 | 41.3 | 68.8 | 110.4 | 59 | 44 | 756 | 828 |
-| grey links | 50 | 38.9 | 70.4 | 100.6 | 58 | 43 | 709 | 813 |
-| every link at a half | 50 | 134.9 | 114.2 | 222.7 | 40 | 46 | 734 | 822 |
-| a few busy motes | 50 | 39.3 | 64.2 | 93.1 | 58 | 45 | 724 | 826 |
-| a week | 168 | 45.2 | 69.4 | 98.6 | 59 | 48 | 711 | 819 |
+| **calm, at 1259435** | 50 | 40.5 | 66.7 | 94.4 | 59 | 45 | 719 | 823 |
+| calm | 50 | 40.2 | 66.7 | 95.6 | 59 | 43 | 728 | 820 |
+| calm, seed 2 | 50 | 40.6 | 67.4 | 94.6 | 59 | 44 | 704 | 828 |
+| calm, seed 3 | 50 | 40.2 | 65.7 | 94.7 | 59 | 47 | 708 | 823 |
+| landslide at hour 49.4, roll call at 54 | 62 | 45.0 | 70.6 | 106.8 | 431 | 52 | 799 | 846 |
+| Hintereisferner, 20% loss and five faults | 52 | 61.7 | 100.6 | 178.5 | 471 | 57 | 743 | 802 |
+| Baltoro | 50 | 46.8 | 85.2 | 310.6 | 60 | 43 | 812 | 833 |
+| Kesselwandferner | 50 | 41.5 | 69.5 | 112.0 | 59 | 45 | 753 | 827 |
+| grey links | 50 | 38.3 | 69.6 | 97.5 | 59 | 45 | 717 | 815 |
+| every link at a half | 50 | 133.7 | 113.5 | 229.1 | 39 | 45 | 742 | 819 |
+| a few busy motes | 50 | 39.8 | 65.4 | 95.4 | 59 | 45 | 709 | 821 |
+| a week | 168 | 43.7 | 68.2 | 93.5 | 59 | 47 | 714 | 816 |
 | 30,000 motes | 6 | 43.7 | 71.5 | 171.6 | 60 | 36 | 766 | 837 |
 
 The calm season's worst shape is close to the aim of 750, and is not bounded by it: the bound is 906. Earlier commits gave 724 to 747.
 
-**The week** had 14 flights, 336 motes destroyed and 103 batteries spent, and every survivor's log wrapped. Seal times do not creep, and energy has no
-steady trend, but the fifth day was dear, as three relays died in mid-round ([dear-hours.md](dear-hours.md)). The same week at 77f21ab was clean too, at 100.3 mJ.
+At 9382ec3 the calm season's busiest 1% were at 93.4, and the landslide's at 101.8. Three seeds from before the last mends average 94.6 against 95.0 at caafbcb, so the first
+difference is chance. The landslide was run on one seed only; it now also pays for repeated invitations until its roll call.
+
+**The week** had 14 flights, and motes died throughout. Its fifth day used to cost 141, for [a reason now mended](dear-hours.md).
 
 | day | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
 | --- | --: | --: | --: | --: | --: | --: | --: |
-| mean mJ | 64 | 71 | 67 | 68 | 78 | 72 | 65 |
-| busiest 1% of that day | 109 | 109 | 104 | 105 | 141 | 129 | 119 |
-| p99 to seal, min | 58 | 59 | 59 | 59 | 62 | 59 | 59 |
+| mean mJ | 66 | 73 | 70 | 66 | 67 | 69 | 65 |
+| busiest 1% of that day | 102 | 112 | 108 | 98 | 102 | 105 | 99 |
 
 ## A test whose expectation was changed
 `test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume` first expected `complete` after a kill of the whole mesh and a resume. It now
@@ -112,7 +121,7 @@ is later and no mote stops counting.
 
 - *A reading lost long ago lengthened a backlog's wait: right.* In 15 seeds, 1,033 deadlines come sooner and 869 are new. Mended to go by the window and
   not by the mote's report of expiry, or a reading expired too early would have been let off.
-- *A neck excused a delay for ever: right, and it found a breach* (below). The promise names no time after a neck. The 6 hours or more that are
+- *A neck excused a delay for ever: right, and it found a breach* ([necks.md](necks.md)). The promise names no time after a neck. The 6 hours or more that are
   given exceed what stopping the clock while the neck binds would give. A reading without a clear way since its offer is still excused for good.
 - *A wipe, rollback or write-off excused a mote for ever: right.* 37 more answers count, in 10 of 824 flights. One test's flight now finds its motes
   `behind`, since it had pinned the gap. It demands what it did, and its old flight is kept beside it, with the excuses that remain.
@@ -130,20 +139,14 @@ is later and no mote stops counting.
 - With one stripe it demands just what it did. With three, `tests/audit/test_catching_up.py` has it catch motes that do not refill.
 
 ## Broken, and known
-- **Promise 7: a backlog drains too slowly through a narrow neck.** Two lobes of 625 motes, joined by a file of five whose links deliver 0.52, at k = 800.
-  `Root._backlog_share` keeps room for k new readings an hour however few come, so a neck that carries fewer passes one batch of backlog a round.
-  After 4 hours at k and then 100 an hour, the neck bound until hour 5 and the backlog lasted until hour 17, mostly at a third of the budget. After a
-  partition of 2 hours, 241 of 691 in the backlog were late with no mote above 596 frames, which the old checker calls a breach too.
-- **Promise 7: halves that heal across one poor link can be slow to meet.** On that ground, in one seed of four, it took 2.2 hours, and only 92.9% sealed within
-  90 minutes. A mote repeats an invitation only for neighbours that it expects, and after a partition it no longer expects the one across the link.
 - **Promise 7 under heavy churn or on poor links, when round trips take a second and at times ten.** The default pace keeps clear of that, and
   there both of the independent check's hardest seasons pass ([tempo.md](tempo.md)).
-- **A neck can hold readings back with its motes just short of the 1,350 frames** at which the checker excuses it. Seen once, at ded4b7c: k = 1,100, 40%
-  loss and a single file of motes, with 98.76% sealed in time and 1,348 frames sent. That season has passed since, and nothing was done for its cause.
-- **Promises 2 and 6 after a whole region is rolled back**, in the two corners of [the promises](../docs/promises.md#where-the-promises-stop). Found by
-  reasoning; no run of the present code has shown either. Mending them would break promise 7 after a plain crash ([poor-links.md](poor-links.md)).
+- **An overloaded neck thrashes, and can hold readings back with its motes just short of the 1,350 frames** at which the checker excuses it
+  ([necks.md](necks.md#an-overloaded-neck-thrashes-and-still-does)). Seen at ded4b7c, with 98.76% sealed in time, and once more during those trials. Both seasons have passed since, but the cause remains.
+- **A roll call that leaves 40 members or fewer stops sealing** until the next. Seen on 50 motes.
+- **Promises 2 and 6 after a whole region is rolled back**, in the two corners of [the promises](../docs/promises.md#where-the-promises-stop). One torture
+  seed reached that of promise 6 at 3fd3ded; rationing `Join`s narrowed it, and no run since has shown either. Mending them would break promise 7 after a plain crash ([poor-links.md](poor-links.md)).
 
 ## Not reached
 - **15 frames a mote-hour** ([spreading.md](spreading.md)).
 - **15 s a survey hour in plain Python.** The simulator takes 11 with the compiled mote, and 18 without ([simulator-speed.md](simulator-speed.md)).
-- **The survey on 1,000 machines** has not been run.
