@@ -8,13 +8,14 @@ from dataclasses import dataclass
 class Roster:
     version: int
     members: bytes  # mote m is bit m % 8 of byte m // 8, the lowest bit first
+    retired: int = 0  # how many of the motes deployed. Promise 1's quarter is of the others
 
     @classmethod
-    def of(cls, version: int, motes: Iterable[int], deployed: int) -> "Roster":
+    def of(cls, version: int, motes: Iterable[int], deployed: int, retired: int = 0) -> "Roster":
         members = bytearray(-(-deployed // 8))
         for mote in motes:
             members[mote >> 3] |= 1 << (mote & 7)
-        return cls(version, bytes(members))
+        return cls(version, bytes(members), retired)
 
     @classmethod
     def everyone(cls, deployed: int) -> "Roster":

@@ -14,7 +14,8 @@ FLASH_BYTES = 262_144
 BLOCK_BYTES = 4_096
 FRAMES_PER_HOUR = 1_500
 HOUR_S = 3_600
-WINDOW_S = 48 * HOUR_S
+DEFAULT_WINDOW_HOURS = 48
+WINDOW_S = DEFAULT_WINDOW_HOURS * HOUR_S
 MOST_MOTES = 1 << 20  # a mote's id has 20 bits
 
 
@@ -50,6 +51,7 @@ class Rom:
     stripes: int
     stripe: int
     quorum: int  # of one stripe
+    window_s: int
 
     @property
     def stripe_motes(self) -> int:
@@ -72,6 +74,11 @@ class Survey:
     readings_per_hour: int
     protocol: str
     master_key: bytes
+    window_hours: int = DEFAULT_WINDOW_HOURS
+
+    @property
+    def window_s(self) -> int:
+        return self.window_hours * HOUR_S
 
     @property
     def quorum(self) -> int:
@@ -104,4 +111,5 @@ class Survey:
 
     def rom(self, mote: int) -> Rom:
         keys, stripes = (self.mesh_key, self.key_of(mote)), (self.stripes, self.stripe_of(mote))
-        return Rom(mote, self.deployed, self.readings_per_hour, *keys, *stripes, self.stripe_quorum)
+        sizes = self.deployed, self.readings_per_hour
+        return Rom(mote, *sizes, *keys, *stripes, self.stripe_quorum, self.window_s)

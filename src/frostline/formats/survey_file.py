@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from frostline.coding.field import POLYNOMIAL
 from frostline.errors import UserError
 from frostline.formats.reading import TICK_S
-from frostline.formats.survey import HOUR_S, MOST_MOTES, PAYLOAD_BYTES, WINDOW_S, Survey
+from frostline.formats.survey import MOST_MOTES, PAYLOAD_BYTES, Survey
 
 _MOST_KEY_BYTES = 32  # BLAKE2s takes no more
 # Written for outside readers. A file that disagrees was made for other formats than these.
@@ -16,7 +16,6 @@ _FIXED = {
     "field_polynomial": POLYNOMIAL,
     "payload_bytes": PAYLOAD_BYTES,
     "tick_seconds": TICK_S,
-    "window_hours": WINDOW_S // HOUR_S,
 }
 
 _Value = TypeVar("_Value", int, str)
@@ -28,6 +27,7 @@ def write_survey(path: Path, survey: Survey) -> None:
         "protocol": survey.protocol,
         "deployed": survey.deployed,
         "readings_per_hour": survey.readings_per_hour,
+        "window_hours": survey.window_hours,
         **_derived(survey),
         **_FIXED,
         "master_key": survey.master_key.hex(),
@@ -54,9 +54,12 @@ def _parse(values: dict[str, Any]) -> Survey:
         readings_per_hour=_take(values, "readings_per_hour", int),
         protocol=_take(values, "protocol", str),
         master_key=bytes.fromhex(_take(values, "master_key", str)),
+        window_hours=_take(values, "window_hours", int),
     )
     if not 1 <= survey.deployed <= MOST_MOTES or survey.readings_per_hour < 1:
         raise ValueError(f"deployed must be from 1 to {MOST_MOTES}, and readings_per_hour at least 1")
+    if survey.window_hours < 1:
+        raise ValueError("window_hours must be at least 1")
     if not 1 <= len(survey.master_key) <= _MOST_KEY_BYTES:
         raise ValueError(f"master_key must be at most {_MOST_KEY_BYTES} bytes in hex, and not empty")
     for key, expected in (_FIXED | _derived(survey)).items():

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
-from frostline.formats.survey import FLASH_BYTES, Survey
+from frostline.formats.survey import FLASH_BYTES
 from frostline.formats.survey_file import read_survey
 from frostline.live.logbook import Checkpoint, create_logbook, home_of
 from frostline.testbed import sheets
@@ -28,15 +28,14 @@ def deploy(run: Path, season: Season, protocol: str, hour_seconds: float) -> Non
         raise UserError(f"{run} is a file; name a folder for the mesh, and give a scenario with --scenario")
     if run.exists() and any(run.iterdir()):
         raise UserError(f"{run} is neither empty nor a live mesh; choose another folder")
-    motes = len(season.basin)
-    machine.require_disk(run, motes * FLASH_BYTES)
-    survey = Survey(season.name, motes, season.readings_per_hour, protocol, secrets.token_bytes(32))
+    machine.require_disk(run, len(season.basin) * FLASH_BYTES)
+    survey = season.survey(protocol, secrets.token_bytes(32))
     with writing(run):
         home_of(run).mkdir(_OWNER_ONLY, parents=True)
         run.chmod(_OWNER_ONLY)  # for the keys in survey.toml
     RunFolder(run, season, survey)
     sizes = {path.name: path.stat().st_size for path in run.glob("*.csv") if path.name != "ledger.csv"}
-    create_logbook(run, Checkpoint(season.seed, hour_seconds, Roster.everyone(motes), sizes))
+    create_logbook(run, Checkpoint(season.seed, hour_seconds, Roster.everyone(survey.deployed), sizes))
 
 
 class LiveFolder(RunFolder):

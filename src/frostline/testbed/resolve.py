@@ -52,6 +52,7 @@ def _resolve(scenario: Scenario, path: Path) -> Season:
         faults,
         flights,
         traffic,
+        scenario.window_hours,
     )
 
 
@@ -97,7 +98,7 @@ class _Selector:
         motes = len(self._positions_m)
         chosen = list(range(motes))
         if event.motes is not None:
-            chosen = [sheets.mote_id(mote, motes, f"{where}`motes`: ") for mote in event.motes]
+            chosen = list(self.named(event.motes, f"{where}`motes`: "))
         elif event.motes_file is not None:
             chosen = sheets.read_ids(self._folder / event.motes_file, f"{where}`motes_file`: ", motes)
         elif event.fraction is not None:
@@ -108,6 +109,9 @@ class _Selector:
             chosen.sort(key=lambda mote: math.dist(self._positions_m[mote], centre_m))
             del chosen[round(event.disc.fraction * motes) :]
         return sorted(set(chosen))
+
+    def named(self, motes: list[int], where: str) -> tuple[int, ...]:
+        return tuple(sorted({sheets.mote_id(mote, len(self._positions_m), where) for mote in motes}))
 
     def standing(self, motes: list[int], at: float) -> list[int]:
         return [mote for mote in motes if self.destroyed_at[mote] > at]
@@ -145,5 +149,8 @@ def _flights(scenario: Scenario, selector: _Selector, path: Path) -> list[Flight
     for place, table in sorted(enumerate(scenario.flight), key=lambda entry: entry[1].at):
         where = f"{path}: flight {place + 1}: "
         motes = selector.select(table, where, stream(scenario.seed, "flight", place))
-        flights.append(Flight(len(flights), table.at * HOUR_S, tuple(motes), roll_call=not table.selections))
+        retire = selector.named(table.retire or [], f"{where}`retire`: ")
+        briefs = None if table.briefs is None else selector.named(table.briefs, f"{where}`briefs`: ")
+        roll_call = not table.selections
+        flights.append(Flight(len(flights), table.at * HOUR_S, tuple(motes), roll_call, retire, briefs))
     return flights

@@ -27,7 +27,7 @@ _HEADERS = {
     "ledger.csv": LEDGER_HEADER,
     "radio.csv": RadioRow._fields,
     "kinds.csv": KindRow._fields,
-    "flights.csv": ("flight", "at", "roll_call"),
+    "flights.csv": ("flight", "at", "roll_call", "retire", "cut_short", "briefs"),
 }
 
 
@@ -93,7 +93,9 @@ class RunFolder:
                 (folder / f"{mote}.bin").write_bytes(file)
             answers.append((mote, len(file), "current" if current else "behind"))
         self._add_rows(f"flights/{flight.number}/answers.csv", [("mote", "bytes", "state"), *sorted(answers)])
-        self._add_rows("flights.csv", [(flight.number, _hours(flight.at_s), int(flight.roll_call))])
+        when = flight.number, _hours(flight.at_s), int(flight.roll_call)
+        outcome = _ids(flight.retire), int(flight.briefs is not None), _ids(flight.briefs or ())
+        self._add_rows("flights.csv", [(*when, *outcome)])
 
     def write_ledger(self, ledger: Iterable[Entry]) -> None:
         self._add_rows("sorted-ledger.csv", [LEDGER_HEADER, *map(ledger_row, ledger)], mode="w")
@@ -123,6 +125,10 @@ class RunFolder:
 def ledger_row(entry: Entry) -> tuple[object, ...]:
     (at_s, mote, payload), outcome, reading, sealed_at_s, expired_at_s = entry
     return _hours(at_s), mote, payload.hex(), outcome, reading, _hours(sealed_at_s), _hours(expired_at_s)
+
+
+def _ids(motes: Iterable[int]) -> str:
+    return " ".join(map(str, motes))
 
 
 def _hours(time_s: float | None) -> float | None:

@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from frostline.errors import UserError
-from frostline.formats.survey import MOST_MOTES
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, MOST_MOTES
 from frostline.testbed.season import FaultKind
 
 _VAST = 1e9  # an upper bound is what keeps out TOML's inf and nan
@@ -54,7 +54,7 @@ class Disc(Struct):
 
 
 class Event(Struct, kw_only=True):
-    """A time and a selection: all that a flight has, and the start of a fault."""
+    """A time and a selection: the start of a flight, and of a fault."""
 
     at: Hour
     motes: Ids | None = None
@@ -78,6 +78,11 @@ class FaultTable(Event, kw_only=True):
     hours: Signed | None = None
 
 
+class FlightTable(Event, kw_only=True):
+    retire: Ids | None = None
+    briefs: Ids | None = None
+
+
 class Scenario(Struct):
     name: Text
     seed: Seed
@@ -85,9 +90,10 @@ class Scenario(Struct):
     readings_per_hour: Count
     basin: BasinTable
     radio: RadioTable
+    window_hours: Count = DEFAULT_WINDOW_HOURS
     traffic: TrafficTable | None = None
     fault: list[FaultTable] = []
-    flight: list[Event] = []
+    flight: list[FlightTable] = []
 
 
 KEYS_OF_KIND: dict[FaultKind, tuple[str, ...]] = {
@@ -140,6 +146,11 @@ def scenario_from(table: Mapping[str, Any], path: Path) -> Scenario:
         _check_fault(fault, f"{path}: fault {number}: ")
     for number, flight in enumerate(scenario.flight, 1):
         _check_event(flight, scenario.hours, f"{path}: flight {number}: ")
+        if flight.selections and (keys := _given(flight, ("retire", "briefs"))):
+            raise UserError(
+                f"{path}: flight {number}: `{keys[0]}` belongs to a roll call; remove it,"
+                f" or `{flight.selections[0]}`"
+            )
     return scenario
 
 

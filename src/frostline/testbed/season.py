@@ -10,7 +10,7 @@ from collections.abc import Container
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
-from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S, PAYLOAD_BYTES, Survey
 
 FaultKind = Literal[
     "destroy", "crash", "freeze", "wipe", "rollback", "corrupt", "partition", "loss", "echo", "skew"
@@ -66,6 +66,8 @@ class Flight:
     at_s: float
     motes: tuple[int, ...]
     roll_call: bool
+    retire: tuple[int, ...] = ()  # the operator's word before it
+    briefs: tuple[int, ...] | None = None  # the drone falls after handing the outcome to these alone
 
 
 @dataclass(frozen=True, slots=True)
@@ -80,6 +82,11 @@ class Season:
     faults: list[Fault] = field(default_factory=list)
     flights: list[Flight] = field(default_factory=list)
     traffic: dict[int, list[Offer]] | None = None  # by hour; None draws k offers an hour
+    window_hours: int = DEFAULT_WINDOW_HOURS
+
+    def survey(self, protocol: str, master_key: bytes) -> Survey:
+        motes = len(self.basin)
+        return Survey(self.name, motes, self.readings_per_hour, protocol, master_key, self.window_hours)
 
     def last_hour(self, stop_at: float | None) -> float:
         """Where a run ends that was asked to stop early, or not."""

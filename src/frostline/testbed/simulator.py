@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from frostline.drone.flight import Drone
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteFactory
 from frostline.testbed.agenda import Agenda, Rank
@@ -40,7 +40,7 @@ class Simulator:
             season.seed, "keys", season.name, len(season.basin), season.readings_per_hour
         ).randbytes(32)
         self.season = season
-        self.survey = Survey(season.name, len(season.basin), season.readings_per_hour, protocol, master_key)
+        self.survey = season.survey(protocol, master_key)
         self.drone = Drone(self.survey, stream(season.seed, "drone"))
         self._folder = RunFolder(out, season, self.survey)
         self._agenda = Agenda()

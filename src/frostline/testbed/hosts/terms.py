@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from frostline.errors import UserError
-from frostline.formats.survey import HOUR_S, Survey, tag
+from frostline.formats.survey import HOUR_S, tag
 from frostline.testbed.season import Basin, Season
 
 _SECRET_BYTES = 32
@@ -56,9 +56,7 @@ class Pact:
         self.hosts_key = tag(secret, b"hosts", written, 32)
         self.fingerprint = tag(secret, b"run", written, 8).hex()
         master_key = tag(secret, b"survey", written, 32)
-        self.survey = Survey(
-            season.name, len(season.basin), season.readings_per_hour, terms.protocol, master_key
-        )
+        self.survey = season.survey(terms.protocol, master_key)
         self.shares = share_out(season.basin, list(range(len(season.basin))), terms.hosts)
         self.host_of = {mote: host for host, share in enumerate(self.shares) for mote in share}
 

@@ -43,9 +43,7 @@ def conduct(
 ) -> Lag:
     """Run to the end. After Ctrl-C or an error, the folder holds the run so far."""
     end_s = season.last_hour(hours) * HOUR_S
-    survey = Survey(
-        season.name, len(season.basin), season.readings_per_hour, protocol, secrets.token_bytes(32)
-    )
+    survey = season.survey(protocol, secrets.token_bytes(32))
     readings = sum(map(len, season.traffic.values())) if season.traffic else 0
     readings = readings or int(end_s / HOUR_S + 1) * season.readings_per_hour
     ledger_bytes = SLOT_BYTES * (readings + len(season.basin)) + (1 << 16)
