@@ -1,54 +1,85 @@
-"""A flight: pull each mote, hold the roll call, then brief each mote that answered.
+"""A testbed's flight: a visit to every mote that takes all that it has, then perhaps the roll call.
 
-The drone is the only source of true time and of the roster. Every file of a flight bears the instant at
-which it began, so what a quorum of them owes is all that was sealed by then.
+The visits are those of any flight (`talk.py`), but many go on at once and nothing is decoded on the way.
+Every file of a flight bears the instant at which it began, so what a quorum of them owes is all that was
+sealed by then.
 """
 
 import random
-from collections.abc import Callable, Collection, Iterator, Sequence
-from typing import NamedTuple, Protocol
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from functools import partial
+from typing import NamedTuple
 
+from frostline.drone.catalogues import Catalogues
+from frostline.drone.crowd import Link, visit_all
 from frostline.drone.decode import decode
-from frostline.errors import Malformed
-from frostline.formats.answer import NONCE_BYTES, AnswerFile, Body, Flight, pack_answer_file, parse_answer
-from frostline.formats.requests import Briefing, Pull, pack_request
-from frostline.formats.roster import Roster
+from frostline.drone.rosters import Rosters
+from frostline.drone.talk import MOST_PAGES, Dialogue, Errand, Lost, Talk, pay_visit
+from frostline.drone.verdicts import window_start_s
+from frostline.formats import visit
+from frostline.formats.answer import (
+    MOST_WIDTH,
+    NONCE_BYTES,
+    Answer,
+    AnswerFile,
+    Body,
+    Flight,
+    Held,
+    pack_answer_file,
+    pack_body,
+)
 from frostline.formats.survey import Survey
+from frostline.formats.visit import PAGE_BYTES, Line, Sweep
 
-
-class Link(Protocol):
-    def now_s(self) -> float:
-        """True survey time."""
-
-    def exchange(
-        self, motes: Sequence[int], request_for: Callable[[int], bytes]
-    ) -> Iterator[tuple[int, bytes]]:
-        """Send each mote `request_for(mote)`, made just before sending, and yield those that reply."""
+_TRIES = 1  # a testbed's link loses nothing
+_MOST_OF_A_KIND = (1 << 16) - 1  # that the head of an answer can count
 
 
 class Pulled(NamedTuple):
+    """One mote's answer, and the drone's judgement of it."""
+
     mote: int
     file: bytes
     current: bool
+    horizon_s: float
+    in_round: bool
 
 
 class Drone:
-    def __init__(self, survey: Survey, rng: random.Random) -> None:
-        self.roster = Roster.everyone(survey.deployed)
-        self._survey = survey
-        self._rng = rng
+    """The testbeds' drone. `keep` must make its record of rosters durable, if the testbed can lose it."""
 
-    def fly(self, motes: Sequence[int], link: Link, roll_call: bool) -> Iterator[Pulled]:
-        """Yield each authentic answer. Exhaust it: the roll call and the briefings follow the last one."""
-        challenges: dict[int, bytes] = {}
-        yield from self.pull(motes, link, challenges)
-        self.brief(link, challenges, roll_call)
+    def __init__(
+        self,
+        survey: Survey,
+        rng: random.Random,
+        rosters: Rosters | None = None,
+        keep: Callable[[], None] = lambda: None,
+    ) -> None:
+        self.rosters = rosters or Rosters.at_deployment(survey.deployed)
+        self._survey, self._rng, self._keep = survey, rng, keep
 
-    def pull(self, motes: Sequence[int], link: Link, challenges: dict[int, bytes]) -> Iterator[Pulled]:
-        """The first half of a flight. It notes each answer's challenge, which a briefing must echo."""
-        return self._ask(self._take_off(link), motes, link, challenges)
+    def fly(
+        self,
+        motes: Sequence[int],
+        link: Link,
+        roll_call: bool,
+        retire: Iterable[int] = (),
+        briefs: Collection[int] | None = None,
+    ) -> Iterator[Pulled]:
+        """Yield each answer. Exhaust it: the roll call follows the last one."""
+        self.rosters.retire(self._survey, retire, link.now_s())
+        answered = []
+        for pulled in self.pull(motes, link):
+            answered.append(pulled.mote)
+            yield pulled
+        if roll_call:
+            self.call_roll(answered, link, briefs)
 
-    def pull_moving(self, motes: Sequence[int], link: Link, challenges: dict[int, bytes]) -> list[Pulled]:
+    def pull(self, motes: Sequence[int], link: Link) -> Iterator[Pulled]:
+        """The first half of a flight."""
+        return self._pull(self._take_off(link), motes, link)
+
+    def pull_moving(self, motes: Sequence[int], link: Link) -> list[Pulled]:
         """As `pull`, from a mesh whose clock cannot be held.
 
         A batch that is spread and sealed meanwhile may be in the last few answers only, and so look lost.
@@ -56,54 +87,68 @@ class Drone:
         rebooted in between keeps its first answer.
         """
         flight = self._take_off(link)
-        answers = {pulled.mote: pulled for pulled in self._ask(flight, motes, link, challenges)}
-        has_quorum = self._survey.is_quorum([mote for mote, _, current in answers.values() if current])
+        answers = {pulled.mote: pulled for pulled in self._pull(flight, motes, link)}
+        has_quorum = self._survey.is_quorum([pulled.mote for pulled in answers.values() if pulled.current])
         if has_quorum and not decode(self._survey, (pulled.file for pulled in answers.values())).complete:
-            again = self._ask(flight, list(answers), link, challenges)
-            answers |= {pulled.mote: pulled for pulled in again if pulled.current}
+            for again in self._pull(flight, list(answers), link):
+                first = answers[again.mote]
+                if again.current and again.horizon_s <= first.horizon_s:
+                    answers[again.mote] = again
         return list(answers.values())
 
-    def brief(self, link: Link, challenges: dict[int, bytes], roll_call: bool) -> None:
-        """The second half."""
-        if roll_call:
-            self.roster = roster_after(self.roster, challenges.keys(), self._survey)
-
-        def briefing_for(mote: int) -> bytes:
-            briefing = Briefing(challenges[mote], link.now_s(), self.roster)
-            return pack_request(self._survey.key_of(mote), briefing)
-
-        # A mote that misses its briefing is merely behind at the next flight, so the replies decide nothing.
-        for _ in link.exchange(sorted(challenges), briefing_for):
-            pass
+    def call_roll(self, answered: Collection[int], link: Link, briefs: Collection[int] | None = None) -> None:
+        """The second half. With `briefs`, the drone falls once it has handed the new roster to those."""
+        old = self.rosters.standing
+        self.rosters.call_roll(self._survey, answered, link.now_s())
+        if self.rosters.standing == old:
+            return
+        self._keep()
+        errand = self._errand(link.now_s(), link)
+        told = sorted(answered if briefs is None else set(answered).intersection(briefs))
+        # The old roster closes as its members move on, and only then can the others be admitted.
+        for motes in [mote for mote in told if mote in old], [mote for mote in told if mote not in old]:
+            for _ in visit_all(link, motes, lambda mote: pay_visit(errand, mote, Talk.greet)):
+                pass
 
     def _take_off(self, link: Link) -> Flight:
         return Flight(link.now_s(), self._rng.randbytes(NONCE_BYTES))
 
-    def _ask(
-        self, flight: Flight, motes: Sequence[int], link: Link, challenges: dict[int, bytes]
-    ) -> Iterator[Pulled]:
-        key_of, answered = self._survey.key_of, set()
-        for mote, reply in link.exchange(motes, lambda mote: pack_request(key_of(mote), Pull(flight.nonce))):
-            try:
-                body = parse_answer(key_of(mote), flight.nonce, reply)
-            except Malformed:
-                continue
-            if body.mote != mote or mote in answered:
-                continue
-            answered.add(mote)
-            challenges[mote] = body.challenge
-            current = self._is_current(body)
-            yield Pulled(mote, pack_answer_file(self._survey, AnswerFile(flight, current, body)), current)
+    def _errand(self, at_s: float, link: Link) -> Errand:
+        start_s = window_start_s(self._survey, at_s)
+        return Errand(self._survey, self.rosters, link.now_s, start_s, _TRIES, self._rng.randbytes)
 
-    def _is_current(self, body: Body) -> bool:
-        return body.current and body.roster_version == self.roster.version and body.mote in self.roster
+    def _pull(self, flight: Flight, motes: Sequence[int], link: Link) -> Iterator[Pulled]:
+        errand = self._errand(flight.at_s, link)
+        business = partial(take_all, flight, Catalogues())
+        for file in visit_all(link, motes, lambda mote: pay_visit(errand, mote, business)):
+            packed = pack_answer_file(self._survey, file)
+            yield Pulled(file.body.mote, packed, file.current, file.horizon_s, file.body.in_round)
 
 
-def roster_after(roster: Roster, answered: Collection[int], survey: Survey) -> Roster:
-    """The outcome of a roll call. One that falls short writes nobody off."""
-    standing = [mote for mote in answered if mote in roster]
-    if 2 * len(standing) <= roster.size or not survey.is_quorum(standing):
-        return roster
-    called = Roster.of(roster.version + 1, answered, survey.deployed)
-    # With the same members, a new version would only put behind those who miss the briefing.
-    return roster if called.members == roster.members else called
+def take_all(flight: Flight, catalogues: Catalogues, talk: Talk) -> Dialogue[AnswerFile]:
+    """A visit's business, if it is to take all that the mote has to give."""
+    catalogue = yield from catalogues.greet(talk)
+    codewords = yield from _sweep(talk, catalogue)
+    readings = yield from talk.fetch_readings(sealed_too=True)
+    yield from talk.take_leave()
+    version, old = talk.standing.roster_version, [line[:2] for line in catalogue if line.old]
+    if max(version, len(codewords), len(readings), len(old)) > _MOST_OF_A_KIND:
+        raise Lost
+    answer = Answer(talk.mote, version, codewords, readings, old, bool(talk.standing.in_round))
+    return AnswerFile(flight, talk.is_current, Body(pack_body(answer)), talk.horizon_s)
+
+
+def _sweep(talk: Talk, catalogue: list[Line]) -> Dialogue[list[Held]]:
+    """A codeword that is not in the catalogue came after the flight began, and is left out."""
+    lines = {line[:2]: line for line in catalogue}
+    codewords: list[Held] = []
+    first, width = Sweep(0, 0, 0), min(talk.report.width, MOST_WIDTH + 1)
+    for _ in range(MOST_PAGES):
+        page = yield from talk.fetch(first)
+        for start_tick, nonce, number, row in visit.parse_sweep(page):
+            if line := lines.get((start_tick, nonce)):
+                codewords.append(Held(line.name_of(number), width, row, line.state_of(number)))
+        if len(page.raw) < PAGE_BYTES:
+            return codewords
+        first = Sweep(start_tick, nonce, number + 1)
+    raise Lost

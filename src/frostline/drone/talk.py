@@ -1,63 +1,161 @@
-"""The drone's side of a visit (formats/visit.py): a request is repeated until its whole burst is in."""
+"""The drone's side of a visit (formats/visit.py), with no I/O: a `Dialogue` yields each frame to send, and is
+sent the frames that came back. So one code serves a drone with one radio and a testbed with many sockets."""
 
+import secrets
+from collections.abc import Callable, Container, Generator
 from contextlib import suppress
-from typing import Protocol, TypeVar
+from dataclasses import dataclass, field
+from math import ceil, floor, inf
+from typing import TypeVar
 
+from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
-from frostline.formats.answer import CHALLENGE_BYTES
-from frostline.formats.visit import Exchange, Goods, Hail, Lines, Report, Request
+from frostline.formats import visit
+from frostline.formats.answer import Own
+from frostline.formats.survey import Survey
+from frostline.formats.visit import (
+    CHALLENGE_BYTES,
+    MARK_BYTES,
+    TAIL_BYTES,
+    Exchange,
+    Goods,
+    Report,
+    Request,
+    Standing,
+    in_pieces,
+)
+from frostline.mote.enrolment import parts_of
 
-# With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
-_FRUITLESS_TRIES = 16
+CALLS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old hail replayed
+MOST_PAGES = 128  # more than a flash can fill, so that a liar cannot keep the drone for ever
 _MOST_SPOILT_BURSTS = 3
 
-_Reply = TypeVar("_Reply", Report, Lines, Goods)
+_Result = TypeVar("_Result")
+_Reply = TypeVar("_Reply", Report, Standing, Goods)
 
-
-class Link(Protocol):
-    """All that the drone knows of the world."""
-
-    def now_s(self) -> float:
-        """True survey time."""
-
-    def ask(self, mote: int, frame: bytes) -> list[bytes]:
-        """Send one frame, and return those that came back."""
+Dialogue = Generator[bytes, list[bytes], _Result]
 
 
 class Lost(Exception):
     """The mote does not answer, or answers nonsense."""
 
 
+@dataclass(frozen=True, slots=True)
+class Errand:
+    """What all the visits of one flight share."""
+
+    survey: Survey
+    rosters: Rosters
+    now_s: Callable[[], float]  # true survey time
+    window_start_s: int
+    tries: int  # of a request that brings nothing, before the mote is taken for silent
+    new_nonce: Callable[[int], bytes] = field(default=secrets.token_bytes)
+
+
 class Talk:
-    """Hails the mote on creation. That and every `ask` may raise `Lost`."""
+    """One visit to one mote, from `greet` to `take_leave`. Every dialogue may raise `Lost`."""
 
-    def __init__(self, link: Link, mote: int, own_key: bytes, nonce: bytes, expected: bytes = b"") -> None:
+    report: Report
+    standing: Standing
+
+    def __init__(self, errand: Errand, mote: int) -> None:
         self.mote = mote
-        self._link, self._own_key = link, own_key
+        self.horizon_s = inf  # to be relied on only after `take_leave`
+        self._errand, self._own_key = errand, errand.survey.key_of(mote)
         self._challenge = b""
-        self.report = self.ask(Hail(nonce + expected), Report)
-        rest = self.report.challenge_and_outline
-        self._challenge, self.outline = rest[:CHALLENGE_BYTES], rest[CHALLENGE_BYTES:]
+        self._bracket_s = 0, 0
+        self._has_data = False
 
-    def ask(self, request: Request, kind: type[_Reply]) -> _Reply:
+    @property
+    def is_current(self) -> bool:
+        return self.horizon_s <= self._errand.window_start_s
+
+    def hail(self) -> Dialogue[None]:
+        errand = self._errand
+        earliest_s = floor(errand.now_s())
+        self.report = yield from self._ask(visit.Hail(errand.new_nonce(CHALLENGE_BYTES)), Report)
+        self._bracket_s = earliest_s, max(ceil(errand.now_s()), earliest_s)
+        self._challenge = self.report.challenge
+
+    def greet(self, expected: bytes = b"") -> Dialogue[None]:
+        """After the hail: the standing roster if the mote lacks it, and the time."""
+        errand, rosters = self._errand, self._errand.rosters
+        if self.report.roster_version < rosters.standing.version:
+            for part in parts_of(rosters.standing):
+                yield from self._ask(part, Goods)
+        admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) else 0
+        brief = visit.Brief(*self._bracket_s, admitted, errand.window_start_s, expected)
+        self.standing = yield from self._ask(brief, Standing)
+        rosters.note_version(errand.survey, self.mote, self.standing.roster_version, errand.now_s())
+        self.horizon_s = rosters.horizon_s(self.mote, self.standing)
+
+    def fetch(self, request: Request) -> Dialogue[Goods]:
+        self._has_data = True
+        return (yield from self._ask(request, Goods))
+
+    def fetch_readings(self, sealed_too: bool, known: Container[bytes] = ()) -> Dialogue[list[Own]]:
+        """The mote's own, but for those whose marks are `known`. Raises `Malformed` at nonsense."""
+        marks = yield from self.fetch(visit.WantMarks(sealed_too))
+        wanted = b"".join(mark for mark in in_pieces(marks.raw, MARK_BYTES) if mark not in known)
+        readings = []
+        for some in in_pieces(wanted, TAIL_BYTES - TAIL_BYTES % MARK_BYTES):
+            given = visit.parse_own((yield from self.fetch(visit.FetchReadings(some))))
+            readings += given[: len(some) // MARK_BYTES]
+        return readings
+
+    def take_leave(self) -> Dialogue[None]:
+        """Reading may have come upon damage. A mote that has rebooted since the hail does not answer this."""
+        if self._has_data:
+            told = yield from self._ask(visit.WantStanding(), Standing)
+            self.horizon_s = max(self.horizon_s, self._errand.rosters.horizon_s(self.mote, told))
+
+    def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
         exchange = Exchange(self._own_key, self._challenge, request)
         for _ in range(_MOST_SPOILT_BURSTS):
             with suppress(Malformed):
-                if isinstance(reply := self._gather(exchange), kind):
+                if isinstance(reply := (yield from self._gather(exchange)), kind):
                     return reply
         raise Lost
 
-    def _gather(self, exchange: Exchange) -> object:
+    def _gather(self, exchange: Exchange) -> Dialogue[object]:
+        """Repeat a request until its whole burst is in."""
         parts: dict[int, bytes] = {}
         fruitless = 0
         while (reply := exchange.join(parts)) is None:
-            had = sum(1 << place for place in parts)
             fruitless += 1
-            if fruitless > _FRUITLESS_TRIES:
+            if fruitless > self._errand.tries:
                 raise Lost
-            for frame in self._link.ask(self.mote, exchange.request_frame(had)):
-                with suppress(Malformed):
+            for frame in (yield exchange.request_frame(sum(1 << place for place in parts))):
+                try:
                     place, part = exchange.open_frame(frame)
-                    if place not in parts:
-                        parts[place], fruitless = part, 0
+                except Malformed:
+                    continue
+                if place not in parts:
+                    parts[place], fruitless = part, 0
         return reply
+
+
+def pay_visit(
+    errand: Errand, mote: int, business: Callable[[Talk], Dialogue[_Result]]
+) -> Dialogue[_Result | None]:
+    """Hail the mote and do `business`, afresh if it breaks off. None if it never got to the end."""
+    for _ in range(CALLS_PER_VISIT):
+        talk = Talk(errand, mote)
+        try:
+            yield from talk.hail()
+        except Lost:
+            break
+        with suppress(Lost, Malformed):
+            return (yield from business(talk))
+    return None
+
+
+def hold_dialogue(dialogue: Dialogue[_Result], ask: Callable[[bytes], list[bytes]]) -> _Result:
+    """`ask` sends one frame, and returns those that came back."""
+    try:
+        frame = next(dialogue)
+        while True:
+            frame = dialogue.send(ask(frame))
+    except StopIteration as end:
+        result: _Result = end.value
+        return result

@@ -1,13 +1,13 @@
 """All that a mote has to give the drone, and the file in which the drone keeps it.
 
-An answer's body is a head, a table with an entry of fixed size for each codeword, the codewords' rows, and
-the mote's own readings. The table lets a reader check and walk a thousand codewords without making an
-object for each. On the way to the drone the body is tagged under the mote's key and the drone's nonce. In a
-file it is tagged, with the drone's time and judgement, under a key that no mote has.
+An answer's body is a head, a table with an entry of fixed size for each codeword, the codewords' rows, the
+mote's own readings, and the rounds that it dates before the window. The table lets a reader check and walk a
+thousand codewords without making an object for each. The drone puts the body together from a visit, and
+files it with its own time and judgement under a key that no mote has.
 """
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from math import isfinite
 from operator import le
@@ -16,18 +16,18 @@ from typing import NamedTuple
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.reading import READING_BYTES
-from frostline.formats.survey import Survey, tag
+from frostline.formats.survey import Survey
 from frostline.formats.tagged import add_tag, strip_tag
 
-CHALLENGE_BYTES = 8
 NONCE_BYTES = 16
 MOST_WIDTH = 80
 
-_HEAD = struct.Struct(f">I?H{CHALLENGE_BYTES}sHH")
+_HEAD = struct.Struct(">IH?HHH")
 _ENTRY = struct.Struct(f"{NAME_BYTES + 2}sB")  # a shape, then a state
 _OWN = struct.Struct(f"{READING_BYTES}s?")
-_MAGIC = b"FROST\x00A1"
-_FILE_HEAD = struct.Struct(f">{len(_MAGIC)}sd{NONCE_BYTES}s?")
+_ROUND = struct.Struct(">II")  # a start tick and a nonce
+_MAGIC = b"FROST\x00A2"
+_FILE_HEAD = struct.Struct(f">{len(_MAGIC)}sd{NONCE_BYTES}s?d")
 
 
 class BatchState(IntEnum):
@@ -52,11 +52,11 @@ class Own(NamedTuple):
 
 class Answer(NamedTuple):
     mote: int
-    current: bool
     roster_version: int
-    challenge: bytes
     codewords: list[Held]
     readings: list[Own]
+    old: Sequence[tuple[int, int]] = ()  # the start tick and nonce of each round from before the window
+    in_round: bool = False  # whether it may yet pledge in a round that was already planned
 
 
 class Shape(NamedTuple):
@@ -75,20 +75,20 @@ class Body:
     """An answer whose layout has been checked, and which is unpacked only as far as it is read."""
 
     mote: int
-    current: bool
     roster_version: int
-    challenge: bytes
+    in_round: bool
 
     def __init__(self, raw: bytes) -> None:
         if len(raw) < _HEAD.size:
             raise Malformed("the answer has no head")
         self.raw = raw
-        self.mote, self.current, self.roster_version, self.challenge, held, own = _HEAD.unpack_from(raw)
+        self.mote, self.roster_version, self.in_round, held, own, old = _HEAD.unpack_from(raw)
         self._rows_start = _HEAD.size + held * _ENTRY.size
         self._table = raw[_HEAD.size : self._rows_start]
         widths, self._lengths, states = (self._table[NAME_BYTES + n :: _ENTRY.size] for n in range(3))
         self._own_start = self._rows_start + sum(self._lengths)
-        if len(raw) != self._own_start + own * _OWN.size:
+        self._old_start = self._own_start + own * _OWN.size
+        if len(raw) != self._old_start + old * _ROUND.size:
             raise Malformed("the answer's size is not what its table says")
         # A table has a thousand entries and only a few values in each column.
         widest, shortest = max(set(widths), default=0), min(set(self._lengths), default=1)
@@ -105,13 +105,16 @@ class Body:
             start += length
 
     def readings(self) -> list[Own]:
-        return [Own(*fields) for fields in _OWN.iter_unpack(self.raw[self._own_start :])]
+        return [Own(*fields) for fields in _OWN.iter_unpack(self.raw[self._own_start : self._old_start])]
+
+    def old_rounds(self) -> list[tuple[int, int]]:
+        return list(_ROUND.iter_unpack(self.raw[self._old_start :]))
 
     def unpack(self) -> Answer:
         held = [
             Held(*Shape.unpack(shape)[:2], row, BatchState(state)) for shape, state, row in self.codewords()
         ]
-        return Answer(self.mote, self.current, self.roster_version, self.challenge, held, self.readings())
+        return Answer(self.mote, self.roster_version, held, self.readings(), self.old_rounds(), self.in_round)
 
 
 class Flight(NamedTuple):
@@ -123,27 +126,21 @@ class AnswerFile(NamedTuple):
     flight: Flight
     current: bool  # as the drone judged it
     body: Body
+    horizon_s: float  # likewise: it lacks nothing of the rounds planned after this. It may be infinite
 
 
 def pack_body(answer: Answer) -> bytes:
-    mote, current, roster_version, challenge, codewords, readings = answer
-    parts = [_HEAD.pack(mote, current, roster_version, challenge, len(codewords), len(readings))]
+    mote, roster_version, codewords, readings, old, in_round = answer
+    parts = [_HEAD.pack(mote, roster_version, in_round, len(codewords), len(readings), len(old))]
     parts += [name.pack() + bytes((width, len(row), state)) for name, width, row, state in codewords]
     parts += [held.row for held in codewords]
     parts += [_OWN.pack(*own) for own in readings]
+    parts += [_ROUND.pack(*name) for name in old]
     return b"".join(parts)
 
 
-def pack_answer(own_key: bytes, nonce: bytes, answer: Answer) -> bytes:
-    return add_tag(_answer_key(own_key, nonce), b"answer", pack_body(answer))
-
-
-def parse_answer(own_key: bytes, nonce: bytes, raw: bytes) -> Body:
-    return Body(strip_tag(_answer_key(own_key, nonce), b"answer", raw))
-
-
 def pack_answer_file(survey: Survey, file: AnswerFile) -> bytes:
-    head = _FILE_HEAD.pack(_MAGIC, *file.flight, file.current)
+    head = _FILE_HEAD.pack(_MAGIC, *file.flight, file.current, file.horizon_s)
     return add_tag(survey.master_key, b"file", head + file.body.raw)
 
 
@@ -152,11 +149,7 @@ def parse_answer_file(survey: Survey, raw: bytes) -> AnswerFile:
         raise Malformed("it is not an answer file")
     signed = strip_tag(survey.master_key, b"file", raw)
     body = Body(signed[_FILE_HEAD.size :])
-    _, at_s, nonce, current = _FILE_HEAD.unpack_from(signed)
+    _, at_s, nonce, current, horizon_s = _FILE_HEAD.unpack_from(signed)
     if not isfinite(at_s) or at_s < 0:
         raise Malformed("the flight's time is not a time")
-    return AnswerFile(Flight(at_s, nonce), current, body)
-
-
-def _answer_key(own_key: bytes, nonce: bytes) -> bytes:
-    return tag(own_key, b"nonce", nonce, 32)
+    return AnswerFile(Flight(at_s, nonce), current, body, horizon_s)

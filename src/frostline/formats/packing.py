@@ -24,6 +24,10 @@ def pack_integers(values: Sequence[int]) -> bytes:
     return bytes(out)
 
 
+def unpack_integers(raw: bytes) -> tuple[int, ...]:
+    return tuple(_take_integers(raw, 0, len(raw))[0])
+
+
 def _take_integers(raw: bytes, at: int, most: int) -> tuple[list[int], int]:
     values: list[int] = []
     value = shift = 0

@@ -4,35 +4,44 @@ The drone asks in one frame, and the mote replies with a *burst*: one message, c
 mend a loss the drone asks the same again, with a bitmap of the frames that it has, so the mote keeps nothing
 between requests. A visit opens with a `Hail`, whose reply carries a challenge, and every later tag binds it.
 
-A mote's *catalogue* is a line for each round of which it holds codewords. It is cut into slices by time, and
-a slice is told by its digest until the drone asks for more. Most motes hold the same, so few are asked.
+What may be too long for a burst comes in *pages*. A page ends with the item that brings it to `PAGE_BYTES`,
+and the drone then asks for what follows that item.
+
+A mote's *catalogue* is a line for each round of which it holds codewords. It is cut into slices by the
+rounds' names, and a slice is told by its digest until the drone asks for more. Most motes hold the same, so
+few are asked.
 """
 
+import struct
 from collections.abc import Iterable, Iterator, Mapping
+from hashlib import blake2s
 from hmac import compare_digest
+from itertools import chain
 from typing import NamedTuple
 
 from frostline.errors import Malformed
-from frostline.formats.answer import BatchState
+from frostline.formats.answer import BatchState, Own
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import MOST_BATCHES, RosterPart, in_groups
-from frostline.formats.packing import Codec, pack_integers
-from frostline.formats.reading import TICK_S
+from frostline.formats.packing import Codec, pack_integers, unpack_integers
+from frostline.formats.reading import READING_BYTES, TICK_S
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, tag
 
+CHALLENGE_BYTES = 8
 DIGEST_BYTES = 8
 SLICES = 8
 MARK_BYTES = 4  # a reading's tag, which tells it from its mote's others
 MOST_FETCHED = 24  # batches in one request, so that their codewords fit a burst
-CURRENT, EXACT, GAUGED = 1, 2, 4  # a report's flags
+PAGE_BYTES = 6_400  # with the longest item after it, this still fits a burst
 
-_SLICE_TICKS = 7 * HOUR_S // TICK_S  # so that eight slices outlast what a mote keeps
+_SLICE_TICKS = 7 * HOUR_S // TICK_S  # so that few slices change between two flights
 _MOST_FRAMES = 64
 _MOST_BITMAP_BYTES = _MOST_FRAMES // 8
 _REQUEST_TAG_BYTES = 8
 _BURST_TAG_BYTES = 4  # on each frame, and again on the whole message
 _PART_BYTES = FRAME_BYTES - 1 - _BURST_TAG_BYTES
 _LAST = 0x80
+_PLACE = struct.Struct(">QB")  # a codeword's place in a sweep, and the length of its row
 TAIL_BYTES = FRAME_BYTES - 1 - _MOST_BITMAP_BYTES - _REQUEST_TAG_BYTES - 16  # room after a request's numbers
 
 
@@ -40,15 +49,30 @@ TAIL_BYTES = FRAME_BYTES - 1 - _MOST_BITMAP_BYTES - _REQUEST_TAG_BYTES - 16  # r
 
 
 class Hail(NamedTuple):
-    """A nonce, then the `outline_digest` that the drone expects, if any. The reply is a `Report`."""
+    """The reply is a `Report`."""
 
-    nonce_and_expected: bytes
+    nonce: bytes
+
+
+class Brief(NamedTuple):
+    """The true time of the hail lay between the first two. The reply is a `Standing`.
+
+    It speaks of the hail and not of now, so it stays true however late or often it arrives.
+    """
+
+    earliest_s: int
+    latest_s: int
+    admitted: int  # 0, or 1 more than the roster version for which the drone admits the mote
+    window_start_s: int  # a round that was surely planned by then is `old`
+    expected: bytes  # the `outline_digest` that the drone expects, if any
 
 
 class WantLines(NamedTuple):
-    """The reply is the `Lines` of these slices, a bitmap."""
+    """The reply is a page of `Goods`: the lines of these slices, a bitmap, from that round's name on."""
 
     slices: int
+    start_tick: int
+    nonce: int
 
 
 class Fetch(NamedTuple):
@@ -64,54 +88,96 @@ class Fetch(NamedTuple):
     checks: bytes
 
 
-class WantMarks(NamedTuple):
-    """The reply is `Goods`: the marks of the mote's pending readings."""
+class Sweep(NamedTuple):
+    """The reply is a page of `Goods`: every codeword, in the order of their names, from this one on."""
 
-    unused: int = 0
+    start_tick: int
+    nonce: int
+    number: int
+
+
+class WantMarks(NamedTuple):
+    """The reply is `Goods`: the marks of the mote's own pending readings, and perhaps of the sealed too."""
+
+    sealed_too: int = 0
 
 
 class FetchReadings(NamedTuple):
-    """The reply is `Goods`: the pending readings with these marks."""
+    """The reply is `Goods`: the mote's own readings with these marks, and whether each is sealed."""
 
     marks: bytes
 
 
-class SetTime(NamedTuple):
-    """It ends the visit, so that a replay cannot turn the clock back. The reply is empty `Goods`."""
+class WantStanding(NamedTuple):
+    """Asked once, after the data, so that no earlier `Standing` can pass for the reply."""
 
-    now_s: int
+    unused: int = 0
 
 
-Request = Hail | WantLines | Fetch | WantMarks | FetchReadings | SetTime | RosterPart
+Request = Hail | RosterPart | Brief | WantLines | Fetch | Sweep | WantMarks | FetchReadings | WantStanding
 
 
 # Replies
 
 
 class Report(NamedTuple):
-    """Stamp, room and neighbours mean nothing without `GAUGED`. An expected outline is left out."""
+    """Stamp, room and neighbours mean nothing unless `gauged`."""
 
-    flags: int
     roster_version: int
-    pending: int
+    width: int  # of its batches
+    gauged: int
     stamp_s: int
     room_bytes: int
     neighbours: int
-    challenge_and_outline: bytes
+    challenge: bytes
 
 
-class Lines(NamedTuple):
-    fields: tuple[int, ...]
+class Standing(NamedTuple):
+    """What the drone needs to judge a mote (drone/rosters.py). An expected outline is left out."""
+
+    roster_version: int
+    lost_s: int  # it may lack what it pledged in rounds planned by then
+    missed_s: int  # and what sealed by then without its pledge
+    in_round: int  # whether it may yet pledge in a round that is already planned
+    pending: int  # its own readings that await a seal
+    outline: bytes
 
 
 class Goods(NamedTuple):
     raw: bytes
 
 
-Reply = Report | Lines | Goods
+Reply = Report | Standing | Goods
 
-REQUESTS: Codec[Request] = Codec((Hail, WantLines, Fetch, WantMarks, FetchReadings, SetTime, RosterPart))
-_REPLIES: Codec[Reply] = Codec((Report, Lines, Goods))
+REQUESTS: Codec[Request] = Codec(
+    (Hail, RosterPart, Brief, WantLines, Fetch, Sweep, WantMarks, FetchReadings, WantStanding)
+)
+_REPLIES: Codec[Reply] = Codec((Report, Standing, Goods))
+
+
+def pack_reply(reply: Reply) -> Iterator[bytes]:
+    yield _REPLIES.pack(reply)
+
+
+def pack_goods(items: Iterable[bytes]) -> Iterator[bytes]:
+    """`Goods` piece by piece, each made only when it is about to be sent."""
+    return chain(pack_reply(Goods(b"")), items)
+
+
+def page_of(items: Iterable[bytes]) -> Iterator[bytes]:
+    size = 0
+    for item in items:
+        yield item
+        size += len(item)
+        if size >= PAGE_BYTES:
+            return
+
+
+def in_pieces(raw: bytes, size: int) -> list[bytes]:
+    return [raw[at : at + size] for at in range(0, len(raw), size)]
+
+
+# Goods
 
 
 class Line(NamedTuple):
@@ -122,6 +188,7 @@ class Line(NamedTuple):
     reach_hours: int
     held: int  # a bitmap of batches
     outcome: int  # 0 while unknown, then 1 more than the bitmap of those that sealed
+    old: int  # whether it was planned before the window, by the mote's own dating
 
     @property
     def slice(self) -> int:
@@ -136,67 +203,78 @@ class Line(NamedTuple):
         return BatchState.SEALED if self.outcome - 1 >> number & 1 else BatchState.UNSEALED
 
 
-def pack_lines(lines: Iterable[Line]) -> Lines:
-    return Lines(tuple(field for line in sorted(lines) for field in line))
-
-
-def parse_lines(packed: Lines) -> list[Line]:
-    lines = [Line(*fields) for fields in in_groups(packed.fields, len(Line._fields))]
+def parse_lines(goods: Goods) -> list[Line]:
+    lines = [Line(*fields) for fields in in_groups(unpack_integers(goods.raw), len(Line._fields))]
     for line in lines:
         if line.start_tick >> 24 or line.nonce >> 32 or line.reach_hours >> 8 or line.held >> MOST_BATCHES:
             raise Malformed("a line of a catalogue names no round")
     return lines
 
 
-def in_slices(lines: Iterable[Line]) -> list[list[Line]]:
-    slices: list[list[Line]] = [[] for _ in range(SLICES)]
+def outline_of(lines: Iterable[Line]) -> bytes:
+    """The digests of all slices. The lines come in the order of their names."""
+    digests = [blake2s(person=b"slice", digest_size=DIGEST_BYTES) for _ in range(SLICES)]
     for line in lines:
-        slices[line.slice].append(line)
-    return slices
-
-
-def slice_digest(lines: Iterable[Line]) -> bytes:
-    return tag(b"", b"slice", pack_integers(pack_lines(lines).fields), DIGEST_BYTES)
+        digests[line.slice].update(pack_integers(line))
+    return b"".join(digest.digest() for digest in digests)
 
 
 def outline_digest(outline: bytes) -> bytes:
-    """An *outline* is the digests of all slices."""
     return tag(b"", b"outline", outline, DIGEST_BYTES)
 
 
-def pack_codewords(codewords: Iterable[tuple[int, bytes]]) -> Goods:
-    return Goods(b"".join(bytes((number, len(row))) + row for number, row in codewords))
+def pack_codeword(start_tick: int, nonce: int, number: int, row: bytes) -> bytes:
+    """For a `Sweep`."""
+    return _PLACE.pack(start_tick << 40 | nonce << 8 | number, len(row)) + row
 
 
-def parse_codewords(goods: Goods) -> Iterator[tuple[int, bytes]]:
-    """Each one's batch number and row."""
-    raw, at = goods.raw, 0
+def parse_sweep(goods: Goods) -> Iterator[tuple[int, int, int, bytes]]:
+    """What `pack_codeword` was given."""
+    for head, row in _entries(goods.raw, _PLACE.size):
+        place = int.from_bytes(head)
+        yield place >> 40, place >> 8 & 0xFFFFFFFF, place & 0xFF, row
+
+
+def pack_fetched(number: int, row: bytes) -> bytes:
+    return bytes((number, len(row))) + row
+
+
+def parse_fetched(goods: Goods) -> Iterator[tuple[int, bytes]]:
+    """Each codeword's batch number and row."""
+    return ((head[0], row) for head, row in _entries(goods.raw, 2))
+
+
+def _entries(raw: bytes, head_bytes: int) -> Iterator[tuple[bytes, bytes]]:
+    """Heads and rows. The byte between them is the row's length, and counts in `head_bytes`."""
+    at = 0
     while at < len(raw):
-        if at + 2 > len(raw) or (end := at + 2 + raw[at + 1]) > len(raw):
+        start = at + head_bytes
+        if start > len(raw) or (end := start + raw[start - 1]) > len(raw):
             raise Malformed("a codeword is cut short")
-        yield raw[at], raw[at + 2 : end]
+        yield raw[at : start - 1], raw[start:end]
         at = end
+
+
+def pack_own(own: Own) -> bytes:
+    return own.raw + bytes([own.sealed])
+
+
+def parse_own(goods: Goods) -> list[Own]:
+    if len(goods.raw) % (READING_BYTES + 1):
+        raise Malformed("a reading is cut short")
+    return [Own(piece[:-1], bool(piece[-1])) for piece in in_pieces(goods.raw, READING_BYTES + 1)]
 
 
 def mark_in(reading_id: str) -> bytes:
     return bytes.fromhex(reading_id[-2 * MARK_BYTES :])
 
 
-def in_pieces(raw: bytes, size: int) -> list[bytes]:
-    return [raw[at : at + size] for at in range(0, len(raw), size)]
-
-
 # Frames
-
-
-def is_visit_frame(raw: bytes) -> bool:
-    """Or else it is one of the requests of `requests.py`, which begin with a letter."""
-    return bool(raw) and raw[0] <= _MOST_BITMAP_BYTES
 
 
 def parse_request_frame(own_key: bytes, challenge: bytes, frame: bytes) -> tuple["Exchange", int]:
     """The exchange, and the bitmap of its frames that the drone has. With no challenge only a hail passes."""
-    if not is_visit_frame(frame) or len(frame) > FRAME_BYTES:
+    if not 0 < len(frame) <= FRAME_BYTES or frame[0] > _MOST_BITMAP_BYTES:
         raise Malformed("it is no frame of a visit")
     had = int.from_bytes(frame[1 : 1 + frame[0]])
     request = REQUESTS.unpack(frame[1 + frame[0] : -_REQUEST_TAG_BYTES])
@@ -213,26 +291,31 @@ class Exchange:
         self.request = request
         self._packed = REQUESTS.pack(request)
         self._key = tag(own_key, b"visit", self._packed + (b"" if type(request) is Hail else challenge), 32)
+        self._frame_digest = blake2s(key=self._key, person=b"frame", digest_size=_BURST_TAG_BYTES)
+        self._message_digest = blake2s(key=self._key, person=b"message", digest_size=_BURST_TAG_BYTES)
 
     def request_frame(self, had: int) -> bytes:
         bitmap = had.to_bytes(-(-had.bit_length() // 8))
         signed = bytes((len(bitmap),)) + bitmap + self._packed
         return signed + tag(self._key, b"request", signed, _REQUEST_TAG_BYTES)
 
-    def burst(self, reply: Reply, had: int) -> bytes:
-        """The frames not yet had, end to end. Only the last can be short, so `in_pieces` parts them."""
-        parts = in_pieces(self._sign(b"message", _REPLIES.pack(reply)), _PART_BYTES)
-        if len(parts) > _MOST_FRAMES:
-            raise Malformed("the reply does not fit a burst")
-        return b"".join(
-            self._sign(b"frame", bytes((place | _LAST * (place == len(parts) - 1),)) + part)
-            for place, part in enumerate(parts)
-            if not had >> place & 1
-        )
+    def burst(self, message: Iterable[bytes], had: int) -> Iterator[bytes]:
+        """The frames not yet had. It holds one frame and one piece of the message at a time."""
+        place, waiting = 0, b""
+        for piece in self._with_tag(message):
+            waiting += piece
+            while len(waiting) > _PART_BYTES:
+                if not had >> place & 1:
+                    yield self._frame(place, waiting[:_PART_BYTES])
+                place, waiting = place + 1, waiting[_PART_BYTES:]
+                if place == _MOST_FRAMES:
+                    raise Malformed("the reply does not fit a burst")
+        if not had >> place & 1:
+            yield self._frame(place | _LAST, waiting)
 
     def open_frame(self, frame: bytes) -> tuple[int, bytes]:
         """A frame's place in the burst, and what `join` needs of it."""
-        part = self._verify(b"frame", frame)
+        part = self._verify(self._frame_digest, frame)
         if not part or part[0] & ~_LAST >= _MOST_FRAMES:
             raise Malformed("a frame has no place in a burst")
         return part[0] & ~_LAST, part
@@ -242,13 +325,23 @@ class Exchange:
         if not parts or max(parts) >= len(parts) or not any(part[0] & _LAST for part in parts.values()):
             return None
         message = b"".join(parts[place][1:] for place in range(len(parts)))
-        return _REPLIES.unpack(self._verify(b"message", message))
+        return _REPLIES.unpack(self._verify(self._message_digest, message))
 
-    def _sign(self, purpose: bytes, body: bytes) -> bytes:
-        return body + tag(self._key, purpose, body, _BURST_TAG_BYTES)
+    def _with_tag(self, message: Iterable[bytes]) -> Iterator[bytes]:
+        digest = self._message_digest.copy()
+        for piece in message:
+            digest.update(piece)
+            yield piece
+        yield digest.digest()
 
-    def _verify(self, purpose: bytes, raw: bytes) -> bytes:
-        body = raw[:-_BURST_TAG_BYTES]
-        if not compare_digest(raw, self._sign(purpose, body)):
+    def _frame(self, place: int, part: bytes) -> bytes:
+        body, digest = bytes((place,)) + part, self._frame_digest.copy()
+        digest.update(body)
+        return body + digest.digest()
+
+    def _verify(self, keyed: blake2s, raw: bytes) -> bytes:
+        body, digest = raw[:-_BURST_TAG_BYTES], keyed.copy()
+        digest.update(body)
+        if not compare_digest(raw[-_BURST_TAG_BYTES:], digest.digest()):
             raise Malformed("a reply is forged, damaged or of another request")
         return body

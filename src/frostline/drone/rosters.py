@@ -1,0 +1,104 @@
+"""The drone's record of rosters, and its judgement of who is `current` (docs/drone.md).
+
+A roster that has been replaced is *open* while enough of its members may still hold it to seal under it.
+Such a seal takes no account of motes that are not on it. So the record keeps each open roster, and for every
+mote the time at which the last roster without it was known to be closed.
+
+It is plain data. Whoever keeps it must make a new roster durable before any mote hears of it. The rest may be
+saved late, since to forget that a roster closed only makes the drone more careful.
+"""
+
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from math import ceil, inf
+from typing import NamedTuple
+
+from frostline.errors import UserError
+from frostline.formats.roster import Roster
+from frostline.formats.stripes import stripe_sizes
+from frostline.formats.survey import Survey
+from frostline.formats.visit import Standing
+from frostline.mote.clock import LAST_S
+
+
+class RollCall(NamedTuple):
+    """How one went. It stands if more than half of the roster answered, and a quorum in all."""
+
+    stands: bool
+    members: int  # of the roster before it, less the retired
+    members_heard: int
+    heard: int  # in all, less the retired
+
+
+@dataclass(slots=True)
+class OpenRoster:
+    """One that has been replaced, but under which a round may still be planned and sealed."""
+
+    roster: Roster
+    moved: set[int]  # its members that hold a later version, or are retired
+    wanted: list[int]  # by stripe: how many more must move before the rest are no majority
+
+
+@dataclass(slots=True)
+class Rosters:
+    """All that the drone must remember of its roll calls."""
+
+    standing: Roster
+    retired: set[int] = field(default_factory=set)
+    open: list[OpenRoster] = field(default_factory=list)
+    off_until_s: dict[int, int] = field(default_factory=dict)  # by mote that a closed roster left out
+
+    @classmethod
+    def at_deployment(cls, deployed: int) -> "Rosters":
+        return cls(Roster.everyone(deployed))
+
+    def retire(self, survey: Survey, motes: Iterable[int], now_s: float) -> None:
+        """Take the operator's word that these will never speak again."""
+        named = set(motes)
+        if unknown := [mote for mote in named if not 0 <= mote < survey.deployed]:
+            raise UserError(f"there is no mote {min(unknown)} to retire; ids run to {survey.deployed - 1}")
+        self.retired |= named
+        for mote in sorted(named):
+            self.note_version(survey, mote, self.standing.version, now_s)
+
+    def call_roll(self, survey: Survey, answered: Collection[int], now_s: float) -> RollCall:
+        """Those who answered become the roster. One that falls short writes nobody off."""
+        old, heard = self.standing, set(answered) - self.retired
+        members = old.size - sum(mote in old for mote in self.retired)
+        members_heard = sum(mote in old for mote in heard)
+        stands = 2 * members_heard > members and survey.is_quorum(heard)
+        called = Roster.of(old.version + 1, heard, survey.deployed, len(self.retired))
+        if stands and (called.members, called.retired) != (old.members, old.retired):
+            sizes = stripe_sizes(survey.mesh_key, survey.stripes, old.members)
+            self.open.append(OpenRoster(old, set(), [size - size // 2 for size in sizes]))
+            self.standing = called
+            self.retire(survey, self.retired, now_s)
+        return RollCall(stands, members, members_heard, len(heard))
+
+    def note_version(self, survey: Survey, mote: int, version: int, now_s: float) -> None:
+        """The mote has said that this version is on its flash."""
+        for one in list(self.open):
+            if one.roster.version < version and mote in one.roster and mote not in one.moved:
+                one.moved.add(mote)
+                one.wanted[survey.stripe_of(mote)] -= 1
+                if max(one.wanted) <= 0:
+                    self._close(one, survey.deployed, now_s)
+
+    def may_admit(self, mote: int) -> bool:
+        """Whether the mote is on every roster that can still seal."""
+        is_member = mote in self.standing and mote not in self.retired
+        return is_member and all(mote in one.roster for one in self.open)
+
+    def horizon_s(self, mote: int, told: Standing) -> float:
+        """The mote counts towards the quorum for every round that was planned after this."""
+        if told.roster_version != self.standing.version or mote not in self.standing or mote in self.retired:
+            return inf
+        off_until_s = self.off_until_s.get(mote, 0) if self.may_admit(mote) else inf
+        horizon_s = max(told.lost_s, min(off_until_s, told.missed_s))
+        return horizon_s if horizon_s < LAST_S else inf
+
+    def _close(self, closed: OpenRoster, deployed: int, now_s: float) -> None:
+        self.open.remove(closed)
+        for mote in range(deployed):
+            if mote not in closed.roster:
+                self.off_until_s[mote] = max(self.off_until_s.get(mote, 0), ceil(now_s))
