@@ -10,10 +10,10 @@ from pathlib import Path
 from statistics import fmean
 from typing import NamedTuple
 
-from frostline.formats.survey import HOUR_S
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.store import KEEP_S
+from frostline.mote.store import keep_s
 from frostline.testbed.figures import figures_of, rows_of
 from frostline.testbed.resolve import season_from
 from frostline.testbed.simulator import Simulator
@@ -58,7 +58,7 @@ def run_trial(size: Size, out: Path) -> Row:
     times_s = [(entry.offer.at_s, entry.sealed_at_s or math.inf) for entry in simulator.mesh.ledger]
     sealed_s = [sealed for _, sealed in times_s if sealed <= end_s]
     # The runs are shorter than the window, so flash is scaled up to a full one at the survey's rate.
-    windows = len(sealed_s) / (size.k * KEEP_S / HOUR_S)
+    windows = len(sealed_s) / (size.k * keep_s(DEFAULT_WINDOW_HOURS * HOUR_S) / HOUR_S)
     motes = [core for core in simulator.mesh.cores.values() if isinstance(core, Mote)]
     held_bytes = (sum(shelf.firm_bytes for shelf in mote.parts.store.shelves.values()) for mote in motes)
     return Row(

@@ -18,7 +18,7 @@ from frostline.formats.survey import FRAME_BYTES, Rom, Survey
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, Notice
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.flash import MemoryFlash
+from frostline.testbed.flash import MemoryFlash, deployed
 from frostline.testbed.resolve import season_from
 from frostline.testbed.simulator import Simulator
 
@@ -84,7 +84,7 @@ class Desk:
         protocol: str = DEFAULT_PROTOCOL,
         rng: random.Random | None = None,
     ) -> None:
-        self.flash, self.clock_s, self.rom = flash or MemoryFlash(), clock_s, rom or SURVEY.rom(0)
+        self.flash, self.clock_s, self.rom = flash or MemoryFlash(deployed()), clock_s, rom or SURVEY.rom(0)
         self.mote = Mote(self.rom, self.flash, rng or random.Random(clock_s), clock_s, protocol)
         self.sent: list[bytes] = []
         self.notices: list[Notice] = []

@@ -29,7 +29,7 @@ _MASKS_KEPT = 16  # the batches of a survey share much the same bytes
 
 
 class BatchName(NamedTuple):
-    start_tick: int  # when its round began by the mesh's clock, which may lag true time but is never ahead
+    start_tick: int  # when its round began by the root's own clock, which may be wrong
     nonce: int
     number: int
     reach_hours: int  # no reading in it was accepted longer than this before the round began

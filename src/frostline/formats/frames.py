@@ -35,7 +35,7 @@ class RoundName(NamedTuple):
 
 
 class Hello(NamedTuple):
-    """How well I hear my neighbours: `links` holds (mote, percent) pairs."""
+    """How well I hear my neighbours: `links` holds (mote, percent) pairs. `now_tick` is my own stamp."""
 
     flags: int
     now_tick: int
@@ -44,27 +44,21 @@ class Hello(NamedTuple):
 
 
 HELLO_NEW = 1  # I know nobody yet: say hello back
-HELLO_EXACT = 2  # my time is true time
-HELLO_REFILLED = 4  # I have just fetched codewords that you may lack too
-HELLO_ALL = 8  # `links` leaves out nobody whom I hear
+HELLO_REFILLED = 2  # I have just fetched codewords that you may lack too
+HELLO_ALL = 4  # `links` leaves out nobody whom I hear
 
 
 class Ask(NamedTuple):
-    """What time is it? Or, if I am `calling` a round: is one due soon?"""
+    """I am about to call a round. Is one due soon?"""
 
     nonce: int
-    calling: int
-    now_tick: int
 
 
 class Welcome(NamedTuple):
-    """The answer to an Ask. `due_in_s` is 0 if unknown; `frames` is how many I think you lately sent."""
+    """The answer to an Ask."""
 
     nonce: int
-    now_s: int
-    exact: int
     due_in_s: int
-    frames: int
 
 
 class WantRoster(NamedTuple):
@@ -189,14 +183,14 @@ class Census(NamedTuple):
 
     `can_carry` is how many batches its relays have the frames for. The levels are those of round/effort.py.
     `bystanders` are motes of other stripes than the round's: they relay, but store and count for nothing.
+    `unvouched` are those that have just booted or rejoined, and so must hear the verdict.
     """
 
     token: int
     motes: int
     bystanders: int
     members: int
-    steady: int
-    serial: int
+    unvouched: int
     batches: int
     can_carry: int
     reach_hours: int
@@ -222,12 +216,14 @@ class WantPieces(NamedTuple):
 class Plan(NamedTuple):
     """The round's terms. `children` holds (ticket, position, first batch) triples, relative to my own.
 
-    `serial` is 0 if too few attend to seal. `share` is the way of spreading's own parameter. Batches set
+    `previous` is the nonce of the last round that could seal.
+    `share` is the way of spreading's own parameter. Batches set
     out `slot_steps` apart, so that few are in any mote's RAM at once. `seats` is how many positions there
     are. A bystander has none, and is given that of the next mote that has.
     """
 
-    serial: int
+    can_seal: int
+    previous: int
     seats: int
     batches: int
     share: int
@@ -259,10 +255,14 @@ class Status(NamedTuple):
 
 
 class Pledge(NamedTuple):
-    """Members below me with a backed codeword on flash: `backed`, less a shortfall for each `short` batch."""
+    """Members below me with a backed codeword on flash: `backed`, less a shortfall for each `short` batch.
+
+    `witnesses` are those whose pledge before this one was in the plan's `previous` round (mote/standing.py).
+    """
 
     token: int
     backed: int
+    witnesses: int
     short: int
     shortfalls: tuple[int, ...]
 
@@ -278,11 +278,15 @@ class Verdict(NamedTuple):
     """How the round ended and who opens the next.
 
     `children` holds twice each token, plus one if all that child's readings are in `passed` batches.
+    `vouches` says that no round sealed between the plan's `previous` and this one. The next is due
+    `due_ticks` after this one began, of which it took `took_ticks`.
     """
 
     ending: int
     passed: int
+    vouches: int
     due_ticks: int
+    took_ticks: int
     next_position: int
     backlog_share: int
     mean_level: int

@@ -11,12 +11,13 @@ from frostline.formats.survey import MOST_MOTES, PAYLOAD_BYTES, Survey, tag
 
 TICK_S = 20  # fine enough for a time good to a minute, and three bytes of it last ten years
 LAST_TICK = (1 << 24) - 1
-SALT_BITS = 12
-_PAYLOAD_START = 7
+SALT_BITS = 36
+_HEAD_BYTES = 7  # source and salt
+_PAYLOAD_START = _HEAD_BYTES + 3
 TAG_BYTES = 4
 BODY_BYTES = _PAYLOAD_START + PAYLOAD_BYTES
 READING_BYTES = BODY_BYTES + TAG_BYTES
-_FIELDS = struct.Struct(f">I3s{PAYLOAD_BYTES}s{TAG_BYTES}s")  # source and salt, tick, payload, tag
+_FIELDS = struct.Struct(f">{_HEAD_BYTES}s3s{PAYLOAD_BYTES}s{TAG_BYTES}s")
 
 
 def tick_of(at_s: float) -> int:
@@ -27,7 +28,7 @@ def tick_of(at_s: float) -> int:
 def sign_reading(own_key: bytes, source: int, salt: int, at_s: float, payload: bytes) -> bytes:
     if len(payload) != PAYLOAD_BYTES or not 0 <= source < MOST_MOTES or not 0 <= salt < 1 << SALT_BITS:
         raise ValueError("a reading's source, salt or payload does not fit its field")
-    body = (source << SALT_BITS | salt).to_bytes(4) + tick_of(at_s).to_bytes(3) + payload
+    body = (source << SALT_BITS | salt).to_bytes(_HEAD_BYTES) + tick_of(at_s).to_bytes(3) + payload
     return body + _source_tag(own_key, body)
 
 
@@ -38,16 +39,20 @@ def reading_id(raw: bytes) -> str:
 def describe_reading(raw: bytes) -> tuple[str, int, float, bytes]:
     """Its id, source, time and payload, in one pass, for a decode does this by the ten thousand.
 
-    The id is the source, then stamp, salt and tag in hex. The tag tells apart what a rollback makes alike.
+    The id is the source, then stamp, salt and tag in hex.
     """
-    head, tick, payload, _ = _FIELDS.unpack(raw)
-    source, digits = head >> SALT_BITS, raw.hex()
-    name = f"{source}-{digits[8:14]}-{digits[5:8]}{digits[-2 * TAG_BYTES :]}"
+    head, tick, payload, source_tag = _FIELDS.unpack(raw)
+    source, salt = divmod(int.from_bytes(head), 1 << SALT_BITS)
+    name = f"{source}-{tick.hex()}-{salt:x}{source_tag.hex()}"
     return name, source, float(int.from_bytes(tick) * TICK_S), payload
 
 
+def stamp_of(raw: bytes) -> int:
+    return int.from_bytes(raw[_HEAD_BYTES:_PAYLOAD_START]) * TICK_S
+
+
 def source_of(raw: bytes) -> int:
-    return int.from_bytes(raw[:4]) >> SALT_BITS
+    return int.from_bytes(raw[:_HEAD_BYTES]) >> SALT_BITS
 
 
 def is_authentic(survey: Survey, raw: bytes) -> bool:

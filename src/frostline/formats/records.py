@@ -1,12 +1,13 @@
 """What a mote writes to its log. docs/formats.md has the bytes; a `born` is a moment of mote/clock.py."""
 
 from enum import IntEnum
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 from frostline.formats.frames import RosterPart
 from frostline.formats.packing import Codec
 
 KEY_BYTES = 6  # enough of a reading's digest to tell it from its mote's others
+_MOST_SIGNED = 1 << 47
 
 
 class Fate(IntEnum):
@@ -45,13 +46,44 @@ class StateRecord(NamedTuple):
     """What a mote must remember of itself. Only the newest counts."""
 
     lived_s: int
-    now_s: int
-    serial: int
-    doubt: int
-    frames: int
+    hardware_s: int  # signed, as by `to_unsigned`
+    correction_s: int  # likewise
+    sound_since: int
+    lost: int
+    last_pledge: int
+    frames: tuple[int, ...]  # mote/radio.py
 
 
-Record = CodewordRecord | OutcomeRecord | ReadingRecord | FateRecord | StateRecord | RosterPart
-RECORDS: Codec[Record] = Codec(
-    (CodewordRecord, OutcomeRecord, ReadingRecord, FateRecord, StateRecord, RosterPart)
+class SpansRecord(NamedTuple):
+    """The `Span`s of mote/clock.py, flattened. Only the newest counts."""
+
+    fields: tuple[int, ...]
+
+
+class DeploymentRecord(NamedTuple):
+    """All that is on a new mote's flash, so that blank flash always means a wipe."""
+
+    unused: int = 0
+
+
+Record = (
+    CodewordRecord
+    | OutcomeRecord
+    | ReadingRecord
+    | FateRecord
+    | StateRecord
+    | RosterPart
+    | SpansRecord
+    | DeploymentRecord
 )
+RECORDS: Codec[Record] = Codec(get_args(Record))
+
+
+def to_unsigned(value: int) -> int:
+    """Zigzag coding: 0, -1, 1, -2 become 0, 1, 2, 3. A wrong clock can say anything, so it is clamped."""
+    value = min(max(value, -_MOST_SIGNED), _MOST_SIGNED)
+    return 2 * value if value >= 0 else -2 * value - 1
+
+
+def to_signed(value: int) -> int:
+    return -(value + 1) // 2 if value & 1 else value // 2

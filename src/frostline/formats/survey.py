@@ -86,7 +86,7 @@ class Survey:
 
     @property
     def stripes(self) -> int:
-        return stripes_for(self.readings_per_hour)
+        return stripes_for(self.readings_per_hour, self.deployed)
 
     @property
     def stripe_quorum(self) -> int:

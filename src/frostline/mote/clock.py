@@ -1,91 +1,149 @@
-"""Time that may run late but never early.
+"""A mote's time, which is its own business: it never takes another mote's, so a wrong clock cannot spread.
 
-A mote cannot tell a clock that jumped forward from a long sleep, so it believes neither: a gap in its clock
-counts as no time at all. Its idea of `now` is then a lower bound on true time, and so is every other
-mote's. The latest is the best, a replayed one is harmless, and nothing expires early. `now` is *exact*
-while it descends without a gap from the deployment or from the drone.
+The hardware clock may jump, stop or creep, and a jump forward looks just like a sleep. So a mote keeps three
+things apart (docs/time.md):
 
-A *moment* is a time written down to measure age by. An exact clock writes `now`. Any other writes the time
-that it has *lived*, so that learning the true time does not make the moment older than it is.
+- *Lived time* is monotonic, and counts a gap in the hardware clock as no time at all. Timers run on it, and
+  all that is on flash is dated by a *moment*, which is a whole second of it.
+- A *stamp* is the hardware clock plus the drone's last correction. It labels readings and rounds, and nothing
+  that bears on safety is decided by it.
+- Only the drone knows true time. From its visits a mote learns the *latest* true time at which a past moment
+  can have been.
 """
 
-from frostline.formats.reading import TICK_S
-from frostline.formats.survey import HOUR_S, WINDOW_S
+from math import ceil
+from typing import NamedTuple
+
+from frostline.formats.reading import LAST_TICK, TICK_S
 
 HEARTBEAT_S = 120  # a mote looks at its clock at least this often,
 GAP_S = 2 * HEARTBEAT_S  # so a step longer than this is a sleep or a jump
-AGREEMENT_S = GAP_S + 60  # two exact clocks can differ by a jump too small to notice
-EPOCHS_S = WINDOW_S + HOUR_S  # the window touches 49 epochs
-LAST_S = ((1 << 24) - 1) * TICK_S  # the end of time as frames can tell it: ten years
-
+LAST_S = LAST_TICK * TICK_S  # the end of time as frames can tell it: ten years
 NEVER = 0  # a moment before all others
 
+MOST_SPANS = 12  # six days of twice-daily flights, for a mote that reboots between each two
+_MOST_CLAIMS = 8
+_AGREEMENT_S = 10 * 60  # a root's stamp is some minutes old when its invitation arrives
+_DRIFT_S = 60  # spans whose offsets differ by less are joined
+_RIGHT_WITHIN_S = 20  # with a tick's rounding, a reading's time is then good to a minute
 
-def is_exact(moment: int) -> bool:
-    return bool(moment & 1)
+
+class Mark(NamedTuple):
+    """An instant, as this mote's clocks showed it."""
+
+    lived_s: float
+    hardware_s: float
+
+
+class Claim(NamedTuple):
+    """At this moment, some clock said that true time was so far ahead of lived time."""
+
+    moment: int
+    offset_s: float
+
+
+class Span(NamedTuple):
+    """Moments through which lived time kept pace with true time, and the latest true time of the last."""
+
+    first: int
+    last: int
+    last_s: int
+
+    @property
+    def offset_s(self) -> int:
+        return self.last_s - self.last
 
 
 class Clock:
-    __slots__ = ("_error_s", "_unlived_s", "exact", "gap_s", "lived_s")
+    """Lived time, stamps, and what the drone's visits have shown of the past."""
 
-    def __init__(self, clock_s: float, lived_s: float, now_s: float, exact: bool) -> None:
-        self.lived_s = lived_s  # never jumps: timers run on it
-        self.exact = exact
-        self.gap_s = clock_s - lived_s  # the hardware clock's lead on `lived_s`
-        self._unlived_s = now_s - lived_s
-        self._error_s = 0.0
+    __slots__ = ("_claims", "correction_s", "gap_s", "lived_s", "sound_since", "spans")
+
+    def __init__(
+        self, hardware_s: float, lived_s: float, correction_s: int = 0, sound_since: int = NEVER
+    ) -> None:
+        self.lived_s = lived_s
+        self.gap_s = hardware_s - lived_s  # the hardware clock's lead on lived time
+        self.correction_s = correction_s
+        self.sound_since = sound_since  # earlier stamps may have been moved by a correction or a step back
+        self.spans: list[Span] = []
+        self._claims = [Claim(self.moment(), self.gap_s + correction_s)]
 
     @property
-    def now_s(self) -> float:
-        return self.lived_s + self._unlived_s
-
-    @property
-    def now_tick(self) -> int:
-        return int(min(self.now_s, LAST_S) // TICK_S)
+    def hardware_s(self) -> float:
+        return self.lived_s + self.gap_s
 
     @property
     def stamp_s(self) -> float:
-        """The best guess at true time: the hardware clock, unless it has been shown wrong."""
-        return self.now_s if self.exact else self.lived_s + self.gap_s - self._error_s
+        return self.lived_s + self.gap_s + self.correction_s
 
-    def advance(self, clock_s: float) -> bool:
+    def advance(self, hardware_s: float) -> bool:
         """Read the hardware clock. False if it has a gap."""
-        step_s = clock_s - self.gap_s - self.lived_s
+        step_s = hardware_s - self.gap_s - self.lived_s
         if -1 < step_s < GAP_S:
             if step_s > 0:
                 self.lived_s += step_s
             return True
         self.gap_s += step_s
-        if step_s < 0:  # no sleep does that
-            self._error_s += step_s
-        self.exact = False
+        if step_s < 0:
+            self.sound_since = self.moment()
+        self._claims.clear()
+        self.note_claim(self.stamp_s)
         return False
-
-    def at_least(self, now_s: float) -> None:
-        if not self.exact and self.now_s < now_s <= LAST_S:
-            self._unlived_s = now_s - self.lived_s
-
-    def set_exact(self, now_s: float, within_s: float) -> None:
-        """Take a fresh word of true time. A hardware clock that agrees is finer, and is kept."""
-        hardware_s = self.lived_s + self.gap_s
-        if abs(hardware_s - now_s) <= within_s:
-            now_s = max(hardware_s, 0.0)
-        self._error_s = hardware_s - now_s
-        self._unlived_s = now_s - self.lived_s
-        self.exact = True
 
     def moment(self, ago_s: float = 0.0) -> int:
         """Rounded up, so that ages are rounded down."""
-        at_s = (self.now_s if self.exact else self.lived_s) - ago_s
-        return (int(max(at_s, 0) // TICK_S) + 1) * 2 + self.exact
+        return int(max(self.lived_s - ago_s, 0)) + 1
 
     def age_s(self, moment: int) -> float:
-        """At least this long has passed since."""
-        if moment == NEVER:
-            return LAST_S
-        return (self.now_s if is_exact(moment) else self.lived_s) - moment // 2 * TICK_S
+        """At least this long has passed since, unless the hardware clock runs fast."""
+        return LAST_S if moment == NEVER else self.lived_s - moment
 
-    def has_left_window(self, moment: int) -> bool:
-        """Whether the whole epoch of that moment is more than 48 hours ago."""
-        into_epoch_s = (moment // 2 - 1) * TICK_S % HOUR_S if is_exact(moment) else 0
-        return self.age_s(moment) + into_epoch_s >= EPOCHS_S
+    # Dating the past
+
+    def note_claim(self, now_s: float) -> None:
+        """What some clock says the time is. It sets nothing, and counts only if the drone later agrees."""
+        offset_s = now_s - self.lived_s
+        if all(abs(claim.offset_s - offset_s) > _AGREEMENT_S / 2 for claim in self._claims):
+            del self._claims[_MOST_CLAIMS - 1 :]
+            self._claims.append(Claim(self.moment(), offset_s))
+
+    def mark(self) -> Mark:
+        return Mark(self.lived_s, self.hardware_s)
+
+    def hear_time(self, mark: Mark, earliest_s: float, latest_s: float) -> None:
+        """The drone's word that true time at `mark` lay between these two. It is harmless to repeat."""
+        stamp_s = mark.hardware_s + self.correction_s
+        if not earliest_s - _RIGHT_WITHIN_S <= stamp_s <= latest_s + _RIGHT_WITHIN_S:
+            self.correction_s = round((earliest_s + latest_s) / 2 - mark.hardware_s)
+            self.sound_since = self.moment()
+        last = int(mark.lived_s)
+        if not self.spans or last > self.spans[-1].last:
+            self._add_span(self._span_up_to(last, latest_s - mark.lived_s))
+            has_no_gap = abs(self.gap_s - (mark.hardware_s - mark.lived_s)) < 1
+            self._claims = [Claim(last + 1 if has_no_gap else self.moment(), self.gap_s + self.correction_s)]
+
+    def _span_up_to(self, last: int, offset_s: float) -> Span:
+        """Counting back from the drone's time is too early if this clock has crept ahead, and a claim is too
+        early if its clock was slow. Where the two agree, neither is, or both by the very same amount."""
+        for claim in self._claims:
+            if claim.moment <= last and abs(claim.offset_s - offset_s) <= _AGREEMENT_S:
+                return Span(claim.moment, last, last + ceil(max(claim.offset_s, offset_s)))
+        return Span(last, last, last + ceil(offset_s))
+
+    def _add_span(self, span: Span) -> None:
+        if self.spans:
+            before = self.spans[-1]
+            if span.first <= before.last + 1 and abs(span.offset_s - before.offset_s) <= _DRIFT_S:
+                span = Span(before.first, span.last, span.last + max(span.offset_s, before.offset_s))
+                self.spans.pop()
+        self.spans = [*self.spans, span][-MOST_SPANS:]
+
+    def latest_s(self, moment: int) -> int:
+        """The latest true time at which that moment can have been; `LAST_S` if no visit has followed it."""
+        if moment == NEVER:
+            return 0
+        for span in self.spans:
+            if moment <= span.last:
+                return min(max(max(moment, span.first) + span.offset_s, 0), LAST_S)
+        return LAST_S

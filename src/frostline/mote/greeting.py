@@ -1,8 +1,7 @@
-"""How a mote finds its feet: its neighbours, the time, and the standing roster."""
+"""How a mote finds its feet: its neighbours, when a round is due, and the standing roster."""
 
 from frostline.formats.frames import (
     HELLO_ALL,
-    HELLO_EXACT,
     HELLO_NEW,
     Ask,
     Hello,
@@ -10,9 +9,7 @@ from frostline.formats.frames import (
     WantRoster,
     Welcome,
 )
-from frostline.formats.reading import TICK_S
-from frostline.formats.survey import FRAMES_PER_HOUR
-from frostline.mote.clock import AGREEMENT_S, LAST_S
+from frostline.formats.reading import TICK_S, tick_of
 from frostline.mote.parts import Parts
 from frostline.mote.schedule import Schedule
 from frostline.mote.timers import STEP_S, Nag, Patience
@@ -24,7 +21,6 @@ _HELLO_GAP_S = 30
 _ASKS = 3
 _FRESH_S = 60  # an answer later than this may be a replay
 _MOST_WELCOMES = 8
-_MOST_INHERITED_FRAMES = FRAMES_PER_HOUR - 300  # no neighbour's word may silence a mote
 _ROSTER_TRIES = Patience(12)
 
 
@@ -32,13 +28,11 @@ class Greeting:
     def __init__(self, parts: Parts, schedule: Schedule) -> None:
         self._parts, self._schedule = parts, schedule
         self._hellos_left = self._flags = self._nonce = 0
-        self._asked_s = -2.0 * _FRESH_S
-        self._booted_s = parts.clock.lived_s
+        self._asked_s = parts.clock.lived_s - 2 * _FRESH_S
         self._welcomes: dict[int, Ask] = {}  # by asker
         self._wanted_version = 0
         self._asking, self._wanting = Nag(parts.timers), Nag(parts.timers)
         self._new_hellos = _FIRST_HELLOS // 2
-        self._calling = False  # whether the last Ask was about a round
 
     def introduce(self) -> None:
         self.say_hello(_FIRST_HELLOS)
@@ -50,7 +44,7 @@ class Greeting:
 
     def _hello(self) -> None:
         parts = self._parts
-        flags = self._flags | HELLO_EXACT * parts.clock.exact
+        flags = self._flags
         links: tuple[int, ...] = ()
         if self._new_hellos:
             self._new_hellos -= 1
@@ -59,7 +53,7 @@ class Greeting:
             parts.neighbours.take_stock()
             links, is_all = parts.neighbours.links_to_tell()
             flags |= HELLO_ALL * is_all
-        parts.radio.send(Hello(flags, parts.clock.now_tick, parts.standing.roster.version, links))
+        parts.radio.send(Hello(flags, tick_of(parts.clock.stamp_s), parts.standing.roster.version, links))
         self._hellos_left -= 1
         if self._hellos_left > 0:
             parts.timers.after(_HELLO_GAP_S, self._hello)
@@ -72,62 +66,36 @@ class Greeting:
         if hello.flags & HELLO_NEW:
             self._schedule.expect(sender)
             self.say_hello(_HELLOS_FOR_NEWCOMER)
-        if (
-            parts.clock.lived_s < 2 * AGREEMENT_S
-            and hello.now_tick * TICK_S > parts.clock.now_s + 2 * AGREEMENT_S
-        ):
-            parts.standing.distrust_boot()  # wiped, with a clock that happens to say zero
-        if not parts.clock.exact:
-            parts.clock.at_least(hello.now_tick * TICK_S)
-            if hello.flags & HELLO_EXACT and parts.clock.lived_s - self._asked_s > _FRESH_S / 2:
-                self.ask()
-        elif not hello.flags & HELLO_EXACT:
-            self.say_hello()  # so that it knows to ask
+        parts.clock.note_claim(hello.now_tick * TICK_S)
         self.hear_of_roster(sender, hello.roster_version)
 
-    # The time
+    # The next round
 
-    def ask(self, calling: bool = False) -> None:
+    def ask(self) -> None:
         parts = self._parts
-        self._calling = calling
         self._nonce, self._asked_s = parts.rng.getrandbits(28), parts.clock.lived_s
-        tries = parts.neighbours.tries_to_reach_any() if calling else _ASKS
+        tries = parts.neighbours.tries_to_reach_any()
         self._asking.start(self._say_ask, Patience(tries, STEP_S * _ASKS / tries), self._asking.stop)
 
     def _say_ask(self) -> None:
-        self._parts.radio.send(Ask(self._nonce, self._calling, self._parts.clock.now_tick))
+        self._parts.radio.send(Ask(self._nonce))
 
     def hear_ask(self, sender: int, ask: Ask) -> None:
         self._schedule.expect(sender)
-        self._parts.clock.at_least(ask.now_tick * TICK_S)
         if len(self._welcomes) < _MOST_WELCOMES:
             self._welcomes[sender] = ask
             self._parts.timers.within(self._parts.rng.uniform(0, STEP_S / 2), self._welcome)
 
     def _welcome(self) -> None:
-        parts, due_in_s = self._parts, self._schedule.due_in_s()
-        clock = parts.clock
-        for mote, ask in self._welcomes.items():
-            if due_in_s if ask.calling else clock.exact or clock.now_tick > ask.now_tick + 1:
-                frames = parts.neighbours[mote].frames_sent
-                parts.radio.send(Welcome(ask.nonce, int(clock.now_s), clock.exact, due_in_s, frames))
+        if due_in_s := self._schedule.due_in_s():
+            for ask in self._welcomes.values():
+                self._parts.radio.send(Welcome(ask.nonce, due_in_s))
         self._welcomes.clear()
 
     def hear_welcome(self, sender: int, welcome: Welcome) -> None:
-        parts = self._parts
-        clock = parts.clock
-        if welcome.nonce != self._nonce or clock.lived_s - self._asked_s > _FRESH_S or welcome.now_s > LAST_S:
-            return
-        if not clock.exact and welcome.exact:
-            clock.set_exact(welcome.now_s, within_s=_FRESH_S)
-            parts.standing.clock_became_exact()
-            self.say_hello(2)
-        clock.at_least(welcome.now_s)
-        if clock.exact or self._calling:
+        if welcome.nonce == self._nonce and self._parts.clock.lived_s - self._asked_s <= _FRESH_S:
             self._asking.stop()
-        if clock.lived_s - self._booted_s < _FRESH_S:
-            parts.radio.inherit(min(welcome.frames, _MOST_INHERITED_FRAMES))
-        self._schedule.hear_due(welcome.due_in_s)
+            self._schedule.hear_due(welcome.due_in_s)
 
     # The roster
 

@@ -17,9 +17,10 @@ from frostline.formats.records import (
     FateRecord,
     ReadingRecord,
     Record,
+    SpansRecord,
     StateRecord,
 )
-from frostline.mote.clock import LAST_S
+from frostline.mote.clock import NEVER
 from frostline.mote.log import footprint
 
 MOST_READINGS = 1024  # its own; a settled one makes way for a new one
@@ -58,6 +59,7 @@ class OwnReading:
     born: int
     address: int
     fate: Fate = Fate.PENDING
+    slept_s: int = 0  # time since it was born that the mote did not live, as far as the drone has shown
     tried: bool = False  # it has been in a round; a reboot forgets
 
 
@@ -68,8 +70,10 @@ class Inventory:
         self.pending: dict[bytes, OwnReading] = {}  # those of them whose fate is open
         self.state: StateRecord | None = None
         self.roster_parts: dict[tuple[int, int], int] = {}  # addresses, by version and part
-        self.lost: list[int] = []  # when each codeword found damaged was born
-        self._state_address = -1
+        self.lost = NEVER  # the latest moment of which it may lack a codeword that it pledged
+        self.found_damage = False  # since the mote last saw to that
+        self._spans = SpansRecord(())
+        self._state_address = self._spans_address = -1
 
     def _index(self, address: int, record: Record) -> None:
         match record:
@@ -80,6 +84,7 @@ class Inventory:
                 round_name = RoundName(name.start_tick, name.nonce)
                 if (shelf := self.shelves.get(round_name)) is None:
                     shelf = self.shelves[round_name] = Shelf(born, name.reach_hours)
+                shelf.born = max(shelf.born, born)  # a copy's age is only a neighbour's word
                 shelf.addresses[name.number] = address
                 shelf.held |= 1 << name.number
                 shelf.footprint = max(shelf.footprint, codeword_footprint(len(body) - NAME_BYTES))
@@ -97,9 +102,9 @@ class Inventory:
                     if settled := self.readings.get(keys[at : at + KEY_BYTES]):
                         self._set_fate(settled, Fate(fate))
             case StateRecord():
-                if record.lived_s > 2 * LAST_S:  # a float that large is too coarse for a timer to move on
-                    raise Malformed("no mote has lived so long")
                 self.state, self._state_address = record, address
+            case SpansRecord():
+                self._spans, self._spans_address = record, address
             case RosterPart():
                 self.roster_parts[record.version, record.part] = address
 
@@ -117,5 +122,6 @@ class Inventory:
     def _lose(self, shelf: Shelf, number: int) -> None:
         del shelf.addresses[number]
         shelf.held &= ~(1 << number)
-        if shelf.is_firm(number) and shelf.born not in self.lost:
-            self.lost.append(shelf.born)
+        if shelf.is_firm(number):
+            self.lost = max(self.lost, shelf.born)
+            self.found_damage = True

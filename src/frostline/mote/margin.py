@@ -71,11 +71,11 @@ def usual_slack(quorum: int) -> int:
     return 4 + quorum // 100
 
 
-def fewest_holders(deployed: int, roster: int) -> int:
+def fewest_holders(in_service: int, roster: int) -> int:
     """Promise 1 by counting: forty others, most of the roster, twenty outside any quarter of the basin."""
-    return max(FEWEST_HOLDERS + 1, roster // 2 + 1, deployed // 4 + FEWEST_HOLDERS // 2 + 1)
+    return max(FEWEST_HOLDERS + 1, roster // 2 + 1, in_service // 4 + FEWEST_HOLDERS // 2 + 1)
 
 
-def backed_needed(deployed: int, roster: int, quorum: int, blind: int) -> int:
+def backed_needed(in_service: int, roster: int, quorum: int, blind: int) -> int:
     """How many members must hold a backed codeword of a batch for it to seal (promises 1 and 2)."""
-    return max(roster - quorum + blind + 1, fewest_holders(deployed, roster))
+    return max(roster - quorum + blind + 1, fewest_holders(in_service, roster))

@@ -1,7 +1,6 @@
 """A mote: it boots from its flash, and hands each frame, deadline, reading and request to the right part."""
 
 from collections.abc import Callable
-from contextlib import suppress
 from random import Random
 from typing import Any
 
@@ -57,14 +56,12 @@ class Mote:
         self, rom: Rom, flash: Flash, rng: Random, clock_s: float, protocol: str = DEFAULT_PROTOCOL
     ) -> None:
         spread = PROTOCOLS[protocol]
-        store = Store(flash, clock_s)
-        clock, deployed_now = store.clock, store.clock.exact
         shape = spread.shape(rom)
-        radio = Radio(rom, clock, shape.trunk_frames(rom.stripe_readings_per_hour))
-        if not deployed_now:
-            radio.inherit(store.state.frames if store.state else 0)
-        source = Source(rom, clock, store, rng, shape.window_bytes(rom.stripe_readings_per_hour))
-        standing = Standing(rom, clock, store, radio)
+        store = Store(flash, clock_s, rom.window_s, shape.window_bytes(rom))
+        clock = store.clock
+        radio = Radio(rom, clock, store, shape.trunk_frames(rom.stripe_readings_per_hour))
+        source = Source(rom, clock, store, rng)
+        standing = Standing(rom, clock, store)
         self.parts = parts = Parts(
             rom,
             shape,
@@ -100,13 +97,11 @@ class Mote:
         greeting.introduce()
         self.schedule.await_first_round()
         self._chores_done = rng.randrange(_CHORES_PER_SCRUB)
-        self._boot(deployed_now)
+        self._boot()
 
-    def _boot(self, deployed_now: bool) -> None:
+    def _boot(self) -> None:
         parts = self.parts
-        if parts.store.damaged:
-            parts.store.lost.append(parts.clock.moment())  # who knows what
-        if not deployed_now:
+        if not parts.store.is_first_boot:
             self._catch_up()
         parts.timers.after(0, self._heartbeat)
         parts.timers.after(parts.rng.uniform(0.5, 1) * _CHORES_S, self._chores)
@@ -161,19 +156,16 @@ class Mote:
     def _settle(self) -> None:
         """After every input: see to what it left undone, and tell the host when to wake the mote."""
         parts = self.parts
-        if self.outbox and parts.radio.should_save():
-            parts.timers.within(0, parts.standing.save)
-        if parts.store.lost:
+        if parts.radio.sent > parts.radio.reserved:
+            parts.radio.reserve()
+        if parts.store.found_damage:
             parts.timers.within(0, self._note_damage)
         self.wake_at_s = parts.timers.next_s + parts.clock.gap_s
 
     def _note_damage(self) -> None:
-        store = self.parts.store
-        while lost := list(store.lost):  # saving the doubt may come upon more damage
-            self._refill.start(_REFILL_AFTER_S)
-            with suppress(OSError):
-                self.parts.standing.note_damage(lost)
-            del store.lost[: len(lost)]
+        self.parts.store.found_damage = False
+        self._refill.start(_REFILL_AFTER_S)
+        self.parts.store.save_state()
 
     def _look_at_clock(self, clock_s: float) -> None:
         if not self.parts.clock.advance(clock_s):
@@ -197,19 +189,15 @@ class Mote:
         parts = self.parts
         parts.timers.after(_CHORES_S, self._chores)
         self._chores_done += 1
-        parts.store.forget_expired()
+        parts.store.forget_settled()
         if self._chores_done % (HOUR_S // _CHORES_S) == 0:
             parts.neighbours.age()
             parts.neighbours.take_stock()
             parts.radio.air_bytes *= _LOAD_KEPT
             if parts.neighbours.has_news():
                 self._greeting.say_hello(2)
-            elif not parts.clock.exact:
-                self._greeting.say_hello()
         if self._chores_done % _CHORES_PER_SCRUB == 0:
             parts.store.scrub()
-            if not parts.store.state or parts.clock.lived_s - parts.store.state.lived_s > HOUR_S:
-                parts.standing.save()
 
     def _hear_hello(self, sender: int, hello: frames.Hello) -> None:
         self._greeting.hear_hello(sender, hello)
@@ -221,7 +209,7 @@ class Mote:
         self.schedule.hear_invite(sender, invite)
 
     def _ask_if_round_is_due(self) -> None:
-        self._greeting.ask(calling=True)
+        self._greeting.ask()
 
     def _round_ended(self, ended: Round) -> None:
         if ended.missed_something:

@@ -11,11 +11,14 @@ from frostline.mote.clock import Clock
 from frostline.mote.inventory import codeword_footprint
 from frostline.mote.neighbours import Neighbours
 from frostline.mote.radio import Radio
-from frostline.mote.source import Source
+from frostline.mote.source import LEAST_PENDING, Source
 from frostline.mote.standing import Standing
-from frostline.mote.store import KEEP_S, Store
+from frostline.mote.store import CAPACITY_BYTES, MOST_SHELVES, READING_FOOTPRINT, Store, keep_s
 from frostline.mote.tempo import Tempo
 from frostline.mote.timers import Timers
+
+_OWN_BYTES = 2 * LEAST_PENDING * READING_FOOTPRINT  # a mote's own pending readings, and as much for rosters
+_USUAL_LEAST_PERIOD_S = 35 * 60  # between the rounds of a stripe, over a whole window
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,9 +60,18 @@ class BatchShape:
         """What it takes to pass on an hour's batches whole, over middling links."""
         return 1.5 * self.width * (readings_per_hour / self.readings + 1)
 
-    def window_bytes(self, readings_per_hour: int) -> int:
-        """The flash that a whole window takes at the survey's rate, with a part batch an hour."""
-        return int((readings_per_hour / self.readings + 1) * self.footprint * KEEP_S / HOUR_S)
+    def hour_bytes(self, rom: Rom) -> float:
+        """The flash that an hour takes at the survey's rate, with a part batch."""
+        return (rom.stripe_readings_per_hour / self.readings + 1) * self.footprint
+
+    def longest_window_hours(self, rom: Rom) -> int:
+        """The longest that fits the flash, and the index of rounds in RAM."""
+        flash_s = HOUR_S * (CAPACITY_BYTES - _OWN_BYTES) / self.hour_bytes(rom)
+        return int((min(flash_s, MOST_SHELVES * _USUAL_LEAST_PERIOD_S) - keep_s(0)) // HOUR_S)
+
+    def window_bytes(self, rom: Rom) -> int:
+        """The flash that a whole window takes at the survey's rate."""
+        return int(self.hour_bytes(rom) * keep_s(rom.window_s) / HOUR_S)
 
 
 @dataclass(frozen=True, slots=True)

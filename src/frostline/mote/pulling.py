@@ -8,7 +8,7 @@ from frostline.formats.records import Fate
 from frostline.formats.requests import BRIEFED, Briefing, parse_request
 from frostline.mote.clock import LAST_S
 from frostline.mote.parts import Parts
-from frostline.mote.serving import VISIT_S, Stock
+from frostline.mote.serving import VISIT_S, Stock, is_current
 from frostline.mote.timers import Action
 
 
@@ -28,7 +28,6 @@ class Pulling:
     def _answer(self) -> Answer:
         parts = self._parts
         store, standing = parts.store, parts.standing
-        store.forget_expired()
         codewords = [
             Held(name, parts.shape.coefficient_bytes, plain, _state_of(shelf.sealed, name.number))
             for name, shelf, row in store.codewords()
@@ -39,10 +38,9 @@ class Pulling:
             for reading in store.readings.values()
             if reading.fate != Fate.EXPIRED and (raw := store.raw_of(reading))
         ]
-        self._note_damage()  # what that reading found bears on whether the mote is current
         self._challenge, self._pulled_s = parts.rng.randbytes(CHALLENGE_BYTES), parts.clock.stamp_s
         return Answer(
-            parts.rom.mote, standing.is_current, standing.roster.version, self._challenge, codewords, readings
+            parts.rom.mote, is_current(parts), standing.roster.version, self._challenge, codewords, readings
         )
 
     def _take_briefing(self, briefing: Briefing) -> bytes | None:

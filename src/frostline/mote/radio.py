@@ -1,42 +1,48 @@
 """The one door through which a mote's frames leave, and the budget that it keeps (promise 6).
 
-A wipe or a rollback forgets the frames just sent, so a mote boots with half its budget taken as spent, or
-more if its flash or a neighbour says so.
+Frames are *reserved* on flash before they go, a few at a time, so no crash can forget one that was sent.
 """
 
 from collections import deque
+from contextlib import suppress
 
 from frostline.formats.frames import Coded, Join, Message, Piece, pack_frame
 from frostline.formats.survey import FRAMES_PER_HOUR, Rom
 from frostline.mote.clock import Clock
+from frostline.mote.store import Store
 
 _SLOT_S = 60
 _SLOTS = 65  # an hour, a part slot, and a clock jump too small to notice
 _BUDGET = FRAMES_PER_HOUR - 20
-_HALF_BUDGET = _BUDGET // 2
 _CONTROL_RESERVE = 80  # lets a round that ran out of frames still count and end
 BULK_BUDGET = _BUDGET - _CONTROL_RESERVE
-_UNSAVED_FRAMES = 100
-# In a thick fog unanswered Joins alone would take the whole budget, which a wipe would then forget.
+_LEAST_RESERVED = 2  # a boot takes what was reserved as sent, so a young life asks for little
+_MOST_RESERVED = 64
+_SLOTS_SAVED_AS_ONE = 5
+# In a thick fog unanswered Joins alone would take the whole budget.
 _JOINS_AT_ONCE = 120
 _JOIN_EVERY_S = 15
 AIR_BYTES = 17  # MAC and PHY
 
 
 class Radio:
-    def __init__(self, rom: Rom, clock: Clock, trunk_frames: float) -> None:
+    """Signs and counts the frames that a mote sends."""
+
+    def __init__(self, rom: Rom, clock: Clock, store: Store, trunk_frames: float) -> None:
         self.outbox: list[bytes] = []
         self.round_name = b""
         self.air_bytes = 0.0  # sent and heard: the mote's own estimate of its energy
         self.sent = 0
         self.trunk_frames = trunk_frames  # an hour's frames for a relay that passes on every batch whole
-        self._saved_sent = 0
+        self.reserved = 0  # `sent` may reach this before flash must be told
+        self._store = store
         self._rom = rom
         self._clock = clock
         self._sequence = 0
         self._slots: deque[list[int]] = deque()  # [slot, frames]
-        self._spent = self._known = 0
+        self._spent = 0
         self._joins_repaid_s = 0.0  # in lived time
+        self._recall()
 
     def spent(self) -> int:
         """Frames that count against the budget now."""
@@ -45,22 +51,32 @@ class Radio:
             self._spent -= self._slots.popleft()[1]
         return self._spent
 
-    def inherit(self, known: int) -> None:
-        """After a boot: so many frames are known to have gone lately, by flash or by a neighbour's word."""
-        self._known = max(self._known, known)
-        assumed = max(self._known + _UNSAVED_FRAMES, _HALF_BUDGET)
-        self._charge(max(assumed - self.spent(), 0))
+    def reserve(self) -> None:
+        """Put on flash what has been sent, the outbox included, and how many more may go unrecorded.
 
-    def own_spent(self) -> int:
-        """As `spent`, without what was only assumed."""
-        return min(self.spent(), self.sent + self._known)
+        A mote whose flash fails sends all the same, since its neighbours may need it as a relay.
+        """
+        ahead = min(max(self.sent, _LEAST_RESERVED), _MOST_RESERVED)
+        self.reserved = self.sent + ahead
+        newest = self._slot // _SLOTS_SAVED_AS_ONE
+        counts = [0] * (_SLOTS // _SLOTS_SAVED_AS_ONE + 2)
+        for slot, frames in self._slots:
+            counts[min(newest - slot // _SLOTS_SAVED_AS_ONE, len(counts) - 1)] += frames
+        self._store.frames = (ahead, newest, *counts)
+        with suppress(OSError):
+            self._store.save_state()
 
-    def should_save(self) -> bool:
-        """Whether `own_spent` has grown enough that a reboot must not forget it."""
-        if self.sent < self._saved_sent + _UNSAVED_FRAMES // 2:
-            return False
-        self._saved_sent = self.sent
-        return self.own_spent() > _HALF_BUDGET - 2 * _UNSAVED_FRAMES
+    def _recall(self) -> None:
+        """At a boot. Each saved count is taken to have gone as late as it can have."""
+        store = self._store
+        if len(store.frames) > 2:
+            ahead, newest, *counts = store.frames
+            for age, frames in reversed(list(enumerate(counts))):
+                last_slot = (newest - age + 1) * _SLOTS_SAVED_AS_ONE - 1
+                self._charge(min(last_slot, self._slot), min(frames, _BUDGET))
+            self._charge(self._slot, min(ahead, _MOST_RESERVED))
+        if store.damaged:  # the newest count may be gone
+            self._charge(self._slot, max(_BUDGET // 2 - self.spent(), 0))
 
     def bulk_left(self) -> int:
         """How many more frames of readings and codewords may go now."""
@@ -69,10 +85,13 @@ class Radio:
     @property
     def is_weary(self) -> bool:
         """Whether it has lately sent too much to be at the middle of another round."""
-        return self.own_spent() > BULK_BUDGET / 4
+        return self.spent() > BULK_BUDGET / 4
 
-    def _charge(self, frames: int) -> None:
-        slot = int(self._clock.lived_s // _SLOT_S)
+    @property
+    def _slot(self) -> int:
+        return int(self._clock.lived_s // _SLOT_S)
+
+    def _charge(self, slot: int, frames: int) -> None:
         if self._slots and self._slots[-1][0] == slot:
             self._slots[-1][1] += frames
         else:
@@ -94,7 +113,7 @@ class Radio:
             return
         if kind is Join and not self._take_join():
             return
-        self._charge(1)
+        self._charge(self._slot, 1)
         self.sent += 1
         self._sequence += kind is not Coded
         frame = pack_frame(self._rom.mesh_key, self.round_name, self._rom.mote, self._sequence, message)

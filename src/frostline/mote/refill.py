@@ -23,7 +23,7 @@ from frostline.formats.frames import (
     in_groups,
 )
 from frostline.formats.reading import TICK_S
-from frostline.mote.clock import EPOCHS_S
+from frostline.formats.survey import HOUR_S
 from frostline.mote.errands import Errands
 from frostline.mote.parts import Parts
 from frostline.mote.timers import STEP_S, Nag, Patience
@@ -233,7 +233,7 @@ class Refill:
         for name, shelf in sorted(self._parts.store.shelves.items()):
             age_s = max(self._parts.clock.age_s(shelf.born), 0)
             may_be_sealed = age_s > _OPEN_S if shelf.sealed is None else shelf.sealed
-            if name > (want.after_tick, want.after_nonce) and may_be_sealed and age_s < EPOCHS_S:
+            if name > (want.after_tick, want.after_nonce) and may_be_sealed and age_s < rom.window_s + HOUR_S:
                 # A false verdict must not overfill a frame.
                 sealed = (shelf.sealed or 0) % (1 << MOST_BATCHES)
                 entries += ShelfEntry(*name, shelf.reach_hours, int(age_s // TICK_S), sealed, shelf.held)

@@ -1,23 +1,23 @@
 """Which round a mote is in, and who opens the next.
 
 Each verdict names the next root and its time. If that fails, all motes fall due and a contest of random
-delays lets very few of them speak; of rounds that meet while still growing, the earlier wins. Nothing here
-bears on safety: rounds may overlap or be missed, and each seals on its own count or not at all.
+delays lets very few of them speak; of rounds that meet while still growing, the earlier name wins. Motes
+share no clock, so every wait is relative, and a replayed invitation is known by its name. Nothing here bears
+on safety: rounds may overlap or be missed, and each seals on its own count or not at all.
 """
 
 from collections.abc import Callable
-from math import log
+from math import inf, log
 
 from frostline.formats.frames import Ending, Invite, RoundName, Stage, Verdict
-from frostline.formats.reading import TICK_S
-from frostline.mote.clock import AGREEMENT_S
+from frostline.formats.reading import TICK_S, tick_of
 from frostline.mote.parts import Parts
 from frostline.mote.round.round import ROUND_LIMIT_S, Round
 from frostline.mote.spread.relay import Relay
 from frostline.mote.timers import STEP_S, Action
 
 _FIRST_ROUND_S = 25 * 60  # after a boot, once links are measured
-_JOINABLE_S = 25 * 60  # after its start; an older invitation is a replay
+_JOINABLE_S = 25 * 60  # after a round was first heard of; a later invitation to it is a replay
 _BUSY_S = 45 * 60  # at the usual tempo; a round older than this is given up for any other
 _GRACE_S = 8 * 60  # for the named root's invitation to arrive
 _CONTEST_S = 8 * 60
@@ -27,9 +27,9 @@ _ASKING_S = 12 * STEP_S
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02  # of an hour's readings
 _NONCE_BITS = 32
-_RIVALS_TICKS = 2 * 60 // TICK_S  # rounds that begin closer than this may be rivals, of which one will come
+_RIVALS_S = 2 * 60  # rounds that begin closer than this may be rivals, of which one will come
 _MOST_EXPECTED = 16
-_MOST_LEFT = 8  # rounds remembered, so as not to join one twice
+_MOST_REMEMBERED = 40  # rounds, besides those on flash
 
 
 class Schedule:
@@ -42,9 +42,9 @@ class Schedule:
         self._expected: set[int] | None = None  # the last tree joined everyone, so its links can again
         self._bridges: list[int] = []
         self._newcomers: set[int] = set()
-        self._shunned: RoundName | None = None  # the first since this mote was last in a round
+        self._shunned_s: float | None = None  # of the first since this mote was last in a round
         self._declined: tuple[int, Invite] | None = None
-        self._left: list[RoundName] = []
+        self._heard_s: dict[RoundName, float] = {}  # when each was first heard of; -inf once it is left
         self._due_s: float | None = None  # in lived time, if anyone has said
         self._insist = False
 
@@ -93,18 +93,15 @@ class Schedule:
 
     def hear_invite(self, sender: int, invite: Invite) -> None:
         name = RoundName(invite.start_tick, invite.nonce)
-        if self._shuns(sender, name):
-            if not self.round or name > self.round.name:
-                self._shunned = self._shunned or name
+        is_another = not self.round or name != self.round.name
+        if is_another and not self._is_joinable(name, invite):
             return
-        if not self.round or name != self.round.name:
-            is_outdated = invite.roster_version < self._parts.standing.roster.version
-            if not name.is_valid() or name in self._left or is_outdated:
-                return
-            self._parts.clock.at_least(name.start_tick * TICK_S)
-            age_s = self._parts.clock.now_s - name.start_tick * TICK_S
-            if not -2 * AGREEMENT_S < age_s < _JOINABLE_S:
-                return
+        if self._shuns(sender, name):
+            if is_another and self._shunned_s is None:
+                self._shunned_s = self._heard_s[name]
+            return
+        if is_another:
+            self._parts.clock.note_claim(name.start_tick * TICK_S)
             if self.round and not self._prefers(name, sender):
                 self._declined = sender, invite
                 self.expect(sender)
@@ -114,6 +111,21 @@ class Schedule:
         assert self.round
         self.round.notice(sender)
         self.round.joining.hear_invite(sender)
+
+    def _is_joinable(self, name: RoundName, invite: Invite) -> bool:
+        parts = self._parts
+        is_outdated = invite.roster_version < parts.standing.roster.version
+        if not name.is_valid() or is_outdated or name in parts.store.shelves:
+            return False
+        if name not in self._heard_s:
+            self._remember(name, parts.clock.lived_s)
+        return parts.clock.lived_s - self._heard_s[name] < _JOINABLE_S
+
+    def _remember(self, name: RoundName, heard_s: float) -> None:
+        self._heard_s.pop(name, None)
+        self._heard_s[name] = heard_s
+        if len(self._heard_s) > _MOST_REMEMBERED:
+            del self._heard_s[next(iter(self._heard_s))]
 
     def _shuns(self, sender: int, name: RoundName) -> bool:
         """A grey link would hold the whole round up, so it is used only where it may be the only way."""
@@ -127,7 +139,7 @@ class Schedule:
 
     def _was_left_out_before(self, name: RoundName) -> bool:
         """While its own rounds come on time, one that a mote shunned was only some island's."""
-        if not self._shunned or name.start_tick <= self._shunned.start_tick + _RIVALS_TICKS:
+        if self._shunned_s is None or self._heard_s.get(name, -inf) <= self._shunned_s + _RIVALS_S:
             return False
         return self._due_s is None or self._parts.clock.lived_s > self._due_s + _GRACE_S
 
@@ -142,10 +154,10 @@ class Schedule:
         if self.round:
             self.round.timers.clear()
             self._remember_tree(self.round)
-            self._left = [*self._left, self.round.name][-_MOST_LEFT:]
+            self._remember(self.round.name, -inf)
         for action in self._ask_first, self._call, self._take_turn:
             parts.timers.cancel(action)
-        self._insist, self._declined, self._shunned = False, None, None
+        self._insist, self._declined, self._shunned_s = False, None, None
         parts.neighbours.take_stock()
         expected = parts.neighbours.usable() if self._expected is None else self._expected | self._newcomers
         self._newcomers = set()
@@ -175,7 +187,7 @@ class Schedule:
             if ended.tree.parent is None:
                 parts.timers.after(wait_s, self._take_turn)
         else:
-            due_in_s = (ended.name.start_tick + verdict.due_ticks) * TICK_S - parts.clock.now_s
+            due_in_s = (verdict.due_ticks - verdict.took_ticks) * TICK_S
             due_in_s = min(max(due_in_s, 60), ROUND_LIMIT_S)
             self._due_s = lived_s + due_in_s
             self._contest_after(due_in_s + _GRACE_S)
@@ -226,5 +238,6 @@ class Schedule:
         stripe = (self.round.stripe + 1) % stripes if self.round else parts.rom.stripe  # they take turns
         draw = parts.rng.getrandbits(_NONCE_BITS) % ((1 << _NONCE_BITS) // stripes)
         nonce = draw * stripes + stripe  # so that the round's name tells its stripe
-        invite = Invite(parts.clock.now_tick, nonce, parts.standing.roster.version, parts.tempo.eighths)
+        start_tick = tick_of(parts.clock.stamp_s)
+        invite = Invite(start_tick, nonce, parts.standing.roster.version, parts.tempo.eighths)
         self._enter(invite).joining.lead()

@@ -97,6 +97,11 @@ class Serving:
                 yield from ((number, row) for row in rows)
 
 
+def is_current(parts: Parts) -> bool:
+    lost = max(parts.store.lost, parts.store.doubt, parts.standing._booted)
+    return parts.standing.roster.is_member and parts.clock.age_s(lost) > parts.store.keep_s
+
+
 class MoteStock:
     """The `Stock` of a real mote."""
 
@@ -107,14 +112,13 @@ class MoteStock:
         return self._parts.clock.stamp_s
 
     def take_stock(self) -> None:
-        self._parts.store.forget_expired()
         self._parts.store.scrub()
 
     def report(self) -> Report:
         parts = self._parts
-        current = parts.standing.is_current and not parts.store.lost
+        current = is_current(parts)
         return Report(
-            flags=visit.GAUGED | visit.CURRENT * current | visit.EXACT * parts.clock.exact,
+            flags=visit.GAUGED | visit.CURRENT * current,
             roster_version=parts.standing.roster.version,
             pending=len(parts.store.pending),
             stamp_s=int(min(max(parts.clock.stamp_s, 0), LAST_S)),
@@ -142,9 +146,7 @@ class MoteStock:
 
     def take_time(self, now_s: float) -> None:
         parts = self._parts
-        parts.clock.set_exact(now_s, within_s=_DRONE_WITHIN_S)
-        parts.standing.clock_became_exact()
-        parts.timers.within(0, parts.standing.save)  # or a boot would bring expired rounds back
+        parts.standing.hear_time(parts.clock.mark(), now_s, now_s)
 
     def take_roster_part(self, part: RosterPart) -> None:
         self._greeting.hear_roster_part(self._parts.rom.mote, part)

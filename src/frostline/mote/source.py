@@ -2,34 +2,35 @@
 
 from random import Random
 
-from frostline.formats.reading import reading_id, sign_reading
+from frostline.formats.reading import SALT_BITS, reading_id, sign_reading
 from frostline.formats.records import Fate, FateRecord, ReadingRecord
-from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, WINDOW_S, Rom
-from frostline.mote.clock import AGREEMENT_S, Clock
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Rom
+from frostline.mote.clock import GAP_S, Clock
 from frostline.mote.inventory import MOST_READINGS, OwnReading
 from frostline.mote.ports import Notice, Refused
-from frostline.mote.store import CAPACITY_BYTES, READING_FOOTPRINT, Store
+from frostline.mote.store import CAPACITY_BYTES, READING_FOOTPRINT, SAVE_EVERY_S, Store
 
-_SALTS = 1 << 12
+_SALTS = 1 << SALT_BITS
 _KEYS_PER_RECORD = 24
-_LEAST_PENDING = 64  # that a mote will hold, however full the window
+LEAST_PENDING = 64  # that a mote will hold, however full the window
 # A reading this young goes in every round that can seal. The longer holds if it came after the last stall.
 _LEAST_URGENT_S, _MOST_URGENT_S = 1.6 * HOUR_S, 3 * HOUR_S
 _STILL_IN_TIME_S = HOUR_S / 3
-_EXPIRY_S = WINDOW_S + AGREEMENT_S  # a jump too small to notice must not expire a reading early
+_EXPIRY_MARGIN_S = GAP_S + 60  # a jump too small to notice must not expire a reading early
 
 
 class Source:
-    def __init__(self, rom: Rom, clock: Clock, store: Store, rng: Random, window_bytes: int) -> None:
+    def __init__(self, rom: Rom, clock: Clock, store: Store, rng: Random) -> None:
         self.notices: list[Notice] = []
         self._rom, self._clock, self._store, self._rng = rom, clock, store, rng
         self._asked_s = clock.lived_s
         self._stalled_s = clock.lived_s
-        # A counter alone would come back from the past with a rollback.
-        self._salt = rng.randrange(_SALTS)
+        # A counter on flash would come back from the past with a rollback, so each later boot starts from a
+        # random one. The first starts from 0, since a batch writes its readings' shared bytes only once.
+        self._salt = 0 if store.is_first_boot else rng.randrange(_SALTS)
         # Its own readings must leave room for a window of everybody's codewords.
-        fitting = (CAPACITY_BYTES - window_bytes) // READING_FOOTPRINT
-        self._most_pending = min(max(fitting, _LEAST_PENDING), MOST_READINGS)
+        fitting = (CAPACITY_BYTES - store.window_bytes) // READING_FOOTPRINT
+        self._most_pending = min(max(fitting, LEAST_PENDING), MOST_READINGS)
         for reading in store.readings.values():
             self._notify(reading)  # the power may have gone between a seal and its notice
 
@@ -78,8 +79,14 @@ class Source:
         )
 
     def expire(self) -> None:
-        age_s = self._clock.age_s
-        self.settle([r for r in self._store.pending.values() if age_s(r.born) >= _EXPIRY_S], Fate.EXPIRED)
+        """Also keeps the ages of long-waiting readings safe from a crash."""
+        store, age_s = self._store, self._clock.age_s
+        expiry_s = self._rom.window_s + _EXPIRY_MARGIN_S
+        expired = [one for one in store.pending.values() if age_s(one.born) + one.slept_s >= expiry_s]
+        self.settle(expired, Fate.EXPIRED)
+        is_stale = not store.state or self._clock.lived_s - store.state.lived_s >= SAVE_EVERY_S
+        if is_stale and any(age_s(reading.born) > HOUR_S for reading in store.pending.values()):
+            store.save_state()
 
     def settle(self, readings: list[OwnReading], fate: Fate) -> None:
         """Write the readings' fate durably, then tell the sensor."""

@@ -1,99 +1,146 @@
-"""Whether a mote may say that it is `current`, and which roster it belongs to.
+"""What a mote may lack, from which the drone judges whether it is `current`. See docs/standing.md.
 
-After a boot a mote cannot tell a sleep from a rollback, so it may have pledged codewords that it no longer
-has. Every round that can seal has the next *serial* number, and a mote writes the serial to flash with its
-pledge. If the first such round after a boot follows the one on flash, nothing happened in between. If not,
-the mote is in *doubt* until the hours before its boot have left the window: copies from neighbours fill the
-hole for the drone, but add no rank to the region, so they do not make it count.
+There are two ways to lack a sealed batch. A mote may have *lost* a codeword that it pledged, and that always
+matters. Or it *missed* the round, which the seal allowed for if the mote was on that round's roster.
+
+After a boot a mote cannot tell a sleep from a rollback, so it takes all that came before as lost, unless the
+next round *vouches* for it. Each plan names the round before. If a quorum of *witnesses* pledge in those two
+rounds and none between, no round sealed between them, since every seal has a pledge from some mote of any
+quorum. A witness is a mote that knows itself to be on every roster that can still seal.
 """
 
-from frostline.formats.records import StateRecord
+from contextlib import suppress
+from typing import NamedTuple
+
 from frostline.formats.roster import Roster
 from frostline.formats.survey import Rom
-from frostline.mote.clock import NEVER, Clock, is_exact
+from frostline.mote.clock import LAST_S, NEVER, Clock, Mark
 from frostline.mote.enrolment import Enrolment
-from frostline.mote.radio import Radio
 from frostline.mote.store import Store
+
+_FLASH_TRIES = 10  # a pledge takes many operations, so a flaky chip would otherwise never be counted
+
+
+class Attendance(NamedTuple):
+    """How a mote stood when it gave its census to a round."""
+
+    nonce: int
+    roster_version: int  # the round's
+    is_member: bool
+    is_admitted: bool
+
+
+class _Pledge(NamedTuple):
+    """The last pledge, for as long as its round may yet vouch."""
+
+    attendance: Attendance
+    follows: bool  # the pledge before it was in the round that the plan names
+    missed: int  # as it stood before
 
 
 class Standing:
-    def __init__(self, rom: Rom, clock: Clock, store: Store, radio: Radio) -> None:
-        self._clock, self._store, self._radio = clock, store, radio
+    """A mote's roster, and how far back it may lack anything."""
+
+    def __init__(self, rom: Rom, clock: Clock, store: Store) -> None:
+        self._rom, self._clock, self._store = rom, clock, store
         self.roster = Enrolment(rom, store)
-        self.steady = clock.exact  # whether its memory of rounds is known to have no hole
-        self.serial = self._pledged_serial = store.state.serial if store.state else 0
-        self._doubt = store.state.doubt if store.state else NEVER
-        self._booted = clock.moment()
-        self._missed = NEVER if self.steady else self._booted
-        self._rejoined = NEVER  # until a round shows that it missed none while off the roster
+        self.is_witness = store.is_first_boot
+        self.awaits_vouching = not store.is_first_boot  # so it must be sure to hear the next verdict
+        self._booted = self._missed = NEVER if store.is_first_boot else clock.moment()
+        self._vouched_boot = NEVER  # until the drone says that there was no newer roster
+        self._is_admitted = False  # by the drone, to the standing roster
+        self._pledge: _Pledge | None = None
+        self._last_of_stripe = [0] * rom.stripes  # a root may be of another stripe than its round
 
-    @property
-    def is_member(self) -> bool:
-        return self.roster.is_member
+    # With the drone
 
-    @property
-    def is_current(self) -> bool:
-        left = self._clock.has_left_window
-        unproven = self._rejoined, NEVER if self.steady else self._booted
-        return self.is_member and left(self._doubt) and all(map(left, unproven))
+    def hear_time(self, mark: Mark, earliest_s: float, latest_s: float) -> None:
+        clock, store = self._clock, self._store
+        correction_s = clock.correction_s
+        clock.hear_time(mark, earliest_s, latest_s)
+        store.count_time_asleep(mark)
+        store.save_spans()
+        if clock.correction_s != correction_s:
+            store.save_state()  # twice, so that one damaged record cannot undo the setting
+        store.save_state()
 
-    def _later(self, *moments: int) -> int:
-        return min(moments, key=self._clock.age_s)
+    def admit(self, roster_version: int) -> None:
+        """The drone's word that this roster is the newest, and that none without this mote can still seal."""
+        if roster_version == self.roster.version and self.roster.is_member:
+            self._is_admitted, self._vouched_boot = True, NEVER
 
-    def distrust_boot(self) -> None:
-        """Blank flash and a clock at zero were not a deployment after all."""
-        self._clock.exact = self.steady = False
-        self._booted = self._missed = self._clock.moment()
+    def lost_s(self) -> int:
+        """It holds all that it pledged in rounds planned after this true time."""
+        return self._clock.latest_s(max(self._store.lost, self._store.doubt, self._booted))
 
-    def clock_became_exact(self) -> None:
-        """Pin moments to true time, so that a later sleep does not prolong them."""
-        clock = self._clock
-        self._booted, self._doubt, self._missed, self._rejoined = (
-            moment if moment == NEVER or is_exact(moment) else clock.moment(clock.age_s(moment))
-            for moment in (self._booted, self._doubt, self._missed, self._rejoined)
-        )
-
-    def note_damage(self, lost: list[int]) -> None:
-        """Codewords of these moments are gone."""
-        self._doubt = self._later(self._doubt, *lost)
-        self.save()
-
-    def attend(self, serial: int) -> bool:
-        """Take note of a round that can seal. False if others went before it unseen."""
-        follows = serial == self.serial + 1
-        if self.serial != self._pledged_serial:  # it dropped out of the last round before the count
-            self.miss()
-        if not follows:
-            self.miss()
-            if not self.steady:
-                self._doubt = self._later(self._doubt, self._booted)
-        self.steady = True
-        self.serial = serial
-        return follows
-
-    def miss(self) -> None:
-        self._missed = self._clock.moment()
-        self._doubt = self._later(self._doubt, self._rejoined)
-
-    def pledge(self) -> None:
-        """Make the round's codewords durable, and only then the serial that stands for them."""
-        self._store.sync()
-        self._pledged_serial = self.serial
-        self._rejoined = NEVER
-        self.save()
-
-    def save(self) -> None:
-        clock = self._clock
-        frames = self._radio.own_spent()
-        self._store.write(
-            StateRecord(int(clock.lived_s), int(clock.now_s), self._pledged_serial, self._doubt, frames)
-        )
-        self._store.sync()
+    def missed_s(self) -> int:
+        """It holds all that was planned after this true time, and sealed under a roster without it."""
+        return self._clock.latest_s(self._missed) if self.is_witness else LAST_S
 
     def adopt(self, roster: Roster) -> None:
-        """Move to a newer roster. Seals made while a mote was off it took no account of that mote."""
-        if not self.is_member or roster.version != self.roster.version + 1:
-            self._doubt = self._later(self._doubt, self._missed)
-            self._rejoined = self._clock.moment()
-        self.save()
+        """Move to a newer roster, durably."""
+        is_next = roster.version == self.roster.version + 1
+        stays = is_next and self.roster.is_member and self._rom.mote in roster
         self.roster.commit(roster)
+        # That roster may be older than the last boot, and the round that vouched knew nothing of its seals.
+        self._store.lost = max(self._store.lost, self._vouched_boot)
+        if not stays:
+            self.is_witness = self._is_admitted = False
+            self.awaits_vouching = True
+
+    # In a round
+
+    def attend(self, nonce: int, roster_version: int) -> Attendance:
+        is_member = roster_version == self.roster.version and self.roster.is_member
+        return Attendance(nonce, roster_version, is_member, self._is_admitted)
+
+    def last_round_of(self, stripe: int) -> int:
+        """The nonce of the last round of that stripe that could seal, as far as this mote saw; 0 if none."""
+        return self._store.last_pledge if stripe == self._rom.stripe else self._last_of_stripe[stripe]
+
+    def note_relayed(self, nonce: int) -> None:
+        """A round of another stripe, which could seal."""
+        self._last_of_stripe[nonce % self._rom.stripes] = nonce
+
+    def is_counted(self, attendance: Attendance) -> bool:
+        """A mote that has moved to a newer roster backs no seal under the old, so that the old one closes."""
+        return attendance.is_member and attendance.roster_version == self.roster.version
+
+    def pledge(self, attendance: Attendance, previous: int) -> bool:
+        """Take note of a pledge, and assume the worst until `vouch`. True if this mote is a witness to it."""
+        store = self._store
+        follows = store.last_pledge == previous
+        is_witness = self.is_witness and follows
+        self._pledge = _Pledge(attendance, follows, self._missed)
+        self._missed = self._clock.moment()
+        store.lost = max(store.lost, store.doubt)  # no verdict lifted it
+        store.doubt, self._booted = self._booted, NEVER
+        store.last_pledge = attendance.nonce
+        self.awaits_vouching = False
+        self.is_witness |= attendance.is_admitted and self.is_counted(attendance)
+        return is_witness
+
+    def make_durable(self) -> bool:
+        """First the round's codewords, and then the pledge that stands for them. False if the flash fails."""
+        for _ in range(_FLASH_TRIES):
+            with suppress(OSError):
+                self._store.sync()
+                self._store.save_state()
+                return True
+        return False
+
+    def vouch(self, nonce: int, holds_all: bool) -> None:
+        """That round's verdict says that nothing sealed since the one before. May raise OSError."""
+        pledge, self._pledge = self._pledge, None
+        if (
+            not pledge
+            or pledge.attendance.nonce != nonce
+            or pledge.attendance.roster_version < self.roster.version
+        ):
+            return
+        self.is_witness |= self.is_counted(pledge.attendance)
+        if pledge.follows and holds_all:
+            self._missed = pledge.missed
+        if pledge.follows and self._store.doubt != NEVER:
+            self._vouched_boot, self._store.doubt = self._store.doubt, NEVER
+            self._store.save_state()

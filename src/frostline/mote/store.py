@@ -1,40 +1,47 @@
 """What a mote keeps on flash, and what may go to make room.
 
-The log is a ring. When its oldest block must be erased, whatever in it is still owed is written again at the
-head. Sealed and open codewords of the window, pending readings, the roster and the mote's state are *firm*
-and always go along. Codewords known not to have sealed, and readings whose fate is settled, go along only
-while there is room to spare. Nothing is erased for its age alone, so even a wrong time costs nothing at once.
+The log is a ring. When its oldest block must be erased, whatever in it is still wanted is written again at
+the head. Pending readings, the roster and the mote's state always go along. Codewords known not to have
+sealed, and readings whose fate is settled, go along only while there is room to spare.
+
+All other codewords are *firm*. They are never erased for their age, so a wrong clock costs nothing while
+there is room. When there is none, whole rounds are *evicted*, oldest first, and never one of the window. The
+state on flash says how far that has gone before the erase is made.
 """
 
 from collections.abc import Iterator
+from contextlib import suppress
 from zlib import crc32
 
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
-from frostline.formats.frames import RosterPart, RoundName
-from frostline.formats.reading import READING_BYTES
+from frostline.formats.frames import RosterPart, RoundName, in_groups
+from frostline.formats.reading import READING_BYTES, stamp_of
 from frostline.formats.records import (
     RECORDS,
     CodewordRecord,
+    DeploymentRecord,
     Fate,
     OutcomeRecord,
     ReadingRecord,
     Record,
+    SpansRecord,
     StateRecord,
+    to_signed,
+    to_unsigned,
 )
-from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
-from frostline.mote.clock import EPOCHS_S, GAP_S, Clock
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S
+from frostline.mote.clock import GAP_S, LAST_S, MOST_SPANS, NEVER, Clock, Mark, Span
 from frostline.mote.inventory import Inventory, OwnReading, Shelf
 from frostline.mote.log import BLOCK_ROOM_BYTES, Log, LogFull, footprint
 from frostline.mote.ports import Flash
 
-KEEP_S = EPOCHS_S + 2 * GAP_S
 _BLOCKS = FLASH_BYTES // BLOCK_BYTES
 _SPARE_BLOCKS = 3  # where the oldest block's firm records go, with power cuts on the way
 _SLACK_BLOCKS = 3  # so that a lap of the log always frees something
 _BLOCK_TAIL_BYTES = 80  # unused on average, as no entry spans two blocks
 CAPACITY_BYTES = (_BLOCKS - _SPARE_BLOCKS - _SLACK_BLOCKS) * (BLOCK_ROOM_BYTES - _BLOCK_TAIL_BYTES)
-_RECORD_HEAD_BYTES = 6  # the kind, and the fields before a reading or a part of the roster
+_RECORD_HEAD_BYTES = 7  # the kind, and the fields before a reading or a part of the roster
 READING_FOOTPRINT = footprint(_RECORD_HEAD_BYTES + READING_BYTES)
 ROSTER_PART_BYTES = 96
 _ROSTER_PART_FOOTPRINT = footprint(_RECORD_HEAD_BYTES + ROSTER_PART_BYTES)
@@ -42,29 +49,76 @@ _ROOMY = 0.8  # of the capacity: below this, what is not firm goes along too
 MOST_SHELVES = 320
 
 
-class Store(Inventory):
-    """It also starts the mote's clock, which goes on from the state on flash."""
+_WINDOW_MARGIN = 1.1  # on a window's bytes at the survey's rate, for rounds that fail or come often
+SAVE_EVERY_S = 6 * 60  # while it matters that a crash should lose little lived time
+_LONGEST_LIFE_S = 2 * LAST_S  # a float much larger is too coarse for a timer to move on
 
-    def __init__(self, flash: Flash, clock_s: float) -> None:
+
+def keep_s(window_s: int) -> int:
+    """How long a round is safe from eviction: the window touches one more epoch, and a clock may slip."""
+    return window_s + HOUR_S + 2 * GAP_S
+
+
+def deploy(flash: Flash) -> None:
+    """Make blank flash that of a new mote."""
+    log = Log(flash)
+    log.append(RECORDS.pack(DeploymentRecord()))
+    log.sync()
+
+
+class Store(Inventory):
+    """A mote's flash. It also starts the mote's clock, which goes on from what is there.
+
+    `window_bytes` is what the codewords of a window take at the survey's rate.
+    """
+
+    def __init__(self, flash: Flash, hardware_s: float, window_s: int, window_bytes: int) -> None:
         super().__init__()
+        self.keep_s, self.window_bytes = keep_s(window_s), window_bytes
         self._flash = flash
         self._log = Log(flash)
         self._block_sums = [0] * _BLOCKS
         self.damaged = False  # at boot
-        records = self._replay()
-        self.damaged |= self._log.damaged
-        deployed_now = not records and not self.damaged and clock_s == 0
-        lived_s, now_s = (self.state.lived_s, self.state.now_s) if self.state else (0, 0)
-        self.clock = Clock(clock_s, lived_s, now_s, exact=deployed_now)
-        self._fit_shelves()
+        self.is_first_boot = self._replay()
+        state = self.state or StateRecord(0, 0, 0, NEVER, NEVER, 0, ())
+        self.clock = self._resume_clock(state, hardware_s)
+        self.lost = self.clock.moment() if self.damaged else state.lost
+        self.found_damage = self.damaged
+        self.doubt = NEVER  # saved as lost too, but a verdict may lift it (standing.py)
+        self.last_pledge, self.frames = state.last_pledge, state.frames
+        self.forget_settled()
+        while len(self.shelves) > MOST_SHELVES:  # the log still holds rounds that had been evicted
+            self._evict(self._least_wanted())
+        if self.is_first_boot:
+            with suppress(OSError):
+                self.save_state()  # or a rollback to now would pass for the deployment
 
-    def _replay(self) -> int:
+    def _resume_clock(self, state: StateRecord, hardware_s: float) -> Clock:
+        spans = [Span(*fields) for fields in in_groups(self._spans.fields, len(Span._fields))][-MOST_SPANS:]
+        elapsed_s = hardware_s - to_signed(state.hardware_s)
+        lived_s = max(
+            float(self.keep_s),  # so that a copy from a neighbour can be given its age
+            state.lived_s + (max(elapsed_s - 1, 0) if elapsed_s < 2 * SAVE_EVERY_S else 0),
+            max((span.last for span in spans), default=0),
+            max((shelf.born - 1 for shelf in self.shelves.values()), default=0),
+            max((reading.born - 1 for reading in self.readings.values()), default=0),
+        )
+        if lived_s > _LONGEST_LIFE_S:
+            lived_s, spans, self.damaged = float(self.keep_s), [], True
+        clock = Clock(hardware_s, lived_s, to_signed(state.correction_s), state.sound_since)
+        clock.spans = spans
+        if elapsed_s < -1:
+            clock.sound_since = clock.moment()
+        return clock
+
+    def _replay(self) -> bool:
+        """True if the flash is as deployment left it."""
         outcomes: dict[RoundName, tuple[int, int]] = {}
-        count = 0
+        kinds = set[type]()
         for address, raw in self._log.replay():
-            count += 1
             try:
                 record = RECORDS.unpack(raw)
+                kinds.add(type(record))
                 if isinstance(record, OutcomeRecord):
                     outcomes[RoundName(record.start_tick, record.nonce)] = record.sealed, address
                 else:
@@ -74,25 +128,35 @@ class Store(Inventory):
         for name, shelf in self.shelves.items():
             if name in outcomes:
                 shelf.sealed, shelf.outcome_address = outcomes[name]
-        return count
+        self.damaged |= self._log.damaged
+        return kinds == {DeploymentRecord} and not self.damaged
 
     # Writing. Each may raise OSError, and nothing is durable before `sync`.
 
     def write(self, record: Record, sync: bool = False) -> None:
         """With `sync`, the record takes effect only once it is durable."""
-        for _ in range(_BLOCKS):
-            if self._log.free_blocks >= _SPARE_BLOCKS:
-                break
-            self._reclaim()
-        if isinstance(record, StateRecord):
-            record = self._doubting(record)
+        self._make_room()
         address = self._append(record)
         if sync:
             self.sync()
         if not isinstance(record, OutcomeRecord):
             self._index(address, record)
-        elif shelf := self.shelves.get(RoundName(record.start_tick, record.nonce)):  # unless it just expired
+        elif shelf := self.shelves.get(RoundName(record.start_tick, record.nonce)):  # unless just evicted
             shelf.sealed, shelf.outcome_address = record.sealed, address
+
+    def save_state(self) -> None:
+        """Durably."""
+        self._make_room()  # first, since that may lose something
+        self.write(self._state_now(), sync=True)
+
+    def _state_now(self) -> StateRecord:
+        clock = self.clock
+        times = int(clock.lived_s), to_unsigned(int(clock.hardware_s)), to_unsigned(clock.correction_s)
+        lost = max(self.lost, self.doubt)
+        return StateRecord(*times, clock.sound_since, lost, self.last_pledge, self.frames)
+
+    def save_spans(self) -> None:
+        self.write(SpansRecord(tuple(max(field, 0) for span in self.clock.spans for field in span)))
 
     def sync(self) -> None:
         self._log.sync()
@@ -106,10 +170,9 @@ class Store(Inventory):
     def add_codeword(self, name: BatchName, born: int, row: bytes) -> bool:
         """False if it could not be written. The caller has seen to it that there is room."""
         if len(self.shelves) >= MOST_SHELVES and (name.start_tick, name.nonce) not in self.shelves:
-            soft = next((key for key, shelf in self.shelves.items() if shelf.sealed == 0), None)
-            if soft is None:
+            if self._is_owed(self.shelves[least := self._least_wanted()]):
                 return False
-            del self.shelves[soft]
+            self._evict(least)
         try:
             self.write(CodewordRecord(born, name.pack() + row))
         except OSError:
@@ -121,9 +184,16 @@ class Store(Inventory):
         if shelf and shelf.sealed is None:
             self.write(OutcomeRecord(*name, sealed))
 
+    def _make_room(self) -> None:
+        for _ in range(_BLOCKS):
+            if self._log.free_blocks >= _SPARE_BLOCKS:
+                break
+            self._reclaim()
+
     def _reclaim(self) -> None:
         block = self._log.oldest_block()
-        self.forget_expired()
+        self.forget_settled()
+        self._evict_for(block)
         roomy = self._live_bytes() < _ROOMY * CAPACITY_BYTES
         for shelf in self.shelves.values():
             for number, address in list(shelf.addresses.items()):
@@ -141,17 +211,16 @@ class Store(Inventory):
             else:
                 del self.readings[reading.key]
                 self.pending.pop(reading.key, None)
-        if self.state and (self.lost or self._state_address in block):
-            self.state = self._doubting(self.state)
-            self._state_address = self._append(self.state)
         for key in [key for key, address in self.roster_parts.items() if address in block]:
             if part := self.roster_part(*key):
                 self.roster_parts[key] = self._append(part)
+        if self._spans_address in block:
+            self._spans_address = self._append(self._spans)
+        # An erase takes the evidence of a loss with it, so the loss must be on flash first.
+        if not self.state or self.state.lost < self.lost or self._state_address in block:
+            state = self._state_now()
+            self._index(self._append(state), state)
         self._log.drop_oldest()
-
-    def _doubting(self, state: StateRecord) -> StateRecord:
-        """An erase takes the evidence of damage with it, so the doubt must be on flash first."""
-        return state._replace(doubt=min([state.doubt, *self.lost], key=self.clock.age_s))
 
     # Reading. Damage is noticed here, and nothing damaged leaves.
 
@@ -197,29 +266,65 @@ class Store(Inventory):
 
     # Room
 
-    def forget_expired(self) -> None:
-        age_s = self.clock.age_s
-        for name in [name for name, shelf in self.shelves.items() if age_s(shelf.born) > KEEP_S]:
-            del self.shelves[name]
-        for reading in list(self.readings.values()):
-            if reading.fate != Fate.PENDING and age_s(reading.born) > KEEP_S:
-                del self.readings[reading.key]
+    def is_in_window(self, shelf: Shelf) -> bool:
+        return self.clock.age_s(shelf.born) <= self.keep_s
 
-    def _fit_shelves(self) -> None:
-        """After a boot: the log still holds rounds that had been forgotten."""
-        self.forget_expired()
-        age_s = self.clock.age_s
-        by_worth = sorted(self.shelves.items(), key=lambda item: (item[1].sealed == 0, age_s(item[1].born)))
-        for name, shelf in by_worth[MOST_SHELVES:]:
-            del self.shelves[name]
-            self.damaged |= shelf.sealed != 0
+    def _is_owed(self, shelf: Shelf) -> bool:
+        return shelf.sealed != 0 and self.is_in_window(shelf)
+
+    def _least_wanted(self) -> RoundName:
+        return min(self.shelves, key=lambda name: (self.shelves[name].sealed != 0, self.shelves[name].born))
+
+    def _evict(self, name: RoundName) -> None:
+        shelf = self.shelves.pop(name)
+        if any(map(shelf.is_firm, shelf.addresses)):
+            self.lost = max(self.lost, shelf.born)
+
+    def _evict_for(self, block: range) -> None:
+        """The oldest rounds go, rather than be copied out of this block, if the flash is nearly all firm.
+
+        What stays is a window at the survey's rate at least, however fast the clock has run.
+        """
+        in_block = [
+            shelf.born
+            for shelf in self.shelves.values()
+            if not self.is_in_window(shelf) and any(address in block for address in shelf.addresses.values())
+        ]
+        room_bytes = CAPACITY_BYTES - self._own_bytes()
+        keep_bytes = min(max(_ROOMY * room_bytes, _WINDOW_MARGIN * self.window_bytes), room_bytes)
+        firm_bytes = sum(shelf.firm_bytes for shelf in self.shelves.values())
+        for name in sorted(self.shelves, key=lambda name: self.shelves[name].born):
+            shelf = self.shelves[name]
+            if firm_bytes <= keep_bytes or shelf.born > max(in_block, default=-1):
+                break
+            firm_bytes -= shelf.firm_bytes
+            self._evict(name)
 
     def room_bytes(self) -> int:
-        """How much more can be taken on as firm."""
-        firm_bytes = sum(shelf.firm_bytes for shelf in self.shelves.values())
-        roster_bytes = len(self.roster_parts) * _ROSTER_PART_FOOTPRINT
-        return CAPACITY_BYTES - firm_bytes - roster_bytes - len(self.pending) * READING_FOOTPRINT
+        """How much more can be taken on as firm, with nothing of the window evicted."""
+        oldest = self.clock.lived_s - self.keep_s
+        owed_bytes = sum(shelf.firm_bytes for shelf in self.shelves.values() if shelf.born >= oldest)
+        return CAPACITY_BYTES - owed_bytes - self._own_bytes()
+
+    def _own_bytes(self) -> int:
+        return len(self.roster_parts) * _ROSTER_PART_FOOTPRINT + len(self.pending) * READING_FOOTPRINT
 
     def _live_bytes(self) -> int:
         codeword_bytes = sum(len(shelf.addresses) * shelf.footprint for shelf in self.shelves.values())
         return codeword_bytes + len(self.readings) * READING_FOOTPRINT
+
+    # The mote's own readings
+
+    def forget_settled(self) -> None:
+        """Those that are older than the window. If they sealed, they are in codewords like any others."""
+        for reading in list(self.readings.values()):
+            if reading.fate != Fate.PENDING and self.clock.age_s(reading.born) > self.keep_s:
+                del self.readings[reading.key]
+
+    def count_time_asleep(self, mark: Mark) -> None:
+        """At `mark` the drone found the clock right, so the stamps that it has made since give true ages."""
+        clock = self.clock
+        for reading in self.pending.values():
+            if reading.born > clock.sound_since and (raw := self.raw_of(reading)):
+                age_s = mark.hardware_s + clock.correction_s - stamp_of(raw)
+                reading.slept_s = max(int(age_s - (mark.lived_s - reading.born)), 0)

@@ -6,9 +6,11 @@ snapshot shares its blocks with the chip. Reads see every write at once, but it 
 
 import random
 from bisect import bisect_right
+from functools import cache
 from itertools import accumulate
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
+from frostline.mote.store import deploy
 
 Snapshot = tuple[bytes, ...]
 
@@ -19,6 +21,14 @@ BLANK: Snapshot = (b"",) * BLOCKS
 
 class PowerCut(BaseException):
     """The power went during this call. No `except Exception` in a mote can outlive it."""
+
+
+@cache
+def deployed() -> Snapshot:
+    """The flash of a new mote."""
+    flash = MemoryFlash()
+    deploy(flash)
+    return flash.snapshot()
 
 
 def snapshot_of(image: bytes) -> Snapshot:

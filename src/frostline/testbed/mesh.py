@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, Survey
 from frostline.mote.ports import Core, MoteFactory, Refused
 from frostline.testbed.agenda import Agenda, Rank
-from frostline.testbed.flash import MemoryFlash, PowerCut
+from frostline.testbed.flash import MemoryFlash, PowerCut, deployed
 from frostline.testbed.ledger import Ledger
 from frostline.testbed.meter import Meter
 from frostline.testbed.radio import Air, OversizedFrame
@@ -39,7 +39,7 @@ class Mesh:
         self.air = Air(season.basin.links, stream(season.seed, "air"))
         self.meter = Meter(season.basin.batteries_j)
         self.ledger = Ledger()
-        self.flashes = [MemoryFlash() for _ in range(motes)]
+        self.flashes = [MemoryFlash(deployed()) for _ in range(motes)]
         self.cores: dict[int, Core] = {}
         self.dead: set[int] = set()
         self._seed, self._survey, self._agenda = season.seed, survey, agenda

@@ -11,7 +11,9 @@ from typing import Any
 
 import numpy as np
 
-from frostline.formats.survey import HOUR_S
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.testbed import placement, sheets
 from frostline.testbed.scenario import Event, FaultTable, Scenario, fault_from, read_scenario, scenario_from
 from frostline.testbed.season import Basin, Fault, Flight, Season, stream
@@ -36,6 +38,7 @@ def lone_fault(table: Mapping[str, Any], season: Season, number: int, destroyed:
 
 def _resolve(scenario: Scenario, path: Path) -> Season:
     basin = _basin(scenario, path)
+    _check_window(scenario, len(basin), path)
     traffic = None
     if scenario.traffic and scenario.traffic.readings:
         readings = path.parent / scenario.traffic.readings
@@ -54,6 +57,17 @@ def _resolve(scenario: Scenario, path: Path) -> Season:
         traffic,
         scenario.window_hours,
     )
+
+
+def _check_window(scenario: Scenario, motes: int, path: Path) -> None:
+    k, hours = scenario.readings_per_hour, scenario.window_hours
+    rom = Survey(scenario.name, motes, k, DEFAULT_PROTOCOL, b"").rom(0)
+    longest = PROTOCOLS[DEFAULT_PROTOCOL].shape(rom).longest_window_hours(rom)
+    if hours > longest:
+        raise UserError(
+            f"{path}: `window_hours` is {hours}, but at {k:,} readings an hour a mote has room for {longest};"
+            f" make it {longest} or less"
+        )
 
 
 def _basin(scenario: Scenario, path: Path) -> Basin:

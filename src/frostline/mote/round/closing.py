@@ -42,7 +42,7 @@ class Closing:
         """An orphan has missed the verdict at least, which a neighbour can tell."""
         return not self._seating or self._sealed & ~stored != 0
 
-    def record(self, parts: Parts, name: RoundName) -> None:
+    def record(self, parts: Parts, name: RoundName, stored: int) -> None:
         """Put the outcome on flash, and seal this mote's readings. May raise OSError."""
         if not self._seating:
             return
@@ -50,3 +50,5 @@ class Closing:
             reading.tried = True
         parts.store.set_outcome(name, self._sealed)
         parts.source.settle(self._passed if self._sealed else [], Fate.SEALED)
+        if self._verdict.vouches:
+            parts.standing.vouch(name.nonce, holds_all=not self.missed_any(stored))

@@ -20,7 +20,7 @@ _FOLD_BYTES_PER_TRUNK_FRAME = 140  # which is about a third of what a turn on th
 _LEAST_PRICE = 0.1  # in hops; any cheaper is lost in the handshake
 _MOST_PRICE = 24.0  # any dearer would stall the tree
 _SPENT_PRICE = 50  # for a mote with no frames left
-_BOOTED_PRICE = 1.5
+_SHORT_PRICE = 1.5  # for one without the frames for a turn on the trunk
 _PRESSED_S = 45 * 60  # between rounds
 _PRESSED_WEIGHT = 0.6
 _AMPLE_TURNS = 3  # a mote with frames for so many turns on the trunk is not short,
@@ -67,16 +67,14 @@ class Load:
         """In hops: one relay short of frames holds a whole round back.
 
         That matters most while rounds follow closely, and then it is worth as much time at any tempo.
-        After a boot the shortage is only assumed, and as a whole region may share it, it must cost little.
         """
         radio = self._parts.radio
         wanted = min(_AMPLE_TURNS * radio.trunk_frames, _AMPLE_FRAMES)
-        assumed = radio.spent() - radio.own_spent()
-        shortage = max(1 - (radio.bulk_left() + assumed) / wanted, 0) if radio.bulk_left() else 1
+        shortage = max(1 - radio.bulk_left() / wanted, 0)
         weight = exp(-min(self._discount / LOAD_PER_FOLD, _MOST_DISCOUNT_FOLDS) / 2)
         spent_weight = max(weight, _PRESSED_WEIGHT / stretch) if self._is_pressed else weight
-        is_booted = radio.bulk_left() < radio.trunk_frames
-        return _SPENT_PRICE * shortage * spent_weight + _BOOTED_PRICE * is_booted * weight
+        is_short = radio.bulk_left() < radio.trunk_frames
+        return _SPENT_PRICE * shortage * spent_weight + _SHORT_PRICE * is_short * weight
 
 
 def _frames_to_pass(rows: int, delivery: float) -> float:

@@ -1,6 +1,5 @@
 """From the plan to the pledge: launching this mote's batches, and putting a codeword of each on flash."""
 
-from contextlib import suppress
 from functools import partial
 from math import sqrt
 
@@ -15,7 +14,6 @@ from frostline.mote.timers import STEP_S, Action, Timers
 
 STALLED_S = 60 * STEP_S
 _CROSSING_S = 2 * STEP_S  # for each mote across the basin: a batch is repaired at every hop, unlike a plan
-_FLASH_TRIES = 10  # a pledge takes many operations, so a flaky chip would otherwise never be counted
 
 
 class Holding:
@@ -67,19 +65,6 @@ class Holding:
             self._timers.after(0, self._finished)
         elif self._timers.now_s + STALLED_S > self.ends_s:
             self._timers.after(STALLED_S, self._finished)
-
-    def make_durable(self) -> int:
-        """The batches for which this mote may be counted."""
-        standing = self._parts.standing
-        if not self._plan.serial or not self._is_seated:
-            return 0
-        if self.stored != every_batch(self._plan):
-            standing.miss()
-        for _ in range(_FLASH_TRIES):
-            with suppress(OSError):
-                standing.pledge()
-                return self.stored
-        return 0
 
 
 def every_batch(plan: Plan) -> int:

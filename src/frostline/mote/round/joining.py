@@ -20,7 +20,8 @@ _LONGEST_ANSWER_S = 15
 _FULL_HOUSE = 4.0  # with this many neighbours still to win, a mote's price is doubled
 _LONGEST_PRICE_S = 30 * STEP_S
 _LONGEST_PENALTY_S = 30 * STEP_S
-_TOKENS = 1 << 20  # so that twice a token fits three bytes
+_TOKENS = 1 << 34  # so that no reboot draws a token of an earlier life; twice a token fits five bytes
+_FIRST_LIFE_TOKENS = 1 << 20  # with no earlier life to fear, three bytes will do
 _MOST_TURNS = 5
 _MOST_CANDIDATES = 16
 _FIRST_REPEAT_S = 12 * STEP_S
@@ -102,7 +103,7 @@ class Joining:
 
     def _fresh_token(self) -> int:
         """Two parents that knew this mote by one token would both count it."""
-        token = self._parts.rng.randrange(_TOKENS)
+        token = self._parts.rng.randrange(_FIRST_LIFE_TOKENS if self._parts.store.is_first_boot else _TOKENS)
         while token in self._tokens.values():
             token = (token + 1) % _TOKENS
         return token

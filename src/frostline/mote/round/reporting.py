@@ -65,7 +65,11 @@ class Reporting:
     def take_pledge(self, mote: int, pledge: Pledge) -> bool:
         """False if it is unsound."""
         child = self._tree.children[mote]
-        if pledge.token != child.token or not child.census or pledge.backed > child.census.members:
+        if (
+            pledge.token != child.token
+            or not child.census
+            or max(pledge.backed, pledge.witnesses) > child.census.members
+        ):
             self._tree.lose(mote)
             return False
         child.pledge = child.pledge or pledge

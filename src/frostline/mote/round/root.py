@@ -5,11 +5,11 @@ from math import log, sqrt
 from frostline.formats.frames import MOST_BATCHES, Census, Ending, Plan, Verdict
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
+from frostline.mote.enrolment import Electorate
 from frostline.mote.margin import backed_needed, fewest_holders, usual_slack
 from frostline.mote.parts import Parts
 from frostline.mote.round.effort import LOAD_PER_FOLD, seconds_to_fill_trunk
 from frostline.mote.spread.relay import Relay
-from frostline.mote.store import KEEP_S
 
 FULL_SHARE = 127  # of the backlog
 
@@ -37,12 +37,13 @@ class Root:
         parts: Parts,
         spread: type[Relay],
         census: Census,
-        roster_size: int,
+        electorate: Electorate,
         last: Verdict | None,
         grew_s: float,
     ) -> None:
-        self._parts, self._spread, self._census, self._roster_size = parts, spread, census, roster_size
-        self._last = last or Verdict(Ending.SEALED, 1, _LONGEST_PERIOD_S // TICK_S, 0, 0, 0, 0, ())
+        self._parts, self._spread, self._census = parts, spread, census
+        self._roster_size, self._in_service = electorate
+        self._last = last or Verdict(Ending.SEALED, 1, 0, _LONGEST_PERIOD_S // TICK_S, 0, 0, 0, 0, 0, ())
         self._flash_batches = self._flash_room()
         # Prices are paid in time. Where they make the tree slow to grow, all are lowered alike.
         target_s = _LEAST_GROWTH_S + _GROWTH_PER_MOTE_S * sqrt(parts.rom.deployed)
@@ -51,7 +52,7 @@ class Root:
         most = min(census.top_level - mean_level - _DEAREST, _MOST_DISCOUNT)
         self._prices = mean_level, max(min(discount, most), 0)
 
-    def plan(self) -> Plan | None:
+    def plan(self, stripe: int) -> Plan | None:
         """None to call the round off: one relay that dies during the census can hide half the basin."""
         rom, census, shape, last = self._parts.rom, self._census, self._parts.shape, self._last
         seats = max(census.seats, 1)
@@ -59,16 +60,17 @@ class Root:
         after_failure = last.ending == Ending.CALLED_OFF or (last.ending == Ending.SEALED and not last.passed)
         slack = usual_slack(rom.quorum) + after_failure * int(rom.quorum * _SLACK_AFTER_FAILURE)
         share = self._spread.share_for(seats, shape, allowed - slack)
-        serial = self._next_serial()
-        too_few = census.members < fewest_holders(rom.stripe_motes, self._roster_size)
+        can_seal = True
+        too_few = census.members < fewest_holders(self._in_service, self._roster_size)
         if too_few or self._spread.most_blind(seats, shape, share) > allowed:
             if last.ending == Ending.SEALED:
                 return None
-            serial, share = 0, self._spread.share_for(seats, shape, min(rom.quorum, seats // 2))
+            can_seal, share = False, self._spread.share_for(seats, shape, min(rom.quorum, seats // 2))
         batches = min(census.batches, census.can_carry, self._flash_batches, MOST_BATCHES)
         slot_steps = round(_SLOT_STEPS / self._parts.neighbours.usual**2)
         return Plan(
-            serial,
+            can_seal,
+            self._parts.standing.last_round_of(stripe),
             seats,
             batches,
             share,
@@ -83,14 +85,7 @@ class Root:
         """Of two rounds that split the mesh between them, the larger should try again first."""
         absent = max(1 - self._census.members / max(self._roster_size, 1), 0)
         wait_s = _REST_S + absent * self._parts.rng.uniform(0, _YIELD_S)
-        return Verdict(Ending.CALLED_OFF, 0, int(wait_s // TICK_S), 0, 0, *self._prices, ())
-
-    def _next_serial(self) -> int:
-        """One more than the last, if so many steady motes attend that one was in each sealed round."""
-        census = self._census
-        if census.steady > min(self._parts.rom.quorum - 1, self._roster_size // 2):
-            return census.serial + 1
-        return max(census.serial + 2, self._parts.clock.now_tick)
+        return Verdict(Ending.CALLED_OFF, 0, 0, int(wait_s // TICK_S), 0, 0, 0, *self._prices, ())
 
     def _flash_room(self) -> int:
         """Batches that fit now and still leave room, in every hour to come, for the survey's usual rate.
@@ -98,25 +93,25 @@ class Root:
         Stripes take turns, so the root's own flash stands for that of any.
         """
         store, shape = self._parts.store, self._parts.shape
-        store.forget_expired()
-        bytes_per_s = shape.window_bytes(self._parts.rom.stripe_readings_per_hour) / KEEP_S
+        bytes_per_s = store.window_bytes / store.keep_s
         room = least = store.room_bytes()
         age_s = self._parts.clock.age_s
-        expiries = sorted((KEEP_S - age_s(shelf.born), shelf.firm_bytes) for shelf in store.shelves.values())
+        owed = filter(store.is_in_window, store.shelves.values())
+        expiries = sorted((store.keep_s - age_s(shelf.born), shelf.firm_bytes) for shelf in owed)
         for left_s, freed in expiries:
             least = min(least, int(room - left_s * bytes_per_s))
             room += freed
-        least = min(least, int(room - KEEP_S * bytes_per_s))
+        least = min(least, int(room - store.keep_s * bytes_per_s))
         usual = min(int(HOUR_S * bytes_per_s), store.room_bytes())
         return max(least, usual, 0) // shape.footprint
 
-    def verdict(self, plan: Plan, counts: list[int], took_s: float) -> Verdict:
+    def verdict(self, plan: Plan, counts: list[int], witnesses: int, took_s: float) -> Verdict:
         rom, rng, census = self._parts.rom, self._parts.rng, self._census
         everything = (1 << plan.batches) - 1
         rest_s = _REST_S + took_s / _REST_SHARE
-        if plan.serial:
+        if plan.can_seal:
             blind = self._spread.most_blind(plan.seats, self._parts.shape, plan.share)
-            needed = backed_needed(rom.stripe_motes, self._roster_size, rom.quorum, blind)
+            needed = backed_needed(self._in_service, self._roster_size, rom.quorum, blind)
             ending, passed = Ending.SEALED, sum((count >= needed) << n for n, count in enumerate(counts))
             period_s = min(
                 _SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s,
@@ -134,9 +129,10 @@ class Root:
             ending, passed = Ending.SPREAD, everything
             period_s = min(soon_s, rng.uniform(*_RELIEF_PERIOD_S) / rom.stripes)
         period_s = max(period_s, took_s + rest_s)
-        share = self._backlog_share(period_s) if plan.serial and passed == everything else 0
+        share = self._backlog_share(period_s) if plan.can_seal and passed == everything else 0
         successor = 1 + rng.randrange(plan.seats)
-        return Verdict(ending, passed, int(period_s // TICK_S), successor, share, *self._prices, ())
+        ticks = int(period_s // TICK_S), round(took_s / TICK_S)
+        return Verdict(ending, passed, witnesses >= rom.quorum, *ticks, successor, share, *self._prices, ())
 
     def _back_off_s(self) -> float:
         """With stripes, rounds come so close that their trees alone would use up a spent neck's frames."""
@@ -147,7 +143,7 @@ class Root:
     def _longest_period_s(self, counts: list[int]) -> float:
         """For one stripe. Trouble seldom comes alone: after any, rounds come closer, so that two may fail."""
         census, last = self._census, self._last
-        shaken = max(census.members - census.steady, census.members - min(counts, default=census.members))
+        shaken = max(census.unvouched, census.members - min(counts, default=census.members))
         if last.ending != Ending.SEALED or 2 * shaken > usual_slack(self._parts.rom.quorum):
             return _WARY_PERIOD_S
         last_s = last.due_ticks * TICK_S * self._parts.rom.stripes

@@ -35,8 +35,8 @@ from frostline.mote.timers import STEP_S, Timers
 
 ROUND_LIMIT_S = HOUR_S
 _BRANCH_MOTES = 12  # a subtree this large and its parent watch over each other
-_ORPHANED = Verdict(Ending.ORPHANED, 0, 0, 0, 0, 0, 0, ())
-_NO_PLEDGE = Pledge(0, 0, 0, ())
+_ORPHANED = Verdict(Ending.ORPHANED, 0, 0, 0, 0, 0, 0, 0, 0, ())
+_NO_PLEDGE = Pledge(0, 0, 0, 0, ())
 _NOTHING_YET = Status(0, ())
 
 
@@ -75,8 +75,8 @@ class Round:
             self._orphan,
         )
         self._parts, self._spread, self._last, self._ended = parts, spread, last, ended
-        self._roster_version = invite.roster_version
-        self._roster_size = parts.standing.roster.stripe_sizes[self.stripe]
+        self._electorate = parts.standing.roster.electorate(self.stripe)
+        self._attendance = parts.standing.attend(invite.nonce, invite.roster_version)  # again at the census
         self._role = Role.BYSTANDER  # until the census
         self._root: Root | None = None
         self._gather = Gather(parts)
@@ -213,7 +213,8 @@ class Round:
         can_seal = last is None or last.ending == Ending.SEALED
         own, backlog = parts.source.choose(can_seal, last.backlog_share / FULL_SHARE if last else 0)
         self._gather.close(own, is_root=self.tree.parent is None)
-        self._role = role_in(parts, self.stripe, self._roster_version)
+        self._attendance = parts.standing.attend(self.name.nonce, self._attendance.roster_version)
+        self._role = role_in(parts, self.stripe, self._attendance)
         census = take_census(parts, self._spread, self.tree, self._gather, self._role, backlog, self._load)
         self._census = census._replace(token=self.joining.token)
         if self.tree.parent is None:
@@ -225,8 +226,8 @@ class Round:
 
     def _decide_plan(self, census: Census) -> None:
         grew_s = self.timers.now_s - self._began_s
-        self._root = Root(self._parts, self._spread, census, self._roster_size, self._last, grew_s)
-        if plan := self._root.plan():
+        self._root = Root(self._parts, self._spread, census, self._electorate, self._last, grew_s)
+        if plan := self._root.plan(self.stripe):
             self._begin(plan)
         else:
             self._conclude(self._root.call_off())
@@ -250,8 +251,8 @@ class Round:
         self._upwards.stop()
         is_seated = self._role != Role.BYSTANDER
         self.seating = seating = Seating(plan, tree, self._gather.batches, is_seated, parts.rom.stripes)
-        if plan.serial and is_seated and not parts.standing.attend(plan.serial):
-            self.missed_something = True
+        if plan.can_seal:
+            self._note_succession(plan)
         crossing_s = self.timers.now_s - self._began_s
         self._holding = Holding(
             parts, self._spread, self.timers, tree, self.name, seating, self._gather, crossing_s, self._finish
@@ -261,6 +262,16 @@ class Round:
             self._holding.relay.release(mote)
         if seated := list(seating.children):
             self._downwards.start(seating.plan_for, seated, list(filter(seating.passes_on, seated)))
+
+    def _note_succession(self, plan: Plan) -> None:
+        standing, store = self._parts.standing, self._parts.store
+        if self._role == Role.BYSTANDER:
+            standing.note_relayed(self.name.nonce)
+            return
+        if not standing.is_counted(self._attendance):
+            self._role = Role.GUEST
+        if plan.previous not in (0, store.last_pledge):
+            self.missed_something = all(name.nonce != plan.previous for name in store.shelves)
 
     def hear_coded(self, sender: int, coded: frames.Coded) -> None:
         if self._holding:
@@ -297,18 +308,29 @@ class Round:
         assert self._holding and self.seating and self._census
         is_ready = self._finished and not self.tree.unpledged()
         plan = self.seating.plan
-        if not is_ready and not is_doomed(self._parts, self._spread, plan, self.tree, self._roster_size):
+        if not is_ready and not is_doomed(self._parts, self._spread, plan, self.tree, self._electorate):
             return
         self.stage = Stage.PLEDGE
         pledges = [child.pledge for child in self.tree.children.values() if child.pledge]
-        durable = self._holding.make_durable()
-        counts = count_backed(plan.batches, durable if self._role == Role.MEMBER else 0, pledges)
-        self._pledge = pledge_of(self.joining.token, counts)
+        durable, is_witness = self._own_pledge(plan, self._holding.stored)
+        counts = count_backed(plan.batches, durable, pledges)
+        witnesses = is_witness + sum(pledge.witnesses for pledge in pledges)
+        self._pledge = pledge_of(self.joining.token, counts, witnesses)
         if self._root:
             took_s = self._parts.clock.lived_s - self.joined_s
-            self._conclude(self._root.verdict(plan, counts, took_s), handed_passed=True)
+            self._conclude(self._root.verdict(plan, counts, witnesses, took_s), handed_passed=True)
         else:
             self._upwards.send_pledge(self._pledge, is_leaf=self._census.motes == 1)
+
+    def _own_pledge(self, plan: Plan, stored: int) -> tuple[int, bool]:
+        """The batches for which this mote may be counted, and whether it is a witness."""
+        standing = self._parts.standing
+        if not plan.can_seal or self._role == Role.BYSTANDER:
+            return 0, False
+        is_witness = standing.pledge(self._attendance, plan.previous)
+        if standing.make_durable() and self._role == Role.MEMBER:
+            return stored, is_witness
+        return 0, False
 
     # The verdict
 
@@ -345,9 +367,9 @@ class Round:
         self.tree.stop_prodding()
         closing = Closing(verdict, handed_passed, self.tree, self.seating, gather)
         closing.tell_children(self._downwards)
-        if holding and self.seating and self.seating.plan.serial and self.seating.is_seated:
+        if holding and self.seating and self.seating.plan.can_seal and self.seating.is_seated:
             self.missed_something |= closing.missed_any(holding.stored)
         try:
-            closing.record(self._parts, self.name)
+            closing.record(self._parts, self.name, holding.stored if holding else 0)
         finally:
             self._ended(self)

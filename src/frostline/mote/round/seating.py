@@ -1,7 +1,7 @@
 """Positions and batch numbers, handed down the tree so that every subtree has a run of each."""
 
 from frostline.formats.batch import MOST_REACH_HOURS
-from frostline.formats.frames import MOST_BATCHES, Census, Plan, Verdict, in_groups
+from frostline.formats.frames import MOST_BATCHES, Census, Plan, RoundName, Verdict, in_groups
 from frostline.formats.survey import Rom
 from frostline.mote.neighbours import Neighbours
 from frostline.mote.round.tree import Tree, ticket_of
@@ -82,6 +82,7 @@ def seat_in(plan: Plan, census: Census, rom: Rom) -> Plan | None:
         position = plan.position + offset
         fits = max(position + census.seats, 1) <= plan.seats <= 2 * rom.deployed
         is_sane = plan.batches <= MOST_BATCHES and plan.reach_hours <= MOST_REACH_HOURS
+        is_sane &= RoundName(0, plan.previous).is_valid()
         if ticket == ticket_of(rom.mote, census.token) and fits and is_sane:
             first_batch = min(plan.first_batch + batch_offset, MOST_BATCHES)
             return plan._replace(position=position, first_batch=first_batch, children=())
@@ -89,7 +90,9 @@ def seat_in(plan: Plan, census: Census, rom: Rom) -> Plan | None:
 
 
 def has_stake(census: Census) -> bool:
-    return census.motes > 1 or census.readings + census.batches > 0
+    """A guest, which has a seat but is no member, needs every verdict to know that it has missed nothing."""
+    has_readings = census.readings + census.batches > 0
+    return census.motes > 1 or has_readings or census.unvouched > 0 or census.seats > census.members
 
 
 def _bitmap(numbers: range) -> int:

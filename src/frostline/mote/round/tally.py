@@ -9,12 +9,14 @@ from frostline.formats.batch import MOST_REACH_HOURS
 from frostline.formats.frames import Census, Plan, Pledge, batches_in
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import HOUR_S
+from frostline.mote.enrolment import Electorate
 from frostline.mote.margin import backed_needed
 from frostline.mote.parts import Parts
 from frostline.mote.round.effort import Load, batches_within_budget
 from frostline.mote.round.gather import Gather
 from frostline.mote.round.tree import Tree
 from frostline.mote.spread.relay import Relay
+from frostline.mote.standing import Attendance
 
 _MOST_SHORTFALLS = 30  # what fits a frame; further batches are counted as held by nobody
 _MOST_SUM = 1 << 34  # larger ones would overfill the parent's frame
@@ -26,11 +28,10 @@ class Role(Enum):
     MEMBER = auto()
 
 
-def role_in(parts: Parts, stripe: int, roster_version: int) -> Role:
+def role_in(parts: Parts, stripe: int, attendance: Attendance) -> Role:
     if stripe != parts.rom.stripe:
         return Role.BYSTANDER
-    standing = parts.standing
-    return Role.MEMBER if standing.roster.version == roster_version and standing.is_member else Role.GUEST
+    return Role.MEMBER if attendance.is_member else Role.GUEST
 
 
 def take_census(
@@ -45,8 +46,7 @@ def take_census(
         motes=1 + sum(census.motes for census in below),
         bystanders=(role == Role.BYSTANDER) + sum(census.bystanders for census in below),
         members=is_member + sum(census.members for census in below),
-        steady=(is_member and parts.standing.steady) + sum(census.steady for census in below),
-        serial=max([parts.standing.serial * (role != Role.BYSTANDER), *(census.serial for census in below)]),
+        unvouched=(is_member and parts.standing.awaits_vouching) + sum(census.unvouched for census in below),
         batches=gather.batches + sum(census.batches for census in below),
         can_carry=0,
         reach_hours=min(reach_hours, MOST_REACH_HOURS),
@@ -68,24 +68,25 @@ def take_census(
 def is_sane(census: Census, parts: Parts) -> bool:
     """A mote that changed parent can be in the census twice, which wastes a position and no more."""
     return (
-        census.steady <= census.members <= census.seats
+        census.unvouched <= census.members <= census.seats
         and 0 < census.motes <= 2 * parts.rom.deployed
         and census.readings < parts.shape.readings
-        and max(census.serial, census.batches, census.backlog, census.levels, census.top_level) < _MOST_SUM
+        and max(census.batches, census.backlog, census.levels, census.top_level) < _MOST_SUM
     )
 
 
-def is_doomed(parts: Parts, spread: type[Relay], plan: Plan, tree: Tree, roster_size: int) -> bool:
+def is_doomed(parts: Parts, spread: type[Relay], plan: Plan, tree: Tree, electorate: Electorate) -> bool:
     """Whether this subtree alone has lost so many that nothing can seal, and the round had better end."""
     lost = sum(
         child.census.members - (child.pledge.backed if child.pledge else 0)
         for mote, child in tree.children.items()
         if child.census and (child.pledge or mote not in tree.heard_s)
     )
-    if not lost or not plan.serial or not plan.batches:
+    if not lost or not plan.can_seal or not plan.batches:
         return False
     blind = spread.most_blind(plan.seats, parts.shape, plan.share)
-    return plan.seats - lost < backed_needed(parts.rom.stripe_motes, roster_size, parts.rom.quorum, blind)
+    needed = backed_needed(electorate.in_service, electorate.members, parts.rom.quorum, blind)
+    return plan.seats - lost < needed
 
 
 def count_backed(batches: int, stored: int, pledges: Iterable[Pledge]) -> list[int]:
@@ -99,8 +100,8 @@ def count_backed(batches: int, stored: int, pledges: Iterable[Pledge]) -> list[i
     return counts
 
 
-def pledge_of(token: int, counts: list[int]) -> Pledge:
+def pledge_of(token: int, counts: list[int], witnesses: int) -> Pledge:
     best = max(counts, default=0)
     short = [number for number, count in enumerate(counts) if count < best]
     shortfalls = tuple(best - counts[number] for number in short[:_MOST_SHORTFALLS])
-    return Pledge(token, best, sum(1 << number for number in short), shortfalls)
+    return Pledge(token, best, witnesses, sum(1 << number for number in short), shortfalls)

@@ -7,7 +7,7 @@ from frostline.mote.parts import Parts
 from frostline.mote.round.tree import Tree
 from frostline.mote.timers import Nag, Patience, Timers
 
-_CHILDREN_PER_FRAME = 10
+_CHILDREN_PER_FRAME = 8
 
 
 class Telling:

@@ -14,7 +14,7 @@ from frostline.mote.timers import STEP_S, Patience, Timers
 MOST_CHILDREN = 48
 LAZY_S = 3 * STEP_S  # answers to leaves wait this long to share a frame
 _QUIET_S = 48 * STEP_S
-_NAMES_PER_FRAME = 24
+_NAMES_PER_FRAME = 20
 
 
 def ticket_of(mote: int, token: int) -> int:

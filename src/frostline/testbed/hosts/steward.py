@@ -26,7 +26,7 @@ from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.processes import wire
 from frostline.testbed.processes.child import Child
 from frostline.testbed.processes.faults import Faults
-from frostline.testbed.processes.flash_file import BLANK_IMAGE, is_image, put_image
+from frostline.testbed.processes.flash_file import BLANK_IMAGE, DEPLOYED_IMAGE, is_image, put_image
 from frostline.testbed.processes.fleet import Fleet
 from frostline.testbed.processes.relay import Relay
 from frostline.testbed.processes.sensors import Sensors
@@ -53,19 +53,19 @@ class Steward:
         self._flash_bytes: dict[int, int] = {}
 
     def boot(self) -> None:
-        """Before the start the motes are deployed, on blank flash. Later they boot on what is there."""
+        """Before the start the motes are deployed. Later they boot on what is there, or on blank flash."""
         disk, faults, now_s = self._disk, self._faults, self._terms.now_s()
         as_of_s = disk.flash_as_of_s if now_s else None
         for path in map(self._fleet.flash_of, self._share):
             if as_of_s is None or not is_image(path):
                 with writing(path):
-                    put_image(path, BLANK_IMAGE)
+                    put_image(path, BLANK_IMAGE if now_s else DEPLOYED_IMAGE)
         self._journal.add(Booted(now_s, self._host, self._terms, self._pact.fingerprint, as_of_s))
         faults.hold(self._share)
         faults.destroy([one.mote for life in disk.lives for one in life.entries if isinstance(one, Drained)])
         self._plan(now_s, -math.inf if as_of_s is None else as_of_s)
         self._wake_at(now_s)
-        # A mote knows that it is being deployed only by a clock that still reads 0.
+        # The first boot uses up the record of deployment, and no snapshot may be taken before it has.
         list(self._sensors.caller.call_each(self._share, wire.PING, lambda _: b"", self._fleet.watch))
 
     async def run(self, on_progress: Callable[[float], None]) -> None:

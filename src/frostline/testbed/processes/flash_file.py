@@ -12,10 +12,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
-from frostline.testbed.flash import ERASED, MemoryFlash, PowerCut, snapshot_of
+from frostline.testbed.flash import ERASED, MemoryFlash, PowerCut, deployed, snapshot_of
 from frostline.testbed.processes.board import Board
 
 BLANK_IMAGE = ERASED * FLASH_BYTES
+DEPLOYED_IMAGE = MemoryFlash(deployed()).read(0, FLASH_BYTES)
 
 _Operation = Callable[[MemoryFlash], None]
 

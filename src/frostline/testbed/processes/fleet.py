@@ -20,7 +20,7 @@ from frostline.mote.ports import MoteFactory
 from frostline.testbed.processes import machine
 from frostline.testbed.processes.board import OFF, Board
 from frostline.testbed.processes.child import Child
-from frostline.testbed.processes.flash_file import BLANK_IMAGE, is_image, put_image
+from frostline.testbed.processes.flash_file import BLANK_IMAGE, DEPLOYED_IMAGE, is_image, put_image
 from frostline.testbed.processes.mote_process import Berth
 from frostline.testbed.processes.nursery import Nursery
 from frostline.testbed.processes.relay import Relay
@@ -61,10 +61,10 @@ class Fleet(ExitStack):
         return self._folder / f"{mote}.bin"
 
     def start(self, survey: Survey, factory: MoteFactory) -> None:
-        """Start the relays, and boot every mote on blank flash."""
+        """Start the relays, and boot every mote as newly deployed."""
         self._folder.mkdir(exist_ok=True)
         for mote in self.addresses:
-            put_image(self.flash_of(mote), BLANK_IMAGE)
+            put_image(self.flash_of(mote), DEPLOYED_IMAGE)
         self.prepare(survey, factory, self.relay_of)
         self.wake(list(self.addresses))
 
