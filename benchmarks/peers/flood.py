@@ -26,8 +26,8 @@ class Flood(Peer):
         else:
             self._spread(frame, clock_s)
 
-    def serve(self, request: bytes, clock_s: float) -> bytes:
-        return b"".join(self._heard_s)
+    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+        return [b"".join(self._heard_s)]
 
     def _spread(self, reading: bytes, clock_s: float) -> None:
         self._heard_s[reading] = clock_s

@@ -34,8 +34,8 @@ class Copies(_Scatter):
         super().__init__(oracle, rom, rng, copies)
         self._readings = bytearray()
 
-    def serve(self, request: bytes, clock_s: float) -> bytes:
-        return bytes(self._readings)
+    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+        return [bytes(self._readings)]
 
     def _keep(self, frame: bytes) -> None:
         self._readings += frame
@@ -46,8 +46,8 @@ class ErasureCode(_Scatter):
         super().__init__(oracle, rom, rng, copies)
         self._codewords = Codewords(rom.readings_per_hour, rng)
 
-    def serve(self, request: bytes, clock_s: float) -> bytes:
-        return self._codewords.pack_all()
+    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+        return [self._codewords.pack_all()]
 
     def _keep(self, frame: bytes) -> None:
         self._codewords.mix_in_plain(frame)

@@ -43,8 +43,8 @@ class SpatialGossip(Courier):
         self._chances_so_far = chances.cumsum()
         self._at(HOUR_S, self._plan_rounds, 0)
 
-    def serve(self, request: bytes, clock_s: float) -> bytes:
-        return self._codewords.pack_all()
+    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+        return [self._codewords.pack_all()]
 
     def _spread(self, reading: bytes, clock_s: float) -> None:
         self._codewords.mix_in_plain(reading)

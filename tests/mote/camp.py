@@ -6,15 +6,21 @@ mote to any stage of a real round, with no need of the other 63.
 
 import random
 from collections.abc import Callable, Container, Iterable
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from frostline.audit.check import check_run
-from frostline.formats.answer import Answer, parse_answer
+from frostline.drone.catalogues import Catalogues
+from frostline.drone.flight import take_all
+from frostline.drone.rosters import Rosters
+from frostline.drone.talk import Dialogue, Errand, Talk, hold_dialogue, pay_visit
+from frostline.drone.verdicts import window_start_s
+from frostline.formats.answer import NONCE_BYTES, Answer, AnswerFile, Flight
 from frostline.formats.frames import Message, open_frame, pack_frame
-from frostline.formats.requests import Briefing, Pull, pack_request
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, Rom, Survey
+from frostline.formats.visit import in_pieces
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, Notice
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -67,10 +73,38 @@ def with_dead_flash(motes: Container[int], operation: str = "program") -> MoteFa
     )
 
 
+class _OneKey(NamedTuple):
+    """As much of a survey as a visit needs."""
+
+    rom: Rom
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.rom, name)
+
+    def key_of(self, mote: int) -> bytes:
+        return self.rom.own_key
+
+
+def call_on(
+    ask: Callable[[bytes], list[bytes]],
+    rom: Rom,
+    now_s: float,
+    rosters: Rosters | None = None,
+    business: Callable[[Talk], Dialogue[Any]] | None = None,
+) -> Any:
+    """A visit at that true time. It takes all, and returns the `AnswerFile`, unless it has other business."""
+    survey: Any = _OneKey(rom)
+    rosters = rosters or Rosters.at_deployment(rom.deployed)
+    errand = Errand(survey, rosters, lambda: now_s, window_start_s(survey, now_s), tries=1)
+    business = business or partial(take_all, Flight(now_s, bytes(NONCE_BYTES)), Catalogues())
+    return hold_dialogue(pay_visit(errand, rom.mote, business), ask)
+
+
 def pull(mote: Mote, rom: Rom, clock_s: float) -> Answer:
-    reply = mote.serve(pack_request(rom.own_key, Pull(b"nonce")), clock_s)
-    assert reply, "the mote did not answer the drone"
-    return parse_answer(rom.own_key, b"nonce", reply).unpack()
+    """Like any visit it tells the time, which is taken to be the mote's own."""
+    file = call_on(lambda frame: list(mote.serve(frame, clock_s)), rom, max(clock_s, 0))
+    assert file, "the mote did not answer the drone"
+    return file.body.unpack()
 
 
 class Desk:
@@ -97,7 +131,8 @@ class Desk:
 
     def call(self, method: str, *arguments: object) -> Any:
         try:
-            return getattr(self.mote, method)(*arguments, self.clock_s)
+            result = getattr(self.mote, method)(*arguments, self.clock_s)
+            return (b"".join(result) or None) if method == "serve" else result
         finally:
             self._collect()
 
@@ -133,18 +168,21 @@ class Desk:
         opened = (open_frame(self.rom.mesh_key, self.round_name, self.rom.mote, frame) for frame in self.sent)
         return [message for message, _ in filter(None, opened) if isinstance(message, kind)]
 
-    def pull(self) -> Answer:
-        answer = pull(self.mote, self.rom, self.clock_s)
-        self._collect()
-        return answer
+    def ask(self, frame: bytes) -> list[bytes]:
+        return in_pieces(self.call("serve", frame) or b"", FRAME_BYTES)
 
-    def briefing(self, now_s: float, roster: Roster | None = None) -> bytes:
-        """What the drone would say after a pull."""
-        briefing = Briefing(self.pull().challenge, now_s, roster or Roster.everyone(self.rom.deployed))
-        return pack_request(self.rom.own_key, briefing)
+    def visit(self, now_s: float | None = None, rosters: Rosters | None = None) -> AnswerFile:
+        """All that it has, as the drone judges it. True time is the desk's clock, unless it is given."""
+        file = call_on(self.ask, self.rom, max(self.clock_s, 0) if now_s is None else now_s, rosters)
+        assert file, "the mote did not answer the drone"
+        return file
+
+    def pull(self) -> Answer:
+        return self.visit().body.unpack()
 
     def brief(self, now_s: float, roster: Roster | None = None) -> None:
-        assert self.call("serve", self.briefing(now_s, roster))
+        """A visit from a drone that knows of no roster but this."""
+        self.visit(now_s, roster and Rosters(roster))
 
     @property
     def round_name(self) -> bytes:

@@ -48,10 +48,10 @@ class Puppet:
         self.notices.append(Notice(payload.hex(), "sealed"))
         return payload.hex()
 
-    def serve(self, request: bytes, clock_s: float) -> bytes | None:
+    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
         self._clock_s = clock_s
         name, arguments = pickle.loads(request)
-        return pickle.dumps(getattr(self, name)(*arguments))
+        return [pickle.dumps(getattr(self, name)(*arguments))]
 
     def say(self, frame: bytes) -> None:
         self.outbox.append(frame)

@@ -52,8 +52,8 @@ class Beacon:
         self._pending.append(self._rng.randbytes(8).hex())
         return self._pending[-1]
 
-    def serve(self, request: bytes, clock_s: float) -> bytes | None:
-        return None
+    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+        return []
 
     def append(self, record: bytes) -> None:
         self._flash.program(self._end, record)

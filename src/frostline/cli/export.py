@@ -101,9 +101,13 @@ def _probe(text: str | None) -> "Probe | None":
 
 
 def _summary(exported: "Exported", out: Path) -> Iterator[str]:
+    from frostline.drone.coverage import name_spans
+
     verdicts = ", ".join(f"{count} {verdict}" for verdict, count in sorted(exported.hours.items()))
     yield f"{out / 'readings.csv'}: {exported.readings:,} readings"
-    yield f"{out / 'hours.csv'}: {verdicts or 'none, for no flight has finished'}"
+    yield f"{out / 'hours.csv'}: {verdicts or 'none, for no flight has begun'}"
+    if exported.gaps:
+        yield f"GAP: {name_spans(exported.gaps)} may lack sealed readings"
     yield f"{out / 'motes.geojson'}: {exported.motes:,} motes"
     if exported.boreholes:
         yield f"{out / 'boreholes'}: {exported.profiles:,} profiles from {exported.boreholes:,} motes"

@@ -31,6 +31,9 @@ from frostline.errors import UserError
 @click.option(
     "--roll-call", is_flag=True, help="Fly on to the last mote, and write off those that are silent."
 )
+@click.option(
+    "--retire", metavar="ID,ID,...", help="Your word that these motes will never speak again; 3-7 is a range."
+)
 @click.option("--out", type=Path, metavar="DIR", help="The drone's folder.  [default: RUN/drone]")
 @json_option
 def fly(
@@ -41,20 +44,21 @@ def fly(
     loss: float,
     seed: int,
     roll_call: bool,
+    retire: str | None,
     out: Path | None,
     as_json: bool,
 ) -> None:
     """Fly over a live mesh or a finished run, decode on the way, and stop when sure.
 
-    Readings go into DIR/archive.sqlite, so the next flight pulls only what is new. Exits 0 if every hour is
-    complete, 1 if not, and 2 on misuse.
+    Readings go into DIR/archive.sqlite, so the next flight pulls only what is new. Exits 0 if every hour
+    since the survey began is complete, 1 if the archive has a gap, and 2 on misuse.
 
     \b
     Example:
       frostline sim scenarios/small.toml --out runs/small
       frostline fly runs/small --route lawnmower
     """
-    from frostline.cli.flying import fly_and_file, lines_of, plan_route
+    from frostline.cli.flying import fly_and_file, lines_of, parse_ids, plan_route
     from frostline.live import LiveMesh
     from frostline.live.logbook import is_live
     from frostline.testbed.drone_link import DroneLink
@@ -69,7 +73,8 @@ def fly(
     with LiveMesh(run).take_off() if live else nullcontext(StandIns(run, flight)) as motes:
         plan = plan_route(route, motes.site.positions_m, reach_m, stream(seed, "route", motes.now_s()))
         link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
-        facts = fly_and_file(motes.site, link, plan, roll_call, out or run / "drone")
+        retired = parse_ids(retire, motes.site.survey.deployed) if retire is not None else []
+        facts = fly_and_file(motes.site, link, plan, roll_call, retired, out or run / "drone")
     click.echo(json.dumps(facts, indent=2) if as_json else "\n".join(lines_of(facts)))
     if not facts["complete"]:
         sys.exit(INCOMPLETE)

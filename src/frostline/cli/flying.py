@@ -2,6 +2,7 @@
 
 import csv
 import random
+import re
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -12,6 +13,7 @@ from rich.live import Live
 from rich.text import Text
 
 from frostline.drone.archive import open_archive
+from frostline.drone.coverage import name_spans
 from frostline.drone.routes import Point, lawnmower, met_along, where_next
 from frostline.drone.sortie import Site, Sortie
 from frostline.errors import UserError
@@ -42,34 +44,48 @@ def plan_route(name: str, positions_m: Sequence[Point], reach_m: float, rng: ran
     return Route(list(flown_m), flown_m)
 
 
-def fly_and_file(site: Site, link: DroneLink, route: Route, roll_call: bool, out: Path) -> dict[str, Any]:
+def parse_ids(text: str, deployed: int) -> list[int]:
+    motes: list[int] = []
+    for part in text.split(","):
+        span = re.fullmatch(r"\s*([0-9]{1,9})(?:-([0-9]{1,9}))?\s*", part)
+        if not span or not int(span[1]) <= int(span[2] or span[1]) < deployed:
+            raise UserError(f"--retire has {part!r}; give ids from 0 to {deployed - 1}, as in 4,10-19")
+        motes += range(int(span[1]), int(span[2] or span[1]) + 1)
+    return motes
+
+
+def fly_and_file(
+    site: Site, link: DroneLink, route: Route, roll_call: bool, retire: Sequence[int], out: Path
+) -> dict[str, Any]:
     """Fly, leave the drone's files in `out`, and return the facts of the flight."""
-    if roll_call and (left_out := site.survey.deployed - len(route.motes)):
+    if roll_call and (left_out := site.survey.deployed - len({*route.motes, *retire, *site.rosters.retired})):
         raise UserError(f"a roll call must cover the basin, but this route leaves out {left_out:,} motes")
     with writing(out):
         out.mkdir(parents=True, exist_ok=True)
     with open_archive(out / "archive.sqlite", create=True) as archive:
         sortie = Sortie(site, link, archive)
+        if retire:
+            sortie.retire(retire)
         _fly(site, sortie, route, roll_call)
         outcome = sortie.land()
         new_readings, hours = archive.flights()[sortie.number].new_readings, archive.hours()
     _add_visits(out / "visits.csv", site, sortie, link)
-    visits, bill = sortie.visits, link.total()
+    visits, bill, roster = sortie.visits, link.total(), sortie.rosters.standing
     states = Counter(visit.state for visit in visits.values())
     tried = [mote for mote, visit in visits.items() if visit.state != "silent"]
-    untried = [mote for mote in range(site.survey.deployed) if mote in site.roster and mote not in visits]
+    untried = [mote for mote in range(site.survey.deployed) if mote in roster and mote not in visits]
     places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
     waypoints = where_next(site.positions_m, tried, untried, places) if untried and places else []
     _write_waypoints(out / "next.csv", waypoints)
     return {
         "flight": sortie.number,
         "at": round(sortie.at_s / HOUR_S, 6),
-        "complete": set(outcome.verdicts.values()) == {"complete"},
+        "complete": not outcome.gaps,
+        "gaps": outcome.gaps,
         "new_readings": new_readings,
         "hours": [
-            hour._asdict() | {"verdict": verdict, "missing_rank": outcome.missing_rank.get(hour.hour, 0)}
-            for hour in hours
-            if (verdict := outcome.verdicts.get(hour.hour))
+            hour._asdict() | {"missing_rank": outcome.missing_rank.get(hour.hour, 0)}
+            for hour in hours[sortie.hours.start :]
         ],
         "motes": {state: states[state] for state in ("current", "behind", "silent")},
         "motes_pulled": sum(visit.useful > 0 for visit in visits.values()),
@@ -81,7 +97,9 @@ def fly_and_file(site: Site, link: DroneLink, route: Route, roll_call: bool, out
         "energy_mj": round(bill.energy_mj, 3),
         "busiest_mote_mj": round(max(each.energy_mj for each in link.bills.values()), 3),
         "flown_m": round(max(route.flown_m[mote] for mote in visits)) if route.flown_m else None,
-        "roster": {"version": sortie.roster.version, "motes": sortie.roster.size, "called": roll_call},
+        "roster": {"version": roster.version, "motes": roster.size, "called": roll_call},
+        "roll_call": sortie.roll_call and sortie.roll_call._asdict(),
+        "retired": len(sortie.rosters.retired),
         "next_waypoints": waypoints,
         "folder": str(out),
     }
@@ -90,8 +108,8 @@ def fly_and_file(site: Site, link: DroneLink, route: Route, roll_call: bool, out
 def lines_of(facts: Mapping[str, Any]) -> Iterator[str]:
     motes, new, folder = facts["motes"], facts["new_readings"], Path(facts["folder"])
     verdicts = Counter(hour["verdict"] for hour in facts["hours"])
-    tally = ", ".join(f"{count} {verdict}" for verdict, count in sorted(verdicts.items())) or "none judged"
-    yield f"flight {facts['flight']} at hour {facts['at']:g}: {new:,} new readings; hours: {tally}"
+    tally = ", ".join(f"{count} {verdict}" for verdict, count in sorted(verdicts.items()))
+    yield f"flight {facts['flight']} at hour {facts['at']:g}: {new:,} new readings; window's hours: {tally}"
     flown = "" if facts["flown_m"] is None else f", in {facts['flown_m'] / 1_000:.1f} km"
     yield (
         f"motes: {motes['current']:,} current (a quorum is {facts['quorum']:,}), {motes['behind']:,} behind,"
@@ -103,20 +121,35 @@ def lines_of(facts: Mapping[str, Any]) -> Iterator[str]:
         f" {facts['air_s']:.1f} s on the air"
     )
     yield f"energy: {facts['energy_mj']:,.0f} mJ in all, {facts['busiest_mote_mj']:.0f} at the busiest mote"
-    if (roster := facts["roster"])["called"]:
-        yield f"roll call: the roster is version {roster['version']}, of {roster['motes']:,} motes"
+    if facts["roll_call"]:
+        yield _roll_call_line(facts)
     if facts["suspects"]:
         yield f"dropped false codewords from motes {_some([str(mote) for mote in facts['suspects']])}"
     yield f"archive: {folder / 'archive.sqlite'}"
+    if facts["gaps"]:
+        yield f"GAP: {name_spans(facts['gaps'])} of the archive may lack sealed readings"
     if short := [f"{h['hour']} lacks {h['missing_rank']}" for h in facts["hours"] if h["missing_rank"]]:
         yield f"rank missing, by hour: {_some(short)}"
     if facts["next_waypoints"]:
         places = _some([f"({x:.0f}, {y:.0f})" for x, y in facts["next_waypoints"]])
         yield f"fly over {places}, with --route {folder / 'next.csv'}"
-    elif short or not facts["hours"]:
+    elif short or not motes["current"] + motes["behind"]:
         yield "fly again later, or elsewhere: no mote on this route that answered has what is missing"
-    elif not facts["complete"]:
+    elif set(verdicts) != {"complete"}:
         yield f"all that is known of is rebuilt; to be sure, one flight must hear {facts['quorum']:,} current"
+    elif facts["gaps"]:
+        yield f"no {facts['quorum']:,} motes on this route still hold all that sealed since those hours"
+
+
+def _roll_call_line(facts: Mapping[str, Any]) -> str:
+    roster, call = facts["roster"], facts["roll_call"]
+    if call["stands"]:
+        return f"roll call: the roster is version {roster['version']}, of {roster['motes']:,} motes"
+    return (
+        f"roll call: it fell short, and wrote nobody off. It heard {call['members_heard']:,} of the roster's"
+        f" {call['members']:,} and {call['heard']:,} in all, and needs more than half and"
+        f" {facts['quorum']:,}; --retire the motes that are gone for good"
+    )
 
 
 def _some(items: Sequence[str]) -> str:
@@ -140,7 +173,7 @@ def progress_of(sortie: Sortie, quorum: int) -> str:
     bars = (_BARS[(len(_BARS) - 1) * have // need] for have, need in (ranks.get(h, (0, 1)) for h in hours))
     return (
         f"hour {hours.start} {''.join(bars)} {hours.stop - 1}\n{len(sortie.hold.unfinished):,} batches short"
-        f" of rank; heard {len(sortie.hold.current):,} current motes of a quorum of {quorum:,}"
+        f" of rank; heard {len(sortie.hold.reaching):,} motes that count, of a quorum of {quorum:,}"
     )
 
 

@@ -1,27 +1,32 @@
 """The drone's archive: one SQLite file with all that its flights have learnt.
 
-It holds what is finished (readings, verdicts, each mote's health) and what is not (the codewords of batches
-still short of rank). Writes are made inside `saving()`, which is all or nothing, so a flight that is killed
-leaves an archive that the next one simply continues. It holds no key. Times are survey seconds.
+It holds what is finished (readings, what each flight covers, each mote's health) and what is not (the
+codewords of batches still short of rank). Writes are made inside `saving()`, which is all or nothing, so a
+flight that is killed leaves an archive that the next one simply continues. It holds no key. Times are survey
+seconds.
 """
 
 import sqlite3
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from math import isfinite
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+from frostline.drone.coverage import Chain, Cover, spans_of
 from frostline.drone.decode import Hour, Recovered
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
-from frostline.formats.survey import HOUR_S, WINDOW_S, Survey, tag
+from frostline.formats.survey import HOUR_S, Survey, tag
 
-_APPLICATION_ID = 0x46524F31  # "FRO1"; another layout of the tables takes another number
+_APPLICATION_ID = 0x46524F32  # "FRO2"; another layout of the tables takes another number
 _SCHEMA = """
 CREATE TABLE survey (name TEXT NOT NULL, fingerprint BLOB NOT NULL);
 CREATE TABLE flights (
-    flight INTEGER PRIMARY KEY, at_s REAL NOT NULL, finished INTEGER NOT NULL DEFAULT 0);
+    flight INTEGER PRIMARY KEY, at_s REAL NOT NULL, since_s REAL NOT NULL, in_round_s INTEGER NOT NULL,
+    sources_s REAL NOT NULL, finished INTEGER NOT NULL DEFAULT 0, given_up_s REAL NOT NULL DEFAULT 0);
 CREATE TABLE motes (
     mote INTEGER PRIMARY KEY, x REAL NOT NULL, y REAL NOT NULL, state TEXT NOT NULL DEFAULT 'unvisited',
     heard_s REAL, pending INTEGER, codewords INTEGER, room_bytes INTEGER, neighbours INTEGER,
@@ -30,9 +35,10 @@ CREATE TABLE readings (
     reading TEXT PRIMARY KEY, mote INTEGER NOT NULL, at_s REAL NOT NULL, payload BLOB NOT NULL,
     state TEXT NOT NULL, batch TEXT NOT NULL, flight INTEGER NOT NULL);
 CREATE INDEX readings_by_mote ON readings (mote, at_s);
-CREATE TABLE hours (
-    hour INTEGER NOT NULL, flight INTEGER NOT NULL, verdict TEXT NOT NULL, missing_rank INTEGER NOT NULL,
-    PRIMARY KEY (hour, flight));
+CREATE TABLE missing (
+    name BLOB NOT NULL, first_hour INTEGER NOT NULL, last_hour INTEGER NOT NULL, spoils INTEGER NOT NULL,
+    rank INTEGER NOT NULL);
+CREATE INDEX missing_by_name ON missing (name);
 CREATE TABLE batches (name BLOB PRIMARY KEY, sealed INTEGER NOT NULL);
 CREATE TABLE awaiting_seal (name BLOB NOT NULL, reading TEXT NOT NULL, PRIMARY KEY (name, reading));
 CREATE TABLE codewords (
@@ -78,14 +84,34 @@ class FlightRow(NamedTuple):
     new_readings: int
 
 
+class Missing(NamedTuple):
+    """A batch that a flight left short of rank, and the hours that it may have held."""
+
+    name: BatchName
+    first_hour: int
+    last_hour: int
+    spoils: bool  # the flights' cover says that it should have decoded, so that cover is not to be trusted
+    rank: int  # that it lacks
+
+
+class Judged(NamedTuple):
+    """All that the archive says of an hour, but for its counts of readings."""
+
+    verdict: Verdict
+    complete_until_flight: int | None  # it lacks nothing that sealed before this flight
+    missing_rank: int
+
+
 @contextmanager
-def open_archive(path: Path, create: bool = False) -> Iterator["Archive"]:
-    """Any failure of the file, on opening or later, becomes a `UserError`."""
+def open_archive(path: Path, create: bool = False, scratch: bool = False) -> Iterator["Archive"]:
+    """Any failure of the file becomes a `UserError`. A `scratch` one need not outlast a power cut."""
     if not create and not path.is_file():
         raise UserError(f"{path}: there is no such archive; `frostline fly` makes one")
     try:
         connection = sqlite3.connect(path, isolation_level=None)
         try:
+            if scratch:
+                connection.execute("PRAGMA synchronous = OFF")
             if create and not connection.execute("SELECT * FROM sqlite_master").fetchone():
                 connection.execute("PRAGMA journal_mode = WAL")
                 connection.executescript(f"BEGIN; {_SCHEMA} PRAGMA application_id = {_APPLICATION_ID}; END")
@@ -131,16 +157,39 @@ class Archive:
         """By mote, for those that have any."""
         return dict(self._run("SELECT mote, count(*) FROM readings GROUP BY mote"))
 
+    def judged(self) -> list[Judged]:
+        """By hour, from hour 0 to that of the last flight."""
+        chain, last = self._chain(), len(self._covers()) - 1
+        ranks, spoilt = Counter[int](), set[int]()
+        for _, first_hour, last_hour, spoils, rank in self._run("SELECT * FROM missing"):
+            for hour in range(max(first_hour, 0), min(last_hour + 1, chain.hours.stop)):
+                ranks[hour] += rank
+                spoilt.update([hour] if spoils else [])
+        judged = []
+        for hour in chain.hours:
+            until = None if hour in spoilt else chain.complete_until(hour)
+            if until == last:
+                judged.append(Judged("complete", until, 0))
+            else:
+                judged.append(Judged("undecodable" if ranks[hour] else "unconfirmed", until, ranks[hour]))
+        return judged
+
     def hours(self) -> list[Hour]:
-        """Each hour's verdict by the last flight that judged it."""
+        """Every hour since the survey began."""
         query = f"""
-            SELECT hour, verdict, coalesce(readings, 0), coalesce(pending, 0)
-            FROM (SELECT hour, verdict, max(flight) FROM hours GROUP BY hour) LEFT JOIN (
-                SELECT CAST(at_s / {HOUR_S} AS INTEGER) AS hour, count(*) AS readings,
-                    sum(state = 'pending') AS pending
-                FROM readings GROUP BY 1) USING (hour)
-            ORDER BY hour"""
-        return [Hour(*row) for row in self._run(query)]
+            SELECT CAST(at_s / {HOUR_S} AS INTEGER), count(*), sum(state = 'pending')
+            FROM readings GROUP BY 1"""
+        counts = {hour: counts for hour, *counts in self._run(query)}
+        return [Hour(hour, one.verdict, *counts.get(hour, (0, 0))) for hour, one in enumerate(self.judged())]
+
+    def gaps(self) -> list[tuple[int, int]]:
+        """The first and last of each run of hours that are not complete."""
+        return spans_of([hour for hour, one in enumerate(self.judged()) if one.verdict != "complete"])
+
+    def needed_s(self) -> float:
+        """How far back the next flight must cover to leave no gap, but for those that were given up."""
+        (given_up_s,) = self._run("SELECT coalesce(max(given_up_s), 0) FROM flights").fetchone()
+        return self._chain().covered_until_s(given_up_s)
 
     def motes(self) -> list[MoteRow]:
         return [
@@ -152,7 +201,7 @@ class Archive:
         new = dict(self._run("SELECT flight, count(*) FROM readings GROUP BY flight"))
         return [
             FlightRow(flight, at_s, bool(finished), new.get(flight, 0))
-            for flight, at_s, finished in self._run("SELECT * FROM flights ORDER BY flight")
+            for flight, at_s, finished in self._run("SELECT flight, at_s, finished FROM flights ORDER BY 1")
         ]
 
     def batches(self) -> dict[BatchName, bool]:
@@ -186,7 +235,7 @@ class Archive:
             raise UserError(
                 f"{self.path} already has a later flight, at hour {last_s / HOUR_S:g}; name another archive"
             )
-        self._run("INSERT INTO flights (flight, at_s) VALUES (?, ?)", (self._flight, at_s))
+        self._run("INSERT INTO flights VALUES (?, ?, ?, ?, ?, 0, 0)", (self._flight, *Cover(at_s)))
         return int(self._flight)
 
     def note_mote(self, mote: int, state: State, health: Health | None) -> None:
@@ -209,6 +258,7 @@ class Archive:
         awaiting = ((packed, found.reading) for found in readings)
         self._connection.executemany("INSERT OR IGNORE INTO awaiting_seal VALUES (?, ?)", awaiting)
         self._run("DELETE FROM codewords WHERE name = ?", (packed,))
+        self._run("DELETE FROM missing WHERE name = ?", (packed,))
 
     def seal_batch(self, name: BatchName) -> None:
         packed = name.pack()
@@ -220,14 +270,24 @@ class Archive:
         self._run("DELETE FROM awaiting_seal WHERE name = ?", (packed,))
         self._run("UPDATE batches SET sealed = 1 WHERE name = ?", (packed,))
 
-    def end_flight(self, verdicts: Mapping[int, Verdict], missing_rank: Mapping[int, int]) -> None:
-        rows = ((hour, self._flight, said, missing_rank.get(hour, 0)) for hour, said in verdicts.items())
-        self._connection.executemany("INSERT INTO hours VALUES (?, ?, ?, ?)", rows)
-        # The oldest hour is only partly in the window, so this flight cannot clear it of an earlier loss.
-        self._run(
-            "DELETE FROM hours WHERE hour = :hour AND flight = :flight AND 'undecodable' = ("
-            " SELECT verdict FROM hours WHERE hour = :hour AND flight < :flight ORDER BY flight DESC) AND ("
-            f" SELECT at_s - {WINDOW_S} > :hour * {HOUR_S} FROM flights WHERE flight = :flight)",
-            {"hour": min(verdicts, default=0), "flight": self._flight},
-        )
-        self._run("UPDATE flights SET finished = 1 WHERE flight = ?", (self._flight,))
+    def end_flight(
+        self, cover: Cover, missing: Iterable[Missing], window_start_s: int, tried_all: bool
+    ) -> None:
+        """After a flight that `tried_all` motes, later ones stop trying to close gaps before its window."""
+        query = "UPDATE flights SET since_s = ?, in_round_s = ?, sources_s = ?, finished = 1 WHERE flight = ?"
+        self._run(query, (*cover[1:], self._flight))
+        if tried_all and isfinite(cover.since_s):
+            given_up_s = min(self._chain().backs_s[self._flight], window_start_s)
+            self._run("UPDATE flights SET given_up_s = ? WHERE flight = ?", (given_up_s, self._flight))
+        self._run("DELETE FROM missing WHERE NOT spoils")
+        if cover.since_s <= window_start_s:  # it judges the window afresh, but not what has left it
+            self._run("UPDATE missing SET last_hour = min(last_hour, ?)", (window_start_s // HOUR_S - 1,))
+        rows = ((one.name.pack(), *one[1:]) for one in missing)
+        self._connection.executemany("INSERT INTO missing VALUES (?, ?, ?, ?, ?)", rows)
+
+    def _covers(self) -> list[Cover]:
+        query = "SELECT at_s, since_s, in_round_s, sources_s FROM flights ORDER BY flight"
+        return list(map(Cover._make, self._run(query)))
+
+    def _chain(self) -> Chain:
+        return Chain(self._covers())

@@ -7,14 +7,14 @@ verifies or in its source's own answer. Its stamp does not matter: its source's 
 
 import random
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from operator import attrgetter
 from typing import Literal, NamedTuple
 
 from frostline.drone.rebuild import Claim, Pile, Version, rebuild
 from frostline.drone.verdicts import Verdict, judge_hours
 from frostline.errors import Malformed
-from frostline.formats.answer import AnswerFile, BatchState, Shape, parse_answer_file
+from frostline.formats.answer import AnswerFile, BatchState, Flight, Shape, parse_answer_file
 from frostline.formats.batch import BatchName
 from frostline.formats.reading import describe_reading, is_authentic, source_of
 from frostline.formats.survey import HOUR_S, Survey
@@ -68,7 +68,7 @@ def decode(survey: Survey, files: Iterable[bytes]) -> Decoded:
             decoder.take(parse_answer_file(survey, raw))
         except Malformed as error:
             ignored.append(Ignored(place, str(error)))
-    verdicts = judge_hours(survey.is_quorum, decoder.answered, decoder.rebuild_all())
+    verdicts = judge_hours(survey, decoder.answered, decoder.rebuild_all())
     # Two stable sorts on plain keys take half as long as one on pairs.
     readings = sorted(decoder.readings.values(), key=attrgetter("reading"))
     readings.sort(key=attrgetter("at_s"))
@@ -84,6 +84,7 @@ class _Decoder:
         self.readings: dict[str, Recovered] = {}
         self._survey = survey
         self._piles: dict[bytes, Pile] = {}
+        self._old: dict[tuple[int, Flight], Collection[tuple[int, int]]] = {}  # rounds, by who dates them so
         self._polluted: Counter[int] = Counter()
         self._forged: Counter[int] = Counter()
         # The same answers always decode alike, yet no mote can foresee the search.
@@ -93,6 +94,7 @@ class _Decoder:
         mote, piles = file.body.mote, self._piles
         claims = [Claim(mote, file.flight, file.current, state) for state in BatchState]
         self.answered.append(claims[BatchState.OPEN])
+        self._old[mote, file.flight] = set(file.body.old_rounds())
         for shape, state, row in file.body.codewords():
             pile = piles.get(shape)
             if pile is None:
@@ -113,11 +115,15 @@ class _Decoder:
         failed = [name for name in sorted(batches) if not self._rebuild(name, batches[name])]
         if self._polluted:  # a liar caught late may be what stood in the way of an earlier batch
             failed = [name for name in failed if not self._rebuild(name, batches[name])]
-        return {name: {claim for pile in batches[name] for claim in pile.claims} for name in failed}
+        return {name: self._claims_on(name, batches[name]) for name in failed}
 
     def suspects(self) -> list[Suspect]:
         motes = sorted(self._polluted.keys() | self._forged.keys())
         return [Suspect(mote, self._polluted[mote], self._forged[mote]) for mote in motes]
+
+    def _claims_on(self, name: BatchName, piles: list[Pile]) -> set[Claim]:
+        claims = {claim for pile in piles for claim in pile.claims}
+        return {claim._replace(old=name[:2] in self._old[claim.mote, claim.flight]) for claim in claims}
 
     def _rebuild(self, name: BatchName, piles: list[Pile]) -> bool:
         rebuilt = rebuild(self._survey, piles, self._polluted, self._rng)

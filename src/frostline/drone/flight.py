@@ -6,7 +6,7 @@ sealed by then.
 """
 
 import random
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -42,7 +42,11 @@ class Pulled(NamedTuple):
     file: bytes
     current: bool
     horizon_s: float
-    in_round: bool
+    in_round_s: int
+
+    @classmethod
+    def of(cls, file: AnswerFile, packed: bytes) -> "Pulled":
+        return cls(file.body.mote, packed, file.current, file.horizon_s, file.body.in_round_s)
 
 
 class Drone:
@@ -59,15 +63,9 @@ class Drone:
         self._survey, self._rng, self._keep = survey, rng, keep
 
     def fly(
-        self,
-        motes: Sequence[int],
-        link: Link,
-        roll_call: bool,
-        retire: Iterable[int] = (),
-        briefs: Collection[int] | None = None,
+        self, motes: Sequence[int], link: Link, roll_call: bool, briefs: Collection[int] | None = None
     ) -> Iterator[Pulled]:
         """Yield each answer. Exhaust it: the roll call follows the last one."""
-        self.rosters.retire(self._survey, retire, link.now_s())
         answered = []
         for pulled in self.pull(motes, link):
             answered.append(pulled.mote)
@@ -91,8 +89,7 @@ class Drone:
         has_quorum = self._survey.is_quorum([pulled.mote for pulled in answers.values() if pulled.current])
         if has_quorum and not decode(self._survey, (pulled.file for pulled in answers.values())).complete:
             for again in self._pull(flight, list(answers), link):
-                first = answers[again.mote]
-                if again.current and again.horizon_s <= first.horizon_s:
+                if again.current:
                     answers[again.mote] = again
         return list(answers.values())
 
@@ -121,20 +118,20 @@ class Drone:
         errand = self._errand(flight.at_s, link)
         business = partial(take_all, flight, Catalogues())
         for file in visit_all(link, motes, lambda mote: pay_visit(errand, mote, business)):
-            packed = pack_answer_file(self._survey, file)
-            yield Pulled(file.body.mote, packed, file.current, file.horizon_s, file.body.in_round)
+            yield Pulled.of(file, pack_answer_file(self._survey, file))
 
 
 def take_all(flight: Flight, catalogues: Catalogues, talk: Talk) -> Dialogue[AnswerFile]:
     """A visit's business, if it is to take all that the mote has to give."""
     catalogue = yield from catalogues.greet(talk)
     codewords = yield from _sweep(talk, catalogue)
-    readings = yield from talk.fetch_readings(sealed_too=True)
+    readings = yield from talk.fetch_readings((yield from talk.fetch_marks(sealed_too=True)))
     yield from talk.take_leave()
     version, old = talk.standing.roster_version, [line[:2] for line in catalogue if line.old]
-    if max(version, len(codewords), len(readings), len(old)) > _MOST_OF_A_KIND:
+    unread = max(talk.standing.pending - sum(not own.sealed for own in readings), 0)
+    if max(version, unread, len(codewords), len(readings), len(old)) > _MOST_OF_A_KIND:
         raise Lost
-    answer = Answer(talk.mote, version, codewords, readings, old, bool(talk.standing.in_round))
+    answer = Answer(talk.mote, version, codewords, readings, old, talk.in_round_s, unread)
     return AnswerFile(flight, talk.is_current, Body(pack_body(answer)), talk.horizon_s)
 
 

@@ -1,21 +1,32 @@
-"""What a flight has aboard, what it still lacks, and what may therefore be said of each hour.
+"""What a flight has aboard, what it still lacks, and how far back it therefore covers (`coverage.py`).
 
-The verdicts are the decoder's own (`verdicts.py`), on fewer bytes. The decoder sees every codeword of every
-mote. Here a mote's catalogue stands in for its codewords of batches that are rebuilt, where they could add
-nothing. So a mote counts towards the quorum once the drone has its catalogue and, of each batch of the
-window that is neither rebuilt nor of known outcome, its codeword.
+The decoder sees every codeword of every mote. Here a mote's catalogue stands in for its codewords of batches
+that are rebuilt or known not to have sealed, where they could add nothing that is owed. So a mote *counts*
+once its visit has come to its end and it owes no codeword of any other batch. No batch is left out of that
+for its age, so neither a wrong time in its name nor a mote's wrong dating can make a flight stop too soon.
 """
 
 import random
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
+from math import inf
+from typing import NamedTuple
 
-from frostline.drone.archive import Archive
+from frostline.drone.archive import Archive, Missing
+from frostline.drone.coverage import Cover, quorum_horizon_s
 from frostline.drone.decode import Recovered
 from frostline.drone.rebuild import Claim
+from frostline.drone.talk import Talk
 from frostline.drone.unfinished import Solved, Unfinished
-from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, is_in_window, judge_hours
+from frostline.drone.verdicts import (
+    WITNESSES_OF_A_SEAL,
+    hours_in_window,
+    hours_spoilt,
+    may_be_missed,
+    spoils_a_quorum,
+    window_start_s,
+)
 from frostline.formats.answer import BatchState, Flight
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import batches_in
@@ -31,14 +42,25 @@ class Word:
     """What this flight's motes say of a batch."""
 
     claims: dict[int, Claim] = field(default_factory=dict)  # by mote
-    tally: Counter[BatchState] = field(default_factory=Counter)  # of current motes
-    sealed_by: int = 0
+    tally: Counter[BatchState] = field(default_factory=Counter)
     owing: set[int] = field(default_factory=set)  # hold a codeword that this flight has not seen
 
     @property
     def has_outcome(self) -> bool:
         sealed, unsealed = self.tally[BatchState.SEALED], self.tally[BatchState.UNSEALED]
         return (sealed or unsealed) >= WITNESSES_OF_A_SEAL
+
+    @property
+    def may_be_sealed(self) -> bool:
+        return bool(self.tally[BatchState.SEALED]) or not self.has_outcome
+
+
+class Leave(NamedTuple):
+    """How a mote stood at the end of its visit."""
+
+    horizon_s: float
+    in_round_s: int
+    gave_all_pending: bool
 
 
 class Hold:
@@ -48,8 +70,10 @@ class Hold:
         self.unfinished: dict[BatchName, Unfinished] = {}
         self.words: dict[BatchName, Word] = defaultdict(Word)
         self.suspects: set[int] = set()
-        self.heard: dict[int, Claim] = {}  # those whose catalogue is in
-        self.current: set[int] = set()  # of them
+        self.heard: dict[int, Leave | None] = {}  # those whose catalogue is in; None if the visit broke off
+        self.window_start_s = window_start_s(survey, flight.at_s)
+        self.needed_s = min(self.window_start_s, archive.needed_s())  # how far back it should cover
+        self.reaching: set[int] = set()  # the motes whose horizons are that early
         self.width = width
         self._survey, self._archive, self._flight, self._rng = survey, archive, flight, rng
         self._rebuilt = archive.batches()
@@ -60,19 +84,25 @@ class Hold:
             self._done[_round_of(name)] |= sealed << name.number
             self._rebuilt_in.update(name.hours())
 
-    def hear(self, mote: int, current: bool, catalogue: Iterable[Line]) -> list[list[Unfinished]]:
+    def hear(self, talk: Talk, catalogue: Iterable[Line]) -> list[list[Unfinished]]:
         """Take a mote's word. Returns the batches that it could help with, round by round."""
-        claims = [Claim(mote, self._flight, current, state) for state in BatchState]
-        self.heard[mote] = claims[BatchState.OPEN]
-        (self.current.add if current else self.current.discard)(mote)
+        mote = talk.mote
+        self.heard[mote] = None
+        self.reaching.discard(mote)
+        said = mote, self._flight, talk.is_current
         rounds = []
         for line in catalogue:
             if held := line.held & ~self._done[line[:3]]:
                 names = [line.name_of(number) for number in batches_in(held)]
                 for name in names:
-                    self._note(name, claims[line.state_of(name.number)])
+                    self._note(name, Claim(*said, line.state_of(name.number), bool(line.old)))
                 rounds.append([self.unfinished[name] for name in names if name in self.unfinished])
         return rounds
+
+    def let_go(self, mote: int, leave: Leave) -> None:
+        self.heard[mote] = leave
+        if leave.horizon_s <= self.needed_s:
+            self.reaching.add(mote)
 
     def take_codeword(self, batch: Unfinished, mote: int, row: bytes) -> bool:
         """Whether it added rank."""
@@ -95,34 +125,54 @@ class Hold:
         """After a visit: see to the batches that are spoilt, and seal what now has its witnesses."""
         self._search(at_any_cost)
         for name in self._awaiting_seal:
-            if self.words[name].sealed_by >= WITNESSES_OF_A_SEAL:
+            if self.words[name].tally[BatchState.SEALED] >= WITNESSES_OF_A_SEAL:
                 self._archive.seal_batch(name)
                 self._done[_round_of(name)] |= 1 << name.number
                 del self.words[name]
         self._awaiting_seal.clear()
 
-    def verdicts(self) -> dict[int, Verdict]:
-        missed = (self.words[batch.name] for batch in self.missed())
-        owing = set[int]().union(*(word.owing for word in missed if not word.has_outcome))
-        answered = (c._replace(current=False) if c.mote in owing else c for c in self.heard.values())
-        failed = {name: set(self.words[name].claims.values()) for name in self.unfinished}
-        return judge_hours(self._survey.is_quorum, answered, failed)
-
     def is_sure(self) -> bool:
-        if not self._survey.is_quorum(self.current):
+        """Whether it covers all that the archive needs, with no sealed batch of the window short of rank."""
+        if not self._survey.is_quorum(self.reaching):
             return False
-        if any(self.words[batch.name].has_outcome for batch in self.missed()):  # the usual case, quickly
+        if any(spoils_a_quorum(self.words[batch.name].claims.values()) for batch in self.wanted()):
             return False
-        return set(self.verdicts().values()) == {"complete"}
+        return self._survey.is_quorum(self.reaching - self._owing())
 
-    def missed(self) -> list[Unfinished]:
-        """The batches that stand between this flight and `complete`."""
-        return [
-            batch
-            for name, batch in self.unfinished.items()
-            if is_in_window(name, self._flight.at_s)
-            and (self.words[name].tally[BatchState.SEALED] or not self.words[name].has_outcome)
-        ]
+    def has_heard_a_quorum(self) -> bool:
+        """Of any horizon. If they owed nothing, the flight would cover some time."""
+        return quorum_horizon_s(self._survey, self._horizons_s(())) < inf
+
+    def wanted(self) -> list[Unfinished]:
+        """The batches that are short of rank, and may be owed."""
+        return [batch for name, batch in self.unfinished.items() if self.words[name].may_be_sealed]
+
+    def cover(self, retired: Collection[int]) -> Cover:
+        since_s = quorum_horizon_s(self._survey, self._horizons_s(self._owing()))
+        in_round_s = max((leave.in_round_s for leave in self.heard.values() if leave), default=0)
+        # Of a reading older than the window, a source may say nothing because it has expired.
+        sources_s = max(self._flight.at_s - self._survey.window_s, 0)
+        for mote in range(self._survey.deployed):
+            if mote not in retired:
+                leave = self.heard.get(mote)
+                sources_s = max(sources_s, leave.horizon_s if leave and leave.gave_all_pending else inf)
+        return Cover(self._flight.at_s, since_s, in_round_s, sources_s)
+
+    def missing(self, cover: Cover) -> list[Missing]:
+        """The batches that failed, with the hours that they may have held."""
+        window, found = hours_in_window(self._survey, self._flight.at_s), []
+        for batch in self.wanted():
+            name, word = batch.name, self.words[batch.name]
+            claims = word.claims.values()
+            spoils = cover.since_s <= self.window_start_s and spoils_a_quorum(claims)
+            if spoils or may_be_missed(claims):
+                hours = hours_spoilt(name, window)
+                first = hours.start - name.reach_hours if hours.start == window.start else hours.start
+                found.append(Missing(name, first, hours.stop - 1, spoils, batch.missing_rank))
+            elif word.tally[BatchState.SEALED]:
+                last = min(name.hours().stop - 1, window.start)
+                found.append(Missing(name, name.hours().start, last, False, batch.missing_rank))
+        return found
 
     def ranks(self) -> dict[int, tuple[int, int]]:
         """By hour: the rank in hand and the rank in all, of the known batches that may hold its readings."""
@@ -134,6 +184,12 @@ class Hold:
         return {
             hour: (count * self.width - missing[hour], count * self.width) for hour, count in known.items()
         }
+
+    def _owing(self) -> set[int]:
+        return set[int]().union(*(self.words[batch.name].owing for batch in self.wanted()))
+
+    def _horizons_s(self, but_for: Collection[int]) -> dict[int, float]:
+        return {mote: leave.horizon_s for mote, leave in self.heard.items() if leave and mote not in but_for}
 
     def _search(self, at_any_cost: bool) -> None:
         failures = 0
@@ -150,8 +206,7 @@ class Hold:
         if claim.mote not in word.claims:
             word.claims[claim.mote] = claim
             word.owing.add(claim.mote)
-            word.tally[claim.state] += claim.current
-            word.sealed_by += claim.state is BatchState.SEALED
+            word.tally[claim.state] += 1
         if name in self._rebuilt:
             self._awaiting_seal.add(name)
         elif name not in self.unfinished:

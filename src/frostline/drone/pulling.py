@@ -12,9 +12,9 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from frostline.drone.hold import Hold
-from frostline.drone.talk import Talk
+from frostline.drone.talk import Dialogue, Talk
 from frostline.drone.unfinished import Unfinished
-from frostline.formats.visit import MOST_FETCHED, TAIL_BYTES, Fetch, Goods, parse_codewords
+from frostline.formats.visit import MOST_FETCHED, TAIL_BYTES, Fetch, parse_fetched
 
 _TRIES_PER_RANK = 4  # a rest leaves this many tries for each missing rank, among the motes still to come
 _LONGEST_REST = 24  # about as many motes as share a row. A longer one only keeps readings waiting
@@ -39,7 +39,6 @@ class Puller:
     def __init__(
         self, hold: Hold, talk: Talk, thrift: Thrift, motes_to_come: int, rng: random.Random
     ) -> None:
-        self.codewords = self.useful = 0
         self._hold, self._talk, self._thrift, self._rng = hold, talk, thrift, rng
         self._motes_to_come = motes_to_come if thrift.rests else 0
 
@@ -49,10 +48,12 @@ class Puller:
         outright, checked = [], []
         for batch in batches:
             word = hold.words[batch.name]
-            if mote not in word.owing or (mote in batch.givers and thrift != OUTRIGHT):
+            if mote not in word.owing:
                 continue
             if thrift == OUTRIGHT or not word.has_outcome:  # or the mote would not count
                 outright.append(batch)
+            elif mote in batch.givers:  # in an earlier flight
+                continue
             elif self._motes_to_come > batch.rests_until or (thrift.rests and mote in hold.suspects):
                 batch.rested_past.add(mote)
             elif thrift.checks and batch.has_missed and not batch.is_spoilt:
@@ -66,20 +67,30 @@ class Puller:
             requests.append((some, b"".join(batch.check(self._rng) for batch in some)))
         return requests
 
-    def pull(self, batches: Sequence[Unfinished], checks: bytes) -> None:
-        wanted = {batch.name.number: batch for batch in batches}
+    def fetch(self, batches: Sequence[Unfinished], checks: bytes) -> Dialogue[list[tuple[int, bytes]]]:
         start_tick, nonce, *_ = batches[0].name
-        goods = self._talk.ask(Fetch(start_tick, nonce, sum(1 << number for number in wanted), checks), Goods)
+        numbers = sum(1 << batch.name.number for batch in batches)
+        return list(parse_fetched((yield from self._talk.fetch(Fetch(start_tick, nonce, numbers, checks)))))
+
+    def take(
+        self, batches: Sequence[Unfinished], checks: bytes, rows: list[tuple[int, bytes]]
+    ) -> tuple[int, int]:
+        """Write what `fetch` brought to the archive. Returns how many codewords came, and added rank."""
+        codewords = useful = 0
+        wanted = {batch.name.number: batch for batch in batches}
         given, gained = Counter[int](), set()
-        for number, row in parse_codewords(goods):
+        for number, row in rows:
             given[number] += 1
             if number in wanted and given[number] <= _MOST_ROWS:
-                self.codewords += 1
+                codewords += 1
                 if self._hold.take_codeword(wanted[number], self._talk.mote, row):
-                    self.useful += 1
+                    useful += 1
                     gained.add(number)
         for number, batch in wanted.items():
+            if not checks:  # if it gave nothing it has found damage, and its horizon will say so
+                self._hold.words[batch.name].owing.discard(self._talk.mote)
             if number not in gained and not batch.is_spoilt:
                 rest = min(self._motes_to_come // (_TRIES_PER_RANK * batch.missing_rank), _LONGEST_REST)
                 batch.has_missed, batch.rests_until = True, max(self._motes_to_come - rest - 1, 0)
         self._hold.solve(batches)
+        return codewords, useful

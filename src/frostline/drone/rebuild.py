@@ -27,6 +27,7 @@ class Claim(NamedTuple):
     flight: Flight
     current: bool
     state: BatchState
+    old: bool = False  # whether it dates the batch before the window
 
 
 @dataclass(slots=True)

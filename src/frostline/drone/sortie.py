@@ -1,37 +1,44 @@
-"""A flight in frames: the drone visits motes one by one, decodes as it goes, and stops when it is sure.
+"""A flight for the archive: the drone visits motes one by one, decodes as it goes, and stops when it is sure.
 
 What it owes is all that was sealed when it set out. Whatever a request brings is saved before the next is
-sent, so it can be killed at any instant. The other kind of flight, in `flight.py`, takes whole answers.
+sent, so it can be killed at any instant. A testbed's flight (`flight.py`) makes the same visits.
 """
 
 import random
-import secrets
-from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from math import floor
-from typing import NamedTuple
+from typing import NamedTuple, Protocol, TypeVar
 
 from frostline.drone.archive import Archive, Health, State
 from frostline.drone.catalogues import Catalogues
-from frostline.drone.flight import roster_after
-from frostline.drone.hold import Hold
+from frostline.drone.hold import Hold, Leave
 from frostline.drone.pulling import CHECKED, OUTRIGHT, THRIFTY, Puller, Thrift
+from frostline.drone.rosters import RollCall, Rosters
 from frostline.drone.routes import Point
-from frostline.drone.talk import Link, Lost, Talk
+from frostline.drone.talk import Dialogue, Errand, Talk, hold_dialogue, pay_visit
 from frostline.drone.unfinished import Unfinished
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
-from frostline.errors import Malformed, UserError
-from frostline.formats import visit
-from frostline.formats.answer import CHALLENGE_BYTES, Flight
-from frostline.formats.reading import READING_BYTES, TICK_S
-from frostline.formats.roster import Roster
+from frostline.errors import UserError
+from frostline.formats.answer import Flight
 from frostline.formats.survey import Survey
-from frostline.formats.visit import MARK_BYTES, TAIL_BYTES, Goods, in_pieces, mark_in
-from frostline.mote.enrolment import parts_of
+from frostline.formats.visit import mark_in
 from frostline.mote.protocols import PROTOCOLS
 
-_CALLS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old hail replayed
+# With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
+FRUITLESS_TRIES = 16
+
+_Result = TypeVar("_Result")
+
+
+class Link(Protocol):
+    """All that the drone knows of the world."""
+
+    def now_s(self) -> float:
+        """True survey time."""
+
+    def ask(self, mote: int, frame: bytes) -> list[bytes]:
+        """Send one frame, and return those that came back."""
 
 
 class Site(NamedTuple):
@@ -39,11 +46,13 @@ class Site(NamedTuple):
 
     survey: Survey
     positions_m: Sequence[Point]  # by mote
-    roster: Roster  # the standing one
-    keep_roster: Callable[[Roster], None]  # must make a new one durable: no mote hears of it before
+    rosters: Rosters  # which a flight changes
+    keep: Callable[[Rosters], None]  # must make them durable
 
 
 class Visit(NamedTuple):
+    """What one flight had of one mote."""
+
     mote: int
     state: State
     codewords: int
@@ -51,20 +60,25 @@ class Visit(NamedTuple):
 
 
 class Outcome(NamedTuple):
-    verdicts: dict[int, Verdict]  # by hour; empty if nobody answered
+    """What the archive says once a flight has landed."""
+
+    verdicts: dict[int, Verdict]  # by hour of the window
     missing_rank: dict[int, int]  # by undecodable hour
-    motes_wanted: int  # the most rank that one batch lacks
+    motes_wanted: int  # the most rank that one batch of those hours lacks
+    gaps: list[tuple[int, int]]  # the first and last of each run of hours, since hour 0, that is not complete
 
 
 class Sortie:
-    """Exhaust `fly`, perhaps `call_roll`, and then `land`."""
+    """Perhaps `retire`, exhaust `fly`, perhaps exhaust `call_roll`, and then `land`."""
 
     def __init__(self, site: Site, link: Link, archive: Archive) -> None:
         survey = site.survey
         if survey.protocol not in PROTOCOLS:
             raise UserError(f"the survey's protocol {survey.protocol!r} is unknown to this drone")
         self.at_s = float(link.now_s())
-        self.roster = site.roster
+        self.hours = hours_in_window(survey, self.at_s)
+        self.rosters = site.rosters
+        self.roll_call: RollCall | None = None
         self.visits: dict[int, Visit] = {}  # in the order of meeting
         self._site, self._survey, self._link, self._archive = site, survey, link, archive
         # The same flight always goes alike, yet no mote can foresee its checks and searches.
@@ -75,11 +89,11 @@ class Sortie:
             self.number = archive.begin_flight(survey, site.positions_m, self.at_s)
         width = PROTOCOLS[survey.protocol].shape(survey.rom(0)).coefficient_bytes
         self.hold = Hold(survey, width, archive, Flight(self.at_s, b""), self._rng)
+        self._errand = Errand(survey, self.rosters, link.now_s, self.hold.window_start_s, FRUITLESS_TRIES)
 
-    @property
-    def hours(self) -> range:
-        """Those that were in the window when it set out, and still are."""
-        return range(hours_in_window(self._link.now_s()).start, hours_in_window(self.at_s).stop)
+    def retire(self, motes: Iterable[int]) -> None:
+        self.rosters.retire(self._survey, motes, self._link.now_s())
+        self._site.keep(self.rosters)
 
     def fly(
         self, route: Sequence[int], to_the_end: bool = False, thrift: Thrift = THRIFTY
@@ -87,111 +101,102 @@ class Sortie:
         """Meet these motes in turn."""
         hold, quorum = self.hold, self._survey.quorum
         for place, mote in enumerate(route, 1):
-            motes_to_come = min(len(route) - place, max(quorum - len(hold.current), 0))
+            motes_to_come = min(len(route) - place, max(quorum - len(hold.reaching), 0))
             yield self._visit(mote, thrift, motes_to_come)
             if not to_the_end and hold.is_sure():
                 return
         yield from self._go_back(CHECKED, lambda batch: batch.rested_past)
-        if self._survey.is_quorum(hold.current):  # it holds all that is sealed, so a check has erred
+        if hold.has_heard_a_quorum():  # a check can err, and only a mote that owes nothing counts
             yield from self._go_back(OUTRIGHT, lambda batch: hold.words[batch.name].owing)
         with self._archive.saving():
             hold.tidy(at_any_cost=True)
 
     def call_roll(self) -> Iterator[int]:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
-        versions = self._roster_versions
-        if sum(version > self.roster.version for version in versions.values()) >= WITNESSES_OF_A_SEAL:
+        versions, old = self._roster_versions, self.rosters.standing
+        if sum(version > old.version for version in versions.values()) >= WITNESSES_OF_A_SEAL:
             raise UserError("motes have a newer roster than the drone's, so it may not call the roll")
-        called = roster_after(self.roster, versions.keys(), self._survey)
-        if called != self.roster:
-            self._site.keep_roster(called)
-            self.roster = called
-        for mote, version in versions.items():
-            if version < called.version:
-                with suppress(Lost):  # its neighbours will tell it
-                    talk = self._hail(mote)
-                    for part in parts_of(called) if talk.report.roster_version < called.version else []:
-                        talk.ask(part, Goods)
-                yield mote
+        self.roll_call = self.rosters.call_roll(self._survey, versions.keys(), self._link.now_s())
+        if self.rosters.standing == old:
+            return
+        self._site.keep(self.rosters)
+        # The old roster closes as its members move on, and only then can the others be admitted.
+        for mote in sorted(versions, key=lambda mote: mote not in old):
+            self._call_on(mote, Talk.greet)  # if that fails, its neighbours will tell it
+            yield mote
 
     def land(self) -> Outcome:
-        verdicts = {hour: verdict for hour, verdict in self.hold.verdicts().items() if hour in self.hours}
-        missing_rank, motes_wanted = Counter[int](), 0
-        for batch in self.hold.missed():
-            for hour in batch.name.hours():
-                if verdicts.get(hour) == "undecodable":
-                    missing_rank[hour] += batch.missing_rank
-                    motes_wanted = max(motes_wanted, batch.missing_rank)
-        with self._archive.saving():
-            self._archive.end_flight(verdicts, missing_rank)
-        return Outcome(verdicts, dict(sorted(missing_rank.items())), motes_wanted)
+        self._site.keep(self.rosters)
+        hold, archive, retired = self.hold, self._archive, self.rosters.retired
+        cover = hold.cover(retired)
+        missing = hold.missing(cover)
+        tried_all = len(self.visits.keys() | retired) == self._survey.deployed
+        with archive.saving():
+            archive.end_flight(cover, missing, hold.window_start_s, tried_all)
+        judged = archive.judged()
+        ranks = {hour: one.missing_rank for hour, one in enumerate(judged) if one.missing_rank}
+        short = (
+            one.rank for one in missing if any(one.first_hour <= hour <= one.last_hour for hour in ranks)
+        )
+        verdicts = {hour: judged[hour].verdict for hour in self.hours}
+        return Outcome(verdicts, ranks, max(short, default=0), archive.gaps())
 
     def _go_back(self, thrift: Thrift, passed_over: Callable[[Unfinished], set[int]]) -> Iterator[Visit]:
         hold = self.hold
         for mote in reversed(list(hold.heard)):
-            if any(mote in passed_over(batch) for batch in hold.missed()) and not hold.is_sure():
+            if any(mote in passed_over(batch) for batch in hold.wanted()) and not hold.is_sure():
                 yield self._visit(mote, thrift, 0)
 
-    def _hail(self, mote: int) -> Talk:
-        nonce = secrets.token_bytes(CHALLENGE_BYTES)
-        return Talk(self._link, mote, self._survey.key_of(mote), nonce, self._catalogues.expected)
+    def _call_on(self, mote: int, business: Callable[[Talk], Dialogue[_Result]]) -> _Result | None:
+        return hold_dialogue(pay_visit(self._errand, mote, business), partial(self._link.ask, mote))
 
     def _visit(self, mote: int, thrift: Thrift, motes_to_come: int) -> Visit:
-        _, state, codewords, useful = self.visits.get(mote, Visit(mote, "silent", 0, 0))
-        health = None
-        for _ in range(_CALLS_PER_VISIT):
-            try:
-                talk = self._hail(mote)
-            except Lost:
-                break
-            state, health = self._judge(talk)
-            puller = Puller(self.hold, talk, thrift, motes_to_come, self._rng)
-            try:
-                catalogue = self._catalogues.of(talk)
-                health = health._replace(codewords=sum(line.held.bit_count() for line in catalogue))
-                for batches in self.hold.hear(mote, state == "current", catalogue):
-                    for some, checks in puller.requests(batches):
-                        with self._archive.saving():
-                            puller.pull(some, checks)
-                self._pull_pending(talk)
-            except (Lost, Malformed):
-                continue
-            finally:
-                codewords, useful = codewords + puller.codewords, useful + puller.useful
-            self._set_clock(talk, health)
-            break
+        self.visits.setdefault(mote, Visit(mote, "silent", 0, 0))
+        health = self._call_on(mote, partial(self._pull, thrift, motes_to_come))
         with self._archive.saving():
-            self._archive.note_mote(mote, state, health)
+            self._archive.note_mote(mote, self.visits[mote].state, health)
             self.hold.tidy()
-        self.visits[mote] = Visit(mote, state, codewords, useful)
         return self.visits[mote]
 
-    def _judge(self, talk: Talk) -> tuple[State, Health]:
-        report, now_s = talk.report, self._link.now_s()
-        self._roster_versions[talk.mote] = report.roster_version
-        on_roster = report.roster_version == self.roster.version and talk.mote in self.roster
-        health = Health(now_s, report.pending, 0, None, None, None, report.roster_version)
-        if report.flags & visit.GAUGED:
-            health = health._replace(
-                room_bytes=report.room_bytes,
-                neighbours=report.neighbours,
-                clock_error_s=report.stamp_s - floor(now_s),
-            )
-        return "current" if report.flags & visit.CURRENT and on_roster else "behind", health
+    def _pull(self, thrift: Thrift, motes_to_come: int, talk: Talk) -> Dialogue[Health]:
+        mote, hailed_s = talk.mote, self._link.now_s()
+        self._roster_versions[mote] = talk.report.roster_version
+        self.visits[mote] = self.visits[mote]._replace(state="behind")  # until the visit's end shows better
+        catalogue = yield from self._catalogues.greet(talk)
+        puller = Puller(self.hold, talk, thrift, motes_to_come, self._rng)
+        for batches in self.hold.hear(talk, catalogue):
+            for some, checks in puller.requests(batches):
+                rows = yield from puller.fetch(some, checks)
+                with self._archive.saving():
+                    self._count(mote, *puller.take(some, checks, rows))
+        gave_all_pending = yield from self._pull_pending(talk)
+        yield from talk.take_leave()
+        self.hold.let_go(mote, Leave(talk.horizon_s, talk.in_round_s, gave_all_pending))
+        if talk.is_current:
+            self.visits[mote] = self.visits[mote]._replace(state="current")
+        return _health_of(talk, hailed_s, sum(line.held.bit_count() for line in catalogue))
 
-    def _pull_pending(self, talk: Talk) -> None:
-        """The mote's own, which may be in no batch yet."""
-        if not talk.report.pending:
-            return
+    def _count(self, mote: int, codewords: int, useful: int) -> None:
+        so_far = self.visits[mote]
+        self.visits[mote] = Visit(mote, so_far.state, so_far.codewords + codewords, so_far.useful + useful)
+
+    def _pull_pending(self, talk: Talk) -> Dialogue[bool]:
+        """The mote's own, which may be in no batch yet. False if it could not give them all."""
+        if not talk.standing.pending:
+            return True
         known = {mark_in(found.reading) for found in self._archive.readings_of(talk.mote)}
-        marks = in_pieces(talk.ask(visit.WantMarks(), Goods).raw, MARK_BYTES)
-        wanted = b"".join(mark for mark in marks if mark not in known)
-        for some in in_pieces(wanted, TAIL_BYTES - TAIL_BYTES % MARK_BYTES):
-            readings = in_pieces(talk.ask(visit.FetchReadings(some), Goods).raw, READING_BYTES)
-            with self._archive.saving():
-                self.hold.take_own(talk.mote, readings)
+        marks = yield from talk.fetch_marks(sealed_too=False)
+        wanted = [mark for mark in marks if mark not in known]
+        readings = yield from talk.fetch_readings(wanted)
+        with self._archive.saving():
+            self.hold.take_own(talk.mote, [own.raw for own in readings])
+        return len(marks) >= talk.standing.pending and len(readings) == len(wanted)
 
-    def _set_clock(self, talk: Talk, health: Health) -> None:
-        if not talk.report.flags & visit.EXACT or abs(health.clock_error_s or 0) > TICK_S:
-            with suppress(Lost):  # it is taken once, so a lost reply cannot be had again
-                talk.ask(visit.SetTime(floor(self._link.now_s())), Goods)
+
+def _health_of(talk: Talk, hailed_s: float, codewords: int) -> Health:
+    report = talk.report
+    health = Health(hailed_s, talk.standing.pending, codewords, None, None, None, report.roster_version)
+    if not report.gauged:
+        return health
+    error_s = report.stamp_s - floor(hailed_s)
+    return health._replace(room_bytes=report.room_bytes, neighbours=report.neighbours, clock_error_s=error_s)

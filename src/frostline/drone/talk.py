@@ -2,7 +2,7 @@
 sent the frames that came back. So one code serves a drone with one radio and a testbed with many sockets."""
 
 import secrets
-from collections.abc import Callable, Container, Generator
+from collections.abc import Callable, Generator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from math import ceil, floor, inf
@@ -24,6 +24,7 @@ from frostline.formats.visit import (
     Standing,
     in_pieces,
 )
+from frostline.mote.clock import LAST_S
 from frostline.mote.enrolment import parts_of
 
 CALLS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old hail replayed
@@ -70,6 +71,10 @@ class Talk:
     def is_current(self) -> bool:
         return self.horizon_s <= self._errand.window_start_s
 
+    @property
+    def in_round_s(self) -> int:
+        return min(self.standing.in_round_s, LAST_S)
+
     def hail(self) -> Dialogue[None]:
         errand = self._errand
         earliest_s = floor(errand.now_s())
@@ -93,12 +98,13 @@ class Talk:
         self._has_data = True
         return (yield from self._ask(request, Goods))
 
-    def fetch_readings(self, sealed_too: bool, known: Container[bytes] = ()) -> Dialogue[list[Own]]:
-        """The mote's own, but for those whose marks are `known`. Raises `Malformed` at nonsense."""
-        marks = yield from self.fetch(visit.WantMarks(sealed_too))
-        wanted = b"".join(mark for mark in in_pieces(marks.raw, MARK_BYTES) if mark not in known)
+    def fetch_marks(self, sealed_too: bool) -> Dialogue[list[bytes]]:
+        return in_pieces((yield from self.fetch(visit.WantMarks(sealed_too))).raw, MARK_BYTES)
+
+    def fetch_readings(self, marks: list[bytes]) -> Dialogue[list[Own]]:
+        """Raises `Malformed` at nonsense."""
         readings = []
-        for some in in_pieces(wanted, TAIL_BYTES - TAIL_BYTES % MARK_BYTES):
+        for some in in_pieces(b"".join(marks), TAIL_BYTES - TAIL_BYTES % MARK_BYTES):
             given = visit.parse_own((yield from self.fetch(visit.FetchReadings(some))))
             readings += given[: len(some) // MARK_BYTES]
         return readings

@@ -18,6 +18,7 @@ class Exported(NamedTuple):
     readings: int
     motes: int
     hours: dict[str, int]  # by verdict
+    gaps: list[tuple[int, int]]  # the first and last of each run of hours that are not complete
     boreholes: int
     profiles: int
     other_payloads: int  # not packed for the probe, so in readings.csv alone
@@ -56,6 +57,7 @@ def write_exports(
             readings=sum(archive.reading_counts().values()),
             motes=len(motes),
             hours=dict(Counter(hour.verdict for hour in archive.hours())),
+            gaps=archive.gaps(),
             boreholes=len(profiles),
             profiles=sum(profiles),
             other_payloads=left_out["other_payloads"],

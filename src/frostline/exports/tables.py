@@ -18,8 +18,11 @@ def write_readings(archive: Archive, site: Site, path: Path) -> None:
 
 
 def write_hours(archive: Archive, site: Site, path: Path) -> None:
-    rows = ((*hour, iso(site.time_of(hour.hour * HOUR_S))) for hour in archive.hours())
-    write_table(path, ("hour", "verdict", "readings", "pending", "time"), rows)
+    rows = (
+        (*hour, iso(site.time_of(hour.hour * HOUR_S)), judged.complete_until_flight)
+        for hour, judged in zip(archive.hours(), archive.judged(), strict=True)
+    )
+    write_table(path, ("hour", "verdict", "readings", "pending", "time", "complete_until_flight"), rows)
 
 
 def write_table(

@@ -22,7 +22,7 @@ from frostline.formats.tagged import add_tag, strip_tag
 NONCE_BYTES = 16
 MOST_WIDTH = 80
 
-_HEAD = struct.Struct(">IH?HHH")
+_HEAD = struct.Struct(">IHIHHHH")
 _ENTRY = struct.Struct(f"{NAME_BYTES + 2}sB")  # a shape, then a state
 _OWN = struct.Struct(f"{READING_BYTES}s?")
 _ROUND = struct.Struct(">II")  # a start tick and a nonce
@@ -56,7 +56,8 @@ class Answer(NamedTuple):
     codewords: list[Held]
     readings: list[Own]
     old: Sequence[tuple[int, int]] = ()  # the start tick and nonce of each round from before the window
-    in_round: bool = False  # whether it may yet pledge in a round that was already planned
+    in_round_s: int = 0  # how long it had been in a round in which it had yet to pledge
+    unread: int = 0  # pending readings that it could not read from its flash
 
 
 class Shape(NamedTuple):
@@ -76,13 +77,14 @@ class Body:
 
     mote: int
     roster_version: int
-    in_round: bool
+    in_round_s: int
+    unread: int
 
     def __init__(self, raw: bytes) -> None:
         if len(raw) < _HEAD.size:
             raise Malformed("the answer has no head")
         self.raw = raw
-        self.mote, self.roster_version, self.in_round, held, own, old = _HEAD.unpack_from(raw)
+        self.mote, self.roster_version, self.in_round_s, self.unread, held, own, old = _HEAD.unpack_from(raw)
         self._rows_start = _HEAD.size + held * _ENTRY.size
         self._table = raw[_HEAD.size : self._rows_start]
         widths, self._lengths, states = (self._table[NAME_BYTES + n :: _ENTRY.size] for n in range(3))
@@ -114,7 +116,8 @@ class Body:
         held = [
             Held(*Shape.unpack(shape)[:2], row, BatchState(state)) for shape, state, row in self.codewords()
         ]
-        return Answer(self.mote, self.roster_version, held, self.readings(), self.old_rounds(), self.in_round)
+        rest = self.readings(), self.old_rounds(), self.in_round_s, self.unread
+        return Answer(self.mote, self.roster_version, held, *rest)
 
 
 class Flight(NamedTuple):
@@ -130,8 +133,8 @@ class AnswerFile(NamedTuple):
 
 
 def pack_body(answer: Answer) -> bytes:
-    mote, roster_version, codewords, readings, old, in_round = answer
-    parts = [_HEAD.pack(mote, roster_version, in_round, len(codewords), len(readings), len(old))]
+    mote, roster_version, codewords, readings, old, in_round_s, unread = answer
+    parts = [_HEAD.pack(mote, roster_version, in_round_s, unread, len(codewords), len(readings), len(old))]
     parts += [name.pack() + bytes((width, len(row), state)) for name, width, row, state in codewords]
     parts += [held.row for held in codewords]
     parts += [_OWN.pack(*own) for own in readings]

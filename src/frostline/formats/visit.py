@@ -138,7 +138,7 @@ class Standing(NamedTuple):
     roster_version: int
     lost_s: int  # it may lack what it pledged in rounds planned by then
     missed_s: int  # and what sealed by then without its pledge
-    in_round: int  # whether it may yet pledge in a round that is already planned
+    in_round_s: int  # how long it has been in a round in which it has yet to pledge; 0 if in none
     pending: int  # its own readings that await a seal
     outline: bytes
 

@@ -1,7 +1,7 @@
 """The motes of a live mesh as a drone meets them. Each request reaches the mote's own process.
 
-The warden holds the roster, whichever archive the drone carries, so two drones cannot give one version two
-meanings.
+The warden holds the record of rosters, whichever archive the drone carries, so two drones cannot give
+one version two meanings.
 """
 
 import socket
@@ -24,9 +24,9 @@ class Airspace:
     def __init__(self, run: Path, link: socket.socket) -> None:
         self._run, self._link = run, link
         survey, (positions_m, _) = read_survey(run / "survey.toml"), read_layout(run / "motes.csv", "")
-        self._clearance = msgspec.convert(self._send(orders.TakeOff()), orders.Clearance)
+        self._clearance = msgspec.convert(self._send(orders.TakeOff()), orders.Clearance, str_keys=True)
         self.site = Site(
-            survey, positions_m, self._clearance.roster, lambda roster: self._send(orders.KeepRoster(roster))
+            survey, positions_m, self._clearance.rosters, lambda kept: self._send(orders.KeepRosters(kept))
         )
 
     def now_s(self) -> float:

@@ -110,7 +110,8 @@ class LiveMesh:
             motes=survey.deployed,
             motes_up=saved.motes_up if running else 0,
             motes_destroyed=len(saved.dead),
-            roster=saved.roster.size,
+            roster=saved.rosters.standing.size,
+            retired=len(saved.rosters.retired),
             quorum=survey.quorum,
             readings=readings,
             faults=[injected(fault) for fault in saved.in_force],
@@ -143,6 +144,10 @@ class LiveMesh:
     def snapshot(self) -> float:
         """Keep a copy of all flash, and return the hour `to` which a rollback can then go."""
         return float(self._operate(orders.Snapshot()))
+
+    def retire(self, motes: Iterable[int]) -> None:
+        """Give your word that these will never speak again. Roll calls then do not count them."""
+        self._operate(orders.Retire(list(motes)))
 
     def wait_until(self, hour: float) -> None:
         while self._checkpoint().now_s < hour * HOUR_S:

@@ -9,8 +9,8 @@ import secrets
 import shutil
 from pathlib import Path
 
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
-from frostline.formats.roster import Roster
 from frostline.formats.survey import FLASH_BYTES
 from frostline.formats.survey_file import read_survey
 from frostline.live.logbook import Checkpoint, create_logbook, home_of
@@ -35,7 +35,7 @@ def deploy(run: Path, season: Season, protocol: str, hour_seconds: float) -> Non
         run.chmod(_OWNER_ONLY)  # for the keys in survey.toml
     RunFolder(run, season, survey)
     sizes = {path.name: path.stat().st_size for path in run.glob("*.csv") if path.name != "ledger.csv"}
-    create_logbook(run, Checkpoint(season.seed, hour_seconds, Roster.everyone(survey.deployed), sizes))
+    create_logbook(run, Checkpoint(season.seed, hour_seconds, Rosters.at_deployment(survey.deployed), sizes))
 
 
 class LiveFolder(RunFolder):

@@ -13,8 +13,8 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
-from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.live.status import State
 from frostline.mote.ports import Notice
@@ -38,7 +38,7 @@ CREATE VIEW ledger AS SELECT * FROM offers LEFT JOIN fates USING (reading);
 class Checkpoint(Struct):
     seed: int
     hour_seconds: float
-    roster: Roster
+    rosters: Rosters
     sizes: dict[str, int]  # of the run's files that only grow; what lies beyond is cut off on resuming
     now_s: float = 0.0
     horizon_s: float = 0.0  # no mote has seen a later time
@@ -49,6 +49,7 @@ class Checkpoint(Struct):
     in_force: list[Fault] = []  # a fault is here from before it strikes until after it ends
     faults: int = 0
     flights: int = 0
+    retired_on_record: set[int] = set()  # those that flights.csv names
     snapshots_s: list[float] = []
     lag_s: float = 0.0
     failure: str = ""

@@ -14,8 +14,8 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
-from frostline.formats.roster import Roster
 
 LONGEST_LINE_BYTES = 16 << 20
 _TAKEN_WITHIN_WALL_S = 5.0
@@ -35,12 +35,16 @@ class Snapshot(Struct, tag=True):
     pass
 
 
+class Retire(Struct, tag=True):
+    motes: list[int]
+
+
 class Stop(Struct, tag=True):
     pass
 
 
 class TakeOff(Struct, tag=True):
-    """The clock is then held, and the connection takes `Serve` and `KeepRoster` until it closes."""
+    """The clock is then held, and the connection takes `Serve` and `KeepRosters` until it closes."""
 
 
 class Serve(Struct, tag=True):
@@ -48,19 +52,19 @@ class Serve(Struct, tag=True):
     request: bytes
 
 
-class KeepRoster(Struct, tag=True):
-    roster: Roster
+class KeepRosters(Struct, tag=True):
+    rosters: Rosters
 
 
-Order = Submit | Inject | Snapshot | Stop | TakeOff
-FlightOrder = Serve | KeepRoster
+Order = Submit | Inject | Snapshot | Retire | Stop | TakeOff
+FlightOrder = Serve | KeepRosters
 
 
 class Clearance(Struct):
     """The answer to a `TakeOff`."""
 
     now_s: float
-    roster: Roster
+    rosters: Rosters
 
 
 class Receipt(Struct):

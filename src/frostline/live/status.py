@@ -43,6 +43,7 @@ class Status(Struct, frozen=True):
     motes_up: int
     motes_destroyed: int
     roster: int  # how many motes are on it
+    retired: int
     quorum: int
     readings: dict[str, int]  # how many are pending, sealed, expired, refused or unknown
     faults: list[Injected]  # those in force

@@ -13,6 +13,7 @@ from collections import deque
 from functools import partial
 
 from frostline.drone.flight import Drone
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
@@ -46,8 +47,6 @@ class Warden(Stage):
         self.lag.worst_s = saved.lag_s
         self._live_folder, self._logbook, self._saved = folder, logbook, saved
         self._weather = Weather(fleet, self._faults, folder, saved, self._save)
-        self._drone = Drone(folder.survey, random.SystemRandom())
-        self._drone.roster = saved.roster
         self._unsaved: list[tuple[int, Tally]] = []
         self._killed: deque[int] = deque()
 
@@ -112,7 +111,7 @@ class Warden(Stage):
         saved.now_s = self.now_s()
         saved.horizon_s = max(saved.horizon_s, horizon_s)
         saved.motes_up = sum(map(board.is_up, self._fleet.addresses))
-        saved.dead, saved.roster, saved.lag_s = self._faults.dead, self._drone.roster, self.lag.worst_s
+        saved.dead, saved.lag_s = self._faults.dead, self.lag.worst_s
         saved.skews_s = {mote: skew_s for mote, skew_s in enumerate(board.skew_s) if skew_s}
         self._live_folder.sync(saved.sizes)
         self._logbook.save(saved, self._unsaved)
@@ -135,7 +134,7 @@ class Warden(Stage):
     def _carry_out(self, order: orders.Order, answer: Answer, desk: Desk) -> None:
         self._settle()
         if isinstance(order, orders.TakeOff):
-            answer.set_result(orders.Clearance(self.now_s(), self._drone.roster))
+            answer.set_result(orders.Clearance(self.now_s(), self._saved.rosters))
             self._attend_flight(desk)
             return
         result: object = None
@@ -145,6 +144,8 @@ class Warden(Stage):
                     result = self._weather.plan(keys, for_hours)
                 case orders.Snapshot():
                     result = self._weather.take_snapshot()
+                case orders.Retire(motes):
+                    self._saved.rosters.retire(self._live_folder.survey, motes, self.now_s())
                 case orders.Stop():
                     self.stop()
         except UserError as error:  # nothing has changed yet
@@ -165,12 +166,13 @@ class Warden(Stage):
                 case orders.Serve(mote, request):
                     met_motes = True
                     answer.set_result(self._serve(mote, request))
-                case orders.KeepRoster(roster):
-                    self._record_flight(roster)
+                case orders.KeepRosters(rosters):
+                    self._keep(rosters)
                     answer.set_result(None)
                 case None:
                     if met_motes and self._saved.flights == flights:
                         self._record_flight(None)
+                        self._save()
                     answer.set_result(None)
                     return
 
@@ -178,14 +180,22 @@ class Warden(Stage):
         motes = [mote] if mote in self._fleet.addresses else []
         return dict(self.exchange(motes, lambda _: request)).get(mote)
 
-    def _record_flight(self, called: Roster | None) -> None:
-        """Take whole answers for the checker, and tell the motes nothing."""
-        motes = tuple(mote for mote in self._fleet.addresses if called is None or mote in called)
-        flight = Flight(self._saved.flights, self.now_s(), motes, roll_call=called is not None)
-        self._folder.add_flight(flight, self._drone.pull(motes, self, {}))
-        self._saved.flights += 1
-        self._drone.roster = called or self._drone.roster
+    def _keep(self, rosters: Rosters) -> None:
+        if rosters.standing != self._saved.rosters.standing:
+            self._record_flight(rosters.standing)
+        self._saved.rosters = rosters
         self._save()
+
+    def _record_flight(self, called: Roster | None) -> None:
+        """Visit every mote for all that it has, for the checker. No mote hears of `called` from this."""
+        saved = self._saved
+        motes = tuple(mote for mote in self._fleet.addresses if called is None or mote in called)
+        retired = tuple(sorted(saved.rosters.retired - saved.retired_on_record))
+        flight = Flight(saved.flights, self.now_s(), motes, called is not None, retired)
+        drone = Drone(self._live_folder.survey, random.SystemRandom(), saved.rosters)
+        self._folder.add_flight(flight, saved.rosters, drone.pull(motes, self))
+        saved.retired_on_record |= set(retired)
+        saved.flights += 1
 
     def _submit(self, submit: orders.Submit, answer: Answer) -> None:
         try:

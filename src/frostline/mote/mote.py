@@ -1,21 +1,19 @@
 """A mote: it boots from its flash, and hands each frame, deadline, reading and request to the right part."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from random import Random
 from typing import Any
 
 from frostline.errors import Malformed
 from frostline.formats import frames
-from frostline.formats.frames import CODED, open_frame
+from frostline.formats.frames import CODED, Stage, open_frame
 from frostline.formats.survey import HOUR_S, Rom
-from frostline.formats.visit import is_visit_frame
 from frostline.mote.clock import HEARTBEAT_S
 from frostline.mote.greeting import Greeting
 from frostline.mote.neighbours import Neighbours
 from frostline.mote.parts import Parts
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
-from frostline.mote.pulling import Pulling
 from frostline.mote.radio import AIR_BYTES, Radio
 from frostline.mote.refill import Refill
 from frostline.mote.round.round import Round
@@ -91,9 +89,8 @@ class Mote:
             frames.Copy: refill.hear_copy,
             frames.Invite: self._hear_invite,
         }
-        self._stock = MoteStock(parts, greeting)
+        self._stock = MoteStock(parts, greeting, self._in_round_s)
         self._serving = Serving(rom.own_key, self._stock, rng)
-        self._pulling = Pulling(parts, self._stock, self._note_damage)
         greeting.introduce()
         self.schedule.await_first_round()
         self._chores_done = rng.randrange(_CHORES_PER_SCRUB)
@@ -144,14 +141,20 @@ class Mote:
         finally:
             self._settle()
 
-    def serve(self, request: bytes, clock_s: float) -> bytes | None:
+    def serve(self, request: bytes, clock_s: float) -> Iterator[bytes]:
         self._look_at_clock(clock_s)
         try:
-            return (self._serving if is_visit_frame(request) else self._pulling).serve(request)
+            yield from self._serving.serve(request)
         except (Malformed, OSError):
-            return None
+            pass  # the drone takes a burst that has no last frame for none
         finally:
             self._settle()
+
+    def _in_round_s(self) -> int:
+        current = self.schedule.round
+        if not current or current.stage >= Stage.PLEDGE:
+            return 0
+        return self.parts.clock.moment() - int(current.joined_s)
 
     def _settle(self) -> None:
         """After every input: see to what it left undone, and tell the host when to wake the mote."""

@@ -4,7 +4,7 @@ Whoever hosts a mote calls one of `Core`'s methods with the mote's own clock, th
 `outbox`, passes on and clears `notices`, and calls `wake` once that clock reaches `wake_at_s`.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from random import Random
 from typing import Literal, NamedTuple, Protocol
 
@@ -46,9 +46,9 @@ class Core(Protocol):
     def offer(self, payload: bytes, clock_s: float) -> str:
         """Take a reading from the sensor and return its id once it is on flash, or raise `Refused`."""
 
-    def serve(self, request: bytes, clock_s: float) -> bytes | None:
-        """Answer the drone, or return None to a request that is not authentic. The answer to a frame of a
-        visit is a burst, for the host to cut into frames (formats/visit.py)."""
+    def serve(self, request: bytes, clock_s: float) -> Iterable[bytes]:
+        """The frames that answer one from the drone (formats/visit.py), and none if it is not authentic.
+        Each is made as it is taken, and the host takes them all before it calls anything else."""
 
 
 MoteFactory = Callable[[Rom, Flash, Random, float, str], Core]  # the clock at boot, and the protocol's name

@@ -124,8 +124,8 @@ class Serving:
 class MoteStock:
     """The `Stock` of a real mote. A flash that cannot be written does not stop it giving what it has."""
 
-    def __init__(self, parts: Parts, greeting: Greeting, is_in_round: Callable[[], bool]) -> None:
-        self._parts, self._greeting, self._is_in_round = parts, greeting, is_in_round
+    def __init__(self, parts: Parts, greeting: Greeting, in_round_s: Callable[[], int]) -> None:
+        self._parts, self._greeting, self._in_round_s = parts, greeting, in_round_s
         self._hailed = parts.clock.mark()
         self._window_start_s = 0
 
@@ -151,7 +151,7 @@ class MoteStock:
             roster_version=standing.roster.version,
             lost_s=standing.lost_s(),
             missed_s=standing.missed_s(),
-            in_round=self._is_in_round(),
+            in_round_s=self._in_round_s(),
             pending=len(self._parts.store.pending),
             outline=b"",
         )

@@ -16,7 +16,7 @@ from frostline.testbed.radio import OversizedFrame
 
 BYTES_PER_S = 250_000 / 8
 
-Serve = Callable[[int, bytes], bytes | None]  # a mote's `Core.serve`, or None if it is down
+Serve = Callable[[int, bytes], bytes | None]  # a mote's frames end to end, or None if it gives none
 
 
 @dataclass(slots=True)
@@ -30,7 +30,7 @@ class Bill:
 
 
 class DroneLink:
-    """Implements `drone.talk.Link` over any host of motes."""
+    """Implements `drone.sortie.Link` over any host of motes."""
 
     def __init__(self, serve: Serve, now_s: Callable[[], float], loss: float, rng: random.Random) -> None:
         self.now_s = now_s

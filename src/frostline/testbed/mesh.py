@@ -124,12 +124,12 @@ class Mesh:
         for mote in filter(self.is_running, motes):
             core = self.cores[mote]
             try:
-                reply = core.serve(request_for(mote), self.clock_s(mote))
+                reply = b"".join(core.serve(request_for(mote), self.clock_s(mote)))
             except PowerCut:
                 self.lose_core(mote)
                 continue
             self._settle(mote, core)
-            if reply is not None:
+            if reply:
                 yield mote, reply
 
     def watch_batteries(self) -> None:

@@ -8,8 +8,14 @@ import csv
 import json
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from math import isfinite
 from pathlib import Path
 
+import msgspec
+
+from frostline.drone.crowd import Link
+from frostline.drone.flight import Drone, Pulled
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
@@ -19,6 +25,8 @@ from frostline.testbed.scenario import KEYS_OF_KIND
 from frostline.testbed.season import Fault, Flight, Season
 
 LEDGER_HEADER = ("at", "mote", "payload", "outcome", "reading", "sealed_at", "expired_at")
+ROSTERS = "rosters.json"  # in a flight's folder
+_ANSWERS_HEADER = ("mote", "bytes", "state", "horizon", "in_round_s")
 _FAULT_DETAILS = ("to", "bits", "loss", "chance", "delay", "hours")
 _HEADERS = {
     "motes.csv": ("id", "x", "y", "battery_j"),
@@ -82,17 +90,24 @@ class RunFolder:
         """A file that only some runners write."""
         self._add_rows(name, [header, *rows], mode="w")
 
-    def add_flight(self, flight: Flight, pulled: Iterable[tuple[int, bytes, bool]]) -> None:
-        """Exhaust `pulled`, which gives each answer's mote, its file, and whether it is current."""
+    def fly(self, flight: Flight, drone: Drone, link: Link) -> None:
+        """Make a flight of a season, with the clock held, and add it."""
+        drone.rosters.retire(self._survey, flight.retire, link.now_s())
+        self.add_flight(flight, drone.rosters, drone.fly(flight.motes, link, flight.roll_call, flight.briefs))
+
+    def add_flight(self, flight: Flight, rosters: Rosters, pulled: Iterable[Pulled]) -> None:
+        """Exhaust `pulled`. `rosters` are as the drone had them at take-off, and are written first."""
         folder = self.path / "flights" / str(flight.number)
         with writing(folder):
             folder.mkdir(parents=True)
+            (folder / ROSTERS).write_bytes(msgspec.json.encode(rosters, order="deterministic"))
         answers = []
-        for mote, file, current in pulled:
+        for mote, file, current, horizon_s, in_round_s in pulled:
             with writing(folder / f"{mote}.bin"):
                 (folder / f"{mote}.bin").write_bytes(file)
-            answers.append((mote, len(file), "current" if current else "behind"))
-        self._add_rows(f"flights/{flight.number}/answers.csv", [("mote", "bytes", "state"), *sorted(answers)])
+            horizon = _hours(horizon_s) if isfinite(horizon_s) else ""
+            answers.append((mote, len(file), "current" if current else "behind", horizon, in_round_s))
+        self._add_rows(f"flights/{flight.number}/answers.csv", [_ANSWERS_HEADER, *sorted(answers)])
         when = flight.number, _hours(flight.at_s), int(flight.roll_call)
         outcome = _ids(flight.retire), int(flight.briefs is not None), _ids(flight.briefs or ())
         self._add_rows("flights.csv", [(*when, *outcome)])

@@ -62,7 +62,7 @@ class Simulator:
 
     def fly(self, flight: Flight) -> None:
         """Fly now. The season's own flights need no call."""
-        self._folder.add_flight(flight, self.drone.fly(flight.motes, self.mesh, flight.roll_call))
+        self._folder.fly(flight, self.drone, self.mesh)
 
     def finish(self) -> None:
         self._folder.finish(self.mesh.ledger, self._agenda.now_s, "sim")

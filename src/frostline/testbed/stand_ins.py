@@ -1,29 +1,55 @@
 """The motes of a finished run, as one of its flights found them.
 
-The motes themselves are gone, and one booted from saved flash would rightly call itself `behind`. So each is
-played by the mote's own `Serving` over the whole answer that it gave that flight. Time stands still, a mote
-that gave no answer is silent, and what the drone tells a stand-in changes nothing in the run.
+The motes themselves are gone, and one booted from saved flash would rightly be `behind`. So each is played by
+the mote's own `Serving` over all that it gave that flight, and has the horizon that the flight found. Time
+stands still, a mote that gave no answer is silent, and what the drone tells a stand-in changes nothing.
 """
 
 import random
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterator
 from functools import lru_cache
 from pathlib import Path
 
-from frostline.drone.flight import roster_after
-from frostline.drone.sortie import Site
+import msgspec
+
+from frostline.drone.archive import open_archive
+from frostline.drone.rosters import Rosters
+from frostline.drone.sortie import Outcome, Site, Sortie
 from frostline.errors import Malformed, UserError
-from frostline.formats import visit
-from frostline.formats.answer import Answer, BatchState, parse_answer_file
+from frostline.formats.answer import Answer, BatchState, Own, parse_answer_file
 from frostline.formats.frames import RosterPart, RoundName
-from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
-from frostline.formats.visit import Line, Report
+from frostline.formats.visit import Brief, Line, Report, Standing
+from frostline.mote.clock import LAST_S
 from frostline.mote.serving import Serving
+from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.figures import rows_of
+from frostline.testbed.run_folder import ROSTERS
+from frostline.testbed.season import stream
 from frostline.testbed.sheets import read_layout
+
+
+def fly_again(
+    run: Path, flight: int, archive_path: Path, loss: float = 0.0, to_the_end: bool = False
+) -> Outcome:
+    """What `frostline fly RUN --flight N` does, into a scratch archive. That exits 1 if there are `gaps`."""
+    motes = StandIns(run, flight)
+    deployed = motes.site.survey.deployed
+    route = stream(1, "route", motes.now_s()).sample(range(deployed), deployed)
+    link = DroneLink(motes.serve, motes.now_s, loss, stream(1, "drone link"))
+    with open_archive(archive_path, create=True, scratch=True) as archive:
+        sortie = Sortie(motes.site, link, archive)
+        for _ in sortie.fly(route, to_the_end):
+            pass
+        return sortie.land()
+
+
+def fly_all_again(run: Path, archive_path: Path) -> Iterator[Outcome]:
+    """Each of a run's flights in turn. The archive is closed whenever this yields."""
+    for flight, _ in enumerate(list(rows_of(run / "flights.csv"))):
+        yield fly_again(run, flight, archive_path)
 
 
 class StandIns:
@@ -40,52 +66,41 @@ class StandIns:
             flight = len(flights) - 1 if flight is None else flight
             if not 0 <= flight < len(flights):
                 raise UserError(f"{run} has no flight {flight}; give --flight from 0 to {len(flights) - 1}")
-            self._now_s = float(flights[flight]["at"]) * HOUR_S
-            roster = Roster.everyone(survey.deployed)
-            for answered in _roll_calls(run, flights[:flight], float(flights[flight]["at"])):
-                roster = roster_after(roster, answered, survey)
-            if len(positions_m) != survey.deployed or not 0 <= self._now_s < float("inf"):
+            self._folder = run / "flights" / str(flight)
+            self._now_s = round(float(flights[flight]["at"]) * HOUR_S, 5)
+            found = msgspec.json.decode((self._folder / ROSTERS).read_bytes(), type=Rosters)
+            if len(positions_m) != survey.deployed or not 0 <= self._now_s < LAST_S:
                 raise ValueError("its files disagree")
-        except (KeyError, IndexError, TypeError, ValueError) as error:
+        except (KeyError, IndexError, TypeError, ValueError, FileNotFoundError, msgspec.DecodeError) as error:
             raise UserError(f"{run} is damaged ({error!r}); run its scenario again") from error
-        self.site = Site(survey, positions_m, roster, keep_roster=lambda roster: None)
-        self._folder = run / "flights" / str(flight)
+        # The horizons already allow for the older rosters.
+        self.site = Site(survey, positions_m, Rosters(found.standing, found.retired), keep=lambda _: None)
         self._serving = lru_cache(maxsize=1)(self._load)  # the drone talks to one mote at a time
 
     def now_s(self) -> float:
         return self._now_s
 
     def serve(self, mote: int, frame: bytes) -> bytes | None:
+        serving = self._serving(mote)
         try:
-            return self._serving(mote).serve(frame)
-        except (Malformed, FileNotFoundError):
+            return b"".join(serving.serve(frame)) if serving else None
+        except Malformed:
             return None
 
-    def _load(self, mote: int) -> Serving:
-        answer = parse_answer_file(self._survey, (self._folder / f"{mote}.bin").read_bytes()).body.unpack()
-        stock = AnswerStock(answer, self._now_s)
-        return Serving(self._survey.key_of(answer.mote), stock, random.Random(answer.challenge))
-
-
-def _roll_calls(run: Path, flights: Iterable[dict[str, str]], before_hour: float) -> list[set[int]]:
-    """Who answered each, in order. A run on many machines also has those whose answers stayed elsewhere."""
-    elsewhere: dict[float, set[int]] = defaultdict(set)
-    if (run / "roll_calls.csv").exists():
-        for row in rows_of(run / "roll_calls.csv"):
-            elsewhere[float(row["at"])].add(int(row["mote"]))
-    calls = [(at, answered) for at, answered in elsewhere.items() if at < before_hour]
-    for flight in flights:
-        if int(flight["roll_call"]):
-            answers = rows_of(run / "flights" / flight["flight"] / "answers.csv")
-            calls.append((float(flight["at"]), {int(row["mote"]) for row in answers}))
-    return [answered for _, answered in sorted(calls, key=lambda call: call[0])]
+    def _load(self, mote: int) -> Serving | None:
+        try:
+            file = parse_answer_file(self._survey, (self._folder / f"{mote}.bin").read_bytes())
+        except (Malformed, FileNotFoundError):
+            return None
+        stock = AnswerStock(file.body.unpack(), file.horizon_s)
+        return Serving(self._survey.key_of(file.body.mote), stock, random.Random(file.flight.nonce))
 
 
 class AnswerStock:
-    """The `Stock` that a whole answer shows."""
+    """The `Stock` that an answer shows."""
 
-    def __init__(self, answer: Answer, now_s: float) -> None:
-        self._answer, self._now_s = answer, now_s
+    def __init__(self, answer: Answer, horizon_s: float) -> None:
+        self._answer, self._lost_s = answer, int(min(horizon_s, LAST_S))
         self._rows: dict[tuple[int, ...], tuple[bytes, ...]] = defaultdict(tuple)  # by round and number
         held: dict[tuple[int, int, int], int] = defaultdict(int)
         sealed: dict[tuple[int, int, int], int] = {}
@@ -95,28 +110,31 @@ class AnswerStock:
             held[key] |= 1 << number
             if state != BatchState.OPEN:
                 sealed[key] = sealed.get(key, 0) | (state == BatchState.SEALED) << number
-        self._lines = [Line(*key, numbers, sealed.get(key, -1) + 1) for key, numbers in held.items()]
-
-    def stamp_s(self) -> float:
-        return self._now_s
+        old = set(answer.old)
+        self._lines = [Line(*key, held[key], sealed.get(key, -1) + 1, key[:2] in old) for key in sorted(held)]
 
     def report(self) -> Report:
-        flags = visit.EXACT | visit.CURRENT * self._answer.current
-        return Report(flags, self._answer.roster_version, len(self.pending()), 0, 0, 0, b"")
+        width = self._answer.codewords[0].width if self._answer.codewords else 0
+        return Report(self._answer.roster_version, width, False, 0, 0, 0, b"")
 
-    def catalogue(self) -> list[Line]:
-        return self._lines
+    def standing(self) -> Standing:
+        answer = self._answer
+        pending = sum(not own.sealed for own in answer.readings) + answer.unread
+        return Standing(answer.roster_version, self._lost_s, 0, answer.in_round_s, pending, b"")
+
+    def catalogue(self) -> Iterator[Line]:
+        return iter(self._lines)
 
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:
         return self._rows.get((*name, number), ())
 
-    def pending(self) -> list[bytes]:
-        return [raw for raw, sealed in self._answer.readings if not sealed]
+    def readings(self, sealed_too: bool) -> Iterator[Own]:
+        return (own for own in self._answer.readings if sealed_too or not own.sealed)
 
-    def take_stock(self) -> None:
+    def begin_visit(self) -> None:
         pass
 
-    def take_time(self, now_s: float) -> None:
+    def take_brief(self, brief: Brief) -> None:
         pass
 
     def take_roster_part(self, part: RosterPart) -> None:

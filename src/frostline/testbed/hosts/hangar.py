@@ -16,8 +16,8 @@ from typing import NamedTuple
 
 import msgspec
 
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
-from frostline.formats.roster import Roster
 from frostline.testbed.hosts.journal import replace_durably
 from frostline.testbed.hosts.line import Line, Request, Unreachable
 
@@ -33,7 +33,7 @@ _NO_BALLOT = Ballot(0.0, 0)
 class Memory(NamedTuple):
     ballot: Ballot
     flights: int  # all before this one are flown, or missed for good
-    roster: Roster
+    rosters: Rosters
 
 
 class Claim(Request):
@@ -54,7 +54,7 @@ class Hangar:
 
     def __init__(self, path: Path, deployed: int, is_before_flights: bool, lease_wall_s: float) -> None:
         self._path, self._lease_wall_s = path, lease_wall_s
-        self._promised, self._memory = _NO_BALLOT, Memory(_NO_BALLOT, 0, Roster.everyone(deployed))
+        self._promised, self._memory = _NO_BALLOT, Memory(_NO_BALLOT, 0, Rosters.at_deployment(deployed))
         self._leased_until_wall_s = 0.0
         if path.exists():
             try:

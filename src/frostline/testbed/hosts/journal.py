@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.mote.ports import Notice
 from frostline.testbed.hosts.terms import Terms
@@ -69,7 +70,8 @@ class Flown(_Entry):
 
     flight: int
     began_s: float
-    answers: list[tuple[int, int, bool]]  # the mote, the bytes of its file, and whether it is current
+    answers: list[tuple[int, int]]  # the mote, and the bytes of its file
+    rosters: Rosters  # at take-off
 
 
 class Kinds(_Entry):

@@ -11,7 +11,9 @@ from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar
 
+from frostline.drone.flight import Pulled
 from frostline.errors import UserError
+from frostline.formats.answer import parse_answer_file
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import Notice
 from frostline.testbed.agenda import Agenda, Rank
@@ -174,10 +176,9 @@ class Merge:
                 continue
             host, entry = flown[flight.number]
             if place := self._answers_of(host, entry):
-                pulled = (
-                    (mote, (place / f"{mote}.bin").read_bytes(), state) for mote, _, state in entry.answers
-                )
-                folder.add_flight(replace(flight, number=written, at_s=entry.began_s), pulled)
+                files = ((place / f"{mote}.bin").read_bytes() for mote, _ in entry.answers)
+                pulled = (Pulled.of(parse_answer_file(self._pact.survey, raw), raw) for raw in files)
+                folder.add_flight(replace(flight, number=written, at_s=entry.began_s), entry.rosters, pulled)
                 written += 1
             else:
                 self.warnings.append(
@@ -191,9 +192,7 @@ class Merge:
         for home in self._homes:
             place = home / FLIGHTS / str(flown.flight)
             sizes = {path.name: path.stat().st_size for path in place.glob("*.bin")}
-            if home.name == f"host-{host}" and sizes == {
-                f"{mote}.bin": size for mote, size, _ in flown.answers
-            }:
+            if home.name == f"host-{host}" and sizes == {f"{mote}.bin": size for mote, size in flown.answers}:
                 return place
         return None
 

@@ -14,6 +14,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterator, Sequence
 from contextlib import suppress
+from copy import deepcopy
 from itertools import zip_longest
 from pathlib import Path
 from typing import Any, TypeVar
@@ -28,8 +29,8 @@ from frostline.testbed.run_folder import writing
 from frostline.testbed.season import Flight
 
 _CLOCKS_AGREE_WALL_S = 0.2
-_MOTES_A_REQUEST = 4
-_HOSTS_AT_ONCE = 32  # any more, and a briefing's time would be stale before it left
+_MOTES_A_REQUEST = 32
+_HOSTS_AT_ONCE = 32  # any more, and the time that a mote is told would be loose
 
 _Result = TypeVar("_Result")
 
@@ -98,28 +99,34 @@ class _Sortie:
     def __init__(self, pilot: Pilot, flight: Flight, claim: Claim, memory: Memory) -> None:
         self._pilot, self._flight, self._claim, self._memory = pilot, flight, claim, memory
         self._loop = asyncio.get_running_loop()
-        self._drone = Drone(pilot.pact.survey, random.SystemRandom())
-        self._drone.roster = memory.roster
+        self._rosters = deepcopy(memory.rosters)
+        self._drone = Drone(pilot.pact.survey, random.SystemRandom(), self._rosters, self._keep)
         self._lines: dict[int, Line] = {}
         self._transfers = asyncio.Semaphore(_HOSTS_AT_ONCE)
-        self._answers: list[tuple[int, int, bool]] = []
+        self._answers: list[tuple[int, int]] = []
         self._began_s: float | None = None
+        self._at_take_off = memory.rosters
         self._is_stored = False
 
     def fly(self) -> None:
         flight, folder = self._flight, self._pilot.folder / str(self._flight.number)
         survey = self._pilot.pact.survey
-        challenges: dict[int, bytes] = {}
         shutil.rmtree(folder, ignore_errors=True)
         with writing(folder):
             folder.mkdir(parents=True)
-            for mote, file, current in self._drone.pull_moving(flight.motes, self, challenges):
-                if parse_answer_file(survey, file).body.roster_version > self._memory.roster.version:
+            self._retire()
+            for mote, file, *_ in self._drone.pull_moving(flight.motes, self):
+                if parse_answer_file(survey, file).body.roster_version > self._rosters.standing.version:
                     raise _Grounded  # a keeper came back with an old disk, and one that knows better is away
                 (folder / f"{mote}.bin").write_bytes(file)
-                self._answers.append((mote, len(file), current))
-            self._drone.brief(self, challenges, flight.roll_call)
-            self._in_loop(self._store())
+                self._answers.append((mote, len(file)))
+            if flight.roll_call:
+                self._drone.call_roll([mote for mote, _ in self._answers], self, flight.briefs)
+            try:
+                self._keep()
+            except _Grounded:
+                if not self._is_stored:  # or else all that is lost is that a roster has closed
+                    raise
             for path in folder.iterdir():
                 with path.open("rb") as written:
                     os.fdatasync(written)
@@ -141,8 +148,6 @@ class _Sortie:
     def exchange(
         self, motes: Sequence[int], request_for: Callable[[int], bytes]
     ) -> Iterator[tuple[int, bytes]]:
-        if self._drone.roster != self._memory.roster:  # no mote may hear of a roster that could be forgotten
-            self._in_loop(self._store())
         replies: queue.SimpleQueue[dict[int, bytes] | None] = queue.SimpleQueue()
         visits = asyncio.run_coroutine_threadsafe(
             self._visit_all(motes, request_for, replies.put), self._loop
@@ -152,20 +157,34 @@ class _Sortie:
             yield from some.items()
         visits.result()
 
+    def _retire(self) -> None:
+        """The operator's word holds even if the flight before which it was given was never made."""
+        pact = self._pilot.pact
+        flights = pact.season.flights[: self._flight.number + 1]
+        self._rosters.retire(
+            pact.survey, (mote for one in flights for mote in one.retire), pact.terms.now_s()
+        )
+        self._at_take_off = deepcopy(self._rosters)
+
+    def _keep(self) -> None:
+        self._in_loop(self._store())
+
     def _in_loop(self, work: Coroutine[Any, Any, _Result]) -> _Result:
         return asyncio.run_coroutine_threadsafe(work, self._loop).result()
 
     async def _store(self) -> None:
-        if self._is_stored:
-            return
         pilot, number = self._pilot, self._flight.number
-        memory = Memory(self._claim.ballot, number + 1, self._drone.roster)
+        memory = Memory(self._claim.ballot, number + 1, deepcopy(self._rosters))
         # Claimed again first, or a keeper that was cut off in mid-flight would store it with itself alone.
         if not (await pilot.council.poll(self._claim) and await pilot.council.poll(Store(memory))):
             raise _Grounded
+        if self._is_stored:
+            return
         self._is_stored = True
         assert self._began_s is not None
-        pilot.journal.add(Flown(self.now_s(), number, self._began_s, sorted(self._answers)))
+        pilot.journal.add(
+            Flown(self.now_s(), number, self._began_s, sorted(self._answers), self._at_take_off)
+        )
         pilot.journal.sync()
 
     async def _visit_all(

@@ -127,4 +127,4 @@ class Conductor(Stage):
         self._open_hour()
 
     def _fly(self, flight: Flight) -> None:
-        self._folder.add_flight(flight, self._drone.fly(flight.motes, self, flight.roll_call))
+        self._folder.fly(flight, self._drone, self)

@@ -107,8 +107,8 @@ class MoteProcess:
             reply = self._offers[call.number]
         elif call.verb == wire.SERVE:
             if call.number != self._served[0]:
-                answer = self._core.serve(call.body, self._clock_s())
-                self._served = call.number, Reply(self._now_s, answer is not None, answer or b"")
+                burst = b"".join(self._core.serve(call.body, self._clock_s()))
+                self._served = call.number, Reply(self._now_s, bool(burst), burst)
             reply = self._served[1]
         else:
             reply = Reply(self._now_s, not self._unreceipted, b"")

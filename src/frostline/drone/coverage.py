@@ -1,0 +1,89 @@
+"""Which hours a series of flights is sure of (docs/drone.md, "The archive's verdicts").
+
+A quorum of motes whose horizons are all at or before X decodes every batch that was planned after X and has
+sealed, or will seal on pledges already made. A flight that took all that such a quorum could add *covers* the
+time from X to its own. A reading is in no batch planned before it was taken, but may be in one planned at any
+time later. So an hour is complete only if flights cover all the time from its start to the last flight.
+"""
+
+from collections.abc import Mapping, Sequence
+from itertools import groupby
+from math import ceil, floor, inf
+from typing import NamedTuple
+
+from frostline.formats.survey import HOUR_S, Survey
+
+
+class Cover(NamedTuple):
+    """What one flight made sure of. One that was cut off made sure of nothing."""
+
+    at_s: float
+    since_s: float = inf  # X
+    in_round_s: int = 0  # the longest that a mote had been in a round in which it had yet to pledge
+    sources_s: float = inf  # every reading taken from then on was sealed by the flight, or is aboard
+
+    @property
+    def until_s(self) -> float:
+        """A round that straddled the flight is left to the next. It was planned after its motes joined it."""
+        return self.at_s - self.in_round_s
+
+
+def quorum_horizon_s(survey: Survey, horizons_s: Mapping[int, float]) -> float:
+    """The earliest time by which the horizons of a quorum of these motes have passed."""
+    groups = [(list(horizons_s.values()), survey.quorum)]
+    if survey.stripes > 1:
+        stripes: list[list[float]] = [[] for _ in range(survey.stripes)]
+        for mote, horizon_s in horizons_s.items():
+            stripes[survey.stripe_of(mote)].append(horizon_s)
+        groups += [(stripe, survey.stripe_quorum) for stripe in stripes]
+    return max(sorted(group)[count - 1] if len(group) >= count else inf for group, count in groups)
+
+
+class Chain:
+    """Flights in order of time. Each *reaches back* as far as its cover and those before it are unbroken."""
+
+    def __init__(self, covers: Sequence[Cover]) -> None:
+        self._covers = covers
+        self.backs_s: list[float] = []
+        for cover in covers:
+            earlier = zip(covers, self.backs_s, strict=False)
+            joined = [back_s for before, back_s in earlier if cover.since_s <= before.until_s]
+            self.backs_s.append(min([cover.since_s, *joined]))
+
+    @property
+    def hours(self) -> range:
+        return range(floor(self._covers[-1].at_s / HOUR_S) + 1 if self._covers else 0)
+
+    def complete_until(self, hour: int) -> int | None:
+        """The last flight before which every seal of this hour is known to be aboard, if there is one."""
+        start_s, last = hour * HOUR_S, None
+        for flight, (cover, back_s) in enumerate(zip(self._covers, self.backs_s, strict=True)):
+            if back_s <= start_s <= cover.at_s:
+                if cover.sources_s <= start_s and start_s + HOUR_S <= cover.at_s:
+                    return len(self._covers) - 1  # no later seal can add to it
+                last = flight
+            elif last is not None and cover.at_s == self._covers[last].at_s:
+                last = flight
+        return last
+
+    def is_complete(self, hour: int) -> bool:
+        return self.complete_until(hour) == len(self._covers) - 1
+
+    def covered_until_s(self, from_s: float) -> float:
+        """How far back another flight must cover, for the hours from this time on to be complete."""
+        start_s = ceil(from_s / HOUR_S) * HOUR_S
+        pairs = zip(self._covers, self.backs_s, strict=True)
+        return max([start_s, *(cover.until_s for cover, back_s in pairs if back_s <= start_s)])
+
+
+def spans_of(hours: Sequence[int]) -> list[tuple[int, int]]:
+    """The first and last of each run of hours."""
+    runs = (list(run) for _, run in groupby(enumerate(hours), lambda pair: pair[1] - pair[0]))
+    return [(run[0][1], run[-1][1]) for run in runs]
+
+
+def name_spans(spans: Sequence[Sequence[int]]) -> str:
+    """Such as "hours 0 to 4, 9"."""
+    names = [f"{first} to {last}" if last > first else str(first) for first, last in spans]
+    is_one = len(spans) == 1 and spans[0][0] == spans[0][1]
+    return f"{'hour' if is_one else 'hours'} {', '.join(names)}"
