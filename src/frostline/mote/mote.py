@@ -8,7 +8,7 @@ from frostline.errors import Malformed
 from frostline.formats import frames
 from frostline.formats.frames import CODED, Stage, open_frame
 from frostline.formats.survey import HOUR_S, Rom
-from frostline.mote.clock import HEARTBEAT_S
+from frostline.mote.clock import HEARTBEAT_S, LAST_S
 from frostline.mote.greeting import Greeting
 from frostline.mote.neighbours import Neighbours
 from frostline.mote.parts import Parts
@@ -154,7 +154,9 @@ class Mote:
         current = self.schedule.round
         if not current or current.stage >= Stage.PLEDGE:
             return 0
-        return self.parts.clock.moment() - int(current.joined_s)
+        clock = self.parts.clock
+        slept_s = max(clock.gap_s - current.joined_gap_s, 0)
+        return int(min(clock.lived_s - current.joined_s + slept_s, LAST_S)) + 1
 
     def _settle(self) -> None:
         """After every input: see to what it left undone, and tell the host when to wake the mote."""
