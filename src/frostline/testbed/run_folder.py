@@ -100,7 +100,7 @@ class RunFolder:
         folder = self.path / "flights" / str(flight.number)
         with writing(folder):
             folder.mkdir(parents=True)
-            (folder / ROSTERS).write_bytes(msgspec.json.encode(rosters, order="deterministic"))
+            (folder / ROSTERS).write_bytes(msgspec.json.encode(rosters))
         answers = []
         for mote, file, current, horizon_s, in_round_s in pulled:
             with writing(folder / f"{mote}.bin"):
