@@ -23,9 +23,9 @@ import raptorq
 import zfec
 
 import frostline
-from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, WINDOW_S
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, PAYLOAD_BYTES
 
-HOURS = WINDOW_S // HOUR_S
+HOURS = DEFAULT_WINDOW_HOURS
 SYMBOLS = 800
 LOSS = 0.4
 ZFEC_SYMBOLS = 32  # it takes no more than 256 to a block, so it gets blocks about the size of a batch

@@ -1,7 +1,7 @@
 """What the drone's flights cost, by route and by thrift: `python benchmarks/pulling.py RUN`.
 
-Every flight of the finished run is flown again in frames, one after another into one archive. Each is held
-against the run's ledger: no value may be wrong, and no sealed reading of the window missing.
+Every flight of the finished run is flown again, one after another into one archive. Each is held
+against the run's ledger: no value may be wrong, and no sealed reading of a complete hour missing.
 """
 
 import random
@@ -15,7 +15,7 @@ from frostline.drone.archive import Archive, open_archive
 from frostline.drone.pulling import CHECKED, OUTRIGHT, THRIFTY, Thrift
 from frostline.drone.routes import lawnmower, met_along
 from frostline.drone.sortie import Sortie
-from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, WINDOW_S
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.figures import rows_of
 from frostline.testbed.stand_ins import StandIns
@@ -38,7 +38,7 @@ def assert_true_to_ledger(run: Path, archive: Archive, at_s: float) -> None:
     complete = {hour.hour for hour in archive.hours() if hour.verdict == "complete"}
     for row in rows_of(run / "ledger.csv"):
         hour, payload = float(row["at"]), found.pop(row["reading"], None)
-        owed = float(row["sealed_at"] or "inf") * HOUR_S <= at_s < hour * HOUR_S + WINDOW_S
+        owed = float(row["sealed_at"] or "inf") * HOUR_S <= at_s
         assert payload == row["payload"] or not (payload or (owed and int(hour) in complete)), row
     assert not found, "some readings are not in the ledger"
 

@@ -12,10 +12,9 @@ from click.testing import CliRunner
 from frostline.cli.main import frostline
 from frostline.drone import search, verdicts
 from frostline.formats import reading
-from frostline.formats.answer import pack_answer, parse_answer
 from frostline.formats.frames import WantRoster
 from frostline.formats.records import Fate
-from frostline.formats.requests import Pull, parse_request
+from frostline.formats.survey import Rom
 from frostline.mote import margin
 from frostline.mote.log import Log
 from frostline.mote.mote import Mote
@@ -33,17 +32,12 @@ Season = dict[str, Any]
 class Rotten(Mote):
     """A few motes give the drone a flipped bit in each codeword and reading, under a sound tag."""
 
-    def serve(self, request: bytes, clock_s: float) -> bytes | None:
-        reply, rom = super().serve(request, clock_s), self.parts.rom
-        asked = parse_request(rom.own_key, request)
-        if rom.mote not in ROTTEN or not isinstance(asked, Pull):
-            return reply
-        answer = parse_answer(rom.own_key, asked.nonce, reply).unpack()
-        answer = answer._replace(
-            codewords=[held._replace(row=flipped(held.row)) for held in answer.codewords],
-            readings=[own._replace(raw=flipped(own.raw)) for own in answer.readings],
-        )
-        return pack_answer(rom.own_key, asked.nonce, answer)
+    def __init__(self, rom: Rom, *rest: Any) -> None:
+        super().__init__(rom, *rest)
+        if rom.mote in ROTTEN:
+            stock, rows, readings = self._stock, self._stock.rows, self._stock.readings
+            stock.rows = lambda *which: tuple(map(flipped, rows(*which)))
+            stock.readings = lambda which: (own._replace(raw=flipped(own.raw)) for own in readings(which))
 
 
 def flipped(raw: bytes) -> bytes:

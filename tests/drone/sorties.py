@@ -1,17 +1,17 @@
 """What the tests of flights in frames share: real motes to fly over, and made-up ones that can lie."""
 
 import random
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from frostline.drone.archive import MoteRow, open_archive
 from frostline.drone.decode import Recovered
+from frostline.drone.rosters import Rosters
 from frostline.drone.sortie import Outcome, Site, Sortie
 from frostline.errors import Malformed
 from frostline.formats.answer import Answer, Held
-from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.serving import Serving
@@ -38,25 +38,27 @@ def real(simulator: Simulator) -> Basin:
         return dict(mesh.exchange([mote], lambda _: frame)).get(mote)
 
     places = simulator.season.basin.positions_m
-    site = Site(simulator.survey, places, drone.roster, lambda roster: setattr(drone, "roster", roster))
+    site = Site(simulator.survey, places, drone.rosters, lambda rosters: None)
     return Basin(site, serve, mesh.now_s)
 
 
-def made_up(holdings: Mapping[int, Iterable[Held]], hour: float = 3.0, behind: Sequence[int] = ()) -> Basin:
-    """Motes that hold these codewords. All others are silent."""
+def made_up(
+    holdings: Mapping[int, Iterable[Held]], hour: float = 3.0, horizon_hour: float = 0.0, **more: Any
+) -> Basin:
+    """Motes that hold these codewords, with `more` of an `Answer`. All others are silent."""
     servings = {}
     for mote, held in holdings.items():
-        stock = AnswerStock(Answer(mote, mote not in behind, 0, b"", list(held), []), hour * HOUR_S)
+        stock = AnswerStock(Answer(mote, 0, list(held), [], **more), horizon_hour * HOUR_S)
         servings[mote] = Serving(SURVEY.key_of(mote), stock, random.Random(mote))
 
     def serve(mote: int, frame: bytes) -> bytes | None:
         try:
-            return servings[mote].serve(frame) if mote in servings else None
+            return b"".join(servings[mote].serve(frame)) if mote in servings else None
         except Malformed:
             return None
 
     places = [(float(mote), 0.0) for mote in range(SURVEY.deployed)]
-    site = Site(SURVEY, places, Roster.everyone(SURVEY.deployed), lambda roster: None)
+    site = Site(SURVEY, places, Rosters.at_deployment(SURVEY.deployed), lambda rosters: None)
     return Basin(site, serve, lambda: hour * HOUR_S)
 
 

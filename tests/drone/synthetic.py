@@ -3,10 +3,10 @@
 import random
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from math import inf
 
 from frostline.coding.basis import combine
 from frostline.formats.answer import (
-    CHALLENGE_BYTES,
     NONCE_BYTES,
     Answer,
     AnswerFile,
@@ -67,11 +67,18 @@ def scramble(held: Held, rng: random.Random) -> Held:
 
 
 def answer_file(
-    mote: int, hour: float, codewords: Iterable[Held] = (), own: Iterable[Own] = (), current: bool = True
+    mote: int,
+    hour: float,
+    codewords: Iterable[Held] = (),
+    own: Iterable[Own] = (),
+    current: bool = True,
+    old: Iterable[Batch] = (),
 ) -> bytes:
-    answer = Answer(mote, current, 0, bytes(CHALLENGE_BYTES), list(codewords), list(own))
+    answer = Answer(mote, 0, list(codewords), list(own), [batch.name[:2] for batch in old])
     flight = Flight(hour * HOUR_S, bytes(NONCE_BYTES))
-    return pack_answer_file(SURVEY, AnswerFile(flight, current, Body(pack_body(answer))))
+    return pack_answer_file(
+        SURVEY, AnswerFile(flight, current, Body(pack_body(answer)), 0 if current else inf)
+    )
 
 
 def honest_files(

@@ -1,6 +1,7 @@
 """The decoder among honest motes: what comes back, and what is said of each hour."""
 
 import random
+from dataclasses import replace
 
 import pytest
 
@@ -71,10 +72,26 @@ def test_with_a_quorum_only_a_sealed_batch_short_of_rank_marks_its_hours(rng, st
     assert hours_called(decode(SURVEY, files), "undecodable") == undecodable
 
 
-def test_a_batch_that_left_the_window_within_its_first_hour_spoils_nothing(rng):
-    expiring = draw_batch(rng, 12.1)
-    files = [answer_file(mote, 60.9, [expiring.mix(rng)] * (mote < 3)) for mote in QUORUM]
-    assert decode(SURVEY, files).complete
+@pytest.mark.parametrize("named_hour", [12.1, 40.2])
+def test_a_batch_that_one_current_holder_dates_before_the_window_spoils_nothing(rng, named_hour):
+    going = draw_batch(rng, named_hour)
+    files = [answer_file(mote, 60.9, [going.mix(rng)] * (mote < 3)) for mote in QUORUM[1:]]
+    assert decode(SURVEY, [*files, answer_file(0, 60.9, [going.mix(rng)], old=[going])]).complete
+    behind = answer_file(99, 60.9, [going.mix(rng)], current=False, old=[going])
+    assert not decode(SURVEY, [*files, answer_file(0, 60.9), behind]).complete
+
+
+@pytest.mark.parametrize("named_hour", [0.2, 5_000])
+@pytest.mark.parametrize("motes", [QUORUM, range(3)], ids=["quorum", "few"])
+def test_a_wrong_time_in_its_name_cannot_hide_a_batch_that_is_short_of_rank(rng, named_hour, motes):
+    batch = draw_batch(rng, named_hour)
+    files = [answer_file(mote, 60.9, [batch.mix(rng)] * (mote < 3)) for mote in motes]
+    assert hours_called(decode(SURVEY, files), "undecodable") == list(range(12, 61))
+
+
+def test_the_window_is_the_surveys_own():
+    decoded = decode(replace(SURVEY, window_hours=5), [answer_file(0, 20.5)])
+    assert hours_called(decoded, "unconfirmed") == list(range(15, 21))
 
 
 def test_older_answers_add_rank_and_spoil_no_verdict(rng):

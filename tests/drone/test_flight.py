@@ -4,10 +4,10 @@ import random
 from dataclasses import replace
 
 import pytest
+from frostline.formats.requests import BRIEFED, Briefing, Pull, parse_request
 
 from frostline.drone.flight import Drone
 from frostline.formats.answer import Answer, pack_answer, parse_answer_file
-from frostline.formats.requests import BRIEFED, Briefing, Pull, parse_request
 from frostline.formats.roster import Roster
 from tests.drone.synthetic import SURVEY
 

@@ -9,6 +9,7 @@ from frostline.drone.pulling import OUTRIGHT, THRIFTY
 from frostline.formats.answer import BatchState, Held
 from frostline.formats.frames import MOST_BATCHES
 from frostline.formats.reading import reading_id
+from frostline.formats.visit import REQUESTS, Fetch
 from frostline.mote.parts import BatchShape
 from frostline.mote.spread.guided import Guided
 from tests.drone.sorties import SURVEY, WIDTH, Flown, fly, made_up
@@ -45,6 +46,7 @@ def test_a_batch_that_only_the_last_of_a_quorum_hold_is_not_missed(
         {0: "complete", 1: "complete", 2: "undecodable", 3: "complete"},
         {2: WIDTH - 2},
         WIDTH - 2,
+        [(2, 2)],
     )
     flown = fly(made_up(holdings), tmp_path / "long", MORE)
     assert flown.verdicts == {"complete"} and found(flown) == ids(common, rare)
@@ -77,8 +79,8 @@ def test_a_mote_whose_codeword_never_came_does_not_count(rng: random.Random, tmp
     assert fly(basin, tmp_path / "all", QUORUM).verdicts == {"complete"}
 
     def serve(mote: int, frame: bytes) -> bytes | None:
-        is_hail = frame[1 + frame[0]] == 0
-        return basin.serve(mote, frame) if mote != 30 or is_hail else None
+        is_fetch = isinstance(REQUESTS.unpack(frame[1 + frame[0] : -8]), Fetch)
+        return None if mote == 30 and is_fetch else basin.serve(mote, frame)
 
     assert "complete" not in fly(basin._replace(serve=serve), tmp_path / "cut", QUORUM).verdicts
 

@@ -4,11 +4,18 @@ from pathlib import Path
 
 import pytest
 
+from frostline.drone import crowd
 from frostline.drone.decode import Decoded, decode
+from frostline.formats.visit import REQUESTS, Hail
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.mote.camp import MOTES, camp
 
 STRAGGLERS = 2
+
+
+@pytest.fixture(autouse=True)
+def stragglers_come_last(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(crowd, "_MOTES_AT_ONCE", MOTES - STRAGGLERS)
 
 
 class Slow:
@@ -18,17 +25,24 @@ class Slow:
         self.simulator = camp(out, DEFAULT_PROTOCOL, hours=4)
         self.simulator.run_until(2)
         self.now_s = self.simulator.mesh.now_s
-        self.pulls = 0
+        self.hails = 0
         self._delay_hours = delay_hours
 
     def exchange(self, motes, request_for):
-        self.pulls += 1
-        yield from self.simulator.mesh.exchange(motes[:-STRAGGLERS], request_for)
-        self.simulator.run_until(2 + self._delay_hours)
-        yield from self.simulator.mesh.exchange(motes[-STRAGGLERS:], request_for)
+        def counted(mote: int) -> bytes:
+            frame = request_for(mote)
+            self.hails += isinstance(REQUESTS.unpack(frame[1 + frame[0] : -8]), Hail)
+            return frame
+
+        return self.simulator.mesh.exchange(self._after_any_delay(motes), counted)
+
+    def _after_any_delay(self, motes):
+        if min(motes) >= MOTES - STRAGGLERS:
+            self.simulator.run_until(2 + self._delay_hours)
+        return motes
 
     def decode(self, way: str) -> Decoded:
-        answers = getattr(self.simulator.drone, way)(range(MOTES), self, {})
+        answers = getattr(self.simulator.drone, way)(range(MOTES), self)
         return decode(self.simulator.survey, [pulled.file for pulled in answers])
 
 
@@ -40,4 +54,4 @@ def test_a_batch_sealed_beneath_a_flight_looks_lost_unless_the_drone_asks_again(
 def test_nobody_is_asked_twice_for_nothing(tmp_path):
     link = Slow(tmp_path, delay_hours=0)
     assert link.decode("pull_moving").complete
-    assert link.pulls == 1
+    assert link.hails == MOTES

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
@@ -87,8 +88,6 @@ def test_stand_ins_know_of_a_roll_call_whose_answers_stayed_on_another_host(tmp_
     shutil.rmtree(run / "flights/0")
     (run / "flights/1").rename(run / "flights/0")
     (run / "flights.csv").write_text("flight,at,roll_call\n0,3.0,1\n")
-    calls = [*(f"0.5,{mote}" for mote in EVERYONE[1:]), *(f"4.0,{mote}" for mote in EVERYONE[2:])]
-    (run / "roll_calls.csv").write_text("\n".join(["at,mote", *calls]))
     motes = StandIns(run)
     assert_true_to_ledger(fly(Basin(motes.site, motes.serve, motes.now_s), tmp_path, EVERYONE), simulator)
 
@@ -142,8 +141,7 @@ def test_stale_motes_do_not_count_and_do_no_harm(tmp_path: Path) -> None:
 
 
 def test_a_wrong_clock_is_reported_and_set(tmp_path: Path) -> None:
-    alone = {"at": 0.9, "kind": "partition", "motes": [0], "until": 2.0}  # or its neighbours would set it
-    simulator = play(tmp_path, 1.001, fault=[alone, {"at": 1.0, "kind": "skew", "motes": [0], "hours": 5}])
+    simulator = play(tmp_path, 1.001, fault=[{"at": 1.0, "kind": "skew", "motes": [0], "hours": 5}])
     errors_s = [fly(real(simulator), tmp_path, [0], loss=0).motes[0].health.clock_error_s for _ in range(2)]
     assert errors_s == [pytest.approx(5 * HOUR_S, abs=1), pytest.approx(0, abs=1)]
 
@@ -154,15 +152,15 @@ def test_a_roll_call_writes_off_the_dead_and_sealing_resumes(tmp_path: Path) -> 
     assert not any(entry.sealed_at_s for entry in simulator.mesh.ledger)
     fly(real(simulator), tmp_path, range(120), roll_call=True)
     called = Roster.of(1, simulator.mesh.cores, 120)
-    assert simulator.drone.roster == called
+    assert simulator.drone.rosters.standing == called
     assert all(
         core.parts.standing.roster.parts() == parts_of(called) for core in simulator.mesh.cores.values()
     )
     simulator.run_until(6.0)
     assert_true_to_ledger(fly(real(simulator), tmp_path, range(120)), simulator)
     forgetful = real(simulator)
-    forgetful = forgetful._replace(site=forgetful.site._replace(roster=Roster.everyone(120)))
-    assert fly(forgetful, tmp_path, range(120)).verdicts == {"unconfirmed"}
+    forgetful = forgetful._replace(site=forgetful.site._replace(rosters=Rosters.at_deployment(120)))
+    assert fly(forgetful, tmp_path / "other", range(120)).verdicts == {"unconfirmed"}
     with pytest.raises(UserError, match="newer roster"):
         fly(forgetful, tmp_path, range(120), roll_call=True)
 
@@ -193,5 +191,5 @@ def test_an_earlier_flights_frames_pass_for_nothing(tmp_path: Path) -> None:
     fly(basin._replace(serve=recording), tmp_path / "first", EVERYONE, loss=0, roll_call=True)
     simulator.run_until(3.5)
     haunted = fly(basin._replace(serve=only_replays), tmp_path / "second", EVERYONE)
-    assert not haunted.verdicts and {mote.state for mote in haunted.motes} == {"silent"}
+    assert haunted.verdicts == {"unconfirmed"} and {mote.state for mote in haunted.motes} == {"silent"}
     assert_true_to_ledger(fly(basin._replace(serve=meddling), tmp_path / "third", EVERYONE), simulator)

@@ -17,6 +17,7 @@ import shapely
 
 from frostline.cli.main import main
 from frostline.drone.archive import Health, open_archive
+from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
 from frostline.exports.folder import write_exports
 from frostline.exports.site import Site
@@ -55,7 +56,7 @@ def _archive(tmp_path, monkeypatch) -> None:
         archive.add_readings([reading(1, 3620, PROBE.pack([1, 2, 3, None]))])
         archive.note_mote(0, "current", Health(5400.0, 2, 700, 4096, 9, -1.5, 1))
         archive.note_mote(1, "silent", None)
-        archive.end_flight({0: "complete", 1: "unconfirmed"}, {})
+        archive.end_flight(Cover(5400.0, since_s=3600), [], 0, tried_all=False)
 
 
 @pytest.fixture

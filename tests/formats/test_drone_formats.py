@@ -10,10 +10,10 @@ from frostline.errors import Malformed, UserError
 from frostline.formats.answer import (
     Answer,
     BatchState,
+    Body,
     Held,
     Own,
-    pack_answer,
-    parse_answer,
+    pack_body,
     parse_answer_file,
 )
 from frostline.formats.batch import BatchName, batch_capacity, pack_batch, place_of, unpack_batch
@@ -25,9 +25,9 @@ from frostline.formats.reading import (
     reading_id,
     sign_reading,
 )
-from frostline.formats.requests import Briefing, Pull, pack_request, parse_request
 from frostline.formats.roster import Roster
 from frostline.formats.survey_file import read_survey, write_survey
+from frostline.formats.visit import Brief, Exchange, Hail, parse_request_frame
 from tests.drone.synthetic import SURVEY, answer_file
 
 KEY = SURVEY.key_of(2999)
@@ -36,7 +36,7 @@ PAYLOAD = bytes(range(64))
 READING = sign_reading(KEY, 2999, 0xABC, 3619.9, PAYLOAD)
 HALF_ALIKE = [sign_reading(KEY, 2999, 0, 0, PAYLOAD[:23] + bytes([n]) * 40 + PAYLOAD[63:]) for n in range(3)]
 ANSWER = Answer(
-    2999, True, 513, b"12345678", [Held(NAME, 2, b"abcde", BatchState.UNSEALED)], [Own(READING, True)]
+    2999, 513, [Held(NAME, 2, b"abcde", BatchState.UNSEALED)], [Own(READING, True)], [NAME[:2]], 700, 3
 )
 
 
@@ -137,31 +137,32 @@ def test_a_roster_knows_its_members(deployed):
     assert roster.size == len(motes)
 
 
-def test_an_answer_is_bound_to_its_key_and_nonce():
-    raw = pack_answer(KEY, b"nonce", ANSWER)
-    assert parse_answer(KEY, b"nonce", raw).unpack() == ANSWER
-    assert_guards_every_byte(lambda raw: parse_answer(KEY, b"nonce", raw), raw)
-    for key, nonce in [(KEY, b"other"), (SURVEY.key_of(0), b"nonce")]:
+def test_an_answer_comes_back_whole_or_not_at_all():
+    raw = pack_body(ANSWER)
+    assert Body(raw).unpack() == ANSWER
+    for wrong in [raw + b"\0", *(raw[:size] for size in range(len(raw)))]:
         with pytest.raises(Malformed):
-            parse_answer(key, nonce, raw)
+            Body(wrong)
 
 
 def test_an_answer_file_is_bound_to_its_survey():
     raw = answer_file(3, 1.5, ANSWER.codewords, current=False)
     file = parse_answer_file(SURVEY, raw)
-    assert (file.flight.at_s, file.current, file.body.unpack().codewords) == (5400, False, ANSWER.codewords)
+    assert (file.flight.at_s, file.current, file.horizon_s) == (5400, False, float("inf"))
+    assert file.body.unpack().codewords == ANSWER.codewords
     assert_guards_every_byte(lambda raw: parse_answer_file(SURVEY, raw), raw)
     with pytest.raises(Malformed):
         parse_answer_file(replace(SURVEY, master_key=bytes(32)), raw)
 
 
-@pytest.mark.parametrize("sent", [Pull(b"nonce"), Briefing(b"12345678", 12.5, Roster.of(7, [1, 9], 20))])
+@pytest.mark.parametrize("sent", [Hail(b"nonce"), Brief(12, 13, 8, 0, b"12345678")])
 def test_a_request_is_for_one_mote(sent):
-    raw = pack_request(KEY, sent)
-    assert parse_request(KEY, raw) == sent
-    assert_guards_every_byte(lambda raw: parse_request(KEY, raw), raw)
+    raw = Exchange(KEY, b"challenge", sent).request_frame(5)
+    exchange, had = parse_request_frame(KEY, b"challenge", raw)
+    assert (exchange.request, had) == (sent, 5)
+    assert_guards_every_byte(lambda raw: parse_request_frame(KEY, b"challenge", raw), raw)
     with pytest.raises(Malformed):
-        parse_request(SURVEY.key_of(0), raw)
+        parse_request_frame(SURVEY.key_of(0), b"challenge", raw)
 
 
 def test_survey_toml_comes_back_whatever_the_name(tmp_path):

@@ -1,20 +1,16 @@
-"""A seeded fuzzer for answer files and requests.
+"""A seeded fuzzer for answer files.
 
-A case is one hostile file and one hostile request. Most bear valid tags, as a captured mote's would. The
+A case is one hostile file. Most bear valid tags, as those made from a captured mote's replies would. The
 file is decoded among an honest quorum, whose readings and verdicts it must leave as they were.
 """
 
 import random
 from collections import Counter
-from math import isfinite
 
 from frostline.drone.decode import decode
-from frostline.errors import Malformed
 from frostline.formats.answer import MOST_WIDTH, BatchState, Held, Own, parse_answer_file
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.reading import READING_BYTES
-from frostline.formats.requests import Briefing, Pull, pack_request, parse_request
-from frostline.formats.roster import Roster
 from frostline.formats.tagged import add_tag, strip_tag
 from tests.drone.synthetic import SURVEY, Batch, answer_file, close_batch, draw_batch, honest_files, scramble
 from tests.fuzz.hostile import mutate
@@ -41,7 +37,6 @@ def run(seed: int, cases: int) -> Counter[str]:
         assert decoded.hours == truth.hours, where
         assert {suspect.mote for suspect in decoded.suspects} <= {_LIAR}, where
         reached["ignored" if decoded.ignored else "named" if decoded.suspects else "harmless"] += 1
-        reached[_try_request(rng)] += 1
     return reached
 
 
@@ -91,23 +86,3 @@ def _hostile_codewords(rng: random.Random, batch: Batch) -> list[Held]:
             return [forged.mix(rng, state) for _ in range(count)]
         case _:
             return [batch.mix(rng, state)]
-
-
-def _try_request(rng: random.Random) -> str:
-    key = SURVEY.key_of(0)
-    briefing = Briefing(rng.randbytes(8), rng.random() * 1e6, Roster(rng.randrange(9), rng.randbytes(4)))
-    sent = rng.choice([Pull(rng.randbytes(16)), briefing, briefing])
-    raw = pack_request(key, sent)
-    captured = rng.random() < 0.7
-    hostile = (
-        add_tag(key, b"request", mutate(rng, strip_tag(key, b"request", raw)))
-        if captured
-        else mutate(rng, raw)
-    )
-    try:
-        request = parse_request(key, hostile)
-    except Malformed:
-        return "request refused"
-    assert captured or request == sent
-    assert isinstance(request, Pull) or (isfinite(request.now_s) and request.now_s >= 0)
-    return "request parsed"

@@ -8,8 +8,7 @@ from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple
 
 from frostline.drone.decode import decode
-from frostline.formats.answer import AnswerFile, Flight, pack_answer_file, parse_answer
-from frostline.formats.requests import Pull, pack_request
+from frostline.formats.answer import pack_answer_file
 from frostline.formats.survey import Survey
 from frostline.testbed.flash import Snapshot
 from tests.mote.camp import Desk, Tape, camp, recorder
@@ -46,9 +45,7 @@ def recording(protocol: str) -> Recording:
 
 def assert_no_wrong_value(desk: Desk, recorded: Recording, others: int, rng: random.Random) -> None:
     """Decode the mote's answer ahead of some honest ones."""
-    key, flight = desk.rom.own_key, Flight(desk.clock_s, bytes(16))
-    body = parse_answer(key, flight.nonce, desk.call("serve", pack_request(key, Pull(flight.nonce))))
-    file = pack_answer_file(recorded.survey, AnswerFile(flight, body.current, body))
+    file = pack_answer_file(recorded.survey, desk.visit())
     for found in decode(recorded.survey, [file, *rng.sample(recorded.files, others)]).readings:
         assert (found.mote, found.payload) in recorded.offered
 

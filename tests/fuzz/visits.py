@@ -6,13 +6,14 @@ drone flies over that season's motes, of which one is captured and bends its rep
 
 import random
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import get_args
 
 from frostline.drone.decode import decode
+from frostline.drone.rosters import Rosters
 from frostline.drone.sortie import Site
-from frostline.drone.talk import Talk
 from frostline.errors import Malformed
 from frostline.formats import visit
 from frostline.formats.answer import parse_answer_file
@@ -20,7 +21,6 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.serving import Serving
-from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.stand_ins import AnswerStock
 from tests.drone.sorties import Basin, fly
 from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording
@@ -48,13 +48,14 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
     tape = rng.choice(recorded.tapes)
     desk = tape.boot()
     desk.play(tape.events[: rng.randrange(len(tape.events))])
-    key, link = desk.rom.own_key, DroneLink(lambda _, frame: desk.call("serve", frame), float, 0, rng)
-    lines = desk.mote._stock.catalogue()
+    key = desk.rom.own_key
+    lines = list(desk.mote._stock.catalogue())
     likely = [0, 1, 255, *(field for line in lines for field in line)]
     for _ in range(cases):
-        challenge = Talk(link, 0, key, rng.randbytes(8))._challenge
+        assert desk.call("serve", visit.Exchange(key, b"", visit.Hail(rng.randbytes(8))).request_frame(0))
+        challenge = desk.mote._serving._challenge
         request = invent(rng, rng.choice(get_args(visit.Request)), likely)
-        if isinstance(request, visit.Fetch) and lines and rng.random() < 0.7:
+        if isinstance(request, visit.Fetch | visit.Sweep) and lines and rng.random() < 0.7:
             line = rng.choice(lines)
             request = request._replace(start_tick=line.start_tick, nonce=line.nonce)
         frame = visit.Exchange(key, challenge, request).request_frame(rng.getrandbits(rng.choice([0, 0, 64])))
@@ -71,8 +72,11 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
 class _Captured(Serving):
     lies: Counter[str]
 
-    def _reply(self, request: visit.Request) -> visit.Reply:
-        reply, rng = super()._reply(request), self._rng
+    def _reply(self, request: visit.Request) -> Iterator[bytes]:
+        return visit.pack_reply(self._bent(visit._REPLIES.unpack(b"".join(super()._reply(request)))))
+
+    def _bent(self, reply: visit.Reply) -> visit.Reply:
+        rng = self._rng
         if rng.random() < 0.4:
             return reply
         self.lies[f"false {type(reply).__name__}"] += 1
@@ -89,19 +93,19 @@ def _mislead_the_drone(rng: random.Random, recorded: Recording, reached: Counter
     files = [parse_answer_file(survey, raw) for raw in rng.sample(recorded.files, len(recorded.files))]
     now_s, lies = files[0].flight.at_s, Counter[str]()
     for file in files:
-        stock = AnswerStock(file.body.unpack(), now_s)
+        stock = AnswerStock(file.body.unpack(), file.horizon_s)
         servings[file.body.mote] = Serving(survey.key_of(file.body.mote), stock, rng)
     liar = servings[files[rng.randrange(3)].body.mote]
     liar.__class__, liar.lies = _Captured, lies
 
     def serve(mote: int, frame: bytes) -> bytes | None:
         try:
-            return servings[mote].serve(frame)
+            return b"".join(servings[mote].serve(frame))
         except Malformed:
             return None
 
     roster = Roster.of(max(file.body.roster_version for file in files), servings, survey.deployed)
-    site = Site(survey, [(0.0, 0.0)] * survey.deployed, roster, lambda roster: None)
+    site = Site(survey, [(0.0, 0.0)] * survey.deployed, Rosters(roster), lambda rosters: None)
     with TemporaryDirectory() as folder:
         flown = fly(Basin(site, serve, lambda: now_s), Path(folder), servings)
     found = {(reading.mote, reading.payload) for reading in flown.readings}

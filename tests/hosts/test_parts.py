@@ -9,6 +9,7 @@ from typing import Any
 
 import pytest
 
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.testbed.hosts import gateway, journal
@@ -101,12 +102,12 @@ def test_only_one_keeper_can_call_the_roll_from_a_roster(tmp_path: Path) -> None
         return Hangar(tmp_path / "hangar.json", 4, is_before_flights, lease_wall_s)
 
     slow, quick, next_flight = Ballot(1, 0), Ballot(2, 1), Ballot(3, 2)
-    called = Memory(quick, 1, Roster.of(1, [0, 1, 2], 4))
+    called = Memory(quick, 1, Rosters(Roster.of(1, [0, 1, 2], 4), {3}, [], {3: 60}))
     leased = hangar(is_before_flights=True, lease_wall_s=GIVE_UP_S)
     assert granted(leased.claim(Claim(slow)))
     assert not granted(leased.claim(Claim(quick)))
     assert granted(hangar().claim(Claim(quick)))
-    assert not granted(hangar().store(Store(Memory(slow, 1, Roster.of(1, [1, 2, 3], 4)))))
+    assert not granted(hangar().store(Store(Memory(slow, 1, Rosters(Roster.of(1, [1, 2, 3], 4))))))
     assert granted(hangar().store(Store(called)))
     assert asyncio.run(hangar().claim(Claim(next_flight))) == (True, called)
     (tmp_path / "hangar.json").unlink()

@@ -5,9 +5,9 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from frostline.formats.requests import Briefing, Pull, pack_request
 
 from frostline.formats.frames import Ask, RosterPart, Welcome, pack_frame
-from frostline.formats.requests import Briefing, Pull, pack_request
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.mote.neighbours import Neighbours

@@ -42,6 +42,7 @@ def print_status(mesh: "LiveMesh", status: "Status", as_json: bool) -> None:
         "why": status.failure,
         "motes": f"{status.motes_up:,} of {status.motes:,} up, {status.motes_destroyed:,} destroyed;"
         f" {status.roster:,} on the roster, and a quorum is {status.quorum:,}",
+        "retired": status.retired,
         "readings": counts or "none yet",
         "faults": "; ".join(map(describe_fault, status.faults)),
         "snapshots": ", ".join(f"hour {hour:.3f}" for hour in status.snapshots),

@@ -32,4 +32,4 @@ def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
         click.echo(json.dumps({"report": str(path), **page.summary()}, indent=2))
         return
     breaches = [f"breach of {one.promise}: {breach}" for one in page.findings for breach in one.breaches]
-    click.echo("\n".join([*breaches, *page.obstacles, f"report: {path}"]))
+    click.echo("\n".join([*breaches, *page.gaps, *page.obstacles, f"report: {path}"]))

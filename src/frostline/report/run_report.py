@@ -12,6 +12,7 @@ from frostline.audit.obstacles import Neck, binding_necks, lasting_split
 from frostline.audit.record import read_record, read_unfinished
 from frostline.report.energy import IDLE_MJ_PER_HOUR, Energy
 from frostline.report.flights import Pull, pull_of
+from frostline.report.gaps import gaps_of
 from frostline.report.page import write_page
 from frostline.report.pending import why_pending
 from frostline.report.readings import Readings
@@ -48,6 +49,7 @@ class RunReport:
         say("drawing")
         self.figures, self.energy = figures_of(run), Energy(record)
         self.waiting = why_pending(history, self._necks, recovered)
+        self.gaps = list(gaps_of(record))
         self.obstacles = [*filter(None, [lasting_split(history)]), *_name_necks(self._necks)]
 
     def write(self) -> Path:
@@ -73,6 +75,7 @@ class RunReport:
             "finished": self.is_finished,
             "promises": {finding.promise: finding.verdict for finding in self.findings},
             "figures": self.figures.for_json(),
+            "gaps": self.gaps,
             "obstacles": self.obstacles,
             "pending": [waiting._asdict() for waiting in self.waiting],
             "energy": [purpose._asdict() for purpose in self.energy.purposes()],

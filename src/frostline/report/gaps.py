@@ -1,0 +1,38 @@
+"""The hours of which a run's flights, taken together, cannot say that they lack no sealed reading."""
+
+from collections.abc import Iterator
+from math import inf
+
+from frostline.audit.record import Flight, Record
+from frostline.drone.archive import open_archive
+from frostline.drone.coverage import Chain, Cover, name_spans, quorum_horizon_s, spans_of
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S
+from frostline.testbed.figures import rows_of
+
+
+def gaps_of(record: Record) -> Iterator[str]:
+    """In words: those of the run's own flights, and those of an archive that `frostline fly` left there."""
+    chain = Chain([_cover_of(record, flight) for flight in record.flights])
+    if spans := spans_of([hour for hour in chain.hours if not chain.is_complete(hour)]):
+        yield f"the flights leave a gap: {name_spans(spans)} may lack sealed readings"
+    if (path := record.path / "drone" / "archive.sqlite").exists():
+        with open_archive(path) as archive:
+            if spans := archive.gaps():
+                yield f"the drone's archive has a gap: {name_spans(spans)} may lack sealed readings"
+
+
+def _cover_of(record: Record, flight: Flight) -> Cover:
+    """A run's flight takes all that each mote has, so the motes' horizons are enough to tell."""
+    path = record.path / "flights" / str(flight.number) / "answers.csv"
+    try:
+        rows = list(rows_of(path))
+        horizons_s = {int(row["mote"]): _seconds(row["horizon"]) for row in rows}
+        in_round_s = max((int(row["in_round_s"]) for row in rows), default=0)
+    except (KeyError, TypeError, ValueError) as error:
+        raise UserError(f"{path} is damaged ({error!r:.80}); run the scenario again") from error
+    return Cover(round(flight.at * HOUR_S, 5), quorum_horizon_s(record.survey, horizons_s), in_round_s)
+
+
+def _seconds(hours: str) -> float:
+    return round(float(hours) * HOUR_S) if hours else inf
