@@ -57,10 +57,10 @@ def assert_guards_every_byte(parse, raw: bytes) -> None:
 
 
 def test_a_reading_has_the_documented_bytes():
-    assert READING[:71] == bytes.fromhex("00bb7abc 0000b4") + PAYLOAD
+    assert READING[:74] == bytes.fromhex("00bb7000000abc 0000b4") + PAYLOAD
     assert describe_reading(READING)[1:] == (2999, 3600.0, PAYLOAD)
     assert reading_id(READING).startswith("2999-0000b4-abc")
-    assert reading_id(READING) == f"2999-0000b4-abc{READING[71:].hex()}"
+    assert reading_id(READING) == f"2999-0000b4-abc{READING[74:].hex()}"
 
 
 @pytest.mark.parametrize(("at_s", "stamp_s"), [(-1e9, 0), (1e12, LAST_TICK * TICK_S)])
@@ -90,7 +90,7 @@ def test_a_batch_holds_its_capacity_and_no_more(width, symbol_bytes):
 def test_bytes_that_all_readings_share_are_written_once():
     readings = [sign_reading(KEY, 2999, 0, 0, bytes([n, 255 - n]) + PAYLOAD[2:]) for n in range(50)]
     content = pack_batch(SURVEY.mesh_key, NAME, readings, 1)
-    assert len(content) < 2 * len(readings) + 110
+    assert len(content) < 2 * len(readings) + 114
     assert unpack_batch(SURVEY, NAME, content) == readings
 
 
@@ -113,9 +113,9 @@ def test_a_readings_place_holds_its_own_bytes_and_no_others():
     """Promise 1's checker counts a reading's holders by this."""
     content = pack_batch(SURVEY.mesh_key, NAME, HALF_ALIKE, 8)
     for number, reading in enumerate(HALF_ALIKE):
-        assert bytes(content[at] for at in place_of(content, number)) == reading[30:70]
+        assert bytes(content[at] for at in place_of(content, number)) == reading[33:73]
     alone = pack_batch(SURVEY.mesh_key, NAME, [READING], 8)
-    assert bytes(alone[at] for at in place_of(alone, 0)) == READING[:71]
+    assert bytes(alone[at] for at in place_of(alone, 0)) == READING[:74]
 
 
 @pytest.mark.parametrize("readings", [[READING, READING], HALF_ALIKE], ids=["alike", "half alike"])

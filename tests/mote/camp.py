@@ -146,6 +146,11 @@ class Desk:
     def brief(self, now_s: float, roster: Roster | None = None) -> None:
         assert self.call("serve", self.briefing(now_s, roster))
 
+    def tell_time(self, now_s: float) -> None:
+        """What a visit does to the clock, without the visit."""
+        self.call("wake")
+        self.mote.parts.standing.hear_time(self.mote.parts.clock.mark(), now_s, now_s)
+
     @property
     def round_name(self) -> bytes:
         return self.mote.parts.radio.round_name

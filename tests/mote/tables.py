@@ -1,6 +1,6 @@
 """A mote's tables: for each its cap, the bits that an entry would pack into, and how full it is now.
 
-Ids and tokens take 20 bits, a flash address 18, a moment 25, a count of motes 16 and a set of batches 42.
+Ids take 20 bits, a token 34, a flash address 18, a moment 30, a count of motes 16 and a set of batches 42.
 """
 
 from collections import deque
@@ -39,11 +39,11 @@ def tables(rom: Rom, shape: BatchShape) -> dict[str, Table]:
         "bytes of others' readings": Table(MOST_COLLECTED * READING_BYTES, 8, _gathered_bytes),
         # Moment, address, fate, rounds, and whether it is in this round. Its key is a digest of its record.
         "own readings": Table(
-            MOST_READINGS, 25 + 18 + 2 + 2 + 1, lambda mote: len(mote.parts.store.readings)
+            MOST_READINGS, 30 + 18 + 2 + 2 + 1, lambda mote: len(mote.parts.store.readings)
         ),
         # Name, moment, reach, footprint, the batches held and sealed, and the outcome's address.
         "shelves": Table(
-            MOST_SHELVES, 56 + 25 + 8 + 8 + 42 + 43 + 18, lambda mote: len(mote.parts.store.shelves)
+            MOST_SHELVES, 56 + 30 + 8 + 8 + 42 + 43 + 18, lambda mote: len(mote.parts.store.shelves)
         ),
         # The flash is the cap: all of a round's batches are full but the last.
         "codeword addresses": Table(FLASH_BYTES // shape.footprint + MOST_SHELVES, 18, _addresses),
@@ -51,7 +51,7 @@ def tables(rom: Rom, shape: BatchShape) -> dict[str, Table]:
             MOST_NEIGHBOURS, 20 + 8 + 4 * 8 + 2 * 16 + 4, lambda mote: len(mote.parts.neighbours.table)
         ),
         # Id, token, census, pledge with 30 shortfalls, seat, and when it was last heard and prodded.
-        "children": Table(MOST_CHILDREN, 40 + 13 * 16 + (58 + 30 * 12) + 48 + 32, _children),
+        "children": Table(MOST_CHILDREN, 54 + 12 * 16 + (74 + 30 * 12) + 48 + 32, _children),
         # Of the standing one and one that is arriving.
         "addresses of roster parts": Table(
             2 * (rom.deployed // (8 * ROSTER_PART_BYTES) + 2),

@@ -21,11 +21,12 @@ from frostline.mote.clock import NEVER
 from frostline.mote.inventory import MOST_READINGS
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.round.tree import MOST_CHILDREN
-from frostline.mote.store import CAPACITY_BYTES, KEEP_S, MOST_SHELVES
+from frostline.mote.store import CAPACITY_BYTES, MOST_SHELVES, keep_s
 from tests.mote.camp import Desk, blank
 from tests.mote.tables import SMALL_TABLES_BYTES, assert_small_tables_are_small, assert_within_caps, tables
 
 FULL_SIZE = Survey("full", 3_000, 800, "", bytes(32)).rom(0)
+KEEP_S = keep_s(FULL_SIZE.window_s)
 ROW = bytes(range(1, 100))
 
 
@@ -42,7 +43,7 @@ def test_the_caps_add_up_to_64_kb_in_larger_surveys_too(motes: int, k: int) -> N
     shape = PROTOCOLS[DEFAULT_PROTOCOL].shape(rom)
     packed = {name: table.cap * table.entry_bits // 8 for name, table in tables(rom, shape).items()}
     assert sum(packed.values()) + SMALL_TABLES_BYTES <= 64 * 1024, packed
-    assert shape.window_bytes(rom.stripe_readings_per_hour) < CAPACITY_BYTES
+    assert shape.window_bytes(rom) < CAPACITY_BYTES
 
 
 def test_a_crowd_of_children_with_readings_fits() -> None:
@@ -90,20 +91,14 @@ def test_settled_readings_make_way_and_pending_ones_never() -> None:
         assert [own.sealed for own in life.pull().readings].count(False) == 1
 
 
-@pytest.mark.parametrize("slept", [False, True], ids=["awake", "asleep until a flight"])
-def test_rounds_long_gone_do_not_crowd_out_new_ones(slept: bool) -> None:
+def test_rounds_long_gone_do_not_crowd_out_new_ones() -> None:
     """A small survey's log holds weeks of rounds."""
     desk = Desk()
     for number in range(MOST_SHELVES):
         assert desk.mote.parts.store.add_codeword(
             BatchName(number, 0, 0, 0), desk.mote.parts.clock.moment(), ROW
         )
-    if slept:
-        desk.jump(KEEP_S + HOUR_S)
-        desk.brief(desk.clock_s)
-        desk.wait(21 * 60)  # too soon to lead a round itself
-    else:
-        desk.wait(KEEP_S + HOUR_S)
+    desk.wait(KEEP_S + HOUR_S)
     assert desk.mote.parts.store.add_codeword(BatchName(0, 1, 0, 0), desk.mote.parts.clock.moment(), ROW)
     desk.mote.parts.store.sync()
     desk = desk.reboot()
@@ -123,3 +118,18 @@ def test_no_pestering_and_no_reboot_breaks_the_frame_budget(rom) -> None:
         sent += len(desk.sent)
         desk = desk.reboot()
     assert FRAMES_PER_HOUR // 3 < sent <= FRAMES_PER_HOUR
+
+
+@pytest.mark.parametrize("up_s", [0.1, 1.4, 45, 400])
+def test_a_reboot_loop_keeps_the_frame_budget_in_any_sixty_minutes(up_s: float) -> None:
+    desk, sent_s = Desk(), []
+    while desk.clock_s < 1.3 * HOUR_S:
+        for _ in range(max(int(up_s), 1)):
+            desk.hear(1, WantRoster(0))
+            desk.wait(min(up_s, 1.4))
+            sent_s += [desk.clock_s] * len(desk.sent)
+            desk.sent.clear()
+        desk = desk.reboot(down_s=2)
+    assert all(
+        later - earlier > HOUR_S for earlier, later in zip(sent_s, sent_s[FRAMES_PER_HOUR:], strict=False)
+    )

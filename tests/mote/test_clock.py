@@ -1,17 +1,19 @@
-"""Time may run late but never early."""
+"""A mote's time is its own, and the past is never dated too early."""
 
 import random
+from dataclasses import replace
 
 import pytest
 
 from frostline.formats.batch import BatchName
-from frostline.formats.frames import Ask, Welcome
-from frostline.formats.survey import HOUR_S, WINDOW_S
-from frostline.mote.clock import GAP_S, HEARTBEAT_S, Clock
-from frostline.mote.store import KEEP_S
-from tests.mote.camp import Desk, blank
+from frostline.formats.frames import Invite
+from frostline.formats.reading import describe_reading, tick_of
+from frostline.formats.survey import HOUR_S
+from frostline.mote.clock import GAP_S, HEARTBEAT_S, LAST_S, MOST_SPANS, Clock
+from tests.mote.camp import SURVEY, Desk
 
 YEAR_S = 365 * 24 * HOUR_S
+WINDOW_S = SURVEY.window_s
 NAME = BatchName(0, 0, 0, 0)
 
 
@@ -28,6 +30,18 @@ def has_its_data(desk: Desk) -> bool:
     return NAME in [held.name for held in answer.codewords] and bool(answer.readings)
 
 
+def stamp_of_a_new_reading(desk: Desk) -> float:
+    desk.offer()
+    store = desk.mote.parts.store
+    return describe_reading(store.raw_of(list(store.pending.values())[-1]))[2]
+
+
+def creep(clock: Clock, seconds: float) -> None:
+    """In steps too small to notice."""
+    for _ in range(round(seconds / 100)):
+        assert clock.advance(clock.hardware_s + 100)
+
+
 @pytest.mark.parametrize("jump_s", [50 * HOUR_S, YEAR_S, -50 * HOUR_S, -YEAR_S])
 def test_a_jump_expires_nothing_and_nor_does_a_boot_with_that_clock(jump_s: float) -> None:
     desk = desk_with_data()
@@ -38,40 +52,100 @@ def test_a_jump_expires_nothing_and_nor_does_a_boot_with_that_clock(jump_s: floa
     assert has_its_data(desk)
 
 
-def test_codewords_stay_until_their_whole_epoch_has_left_the_window() -> None:
+def test_codewords_outlast_the_window_while_there_is_room() -> None:
     desk = desk_with_data()
-    desk.wait(WINDOW_S + HOUR_S)
-    assert NAME in [held.name for held in desk.pull().codewords]
-    desk.wait_until(KEEP_S + 60)
-    assert NAME not in [held.name for held in desk.pull().codewords]
+    desk.wait(4 * WINDOW_S)
+    assert NAME in [held.name for held in desk.reboot().pull().codewords]
 
 
-def test_a_long_sleep_counts_once_the_drone_vouches_for_it() -> None:
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_a_long_sleep_counts_once_the_drone_vouches_for_it(rebooted: bool) -> None:
     desk = desk_with_data()
-    desk.jump(60 * HOUR_S)
-    desk.brief(now_s=60 * HOUR_S)
+    if rebooted:
+        desk = desk.reboot(60 * HOUR_S)
+    else:
+        desk.jump(60 * HOUR_S)
+    desk.tell_time(60 * HOUR_S)
     desk.wait(HEARTBEAT_S + 1)
-    assert not desk.pull().codewords
     assert [notice.state for notice in desk.notices] == ["expired"]
 
 
-def test_only_a_fresh_answer_to_its_own_question_makes_a_clock_exact() -> None:
-    desk = Desk()
+def test_a_reading_stamped_by_a_slow_clock_does_not_expire_when_the_drone_sets_it() -> None:
+    desk = Desk(clock_s=0)
+    desk.offer()
+    for _ in range(2):
+        desk.tell_time(desk.clock_s + 60 * HOUR_S)
+        desk.wait(HOUR_S)
+    assert not desk.notices
+
+
+@pytest.mark.parametrize("up_s", [90, 1_200, 7_000])
+def test_reboots_put_off_an_expiry_by_little_more_than_they_last(up_s: int) -> None:
+    desk = Desk(rom=replace(SURVEY, window_hours=8).rom(0))
+    desk.offer()
+    while not desk.notices:
+        desk = desk.reboot()
+        desk.wait(up_s)
+    assert 8 * HOUR_S < desk.clock_s < 9 * HOUR_S + up_s
+
+
+@pytest.mark.parametrize("lie_s", [-5 * HOUR_S, 200, 5 * HOUR_S])
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_no_neighbour_moves_a_stamp(lie_s: float, rebooted: bool) -> None:
+    desk = Desk(clock_s=10 * HOUR_S)
+    desk = desk.reboot() if rebooted else desk
+    desk.hear(1, Invite(tick_of(desk.clock_s + lie_s), 7, 0, 8))
     clock = desk.mote.parts.clock
+    clock.note_root_stamp(desk.clock_s + lie_s, clock.lived_s)
+    assert desk.clock_s - 20 < stamp_of_a_new_reading(desk) <= desk.clock_s
+
+
+def test_the_drones_setting_outlives_the_power() -> None:
+    desk = Desk()
     desk.jump(YEAR_S)
-    welcome = blank(Welcome, nonce=desk.said(Ask)[-1].nonce, now_s=500, exact=True)
-    desk.hear(1, welcome._replace(nonce=welcome.nonce + 1))
-    assert not clock.exact
-    desk.hear(1, welcome)
-    assert clock.exact and clock.stamp_s == 500
-    desk.jump(YEAR_S)
-    desk.hear(1, welcome)
-    assert not clock.exact
+    desk.tell_time(HOUR_S)
+    assert stamp_of_a_new_reading(desk.reboot(down_s=40)) == HOUR_S + 40
+
+
+def test_a_moment_is_undated_until_a_visit_follows_it() -> None:
+    clock = Clock(0, 100)
+    clock.hear_time(clock.mark(), 0, 0)
+    assert clock.latest_s(clock.moment()) == LAST_S
+
+
+def test_a_sound_clock_dates_the_past_to_the_second_through_any_number_of_visits() -> None:
+    clock = Clock(HOUR_S, 100)
+    booted = clock.moment()
+    for _ in range(3 * MOST_SPANS):
+        creep(clock, 12 * HOUR_S)
+        clock.hear_time(clock.mark(), clock.hardware_s, clock.hardware_s)
+    assert HOUR_S <= clock.latest_s(booted) <= HOUR_S + 2
+
+
+def test_a_clock_that_was_set_back_and_then_crept_dates_nothing_early() -> None:
+    """It boots at hour 40 reading 0, and runs 50 hours in 2."""
+    clock = Clock(0, 100)
+    booted = clock.moment()
+    creep(clock, 50 * HOUR_S)
+    clock.hear_time(clock.mark(), 42 * HOUR_S, 42 * HOUR_S)
+    assert clock.latest_s(booted) == 42 * HOUR_S
+
+
+def test_a_root_whom_the_drone_bears_out_dates_the_boot_of_a_spare() -> None:
+    clock = Clock(0, 100)
+    booted = clock.moment()
+    clock.note_root_stamp(7 * HOUR_S, 100)
+    clock.note_root_stamp(40 * HOUR_S - 200, 100)
+    creep(clock, 10 * HOUR_S)
+    clock.hear_time(clock.mark(), 50 * HOUR_S, 50 * HOUR_S)
+    assert 40 * HOUR_S <= clock.latest_s(booted) <= 40 * HOUR_S + 600
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_no_history_of_jumps_sleeps_and_briefings_makes_a_moment_older_than_it_is(seed: int) -> None:
-    rng, clock = random.Random(seed), Clock(0, 0, 0, exact=True)
+def test_no_history_of_jumps_sleeps_and_visits_makes_a_moment_older_than_it_is(seed: int) -> None:
+    """By its age, which needs a clock that does not creep; and by its date, which needs nothing."""
+    rng, clock = random.Random(seed), Clock(0, 0)
+    creeps = seed % 2
     true_s = skew_s = 0.0
     moments = []
     for _ in range(200):
@@ -81,11 +155,15 @@ def test_no_history_of_jumps_sleeps_and_briefings_makes_a_moment_older_than_it_i
                 skew_s += rng.choice([-1, 1]) * rng.uniform(2 * GAP_S, YEAR_S)
             case 1:
                 true_s += rng.uniform(GAP_S, WINDOW_S)
+            case 2 | 3 | 4:
+                skew_s += creeps * rng.uniform(0, HEARTBEAT_S)
         clock.advance(true_s + skew_s)
         match rng.randrange(8):
             case 0:
-                clock.set_exact(true_s, within_s=0)
+                clock.hear_time(clock.mark(), true_s, true_s)
             case 1:
-                clock.at_least(rng.uniform(0, true_s))
+                wrong_s = rng.choice([0, rng.uniform(-YEAR_S, YEAR_S)])
+                clock.note_root_stamp(true_s - rng.uniform(0, 600) + wrong_s, clock.lived_s)
         moments.append((true_s, clock.moment()))
-        assert all(clock.age_s(moment) <= true_s - at_s + 1e-3 for at_s, moment in moments)
+        assert creeps or all(clock.age_s(moment) <= true_s - at_s + 1e-3 for at_s, moment in moments)
+        assert all(clock.latest_s(moment) >= at_s for at_s, moment in moments)

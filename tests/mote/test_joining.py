@@ -36,7 +36,7 @@ def test_a_grey_link_is_taken_once_shunning_it_has_cost_a_round() -> None:
         desk.mote.parts.neighbours.heard(grey, 6 * frame)
     for nonce in 1, 2:
         assert not desk.mote.schedule.round
-        desk.hear(grey, Invite(desk.mote.parts.clock.now_tick, nonce, 0, 8))
+        desk.hear(grey, Invite(0, nonce, 0, 8))
         desk.wait(300)
     assert {join.to for join in desk.said(Join)} == {grey}
 

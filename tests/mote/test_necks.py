@@ -7,6 +7,7 @@ import pytest
 
 from frostline.formats.frames import Census, Ending, Verdict
 from frostline.formats.survey import Survey
+from frostline.mote.enrolment import Electorate
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.root import FULL_SHARE, Root
 from frostline.mote.spread.guided import Guided
@@ -45,10 +46,15 @@ def test_a_backlog_gets_the_room_at_a_neck_that_new_readings_leave(
     new_batches: int, least: float, most: float
 ) -> None:
     parts = Desk(rom=Survey("neck", 1_200, 800, DEFAULT_PROTOCOL, bytes(32)).rom(0)).mote.parts
-    census = blank(
-        Census, motes=1_200, members=1_200, steady=1_200, batches=new_batches, can_carry=7, backlog=1_000
+    census = blank(Census, motes=1_200, members=1_200, batches=new_batches, can_carry=7, backlog=1_000)
+    root = Root(
+        parts,
+        Guided,
+        census,
+        Electorate(1_200, 1_200),
+        blank(Verdict, ending=Ending.SEALED, passed=2**7 - 1),
+        100,
     )
-    root = Root(parts, Guided, census, 1_200, blank(Verdict, ending=Ending.SEALED, passed=2**7 - 1), 100)
-    plan = root.plan()
-    share = root.verdict(plan, [1_200] * plan.batches, 100).backlog_share / FULL_SHARE
+    plan = root.plan(0)
+    share = root.verdict(plan, [1_200] * plan.batches, 0, 100).backlog_share / FULL_SHARE
     assert least < share * census.backlog / parts.shape.readings < most

@@ -9,6 +9,7 @@ from frostline.audit.check import check_run
 from frostline.drone.decode import decode
 from frostline.formats.frames import Census, Ending, Verdict
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.mote.enrolment import Electorate
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.root import Root
 from frostline.mote.spread.guided import Guided
@@ -114,10 +115,8 @@ def test_a_flight_in_frames_goes_on_until_it_has_enough_of_every_stripe(tmp_path
 @pytest.mark.parametrize(("can_carry", "backs_off"), [(0, True), (14, False)])
 def test_rounds_that_a_spent_neck_starves_come_further_apart(can_carry: int, backs_off: bool) -> None:
     parts = Desk(rom=Survey("neck", 300, 135, DEFAULT_PROTOCOL, bytes(32)).rom(0)).mote.parts
-    census = blank(
-        Census, motes=300, bystanders=200, members=100, steady=100, batches=40, can_carry=can_carry
-    )
+    census = blank(Census, motes=300, bystanders=200, members=100, batches=40, can_carry=can_carry)
     last = blank(Verdict, ending=Ending.SEALED, passed=1, due_ticks=35)
-    root = Root(parts, Guided, census, 100, last, 100)
-    plan = root.plan()
-    assert (root.verdict(plan, [100] * plan.batches, 100).due_ticks > last.due_ticks) == backs_off
+    root = Root(parts, Guided, census, Electorate(100, 100), last, 100)
+    plan = root.plan(0)
+    assert (root.verdict(plan, [100] * plan.batches, 0, 100).due_ticks > last.due_ticks) == backs_off

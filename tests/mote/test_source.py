@@ -1,5 +1,7 @@
 """A reading from its offer to its fate (promise 3), on a lone mote."""
 
+import random
+
 import pytest
 
 from frostline.formats.reading import reading_id
@@ -42,6 +44,13 @@ def test_a_rollback_does_not_bring_an_id_back() -> None:
     desk = Desk()
     before = desk.flash.snapshot()
     assert desk.offer() != Desk(MemoryFlash(before), clock_s=1).offer()
+
+
+def test_a_reboot_loop_on_a_stuck_clock_never_brings_an_id_back() -> None:
+    """Twelve bits of salt would repeat some ten times here."""
+    birth = Desk().flash.snapshot()
+    ids = {Desk(MemoryFlash(birth), -HOUR_S, rng=random.Random(life)).offer() for life in range(300)}
+    assert len(ids) == 300
 
 
 def test_a_lone_reading_is_pending_for_48_hours_and_then_reported() -> None:
@@ -88,8 +97,7 @@ def test_a_seal_that_the_flash_did_not_take_leaves_the_reading_pending() -> None
 def test_a_mote_boots_on_a_failing_flash_with_an_expiry_due() -> None:
     desk = Desk()
     reading = desk.offer()
-    desk.brief(now_s=2 * WINDOW_S)
-    desk.mote.parts.standing.save()
-    desk = Desk(Failing(desk.flash, "program"), 2 * WINDOW_S)
+    desk.wait(WINDOW_S)
+    desk = Desk(Failing(desk.flash, "program"), desk.clock_s)
     desk.wait(HOUR_S)
     assert held(desk) == {reading: False} and not desk.notices

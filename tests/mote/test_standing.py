@@ -1,25 +1,49 @@
-"""When a mote may say `current`."""
+"""How far back a mote may lack what was sealed, and what puts that right."""
 
 import pytest
 
 from frostline.formats.batch import BatchName
 from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
-from frostline.formats.survey import HOUR_S, WINDOW_S
-from frostline.mote.clock import NEVER
+from frostline.formats.survey import HOUR_S
+from frostline.mote.clock import LAST_S, NEVER
 from frostline.testbed.flash import MemoryFlash
-from tests.mote.camp import MOTES, Desk, Failing
+from tests.mote.camp import MOTES, SURVEY, Desk, Failing
 
+WINDOW_S = SURVEY.window_s
 ROW = bytes(range(1, 100))
 WRITTEN_OFF = Roster.of(1, range(1, MOTES), MOTES)
 REJOINED = Roster.of(2, range(MOTES), MOTES)
+WITHOUT_ANOTHER = Roster.of(1, range(MOTES - 1), MOTES)
 
 
-def go_through_round(desk: Desk, serial: int) -> None:
+def pledge_in(desk: Desk, nonce: int) -> bool:
+    """Round n follows round n - 1. True if the mote is a witness to that."""
+    desk.wait(60)
+    desk.call("wake")
     parts = desk.mote.parts
-    parts.standing.attend(serial)
-    assert parts.store.add_codeword(BatchName(serial, 0, 0, 0), parts.clock.moment(), ROW)
-    parts.standing.pledge()
+    attendance = parts.standing.attend(nonce, parts.standing.roster.version)
+    assert parts.store.add_codeword(BatchName(0, nonce, 0, 0), parts.clock.moment(), ROW)
+    is_witness = parts.standing.pledge(attendance, nonce - 1)
+    assert parts.standing.make_durable()
+    return is_witness
+
+
+def go_through_round(desk: Desk, nonce: int, holds_all: bool = True) -> bool:
+    is_witness = pledge_in(desk, nonce)
+    desk.mote.parts.standing.vouch(nonce, holds_all)
+    return is_witness
+
+
+def lost_s(desk: Desk) -> int:
+    desk.wait(2)
+    desk.tell_time(desk.clock_s)
+    return desk.mote.parts.standing.lost_s()
+
+
+def missed_s(desk: Desk) -> int:
+    lost_s(desk)
+    return desk.mote.parts.standing.missed_s()
 
 
 def rot(flash: MemoryFlash) -> None:
@@ -33,23 +57,30 @@ def test_a_boot_is_behind_until_a_round_shows_that_nothing_was_missed() -> None:
     go_through_round(desk, 1)
     assert desk.pull().current
     desk = desk.reboot()
-    desk.brief(desk.clock_s)
     assert not desk.pull().current
-    go_through_round(desk, 2)
+    pledge_in(desk, 2)
+    assert not desk.pull().current
+    desk.mote.parts.standing.vouch(2, holds_all=True)
     assert desk.pull().current
 
 
-@pytest.mark.parametrize("rounds_kept", [0, 1], ids=["wiped", "rolled back"])
-def test_lost_rounds_keep_a_mote_behind_through_reboots_until_they_leave_the_window(rounds_kept: int) -> None:
-    desk, snapshots = Desk(), []
-    for serial in 1, 2:
-        snapshots.append(desk.flash.snapshot())
-        go_through_round(desk, serial)
+def test_blank_flash_is_a_wiped_mote_whatever_its_clock_says() -> None:
+    assert not Desk(MemoryFlash(), clock_s=0).pull().current
+
+
+def test_a_rollback_to_the_first_instant_is_no_deployment() -> None:
+    assert not Desk(MemoryFlash(Desk().flash.snapshot()), clock_s=0).pull().current
+
+
+@pytest.mark.parametrize("rounds_kept", [None, 0, 1], ids=["wiped", "to its birth", "rolled back"])
+def test_lost_rounds_keep_a_mote_behind_through_reboots_until_they_leave_the_window(rounds_kept) -> None:
+    desk, snapshots = Desk(), {None: MemoryFlash().snapshot()}
+    for nonce in 1, 2:
+        snapshots[nonce - 1] = desk.flash.snapshot()
+        go_through_round(desk, nonce)
     desk = Desk(MemoryFlash(snapshots[rounds_kept]), 1.5 * HOUR_S)
-    desk.brief(desk.clock_s)
     go_through_round(desk, 3)
     desk = desk.reboot()
-    desk.brief(desk.clock_s)
     go_through_round(desk, 4)
     desk.wait_until(1.9 * HOUR_S + WINDOW_S)
     assert not desk.pull().current
@@ -57,10 +88,40 @@ def test_lost_rounds_keep_a_mote_behind_through_reboots_until_they_leave_the_win
     assert desk.pull().current
 
 
-def test_briefings_do_not_prolong_a_doubt() -> None:
-    desk = Desk(clock_s=HOUR_S - 120)
+def test_a_pledge_that_no_verdict_vouches_for_leaves_the_boot_in_doubt_for_good() -> None:
+    desk = Desk(clock_s=HOUR_S).reboot()
+    pledge_in(desk, 1)
+    for later in desk, Desk(MemoryFlash(desk.flash.snapshot()), desk.clock_s + 1):
+        go_through_round(later, 2)
+        assert lost_s(later) >= HOUR_S
+
+
+def test_a_verdict_does_not_undo_a_loss_that_came_after_the_pledge() -> None:
+    desk = Desk()
+    go_through_round(desk, 1)
+    desk = desk.reboot()
+    pledge_in(desk, 2)
+    rot(desk.flash)
+    desk.mote.parts.store.scrub()
+    desk.mote.parts.standing.vouch(2, holds_all=True)
+    assert lost_s(desk) >= 60
+
+
+@pytest.mark.parametrize("was_the_newest", [False, True])
+def test_a_round_of_an_old_roster_cannot_vouch_for_a_rollback_from_a_newer(was_the_newest: bool) -> None:
+    desk = Desk(clock_s=HOUR_S).reboot()
+    standing = desk.mote.parts.standing
+    go_through_round(desk, 1)
+    if was_the_newest:
+        standing.admit(0)
+    standing.adopt(WITHOUT_ANOTHER)
+    assert (lost_s(desk) == 0) == was_the_newest
+
+
+def test_visits_do_not_prolong_a_doubt() -> None:
+    desk = Desk(MemoryFlash(), clock_s=HOUR_S - 120)
     for _ in range(10):
-        desk.brief(desk.clock_s)
+        desk.tell_time(desk.clock_s)
     desk.wait_until(1.1 * HOUR_S + WINDOW_S)
     assert desk.pull().current
 
@@ -78,7 +139,7 @@ def test_a_mote_that_cannot_write_down_its_doubt_still_answers() -> None:
     go_through_round(desk, 1)
     go_through_round(desk, 2)
     rot(desk.flash)
-    answer = Desk(Failing(desk.flash, "program"), clock_s=1).pull()
+    answer = Desk(Failing(desk.flash, "program"), desk.clock_s + 1).pull()
     assert len(answer.codewords) == 1 and not answer.current
 
 
@@ -93,37 +154,63 @@ def test_erasing_a_rotten_block_does_not_erase_the_doubt() -> None:
     assert not desk.pull().current
 
 
-def test_a_mote_that_rejoins_is_current_once_a_round_shows_that_it_missed_nothing() -> None:
+def test_only_a_mote_that_pledged_in_both_rounds_in_one_life_is_a_witness() -> None:
     desk = Desk()
-    desk.brief(0, WRITTEN_OFF)
+    assert go_through_round(desk, 1)
+    assert not go_through_round(desk, 3)
+    desk = desk.reboot()
+    assert not go_through_round(desk, 4)
+    assert go_through_round(desk, 5)
+
+
+def test_the_drone_makes_a_witness_only_from_the_next_round_on() -> None:
+    desk = Desk().reboot()
+    standing = desk.mote.parts.standing
+    attendance = standing.attend(1, 0)
+    standing.admit(0)
+    standing.pledge(attendance, 0)
+    assert [pledge_in(desk, nonce) for nonce in (2, 3)] == [False, True]
+
+
+def test_a_mote_that_has_moved_to_a_newer_roster_is_not_counted_under_the_old() -> None:
+    standing = Desk().mote.parts.standing
+    attendance = standing.attend(1, 0)
+    assert standing.is_counted(attendance)
+    standing.adopt(WITHOUT_ANOTHER)
+    assert not standing.is_counted(attendance) and standing.is_witness
+
+
+def test_a_mote_that_rejoins_has_missed_nothing_once_a_round_shows_it() -> None:
+    desk = Desk()
+    desk.mote.parts.standing.adopt(WRITTEN_OFF)
     go_through_round(desk, 1)
-    desk.brief(0, REJOINED)
-    assert not desk.pull().current
+    desk.mote.parts.standing.adopt(REJOINED)
+    assert missed_s(desk) == LAST_S
     go_through_round(desk, 2)
-    assert desk.pull().current
+    assert missed_s(desk) == 0
 
 
-@pytest.mark.parametrize("saw_the_plan", [False, True])
+@pytest.mark.parametrize("how", ["absent", "no verdict", "a batch short"])
 @pytest.mark.parametrize("missed", [1, 2], ids=["an earlier round", "the last round"])
-def test_a_mote_that_missed_a_round_while_off_the_roster_stays_behind(
-    missed: int, saw_the_plan: bool
-) -> None:
+def test_a_mote_that_missed_a_round_while_off_the_roster_says_so(missed: int, how: str) -> None:
     """That round's seal took no account of it."""
     desk = Desk()
-    desk.brief(0, WRITTEN_OFF)
-    for serial in 1, 2:
-        if serial != missed:
-            go_through_round(desk, serial)
-        elif saw_the_plan:
-            desk.mote.parts.standing.attend(serial)
-    desk.brief(0, REJOINED)
+    desk.mote.parts.standing.adopt(WRITTEN_OFF)
+    for nonce in 1, 2:
+        if nonce != missed:
+            go_through_round(desk, nonce)
+        elif how == "absent":
+            desk.wait(60)
+        elif how == "no verdict":
+            pledge_in(desk, nonce)
+        else:
+            go_through_round(desk, nonce, holds_all=False)
+    desk.mote.parts.standing.adopt(REJOINED)
     go_through_round(desk, 3)
-    assert not desk.pull().current
-    desk.wait(WINDOW_S + HOUR_S + 60)
-    assert desk.pull().current
+    assert 60 * missed <= missed_s(desk) <= 60 * (missed + 1) + 2
 
 
 def test_a_mote_that_skipped_a_roster_may_have_been_off_it() -> None:
     desk = Desk()
-    desk.brief(0, REJOINED)
-    assert not desk.pull().current
+    desk.mote.parts.standing.adopt(REJOINED)
+    assert missed_s(desk) == LAST_S

@@ -8,12 +8,12 @@ from frostline.formats.batch import BatchName
 from frostline.formats.frames import MOST_BATCHES, RoundName
 from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
-from frostline.formats.survey import FLASH_BYTES
+from frostline.formats.survey import FLASH_BYTES, Survey
 from frostline.mote.clock import NEVER
 from frostline.mote.inventory import codeword_footprint
-from frostline.mote.store import Store
+from frostline.mote.store import MOST_SHELVES, Store
 from frostline.testbed.flash import MemoryFlash
-from tests.mote.camp import MOTES, Desk
+from tests.mote.camp import MOTES, SURVEY, Desk
 
 ROW_BYTES = 140
 LAP = FLASH_BYTES // codeword_footprint(ROW_BYTES)
@@ -45,13 +45,44 @@ def test_a_crowded_flash_gives_up_only_what_did_not_seal() -> None:
     assert answer.readings and answer.roster_version == 1
 
 
-def test_a_verdict_for_a_round_that_expires_as_it_is_written_is_harmless() -> None:
+def test_a_verdict_for_a_round_that_is_evicted_as_it_is_written_is_harmless() -> None:
     desk = Desk()
     store = desk.mote.parts.store
     for tick in range(2 * LAP):
         store.write(CodewordRecord(NEVER, BatchName(tick, 0, 0, 0).pack() + bytes(ROW_BYTES)))
         store.set_outcome(RoundName(tick, 0), 1)
-    assert not desk.pull().codewords
+    assert RoundName(0, 0) not in store.shelves and store.shelves[RoundName(2 * LAP - 1, 0)].sealed == 1
+
+
+@pytest.mark.parametrize("hours_a_round", [1, 30], ids=["a sound clock", "a clock thirty times fast"])
+def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(hours_a_round: int) -> None:
+    desk = Desk(rom=Survey("full", 3_000, 800, "", bytes(32)).rom(0))
+    store, born = desk.mote.parts.store, []
+    for tick in range(200):
+        for _ in range(30 * hours_a_round):
+            store.clock.advance(store.clock.hardware_s + 120)
+        born.append(store.clock.moment())
+        for number in range(16):
+            assert store.add_codeword(BatchName(tick, 0, number, 0), born[-1], bytes(ROW_BYTES))
+        store.set_outcome(RoundName(tick, 0), (1 << 16) - 1)
+        if tick % 10 == 9:
+            store.sync()
+            rebooted = Store(MemoryFlash(desk.flash.snapshot()), 0, SURVEY.window_s, store.window_bytes)
+            for life in store, rebooted:
+                whole = {
+                    name.start_tick for name, shelf in life.shelves.items() if len(shelf.addresses) == 16
+                }
+                vouched_for = {one for one in range(tick + 1) if born[one] > life.lost}
+                assert vouched_for <= whole and len(vouched_for) >= min(tick + 1, 80)
+    assert store.lost > born[100]
+
+
+def test_a_full_index_of_the_window_takes_no_more_and_gives_up_nothing() -> None:
+    store = Desk().mote.parts.store
+    taken = [
+        store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.moment(), bytes(50)) for tick in range(400)
+    ]
+    assert taken.count(True) == MOST_SHELVES == len(store.shelves) and store.lost == NEVER
 
 
 def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time() -> None:
@@ -74,4 +105,4 @@ def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time() -> Non
     with pytest.raises(OSError, match="chip"):
         store.scrub()
     store.scrub()
-    assert store.lost and 7 not in addresses
+    assert store.lost == store.clock.moment() and 7 not in addresses

@@ -20,6 +20,8 @@ WITHOUT_MOTE_0 = Roster.of(1, range(1, MOTES), MOTES)
 
 def test_only_a_frame_under_the_mesh_key_from_its_own_sender_is_answered() -> None:
     desk, ask = Desk(), blank(Ask, nonce=7)
+    while not desk.mote.schedule.due_in_s():  # or it would have nothing to answer
+        desk.wait(1)
     real = pack_frame(SURVEY.mesh_key, b"", 1, 0, ask)
     desk.call("hear", 1, pack_frame(bytes(32), b"", 1, 0, ask))
     desk.call("hear", 2, real)

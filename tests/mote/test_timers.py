@@ -23,7 +23,7 @@ def test_a_deadline_at_the_edge_of_rounding_does_not_spin() -> None:
     rng = random.Random(1)
     for _ in range(2_000):
         lived_s, stretch = rng.uniform(0, 1e6), rng.randint(2, 12) / 8
-        clock = Clock(lived_s, lived_s, lived_s, exact=True)
+        clock = Clock(lived_s, lived_s)
         outer = Timers(clock)
         inner = Counted(clock, outer, stretch)
         inner.after(0, lambda: None)
@@ -32,7 +32,7 @@ def test_a_deadline_at_the_edge_of_rounding_does_not_spin() -> None:
 
 
 def test_inner_seconds_are_stretched() -> None:
-    clock = Clock(0, 0, 0, exact=True)
+    clock = Clock(0, 0)
     outer, fired = Timers(clock), []
     Timers(clock, outer, 0.25).after(8, lambda: fired.append(clock.lived_s))
     for second in range(5):
@@ -45,8 +45,8 @@ def test_a_state_too_old_for_timers_counts_as_damage() -> None:
     flash = MemoryFlash()
     log = Log(flash)
     list(log.replay())
-    log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0)))
+    log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0, 0, ())))
     log.sync()
-    store = Store(flash, 0.0)
-    assert store.state is None
+    store = Store(flash, 0.0, 48 * 3_600, 0)
+    assert store.clock.lived_s == store.keep_s
     assert store.damaged

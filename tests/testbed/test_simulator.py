@@ -189,7 +189,9 @@ def test_flights_count_by_time_and_reach_only_running_motes_under_them(tmp_path:
     )
     run.run()
     assert [core.asked for core in run.mesh.cores.values()] == [0, 2, 1, 1]
-    assert (tmp_path / "run/flights.csv").read_text() == "flight,at,roll_call\n0,1.0,0\n1,3.0,1\n"
+    assert (
+        tmp_path / "run/flights.csv"
+    ).read_text() == "flight,at,roll_call,retire,cut_short,briefs\n0,1.0,0,,0,\n1,3.0,1,,0,\n"
     assert (tmp_path / "run/flights/1/answers.csv").read_text() == "mote,bytes,state\n"
 
 

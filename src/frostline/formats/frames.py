@@ -35,10 +35,9 @@ class RoundName(NamedTuple):
 
 
 class Hello(NamedTuple):
-    """How well I hear my neighbours: `links` holds (mote, percent) pairs. `now_tick` is my own stamp."""
+    """How well I hear my neighbours: `links` holds (mote, percent) pairs."""
 
     flags: int
-    now_tick: int
     roster_version: int
     links: tuple[int, ...]
 

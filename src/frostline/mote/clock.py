@@ -23,8 +23,8 @@ NEVER = 0  # a moment before all others
 
 MOST_SPANS = 12  # six days of twice-daily flights, for a mote that reboots between each two
 _MOST_CLAIMS = 8
-_AGREEMENT_S = 10 * 60  # a root's stamp is some minutes old when its invitation arrives
-_DRIFT_S = 60  # spans whose offsets differ by less are joined
+_INVITATION_S = 10 * 60  # how old a root's stamp may be when its invitation arrives
+_DRIFT_S = 60  # offsets that differ by less agree
 _RIGHT_WITHIN_S = 20  # with a tick's rounding, a reading's time is then good to a minute
 
 
@@ -36,10 +36,14 @@ class Mark(NamedTuple):
 
 
 class Claim(NamedTuple):
-    """At this moment, some clock said that true time was so far ahead of lived time."""
+    """At this moment, some clock put true time so far ahead of lived time, or up to `stale_s` more."""
 
     moment: int
     offset_s: float
+    stale_s: float = 0.0
+
+    def agrees_with(self, least_s: float, most_s: float) -> bool:
+        return least_s - self.stale_s - _DRIFT_S <= self.offset_s <= most_s + _DRIFT_S
 
 
 class Span(NamedTuple):
@@ -87,8 +91,7 @@ class Clock:
         self.gap_s += step_s
         if step_s < 0:
             self.sound_since = self.moment()
-        self._claims.clear()
-        self.note_claim(self.stamp_s)
+        self._claims = [Claim(self.moment(), self.gap_s + self.correction_s)]
         return False
 
     def moment(self, ago_s: float = 0.0) -> int:
@@ -101,12 +104,12 @@ class Clock:
 
     # Dating the past
 
-    def note_claim(self, now_s: float) -> None:
-        """What some clock says the time is. It sets nothing, and counts only if the drone later agrees."""
-        offset_s = now_s - self.lived_s
-        if all(abs(claim.offset_s - offset_s) > _AGREEMENT_S / 2 for claim in self._claims):
+    def note_root_stamp(self, stamp_s: float, heard_s: float) -> None:
+        """Of a round that has proved live. It sets nothing, and counts only if the drone later agrees."""
+        offset_s = stamp_s - heard_s
+        if not any(0 <= claim.offset_s + claim.stale_s - offset_s <= _INVITATION_S for claim in self._claims):
             del self._claims[_MOST_CLAIMS - 1 :]
-            self._claims.append(Claim(self.moment(), offset_s))
+            self._claims.append(Claim(self.moment(), offset_s, _INVITATION_S))
 
     def mark(self) -> Mark:
         return Mark(self.lived_s, self.hardware_s)
@@ -119,17 +122,17 @@ class Clock:
             self.sound_since = self.moment()
         last = int(mark.lived_s)
         if not self.spans or last > self.spans[-1].last:
-            self._add_span(self._span_up_to(last, latest_s - mark.lived_s))
+            self._add_span(self._span_up_to(last, earliest_s - mark.lived_s, latest_s - mark.lived_s))
             has_no_gap = abs(self.gap_s - (mark.hardware_s - mark.lived_s)) < 1
             self._claims = [Claim(last + 1 if has_no_gap else self.moment(), self.gap_s + self.correction_s)]
 
-    def _span_up_to(self, last: int, offset_s: float) -> Span:
+    def _span_up_to(self, last: int, least_s: float, most_s: float) -> Span:
         """Counting back from the drone's time is too early if this clock has crept ahead, and a claim is too
         early if its clock was slow. Where the two agree, neither is, or both by the very same amount."""
         for claim in self._claims:
-            if claim.moment <= last and abs(claim.offset_s - offset_s) <= _AGREEMENT_S:
-                return Span(claim.moment, last, last + ceil(max(claim.offset_s, offset_s)))
-        return Span(last, last, last + ceil(offset_s))
+            if claim.moment <= last and claim.agrees_with(least_s, most_s):
+                return Span(claim.moment, last, last + ceil(max(claim.offset_s + claim.stale_s, most_s)))
+        return Span(last, last, last + ceil(most_s))
 
     def _add_span(self, span: Span) -> None:
         if self.spans:

@@ -9,7 +9,6 @@ from frostline.formats.frames import (
     WantRoster,
     Welcome,
 )
-from frostline.formats.reading import TICK_S, tick_of
 from frostline.mote.parts import Parts
 from frostline.mote.schedule import Schedule
 from frostline.mote.timers import STEP_S, Nag, Patience
@@ -53,7 +52,7 @@ class Greeting:
             parts.neighbours.take_stock()
             links, is_all = parts.neighbours.links_to_tell()
             flags |= HELLO_ALL * is_all
-        parts.radio.send(Hello(flags, tick_of(parts.clock.stamp_s), parts.standing.roster.version, links))
+        parts.radio.send(Hello(flags, parts.standing.roster.version, links))
         self._hellos_left -= 1
         if self._hellos_left > 0:
             parts.timers.after(_HELLO_GAP_S, self._hello)
@@ -66,7 +65,6 @@ class Greeting:
         if hello.flags & HELLO_NEW:
             self._schedule.expect(sender)
             self.say_hello(_HELLOS_FOR_NEWCOMER)
-        parts.clock.note_claim(hello.now_tick * TICK_S)
         self.hear_of_roster(sender, hello.roster_version)
 
     # The next round

@@ -23,7 +23,7 @@ from frostline.formats.records import (
 from frostline.mote.clock import NEVER
 from frostline.mote.log import footprint
 
-MOST_READINGS = 1024  # its own; a settled one makes way for a new one
+MOST_READINGS = 960  # its own; a settled one makes way for a new one
 _CODEWORD_HEAD_BYTES = 5  # its record's kind and moment
 _OUTCOME_FOOTPRINT = 24
 
@@ -59,7 +59,6 @@ class OwnReading:
     born: int
     address: int
     fate: Fate = Fate.PENDING
-    slept_s: int = 0  # time since it was born that the mote did not live, as far as the drone has shown
     tried: bool = False  # it has been in a round; a reboot forgets
 
 

@@ -101,7 +101,6 @@ class Schedule:
                 self._shunned_s = self._heard_s[name]
             return
         if is_another:
-            self._parts.clock.note_claim(name.start_tick * TICK_S)
             if self.round and not self._prefers(name, sender):
                 self._declined = sender, invite
                 self.expect(sender)

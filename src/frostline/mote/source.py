@@ -82,10 +82,11 @@ class Source:
         """Also keeps the ages of long-waiting readings safe from a crash."""
         store, age_s = self._store, self._clock.age_s
         expiry_s = self._rom.window_s + _EXPIRY_MARGIN_S
-        expired = [one for one in store.pending.values() if age_s(one.born) + one.slept_s >= expiry_s]
+        expired = [one for one in store.pending.values() if age_s(one.born) >= expiry_s]
         self.settle(expired, Fate.EXPIRED)
         is_stale = not store.state or self._clock.lived_s - store.state.lived_s >= SAVE_EVERY_S
-        if is_stale and any(age_s(reading.born) > HOUR_S for reading in store.pending.values()):
+        least_s = HOUR_S if store.is_first_boot else 0  # a mote that has rebooted may do so again and again
+        if is_stale and any(age_s(reading.born) > least_s for reading in store.pending.values()):
             store.save_state()
 
     def settle(self, readings: list[OwnReading], fate: Fate) -> None:

@@ -327,4 +327,4 @@ class Store(Inventory):
         for reading in self.pending.values():
             if reading.born > clock.sound_since and (raw := self.raw_of(reading)):
                 age_s = mark.hardware_s + clock.correction_s - stamp_of(raw)
-                reading.slept_s = max(int(age_s - (mark.lived_s - reading.born)), 0)
+                reading.born = min(reading.born, max(int(mark.lived_s - age_s) + 1, 1))

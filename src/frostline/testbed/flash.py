@@ -10,6 +10,7 @@ from functools import cache
 from itertools import accumulate
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
+from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.store import deploy
 
 Snapshot = tuple[bytes, ...]
@@ -24,10 +25,11 @@ class PowerCut(BaseException):
 
 
 @cache
-def deployed() -> Snapshot:
-    """The flash of a new mote."""
+def deployed(protocol: str = DEFAULT_PROTOCOL) -> Snapshot:
+    """The flash of a new mote. A design that is not the vault's, such as a peer, starts on a blank one."""
     flash = MemoryFlash()
-    deploy(flash)
+    if protocol in PROTOCOLS:
+        deploy(flash)
     return flash.snapshot()
 
 

@@ -39,7 +39,7 @@ class Mesh:
         self.air = Air(season.basin.links, stream(season.seed, "air"))
         self.meter = Meter(season.basin.batteries_j)
         self.ledger = Ledger()
-        self.flashes = [MemoryFlash(deployed()) for _ in range(motes)]
+        self.flashes = [MemoryFlash(deployed(survey.protocol)) for _ in range(motes)]
         self.cores: dict[int, Core] = {}
         self.dead: set[int] = set()
         self._seed, self._survey, self._agenda = season.seed, survey, agenda

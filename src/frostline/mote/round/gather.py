@@ -18,7 +18,7 @@ from frostline.mote.inventory import OwnReading
 from frostline.mote.parts import Parts
 from frostline.mote.round.tree import Child
 
-MOST_COLLECTED = 160  # readings of others, held in RAM; a mote's own stay on flash
+MOST_COLLECTED = 154  # readings of others, held in RAM; a mote's own stay on flash
 _PIECE_NUMBERS = 128  # as many as one byte of a frame can name
 
 

@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable
 
 from frostline.formats import frames
 from frostline.formats.frames import Ack, Census, Disown, Ending, Plan, Pledge, Stage, Status, Verdict
+from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
 from frostline.mote.neighbours import MOST_NEIGHBOURS
 from frostline.mote.parts import Parts
@@ -251,6 +252,7 @@ class Round:
         self._upwards.stop()
         is_seated = self._role != Role.BYSTANDER
         self.seating = seating = Seating(plan, tree, self._gather.batches, is_seated, parts.rom.stripes)
+        parts.clock.note_root_stamp(self.name.start_tick * TICK_S, self.joined_s)
         if plan.can_seal:
             self._note_succession(plan)
         crossing_s = self.timers.now_s - self._began_s

@@ -26,7 +26,7 @@ from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.processes import wire
 from frostline.testbed.processes.child import Child
 from frostline.testbed.processes.faults import Faults
-from frostline.testbed.processes.flash_file import BLANK_IMAGE, DEPLOYED_IMAGE, is_image, put_image
+from frostline.testbed.processes.flash_file import BLANK_IMAGE, deployed_image, is_image, put_image
 from frostline.testbed.processes.fleet import Fleet
 from frostline.testbed.processes.relay import Relay
 from frostline.testbed.processes.sensors import Sensors
@@ -59,7 +59,7 @@ class Steward:
         for path in map(self._fleet.flash_of, self._share):
             if as_of_s is None or not is_image(path):
                 with writing(path):
-                    put_image(path, BLANK_IMAGE if now_s else DEPLOYED_IMAGE)
+                    put_image(path, BLANK_IMAGE if now_s else deployed_image(self._terms.protocol))
         self._journal.add(Booted(now_s, self._host, self._terms, self._pact.fingerprint, as_of_s))
         faults.hold(self._share)
         faults.destroy([one.mote for life in disk.lives for one in life.entries if isinstance(one, Drained)])

@@ -16,7 +16,6 @@ from frostline.testbed.flash import ERASED, MemoryFlash, PowerCut, deployed, sna
 from frostline.testbed.processes.board import Board
 
 BLANK_IMAGE = ERASED * FLASH_BYTES
-DEPLOYED_IMAGE = MemoryFlash(deployed()).read(0, FLASH_BYTES)
 
 _Operation = Callable[[MemoryFlash], None]
 
@@ -83,6 +82,10 @@ class FileFlash:
             os.pwrite(self._file, self._chip.read(block * BLOCK_BYTES, BLOCK_BYTES), block * BLOCK_BYTES)
         os.fdatasync(self._file)
         self._board.flash_bytes[self._mote] = self._chip.used_bytes()
+
+
+def deployed_image(protocol: str) -> bytes:
+    return MemoryFlash(deployed(protocol)).read(0, FLASH_BYTES)
 
 
 def is_image(path: Path) -> bool:

@@ -20,7 +20,7 @@ from frostline.mote.ports import MoteFactory
 from frostline.testbed.processes import machine
 from frostline.testbed.processes.board import OFF, Board
 from frostline.testbed.processes.child import Child
-from frostline.testbed.processes.flash_file import BLANK_IMAGE, DEPLOYED_IMAGE, is_image, put_image
+from frostline.testbed.processes.flash_file import BLANK_IMAGE, deployed_image, is_image, put_image
 from frostline.testbed.processes.mote_process import Berth
 from frostline.testbed.processes.nursery import Nursery
 from frostline.testbed.processes.relay import Relay
@@ -64,7 +64,7 @@ class Fleet(ExitStack):
         """Start the relays, and boot every mote as newly deployed."""
         self._folder.mkdir(exist_ok=True)
         for mote in self.addresses:
-            put_image(self.flash_of(mote), DEPLOYED_IMAGE)
+            put_image(self.flash_of(mote), deployed_image(survey.protocol))
         self.prepare(survey, factory, self.relay_of)
         self.wake(list(self.addresses))
 
