@@ -1,39 +1,65 @@
 # Time, and when a mote is `current`
 
-These were settled on paper, against the faults, and then held against the torture. The options that lost were not built.
+[docs/time.md](../docs/time.md) and [docs/standing.md](../docs/standing.md) say what stands. This is the second design. The first is in commit d994524, and lost sealed
+readings while it called every hour `complete`.
+
+## The problem, and how we knew
+A thousand torture seeds had passed, since they drew small, independent faults. Fifteen seasons that stack two or three large faults on the same motes did not. They
+are now tests. All had one of three causes.
+
+| the first design | its flaw | what it cost |
+| --- | --- | --- |
+| a mote that had slept took the time from the first neighbour that called itself exact, and erased by age | a clock that stops or creeps does not know it | 787 of 979 sealed readings, from one creeping clock |
+| each round had a serial number, and a mote was `current` if the next followed its own | the proof needed the motes that vouched to overlap every seal. It ignored changes of roster, and after any round all called themselves steady again | 551 missing under `complete` |
+| blank flash and a clock at zero meant deployment | a spare looks the same | 182 of 182 |
 
 ## Time
-A mote has one clock. A jump forward of 100 hours looks exactly like a freeze of 100 hours.
-
 | option | the fault that decides |
 | --- | --- |
-| take the neighbours' median | a patch that jumps together agrees with itself |
-| trust the clock that has run longest without a gap | needs a fresh challenge for every exchange, or a replay wins |
-| **count a gap as no time at all** | every mote's time is then a lower bound, so the latest is the best and a replay is harmless |
+| the neighbours' median | a patch that jumps together agrees with itself, and promise 4 lets no other clock add to a reading's error |
+| one shared logical clock, for scheduling only | a creeping mote drags it on, and its neighbours then refuse the true round's invitation as too old |
+| a Lamport counter on invitations | halves that heal ignore each other's rounds until the counters meet |
+| **no shared time** | replays must be told by name, which takes a table of 40 rounds besides those on flash |
 
-The catch: after a blackout of the whole basin, mesh time runs late until the drone comes, and what was written meanwhile would
-look too old once it is put right. So an inexact clock dates records by time *lived*, which no correction moves. Readings are
-stamped by the hardware clock, which is right unless it has been shown wrong.
+These were settled on paper against the faults. The losers were not built.
+
+Dating a loss took three tries, also on paper.
+
+1. *Count back from the drone's time.* A clock that creeps makes the loss look older than it is.
+2. *Take the later of that and the clock's own reading.* Safe against either fault, but not against a clock that is set back during a wipe and creeps afterwards.
+3. **Believe a date only where two accounts agree,** and otherwise take the visit's. It fails only if the two errors are equal, and that season cannot be told from a sound one.
+
+The price is that a mote with a wrong clock stays `behind` up to a round or a flight longer than the promise's wording allows. The two demands cannot both be met: a spare that boots at hour
+40 reading 0 and runs true looks the same as one that boots at hour 45 and creeps five hours ahead. Safety was put first.
+
+**A wrong guess.** Neighbours' Hellos were at first taken as second accounts too. A random test of the clock failed at once: a stale claim agrees with a crept clock by chance, and replays supply
+any number of those. Only the root of a round that has proved live counts now, and Hellos carry no time.
+
+**Another.** A mote that rebooted every 20 minutes reported an expiry 10 hours late, because the time that it lived was saved only with its frames. With readings pending it is now saved every 6 minutes.
 
 ## Standing
-After a boot a mote cannot tell a sleep from a rollback.
-
 | option | verdict |
 | --- | --- |
-| `behind` for 48 hours after every boot | safe, but a power blip would cost two days of `complete` verdicts |
-| neighbours testify to the last pledge that they heard | wrong when the parent that counted it is dead and the others missed the frame |
-| refill with backed codewords from relays that keep batches whole | 2% of motes could keep each batch, so every codeword would travel about four hops |
-| **a serial number on each round that can seal** | if the first round after the boot follows the last pledge on flash, nothing was missed |
+| `behind` for a window after every boot | safe, but every power blip would cost two days of `complete` |
+| mend the serial numbers | two rounds can share a number once motes are rolled back along different branches. Closing that takes an epoch on every census, or a further phase |
+| the drone vouches, by comparing catalogues with a current quorum's | simple, and free in the mesh. But it needs a quorum that has not booted since the last flight, which rolling resets never leave |
+| **each plan names the round before, and a quorum of witnesses confirms it** | no numbers to repeat, and it works within the hour |
 
-A mote that did miss a round copies from its neighbours, which serves the drone, but stays `behind` until the lost hours leave the
-window. Copies add no rank, and the seal's proof would be false if they counted.
+Witnesses were first to be counted in the census. A branch that stalls can hold such a count while another round seals and a mote is rolled back, so they are counted in the pledge.
 
-**The cost** is that doubt lasts long. After a blackout of the whole basin no steady mote is left to vouch for the serial, so all are
-`behind` for 48 hours: every reading decodes, but the hours are `unconfirmed`. A rollback of the whole basin would look the same from
-inside, and calling that `complete` would be a wrong answer.
+The model's author found that one mote rolled back to before a roll call could be vouched for by a round of the old roster, while the new one sealed elsewhere. That is within what safety assumes, but promise 7
+does not ask for it, so it was closed: adopting a newer roster brings the doubt back.
 
-**A wrong guess:** damage was first dated by when it was *found*. A scrub can come 100 minutes late, and so did the end of the doubt
-(torture seed 25). It is now dated by the round that was lost.
+Copies from neighbours still do not make a mote count, since they add no rank. Damage is dated by the round that was lost and not by when it was found, as a scrub can come 100 minutes late.
+
+## Ids, tokens and the frame budget
+| | before | now | cost |
+| --- | --- | --- | --- |
+| a reading's salt | 12 random bits | 36 bits: from 0 in a mote's first life, random after any boot | 53 readings in a batch for 55. The three bytes are sent only in batches with a rebooted source |
+| a token | 20 bits | 34 bits after any boot | two bytes in five frames a round, at rebooted motes |
+| frames before a crash | half the budget assumed, and the neighbours asked | reserved on flash before they go, 2 to 64 at a time | a write for each 64 frames |
+
+A counter on flash would be cheaper than a random salt, but a rollback brings it back. The longer reading no longer let a window fit at k = 1,199 over GF(65,536), so such surveys get stripes from k = 1,001.
 
 ## The roster
 A version number alone leaves a wiped mote unable to know whether it is a member, so a wiped quarter would be silent until the next
