@@ -184,6 +184,11 @@ class Desk:
         """A visit from a drone that knows of no roster but this."""
         self.visit(now_s, roster and Rosters(roster))
 
+    def tell_time(self, now_s: float) -> None:
+        """What a visit does to the clock, without the visit."""
+        self.call("wake")
+        self.mote.parts.standing.hear_time(self.mote.parts.clock.mark(), now_s, now_s)
+
     @property
     def round_name(self) -> bytes:
         return self.mote.parts.radio.round_name
