@@ -15,6 +15,7 @@ import pytest
 from frostline.drone.archive import open_archive
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.figures import rows_of
+from frostline.testbed.stand_ins import fly_all_again
 from tests.mote.camp import camp
 
 PROGRAM = Path(sys.executable).with_name("frostline")
@@ -84,6 +85,43 @@ def test_it_says_what_is_missing_and_flying_there_mends_it(run: Path, tmp_path: 
     assert not (tmp_path / "next.csv").exists()
 
 
+def test_a_roll_call_that_falls_short_says_so_and_stands_once_the_dead_are_retired(tmp_path: Path) -> None:
+    run, dead = tmp_path / "run", list(range(50))
+    faults = [{"at": 0.1, "kind": "destroy", "motes": dead}]
+    flights = [{"at": 0.5}, {"at": 0.6, "retire": dead, "briefs": [60]}, {"at": 3.0}]
+    camp(run, DEFAULT_PROTOCOL, hours=3, basin={"motes": 100}, fault=faults, flight=flights).run()
+    assert "fell short, and wrote nobody off" in fly(run, tmp_path, "--flight", "0", "--roll-call").stdout
+    told = facts(run, tmp_path, "--flight", "0", "--roll-call", "--retire", "0-48,49")
+    assert told["roll_call"]["stands"] and (told["roster"]["motes"], told["retired"]) == (50, 50)
+    for flight, version in ("1", 0), ("2", 1):
+        told = facts(run, tmp_path, "--flight", flight)
+        assert told["complete"] and (told["roster"]["version"], told["retired"]) == (version, 50)
+
+
+def test_a_gap_is_said_aloud_by_the_flight_the_export_and_the_report(tmp_path: Path) -> None:
+    """Every mote is wiped between two flights that are more than a window apart."""
+    run, archive = tmp_path / "run", tmp_path / "archive.sqlite"
+    faults = [{"at": 3.5, "kind": "wipe", "until": 3.6}]
+    flights = [{"at": 1.5}, {"at": 7.5}]
+    camp(run, DEFAULT_PROTOCOL, hours=7.5, window_hours=3, fault=faults, flight=flights).run()
+    assert fly(run, tmp_path, "--flight", "0").returncode == 0
+    late, said = fly(run, tmp_path), "hours 0 to 3 "
+    assert late.returncode == 1 and "window's hours: 4 complete" in late.stdout and said in late.stdout
+    assert said in subprocess.check_output([PROGRAM, "export", archive, "--out", tmp_path], text=True)
+    hours = [(row["verdict"], row["complete_until_flight"]) for row in rows_of(tmp_path / "hours.csv")]
+    assert hours == 2 * [("unconfirmed", "0")] + 2 * [("unconfirmed", "")] + 4 * [("complete", "1")]
+    assert said in subprocess.check_output([PROGRAM, "report", run, "--quick"], text=True)
+    assert "hours are incomplete" in (run / "report.html").read_text()
+    assert [outcome.gaps for outcome in fly_all_again(run, tmp_path / "again.sqlite")] == [[], [(0, 3)]]
+
+
+def test_a_late_flight_takes_what_the_motes_hold_from_before_the_window(tmp_path: Path) -> None:
+    run = tmp_path / "run"
+    camp(run, DEFAULT_PROTOCOL, hours=5, window_hours=2, flight=[{"at": 0.5}, {"at": 4.9}]).run()
+    assert facts(run, tmp_path, "--flight", "0")["complete"] and facts(run, tmp_path)["complete"]
+    assert_has_all_that_sealed(run, tmp_path)
+
+
 def test_a_killed_flight_loses_nothing(run: Path, tmp_path: Path) -> None:
     killed = subprocess.run([sys.executable, "-c", DOOMED, "fly", run, "--out", tmp_path], check=False)
     assert killed.returncode == -signal.SIGKILL
@@ -106,6 +144,7 @@ def test_a_terminal_shows_the_hours_filling(run: Path, tmp_path: Path) -> None:
     ("arguments", "said"),
     [
         (["--flight", "2"], "from 0 to 1"),
+        (["--retire", "3,64"], "ids from 0 to 63"),
         (["--loss", "1"], "less than 1"),
         (["--reach", "nan"], "a metre or more"),
         (["--route", "spiral"], "use random, lawnmower or"),

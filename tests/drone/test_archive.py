@@ -7,11 +7,13 @@ from pathlib import Path
 
 import pytest
 
-from frostline.drone.archive import Archive, FlightRow, Health, MoteRow, open_archive
+from frostline.drone.archive import Archive, FlightRow, Health, Missing, MoteRow, open_archive
+from frostline.drone.coverage import Cover
 from frostline.drone.decode import Hour, Recovered
+from frostline.drone.verdicts import window_start_s
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
-from frostline.formats.survey import Survey
+from frostline.formats.survey import HOUR_S, Survey
 
 SURVEY = Survey("basin", 2, 10, "guided", b"key")
 PLACES = [(0.0, 0.0), (30.0, 40.0)]
@@ -39,25 +41,53 @@ def test_a_reading_goes_from_pending_to_sealed_and_never_back(archive: Archive) 
     assert archive.batches() == {NAME: True}
 
 
-def test_an_hour_has_the_verdict_of_the_last_flight_that_judged_it(archive: Archive) -> None:
+def fly(archive: Archive, hour: float, since: float, *missing: Missing, tried_all: bool = False) -> None:
+    archive.begin_flight(SURVEY, PLACES, hour * HOUR_S)
+    cover = Cover(hour * HOUR_S, since * HOUR_S)
+    archive.end_flight(cover, missing, window_start_s(SURVEY, hour * HOUR_S), tried_all)
+
+
+def test_a_flight_that_was_cut_off_leaves_no_hour_complete_until_another_lands(archive: Archive) -> None:
     archive.add_readings([READING])
-    archive.end_flight({0: "complete", 1: "undecodable"}, {1: 3})
-    archive.begin_flight(SURVEY, PLACES, 9_000.0)
-    archive.end_flight({1: "complete"}, {})
-    archive.begin_flight(SURVEY, PLACES, 9_500.0)
-    assert archive.hours() == [Hour(0, "complete", 0, 0), Hour(1, "complete", 1, 1)]
-    assert archive.flights() == [
-        FlightRow(0, 7_200, True, 1),
-        FlightRow(1, 9_000, True, 0),
-        FlightRow(2, 9_500, False, 0),
+    fly(archive, 2.5, 0)
+    assert archive.hours() == [
+        Hour(0, "complete", 0, 0),
+        Hour(1, "complete", 1, 1),
+        Hour(2, "complete", 0, 0),
     ]
+    archive.begin_flight(SURVEY, PLACES, 3.5 * HOUR_S)
+    assert archive.judged() == 3 * [("unconfirmed", 1, 0)] + [("unconfirmed", None, 0)]
+    assert archive.flights() == [
+        FlightRow(0, 7_200, False, 1),
+        FlightRow(1, 9_000, True, 0),
+        FlightRow(2, 12_600, False, 0),
+    ]
+    fly(archive, 3.6, 2.5)
+    assert not archive.gaps()
 
 
 def test_an_hour_is_not_cleared_by_its_lost_batch_leaving_the_window(archive: Archive) -> None:
-    archive.end_flight({1: "undecodable", 2: "undecodable"}, {1: 3, 2: 3})
-    archive.begin_flight(SURVEY, PLACES, 49.9 * 3_600)
-    archive.end_flight({1: "complete", 2: "complete"}, {})
-    assert [hour.verdict for hour in archive.hours()] == ["undecodable", "complete"]
+    fly(archive, 3, 0, Missing(NAME, 1, 2, True, 3))
+    assert archive.gaps() == [(1, 2)]
+    fly(archive, 50.9, 0)
+    assert archive.judged()[:3] == [("complete", 2, 0), ("undecodable", None, 3), ("complete", 2, 0)]
+    archive.add_batch(NAME, [])
+    assert not archive.gaps()
+
+
+def test_a_batch_from_before_the_cover_tells_only_why_an_hour_is_not_complete(archive: Archive) -> None:
+    fly(archive, 60, 2, Missing(NAME, 1, 2, False, 3))
+    assert [hour.verdict for hour in archive.hours()[:3]] == ["unconfirmed", "undecodable", "complete"]
+
+
+def test_a_gap_is_given_up_only_once_every_mote_has_been_tried(archive: Archive) -> None:
+    fly(archive, 10, 0)
+    assert archive.needed_s() == 10 * HOUR_S
+    fly(archive, 80, 20)
+    fly(archive, 81, float("inf"), tried_all=True)
+    assert archive.needed_s() == 10 * HOUR_S
+    fly(archive, 82, 20, tried_all=True)
+    assert archive.needed_s() == 82 * HOUR_S and archive.gaps() == [(0, 19)]
 
 
 def test_a_mote_that_falls_silent_keeps_its_last_health(archive: Archive) -> None:

@@ -2,6 +2,8 @@
 
 import random
 import shutil
+from copy import deepcopy
+from itertools import count
 from pathlib import Path
 
 import pytest
@@ -65,7 +67,7 @@ def test_it_flies_over_every_protocol(tmp_path: Path, protocol: str) -> None:
 @pytest.mark.parametrize("shape", [BatchShape(1, 108), BatchShape(2, 108), BatchShape(5, 106, degree=2)])
 def test_it_flies_over_narrow_batches_and_the_larger_field(tmp_path: Path, monkeypatch, shape: BatchShape):
     monkeypatch.setattr(Guided, "shape", lambda rom: shape)
-    simulator = play(tmp_path, 2.5)
+    simulator = play(tmp_path, 2.5, window_hours=24)
     assert_true_to_ledger(fly(real(simulator), tmp_path, EVERYONE), simulator)
 
 
@@ -163,6 +165,38 @@ def test_a_roll_call_writes_off_the_dead_and_sealing_resumes(tmp_path: Path) -> 
     assert fly(forgetful, tmp_path / "other", range(120)).verdicts == {"unconfirmed"}
     with pytest.raises(UserError, match="newer roster"):
         fly(forgetful, tmp_path, range(120), roll_call=True)
+
+
+def test_a_roll_call_killed_at_any_frame_puts_nobody_behind_and_loses_nothing(tmp_path: Path) -> None:
+    """Each kill comes one frame later, in a roll call that writes off one more mote."""
+    dead = [{"at": 1.5 + number / 4, "kind": "destroy", "motes": [number]} for number in range(12)]
+    simulator = play(tmp_path, 1.0, fault=dead)
+    kept = Rosters.at_deployment(MOTES)
+
+    def keep(rosters: Rosters) -> None:
+        nonlocal kept
+        kept = deepcopy(rosters)
+
+    def with_kept_rosters() -> Basin:
+        basin = real(simulator)
+        return basin._replace(site=basin.site._replace(rosters=deepcopy(kept), keep=keep))
+
+    for version, cut in enumerate([*range(8), 90, 95, 96, 97]):
+        simulator.run_until(1.6 + version / 4)
+        basin, frames = with_kept_rosters(), count()
+
+        def serve(mote: int, frame: bytes, basin=basin, frames=frames, version=version, cut=cut):
+            burst = basin.serve(mote, frame)
+            if kept.standing.version > version and next(frames) == cut:
+                raise KeyboardInterrupt
+            return burst
+
+        with pytest.raises(KeyboardInterrupt):
+            fly(basin._replace(serve=serve), tmp_path, EVERYONE, loss=0, roll_call=True)
+        assert kept.standing.version == version + 1
+    flown = fly(with_kept_rosters(), tmp_path, EVERYONE, roll_call=True)
+    assert_true_to_ledger(flown, simulator)
+    assert [mote.state for mote in flown.motes] == 12 * ["silent"] + 52 * ["current"] and not kept.open
 
 
 def test_an_earlier_flights_frames_pass_for_nothing(tmp_path: Path) -> None:

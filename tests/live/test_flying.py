@@ -49,17 +49,19 @@ def test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume(tmp_path: Path) -> 
         stuck = mesh.submit(min(set(range(100)) - set(lost)), b"stuck")
         mesh.wait_until(stuck.at + 1.5)
         assert mesh.reading(stuck.id).state == "pending"
-        facts = fly("--roll-call")
+        mesh.retire(lost[:3])
+        facts = fly("--roll-call", "--retire", lost[3])
         assert (facts["complete"], facts["roster"]) == (True, {"version": 1, "motes": 60, "called": True})
         kill(mesh)
-        assert mesh.up().roster == 60
+        assert (mesh.up().roster, mesh.status().retired) == (60, 4)
         assert mesh.wait(stuck.id).state == "sealed"
         with mesh.take_off() as airspace:
             airspace.serve(stuck.mote, b"nonsense")
         facts = fly("--out", tmp_path / "other drone")
         assert facts["roster"]["version"] == 1
         # Motes that all boot at once cannot show that they were not all rolled back (docs/design.md).
-        assert {hour["verdict"] for hour in facts["hours"]} == {"unconfirmed"}
+        assert [hour["verdict"] for hour in facts["hours"][:2]] == ["unconfirmed"] * 2
+        assert facts["motes"]["current"] == 0 and not facts["complete"]
         mesh.down()
     with open_archive(tmp_path / "other drone/archive.sqlite") as archive:
         assert {(one.reading, one.payload.rstrip(b"\0"), one.state) for one in archive.readings()} == {
@@ -67,6 +69,7 @@ def test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume(tmp_path: Path) -> 
             (stuck.id, b"stuck", "sealed"),
         }
     assert [row["roll_call"] for row in rows(tmp_path, "flights.csv")] == ["1", "0", "0"]
+    assert [row["retire"].split() for row in rows(tmp_path, "flights.csv")] == [[*map(str, lost[:4])], [], []]
     assert_promises_kept(mesh)
 
 

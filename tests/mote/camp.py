@@ -14,7 +14,7 @@ from frostline.audit.check import check_run
 from frostline.drone.catalogues import Catalogues
 from frostline.drone.flight import take_all
 from frostline.drone.rosters import Rosters
-from frostline.drone.talk import Dialogue, Errand, Talk, hold_dialogue, pay_visit
+from frostline.drone.talk import Errand, hold_dialogue, pay_visit
 from frostline.drone.verdicts import window_start_s
 from frostline.formats.answer import NONCE_BYTES, Answer, AnswerFile, Flight
 from frostline.formats.frames import Message, open_frame, pack_frame
@@ -90,13 +90,13 @@ def call_on(
     rom: Rom,
     now_s: float,
     rosters: Rosters | None = None,
-    business: Callable[[Talk], Dialogue[Any]] | None = None,
+    tries: int = 1,
 ) -> Any:
-    """A visit at that true time. It takes all, and returns the `AnswerFile`, unless it has other business."""
+    """A visit at that true time. It takes all, and returns the `AnswerFile` if the mote answers."""
     survey: Any = _OneKey(rom)
     rosters = rosters or Rosters.at_deployment(rom.deployed)
-    errand = Errand(survey, rosters, lambda: now_s, window_start_s(survey, now_s), tries=1)
-    business = business or partial(take_all, Flight(now_s, bytes(NONCE_BYTES)), Catalogues())
+    errand = Errand(survey, rosters, lambda: now_s, window_start_s(survey, now_s), tries)
+    business = partial(take_all, Flight(now_s, bytes(NONCE_BYTES)), Catalogues())
     return hold_dialogue(pay_visit(errand, rom.mote, business), ask)
 
 

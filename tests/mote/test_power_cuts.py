@@ -175,13 +175,14 @@ def test_no_power_cut_takes_back_a_promise(tmp_path: Path, protocol: str, flakin
 
 
 def assert_kept(desk: Desk, promised: Promised) -> None:
-    answer = desk.pull()
+    file = desk.visit()
+    answer = file.body.unpack()
     assert promised.accepted <= {reading_id(own.raw) for own in answer.readings}
     assert promised.sealed <= {reading_id(own.raw) for own in answer.readings if own.sealed}
     assert promised.sealed <= {notice.reading for notice in desk.notices}
     assert promised.pledged <= {(held.name, held.row) for held in answer.codewords}
     assert promised.roster_version <= answer.roster_version
-    assert not answer.current
+    assert not file.current
 
 
 @pytest.mark.parametrize("protocol", PROTOCOLS)

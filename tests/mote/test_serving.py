@@ -1,79 +1,163 @@
-"""The mote's side of a visit: what it answers, to whom, and for how long."""
+"""The mote's side of a visit: what it answers, to whom, and what a frame that comes late or twice can do."""
 
 import random
+from collections.abc import Callable
+from functools import partial
 
 import pytest
 
-from frostline.drone.talk import Lost, Talk
+from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
+from frostline.formats.batch import BatchName
+from frostline.formats.frames import MOST_BATCHES, RoundName
+from frostline.formats.reading import sign_reading
+from frostline.formats.records import Fate, ReadingRecord
+from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
-from frostline.formats.visit import Exchange, FetchReadings, Goods, Hail, SetTime, WantMarks, in_pieces
-from frostline.mote.serving import VISIT_S
+from frostline.formats.visit import REQUESTS, Brief, Exchange, Hail, Sweep, WantLines, WantMarks, WantStanding
+from frostline.mote.inventory import MOST_READINGS
+from frostline.mote.store import MOST_SHELVES
 from frostline.testbed.drone_link import DroneLink
-from tests.mote.camp import SURVEY, Desk
+from tests.mote.camp import PAYLOAD, SURVEY, Desk, Failing, call_on
+
+ROW = bytes(range(1, 100))
+Ask = Callable[[bytes], list[bytes]]
 
 
-class Caller:
-    """A drone at a desk, which keeps what it sent."""
+def kind_of(frame: bytes) -> type:
+    return type(REQUESTS.unpack(frame[1 + frame[0] : -8]))
 
-    def __init__(self, desk: Desk, loss: float = 0.0) -> None:
-        self.desk, self.sent = desk, list[bytes]()
-        self.link = DroneLink(self._serve, lambda: desk.clock_s, loss, random.Random(1))
 
-    def hail(self, nonce: bytes = b"eight by") -> Talk:
-        return Talk(self.link, 0, self.desk.rom.own_key, nonce)
+def stocked(rounds: int, numbers: range = range(1), row: bytes = ROW) -> Desk:
+    """The rounds' names are as long as names can be."""
+    desk = Desk()
+    store = desk.mote.parts.store
+    for nonce in range((1 << 32) - rounds, 1 << 32):
+        for number in numbers:
+            assert store.add_codeword(BatchName(1 << 23, nonce, number, 255), store.clock.moment(), row)
+        store.set_outcome(RoundName(1 << 23, nonce), sum(1 << number for number in numbers))
+    store.sync()
+    desk.wait(5)
+    return desk
 
-    def _serve(self, mote: int, frame: bytes) -> bytes | None:
-        self.sent.append(frame)
-        return self.desk.call("serve", frame)
+
+def taped(ask: Ask, tape: list[bytes]) -> Ask:
+    return lambda frame: tape.append(frame) or ask(frame)
 
 
 def test_a_lost_frame_costs_only_itself_again() -> None:
-    desk = Desk()
+    desk = stocked(20)
     for number in range(20):
         desk.offer(bytes([number]) * 64)
     received = []
-    for caller in Caller(desk), Caller(desk, loss=0.4):
-        talk = caller.hail()
-        readings = talk.ask(FetchReadings(talk.ask(WantMarks(), Goods).raw), Goods).raw
-        received.append((readings, caller.link.total().received_bytes))
-    assert received[0] == received[1] and len(received[0][0]) > 12 * FRAME_BYTES
+    for loss in 0, 0.4:
+        link = DroneLink(lambda _, frame: desk.call("serve", frame), float, loss, random.Random(1))
+        file = call_on(partial(link.ask, 0), desk.rom, desk.clock_s, tries=99)
+        received.append((file.body.raw, link.total().received_bytes))
+    assert received[0] == received[1] and len(received[0][0]) > 24 * FRAME_BYTES
 
 
 def test_every_byte_of_a_request_and_of_a_reply_is_guarded() -> None:
     desk = Desk()
     exchange = Exchange(desk.rom.own_key, b"", Hail(bytes(8)))
     frame = exchange.request_frame(had=2)
-    (reply,) = in_pieces(desk.call("serve", frame), FRAME_BYTES)
+    (reply,) = desk.ask(frame)
     for at in range(len(frame)):
-        assert desk.call("serve", frame[:at] + bytes([frame[at] ^ 1]) + frame[at + 1 :]) is None
+        assert not desk.ask(frame[:at] + bytes([frame[at] ^ 1]) + frame[at + 1 :])
     for at in range(len(reply)):
         with pytest.raises(Malformed):
             exchange.open_frame(reply[:at] + bytes([reply[at] ^ 1]) + reply[at + 1 :])
-    assert desk.call("serve", Exchange(SURVEY.key_of(1), b"", Hail(bytes(8))).request_frame(0)) is None
-    assert desk.call("serve", Exchange(desk.rom.own_key, b"", WantMarks()).request_frame(0)) is None
+    assert not desk.ask(Exchange(SURVEY.key_of(1), b"", Hail(bytes(8))).request_frame(0))
+    assert not desk.ask(Exchange(desk.rom.own_key, b"", WantMarks()).request_frame(0))
 
 
-def test_a_visit_ends_with_time_and_with_the_next_hail() -> None:
-    caller = Caller(Desk())
-    first = caller.hail()
-    caller.hail()
-    first.ask(WantMarks(), Goods)
-    second = caller.hail(b"another!")
-    caller.desk.wait(VISIT_S - 1)
-    second.ask(WantMarks(), Goods)
-    with pytest.raises(Lost):
-        first.ask(WantMarks(), Goods)
-    caller.desk.wait(1)
-    with pytest.raises(Lost):
-        second.ask(WantMarks(), Goods)
+def test_full_tables_overflow_no_burst() -> None:
+    desk, tape = stocked(MOST_SHELVES, range(MOST_BATCHES - 2, MOST_BATCHES)), []
+    store = desk.mote.parts.store
+    raws = [sign_reading(desk.rom.own_key, 0, salt, 0, PAYLOAD) for salt in range(MOST_READINGS)]
+    for raw in raws:
+        store.write(ReadingRecord(store.clock.moment(), Fate.PENDING, raw))
+    answer = call_on(taped(desk.ask, tape), desk.rom, desk.clock_s).body.unpack()
+    assert [own.raw for own in answer.readings] == raws
+    assert len({held.name for held in answer.codewords}) == len(answer.codewords) == 2 * MOST_SHELVES
+    assert [*map(kind_of, tape)].count(WantLines) == 2
+
+
+def test_a_reply_is_read_from_flash_as_its_frames_leave() -> None:
+    desk = stocked(100)
+    desk.visit()
+    store, reads = desk.mote.parts.store, []
+    row_of = store.row_of
+    store.row_of = lambda *which: reads.append(which) or row_of(*which)
+    request = Exchange(desk.rom.own_key, desk.mote._serving._challenge, Sweep(0, 0, 0)).request_frame(0)
+    read_by_frame = [len(reads) for _ in desk.mote.serve(request, desk.clock_s)]
+    assert len(read_by_frame) > 50 and all(read <= sent + 3 for sent, read in enumerate(read_by_frame))
+
+
+@pytest.mark.parametrize("mishap", ["reboot", "rot"])
+@pytest.mark.parametrize("before", [Sweep, WantStanding])
+def test_a_mote_that_reboots_or_finds_damage_in_mid_visit_is_not_current(mishap: str, before: type) -> None:
+    desks, struck = [stocked(2)], []
+    assert desks[0].visit().current
+
+    def ask(frame: bytes) -> list[bytes]:
+        desk = desks[-1]
+        if kind_of(frame) is before and not struck:
+            struck.append(frame)
+            if mishap == "reboot":
+                desks.append(desk.reboot())
+            else:
+                desk.flash.program(desk.flash.snapshot()[0].index(ROW), bytes(8))
+        return desks[-1].ask(frame)
+
+    file = call_on(ask, desks[0].rom, 10)
+    has_all = len(file.body.unpack().codewords) == 2
+    was_unread = (mishap, before) == ("rot", Sweep)
+    assert has_all != was_unread and file.current == (mishap == "rot" and not was_unread)
+
+
+@pytest.mark.parametrize("operation", ["program", "sync"])
+def test_a_mote_that_cannot_write_gives_what_it_has_though_it_cannot_take_a_roster(operation: str) -> None:
+    desk = Desk(Failing(stocked(3).flash, operation), 10)
+    file = desk.visit(HOUR_S, Rosters(Roster.of(1, range(60), SURVEY.deployed)))
+    assert (len(file.body.unpack().codewords), file.body.roster_version, file.current) == (3, 0, False)
+
+
+def test_a_visit_ends_with_the_next_hail() -> None:
+    desk, tape = Desk(), []
+    call_on(taped(desk.ask, tape), desk.rom, 0)
+    hail, *others = tape
+    assert desk.ask(hail) and all(map(desk.ask, others))
+    desk.visit()
+    assert not any(map(desk.ask, others))
+    assert desk.ask(hail) and not any(map(desk.ask, others))
 
 
 def test_a_replayed_visit_cannot_turn_the_clock_back() -> None:
-    caller = Caller(Desk(clock_s=9 * HOUR_S))
-    desk = caller.desk
-    caller.hail().ask(SetTime(HOUR_S), Goods)
-    desk.wait(100)
-    hail, set_time = caller.sent
-    assert [bool(desk.call("serve", frame)) for frame in (set_time, hail, set_time)] == [False, True, False]
-    assert caller.hail(b"another!").report.stamp_s == HOUR_S + 100
+    desk, tape = Desk(clock_s=9 * HOUR_S), []
+    call_on(taped(desk.ask, tape), desk.rom, HOUR_S)
+    for hours in 2, 3, 4:
+        desk.wait(HOUR_S - (hours == 4))
+        desk = desk.reboot() if hours == 4 else desk
+        for frame in tape:
+            desk.ask(frame)
+        assert desk.mote.parts.clock.stamp_s == pytest.approx(hours * HOUR_S, abs=1)
+
+
+@pytest.mark.parametrize("is_asleep", [False, True])
+def test_a_time_that_was_held_back_cannot_turn_the_clock_back_or_date_anything_early(is_asleep: bool) -> None:
+    desk = Desk(clock_s=9 * HOUR_S)
+    clock, moments = desk.mote.parts.clock, []
+
+    def ask(frame: bytes) -> list[bytes]:
+        if kind_of(frame) is Brief:
+            (desk.jump if is_asleep else desk.wait)(10 * HOUR_S)
+            desk.call("wake")
+            moments.append(clock.moment())
+        return desk.ask(frame)
+
+    call_on(ask, desk.rom, HOUR_S)
+    assert clock.stamp_s == pytest.approx(11 * HOUR_S, abs=1)
+    desk.wait(60)
+    desk.visit(11 * HOUR_S + 60)
+    assert clock.latest_s(moments[0]) >= 11 * HOUR_S

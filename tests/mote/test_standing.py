@@ -55,21 +55,21 @@ def rot(flash: MemoryFlash) -> None:
 def test_a_boot_is_behind_until_a_round_shows_that_nothing_was_missed() -> None:
     desk = Desk()
     go_through_round(desk, 1)
-    assert desk.pull().current
+    assert desk.visit().current
     desk = desk.reboot()
-    assert not desk.pull().current
+    assert not desk.visit().current
     pledge_in(desk, 2)
-    assert not desk.pull().current
+    assert not desk.visit().current
     desk.mote.parts.standing.vouch(2, holds_all=True)
-    assert desk.pull().current
+    assert desk.visit().current
 
 
 def test_blank_flash_is_a_wiped_mote_whatever_its_clock_says() -> None:
-    assert not Desk(MemoryFlash(), clock_s=0).pull().current
+    assert not Desk(MemoryFlash(), clock_s=0).visit().current
 
 
 def test_a_rollback_to_the_first_instant_is_no_deployment() -> None:
-    assert not Desk(MemoryFlash(Desk().flash.snapshot()), clock_s=0).pull().current
+    assert not Desk(MemoryFlash(Desk().flash.snapshot()), clock_s=0).visit().current
 
 
 @pytest.mark.parametrize("rounds_kept", [None, 0, 1], ids=["wiped", "to its birth", "rolled back"])
@@ -83,9 +83,9 @@ def test_lost_rounds_keep_a_mote_behind_through_reboots_until_they_leave_the_win
     desk = desk.reboot()
     go_through_round(desk, 4)
     desk.wait_until(1.9 * HOUR_S + WINDOW_S)
-    assert not desk.pull().current
+    assert not desk.visit().current
     desk.wait_until(2.1 * HOUR_S + WINDOW_S)
-    assert desk.pull().current
+    assert desk.visit().current
 
 
 def test_a_pledge_that_no_verdict_vouches_for_leaves_the_boot_in_doubt_for_good() -> None:
@@ -123,15 +123,15 @@ def test_visits_do_not_prolong_a_doubt() -> None:
     for _ in range(10):
         desk.tell_time(desk.clock_s)
     desk.wait_until(1.1 * HOUR_S + WINDOW_S)
-    assert desk.pull().current
+    assert desk.visit().current
 
 
 def test_a_rotten_codeword_is_not_given_and_puts_the_mote_behind() -> None:
     desk = Desk()
     go_through_round(desk, 1)
     rot(desk.flash)
-    answer = desk.pull()
-    assert not answer.codewords and not answer.current
+    file = desk.visit()
+    assert not file.body.unpack().codewords and not file.current
 
 
 def test_a_mote_that_cannot_write_down_its_doubt_still_answers() -> None:
@@ -139,8 +139,8 @@ def test_a_mote_that_cannot_write_down_its_doubt_still_answers() -> None:
     go_through_round(desk, 1)
     go_through_round(desk, 2)
     rot(desk.flash)
-    answer = Desk(Failing(desk.flash, "program"), desk.clock_s + 1).pull()
-    assert len(answer.codewords) == 1 and not answer.current
+    file = Desk(Failing(desk.flash, "program"), desk.clock_s + 1).visit()
+    assert len(file.body.unpack().codewords) == 1 and not file.current
 
 
 def test_erasing_a_rotten_block_does_not_erase_the_doubt() -> None:
@@ -151,7 +151,7 @@ def test_erasing_a_rotten_block_does_not_erase_the_doubt() -> None:
         desk.mote.parts.store.write(CodewordRecord(NEVER, BatchName(0, 0, 0, 0).pack() + bytes(180)))
     desk = desk.reboot()
     go_through_round(desk, 2)
-    assert not desk.pull().current
+    assert not desk.visit().current
 
 
 def test_only_a_mote_that_pledged_in_both_rounds_in_one_life_is_a_witness() -> None:

@@ -39,7 +39,7 @@ def test_a_crowded_flash_gives_up_only_what_did_not_seal() -> None:
     for unsealed in range(tick, tick + 40):
         shelve(store, unsealed, 0)
     store.sync()
-    assert desk.pull().current
+    assert desk.visit().current
     answer = desk.reboot().pull()
     assert firm <= {held.row for held in answer.codewords}
     assert answer.readings and answer.roster_version == 1

@@ -5,11 +5,11 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from frostline.formats.requests import Briefing, Pull, pack_request
 
 from frostline.formats.frames import Ask, RosterPart, Welcome, pack_frame
 from frostline.formats.roster import Roster
-from frostline.formats.survey import HOUR_S
+from frostline.formats.visit import Exchange, Hail
+from frostline.mote.enrolment import parts_of
 from frostline.mote.neighbours import Neighbours
 from frostline.mote.protocols import PROTOCOLS
 from tests.fuzz.hostile import recording
@@ -67,31 +67,11 @@ def test_a_roster_of_nobody_is_not_adopted() -> None:
 
 def test_a_request_under_another_key_gets_no_answer() -> None:
     desk = Desk()
-    for key in SURVEY.key_of(1), SURVEY.mesh_key, replace(SURVEY, master_key=b"other").key_of(0):
-        assert desk.call("serve", pack_request(key, Pull(b"nonce"))) is None
-        briefing = Briefing(desk.pull().challenge, 0, WITHOUT_MOTE_0)
-        assert desk.call("serve", pack_request(key, briefing)) is None
-    assert desk.pull().roster_version == 0
-
-
-def test_a_replayed_briefing_cannot_turn_the_clock_back() -> None:
-    desk = Desk()
-    briefing = desk.briefing(now_s=0)
-    assert desk.call("serve", briefing)
-    desk.wait(HOUR_S)
-    assert desk.call("serve", briefing) is None
     desk.pull()
-    assert desk.call("serve", briefing) is None
-    assert desk.mote.parts.clock.now_s == pytest.approx(HOUR_S)
-    assert desk.reboot().call("serve", briefing) is None
-
-
-def test_a_briefing_that_was_held_back_cannot_turn_the_clock_back() -> None:
-    desk = Desk()
-    briefing = desk.briefing(now_s=0)
-    desk.wait(10 * HOUR_S)
-    desk.call("serve", briefing)
-    assert desk.mote.parts.clock.now_s == pytest.approx(10 * HOUR_S)
+    for key in SURVEY.key_of(1), SURVEY.mesh_key, replace(SURVEY, master_key=b"other").key_of(0):
+        for request in Hail(bytes(8)), *parts_of(WITHOUT_MOTE_0):
+            assert not desk.ask(Exchange(key, desk.mote._serving._challenge, request).request_frame(0))
+    assert desk.pull().roster_version == 0
 
 
 def test_an_older_roster_is_not_adopted() -> None:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 from frostline.drone.hold import Hold
 from frostline.drone.talk import Dialogue, Talk
 from frostline.drone.unfinished import Unfinished
+from frostline.formats.answer import BatchState
 from frostline.formats.visit import MOST_FETCHED, TAIL_BYTES, Fetch, parse_fetched
 
 _TRIES_PER_RANK = 4  # a rest leaves this many tries for each missing rank, among the motes still to come
@@ -50,10 +51,11 @@ class Puller:
             word = hold.words[batch.name]
             if mote not in word.owing:
                 continue
+            # Its row is aboard from an earlier flight. If the batch stays short, the drone comes back to it.
+            if mote in batch.givers and thrift != OUTRIGHT and word.tally[BatchState.OPEN] < len(word.claims):
+                continue
             if thrift == OUTRIGHT or not word.has_outcome:  # or the mote would not count
                 outright.append(batch)
-            elif mote in batch.givers:  # in an earlier flight
-                continue
             elif self._motes_to_come > batch.rests_until or (thrift.rests and mote in hold.suspects):
                 batch.rested_past.add(mote)
             elif thrift.checks and batch.has_missed and not batch.is_spoilt:
