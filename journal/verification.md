@@ -144,7 +144,7 @@ is later and no mote stops counting.
 - **An overloaded neck thrashes, and can hold readings back with its motes just short of the 1,350 frames** at which the checker excuses it
   ([necks.md](necks.md#an-overloaded-neck-thrashes-and-still-does)). Seen at ded4b7c, with 98.76% sealed in time, and once more during those trials. Both seasons have passed since, but the cause remains.
 - **A roll call that leaves 40 members or fewer stops sealing** until the next. Seen on 50 motes.
-- **Promises 2 and 6 after a whole region is rolled back**, in the two corners of [the promises](../docs/promises.md#where-the-promises-stop). One torture
+- **Promises 2 and 6 after a whole region is rolled back**, in the two corners of [the promises](../docs/promises.md#what-safety-assumes). One torture
   seed reached that of promise 6 at 3fd3ded; rationing `Join`s narrowed it, and no run since has shown either. Mending them would break promise 7 after a plain crash ([poor-links.md](poor-links.md)).
 
 ## Not reached
