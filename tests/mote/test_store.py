@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from frostline.drone.rosters import Rosters
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import MOST_BATCHES, RoundName
 from frostline.formats.records import CodewordRecord
@@ -32,14 +33,15 @@ def test_a_crowded_flash_gives_up_only_what_did_not_seal() -> None:
     desk = Desk()
     store, firm, tick = desk.mote.parts.store, set(), 1
     desk.offer()
-    desk.brief(0, Roster.of(1, range(MOTES - 1), MOTES))
+    rosters = Rosters(Roster.of(1, range(MOTES - 1), MOTES))
+    desk.visit(0, rosters)
     while store.room_bytes() > MOST_BATCHES * codeword_footprint(ROW_BYTES):
         firm |= shelve(store, tick, None if tick % 2 else (1 << MOST_BATCHES) - 1)
         tick += 1
     for unsealed in range(tick, tick + 40):
         shelve(store, unsealed, 0)
     store.sync()
-    assert desk.visit().current
+    assert desk.visit(0, rosters).current
     answer = desk.reboot().pull()
     assert firm <= {held.row for held in answer.codewords}
     assert answer.readings and answer.roster_version == 1
