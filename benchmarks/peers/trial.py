@@ -19,7 +19,7 @@ import numpy as np
 from benchmarks.peers.entrants import Entrant
 from benchmarks.peers.holdings import Holdings, Vault
 from benchmarks.peers.oracle import Oracle
-from frostline.audit.record import WINDOW_HOURS, Motes, Record, read_record
+from frostline.audit.record import Motes, Record, read_record
 from frostline.audit.shapes import contiguous
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
@@ -77,7 +77,7 @@ def run_trial(name: str, entrant: Entrant, season: Season) -> Row:
         float(np.sort(sent)[-len(sent) // 100 :].mean()) / hours_spread,
         figures.mean_mj * scale,
         figures.busiest_mj * scale,
-        stored_bytes * WINDOW_HOURS / hours_spread,
+        stored_bytes * record.survey.window_hours / hours_spread,
         needed_random,
         needed_patch,
         needed_adversary,

@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.audit.history import History
-from frostline.audit.record import WINDOW_HOURS, Flight, Motes, Offered
+from frostline.audit.record import Flight, Motes, Offered
 from frostline.coding.basis import Basis
 from frostline.drone.decode import Decoded, decode
 from frostline.errors import Malformed
@@ -87,11 +87,8 @@ class Haul:
         self.history, self.flight, self.record = history, flight, history.record
         self.name = f"flight {flight.number} at hour {flight.at:.3f}"
         self.rng = random.Random(flight.number)
-        self.counted = [
-            mote
-            for mote, current in flight.current.items()
-            if current or not history.is_excused(mote, flight.at)
-        ]
+        excused = history.excuses.at(flight.at)
+        self.counted = [mote for mote, current in flight.current.items() if current or not excused[mote]]
         self.drone_at = flight.at  # on real processes the drone may be a little late
         self.own_sealed: dict[str, bool] = {}  # what sources say of their own readings
         self.batches: list[Batch] = []
@@ -101,11 +98,9 @@ class Haul:
             self._add_batch(pile)
         self.everyone = self.decode("all answers", flight.current)
         self._place_the_rest()
-        self.owed = [
-            row
-            for row in self.record.ledger
-            if row.sealed_at <= flight.at and row.at >= self.drone_at - WINDOW_HOURS
-        ]
+        self.window_start = self.drone_at - self.record.survey.window_hours
+        self.sealed = [row for row in history.safely_sealed if row.sealed_at <= flight.at]
+        self.owed = [row for row in self.sealed if row.at >= self.window_start]
         debts = defaultdict(list)
         for row in self.owed:
             debts[tuple(sorted(self.symbols[row.reading]))].append(row)

@@ -5,21 +5,26 @@ Time is cut into *spells*, at every instant when any of that can change.
 """
 
 import math
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Collection
+from functools import cached_property
 
 import numpy as np
 from scipy.sparse import coo_array, csr_array
 from scipy.sparse.csgraph import connected_components
 
-from frostline.audit.record import Fault, Mask, Motes, Record
+from frostline.audit.excuses import Excuses
+from frostline.audit.knowledge import Knowledge
+from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Motes, Offered, Record
+from frostline.audit.rosters import Rosters, stands
 
 BOOTS = ("crash", "wipe", "rollback")
 DEATHS = ("destroy", "drained")
 _HOLDS_DOWN = (*BOOTS, "freeze", *DEATHS)
 _CUTS_LINKS = ("partition", "loss")
 _GOOD_DELIVERY = 0.5 - 1e-9  # at least half, whatever the rounding of a product
+_SETTLING_HOURS = 1
 _INSTANT_HOURS = 1e-9  # a crash that ends as it begins still interrupts
 
 
@@ -29,25 +34,59 @@ class History:
     def __init__(self, record: Record) -> None:
         self.record = record
         self.stripes = np.array([record.survey.stripe_of(mote) for mote in range(record.survey.deployed)])
-        self._faults_of: dict[int, list[Fault]] = defaultdict(list)
+        self._faults_of: dict[tuple[int, str], list[Fault]] = defaultdict(list)
         for fault in record.faults:
             for mote in fault.motes:
-                self._faults_of[mote].append(fault)
+                self._faults_of[mote, fault.kind].append(fault)
         pairs = [pair for pair in record.links if pair[0] < pair[1] and pair[::-1] in record.links]
         self._ends = np.array(pairs, dtype=np.intp).reshape(-1, 2).T
         self._delivery = np.array([min(record.links[pair], record.links[pair[::-1]]) for pair in pairs])
-        self._spans = [
-            (fault, max(fault.until, fault.at + _INSTANT_HOURS))
-            for fault in record.faults
-            if fault.kind in _HOLDS_DOWN + _CUTS_LINKS
-        ]
-        rosters = self._call_rolls()
-        changes = {*rosters, *(time for fault, until in self._spans for time in (fault.at, until))}
-        self.starts = sorted(time for time in {0.0, *changes} if time <= record.hours)
-        self.up = np.array([self._up_at(start) for start in self.starts])
-        self.joined = np.array([self._largest_part(spell) for spell in range(len(self.starts))])
-        self.roster = np.array([rosters[max(at for at in rosters if at <= start)] for start in self.starts])
+        spans = [(fault, max(fault.until, fault.at + _INSTANT_HOURS)) for fault in record.faults]
+        self._outages = [span for span in spans if span[0].kind in _HOLDS_DOWN]
+        self._cuts = [span for span in spans if span[0].kind in _CUTS_LINKS]
+        self._link_changes = sorted({time for fault, until in self._cuts for time in (fault.at, until)})
+        self._labels: dict[tuple[int, bytes], Motes] = {}
+        self.rosters = Rosters(record)
+        self.excuses = Excuses(record, self.rosters)
+        changes = {0.0, *self._link_changes, *(flight.at for flight in self.rosters.flights)}
+        for fault, until in self._outages:
+            changes.update((fault.at, until, until + _SETTLING_HOURS))
+        self.starts = sorted(time for time in changes if time <= record.hours)
+        self.up = self._up_for(0)
+        self.joined = self._largest_parts(self.up)
+        versions = self.rosters.versions
+        self.roster = np.array([versions[self.rosters.number_at(start)].members for start in self.starts])
         self.silent: list[int] = (self.roster & ~self.joined).sum(axis=1).tolist()
+
+    @cached_property
+    def settled(self) -> Mask:
+        """As `joined`, without the motes that were down in the last hour, which may be counted silent."""
+        return self._largest_parts(self._up_for(_SETTLING_HOURS))
+
+    @cached_property
+    def knowledge(self) -> Knowledge:
+        return Knowledge(self)
+
+    @cached_property
+    def may_be_silent(self) -> list[int]:
+        """By spell: the members outside `settled`, of the drone's roster or of the newest that has reached it.
+
+        A part too small for promise 1 can seal nothing, so then all are silent.
+        """
+        counts = []
+        for spell, part in enumerate(self.settled):
+            known = self.rosters.versions[self.knowledge.roster_of(spell, part)]
+            silent = max((self.roster[spell] & ~part).sum(), (known.members & ~part).sum())
+            quarter = (len(part) - known.retired) // 4
+            can_spread = part.sum() > max(LEAST_HOLDERS, quarter + LEAST_HOLDERS // 2)
+            counts.append(int(silent) if can_spread else max(len(part), self.record.survey.quorum))
+        return counts
+
+    @cached_property
+    def safely_sealed(self) -> list[Offered]:
+        """Every sealed reading, but for those sealed where and while safety's last assumption failed."""
+        sealed = (row for row in self.record.ledger if row.sealed_at < math.inf)
+        return [row for row in sealed if not self.knowledge.is_sealed_in_a_relapse(row)]
 
     def spell(self, at: float) -> int:
         return max(bisect_right(self.starts, at) - 1, 0)
@@ -70,7 +109,8 @@ class History:
         ]
 
     def faults_of(self, mote: int, kinds: Collection[str], by: float = math.inf) -> list[Fault]:
-        return [fault for fault in self._faults_of.get(mote, ()) if fault.kind in kinds and fault.at <= by]
+        """Kind by kind."""
+        return [fault for kind in kinds for fault in self._faults_of.get((mote, kind), ()) if fault.at <= by]
 
     def may_have_lost(self, mote: int, written: float, by: float) -> bool:
         """Whether a fault by then could have taken what the mote put on its flash at `written`."""
@@ -82,27 +122,19 @@ class History:
 
     def is_excused(self, mote: int, at: float) -> bool:
         """Whether the mote is one of those that do not count towards a quorum while they are behind."""
-        seen = (one.at for one in self.record.flights if one.at < at and one.current.get(mote))
-        current_at = max(seen, default=0)
-        # A mote may find damage or a wrong clock only later, so those excuses do not end.
-        stale = self.faults_of(mote, ("corrupt", "skew"), at) + [
-            fault
-            for fault in self.faults_of(mote, ("wipe", "rollback"), at)
-            if fault.until + self.record.lag_hours >= current_at
-        ]
-        return bool(stale) or not self.stays(self.roster, mote, current_at, at)
+        return bool(self.excuses.at(at)[mote])
 
     def makes_a_roster(self, answered: Mask, roster: Mask) -> bool:
-        """Whether a roll call with these answers would write the rest of `roster` off."""
-        standing = np.flatnonzero(answered & roster).tolist()
-        return 2 * len(standing) > roster.sum() and self.record.survey.is_quorum(standing)
+        """Whether a roll call with these answers, as the run ends, would write the rest of `roster` off."""
+        retired = self.rosters.retired(math.inf)
+        return stands(self.record.survey, answered & ~retired, roster & ~retired)
 
     def graph(self, spell: int, among: Mask) -> csr_array:
         """The links that deliver at least half both ways, between those of `among` that are up."""
         one, other = self._ends
         living = among & self.up[spell]
         delivery = self._delivery * (living[one] & living[other])
-        for fault in self._in_force(self.starts[spell], _CUTS_LINKS):
+        for fault in (fault for fault, until in self._cuts if fault.at <= self.starts[spell] < until):
             hit = self.mask(fault.motes)
             if fault.kind == "partition":
                 delivery[hit[one] != hit[other]] = 0
@@ -112,10 +144,16 @@ class History:
         graph = coo_array((np.ones(ends.shape[1]), tuple(ends)), shape=(len(living), len(living)))
         return (graph + graph.T).tocsr()
 
+    def labels(self, spell: int, among: Mask) -> Motes:
+        """By mote, a number for its part of `graph`. A reboot loop asks the same thousands of times."""
+        key = bisect_right(self._link_changes, self.starts[spell]), (among & self.up[spell]).tobytes()
+        if key not in self._labels:
+            self._labels[key] = connected_components(self.graph(spell, among), directed=False)[1]
+        return self._labels[key]
+
     def parts(self, spell: int, among: Mask, most: int) -> list[Motes]:
         """The largest parts of `graph`, the largest first."""
-        _, labels = connected_components(self.graph(spell, among), directed=False)
-        living = among & self.up[spell]
+        labels, living = self.labels(spell, among), among & self.up[spell]
         sizes = np.bincount(labels[living])
         largest = np.argsort(-sizes, kind="stable")[:most]
         return [np.flatnonzero(living & (labels == label)) for label in largest if sizes[label]]
@@ -125,22 +163,18 @@ class History:
         chosen[list(motes)] = True
         return chosen
 
-    def _in_force(self, at: float, kinds: Collection[str]) -> list[Fault]:
-        return [fault for fault, until in self._spans if fault.kind in kinds and fault.at <= at < until]
+    def _up_for(self, hours: float) -> Mask:
+        """By spell, then mote: those that are up, and have been for so long."""
+        steps = np.zeros((len(self.starts) + 1, self.record.survey.deployed), dtype=np.int32)
+        for fault, until in self._outages:
+            steps[bisect_left(self.starts, fault.at), fault.motes] += 1
+            steps[bisect_left(self.starts, until + hours), fault.motes] -= 1
+        up: Mask = steps[:-1].cumsum(axis=0, dtype=np.int32) == 0
+        return up
 
-    def _up_at(self, at: float) -> Mask:
-        return ~self.mask([mote for fault in self._in_force(at, _HOLDS_DOWN) for mote in fault.motes])
-
-    def _largest_part(self, spell: int) -> Mask:
-        return self.mask([mote for part in self.parts(spell, self.up[spell], 1) for mote in part])
-
-    def _call_rolls(self) -> dict[float, Mask]:
-        """The roster from each instant on."""
-        roster = ~self.mask([])
-        rosters = {0.0: roster}
-        here = [(flight.at, list(flight.current)) for flight in self.record.flights if flight.roll_call]
-        for at, motes in sorted([*here, *self.record.roll_calls_elsewhere.items()], key=lambda call: call[0]):
-            answered = self.mask(motes)
-            if self.makes_a_roster(answered, roster):
-                roster = rosters[at] = answered
-        return rosters
+    def _largest_parts(self, among: Mask) -> Mask:
+        largest = np.zeros_like(among)
+        for spell, living in enumerate(among):
+            labels = self.labels(spell, living)
+            largest[spell] = living & (labels == np.bincount(labels[living], minlength=1).argmax())
+        return largest

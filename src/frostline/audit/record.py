@@ -13,10 +13,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.errors import UserError
-from frostline.formats.survey import HOUR_S, WINDOW_S, Survey
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 
-WINDOW_HOURS = WINDOW_S // HOUR_S
+LEAST_HOLDERS = 40  # of promise 1
 
 Motes = NDArray[np.intp]
 Mask = NDArray[np.bool_]  # by mote
@@ -43,6 +43,7 @@ class Fault(NamedTuple):
     to: float
     loss: float
     motes: list[int]
+    hours: float = 0.0  # of a skew
 
 
 class Flight(NamedTuple):
@@ -50,6 +51,13 @@ class Flight(NamedTuple):
     at: float
     roll_call: bool
     current: dict[int, bool]  # of each mote that answered
+    retire: tuple[int, ...] = ()
+    briefs: tuple[int, ...] | None = None  # if it was cut short
+
+    @property
+    def briefed(self) -> set[int]:
+        """The motes whose visit went on to its end."""
+        return set(self.current) if self.briefs is None else set(self.current).intersection(self.briefs)
 
 
 class RadioHour(NamedTuple):
@@ -147,14 +155,16 @@ class _Reader:
         return (self._mote(row["src"]), self._mote(row["dst"])), float(row["delivery"])
 
     def _faults(self) -> list[Fault]:
-        def hit(row: dict[str, str]) -> tuple[tuple[str, str, float, float, float, float], int]:
-            details = _time(row["until"]), float(row["to"] or 0), float(row["loss"] or 0)
-            return (row["fault"], row["kind"], float(row["at"]), *details), self._mote(row["mote"])
+        faults: dict[tuple[str, ...], Fault] = {}
 
-        motes = defaultdict(list)
-        for fault, mote in self._rows("faults.csv", hit):
-            motes[fault].append(mote)
-        return [Fault(*fault[1:], hit_motes) for fault, hit_motes in motes.items()]
+        def add(row: dict[str, str]) -> None:
+            mote, cells = self._mote(row.pop("mote")), tuple(row.values())
+            if cells not in faults:
+                faults[cells] = _fault(row)
+            faults[cells].motes.append(mote)
+
+        self._rows("faults.csv", add)
+        return list(faults.values())
 
     def _roll_calls(self) -> dict[float, list[int]]:
         answered = defaultdict(list)
@@ -181,7 +191,15 @@ class _Reader:
         states = self._rows(
             f"flights/{number}/answers.csv", lambda row: (self._mote(row["mote"]), row["state"] == "current")
         )
-        return Flight(number, float(row["at"]), row["roll_call"] == "1", dict(states))
+        retire, briefs = (tuple(map(self._mote, row.get(key, "").split())) for key in ("retire", "briefs"))
+        when = number, float(row["at"]), row["roll_call"] == "1"
+        return Flight(*when, dict(states), retire, briefs if row.get("cut_short") == "1" else None)
+
+
+def _fault(row: dict[str, str]) -> Fault:
+    """With no mote yet."""
+    to, loss, hours = (float(row[key] or 0) for key in ("to", "loss", "hours"))
+    return Fault(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], hours)
 
 
 def _time(cell: str) -> float:

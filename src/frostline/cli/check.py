@@ -19,9 +19,15 @@ _COLOURS = {"kept": "green", "BREACHED": "bold red", "untested": "yellow"}
 
 @click.command()
 @click.argument("run", type=Path)
+@click.option(
+    "--archive",
+    type=Path,
+    metavar="FILE",
+    help="Judge this archive, and not one made from the run's flights.",
+)
 @json_option
 @jobs_option
-def check(run: Path, as_json: bool, jobs: int | None) -> None:
+def check(run: Path, archive: Path | None, as_json: bool, jobs: int | None) -> None:
     """Hold a run's record against each promise. Exits 1 on a breach.
 
     For example: frostline check runs/small
@@ -32,7 +38,12 @@ def check(run: Path, as_json: bool, jobs: int | None) -> None:
     if (run / "live").is_dir() and not (run / "run.json").exists():
         raise UserError(f"{run} is a live mesh that has not been stopped; first run `frostline down {run}`")
     with status_line() as say:
-        findings = list(check_run(run, jobs or cores(), say).values())
+        findings = list(check_run(run, jobs or cores(), say, archive).values())
+    tell(findings, as_json)
+
+
+def tell(findings: list[Finding], as_json: bool) -> None:
+    """Exits 1 on a breach."""
     kept = not any(finding.breaches for finding in findings)
     if as_json:
         promises = [{"verdict": finding.verdict, **asdict(finding)} for finding in findings]

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from frostline.audit.record import WINDOW_HOURS
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS
 from frostline.plan.survey_plan import RUNS, Plan
 from frostline.plan.trial import Trial
 from frostline.report.basin_map import BasinMap, Layer, Pin, Style
@@ -18,7 +18,7 @@ _ROLES = (
     Style("cut off", PURPLE, "ring"),
     Style("extra", TEAL, "diamond"),
 )
-_SEASON_HOURS = WINDOW_HOURS + 2
+_SEASON_HOURS = DEFAULT_WINDOW_HOURS + 2
 
 
 def write_papers(plan: Plan) -> None:

@@ -10,7 +10,7 @@ import numpy as np
 
 from frostline.audit.obstacles import BINDING_FRAMES
 from frostline.audit.promises.sealing import FAST_TIER, PERCENT_IN_TIME
-from frostline.audit.record import WINDOW_HOURS, read_record
+from frostline.audit.record import read_record
 from frostline.errors import UserError
 from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -74,14 +74,15 @@ class Trial:
 
         Only the first window is looked at, since later the log erases what has expired.
         """
-        last_hour = min(self.record.radio[-1].hour, WINDOW_HOURS - 1)
+        window_hours = self.record.survey.window_hours
+        last_hour = min(self.record.radio[-1].hour, window_hours - 1)
         sealed = sum(row.sealed_at <= last_hour + 1 for row in self.record.ledger)
         if not sealed:
             return Budget("Flash", None, "nothing sealed to judge by", "mend the sealing first")
         used_bytes = np.median([row.flash_bytes for row in self.record.radio if row.hour == last_hour])
-        window = (WINDOW_HOURS + 1) * self.record.survey.readings_per_hour
+        window = (window_hours + 1) * self.record.survey.readings_per_hour
         needed_bytes = float(used_bytes) / sealed * window
-        detail = f"48 hours take {needed_bytes / 1024:,.0f} of {CAPACITY_BYTES / 1024:,.0f} KB"
+        detail = f"{window_hours} hours take {needed_bytes / 1024:,.0f} of {CAPACITY_BYTES / 1024:,.0f} KB"
         return Budget("Flash", needed_bytes <= CAPACITY_BYTES, detail, "lower k")
 
     def _sealing(self) -> Budget:

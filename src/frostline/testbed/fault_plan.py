@@ -6,6 +6,7 @@ other fault ever falls within a brown-out.
 """
 
 import random
+from bisect import bisect_left
 from collections.abc import Callable
 
 from frostline.testbed.agenda import Agenda, Rank
@@ -29,6 +30,7 @@ def plan_faults(
 
     instants_s = {0.0, *(flight.at_s for flight in season.flights)}
     instants_s.update(at_s for fault in season.faults for at_s in (fault.at_s, fault.until_s) if at_s)
+    in_order_s = sorted(instants_s)
     for fault in season.faults:
         agenda.add(fault.at_s, Rank.FAULT, begin, fault)
         if fault.until_s is not None:
@@ -36,5 +38,5 @@ def plan_faults(
         if fault.kind == "rollback":
             agenda.add(fault.to_s, Rank.SNAPSHOT, take_snapshots, fault)
         if fault.kind == "crash" and fault.at_s > 0:
-            quiet_since_s = max(at_s for at_s in instants_s if at_s < fault.at_s)
+            quiet_since_s = in_order_s[bisect_left(in_order_s, fault.at_s) - 1]
             agenda.add(max(fault.at_s - BROWN_OUT_S, quiet_since_s), Rank.MOTE, brown_out, fault)

@@ -1,7 +1,11 @@
 """Promise 6: flash and frames stay within their budgets, as the testbed metered them. RAM cannot be seen
 from outside."""
 
+import math
+
+from frostline.audit.clocks import Clocks
 from frostline.audit.promises.base import Checker
+from frostline.audit.record import RadioHour
 from frostline.formats.survey import FLASH_BYTES, FRAME_BYTES, FRAMES_PER_HOUR
 
 
@@ -15,8 +19,13 @@ class Budgets(Checker):
             return
         frames = [max(row.peak_frames, row.tx_frames) for row in radio]
         flash = [row.flash_bytes for row in radio]
+        clocks = Clocks(self.history)
+        budgets = [
+            FRAMES_PER_HOUR * (self._budgets_in(row, clocks) if sent > FRAMES_PER_HOUR else 1)
+            for row, sent in zip(radio, frames, strict=True)
+        ]
         for what, amounts, limits in (
-            (f"more than {FRAMES_PER_HOUR:,} frames in 60 minutes", frames, [FRAMES_PER_HOUR] * len(radio)),
+            (f"more than {FRAMES_PER_HOUR:,} frames in 60 minutes", frames, budgets),
             (f"more than {FLASH_BYTES:,} bytes of flash", flash, [FLASH_BYTES] * len(radio)),
             (
                 f"more bytes than fit in frames of {FRAME_BYTES}",
@@ -35,3 +44,13 @@ class Budgets(Checker):
             f"{FRAMES_PER_HOUR - max(frames):+,} frames in the busiest 60 minutes;"
             f" {FLASH_BYTES - max(flash):+,} bytes on the fullest flash"
         )
+
+    def _budgets_in(self, row: RadioHour, clocks: Clocks) -> int:
+        """One for each hour of the mote's own clock, and another after a wipe or rollback. A reboot earns none.
+
+        The busiest 60 minutes of a row may have begun in the hour before it.
+        """
+        start, end = row.hour - 1, row.hour + 1
+        losses = self.history.faults_of(row.mote, ["wipe", "rollback"], end)
+        own_hours = math.ceil(1 + clocks.jumps(row.mote, start, end).forward)
+        return own_hours + sum(start <= fault.until <= end for fault in losses)

@@ -4,17 +4,13 @@ Every decode that any checker made is held to this, and so are a few from sets t
 """
 
 import math
-from collections import Counter
 from functools import cached_property
 
 from frostline.audit.haul import Haul, Trial
 from frostline.audit.promises.base import Checker
-from frostline.audit.record import WINDOW_HOURS, Offered
 from frostline.audit.shapes import distances_m
-from frostline.drone.decode import Recovered
-from frostline.formats.survey import HOUR_S
+from frostline.audit.values import Values
 
-_TIME_GOOD_TO_HOURS = 1 / 60
 _FEW_MOTES = 24  # about a batch's width, so that some batches decode and some do not
 
 
@@ -43,7 +39,7 @@ class Exact(Checker):
             others = [mote for mote in current if self.history.stripes[mote] != short]
             picked = haul.decode("a quorum picked by stripe", others[:quorum])
         for trial in haul.trials:
-            self._check_values(trial)
+            self._values.check(self.finding, trial.label, trial.decoded.readings)
             if trial.motes:
                 self._check_verdicts(haul, trial, is_fair=trial is not picked)
 
@@ -53,56 +49,20 @@ class Exact(Checker):
             self.finding.margin = f"{figures['values']:,} values and {figures['verdicts']:,} verdicts checked"
 
     @cached_property
-    def _by_id(self) -> dict[str, Offered]:
-        return {row.reading: row for row in self.record.ledger if row.reading}
-
-    @cached_property
-    def _without_id(self) -> dict[tuple[int, bytes], list[Offered]]:
-        """A mote may have kept a reading although its reply never came."""
-        rows: dict[tuple[int, bytes], list[Offered]] = {}
-        for row in self.record.ledger:
-            if not row.reading:
-                rows.setdefault((row.mote, row.payload), []).append(row)
-        return rows
-
-    def _check_values(self, trial: Trial) -> None:
-        readings = trial.decoded.readings
-        self.finding.count("values", len(readings))
-        wrong = [f"{found.reading} {flaw}" for found in readings if (flaw := self._flaw(found))]
-        self.finding.breach(f"{trial.label}: a wrong value", wrong)
-        times = Counter(found.reading for found in readings)
-        self.finding.breach(f"{trial.label}: returned twice", [one for one in times if times[one] > 1])
-
-    def _flaw(self, found: Recovered) -> str:
-        at = found.at_s / HOUR_S
-        row = self._by_id.get(found.reading) or min(
-            self._without_id.get((found.mote, found.payload), ()),
-            key=lambda row: abs(row.at - at),
-            default=None,
-        )
-        if row is None:
-            return "was never offered"
-        if (row.mote, row.payload) != (found.mote, found.payload):
-            return "has another source or payload than was offered"
-        lag_hours = self.record.lag_hours
-        is_off = abs(row.at - at) > _TIME_GOOD_TO_HOURS + lag_hours
-        if is_off and not self.history.faults_of(row.mote, ["skew"], row.at + lag_hours):
-            return f"is dated {at:.3f}, but was offered at {row.at:.3f} to a mote with a sound clock"
-        return ""
+    def _values(self) -> Values:
+        return Values(self.history)
 
     def _check_verdicts(self, haul: Haul, trial: Trial, is_fair: bool) -> None:
         verdicts = {hour.hour: hour.verdict for hour in trial.decoded.hours}
         self.finding.count("verdicts", len(verdicts))
-        hours = range(max(0, math.floor(haul.drone_at - WINDOW_HOURS)), math.floor(haul.drone_at) + 1)
+        hours = range(max(0, math.floor(haul.window_start)), math.floor(haul.drone_at) + 1)
         self.finding.breach(
             f"{trial.label}: no verdict", [f"hour {hour}" for hour in hours if hour not in verdicts]
         )
         missing = [
             f"hour {int(row.at)} lacks {row.reading}"
-            for row in self.record.ledger
-            if row.sealed_at <= haul.flight.at
-            and row.reading not in trial.returned
-            and verdicts.get(int(row.at)) == "complete"
+            for row in haul.sealed
+            if row.reading not in trial.returned and verdicts.get(int(row.at)) == "complete"
         ]
         self.finding.breach(f"{trial.label}: called complete with a sealed reading missing", missing)
         if is_fair and sum(haul.flight.current[mote] for mote in trial.motes) >= self.record.survey.quorum:

@@ -2,13 +2,15 @@
 
 import math
 from collections import Counter
+from functools import cached_property
 
+from frostline.audit.clocks import Clocks
 from frostline.audit.haul import Haul
 from frostline.audit.promises.base import Checker
-from frostline.audit.record import WINDOW_HOURS, Offered
+from frostline.audit.record import Offered
+from frostline.audit.values import TIME_GOOD_TO_HOURS
 
-_EARLY_HOURS = 1 / 60  # a reading's time is good to a minute
-_REPORT_HOURS = 3  # the promise sets no time for reporting an expiry; this is its time for catching up
+_REPORT_HOURS = 1  # a reading may be kept pending until its whole epoch has left the window
 
 
 class Kept(Checker):
@@ -21,7 +23,7 @@ class Kept(Checker):
             row
             for row in self.record.ledger
             if row.outcome == "accepted"
-            and haul.drone_at - WINDOW_HOURS + _EARLY_HOURS < row.at <= at - self.record.lag_hours
+            and haul.window_start + TIME_GOOD_TO_HOURS < row.at <= at - self.record.lag_hours
             and min(row.sealed_at, row.expired_at) > at
             and row.mote in haul.flight.current
             and not self.history.may_have_lost(row.mote, row.at, haul.drone_at + self.record.lag_hours)
@@ -38,16 +40,12 @@ class Kept(Checker):
         finding.breach(
             "an id is missing or used twice", [repr(one) for one in uses if uses[one] > 1 or not one]
         )
-        early = [
-            f"{_name(row)}, at hour {row.expired_at:.3f}"
-            for row in accepted
-            if row.expired_at < row.at + WINDOW_HOURS - _EARLY_HOURS - self.record.lag_hours
-        ]
-        finding.breach(f"expired before {WINDOW_HOURS} hours", early)
+        early = [f"{_name(row)}, at hour {row.expired_at:.3f}" for row in accepted if self._is_early(row)]
+        finding.breach(f"expired before {self.record.survey.window_hours} hours", early)
         unsettled = [row for row in accepted if min(row.sealed_at, row.expired_at) == math.inf]
         finding.breach(
-            "neither sealed nor reported as expired",
-            [_name(row) for row in unsettled if self._is_overdue(row)],
+            "neither sealed nor reported as expired in time",
+            [_name(row) for row in accepted if self._is_overdue(row)],
         )
         sealed = sum(row.sealed_at < math.inf for row in accepted)
         expired = len(accepted) - sealed - len(unsettled)
@@ -58,15 +56,34 @@ class Kept(Checker):
                 f" {finding.figures.get('pending_at_flights', 0):,} pending ones sought at flights"
             )
 
-    def _is_overdue(self, row: Offered) -> bool:
-        """Whether its source has had time to report it. With a wrong clock it needs neighbours."""
-        history, end = self.history, self.record.hours
-        if history.may_have_lost(row.mote, row.at, end):
+    @cached_property
+    def _clocks(self) -> Clocks:
+        return Clocks(self.history)
+
+    def _is_early(self, row: Offered) -> bool:
+        """Only its source's own forward jumps may bring an expiry on."""
+        if row.expired_at == math.inf:
             return False
-        skews = [fault.at for fault in history.faults_of(row.mote, ["skew"])]
-        due = max([row.at + WINDOW_HOURS, *skews])
-        able = history.stretches((history.joined if skews else history.up)[:, row.mote])
-        return any(max(start, due) + _REPORT_HOURS <= min(until, end) for start, until in able)
+        jumped = self._clocks.jumps(row.mote, row.at, row.expired_at).forward
+        slack = TIME_GOOD_TO_HOURS + self.record.lag_hours
+        return row.expired_at + jumped + slack < row.at + self.record.survey.window_hours
+
+    def _is_overdue(self, row: Offered) -> bool:
+        """It may be late by as long as its source was down, or the source's clock was set back."""
+        end = min(row.sealed_at, row.expired_at, self.record.hours)
+        allowed = self.record.survey.window_hours + _REPORT_HOURS + self.record.lag_hours
+        if end - row.at <= allowed or self.history.may_have_lost(row.mote, row.at, end):
+            return False
+        return (
+            self._hours_up(row.mote, row.at, end) > allowed + self._clocks.jumps(row.mote, row.at, end).back
+        )
+
+    def _hours_up(self, mote: int, start: float, end: float) -> float:
+        """To the mote, the hours that a rollback undid are hours in which it was down."""
+        stretches = self.history.stretches(self.history.up[:, mote])
+        rollbacks = self.history.faults_of(mote, ["rollback"], end)
+        undone = sum(fault.at - fault.to for fault in rollbacks if fault.at >= start)
+        return sum(max(min(until, end) - max(at, start), 0) for at, until in stretches) - undone
 
 
 def _name(row: Offered) -> str:

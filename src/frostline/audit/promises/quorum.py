@@ -8,6 +8,7 @@ With stripes, shapes are tried as they come, and the adversary may pick freely b
 each stripe. A blind set's size is then its share of the stripe that it has least of.
 """
 
+import math
 import random
 from collections import Counter
 from typing import NamedTuple
@@ -82,6 +83,14 @@ class Quorum(Checker):
 
     def conclude(self) -> None:
         figures, survey = self.finding.figures, self.record.survey
+        if relapses := self.history.knowledge.relapses:
+            unsafe = sum(row.sealed_at < math.inf for row in self.record.ledger) - len(
+                self.history.safely_sealed
+            )
+            self.finding.notes.append(
+                f"from hour {relapses[0].at:g}, motes that forgot or missed a roll call were enough to seal and cut"
+                f" off from all who knew better; the {unsafe:,} readings that they sealed so are not held to safety"
+            )
         if figures:
             striped = f", {survey.stripe_quorum:,} in each of {survey.stripes} stripes" * (survey.stripes > 1)
             figures["margin"] = survey.stripe_quorum - figures["largest_blind_set"]

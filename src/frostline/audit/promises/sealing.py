@@ -13,7 +13,7 @@ import numpy as np
 
 from frostline.audit.obstacles import Neck, binding_necks, lasting_split
 from frostline.audit.promises.base import Checker
-from frostline.audit.record import WINDOW_HOURS, Offered
+from frostline.audit.record import Offered
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 
 PACED_MOTES = 3_000  # beyond this the promise sets no pace
@@ -67,8 +67,8 @@ class Sealing(Checker):
         history, deadline = self.history, row.at + tier.hours
         return (
             deadline <= self.record.hours
-            and self._is_quiet(tier, max(history.silent[history.spells(row.at, deadline)]))
-            and history.stays(history.joined, row.mote, row.at, deadline)
+            and self._is_quiet(tier, max(history.may_be_silent[history.spells(row.at, deadline)]))
+            and history.stays(history.settled, row.mote, row.at, deadline)
             and not history.may_have_lost(row.mote, row.at, deadline)
         )
 
@@ -102,7 +102,7 @@ class Sealing(Checker):
         return is_held and (
             row.sealed_at <= due
             or row.outcome != "accepted"
-            or due > row.at + WINDOW_HOURS
+            or due > row.at + self.record.survey.window_hours
             or not self._is_in(SLOW_TIER._replace(hours=due - row.at), row)
         )
 
@@ -134,11 +134,11 @@ class Sealing(Checker):
 
     def _backlog_deadlines(self) -> list[tuple[Offered, float]]:
         history = self.history
-        quiet = np.array([self._is_quiet(SLOW_TIER, silent) for silent in history.silent])
+        quiet = np.array([self._is_quiet(SLOW_TIER, silent) for silent in history.may_be_silent])
 
         @cache
         def clear_stretches(mote: int) -> list[tuple[float, float]]:
-            return history.stretches(quiet & history.joined[:, mote])
+            return history.stretches(quiet & history.settled[:, mote])
 
         backlogs = defaultdict(list)
         for row in self.record.ledger:
@@ -152,7 +152,7 @@ class Sealing(Checker):
             deadline = healed + max(_BACKLOG_HOURS, 2 * wait_hours)
             for row, until in waiting:
                 if (
-                    deadline <= min(until, self.record.hours, row.at + WINDOW_HOURS)
+                    deadline <= min(until, self.record.hours, row.at + self.record.survey.window_hours)
                     and history.stays(history.up, row.mote, row.at, healed)
                     and not history.may_have_lost(row.mote, row.at, deadline)
                 ):
@@ -162,7 +162,7 @@ class Sealing(Checker):
     def _is_gone(self, row: Offered, by: float) -> bool:
         """Out of the window, or lost with its source's flash, and so waiting for nothing."""
         is_lost = row.sealed_at == math.inf and self.history.may_have_lost(row.mote, row.at, by)
-        return is_lost or row.at + WINDOW_HOURS <= by
+        return is_lost or row.at + self.record.survey.window_hours <= by
 
     def _check_any_seal(self) -> str:
         rows = [row for row in self.record.ledger if self._is_in(SLOW_TIER, row)]

@@ -9,8 +9,9 @@ from typing import Any
 
 import numpy as np
 
-from frostline.audit.record import WINDOW_HOURS, Points
+from frostline.audit.record import Points
 from frostline.audit.shapes import distances_m
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS
 from frostline.testbed.scenario import KEYS_OF_KIND
 from frostline.testbed.season import FaultKind
 
@@ -58,7 +59,9 @@ class Weather:
     def exile(self) -> None:
         """Cut a patch off for longer than the window, so that its readings expire."""
         at = self._instant()
-        self._fault("partition", at, self._some(0.03, together=True), until=round(at + WINDOW_HOURS + 4, 5))
+        self._fault(
+            "partition", at, self._some(0.03, together=True), until=round(at + DEFAULT_WINDOW_HOURS + 4, 5)
+        )
 
     def fly(self, at: float, **selection: object) -> None:
         self.flights.append({"at": round(at, 6), **selection})

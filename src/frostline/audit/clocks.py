@@ -1,0 +1,60 @@
+"""How wrong each mote's clock may be: by its own jumps since the drone last set it, and by nothing else."""
+
+import math
+from bisect import bisect_right
+from collections import defaultdict
+from itertools import accumulate
+from typing import NamedTuple
+
+from frostline.audit.history import BOOTS, History
+
+
+class Jumps(NamedTuple):
+    """Hours, each 0 or more."""
+
+    back: float
+    forward: float
+
+
+class Clocks:
+    def __init__(self, history: History) -> None:
+        self._history, self._lag_hours = history, history.record.lag_hours
+        self._settings: dict[int, list[float]] = defaultdict(list)
+        for flight in history.record.flights:
+            for mote in flight.briefed:
+                self._settings[mote].append(flight.at)
+        self._times: dict[int, list[float]] = {}
+        self._totals: dict[int, list[Jumps]] = {}
+        for mote in range(history.record.survey.deployed):
+            if skews := sorted(history.faults_of(mote, ["skew"]), key=lambda fault: fault.at):
+                back = accumulate((max(-fault.hours, 0) for fault in skews), initial=0.0)
+                forward = accumulate((max(fault.hours, 0) for fault in skews), initial=0.0)
+                self._times[mote] = [fault.at for fault in skews]
+                self._totals[mote] = list(map(Jumps, back, forward))
+
+    def jumps(self, mote: int, after: float, by: float) -> Jumps:
+        if mote not in self._times:
+            return Jumps(0, 0)
+        times, totals = self._times[mote], self._totals[mote]
+        first = totals[bisect_right(times, after - self._lag_hours)]
+        last = totals[bisect_right(times, by + self._lag_hours)]
+        return Jumps(last.back - first.back, last.forward - first.forward)
+
+    def error(self, mote: int, at: float) -> Jumps:
+        """How far the mote's time may be behind at that hour, and how far ahead."""
+        return self.jumps(mote, self.set_at(mote, at), at) if mote in self._times else Jumps(0, 0)
+
+    def set_at(self, mote: int, at: float) -> float:
+        """The drone's last setting before that hour that the mote's flash must still hold."""
+        for setting in reversed(self._settings[mote]):
+            if setting + self._lag_hours < at and not self._may_be_undone(mote, setting, at):
+                return setting
+        return -math.inf
+
+    def next_setting(self, mote: int, since: float) -> float:
+        return next((at for at in self._settings[mote] if at >= since + self._lag_hours), math.inf)
+
+    def _may_be_undone(self, mote: int, setting: float, by: float) -> bool:
+        """A running mote has the setting in RAM too, so damaged flash undoes it only with a boot."""
+        boots = self._history.faults_of(mote, BOOTS, by + self._lag_hours)
+        return bool(boots) and self._history.may_have_lost(mote, setting, max(boot.until for boot in boots))

@@ -1,0 +1,91 @@
+"""The drone's rosters through a run, worked out from who answered each flight, by the rule of the promises.
+
+A roll call that is cut short stands, but the motes may go on sealing under an older roster. That one is *open*
+until so many of its members have been handed a newer one, or are retired, that the rest are no majority of it.
+"""
+
+import math
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from frostline.audit.record import Flight, Mask, Motes, Record
+from frostline.formats.survey import Survey
+
+Hours = NDArray[np.float64]  # by mote
+
+
+@dataclass
+class Version:
+    at: float
+    members: Mask
+    retired: int  # how many motes were by then
+    closed_at: float = math.inf
+
+
+def stands(survey: Survey, answered: Mask, roster: Mask) -> bool:
+    """Whether a roll call writes the rest of `roster` off. Neither mask has a retired mote."""
+    has_majority = 2 * (answered & roster).sum() > roster.sum()
+    return bool(has_majority) and survey.is_quorum(np.flatnonzero(answered).tolist())
+
+
+class Rosters:
+    """`handed` has a row for each of `flights`: the version that it gave each mote, or -1."""
+
+    def __init__(self, record: Record) -> None:
+        self._survey = record.survey
+        self._nobody = np.zeros(record.survey.deployed, dtype=np.bool_)
+        elsewhere = [
+            Flight(-1, at, True, dict.fromkeys(motes, False))
+            for at, motes in record.roll_calls_elsewhere.items()
+        ]
+        self.flights = sorted([*record.flights, *elsewhere], key=lambda flight: flight.at)
+        self.versions = [Version(0.0, ~self._nobody, 0)]
+        self.handed: list[Motes] = []
+        self._times = [flight.at for flight in self.flights]
+        self._retired = [self._nobody]
+        self._off_until = [np.full(len(self._nobody), -math.inf)]
+        newest = np.zeros(len(self._nobody), dtype=np.intp)
+        for flight in self.flights:
+            self._retired.append(self._retired[-1] | self._mask(flight.retire))
+            self.handed.append(self._fly(flight))
+            newest = np.maximum(newest, self.handed[-1])
+            self._close(newest, flight.at)
+
+    def number_at(self, at: float) -> int:
+        return max(bisect_right(self.versions, at, key=lambda version: version.at) - 1, 0)
+
+    def retired(self, at: float) -> Mask:
+        return self._retired[bisect_right(self._times, at)]
+
+    def off_until(self, at: float) -> Hours:
+        """When the last roster without each mote closed, as the flights before that hour left it."""
+        return self._off_until[bisect_left(self._times, at)]
+
+    def _mask(self, motes: Iterable[int]) -> Mask:
+        chosen = self._nobody.copy()
+        chosen[list(motes)] = True
+        return chosen
+
+    def _fly(self, flight: Flight) -> Motes:
+        standing, retired = self.versions[-1], self._retired[-1]
+        answered = self._mask(flight.current)
+        handed = np.where(answered, len(self.versions) - 1, -1)
+        called = Version(flight.at, answered & ~retired, int(retired.sum()))
+        is_new = (called.members != standing.members).any() or called.retired != standing.retired
+        if flight.roll_call and is_new and stands(self._survey, called.members, standing.members & ~retired):
+            handed[list(flight.briefed)] = len(self.versions)
+            self.versions.append(called)
+        return handed
+
+    def _close(self, newest: Motes, at: float) -> None:
+        off_until = np.where(self.versions[-1].members, -math.inf, math.inf)
+        for number, version in enumerate(self.versions[:-1]):
+            rest = version.members & (newest <= number) & ~self._retired[-1]
+            if 2 * rest.sum() <= version.members.sum():
+                version.closed_at = min(version.closed_at, at)
+            off_until = np.maximum(off_until, np.where(version.members, -math.inf, version.closed_at))
+        self._off_until.append(off_until)
