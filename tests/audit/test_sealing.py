@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +15,7 @@ from frostline.audit.promises.sealing import Sealing
 from frostline.audit.record import Fault, Flight, Offered, RadioHour, Record
 from frostline.formats.survey import Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.testbed.fading import Fading
 
 MOTES, K, HOURS = 60, 20, 24
 SURVEY = Survey("by hand", MOTES, K + 1, DEFAULT_PROTOCOL, b"key")
@@ -82,6 +84,25 @@ def test_other_protocols_are_held_to_the_first_tier_only() -> None:
 @pytest.mark.parametrize(("loss", "silent"), [(0.44, 0), (0.45, 10)])
 def test_a_link_must_deliver_half(loss: float, silent: int) -> None:
     assert History(record(lambda at: at, fault("loss", 10, loss=loss))).silent == [silent]
+
+
+@pytest.mark.parametrize(("chance", "silent"), [(0.4, 0), (0.5, 10)])
+def test_a_link_that_fades_briefly_counts_at_its_average(chance: float, silent: int) -> None:
+    fade = fault("fade", 10, until=0.2)._replace(fading=Fading(chance, 5, 1))
+    assert History(record(lambda at: at, fade)).silent[0] == silent
+
+
+def test_a_link_is_absent_during_a_long_fade_and_only_then() -> None:
+    fading = Fading(0.6, 3_600, 1)
+    history = History(record(lambda at: at, fault("fade", 1)._replace(fading=fading)))
+    links = [list(islice(fading.spells(other, 59), 99)) for other in (57, 58)]
+
+    def is_cut_off(at_s: float, margin_s: float) -> bool:
+        return all(any(b - a > 300 and a - margin_s <= at_s < b + margin_s for a, b in one) for one in links)
+
+    for at_s in range(0, HOURS * 3_600, 97):
+        assert is_cut_off(at_s, 0) <= history.silent[history.spell(at_s / 3_600)] <= is_cut_off(at_s, 60)
+    assert set(history.silent) == {0, 1}
 
 
 def test_a_link_must_deliver_both_ways() -> None:

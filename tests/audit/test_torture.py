@@ -39,10 +39,15 @@ def test_the_scenario_left_behind_replays_the_run_with_its_ambushes(tmp_path: Pa
 
 
 @pytest.mark.parametrize("seed", range(20, 32))
-def test_a_storm_has_every_fault_and_kills_no_more_than_is_promised(seed: int, tmp_path: Path) -> None:
-    drawn = draw(seed, tmp_path)
+@pytest.mark.parametrize("shadowed", [False, True])
+def test_a_storm_has_every_fault_and_kills_no_more_than_is_promised(
+    seed: int, shadowed: bool, tmp_path: Path
+) -> None:
+    drawn = draw(seed, tmp_path, shadowed=shadowed)
     season = season_from(drawn.table, tmp_path / "scenario.toml")
-    assert {fault.kind for fault in season.faults} == set(get_args(FaultKind))
+    assert {fault.kind for fault in season.faults} == set(get_args(FaultKind)) - (
+        set() if shadowed else {"fade"}
+    )
     assert sum(len(fault.motes) for fault in season.faults if fault.kind == "destroy") <= 0.4 * len(
         season.basin
     )

@@ -163,10 +163,18 @@ def test_of_measured_links_only_those_good_both_ways_count(tmp_path: Path) -> No
     assert (site.range_m, site.delivery) == (pytest.approx(30), 0.8)
 
 
-def test_an_outline_gets_the_layout_of_its_scenario() -> None:
-    proposal = read_proposal(OUTLINE, Options(motes=200, readings_per_hour=50, seed=4))
+@pytest.mark.parametrize(
+    ("options", "radio"),
+    [
+        (Options(), {"shadowing": "rough"}),
+        (Options(shadowing="harsh"), {"shadowing": "harsh"}),
+        (Options(neighbours=10), {"neighbours": 10, "loss": 0.1}),
+    ],
+)
+def test_an_outline_gets_the_layout_of_its_scenario(options: Options, radio: dict) -> None:
+    proposal = read_proposal(OUTLINE, options._replace(motes=200, readings_per_hour=50, seed=4))
     table = {"name": "same", "seed": 4, "hours": 1, "readings_per_hour": 50}
-    table |= {"basin": {"motes": 200, "outline": str(OUTLINE)}, "radio": {"neighbours": 10, "loss": 0.1}}
+    table |= {"basin": {"motes": 200, "outline": str(OUTLINE)}, "radio": radio}
     assert proposal.site.basin == season_from(table).basin
     assert proposal.origin == Origin.of_box(20, 70, 70.03193)
 

@@ -1,9 +1,12 @@
 """Each fault kind does what docs/scenarios.md says, seen from inside toy motes and in the run's files."""
 
+from itertools import islice
 from pathlib import Path
+from statistics import fmean
 
 import pytest
 
+from frostline.audit.record import read_record
 from frostline.formats.survey import FLASH_BYTES, HOUR_S
 from frostline.testbed.fault_plan import BROWN_OUT_S
 from tests.testbed.toys import RECORD_BYTES, Beacon, rows, simulator, traffic
@@ -125,6 +128,25 @@ def test_loss_hits_both_ways_and_overlapping_losses_multiply(tmp_path: Path) -> 
         assert len(heard_from(core, sender, 20)) == 60
 
 
+def test_a_fading_link_is_dead_both_ways_in_the_spells_that_the_checker_reads(tmp_path: Path) -> None:
+    run = simulator(tmp_path, hours=41, fault=[fault("fade", until=40, chance=0.3, minutes=10)])
+    run.run()
+    (fade,) = read_record(tmp_path / "run").faults
+    assert fade.fading
+    spells = list(islice(fade.fading.spells(1, 0), 200))
+    sent_s = [at_s for sender, _, at_s in run.mesh.cores[2].heard if sender == 1]
+    assert len(sent_s) == 41 * 60
+    alive_s = [
+        at_s for at_s in sent_s if not 1 <= at_s / HOUR_S < 40 or not any(a <= at_s < b for a, b in spells)
+    ]
+    assert [at_s for sender, _, at_s in run.mesh.cores[0].heard if sender == 1] == alive_s
+    assert len(alive_s) / len(sent_s) == pytest.approx(0.7, abs=0.1)
+    assert fmean(end_s - start_s for start_s, end_s in spells) == pytest.approx(600, rel=0.2)
+    back_s = [at_s for sender, _, at_s in run.mesh.cores[1].heard if sender == 0 and 1 < at_s / HOUR_S < 40]
+    assert back_s
+    assert not any(a <= at_s < b for a, b in spells for at_s in back_s)
+
+
 def test_an_echo_comes_within_its_delay_even_from_the_dead_and_costs_them_nothing(tmp_path: Path) -> None:
     run = simulator(tmp_path, fault=[fault("echo", 0, until=1, chance=0.5, delay=1.5), fault("destroy")])
     run.run()
@@ -158,8 +180,8 @@ def test_faults_csv_has_a_row_for_each_mote_hit_with_the_faults_own_keys(tmp_pat
     faults = [fault("loss", 2.4, motes=[0, 1, 2], until=9, loss=0.3), fault("destroy"), fault("destroy", 2.9)]
     simulator(tmp_path, fault=faults).run(hours=2.5)
     assert (tmp_path / "run/faults.csv").read_text().splitlines() == [
-        "at,until,kind,mote,fault,to,bits,loss,chance,delay,hours",
-        "1.0,,destroy,0,1,,,,,,",
-        "2.4,9.0,loss,1,0,,,0.3,,,",
-        "2.4,9.0,loss,2,0,,,0.3,,,",
+        "at,until,kind,mote,fault,to,bits,loss,chance,delay,hours,minutes,seed",
+        "1.0,,destroy,0,1,,,,,,,,",
+        "2.4,9.0,loss,1,0,,,0.3,,,,,",
+        "2.4,9.0,loss,2,0,,,0.3,,,,,",
     ]

@@ -13,12 +13,13 @@ import numpy as np
 from scipy.sparse import coo_array, csr_array
 from scipy.sparse.csgraph import connected_components
 
+from frostline.audit.fades import Fade
 from frostline.audit.record import Fault, Mask, Motes, Record
 
 BOOTS = ("crash", "wipe", "rollback")
 DEATHS = ("destroy", "drained")
 _HOLDS_DOWN = (*BOOTS, "freeze", *DEATHS)
-_CUTS_LINKS = ("partition", "loss")
+_CUTS_LINKS = ("partition", "loss", "fade")
 _GOOD_DELIVERY = 0.5 - 1e-9  # at least half, whatever the rounding of a product
 _INSTANT_HOURS = 1e-9  # a crash that ends as it begins still interrupts
 
@@ -41,8 +42,12 @@ class History:
             for fault in record.faults
             if fault.kind in _HOLDS_DOWN + _CUTS_LINKS
         ]
+        self._fades = {
+            fault.fading: Fade(fault, self._ends, record.hours) for fault in record.faults if fault.fading
+        }
         rosters = self._call_rolls()
         changes = {*rosters, *(time for fault, until in self._spans for time in (fault.at, until))}
+        changes.update(at for fade in self._fades.values() for at in fade.changes)
         self.starts = sorted(time for time in {0.0, *changes} if time <= record.hours)
         self.up = np.array([self._up_at(start) for start in self.starts])
         self.joined = np.array([self._largest_part(spell) for spell in range(len(self.starts))])
@@ -106,6 +111,8 @@ class History:
             hit = self.mask(fault.motes)
             if fault.kind == "partition":
                 delivery[hit[one] != hit[other]] = 0
+            elif fault.fading:
+                delivery *= self._fades[fault.fading].factors(self.starts[spell])
             else:
                 delivery[hit[one] | hit[other]] *= 1 - fault.loss
         ends = self._ends[:, delivery >= _GOOD_DELIVERY]

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, WINDOW_S, Survey
 from frostline.formats.survey_file import read_survey
+from frostline.testbed.fading import Fading
 
 WINDOW_HOURS = WINDOW_S // HOUR_S
 
@@ -43,6 +44,7 @@ class Fault(NamedTuple):
     to: float
     loss: float
     motes: list[int]
+    fading: Fading | None = None
 
 
 class Flight(NamedTuple):
@@ -147,14 +149,19 @@ class _Reader:
         return (self._mote(row["src"]), self._mote(row["dst"])), float(row["delivery"])
 
     def _faults(self) -> list[Fault]:
-        def hit(row: dict[str, str]) -> tuple[tuple[str, str, float, float, float, float], int]:
+        def hit(
+            row: dict[str, str],
+        ) -> tuple[tuple[str, str, float, float, float, float], Fading | None, int]:
             details = _time(row["until"]), float(row["to"] or 0), float(row["loss"] or 0)
-            return (row["fault"], row["kind"], float(row["at"]), *details), self._mote(row["mote"])
+            fading = None
+            if row["kind"] == "fade":
+                fading = Fading(float(row["chance"]), 60 * float(row["minutes"]), int(row["seed"]))
+            return (row["fault"], row["kind"], float(row["at"]), *details), fading, self._mote(row["mote"])
 
         motes = defaultdict(list)
-        for fault, mote in self._rows("faults.csv", hit):
-            motes[fault].append(mote)
-        return [Fault(*fault[1:], hit_motes) for fault, hit_motes in motes.items()]
+        for fault, fading, mote in self._rows("faults.csv", hit):
+            motes[fault, fading].append(mote)
+        return [Fault(*fault[1:], hit_motes, fading) for (fault, fading), hit_motes in motes.items()]
 
     def _roll_calls(self) -> dict[float, list[int]]:
         answered = defaultdict(list)

@@ -31,14 +31,21 @@ def _parse_motes(_context: click.Context, _option: click.Parameter, text: str | 
 @click.option("--to", type=float, metavar="H", help="rollback: the snapshot's hour. By default, the last.")
 @click.option("--bits", type=int, metavar="N", help="corrupt: how many bits flip.")
 @click.option("--loss", type=float, metavar="P", help="loss: the chance that a frame is lost.")
-@click.option("--chance", type=float, metavar="P", help="echo: the chance that a frame is repeated.")
+@click.option(
+    "--chance",
+    type=float,
+    metavar="P",
+    help="echo: the chance that a frame is repeated. fade: the share of the time that a link is dead.",
+)
+@click.option("--minutes", type=float, metavar="M", help="fade: how long a dead spell lasts, on average.")
 @click.option("--delay", type=float, metavar="H", help="echo: at most this much later.")
 @click.option("--hours", type=float, metavar="H", help="skew: how far the clock jumps, either way.")
 @json_option
 def fault(mesh: "LiveMesh", kind: FaultKind, everyone: bool, as_json: bool, **options: Any) -> None:
     """Strike some motes of a live mesh with a fault, now.
 
-    KIND is destroy, corrupt or skew; or, with --for, crash, freeze, wipe, rollback, partition, loss or echo.
+    KIND is destroy, corrupt or skew; or, with --for, crash, freeze, wipe, rollback, partition, loss, fade
+    or echo.
 
     For example, a landslide: frostline fault runs/live destroy --disc 0 0 0.25
     """

@@ -5,7 +5,7 @@ import math
 import sys
 from itertools import count
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, get_args
 
 import click
 
@@ -13,6 +13,7 @@ from frostline.cli.progress import status_line
 from frostline.cli.scripting import json_option
 from frostline.cli.sweeping import jobs_option
 from frostline.formats.survey import MOST_MOTES
+from frostline.testbed.season import GradeName
 
 if TYPE_CHECKING:
     from frostline.plan.survey_plan import Plan
@@ -38,12 +39,18 @@ _COUNT, _POSITIVE = click.IntRange(1, MOST_MOTES), _Number(0, 1e9, min_open=True
 @click.argument("site", type=Path)
 @click.option("--motes", type=_COUNT, metavar="N", help="How many to scatter inside an outline.")
 @click.option("-k", "--readings-per-hour", type=_COUNT, metavar="K", help="What the survey is sized for.")
-@click.option("--range-m", type=_POSITIVE, metavar="M", help="How far a radio reaches.")
+@click.option(
+    "--shadowing", type=click.Choice(get_args(GradeName)), help="How uneven links are; rough by default."
+)
+@click.option("--range-m", type=_POSITIVE, metavar="M", help="Or make all links alike, up to this far.")
 @click.option(
     "--neighbours", type=_Number(1, 1e3), metavar="D", help="Or how many it reaches; 10 by default."
 )
 @click.option(
-    "--loss", type=_Number(0, 1), metavar="P", help="The chance of missing a frame; 0.1 by default."
+    "--loss",
+    type=_Number(0, 1),
+    metavar="P",
+    help="The chance that such a link misses a frame; 0.1 by default.",
 )
 @click.option("--links", type=Path, metavar="CSV", help="Or a layout's measured links: src,dst,delivery.")
 @click.option("--battery-j", type=_POSITIVE, metavar="J", help="Every mote's battery; 20,000 by default.")

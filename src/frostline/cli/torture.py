@@ -27,6 +27,12 @@ _MOST_FAILURES_SHOWN = 4  # of one seed; `frostline check` on its folder shows a
 @click.option(
     "--motes", type=click.IntRange(300), default=300, help="At least so many; 3000 makes the budgets bind."
 )
+@click.option(
+    "--ground",
+    type=click.Choice(["discs", "shadowed"]),
+    default="discs",
+    help="Links within a fixed range, or by the shadowing model and fading too.",
+)
 @jobs_option
 @scheduler_option
 @click.option("--processes", is_flag=True, help="Use one process a mote, and by default one seed at a time.")
@@ -39,6 +45,7 @@ _MOST_FAILURES_SHOWN = 4  # of one seed; `frostline check` on its folder shows a
 def torture(
     seeds: range,
     motes: int,
+    ground: str,
     jobs: int | None,
     scheduler: str | None,
     processes: bool,
@@ -57,12 +64,15 @@ def torture(
         playing = partial(play.on_processes, protocol=protocol, hour_seconds=hour_seconds)
     else:
         playing = partial(play.in_simulator, protocol=protocol)
-    options = f" --motes {motes} --protocol {protocol}" + " --processes" * processes
+    options = f" --motes {motes} --ground {ground} --protocol {protocol}" + " --processes" * processes
     options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""
     jobs = jobs or (1 if processes else None)
     began_s, counted = time.monotonic(), []
     parent = keep or _FAILURES_FOLDER
-    for outcome in campaign.torture(seeds, playing, parent, keep is not None, jobs, scheduler, motes):
+    shadowed = ground == "shadowed"
+    for outcome in campaign.torture(
+        seeds, playing, parent, keep is not None, jobs, scheduler, motes, shadowed
+    ):
         if as_json:
             print_json(asdict(outcome) | {"folder": str(outcome.folder), "counts": outcome.counts})
         else:

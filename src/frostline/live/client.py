@@ -131,7 +131,7 @@ class LiveMesh:
         **keys: float,
     ) -> Injected:
         """Strike now. `disc` is x, y and a fraction; with no selection, every mote is hit. `keys` are the
-        kind's own, as in a scenario: `to`, `bits`, `loss`, `chance`, `delay` or `hours`."""
+        kind's own, as in a scenario: `to`, `bits`, `loss`, `chance`, `minutes`, `delay` or `hours`."""
         selection = {
             "motes": None if motes is None else list(motes),
             "fraction": fraction,

@@ -5,17 +5,21 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import shapely
 
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.plan.site import Site
 from frostline.testbed import placement, sheets
-from frostline.testbed.resolve import load_season
+from frostline.testbed.resolve import layout_rng, load_season
 from frostline.testbed.scenario import read_scenario
-from frostline.testbed.season import Basin, Season, stream
+from frostline.testbed.season import Basin, GradeName, Links, Season
+from frostline.testbed.shadowing import shadowed_basin, shadowed_links
 
 _USUAL_NEIGHBOURS = 10
 _USUAL_LOSS = 0.1
+_USUAL_GRADE: GradeName = "rough"
+_OF_DISCS = "range_m", "neighbours", "loss"
 
 
 class Options(NamedTuple):
@@ -29,6 +33,12 @@ class Options(NamedTuple):
     links: Path | None = None
     battery_j: float | None = None
     seed: int | None = None
+    shadowing: GradeName | None = None
+
+    @property
+    def wants_discs(self) -> bool:
+        """Whether links are to be all alike within a range, and not shadowed."""
+        return any(getattr(self, name) is not None for name in _OF_DISCS)
 
 
 @dataclass(frozen=True)
@@ -57,33 +67,47 @@ def read_proposal(path: Path, options: Options) -> Proposal:
 
 
 def _basin(path: Path, outline: Path | None, seed: int, options: Options) -> Basin:
-    """With --neighbours, an outline gets the very layout that a scenario of this seed would."""
+    """Without --range-m, an outline gets the very layout that a scenario of this seed would."""
+    rng = layout_rng(seed)
     if options.range_m:
         _refuse(options, ("neighbours",), "--range-m settles that")
-    neighbours = options.neighbours or _USUAL_NEIGHBOURS
+    if options.shadowing:
+        _refuse(options, (*_OF_DISCS, "links"), "--shadowing settles that")
     if outline:
         _refuse(options, ("links",), "links need a layout, not an outline")
-        if options.motes is None:
-            raise UserError("--motes is missing; say how many are to be scattered inside the outline")
-        ground = placement.read_outline(outline, "")
-        rng = np.random.default_rng(stream(seed, "layout").getrandbits(128))
-        points = placement.scatter(ground, options.motes, rng)
-        if not options.range_m:
-            points, _ = placement.join_up(points, ground, neighbours, rng)
-        batteries_j = [sheets.DEFAULT_BATTERY_J] * options.motes
+        points, links = _scatter(placement.read_outline(outline, ""), options, rng)
+        batteries_j = [sheets.DEFAULT_BATTERY_J] * len(points)
     else:
         _refuse(options, ("motes",), "the layout settles that")
         layout_m, batteries_j = sheets.read_layout(path, "")
         points = np.array(layout_m)
-    if options.links:
-        _refuse(options, ("range_m", "neighbours", "loss"), "--links settles that")
-        links = sheets.read_links(options.links, "", len(points))
-    else:
-        range_m = options.range_m or placement.range_for(points, neighbours)
-        links = placement.links_within(points, range_m, _USUAL_LOSS if options.loss is None else options.loss)
+        links = _links(points, options, rng)
     if options.battery_j:
         batteries_j = [options.battery_j] * len(points)
     return Basin([(x, y) for x, y in points.tolist()], batteries_j, links)
+
+
+def _scatter(
+    ground: shapely.Geometry, options: Options, rng: np.random.Generator
+) -> tuple[placement.Points, Links]:
+    if options.motes is None:
+        raise UserError("--motes is missing; say how many are to be scattered inside the outline")
+    if not options.wants_discs:
+        return shadowed_basin(ground, options.motes, options.shadowing or _USUAL_GRADE, rng)
+    points = placement.scatter(ground, options.motes, rng)
+    if not options.range_m:
+        points, _ = placement.join_up(points, ground, options.neighbours or _USUAL_NEIGHBOURS, rng)
+    return points, _links(points, options, rng)
+
+
+def _links(points: placement.Points, options: Options, rng: np.random.Generator) -> Links:
+    if options.links:
+        _refuse(options, _OF_DISCS, "--links settles that")
+        return sheets.read_links(options.links, "", len(points))
+    if not options.wants_discs:
+        return shadowed_links(points, options.shadowing or _USUAL_GRADE, rng)
+    range_m = options.range_m or placement.range_for(points, options.neighbours or _USUAL_NEIGHBOURS)
+    return placement.links_within(points, range_m, _USUAL_LOSS if options.loss is None else options.loss)
 
 
 def _refuse(options: Options, names: tuple[str, ...], reason: str) -> None:

@@ -52,6 +52,7 @@ _DEEDS = {
     "corrupt": "corrupted",
     "partition": "partitioned off",
     "loss": "losing frames",
+    "fade": "on fading links",
     "echo": "echoed",
     "skew": "with a wrong clock",
 }

@@ -198,7 +198,7 @@ class Mesh:
         self.meter.tally.sent(sender, frame, now_s)
         for delay_s in self.air.echo_delays_s(sender):
             self._agenda.add(now_s + delay_s, Rank.MOTE, self._echo, sender, frame)
-        receivers = self.air.receivers(sender)
+        receivers = self.air.receivers(sender, now_s)
         if self._tap:
             self._tap(now_s, sender, frame, receivers)
         self._deliver(sender, frame, receivers)
@@ -206,7 +206,7 @@ class Mesh:
             self._check_battery(sender)
 
     def _echo(self, sender: int, frame: bytes) -> None:
-        self._deliver(sender, frame, self.air.receivers(sender))
+        self._deliver(sender, frame, self.air.receivers(sender, self._agenda.now_s))
 
     def _deliver(self, sender: int, frame: bytes, receivers: list[int]) -> None:
         self.meter.tally.received(receivers, frame)

@@ -8,9 +8,10 @@ that stops listening.
 import random
 
 from frostline.formats.survey import FRAME_BYTES
+from frostline.testbed.fading import Fading, FadingLinks
 from frostline.testbed.season import Fault, Links
 
-RADIO_FAULTS = ("partition", "loss", "echo")
+RADIO_FAULTS = ("partition", "loss", "fade", "echo")
 
 
 class OversizedFrame(Exception):
@@ -29,12 +30,16 @@ class Air:
         self._deaf: set[int] = set()
         self._filters: dict[Fault, frozenset[int]] = {}
         self._echoes: list[tuple[Fault, frozenset[int]]] = []
+        self._fades: dict[Fault, FadingLinks] = {}
         self._links_now: dict[int, list[tuple[int, float]]] = {}  # worked out on first use after a change
 
     def begin(self, fault: Fault) -> None:
         """Put one of `RADIO_FAULTS` in force."""
         if fault.kind == "echo":
             self._echoes.append((fault, frozenset(fault.motes)))
+        elif fault.kind == "fade":
+            fading = Fading(fault.chance, fault.spell_s, fault.seed)
+            self._fades[fault] = FadingLinks(fading, frozenset(fault.motes))
         else:
             self._filters[fault] = frozenset(fault.motes)
             self._links_now.clear()
@@ -42,6 +47,7 @@ class Air:
     def end(self, fault: Fault) -> None:
         self._echoes = [entry for entry in self._echoes if entry[0] != fault]
         self._filters.pop(fault, None)
+        self._fades.pop(fault, None)
         self._links_now.clear()
 
     def set_listening(self, mote: int, listening: bool) -> None:
@@ -51,11 +57,13 @@ class Air:
             self._deaf.add(mote)
         self._links_now.clear()
 
-    def receivers(self, sender: int) -> list[int]:
+    def receivers(self, sender: int, now_s: float) -> list[int]:
         """Draw who gets one frame."""
         links = self._links_now.get(sender)
         if links is None:
             links = self._links_now[sender] = self._filter_links(sender)
+        if self._fades:
+            links = self._alive(sender, links, now_s)
         draw = self._random
         return [receiver for receiver, delivery in links if draw() < delivery]
 
@@ -69,6 +77,11 @@ class Air:
             for fault, motes in self._echoes
             if sender in motes and self._random() < fault.chance
         ]
+
+    def _alive(self, sender: int, links: list[tuple[int, float]], now_s: float) -> list[tuple[int, float]]:
+        for fade in self._fades.values():
+            links = [link for link in links if not fade.is_dead(sender, link[0], now_s)]
+        return links
 
     def _filter_links(self, sender: int) -> list[tuple[int, float]]:
         links = [link for link in self._links[sender] if link[0] not in self._deaf]

@@ -10,11 +10,13 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import shapely
 
 from frostline.formats.survey import HOUR_S
 from frostline.testbed import placement, sheets
 from frostline.testbed.scenario import Event, FaultTable, Scenario, fault_from, read_scenario, scenario_from
 from frostline.testbed.season import Basin, Fault, Flight, Season, stream
+from frostline.testbed.shadowing import shadowed_basin, shadowed_links
 
 
 def load_season(path: Path) -> Season:
@@ -58,8 +60,17 @@ def _resolve(scenario: Scenario, path: Path) -> Season:
 
 def _basin(scenario: Scenario, path: Path) -> Basin:
     basin, radio = scenario.basin, scenario.radio
+    rng = layout_rng(scenario.seed)
+    if basin.motes and radio.shadowing:
+        points, links = shadowed_basin(
+            _ground(scenario, basin.motes, path), basin.motes, radio.shadowing, rng
+        )
+        return Basin([(x, y) for x, y in points.tolist()], [sheets.DEFAULT_BATTERY_J] * basin.motes, links)
     if basin.motes:
-        points, range_m = _generate_layout(scenario, basin.motes, path)
+        ground = _ground(scenario, basin.motes, path)
+        points, range_m = placement.scatter(ground, basin.motes, rng), 0.0
+        if radio.neighbours:
+            points, range_m = placement.join_up(points, ground, radio.neighbours, rng)
         batteries_j = [sheets.DEFAULT_BATTERY_J] * basin.motes
     else:
         layout_m, batteries_j = sheets.read_layout(
@@ -69,21 +80,21 @@ def _basin(scenario: Scenario, path: Path) -> Basin:
         range_m = placement.range_for(points, radio.neighbours or 0)
     if radio.links:
         links = sheets.read_links(path.parent / radio.links, f"{path}: radio: `links`: ", len(points))
+    elif radio.shadowing:
+        links = shadowed_links(points, radio.shadowing, rng)
     else:
         links = placement.links_within(points, range_m, radio.loss or 0.0)
     return Basin([(x, y) for x, y in points.tolist()], batteries_j, links)
 
 
-def _generate_layout(scenario: Scenario, motes: int, path: Path) -> tuple[placement.Points, float]:
-    """The motes' places, and the range that joins them up unless the links are given."""
+def layout_rng(seed: int) -> np.random.Generator:
+    return np.random.default_rng(stream(seed, "layout").getrandbits(128))
+
+
+def _ground(scenario: Scenario, motes: int, path: Path) -> shapely.Geometry:
     if scenario.basin.outline:
-        ground = placement.read_outline(path.parent / scenario.basin.outline, f"{path}: basin: `outline`: ")
-    else:
-        ground = placement.square(motes)
-    rng = np.random.default_rng(stream(scenario.seed, "layout").getrandbits(128))
-    points = placement.scatter(ground, motes, rng)
-    neighbours = scenario.radio.neighbours
-    return placement.join_up(points, ground, neighbours, rng) if neighbours else (points, 0.0)
+        return placement.read_outline(path.parent / scenario.basin.outline, f"{path}: basin: `outline`: ")
+    return placement.square(motes)
 
 
 class _Selector:
@@ -141,6 +152,8 @@ def _fault(table: FaultTable, number: int, seed: int, selector: _Selector, where
         chance=table.chance or 0.0,
         delay_s=(table.delay or 0.0) * HOUR_S,
         skew_s=(table.hours or 0.0) * HOUR_S,
+        spell_s=(table.minutes or 0.0) * 60,
+        seed=stream(seed, "fade", number).getrandbits(48) if table.kind == "fade" else 0,
     )
 
 

@@ -19,7 +19,7 @@ from frostline.testbed.scenario import KEYS_OF_KIND
 from frostline.testbed.season import Fault, Flight, Season
 
 LEDGER_HEADER = ("at", "mote", "payload", "outcome", "reading", "sealed_at", "expired_at")
-_FAULT_DETAILS = ("to", "bits", "loss", "chance", "delay", "hours")
+_FAULT_DETAILS = ("to", "bits", "loss", "chance", "delay", "hours", "minutes", "seed")
 _HEADERS = {
     "motes.csv": ("id", "x", "y", "battery_j"),
     "links.csv": ("src", "dst", "delivery"),
@@ -62,8 +62,11 @@ class RunFolder:
             "chance": fault.chance,
             "delay": _hours(fault.delay_s),
             "hours": _hours(fault.skew_s),
+            "minutes": fault.spell_s / 60,
+            "seed": fault.seed,
         }
-        cells = [details[key] if key in KEYS_OF_KIND[fault.kind] else "" for key in _FAULT_DETAILS]
+        keys = KEYS_OF_KIND[fault.kind] + ("seed",) * (fault.kind == "fade")
+        cells = [details[key] if key in keys else "" for key in _FAULT_DETAILS]
         at, until = _hours(fault.at_s), _hours(fault.until_s)
         self._add_rows(
             "faults.csv", ((at, until, fault.kind, mote, fault.number, *cells) for mote in fault.motes)

@@ -15,7 +15,7 @@ from msgspec import Meta, Struct
 
 from frostline.errors import UserError
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, MOST_MOTES
-from frostline.testbed.season import FaultKind
+from frostline.testbed.season import FaultKind, GradeName
 
 _VAST = 1e9  # an upper bound is what keeps out TOML's inf and nan
 
@@ -29,6 +29,8 @@ Signed = Annotated[float, Meta(ge=-_VAST, le=_VAST, description="a number")]
 Share = Annotated[float, Meta(ge=0, le=1, description="a number from 0 to 1")]
 Ids = Annotated[list[int], Meta(description="a list of mote ids, such as [3, 17]")]
 Kind = Annotated[FaultKind, Meta(description="one of " + ", ".join(get_args(FaultKind)))]
+Grade = Annotated[GradeName, Meta(description="one of " + ", ".join(get_args(GradeName)))]
+Minutes = Annotated[float, Meta(ge=0.01, le=_VAST, description="a number of minutes, 0.01 or more")]
 
 
 class BasinTable(Struct):
@@ -41,6 +43,7 @@ class RadioTable(Struct):
     links: Text | None = None
     neighbours: Degree | None = None
     loss: Share | None = None
+    shadowing: Grade | None = None
 
 
 class TrafficTable(Struct):
@@ -76,6 +79,7 @@ class FaultTable(Event, kw_only=True):
     chance: Share | None = None
     delay: Hour | None = None
     hours: Signed | None = None
+    minutes: Minutes | None = None
 
 
 class FlightTable(Event, kw_only=True):
@@ -105,6 +109,7 @@ KEYS_OF_KIND: dict[FaultKind, tuple[str, ...]] = {
     "corrupt": ("bits",),
     "partition": ("until",),
     "loss": ("until", "loss"),
+    "fade": ("until", "chance", "minutes"),
     "echo": ("until", "chance", "delay"),
     "skew": ("hours",),
 }
@@ -139,8 +144,10 @@ def scenario_from(table: Mapping[str, Any], path: Path) -> Scenario:
     scenario = _convert(table, Scenario, f"{path}: ")
     if _given(scenario.basin) not in (["layout"], ["motes"], ["motes", "outline"]):
         raise UserError(f"{path}: basin: give either `layout`, or `motes` with or without `outline`")
-    if _given(scenario.radio) not in (["links"], ["neighbours", "loss"]):
-        raise UserError(f"{path}: radio: give either `links`, or both `neighbours` and `loss`")
+    if _given(scenario.radio) not in (["links"], ["shadowing"], ["neighbours", "loss"]):
+        raise UserError(
+            f"{path}: radio: give either `links`, or `shadowing`, or both `neighbours` and `loss`"
+        )
     for number, fault in enumerate(scenario.fault, 1):
         _check_event(fault, scenario.hours, f"{path}: fault {number}: ")
         _check_fault(fault, f"{path}: fault {number}: ")

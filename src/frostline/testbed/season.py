@@ -13,8 +13,9 @@ from typing import Literal, NamedTuple
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S, PAYLOAD_BYTES, Survey
 
 FaultKind = Literal[
-    "destroy", "crash", "freeze", "wipe", "rollback", "corrupt", "partition", "loss", "echo", "skew"
+    "destroy", "crash", "freeze", "wipe", "rollback", "corrupt", "partition", "loss", "fade", "echo", "skew"
 ]
+GradeName = Literal["rough", "harsh"]  # of shadowed links
 Links = list[list[tuple[int, float]]]  # by sender: (receiver, chance of delivery)
 
 
@@ -56,6 +57,8 @@ class Fault:
     chance: float = 0.0
     delay_s: float = 0.0
     skew_s: float = 0.0
+    spell_s: float = 0.0
+    seed: int = 0  # of a fade's spells
 
 
 @dataclass(frozen=True, slots=True)

@@ -40,7 +40,7 @@ class CatchingUp(Checker):
             [_Setback("silence", start, end, start) for start, end in history.stretches(~joined)]
             for joined in history.joined.T
         ]
-        for kind, at, until, to, _, motes in self.record.faults:
+        for kind, at, until, to, _, motes, *_ in self.record.faults:
             if kind in (*BOOTS, "corrupt", "skew"):
                 lost_from = {"wipe": 0.0, "corrupt": 0.0, "rollback": to}.get(kind, at)
                 for mote in motes:

@@ -46,10 +46,12 @@ class Outcome:
         return bool(self.failures or (self.sealed and self.quorums))
 
 
-def try_seed(play: Play, parent: Path, keep: bool, seed: int, motes: int = USUAL_MOTES) -> Outcome:
+def try_seed(
+    play: Play, parent: Path, keep: bool, seed: int, motes: int = USUAL_MOTES, shadowed: bool = False
+) -> Outcome:
     folder = _new_folder(parent, seed)
     try:
-        outcome = _play_and_check(play, folder, seed, motes)
+        outcome = _play_and_check(play, folder, seed, motes, shadowed)
         keep = keep or bool(outcome.failures)
         return outcome
     finally:
@@ -65,10 +67,13 @@ def torture(
     jobs: int | None,
     scheduler: str | None = None,
     motes: int = USUAL_MOTES,
+    shadowed: bool = False,
 ) -> Iterator[Outcome]:
     """Outcomes as they come. For each seed that does not count, the next one beyond `seeds` is tried."""
     spares = iter(range(seeds.stop, seeds.stop + _SPARE_SEEDS + len(seeds) // 10))
-    work = partial(try_seed, play, parent.absolute() if scheduler else parent, keep, motes=motes)
+    work = partial(
+        try_seed, play, parent.absolute() if scheduler else parent, keep, motes=motes, shadowed=shadowed
+    )
     waiting: Sequence[int] = seeds
     while waiting:
         void = 0
@@ -90,8 +95,8 @@ def _new_folder(parent: Path, seed: int) -> Path:
             folder = parent / f"seed-{seed}.{next(attempts)}"
 
 
-def _play_and_check(play: Play, folder: Path, seed: int, motes: int) -> Outcome:
-    drawn = draw(seed, folder, motes)
+def _play_and_check(play: Play, folder: Path, seed: int, motes: int, shadowed: bool) -> Outcome:
+    drawn = draw(seed, folder, motes, shadowed)
     outcome = partial(Outcome, seed, drawn.table["name"], drawn.table["hours"], folder)
     try:
         play(drawn, folder)

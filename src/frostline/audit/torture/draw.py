@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 from frostline.audit.promises.sealing import PACED_MOTES
 from frostline.audit.torture.storm import Table, Weather
-from frostline.audit.torture.terrain import GROUNDS, Terrain, draw_terrain
+from frostline.audit.torture.terrain import GROUNDS, Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import TRAFFIC, draw_traffic
 from frostline.formats.survey import quorum_of
-from frostline.testbed.season import stream
+from frostline.testbed.season import GradeName, stream
 from frostline.testbed.sheets import DEFAULT_BATTERY_J, write_rows
 
 USUAL_MOTES = 300
@@ -33,20 +33,26 @@ class Drawn(NamedTuple):
     healed_at: float
 
 
-def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES) -> Drawn:
-    """Writes the scenario's layout, links and readings in `folder`."""
+def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: bool = False) -> Drawn:
+    """Writes the scenario's layout, links and readings in `folder`. Shadowed links also fade."""
     rng = stream(seed, "torture")
     motes = fewest_motes * rng.choice((20, 20, 21, 22)) // 20
     motes = min(motes, max(fewest_motes, PACED_MOTES))  # promise 7 sets no pace beyond
     k = 4 * motes // 15
     ground, grey, traffic = rng.choice(GROUNDS), rng.random() < 0.4, rng.choice(TRAFFIC)
+    grade: GradeName = "harsh" if grey else "rough"
+    radio = grade if shadowed else "grey" if grey else "lossy"
+    ground = "square" if shadowed and ground == "camps" else ground
     is_long = seed % _LONG_EVERY == 0
     hours = round(rng.uniform(60, 64) if is_long else rng.uniform(8, 14), 2)
     healed_at = round(hours - (_HEALED_HOURS if hours > 10 else _SHORT_HEALED_HOURS) + rng.random() / 100, 5)
     while True:
-        terrain = draw_terrain(ground, grey, motes, rng)
+        if shadowed:
+            terrain = draw_shadowed_terrain(ground, grade, motes, rng)
+        else:
+            terrain = draw_terrain(ground, grey, motes, rng)
         frail = set(rng.sample(range(motes), rng.randint(0, 3)))
-        weather = _draw_weather(Weather(terrain.positions_m, frail, rng), healed_at, is_long, rng)
+        weather = _draw_weather(Weather(terrain.positions_m, frail, rng, shadowed), healed_at, is_long, rng)
         if 6 * max(terrain.stranded(set()), terrain.stranded(weather.dead)) <= quorum_of(k):
             break
     weather.fly(healed_at)
@@ -56,7 +62,7 @@ def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES) -> Drawn:
         folder / "readings.csv", "at,mote,payload", draw_traffic(traffic, terrain.positions_m, k, hours, rng)
     )
     table = {
-        "name": f"{ground}-{'grey' if grey else 'lossy'}-{traffic}",
+        "name": f"{ground}-{radio}-{traffic}",
         "seed": seed,
         "hours": hours,
         "readings_per_hour": k,

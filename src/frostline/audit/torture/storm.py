@@ -25,24 +25,27 @@ _LANDSLIDE_CHANCE = 0.3
 
 
 class Weather:
-    def __init__(self, positions_m: Points, frail: set[int], rng: random.Random) -> None:
+    def __init__(self, positions_m: Points, frail: set[int], rng: random.Random, fades: bool = False) -> None:
         """The batteries of `frail` motes will run out, which counts towards the dead."""
         self.faults: list[Table] = []
         self.flights: list[Table] = []
         self.dead = set(frail)
         self._positions_m, self._rng = positions_m, rng
         self._start = self._end = 0.0
+        self._fades = fades
 
     def storm(self, start: float, end: float) -> None:
         rng = self._rng
         self._start, self._end = start, end
         if rng.random() < _LANDSLIDE_CHANCE:
             self._landslide()
-        for kind in KEYS_OF_KIND:
+        for kind in (kind for kind in KEYS_OF_KIND if kind != "fade"):
             share = rng.choice((0.1, 0.3, 1) if kind == "echo" else _SHARES)
             fault = self._fault(kind, self._instant(), self._some(share, together=kind == "partition"))
             if kind in ("wipe", "rollback") and rng.random() < 0.5:
                 self._fly_mid_repair(fault)
+        if self._fades:
+            self._fade()
         calamities = [
             self._blackout,
             self._split,
@@ -94,7 +97,7 @@ class Weather:
             {
                 "at": at,
                 "kind": kind,
-                **{key: drawn[key] for key in KEYS_OF_KIND[kind]},
+                **{key: drawn[key] for key in KEYS_OF_KIND[kind] if key in drawn},
                 **given,
                 "motes": motes,
             }
@@ -138,6 +141,13 @@ class Weather:
         if self._rng.random() < 0.5:
             self._fault("crash", at, patch)
         self._fault("skew", at, patch)
+
+    def _fade(self) -> None:
+        rng = self._rng
+        chance, minutes = rng.choice((0.02, 0.1, 0.3)), rng.choice((0.05, 1, 10, 60))
+        self._fault(
+            "fade", self._instant(), self._some(rng.choice((0.04, 0.2, 1))), chance=chance, minutes=minutes
+        )
 
     def _fog(self) -> None:
         self._fault("loss", self._instant(), self._some(self._rng.choice((0.5, 1)), together=True))

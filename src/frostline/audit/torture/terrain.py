@@ -13,6 +13,8 @@ from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
 from frostline.testbed import placement
+from frostline.testbed.season import GradeName
+from frostline.testbed.shadowing import shadowed_basin
 
 Deliveries = dict[tuple[int, int], float]
 
@@ -69,15 +71,24 @@ class Terrain(NamedTuple):
         return motes - len(dead) - int(np.bincount(connected_components(graph)[1]).max())
 
 
+def _draw_ground(kind: str, motes: int, rng: random.Random) -> shapely.Geometry:
+    ground = _GROUNDS[kind](rng)
+    scale_m = math.sqrt(motes * placement.AREA_PER_MOTE_M2 / ground.area)
+    return shapely.transform(ground, lambda unit: unit * scale_m)
+
+
+def draw_shadowed_terrain(kind: str, grade: GradeName, motes: int, rng: random.Random) -> Terrain:
+    """It has no camps."""
+    generator = np.random.default_rng(rng.getrandbits(64))
+    points, links = shadowed_basin(_draw_ground(kind, motes, rng), motes, grade, generator)
+    return Terrain(points, {(one, other): share for one, out in enumerate(links) for other, share in out})
+
+
 def draw_terrain(kind: str, grey: bool, motes: int, rng: random.Random) -> Terrain:
     """It may be split: the caller draws again if so."""
     generator = np.random.default_rng(rng.getrandbits(64))
     campers = int(motes * _CAMPERS_SHARE) if kind == "camps" else 0
-    ground = _GROUNDS[kind](rng)
-    scale_m = math.sqrt(motes * placement.AREA_PER_MOTE_M2 / ground.area)
-    points = placement.scatter(
-        shapely.transform(ground, lambda unit: unit * scale_m), motes - campers, generator
-    )
+    points = placement.scatter(_draw_ground(kind, motes, rng), motes - campers, generator)
     range_m = placement.range_for(points, rng.uniform(12, 16) if grey else rng.uniform(9, 13))
     camps = points[generator.integers(rng.randint(1, 3) * max(motes // _MOTES_PER_CAMP, 1), size=campers)]
     points = np.concatenate([points, (camps + generator.normal(0, range_m / 2, (campers, 2))).round(2)])

@@ -104,7 +104,8 @@ class Relay:
     def _broadcast(self, sent_s: float, sender: int, frame: bytes) -> None:
         """Only to those who have been up since it was sent, however late this relay is."""
         up_since_s = self._board.up_since_s
-        receivers = [receiver for receiver in self._air.receivers(sender) if up_since_s[receiver] <= sent_s]
+        reached = self._air.receivers(sender, sent_s)
+        receivers = [receiver for receiver in reached if up_since_s[receiver] <= sent_s]
         self._tally.received(receivers, frame)
         packed = wire.pack_frame(sender, sent_s, frame)
         for receiver in receivers:
