@@ -15,6 +15,7 @@ from scipy.sparse import coo_array, csr_array
 from scipy.sparse.csgraph import connected_components
 
 from frostline.audit.excuses import Excuses
+from frostline.audit.fades import Fade
 from frostline.audit.knowledge import Knowledge
 from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Motes, Offered, Record
 from frostline.audit.rosters import Rosters, stands
@@ -22,7 +23,7 @@ from frostline.audit.rosters import Rosters, stands
 BOOTS = ("crash", "wipe", "rollback")
 DEATHS = ("destroy", "drained")
 _HOLDS_DOWN = (*BOOTS, "freeze", *DEATHS)
-_CUTS_LINKS = ("partition", "loss")
+_CUTS_LINKS = ("partition", "loss", "fade")
 _GOOD_DELIVERY = 0.5 - 1e-9  # at least half, whatever the rounding of a product
 _SETTLING_HOURS = 1
 _INSTANT_HOURS = 1e-9  # a crash that ends as it begins still interrupts
@@ -44,7 +45,11 @@ class History:
         spans = [(fault, max(fault.until, fault.at + _INSTANT_HOURS)) for fault in record.faults]
         self._outages = [span for span in spans if span[0].kind in _HOLDS_DOWN]
         self._cuts = [span for span in spans if span[0].kind in _CUTS_LINKS]
-        self._link_changes = sorted({time for fault, until in self._cuts for time in (fault.at, until)})
+        self._fades = {
+            fault.fading: Fade(fault, self._ends, record.hours) for fault in record.faults if fault.fading
+        }
+        cut_at = {time for fault, until in self._cuts for time in (fault.at, until)}
+        self._link_changes = sorted(cut_at.union(*(fade.changes for fade in self._fades.values())))
         self._labels: dict[tuple[int, bytes], Motes] = {}
         self.rosters = Rosters(record)
         self.excuses = Excuses(record, self.rosters)
@@ -138,6 +143,8 @@ class History:
             hit = self.mask(fault.motes)
             if fault.kind == "partition":
                 delivery[hit[one] != hit[other]] = 0
+            elif fault.fading:
+                delivery *= self._fades[fault.fading].factors(self.starts[spell])
             else:
                 delivery[hit[one] | hit[other]] *= 1 - fault.loss
         ends = self._ends[:, delivery >= _GOOD_DELIVERY]

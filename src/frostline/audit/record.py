@@ -15,6 +15,8 @@ from numpy.typing import NDArray
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
+from frostline.testbed.fading import Fading
+from frostline.testbed.season import Season
 
 LEAST_HOLDERS = 40  # of promise 1
 
@@ -43,6 +45,7 @@ class Fault(NamedTuple):
     to: float
     loss: float
     motes: list[int]
+    fading: Fading | None = None
     hours: float = 0.0  # of a skew
 
 
@@ -112,6 +115,32 @@ def read_unfinished(path: Path) -> Record:
     return replace(record, hours=max(times, default=0))
 
 
+def read_flights(path: Path, survey: Survey) -> list[Flight]:
+    """Those that a run has flown so far."""
+    return _Reader(path, survey.deployed).flights()
+
+
+def planned_record(season: Season, survey: Survey) -> Record:
+    """What is known of a run before it is played: its ground and its faults."""
+    links = {(one, other): share for one, out in enumerate(season.basin.links) for other, share in out}
+    faults = [
+        Fault(
+            fault.kind,
+            fault.at_s / HOUR_S,
+            math.inf if fault.until_s is None else fault.until_s / HOUR_S,
+            fault.to_s / HOUR_S,
+            fault.loss,
+            list(fault.motes),
+            Fading(fault.chance, fault.spell_s, fault.seed) if fault.kind == "fade" else None,
+            fault.skew_s / HOUR_S,
+        )
+        for fault in season.faults
+    ]
+    return Record(
+        Path(), survey, season.hours, 0, np.array(season.basin.positions_m), links, faults, [], [], []
+    )
+
+
 class _Reader:
     def __init__(self, path: Path, deployed: int) -> None:
         self._path, self._deployed = path, deployed
@@ -130,9 +159,12 @@ class _Reader:
             faults=self._faults(),
             ledger=self._rows("ledger.csv", self._offered),
             radio=self._rows("radio.csv", self._radio_hour),
-            flights=self._rows("flights.csv", self._flight),
+            flights=self.flights(),
             roll_calls_elsewhere=self._roll_calls(),
         )
+
+    def flights(self) -> list[Flight]:
+        return self._rows("flights.csv", self._flight)
 
     def _rows(self, name: str, parse: Callable[[dict[str, str]], _Row]) -> list[_Row]:
         with (self._path / name).open(newline="") as file:
@@ -199,7 +231,10 @@ class _Reader:
 def _fault(row: dict[str, str]) -> Fault:
     """With no mote yet."""
     to, loss, hours = (float(row[key] or 0) for key in ("to", "loss", "hours"))
-    return Fault(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], hours)
+    fading = None
+    if row["kind"] == "fade":
+        fading = Fading(float(row["chance"]), 60 * float(row["minutes"]), int(row["seed"]))
+    return Fault(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], fading, hours)
 
 
 def _time(cell: str) -> float:

@@ -2,20 +2,28 @@
 
 import itertools
 import shutil
+import tempfile
 import traceback
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from contextlib import nullcontext
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 
 from frostline.audit.check import check_run
 from frostline.audit.finding import Finding
 from frostline.audit.sweep import sweep
-from frostline.audit.torture.draw import USUAL_MOTES, Drawn, draw
+from frostline.audit.torture.aimed.premises import keeps_the_assumptions
+from frostline.audit.torture.branches import Arcs, tracing
+from frostline.audit.torture.draw import Drawn, draw
+from frostline.audit.torture.shrink import fewest_faults
+from frostline.audit.torture.storm import Table
 from frostline.errors import UserError
 from frostline.formats.survey import quorum_of
+from frostline.testbed.scenario import write_scenario
 
-Play = Callable[[Drawn, Path], None]
+Draw = Callable[[int, Path], Drawn]
+Play = Callable[[Drawn, Path], Finding | None]  # what the monitor found, if there was one
 
 _SPARE_SEEDS = 10  # and a tenth of those asked for: a vault that never seals must not be redrawn for ever
 
@@ -28,6 +36,8 @@ class Outcome:
     folder: Path
     failures: list[str]
     findings: dict[str, Finding] = field(default_factory=dict)
+    fewest_faults: int | None = None  # in shrunk.toml
+    arcs: Arcs = field(default_factory=set)
 
     def figure(self, promise: str, name: str) -> int:
         return int(self.findings[promise].figures.get(name, 0)) if self.findings else 0
@@ -46,29 +56,37 @@ class Outcome:
         return bool(self.failures or (self.sealed and self.quorums))
 
 
-def try_seed(play: Play, parent: Path, keep: bool, seed: int, motes: int = USUAL_MOTES) -> Outcome:
-    folder = _new_folder(parent, seed)
+@dataclass(frozen=True)
+class Method:
+    """What is done with each seed."""
+
+    play: Play
+    draw: Draw = draw
+    shrinks: bool = False
+    traces: bool = False
+
+
+def try_seed(method: Method, parent: Path, keep: bool, seed: int) -> Outcome:
+    folder, arcs = _new_folder(parent, seed), Arcs()
     try:
-        outcome = _play_and_check(play, folder, seed, motes)
+        drawn = method.draw(seed, folder)
+        with tracing(arcs) if method.traces else nullcontext():
+            outcome = _play_and_check(method.play, drawn, folder)
         keep = keep or bool(outcome.failures)
-        return outcome
+        if outcome.failures and method.shrinks:
+            outcome = replace(outcome, fewest_faults=_shrink(method.play, drawn, outcome))
+        return replace(outcome, arcs=arcs)
     finally:
         if not keep:
             shutil.rmtree(folder)
 
 
 def torture(
-    seeds: range,
-    play: Play,
-    parent: Path,
-    keep: bool,
-    jobs: int | None,
-    scheduler: str | None = None,
-    motes: int = USUAL_MOTES,
+    seeds: range, method: Method, parent: Path, keep: bool, jobs: int | None, scheduler: str | None = None
 ) -> Iterator[Outcome]:
     """Outcomes as they come. For each seed that does not count, the next one beyond `seeds` is tried."""
     spares = iter(range(seeds.stop, seeds.stop + _SPARE_SEEDS + len(seeds) // 10))
-    work = partial(try_seed, play, parent.absolute() if scheduler else parent, keep, motes=motes)
+    work = partial(try_seed, method, parent.absolute() if scheduler else parent, keep)
     waiting: Sequence[int] = seeds
     while waiting:
         void = 0
@@ -90,12 +108,11 @@ def _new_folder(parent: Path, seed: int) -> Path:
             folder = parent / f"seed-{seed}.{next(attempts)}"
 
 
-def _play_and_check(play: Play, folder: Path, seed: int, motes: int) -> Outcome:
-    drawn = draw(seed, folder, motes)
-    outcome = partial(Outcome, seed, drawn.table["name"], drawn.table["hours"], folder)
+def _play_and_check(play: Play, drawn: Drawn, folder: Path) -> Outcome:
+    outcome = partial(Outcome, drawn.table["seed"], drawn.table["name"], drawn.table["hours"], folder)
     try:
-        play(drawn, folder)
-        findings = check_run(folder / "run")
+        monitored = play(drawn, folder)
+        findings = check_run(folder / "run") | ({monitored.promise: monitored} if monitored else {})
     except UserError:
         raise  # a full disk is not the vault's failure
     except Exception as error:
@@ -109,3 +126,22 @@ def _play_and_check(play: Play, folder: Path, seed: int, motes: int) -> Outcome:
     if may_seal and sealing["newest_sealed_hour"] < drawn.healed_at:
         failures.append(f"sealing did not resume after the roll call of hour {drawn.healed_at:g}")
     return outcome(failures, findings)
+
+
+def _shrink(play: Play, drawn: Drawn, failed: Outcome) -> int:
+    """Leaves shrunk.toml, which breaks the promise that the seed broke first, or raises if that did."""
+    broken = next((promise for promise, finding in failed.findings.items() if finding.breaches), None)
+
+    def still_fails(faults: list[Table]) -> bool:
+        table = drawn.table | {"fault": faults}
+        if not keeps_the_assumptions(table, failed.folder):
+            return False
+        with tempfile.TemporaryDirectory(dir=failed.folder) as scratch:
+            for sheet in failed.folder.glob("*.csv"):
+                shutil.copy(sheet, scratch)
+            findings = _play_and_check(play, drawn._replace(table=table), Path(scratch)).findings
+        return bool(findings and findings[broken].breaches) if broken else not findings
+
+    faults = fewest_faults(drawn.table["fault"], still_fails)
+    write_scenario(failed.folder / "shrunk.toml", drawn.table | {"fault": faults})
+    return len(faults)

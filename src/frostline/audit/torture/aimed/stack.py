@@ -1,0 +1,201 @@
+"""A few large faults on the same motes, each timed by a roll call or by an earlier one.
+
+A seed picks one large *target*, and each fault hits that, the rest of the basin, a part of either, or one mote.
+"""
+
+import random
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from frostline.audit.record import Points
+from frostline.audit.shapes import distances_m
+from frostline.audit.torture.storm import Table
+
+_YEAR_HOURS = 8_766
+_SECOND = 1 / 3_600
+_MOST_BOOTS = (200, 600, 2_400)  # of one reboot loop, over all its motes, since each takes time to simulate
+_MOST_STEPS = 12_000  # of one creeping clock, likewise
+
+
+class Span(NamedTuple):
+    at: float
+    until: float
+
+
+class Stack:
+    """`spans` has each blow's time, and `faults` its tables."""
+
+    def __init__(
+        self, positions_m: Points, roll_calls: list[float], window: int, hours: float, rng: random.Random
+    ) -> None:
+        self.faults: list[Table] = []
+        self.spans: list[Span] = []
+        self._positions_m, self._roll_calls, self._rng = positions_m, roll_calls, rng
+        self._window, self._hours = window, hours
+        self._everyone = list(range(len(positions_m)))
+        share = rng.choice((rng.uniform(0.33, 0.49), rng.uniform(0.33, 0.49), rng.uniform(0.5, 0.7), 1))
+        self.target = self._some(self._everyone, share)
+        self.rest = sorted(set(self._everyone).difference(self.target)) or self._some(self._everyone, 0.4)
+        self.loner = rng.choice(self.target)
+        self._dead: set[int] = set()
+
+    def add_blow(self) -> None:
+        blows: dict[Callable[[Span, list[int]], None], int] = {
+            self._outage: 6,
+            self._loss_of_flash: 5,
+            self._partition: 4,
+            self._wrong_clock: 6,
+            self._reboot_loop: 1,
+            self._destruction: 2,
+            self._bad_air: 1,
+        }
+        (blow,) = self._rng.choices(list(blows), list(blows.values()))
+        span = self.when()
+        blow(span, self.whom(lone_weight=5 if blow in (self._wrong_clock, self._reboot_loop) else 1))
+        self.spans.append(span)
+
+    def whom(self, lone_weight: int = 0) -> list[int]:
+        rng = self._rng
+        choices = [
+            self.target,
+            self.rest,
+            self._some(rng.choice((self.target, self.rest)), rng.uniform(0.2, 0.9)),
+            self._everyone,
+            [self.loner],
+        ]
+        return rng.choices(choices, (8, 3, 2, 1, lone_weight))[0]
+
+    def when(self) -> Span:
+        rng = self._rng
+        call = rng.choice(self._roll_calls[: max(len(self._roll_calls) * 2 // 3, 1)])
+        across = Span(call - self._while(), call + self._length(call))
+        choices = [across, across, self._from(call + self._while()), self._from(rng.uniform(0, call))]
+        if self.spans:
+            earlier = rng.choice(self.spans)
+            during = rng.uniform(*earlier)
+            choices += [
+                earlier,
+                Span(during, earlier.until),
+                self._from(during),
+                self._from(during),
+                self._from(earlier.until + self._while()),
+            ]
+        at, until = rng.choice(choices)
+        at = min(max(at, 0.3), self._hours - 0.1)
+        return Span(round(at, 6), round(min(max(until, at + _SECOND), self._hours + 1), 6))
+
+    def _from(self, at: float) -> Span:
+        return Span(at, at + self._length(at))
+
+    def _while(self) -> float:
+        return self._rng.choice((2 * _SECOND, 0.05, 0.5, 2)) * self._rng.uniform(0.3, 1)
+
+    def _length(self, at: float) -> float:
+        """A while, some hours, past the next roll call, or about a window and more."""
+        rng = self._rng
+        next_call = next((call for call in self._roll_calls if call > at), self._hours)
+        some_hours = rng.uniform(1, max(self._window / 4, 3))
+        lengths = (
+            self._while(),
+            some_hours,
+            next_call - at + self._while(),
+            self._window * rng.uniform(0.7, 2),
+        )
+        return rng.choices(lengths, (4, 3, 2, 2))[0]
+
+    def _some(self, among: list[int], share: float) -> list[int]:
+        """Most often a patch."""
+        count = max(round(share * len(among)), 1)
+        if self._rng.random() < 0.25:
+            return sorted(self._rng.sample(among, count))
+        places_m = self._positions_m[among]
+        rim = np.argsort(-distances_m(places_m, places_m.mean(axis=0)))[: len(among) // 3 + 1].tolist()
+        nearest = np.argsort(distances_m(places_m, places_m[self._rng.choice(rim)]))
+        return sorted(among[place] for place in nearest[:count])
+
+    def _add(self, kind: str, at: float, motes: list[int], **keys: float) -> None:
+        if at < self._hours:
+            rounded = {key: round(value, 6) for key, value in keys.items()}
+            self.faults.append({"at": round(at, 6), "kind": kind, **rounded, "motes": motes})
+
+    def _outage(self, span: Span, motes: list[int]) -> None:
+        self._add(self._rng.choice(("freeze", "crash")), span.at, motes, until=span.until)
+
+    def _partition(self, span: Span, motes: list[int]) -> None:
+        """The drone may not reach them either, for the first roll call of it."""
+        self._add("partition", span.at, motes, until=span.until)
+        call = next((call for call in self._roll_calls if span.at < call < span.until), None)
+        if call and self._rng.random() < 0.5:
+            self._add("freeze", max(call - self._while(), span.at), motes, until=call + self._while())
+
+    def _loss_of_flash(self, span: Span, motes: list[int]) -> None:
+        rng = self._rng
+        until = rng.choice((span.until, span.at + self._while()))
+        span = Span(span.at, min(span.until, until))
+        kind = rng.choice(("wipe", "wipe", "rollback", "rollback", "rollback", "corrupt"))
+        if kind == "corrupt":
+            self._add(kind, span.at, motes, bits=rng.choice((8, 60, 500, 5_000)))
+        elif kind == "wipe":
+            self._add(kind, span.at, motes, until=span.until)
+            if rng.random() < 0.3:  # a spare's clock starts at zero
+                self._zeroed_clock(span, motes)
+        else:
+            marks = [*self._roll_calls, *(time for earlier in self.spans for time in earlier), span.at]
+            near = rng.choice([mark for mark in marks if mark <= span.at])
+            to = near + rng.choice((-1, 1)) * self._while()
+            self._add(kind, span.at, motes, until=span.until, to=min(max(to, 0), span.at))
+
+    def _wrong_clock(self, span: Span, motes: list[int]) -> None:
+        ways = self._jumping_clock, self._creeping_clock, self._stopped_clock, self._zeroed_clock
+        self._rng.choice(ways)(span, motes)
+
+    def _jumping_clock(self, span: Span, motes: list[int]) -> None:
+        size = self._rng.choice((0.02, 0.2, self._window / 4, self._window, _YEAR_HOURS))
+        self._add("skew", span.at, motes, hours=self._rng.choice((-1, 1)) * size * self._rng.uniform(1, 3))
+
+    def _creeping_clock(self, span: Span, motes: list[int]) -> None:
+        """Fast, slow or all but stopped, in steps too small to be told from the passing of time."""
+        step = self._rng.uniform(0.005, 0.03)
+        every = step / (rate := self._rng.choice((0.1, 1, 6, -0.5, -1)))
+        steps = min(int(max(span.until - span.at, 1) / abs(every)), _MOST_STEPS // len(motes), 1_500)
+        for number in range(steps):
+            self._add("skew", span.at + number * abs(every), motes, hours=step if rate > 0 else -step)
+
+    def _stopped_clock(self, span: Span, motes: list[int]) -> None:
+        """It stands still through an outage."""
+        self._outage(span, motes)
+        self._add("skew", span.at, motes, hours=span.at - span.until)
+
+    def _zeroed_clock(self, span: Span, motes: list[int]) -> None:
+        """It reads zero as the mote boots."""
+        skews = (one for one in self.faults if one["kind"] == "skew" and one["at"] <= span.until)
+        lead = sum(skew["hours"] for skew in skews if motes[0] in skew["motes"])
+        self._add("crash", span.at, motes, until=span.until)
+        self._add("skew", span.at, motes, hours=-span.until - lead)
+
+    def _reboot_loop(self, span: Span, motes: list[int]) -> None:
+        rng = self._rng
+        every = rng.choice((1.2, 1.2, 10, 100, 900)) * _SECOND * rng.uniform(1, 1.5)
+        boots = min(int(max(span.until - span.at, 1) / every), rng.choice(_MOST_BOOTS) // len(motes))
+        down = every * rng.uniform(0.1, 0.6)
+        for number in range(max(boots, 2)):
+            self._add("crash", span.at + number * every, motes, until=span.at + number * every + down)
+
+    def _destruction(self, span: Span, motes: list[int]) -> None:
+        """Up to 40% of the basin, or now and then more than half, which only the operator can mend."""
+        room = int(self._rng.choice((0.2, 0.4, 0.4, 0.53)) * len(self._everyone)) - len(self._dead)
+        if room > 0 and (living := [mote for mote in motes if mote not in self._dead]):
+            doomed = self._some(living, min(room / len(living), 1))
+            self._dead.update(doomed)
+            self._add("destroy", span.at, doomed)
+
+    def _bad_air(self, span: Span, motes: list[int]) -> None:
+        rng = self._rng
+        until = min(span.until, span.at + 3)
+        if rng.random() < 0.5:
+            self._add("loss", span.at, motes, until=until, loss=rng.choice((0.3, 0.6, 0.9)))
+        else:
+            delay = rng.choice((0.01, 1, self._window))
+            self._add("echo", span.at, motes, until=until, chance=rng.choice((0.1, 0.5)), delay=delay)

@@ -1,0 +1,42 @@
+"""Timing a fault or a roll call by a step of a round.
+
+Nobody knows beforehand when that comes, so the season is played up to it once, and the time is written down.
+"""
+
+import random
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+from frostline.audit.torture.storm import Table
+from frostline.formats import frames
+from frostline.formats.survey import HOUR_S
+from frostline.testbed.resolve import season_from
+from frostline.testbed.simulator import Simulator
+
+_STEPS = frames.Invite, frames.Census, frames.Plan, frames.Coded, frames.Pledge, frames.Verdict
+_PATIENCE_HOURS = 2
+
+
+class _Reached(Exception):
+    """The step has come."""
+
+
+def hour_of_a_step(table: Table, folder: Path, protocol: str, after: float, rng: random.Random) -> float:
+    """When some frame of a step is sent, early or late in that step; `after` itself if no round comes."""
+    season = season_from(table, folder / "scenario.toml")
+    step = rng.choice(_STEPS)
+    to_come = rng.choice((1, rng.randint(1, len(season.basin) // 2)))
+
+    def tap(at_s: float, _sender: int, frame: bytes, _receivers: list[int]) -> None:
+        nonlocal to_come
+        if at_s >= after * HOUR_S and frames.kind_of(frame) is step:
+            to_come -= 1
+            if not to_come:
+                raise _Reached
+
+    with tempfile.TemporaryDirectory(dir=folder) as scratch:
+        simulator = Simulator(season, Path(scratch), protocol, tap=tap)
+        with suppress(Exception):  # a mote that raises will do so again when the season is played
+            simulator.run_until(after + _PATIENCE_HOURS)
+    return after if to_come else round(simulator.hour + 5e-7, 6)
