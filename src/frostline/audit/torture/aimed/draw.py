@@ -18,7 +18,8 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.season import stream
 from frostline.testbed.sheets import write_rows
 
-_MOTES = (90, 96, 100, 110, 120, 150)
+# Motes, and k. Under half of them are a quorum, and a batch has more than one symbol, as in a real basin.
+_SIZES = ((90, 30), (90, 32), (96, 32), (100, 32), (100, 36), (110, 36), (120, 40), (150, 45))
 _WINDOWS_HOURS = (6, 8, 8, 12)
 _GROUNDS = ("square", "square", "square", "holes", "strip", "camps")
 _WHOLE_WINDOW_EVERY = 12  # seeds, and likewise:
@@ -33,8 +34,7 @@ def draw(seed: int, folder: Path, protocol: str = DEFAULT_PROTOCOL, window_hours
     """Writes the scenario's layout, links and readings in `folder`."""
     rng = stream(seed, "aimed")
     is_loaded = seed % _LOADED_EVERY == 0
-    motes = _MOTES[0] if is_loaded else rng.choice(_MOTES)
-    k = round(motes * rng.choice((0.24, 0.27, 0.3)))
+    motes, k = _SIZES[0] if is_loaded else rng.choice(_SIZES)
     short = rng.choice(_WINDOWS_HOURS)
     window = window_hours or (DEFAULT_WINDOW_HOURS if seed % _WHOLE_WINDOW_EVERY == 1 else short)
     ground, terrain = _draw_ground(motes, k, rng)
