@@ -23,8 +23,9 @@ _SIZES = ((90, 30), (90, 32), (96, 32), (100, 32), (100, 36), (110, 36), (120, 4
 _WINDOWS_HOURS = (6, 8, 8, 12)
 _GROUNDS = ("square", "square", "square", "holes", "strip", "camps")
 _WHOLE_WINDOW_EVERY = 12  # seeds, and likewise:
-_LOADED_EVERY = 25
-_LOAD = 7  # times k, which fills the flash within a short season
+_LOADED_EVERY = 30
+_LOAD = 7  # times k,
+_LOADED_HOURS = 24  # which fills the flash within so long
 _STEP_CHANCE = 0.35
 
 Offers = list[tuple[float, int, str]]
@@ -33,13 +34,13 @@ Offers = list[tuple[float, int, str]]
 def draw(seed: int, folder: Path, protocol: str = DEFAULT_PROTOCOL, window_hours: int | None = None) -> Drawn:
     """Writes the scenario's layout, links and readings in `folder`."""
     rng = stream(seed, "aimed")
-    is_loaded = seed % _LOADED_EVERY == 0
+    is_loaded = seed % _LOADED_EVERY == 0 and not window_hours
     motes, k = _SIZES[0] if is_loaded else rng.choice(_SIZES)
-    short = rng.choice(_WINDOWS_HOURS)
+    short = _WINDOWS_HOURS[0] if is_loaded else rng.choice(_WINDOWS_HOURS)
     window = window_hours or (DEFAULT_WINDOW_HOURS if seed % _WHOLE_WINDOW_EVERY == 1 else short)
     ground, terrain = _draw_ground(motes, k, rng)
     write_terrain(folder, terrain, {})
-    roll_calls = draw_roll_calls(window, rng)
+    roll_calls = draw_roll_calls(window, _LOADED_HOURS * is_loaded, rng)
     hours = round(roll_calls[-1] + rng.uniform(0.01, 0.5), 2)
     table = {
         "name": f"{ground}-{motes}-w{window}" + "-loaded" * is_loaded,

@@ -1,6 +1,7 @@
 """When the drone flies, whom it flies over, where it falls, and whom the operator retires."""
 
 import random
+from bisect import bisect_left
 
 from frostline.audit.torture.aimed.stack import Stack
 from frostline.audit.torture.storm import Table
@@ -9,15 +10,16 @@ _TWICE_DAILY_HOURS = 12
 _FALLING_CHANCES = (0, 0, 0.2, 0.5)  # a seed has one of these
 
 
-def draw_roll_calls(window: int, rng: random.Random) -> list[float]:
+def draw_roll_calls(window: int, least_hours: float, rng: random.Random) -> list[float]:
     """Twice a day, or as often for a shorter window. The drone may once be late by more than a window."""
     every = rng.choice((window / 4, window / 4, window / 2, min(window, _TWICE_DAILY_HOURS)))
     every = min(every, _TWICE_DAILY_HOURS)
-    end = window + max(rng.uniform(0.2, 1) * min(window, 16), 4) + every
+    end = max(window + max(rng.uniform(0.2, 1) * min(window, 16), 4), least_hours) + every
     calls = [every * (number + 1) - rng.random() * every / 8 for number in range(int(end / every))]
     if rng.random() < 0.15:
         first_late, delay = rng.randrange(len(calls)), window * rng.uniform(0.8, 1.5)
-        calls = [at + delay * (number >= first_late) for number, at in enumerate(calls[: first_late + 2])]
+        calls = [at + delay * (number >= first_late) for number, at in enumerate(calls)]
+        calls = calls[: max(first_late + 2, bisect_left(calls, end))]
     return [round(at, 5) for at in calls]
 
 

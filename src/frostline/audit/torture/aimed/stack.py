@@ -15,6 +15,7 @@ from frostline.audit.torture.storm import Table
 
 _YEAR_HOURS = 8_766
 _SECOND = 1 / 3_600
+_QUIET_START_HOURS = 1.2  # so that something is sealed before the first blow
 _MOST_BOOTS = (200, 600, 2_400)  # of one reboot loop, over all its motes, since each takes time to simulate
 _MOST_STEPS = 12_000  # of one creeping clock, likewise
 
@@ -83,7 +84,7 @@ class Stack:
                 self._from(earlier.until + self._while()),
             ]
         at, until = rng.choice(choices)
-        at = min(max(at, 0.3), self._hours - 0.1)
+        at = min(max(at, _QUIET_START_HOURS), self._hours - 0.1)
         return Span(round(at, 6), round(min(max(until, at + _SECOND), self._hours + 1), 6))
 
     def _from(self, at: float) -> Span:
