@@ -39,7 +39,7 @@ class Mesh:
         self.air = Air(season.basin.links, stream(season.seed, "air"))
         self.meter = Meter(season.basin.batteries_j)
         self.ledger = Ledger()
-        self.flashes = [MemoryFlash(deployed()) for _ in range(motes)]
+        self.flashes = [MemoryFlash(deployed(survey.protocol)) for _ in range(motes)]
         self.cores: dict[int, Core] = {}
         self.dead: set[int] = set()
         self._seed, self._survey, self._agenda = season.seed, survey, agenda
@@ -124,12 +124,12 @@ class Mesh:
         for mote in filter(self.is_running, motes):
             core = self.cores[mote]
             try:
-                reply = core.serve(request_for(mote), self.clock_s(mote))
+                reply = b"".join(core.serve(request_for(mote), self.clock_s(mote)))
             except PowerCut:
                 self.lose_core(mote)
                 continue
             self._settle(mote, core)
-            if reply is not None:
+            if reply:
                 yield mote, reply
 
     def watch_batteries(self) -> None:

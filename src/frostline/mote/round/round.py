@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable
 
 from frostline.formats import frames
 from frostline.formats.frames import Ack, Census, Disown, Ending, Plan, Pledge, Stage, Status, Verdict
+from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
 from frostline.mote.neighbours import MOST_NEIGHBOURS
 from frostline.mote.parts import Parts
@@ -58,6 +59,7 @@ class Round:
         self.stale = False  # the rest of the mesh has probably finished
         self.missed_something = False
         self.joined_s = self.ends_s = parts.clock.lived_s
+        self.joined_gap_s = parts.clock.gap_s
         self.timers = Timers(parts.clock, parts.timers, stretch_of(invite.tempo))
         self._began_s = self.timers.now_s
         self.tree = Tree(parts, self.timers, self._awaited, self._lost)
@@ -251,6 +253,7 @@ class Round:
         self._upwards.stop()
         is_seated = self._role != Role.BYSTANDER
         self.seating = seating = Seating(plan, tree, self._gather.batches, is_seated, parts.rom.stripes)
+        parts.clock.note_root_stamp(self.name.start_tick * TICK_S, self.joined_s)
         if plan.can_seal:
             self._note_succession(plan)
         crossing_s = self.timers.now_s - self._began_s
