@@ -21,7 +21,7 @@ class Clocks:
         self._history, self._lag_hours = history, history.record.lag_hours
         self._settings: dict[int, list[float]] = defaultdict(list)
         for flight in history.record.flights:
-            for mote in flight.briefed:
+            for mote in flight.current:
                 self._settings[mote].append(flight.at)
         self._times: dict[int, list[float]] = {}
         self._totals: dict[int, list[Jumps]] = {}

@@ -59,7 +59,7 @@ class Flight(NamedTuple):
 
     @property
     def briefed(self) -> set[int]:
-        """The motes whose visit went on to its end."""
+        """The motes that were handed the outcome of its roll call."""
         return set(self.current) if self.briefs is None else set(self.current).intersection(self.briefs)
 
 

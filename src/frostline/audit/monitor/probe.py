@@ -3,6 +3,8 @@
 from collections.abc import Collection
 
 from frostline.audit.monitor.holdings import RoundKey
+from frostline.drone.verdicts import window_start_s
+from frostline.formats.visit import Standing
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Core
 from frostline.testbed.simulator import Simulator
@@ -19,7 +21,7 @@ def would_be_current(simulator: Simulator, mote: int) -> bool:
     core = mesh.cores.get(mote)
     if not isinstance(core, Mote) or not mesh.is_running(mote):
         return False
-    from frostline.mote.serving import is_current
-
-    roster = simulator.drone.roster
-    return is_current(core.parts) and core.parts.standing.roster.version == roster.version and mote in roster
+    rosters, now_s = simulator.drone.rosters, mesh.now_s()
+    lost_s, missed_s = core.parts.standing.foretell(mesh.clock_s(mote), now_s, rosters.standing)
+    told = Standing(rosters.standing.version, lost_s, missed_s, in_round_s=0, pending=0, outline=b"")
+    return rosters.horizon_s(mote, told) <= window_start_s(simulator.survey, now_s)

@@ -14,15 +14,12 @@ from frostline.audit.promises.base import Checker
 from frostline.audit.values import Values
 from frostline.drone.archive import open_archive
 from frostline.drone.decode import Recovered
-from frostline.drone.sortie import Sortie
 from frostline.errors import UserError
 from frostline.exports.site import Site
 from frostline.exports.tables import write_hours, write_readings
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.figures import rows_of
-from frostline.testbed.season import stream
-from frostline.testbed.stand_ins import StandIns
+from frostline.testbed.stand_ins import fly_again
 
 
 class _Export(NamedTuple):
@@ -47,7 +44,7 @@ class Archived(Checker):
 
     def examine(self, haul: Haul) -> None:
         path, label = Path(self._scratch.name) / "archive.sqlite", f"the archive after {haul.name}"
-        says_all_is_well = _fly_again(self.record.path, haul.flight.number, path)
+        says_all_is_well = not fly_again(self.record.path, haul.flight.number, path).gaps
         export = self._judge(path, label)
         self._check_complete(haul, export, label)
         kept = {found.reading for found in export.readings}
@@ -58,9 +55,8 @@ class Archived(Checker):
         ]
         self.finding.breach(f"{label}: sealed and in the motes' answers, yet not brought home", left)
         if says_all_is_well:
-            known = self._last.gaps if self._last.at >= 0 else set()
-            found = [f"hour {hour}" for hour in sorted(export.gaps - known)]
-            self.finding.breach(f"{label}: the flight found a gap and did not say so", found)
+            found = [f"hour {hour}" for hour in sorted(export.gaps)]
+            self.finding.breach(f"{label}: the flight would exit 0 with a gap", found)
         self._last = export
 
     def examine_given(self, path: Path) -> None:
@@ -125,14 +121,3 @@ def _recovered(row: dict[str, str]) -> Recovered:
     return Recovered(
         row["reading"], *value, "sealed" if row["state"] == "sealed" else "pending", row["batch"]
     )
-
-
-def _fly_again(run: Path, flight: int, path: Path) -> bool:
-    """As `frostline fly` does, on a link that loses nothing. True if that would exit 0."""
-    motes, rng = StandIns(run, flight), stream(flight, "check")
-    deployed = motes.site.survey.deployed
-    with open_archive(path, create=True) as archive:
-        sortie = Sortie(motes.site, DroneLink(motes.serve, motes.now_s, 0, rng), archive)
-        for _ in sortie.fly(rng.sample(range(deployed), deployed)):
-            pass
-        return set(sortie.land().verdicts.values()) == {"complete"}
