@@ -1,0 +1,186 @@
+"""Fifteen seasons that once broke a promise, each by two or three large faults on the same motes."""
+
+import math
+from collections.abc import Callable
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+from frostline.testbed.resolve import season_from
+from frostline.testbed.scenario import write_scenario
+from frostline.testbed.sheets import write_rows
+
+Table = dict[str, Any]
+
+
+def season(
+    hours: float, faults: list[Table], *flights: float | Table, motes: int = 300, seed: int = 1
+) -> Table:
+    return {
+        "name": "case",
+        "seed": seed,
+        "hours": hours,
+        "readings_per_hour": 80 if motes == 300 else 40,
+        "basin": {"motes": motes},
+        "radio": {"neighbours": 10, "loss": 0.1},
+        "fault": faults,
+        "flight": [flight if isinstance(flight, dict) else {"at": flight} for flight in flights],
+    }
+
+
+def fault(at: float, kind: str, **keys: Any) -> Table:
+    return {"at": round(at, 6), "kind": kind, **keys}
+
+
+@cache
+def _places_m() -> list[tuple[float, float]]:
+    return season_from(season(1, [])).basin.positions_m
+
+
+def _from_the_west() -> list[int]:
+    return sorted(range(300), key=lambda mote: _places_m()[mote][0])
+
+
+def _nearest_to(point_m: tuple[float, float]) -> list[int]:
+    return sorted(range(300), key=lambda mote: math.dist(_places_m()[mote], point_m))
+
+
+# One wrong clock spreads
+
+_COLD_NIGHT = [fault(2, "freeze", until=10), fault(3, "skew", motes=[0], hours=-7.99)]
+
+
+def cold_night() -> Table:
+    return season(62, _COLD_NIGHT, 12, 24, 36, 48, 54, 60) | {"name": "cold-night"}
+
+
+def check_excuses() -> Table:
+    faults = [fault(0.5, "skew", hours=0.0001), *_COLD_NIGHT]
+    return season(61, faults, 12, 24, 36, 48, 60) | {"name": "cold-night"}
+
+
+def fast_clock() -> Table:
+    creep = [fault(1 + step / 200, "skew", motes=[0], hours=0.03) for step in range(1_700)]
+    faults = [*creep, fault(10, "freeze", motes=list(range(1, 300)), until=10.2)]
+    return season(13, faults, 12.9) | {"name": "fast-clock"}
+
+
+def stopped_clock_patch() -> Table:
+    faults = [
+        fault(1, "freeze", motes=[227], until=4),
+        fault(2, "skew", motes=[227], hours=-2.99),
+        fault(4.5, "crash", motes=_nearest_to((430, 430))[1:100], until=4.55),
+    ]
+    return season(14, faults, 13.9) | {"name": "small-skew"}
+
+
+def small_skew() -> Table:
+    faults = [fault(1, "skew", fraction=0.1, hours=0.03), fault(1.5, "crash", fraction=0.2, until=1.6)]
+    return season(5, faults, 4.9) | {"name": "small-skew"}
+
+
+def same_id() -> Table:
+    faults = [fault(1, "partition", motes=[0], until=5.5), fault(1.5, "skew", motes=[0], hours=-100)]
+    faults += [fault(2 + n / 10, "crash", motes=[0], until=round(2.01 + n / 10, 2)) for n in range(30)]
+    return season(7, faults, 6.9, motes=120) | {"name": "same-id", "traffic": {"readings": "same-id.csv"}}
+
+
+def late_expiry() -> Table:
+    faults = [fault(1, "partition", motes=[0, 1, 2], until=56), fault(10, "crash", motes=[0, 1, 2], until=30)]
+    return season(56, faults, {"at": 55.9, "motes": list(range(3, 120))}, motes=120) | {"name": "late-expiry"}
+
+
+# A mote vouches for what it never held
+
+
+def rejoin_complete() -> Table:
+    motes = _from_the_west()
+    faults = [
+        fault(10.2, "partition", motes=motes[:149], until=49),
+        fault(11.9, "freeze", motes=motes[:149], until=12.1),
+        fault(23.5, "freeze", motes=motes[149:180], until=49),
+        fault(30, "destroy", motes=motes[180:]),
+    ]
+    return season(49, faults, 12, 24, 36, 48) | {"name": "small-skew"}
+
+
+def false_steady() -> Table:
+    motes = _nearest_to((0, 0))
+    faults = [
+        fault(2.2, "freeze", motes=motes[:96], until=6),
+        fault(6.02, "rollback", motes=motes[96:], to=2.22, until=6.03),
+    ]
+    return season(10, faults, 2.21, 6.01, 9.9) | {"name": "small-skew"}
+
+
+def half_roll_call() -> Table:
+    corner = _nearest_to((0, 0))[:96]
+    faults = [
+        fault(1.99, "freeze", motes=corner, until=2.01),
+        fault(1.99, "partition", motes=corner, until=63),
+    ]
+    flights = 2, {"at": 12, "briefs": corner}, 24, 36, 48, 60, {"at": 62, "motes": corner}
+    return season(63, faults, *flights) | {"name": "small-skew"}
+
+
+def wiped_clock_zero() -> Table:
+    disc = {"x": 0, "y": 0, "fraction": 0.32}
+    faults = [
+        fault(3, "wipe", disc=disc, until=4),
+        fault(3.5, "skew", disc=disc, hours=-4),
+        fault(3.5, "partition", disc=disc, until=4.9),
+    ]
+    return season(5, faults, {"at": 4.5, "disc": disc}) | {"name": "wiped-clock-zero"}
+
+
+# The archive
+
+
+def stale_archive() -> Table:
+    return season(56, [], 5.1, 55.9, motes=120) | {"name": "stale-archive"}
+
+
+def grounded() -> Table:
+    return season(133, [], 12, 132.9, motes=150, seed=3) | {"name": "storm"}
+
+
+# The rest
+
+
+def stuck_for_good() -> Table:
+    motes = _from_the_west()
+    faults = [fault(11.9, "freeze", motes=motes[:149], until=12.1), fault(14, "destroy", motes=motes[240:])]
+    return season(110, faults, *range(12, 109, 12)) | {"name": "small-skew"}
+
+
+def crash_loop() -> Table:
+    faults = [
+        fault(1 + n / 2_500, "crash", motes=[0], until=round(1.0001 + n / 2_500, 4)) for n in range(5_000)
+    ]
+    return season(4, faults, 3.9) | {"name": "crash-loop"}
+
+
+CASES: list[Callable[[], Table]] = [
+    stuck_for_good,
+    cold_night,
+    check_excuses,
+    half_roll_call,
+    rejoin_complete,
+    grounded,
+    fast_clock,
+    stopped_clock_patch,
+    small_skew,
+    same_id,
+    late_expiry,
+    false_steady,
+    wiped_clock_zero,
+    stale_archive,
+    crash_loop,
+]
+
+
+def write_case(case: Callable[[], Table], folder: Path) -> Path:
+    stuck = [(round(2.02 + boot / 10 + n / 200, 4), 0, "00" * 64) for boot in range(30) for n in range(10)]
+    write_rows(folder / "same-id.csv", "at,mote,payload", [*stuck, (1, 5, "11" * 64)])
+    write_scenario(folder / "scenario.toml", case())
+    return folder / "scenario.toml"
