@@ -82,7 +82,7 @@ def emptied(answer: Answer) -> Answer:
 def test_a_sound_run_keeps_and_tests_every_promise(sound_run: Path) -> None:
     result = CliRunner().invoke(frostline, ["check", str(sound_run), "--json", "--jobs", "1"])
     assert result.exit_code == 0
-    assert [finding["verdict"] for finding in json.loads(result.output)["promises"]] == ["kept"] * 8
+    assert [finding["verdict"] for finding in json.loads(result.output)["promises"]] == ["kept"] * 9
 
 
 def test_a_breach_is_printed_and_exits_1(run: Path) -> None:

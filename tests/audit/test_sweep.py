@@ -12,7 +12,7 @@ import pytest
 
 from frostline.audit import sweep as sweep_module
 from frostline.audit.sweep import sweep
-from frostline.audit.torture.campaign import torture, try_seed
+from frostline.audit.torture.campaign import Method, torture, try_seed
 from frostline.audit.torture.draw import Drawn
 from frostline.audit.torture.play import in_simulator
 from frostline.errors import UserError
@@ -40,8 +40,8 @@ def test_a_seed_on_dask_has_the_outcome_that_it_has_here(cluster: Any, tmp_path:
         short.pop("traffic", None)
         in_simulator(Drawn(short, [], 0), folder, DEFAULT_PROTOCOL)
 
-    [there] = torture(range(1, 2), play, tmp_path / "there", True, None, cluster.scheduler_address)
-    here = try_seed(play, tmp_path / "here", True, 1)
+    [there] = torture(range(1, 2), Method(play), tmp_path / "there", True, None, cluster.scheduler_address)
+    here = try_seed(Method(play), tmp_path / "here", True, 1)
     assert there.sealed
     assert (there.failures, there.findings) == (here.failures, here.findings)
     assert (there.folder / "process").read_text() != (here.folder / "process").read_text()

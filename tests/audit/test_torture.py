@@ -7,7 +7,7 @@ from typing import Any, get_args
 
 import pytest
 
-from frostline.audit.torture.campaign import torture, try_seed
+from frostline.audit.torture.campaign import Method, torture, try_seed
 from frostline.audit.torture.draw import Drawn, draw
 from frostline.audit.torture.play import in_simulator
 from frostline.audit.torture.terrain import grey_pair
@@ -22,7 +22,7 @@ PLAY = partial(in_simulator, protocol=DEFAULT_PROTOCOL)
 
 @pytest.mark.parametrize("seed", range(1, 6))
 def test_a_seed_keeps_every_promise(seed: int, tmp_path: Path) -> None:
-    outcome = try_seed(PLAY, tmp_path, False, seed)
+    outcome = try_seed(Method(PLAY), tmp_path, False, seed)
     assert outcome.failures == []
     assert outcome.counts
     assert not outcome.folder.exists()
@@ -62,7 +62,7 @@ def test_a_mote_that_raises_is_a_failure_with_its_scenario_kept(tmp_path: Path) 
         def offer(self, payload: bytes, clock_s: float) -> str:
             raise KeyError("planted")
 
-    outcome = try_seed(partial(PLAY, mote_factory=Broken), tmp_path, False, 1)
+    outcome = try_seed(Method(partial(PLAY, mote_factory=Broken)), tmp_path, False, 1)
     assert "planted" in outcome.failures[0]
     assert load_season(outcome.folder / "scenario.toml").seed == 1
 
@@ -73,7 +73,7 @@ def all_dead_from_the_start(drawn: Drawn, folder: Path) -> None:
 
 
 def test_a_seed_that_shows_nothing_does_not_count_and_others_are_drawn(tmp_path: Path) -> None:
-    outcomes = list(torture(range(1, 2), all_dead_from_the_start, tmp_path, keep=False, jobs=1))
+    outcomes = list(torture(range(1, 2), Method(all_dead_from_the_start), tmp_path, keep=False, jobs=1))
     assert [outcome.seed for outcome in outcomes] == list(range(1, 12))
     assert not any(outcome.counts for outcome in outcomes)
     assert not list(tmp_path.iterdir())

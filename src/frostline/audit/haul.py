@@ -7,7 +7,7 @@ them is enough, so owed readings are sorted into *debts* by the set of batches t
 import random
 from array import array
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import chain
 from typing import NamedTuple
@@ -21,9 +21,9 @@ from frostline.coding.basis import Basis
 from frostline.drone.decode import Decoded, decode
 from frostline.errors import Malformed
 from frostline.formats.answer import BatchState, Shape, parse_answer_file
-from frostline.formats.batch import place_of, unpack_batch
+from frostline.formats.batch import BatchName, place_of, unpack_batch
 from frostline.formats.reading import reading_id
-from frostline.formats.survey import HOUR_S
+from frostline.formats.survey import HOUR_S, Survey
 
 _ROWS_AT_A_TIME = 32  # enough to skip quickly over motes that add nothing
 
@@ -71,6 +71,15 @@ class Trial(NamedTuple):
     motes: list[int]
     decoded: Decoded
     returned: set[str]
+
+
+def symbols_of(survey: Survey, name: BatchName, content: bytes, width: int) -> Iterator[tuple[str, range]]:
+    """Each reading of a batch, and the symbols in which it lies. May raise `Malformed`."""
+    size = len(content) // width
+    for number, raw in enumerate(unpack_batch(survey, name, content)):
+        if raw:
+            place = place_of(content, number)
+            yield reading_id(raw), range(place[0] // size, place[-1] // size + 1)
 
 
 class _Pile:
@@ -142,15 +151,10 @@ class Haul:
         return piles.values()
 
     def _add_batch(self, pile: _Pile) -> None:
-        name, width, length = pile.shape
+        name, width, _ = pile.shape
         with suppress(Malformed):
-            content, size = pile.basis.solve() or b"", length - width
-            for number, raw in enumerate(unpack_batch(self.record.survey, name, content)):
-                if not raw:
-                    continue
-                place = place_of(content, number)
-                symbols = range(place[0] // size, place[-1] // size + 1)
-                self.symbols[reading_id(raw)][len(self.batches)] = symbols
+            for reading, symbols in symbols_of(self.record.survey, name, pile.basis.solve() or b"", width):
+                self.symbols[reading][len(self.batches)] = symbols
         vectors = np.frombuffer(pile.vectors, dtype=np.uint8).reshape(-1, width)
         said = (state for state in (BatchState.SEALED, BatchState.UNSEALED) if state in pile.states)
         holders = np.array(pile.holders, dtype=np.intp)

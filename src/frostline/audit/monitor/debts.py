@@ -35,7 +35,7 @@ class Debts:
         self._rng = random.Random(0)
 
     def add(self, row: Offered) -> Debt:
-        spreads = tuple(self._holdings.spreads_of[row.reading])
+        spreads = tuple(self._holdings.symbols[row.reading])
         debt = self.open.setdefault(spreads, Debt(spreads))
         debt.readings.append(row)
         return debt

@@ -10,11 +10,10 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from frostline.audit.haul import Batch
+from frostline.audit.haul import Batch, symbols_of
 from frostline.coding.basis import Basis
 from frostline.errors import Malformed
-from frostline.formats.batch import NAME_BYTES, BatchName, unpack_batch
-from frostline.formats.reading import reading_id
+from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.records import RECORDS, CodewordRecord
 from frostline.formats.survey import BLOCK_BYTES, Survey
 from frostline.mote.log import records_in
@@ -47,17 +46,25 @@ class _Chip:
 
 
 class Holdings:
-    """`spreads_of` is by reading. `weakened` has the batches that some mote gave up, until it is cleared."""
+    """`symbols` is by reading, then batch. `weakened` has the batches that some mote gave up, until it is cleared."""
 
     def __init__(self, survey: Survey) -> None:
-        self.spreads_of: dict[str, list[Spread]] = defaultdict(list)
+        self.symbols: dict[str, dict[Spread, range]] = defaultdict(dict)
         self.weakened: set[Spread] = set()
         self._survey = survey
         self._shape = PROTOCOLS[survey.protocol].shape(survey.rom(0))
         self._spreads: dict[tuple[bytes, int], Spread] = {}  # by name and length of a row
+        self._given_up: list[Spread] = []
         self._chips = [_Chip() for _ in range(survey.deployed)]
 
-    def read(self, mote: int, blocks: Snapshot) -> None:
+    def update(self, mote: int, blocks: Snapshot, listed: Collection[RoundKey] | None) -> list[Spread]:
+        """Returns the batches of which the mote no longer has a codeword to give."""
+        self._given_up = []
+        self._read(mote, blocks)
+        self._note_listed(mote, listed)
+        return [spread for spread in self._given_up if not spread.holders >> mote & 1]
+
+    def _read(self, mote: int, blocks: Snapshot) -> None:
         chip, gone = self._chips[mote], []
         for index, (old, new) in enumerate(zip(chip.blocks, blocks, strict=True)):
             if old is new:
@@ -74,13 +81,23 @@ class Holdings:
         for codeword in gone:  # last, so that one that was only moved is never missed
             self._count(mote, codeword, -1)
 
-    def note_listed(self, mote: int, listed: Collection[RoundKey] | None) -> None:
+    def _note_listed(self, mote: int, listed: Collection[RoundKey] | None) -> None:
         """The rounds that the mote would give the drone. Of a mote that is off, only its flash speaks."""
         chip = self._chips[mote]
         withheld = set() if listed is None else chip.rounds.keys() - listed
         changed, chip.withheld = withheld ^ chip.withheld, withheld
         for spread in (spread for key in changed for spread in chip.rounds[key]):
             self._settle(mote, spread)
+
+    def mixers(self, reading: str) -> int:
+        """The motes with a codeword in which one of the reading's symbols has some weight."""
+        motes = 0
+        for spread, symbols in self.symbols[reading].items():
+            for mote, vectors in spread.vectors.items():
+                for vector in vectors:
+                    if any(vector[symbols.start : symbols.stop]):
+                        motes |= spread.holders & 1 << mote
+        return motes
 
     def batch(self, spread: Spread) -> Batch:
         """As the adversary wants it."""
@@ -108,6 +125,7 @@ class Holdings:
             spread.holders |= 1 << mote
         elif spread.holders >> mote & 1:
             spread.holders ^= 1 << mote
+            self._given_up.append(spread)
             self._weaken(mote, spread)
 
     def _weaken(self, mote: int, spread: Spread) -> None:
@@ -122,8 +140,8 @@ class Holdings:
             spread = self._spreads[name, len(row)] = Spread(BatchName.unpack(name), basis)
         if spread.basis.absorb(row) and (content := spread.basis.solve()):
             with suppress(Malformed):
-                for raw in filter(None, unpack_batch(self._survey, spread.name, content)):
-                    self.spreads_of[reading_id(raw)].append(spread)
+                for reading, symbols in symbols_of(self._survey, spread.name, content, spread.basis.width):
+                    self.symbols[reading][spread] = symbols
         return spread
 
 

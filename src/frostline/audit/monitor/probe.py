@@ -4,15 +4,27 @@ from collections.abc import Collection
 
 from frostline.audit.monitor.holdings import RoundKey
 from frostline.drone.verdicts import window_start_s
+from frostline.formats.survey import FLASH_BYTES
 from frostline.formats.visit import Standing
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Core
+from frostline.mote.store import MOST_SHELVES
 from frostline.testbed.simulator import Simulator
+
+_FULL = 0.85  # the log keeps a few blocks spare
 
 
 def rounds_listed(core: Core | None) -> Collection[RoundKey] | None:
     """The rounds whose codewords the mote would give."""
     return core.parts.store.shelves.keys() if isinstance(core, Mote) else None
+
+
+def is_full(simulator: Simulator, mote: int) -> bool:
+    """Whether the mote's flash or its table of rounds has no room to speak of."""
+    listed = rounds_listed(simulator.mesh.cores.get(mote)) or ()
+    return (
+        simulator.mesh.flashes[mote].used_bytes() > _FULL * FLASH_BYTES or len(listed) > _FULL * MOST_SHELVES
+    )
 
 
 def would_be_current(simulator: Simulator, mote: int) -> bool:

@@ -16,8 +16,9 @@ import numpy as np
 from frostline.audit.finding import Finding
 from frostline.audit.history import BOOTS, History
 from frostline.audit.monitor.debts import Debt, Debts
+from frostline.audit.monitor.erasures import Erasures
 from frostline.audit.monitor.holdings import Holdings
-from frostline.audit.monitor.probe import rounds_listed, would_be_current
+from frostline.audit.monitor.probe import is_full, rounds_listed, would_be_current
 from frostline.audit.promises.saved import Quarters, bits_of
 from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Offered, planned_record, read_flights
 from frostline.formats.survey import HOUR_S
@@ -29,9 +30,11 @@ from frostline.testbed.simulator import Simulator
 
 _LOOKS_PER_HOUR = 50
 _JUST_AFTER_HOURS = 1e-9
+_STRUCK = (-1, 0)  # what was last seen of a flash that a fault has just hit
 _FEW = f"promise 1: sealed on fewer than {LEAST_HOLDERS} other motes"
 _HUDDLED = "promise 1: holders huddled in one quarter of the basin"
 _BLIND = "promise 2: a quorum could not decode"
+_ERASED = "promise 2: sealed data erased, but not the oldest or not for room"
 _FALSE_COMPLETE = "promise 4: a quorum of current motes lacks a sealed reading"
 
 
@@ -69,11 +72,13 @@ class MonitoredSimulator(Simulator):
         self._see_flights()
         self._holdings = Holdings(self.survey)
         self._debts = Debts(self.survey, self._record.positions_m, self._holdings)
+        self._erasures = Erasures(self._holdings)
         times = {at for fault in self._record.faults for at in (fault.at, fault.until)}
         self._stops = sorted(at + _JUST_AFTER_HOURS for at in {math.inf, *times})
         self._faults = self._record.faults[::-1]  # those to come, the next one last
-        self._seen = [(-1, 0)] * len(season.basin)  # by mote: its flash's operations, and rounds listed
-        self._unscrubbed: set[int] = set()
+        self._seen = [_STRUCK] * len(season.basin)  # by mote: its flash's operations, and rounds listed
+        self._corrupted: set[int] = set()
+        self._unscrubbed: set[int] = set()  # those of them that the drone has not visited since
         self._pool, self._first_hour = 0, 0
         self._finding = Finding("M", "The flash holds what is sealed")
         self._holes: dict[str, dict[Offered, str]] = {}  # by kind, each reading's first
@@ -117,9 +122,8 @@ class MonitoredSimulator(Simulator):
     def _see_seal(self, row: Offered) -> None:
         self._read_flash()
         debt = self._debts.add(row)
-        holders = 0
-        for spread in debt.spreads:
-            holders |= spread.holders & ~(1 << row.mote)
+        self._erasures.note_seal(row)
+        holders = self._holdings.mixers(row.reading) & ~(1 << row.mote)
         outside, quarter = self._quarters.fewest_outside(holders)
         self._finding.count("seals")
         self._finding.least("fewest_holders", holders.bit_count())
@@ -150,14 +154,19 @@ class MonitoredSimulator(Simulator):
         for mote, flash in enumerate(self.mesh.flashes):
             listed = rounds_listed(cores.get(mote))
             if seen[mote] != (now := (flash.operations, -1 if listed is None else len(listed))):
+                given_up = self._holdings.update(mote, flash.snapshot(), listed)
+                if given_up and seen[mote] != _STRUCK and mote not in self._corrupted:
+                    for row, flaw in self._erasures.flaws(mote, given_up, is_full(self, mote)):
+                        self._note(_ERASED, [row], flaw)
+                    self._finding.count("codewords_given_up", len(given_up))
                 seen[mote] = now
-                self._holdings.read(mote, flash.snapshot())
-                self._holdings.note_listed(mote, listed)
 
     def _note_fault(self, fault: Fault) -> None:
-        self._unscrubbed.update(fault.motes if fault.kind == "corrupt" else ())
+        if fault.kind == "corrupt":
+            self._corrupted.update(fault.motes)
+            self._unscrubbed.update(fault.motes)
         for mote in fault.motes if fault.kind in (*BOOTS, "corrupt") else ():
-            self._seen[mote] = -1, 0
+            self._seen[mote] = _STRUCK
 
     def _counted(self) -> Mask:
         """The motes that count towards a quorum, those that are down among them."""

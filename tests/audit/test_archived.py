@@ -1,0 +1,80 @@
+"""The archive is judged too: a bug is planted in it, and has to be caught."""
+
+import sqlite3
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import pytest
+from click.testing import CliRunner
+
+from frostline.audit.check import check_run
+from frostline.cli.main import frostline
+from frostline.drone.archive import Archive
+from frostline.drone.decode import Hour
+from frostline.drone.sortie import Sortie
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.testbed.stand_ins import fly_all_again
+from tests.mote.camp import camp
+
+FLIGHTS = [{"at": 1.9}, {"at": 3.8}, {"at": 5.7}, {"at": 6.9, "motes": [0]}]
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    out = tmp_path_factory.mktemp("archived")
+    camp(out, DEFAULT_PROTOCOL, hours=7, window_hours=2, flight=FLIGHTS).run()
+    return out
+
+
+def breaches(run: Path) -> str:
+    return "\n".join(check_run(run)["A"].breaches)
+
+
+def test_a_sound_archive_is_kept(run: Path) -> None:
+    assert check_run(run)["A"].verdict == "kept"
+
+
+@pytest.mark.parametrize(
+    ("change", "flaw"),
+    [
+        (lambda hour, hours: hour._replace(hour=hour.hour + 1), "no row: hour 0"),
+        (lambda hour, hours: hour._replace(verdict="complete"), "called complete"),
+        (lambda hour, hours: hour._replace(verdict="unconfirmed"), "not complete from a quorum"),
+        (
+            lambda hour, hours: hour._replace(verdict="unconfirmed") if hour.hour < hours - 3 else hour,
+            "no longer",
+        ),
+    ],
+)
+def test_wrong_hours(
+    run: Path, monkeypatch: pytest.MonkeyPatch, change: Callable[[Hour, int], Hour], flaw: str
+) -> None:
+    hours = Archive.hours
+    monkeypatch.setattr(Archive, "hours", lambda self: [change(one, len(hours(self))) for one in hours(self)])
+    assert flaw in breaches(run)
+
+
+def test_a_flight_that_keeps_quiet_about_a_gap(run: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    land: Any = Sortie.land
+    monkeypatch.setattr(Sortie, "land", lambda self: land(self)._replace(gaps=[]))
+    assert "exit 0 with a gap" in breaches(run)
+
+
+def test_readings_that_are_not_brought_home(run: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    readings = Archive.readings
+    monkeypatch.setattr(Archive, "readings", lambda self: iter(list(readings(self))[1:]))
+    assert "not brought home" in breaches(run)
+
+
+def test_an_archive_that_is_given(run: Path, tmp_path: Path) -> None:
+    path = tmp_path / "archive.sqlite"
+    list(fly_all_again(run, path))
+    command = ["check", str(run), "--jobs", "1", "--archive", str(path)]
+    assert CliRunner().invoke(frostline, command).exit_code == 0
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("UPDATE readings SET at_s = at_s + 100 WHERE at_s < 600")
+    result = CliRunner().invoke(frostline, command)
+    assert result.exit_code == 1
+    assert "breach of A" in result.output

@@ -1,0 +1,124 @@
+"""The monitor changes nothing, and sees holes that open and close between two flights."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+from click.testing import CliRunner
+
+from frostline.audit.check import check_run
+from frostline.audit.monitor.watch import MonitoredSimulator
+from frostline.cli.main import frostline
+from frostline.formats.survey import HOUR_S
+from frostline.mote.mote import Mote
+from frostline.mote.ports import Notice
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.standing import Standing
+from frostline.mote.store import Store
+from frostline.testbed.resolve import season_from
+from frostline.testbed.scenario import write_scenario
+from frostline.testbed.simulator import Simulator
+
+SEASON = {
+    "name": "monitored",
+    "seed": 1,
+    "hours": 3,
+    "readings_per_hour": 32,
+    "window_hours": 4,
+    "basin": {"motes": 90},
+    "radio": {"neighbours": 9, "loss": 0.1},
+}
+HALF = {"disc": {"x": 0, "y": 0, "fraction": 0.5}}
+WIPE = {"fault": [{"at": 2, "kind": "wipe", "until": 2.01, **HALF}]}
+
+
+def monitored(out: Path, mote: Any = None, **changes: Any) -> str:
+    simulator = MonitoredSimulator(season_from(SEASON | changes), out, DEFAULT_PROTOCOL, mote)
+    simulator.run()
+    assert simulator.finding().figures["seals"]
+    return "\n".join(simulator.finding().breaches)
+
+
+def test_a_sound_run_passes_and_has_the_bytes_that_it_has_unwatched(tmp_path: Path) -> None:
+    faults = [
+        {"at": 0.9, "kind": "corrupt", "bits": 200, "fraction": 0.3},
+        {"at": 1.1, "kind": "skew", "hours": -7, **HALF},
+        {"at": 1.2, "kind": "crash", "until": 1.3},
+        {"at": 2, "kind": "rollback", "to": 1, "until": 2.01, **HALF},
+    ]
+    changes = {"fault": faults, "flight": [{"at": 1.5}, {"at": 2.9}]}
+    assert not monitored(tmp_path / "watched", **changes)
+    Simulator(season_from(SEASON | changes), tmp_path / "plain", DEFAULT_PROTOCOL).run()
+    for path in (tmp_path / "plain").rglob("*.*"):
+        assert path.read_bytes() == (tmp_path / "watched" / path.relative_to(tmp_path / "plain")).read_bytes()
+
+
+def test_a_seal_before_its_time_that_the_next_round_makes_good(tmp_path: Path) -> None:
+    class Hasty(Mote):
+        def offer(self, payload: bytes, clock_s: float) -> str:
+            reading = super().offer(payload, clock_s)
+            self.notices += [Notice(reading, "sealed")] * (clock_s < HOUR_S)
+            return reading
+
+    found = monitored(tmp_path, Hasty, flight=[{"at": 2.9}])
+    assert "fewer than 40" in found
+    assert "huddled" in found
+    assert "could not decode" in found
+    assert not check_run(tmp_path)["2"].breaches
+
+
+def test_a_pledge_before_the_sync(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Standing, "make_durable", lambda standing: True)
+    assert "fewer than 40" in monitored(tmp_path, hours=1)
+
+
+def test_wiped_motes_that_would_pass_for_current(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    assert not monitored(tmp_path / "sound", **WIPE)
+    monkeypatch.setattr(Standing, "foretell", lambda *arguments: (0, 0))
+    found = monitored(tmp_path / "buggy", **WIPE)
+    assert "could not decode: at hour 2.0100" in found
+    assert "current motes lacks" in found
+
+
+def letting_go(age_hours: float, pick: Callable[..., Any] = min) -> type[Mote]:
+    """Motes that drop a round from their tables, though its codewords stay on flash."""
+
+    class Forgetful(Mote):
+        def wake(self, clock_s: float) -> None:
+            super().wake(clock_s)
+            shelves, clock = self.parts.store.shelves, self.parts.clock
+            old = [name for name, shelf in shelves.items() if clock.age_s(shelf.born) > age_hours * HOUR_S]
+            if len(old) > 2 * (pick is max):
+                del shelves[pick(old)]
+
+    return Forgetful
+
+
+def test_codewords_let_go_early_in_the_hours_between_two_flights(tmp_path: Path) -> None:
+    """By the second flight, the hours that went early have left the window."""
+    found = monitored(tmp_path, letting_go(3.5), hours=5.9, flight=[{"at": 3}, {"at": 5.8}])
+    assert "could not decode" in found
+    assert "which had room" in found
+
+
+def test_codewords_let_go_after_the_window_with_room_to_spare(tmp_path: Path) -> None:
+    found = monitored(tmp_path, letting_go(2.1), window_hours=1, hours=4)
+    assert "which had room" in found
+    assert "could not decode" not in found
+
+
+def test_a_full_mote_that_does_not_erase_the_oldest(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("frostline.audit.monitor.watch.is_full", lambda *arguments: True)
+    assert not monitored(tmp_path / "oldest", letting_go(2.1), window_hours=1, hours=6)
+    assert "which kept" in monitored(tmp_path / "newer", letting_go(2.1, max), window_hours=1, hours=6)
+
+
+def test_the_command_exits_1_on_a_breach(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    write_scenario(tmp_path / "scenario.toml", SEASON | {"hours": 1})
+    command = ["sim", str(tmp_path / "scenario.toml"), "--monitor", "--out"]
+    assert CliRunner().invoke(frostline, [*command, str(tmp_path / "sound")]).exit_code == 0
+    monkeypatch.setattr(Store, "add_codeword", lambda *arguments: True)
+    result = CliRunner().invoke(frostline, [*command, str(tmp_path / "buggy")])
+    assert result.exit_code == 1
+    assert "breach of M: promise 1" in result.output

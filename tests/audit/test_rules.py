@@ -1,0 +1,181 @@
+"""Rosters, excuses, clocks, expiry and frames, on the records written by hand of test_sealing.py."""
+
+import math
+from dataclasses import replace
+from types import SimpleNamespace
+from typing import Any
+
+import pytest
+
+from frostline.audit.finding import Finding
+from frostline.audit.history import History
+from frostline.audit.promises.budgets import Budgets
+from frostline.audit.promises.catching_up import CatchingUp
+from frostline.audit.promises.kept import Kept
+from frostline.audit.record import Fault, Flight, Offered, RadioHour, Record
+from frostline.audit.values import Values
+from frostline.drone.decode import Recovered
+from frostline.formats.survey import HOUR_S
+from tests.audit.test_sealing import MOTES, SURVEY, fault, judge, record, roll_call
+
+WINDOW = 10
+
+
+def quiet(*faults: Fault, **changes: Any) -> Record:
+    return record(lambda at: at, *faults, survey=replace(SURVEY, window_hours=WINDOW), **changes)
+
+
+def hit(kind: str, at: float, until: float = math.inf, to: float = 0, hours: float = 0) -> Fault:
+    """On mote 0."""
+    return Fault(kind, at, until, to, 0, [0], hours=hours)
+
+
+def call(at: float, motes: range, **more: Any) -> Flight:
+    return Flight(0, at, True, dict.fromkeys(motes, False), **more)
+
+
+def roster_size(*flights: Flight) -> int:
+    return int(History(quiet(flights=list(flights))).roster[-1].sum())
+
+
+def test_a_roll_call_needs_half_of_the_roster_and_a_quorum_in_all() -> None:
+    first = call(1, range(31))
+    assert roster_size(first, call(2, range(15, 40))) == 25
+    assert roster_size(first, call(2, range(15, 39))) == 31
+    assert roster_size(first, call(2, range(16, 60))) == 31
+
+
+def test_retired_motes_are_left_out_of_the_count_from_then_on() -> None:
+    assert roster_size(call(1, range(30))) == MOTES
+    assert roster_size(call(1, range(30), retire=(59,))) == 30
+    assert roster_size(call(1, range(5), retire=(59,)), call(2, range(30))) == 30
+
+
+def test_a_mote_that_rejoins_is_excused_until_a_window_after_the_old_roster_closes() -> None:
+    flights = [call(1, range(50)), call(2, range(MOTES), briefs=(59,)), call(8, range(MOTES))]
+    history = History(quiet(flights=flights))
+    assert [history.is_excused(59, at) for at in (0.5, 18.9, 19.1)] == [False, True, False]
+    flights[1] = call(2, range(MOTES))
+    assert not History(quiet(flights=flights)).is_excused(59, 13.1)
+
+
+@pytest.mark.parametrize("kind", ["wipe", "rollback", "corrupt", "skew"])
+def test_every_excuse_ends_with_the_window(kind: str) -> None:
+    history = History(quiet(hit(kind, 1.2, 1.5)))
+    assert history.is_excused(0, 11.9)
+    assert not history.is_excused(0, 12.1)
+
+
+def test_a_mote_that_was_down_in_the_last_hour_may_be_counted_silent() -> None:
+    history = History(quiet(fault("crash", 10, at=2, until=3)))
+    assert [history.may_be_silent[history.spell(at)] for at in (1.9, 3.9, 4.1)] == [0, 10, 0]
+
+
+@pytest.mark.parametrize(("briefs", "verdict"), [((), "untested"), ((0,), "BREACHED"), (None, "BREACHED")])
+def test_sealing_is_owed_once_the_roll_call_has_reached_a_mote(briefs: Any, verdict: str) -> None:
+    run = record(lambda at: math.inf, fault("destroy", 18), flights=[call(1, range(42), briefs=briefs)])
+    assert judge(run).verdict == verdict
+
+
+def test_no_seal_is_owed_from_fewer_motes_than_promise_1_takes() -> None:
+    run = record(lambda at: math.inf, fault("destroy", 20), flights=[roll_call(1, 40)])
+    assert judge(run).verdict == "untested"
+
+
+@pytest.mark.parametrize(("wiped", "is_relapse"), [(50, True), (49, False)])
+def test_only_seals_made_with_nobody_who_knows_better_are_excused(wiped: int, is_relapse: bool) -> None:
+    wipe = Fault("wipe", 2, 3, 0, 0, list(range(wiped)))
+    history = History(quiet(wipe, flights=[call(1, range(50)), call(6, range(MOTES))]))
+    excused = {int(row.at) for row in set(history.record.ledger) - set(history.safely_sealed)}
+    assert excused == ({3, 4, 5, 6} if is_relapse else set())
+
+
+@pytest.mark.parametrize(
+    ("faults", "error_hours", "is_wrong"),
+    [
+        ([], 0.01, False),
+        ([], 0.02, True),
+        ([Fault("skew", 6, math.inf, 0, 0, [1], hours=8)], 8, True),
+        ([hit("skew", 6, hours=0.0001)], 8, True),
+        ([hit("skew", 6, hours=8)], 8, False),
+        ([hit("skew", 6, hours=8)], -1, True),
+        ([hit("skew", 4, hours=8)], 8, True),
+        ([hit("skew", 4, hours=8), hit("crash", 6, 7)], 8, True),
+        ([hit("skew", 4, hours=8), hit("corrupt", 6)], 8, True),
+        ([hit("skew", 4, hours=8), hit("wipe", 6, 7)], 8, False),
+        ([hit("skew", 4, hours=8), hit("rollback", 6, 7, to=4.5)], 8, False),
+        ([hit("skew", 4, hours=8), hit("rollback", 6, 7, to=5.5)], 8, True),
+    ],
+)
+def test_a_time_may_be_wrong_only_by_its_own_jumps_since_the_drone_came(
+    faults: list[Fault], error_hours: float, is_wrong: bool
+) -> None:
+    ledger = [Offered(9, 0, b"", "accepted", "id", 9, math.inf)]
+    history, finding = History(quiet(*faults, ledger=ledger, flights=[roll_call(5, MOTES)])), Finding("", "")
+    Values(history).check(finding, "", [Recovered("id", 0, (9 + error_hours) * HOUR_S, b"", "sealed", "")])
+    assert bool(finding.breaches) == is_wrong
+
+
+@pytest.mark.parametrize(
+    ("faults", "expired_at", "verdict"),
+    [
+        ([], 11.9, "kept"),
+        ([], 12.1, "BREACHED"),
+        ([], 10.9, "BREACHED"),
+        ([hit("crash", 2, 5)], 14.9, "kept"),
+        ([hit("crash", 2, 5)], 15.1, "BREACHED"),
+        ([hit("crash", 2, 5)], math.inf, "BREACHED"),
+        ([hit("partition", 2, 24)], 12.1, "BREACHED"),
+        ([hit("skew", 2, hours=-3)], 14.9, "kept"),
+        ([hit("skew", 2, hours=-3)], 10.9, "BREACHED"),
+        ([hit("skew", 2, hours=3)], 8.1, "kept"),
+        ([hit("skew", 2, hours=3)], 7.9, "BREACHED"),
+        ([hit("skew", 2, hours=3)], 12.1, "BREACHED"),
+        ([hit("skew", 0.5, hours=3)], 8.1, "BREACHED"),
+    ],
+)
+def test_when_a_reading_of_hour_1_may_expire(faults: list[Fault], expired_at: float, verdict: str) -> None:
+    ledger = [Offered(1, 0, b"", "accepted", "id", math.inf, expired_at)]
+    checker = Kept(History(quiet(*faults, ledger=ledger)), 1)
+    checker.conclude()
+    assert checker.finding.verdict == verdict
+
+
+@pytest.mark.parametrize(
+    ("faults", "frames", "verdict"),
+    [
+        ([hit("crash", 5.2, 5.3)], 1_501, "BREACHED"),
+        ([hit("wipe", 5.2, 5.3)], 3_000, "kept"),
+        ([hit("wipe", 5.2, 5.3)], 3_001, "BREACHED"),
+        ([hit("rollback", 3.2, 3.3)], 1_501, "BREACHED"),
+        ([hit("skew", 5.2, hours=1)], 3_000, "kept"),
+        ([hit("skew", 5.2, hours=-1)], 1_501, "BREACHED"),
+    ],
+)
+def test_what_earns_another_budget_of_frames(faults: list[Fault], frames: int, verdict: str) -> None:
+    checker = Budgets(History(quiet(*faults, radio=[RadioHour(5, 0, frames, 0, frames, 0)])), 1)
+    checker.conclude()
+    assert checker.finding.verdict == verdict
+
+
+@pytest.mark.parametrize(
+    ("faults", "at", "lingers"),
+    [
+        ([hit("crash", 2, 3)], 13.9, False),
+        ([hit("crash", 2, 3)], 14.1, True),
+        ([hit("skew", 1.5, hours=2), hit("crash", 2, 3)], 18.9, False),
+        ([hit("skew", 1.5, hours=2), hit("crash", 2, 3)], 19.1, True),
+        ([hit("skew", 0.5, hours=2), hit("crash", 2, 3)], 14.1, True),
+        ([hit("skew", 1.5, hours=2), hit("freeze", 2, 3)], 14.1, True),
+        ([Fault("skew", 1.5, math.inf, 0, 0, [1], hours=2), hit("crash", 2, 3)], 14.1, True),
+    ],
+)
+def test_only_its_own_wrong_clock_keeps_a_mote_behind_until_a_window_after_the_next_visit(
+    faults: list[Fault], at: float, lingers: bool
+) -> None:
+    flights = [call(hour, range(MOTES)) for hour in (1, 8)] + [Flight(2, at, False, {0: False})]
+    checker = CatchingUp(History(quiet(*faults, flights=flights)), 1)
+    haul: Any = SimpleNamespace(flight=flights[-1], name="", drone_at=at, window_start=at - WINDOW)
+    checker._check_reasons(haul)
+    assert bool(checker.finding.breaches) == lingers
+    assert ("behind_for_a_loss_that_its_clock_cannot_date" in checker.finding.figures) == (at == 18.9)
