@@ -85,7 +85,9 @@ def test_no_seal_is_owed_from_fewer_motes_than_promise_1_takes() -> None:
 @pytest.mark.parametrize(("wiped", "is_relapse"), [(50, True), (49, False)])
 def test_only_seals_made_with_nobody_who_knows_better_are_excused(wiped: int, is_relapse: bool) -> None:
     wipe = Fault("wipe", 2, 3, 0, 0, list(range(wiped)))
-    history = History(quiet(wipe, flights=[call(1, range(50)), call(6, range(MOTES))]))
+    history = History(
+        quiet(fault("freeze", 10, 0.5, 3), wipe, flights=[call(1, range(50)), call(6, range(MOTES))])
+    )
     excused = {int(row.at) for row in set(history.record.ledger) - set(history.safely_sealed)}
     assert excused == ({3, 4, 5, 6} if is_relapse else set())
 

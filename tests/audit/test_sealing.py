@@ -126,7 +126,7 @@ def test_only_some_faults_excuse_a_mote_from_counting() -> None:
     assert [mote for mote in range(MOTES) if history.is_excused(mote, 4)] == [5, 6, 7, 8, 59]
     assert not any(history.is_excused(mote, 0.9) for mote in range(MOTES))
     seen_current = History(record(lambda at: at, *faults, flights=[roll_call(3, 59)]))
-    assert [mote for mote in range(MOTES) if seen_current.is_excused(mote, 4)] == [7, 8, 59]
+    assert [mote for mote in range(MOTES) if seen_current.is_excused(mote, 4)] == [59]
 
 
 def test_an_excuse_ends_once_the_mote_is_seen_to_be_current() -> None:
@@ -144,8 +144,8 @@ def test_an_excuse_ends_once_the_mote_is_seen_to_be_current() -> None:
 def test_a_backlog_has_six_hours_or_twice_its_wait(
     healed: int, sealed: float, verdict: str, by_roll_call: bool
 ) -> None:
-    outage = fault("destroy", 20) if by_roll_call else fault("partition", 20, until=healed)
-    flights = [roll_call(healed, 40)] if by_roll_call else []
+    outage = fault("destroy", 19) if by_roll_call else fault("partition", 20, until=healed)
+    flights = [roll_call(healed, 41)] if by_roll_call else []
     assert (
         judge(record(lambda at: sealed if at < healed else at + 1, outage, flights=flights)).verdict
         == verdict

@@ -36,7 +36,7 @@ class Stack:
         self._positions_m, self._roll_calls, self._rng = positions_m, roll_calls, rng
         self._window, self._hours = window, hours
         self._everyone = list(range(len(positions_m)))
-        share = rng.choice((rng.uniform(0.33, 0.49), rng.uniform(0.33, 0.49), rng.uniform(0.5, 0.7), 1))
+        share = rng.choices((rng.uniform(0.33, 0.49), rng.uniform(0.5, 0.7), 1), (7, 2, 1))[0]
         self.target = self._some(self._everyone, share)
         self.rest = sorted(set(self._everyone).difference(self.target)) or self._some(self._everyone, 0.4)
         self.loner = rng.choice(self.target)
@@ -46,7 +46,9 @@ class Stack:
         blows: dict[Callable[[Span, list[int]], None], int] = {
             self._outage: 6,
             self._loss_of_flash: 5,
+            self._undoing: 3,
             self._partition: 4,
+            self._absences: 3,
             self._wrong_clock: 6,
             self._reboot_loop: 1,
             self._destruction: 2,
@@ -66,7 +68,7 @@ class Stack:
             self._everyone,
             [self.loner],
         ]
-        return rng.choices(choices, (8, 3, 2, 1, lone_weight))[0]
+        return rng.choices(choices, (6, 5, 2, 1, lone_weight))[0]
 
     def when(self) -> Span:
         rng = self._rng
@@ -77,6 +79,8 @@ class Stack:
             earlier = rng.choice(self.spans)
             during = rng.uniform(*earlier)
             choices += [
+                earlier,
+                earlier,
                 earlier,
                 Span(during, earlier.until),
                 self._from(during),
@@ -94,17 +98,17 @@ class Stack:
         return self._rng.choice((2 * _SECOND, 0.05, 0.5, 2)) * self._rng.uniform(0.3, 1)
 
     def _length(self, at: float) -> float:
-        """A while, some hours, past the next roll call, or about a window and more."""
+        """A while, some hours, to about the next roll call, or about a window and more."""
         rng = self._rng
         next_call = next((call for call in self._roll_calls if call > at), self._hours)
         some_hours = rng.uniform(1, max(self._window / 4, 3))
         lengths = (
             self._while(),
             some_hours,
-            next_call - at + self._while(),
+            max(next_call - at + rng.choice((-1, 1)) * self._while(), _SECOND),
             self._window * rng.uniform(0.7, 2),
         )
-        return rng.choices(lengths, (4, 3, 2, 2))[0]
+        return rng.choices(lengths, (3, 3, 3, 2))[0]
 
     def _some(self, among: list[int], share: float) -> list[int]:
         """Most often a patch."""
@@ -126,16 +130,30 @@ class Stack:
 
     def _partition(self, span: Span, motes: list[int]) -> None:
         """The drone may not reach them either, for the first roll call of it."""
+        motes = motes if motes != self._everyone else self.rest
         self._add("partition", span.at, motes, until=span.until)
         call = next((call for call in self._roll_calls if span.at < call < span.until), None)
         if call and self._rng.random() < 0.5:
             self._add("freeze", max(call - self._while(), span.at), motes, until=call + self._while())
 
+    def _absences(self, span: Span, motes: list[int]) -> None:
+        """Each of a few roll calls in a row misses other motes, so that rosters come and go."""
+        for call in [call for call in self._roll_calls if call > span.at][: self._rng.randint(1, 3)]:
+            self._add("freeze", max(call - self._while(), 0), motes, until=call + self._while())
+            motes = self.whom()
+
+    def _undoing(self, span: Span, motes: list[int]) -> None:
+        """A rollback, at about the span's end, to about its start, or to the first roll call in it."""
+        at = span.until + self._rng.choice((0, self._while()))
+        call = next((call for call in self._roll_calls if span.at < call < at), span.at)
+        to = self._rng.choice((span.at, call + _SECOND))
+        self._add("rollback", at, motes, until=at + self._while(), to=min(to, at))
+
     def _loss_of_flash(self, span: Span, motes: list[int]) -> None:
         rng = self._rng
         until = rng.choice((span.until, span.at + self._while()))
         span = Span(span.at, min(span.until, until))
-        kind = rng.choice(("wipe", "wipe", "rollback", "rollback", "rollback", "corrupt"))
+        kind = rng.choice(("wipe", "wipe", "wipe", "rollback", "rollback", "corrupt"))
         if kind == "corrupt":
             self._add(kind, span.at, motes, bits=rng.choice((8, 60, 500, 5_000)))
         elif kind == "wipe":
