@@ -121,6 +121,18 @@ def test_holders_huddled_in_a_corner(run: Path) -> None:
     assert "in one quarter" in breaches(run, "1")
 
 
+@pytest.mark.parametrize(("at", "is_caught"), [(0, True), (4.98, False)])
+def test_absent_motes_count_as_holders_only_if_they_could_have_been(
+    run: Path, at: float, is_caught: bool
+) -> None:
+    answers = run / "flights" / "0" / "answers.csv"
+    answers.write_text("\n".join(answers.read_text().splitlines()[: 1 + 120]))
+    with (run / "faults.csv").open("a") as faults:
+        faults.writelines(f"{at},,destroy,{mote},1,,,,,,\n" for mote in range(120, MOTES))
+    rewrite_answers(run, range(35, 120), emptied)
+    assert ("fewer than 40" in breaches(run, "1")) == is_caught
+
+
 def test_rank_collapse_that_only_the_coefficients_show(run: Path) -> None:
     rng, first_rows = random.Random(1), {}
 

@@ -8,7 +8,9 @@ import pytest
 from click.testing import CliRunner
 
 from frostline.audit.check import check_run
+from frostline.audit.monitor.probe import would_be_current
 from frostline.audit.monitor.watch import MonitoredSimulator
+from frostline.audit.record import read_record
 from frostline.cli.main import frostline
 from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
@@ -52,6 +54,25 @@ def test_a_sound_run_passes_and_has_the_bytes_that_it_has_unwatched(tmp_path: Pa
     Simulator(season_from(SEASON | changes), tmp_path / "plain", DEFAULT_PROTOCOL).run()
     for path in (tmp_path / "plain").rglob("*.*"):
         assert path.read_bytes() == (tmp_path / "watched" / path.relative_to(tmp_path / "plain")).read_bytes()
+
+
+def test_it_foretells_the_drones_judgement(tmp_path: Path) -> None:
+    faults = [
+        {"at": 0.9, "kind": "freeze", "until": 1.1, "motes": [0, 1, 2]},
+        {"at": 1.2, "kind": "skew", "hours": -7, "fraction": 0.3},
+        {"at": 1.3, "kind": "wipe", "until": 1.4, "fraction": 0.2},
+        {"at": 3.5, "kind": "crash", "until": 3.6, "fraction": 0.3},
+    ]
+    hours = 1, 2, 3.61, 4.9, 6.1
+    changes = {"hours": 7, "window_hours": 2, "fault": faults, "flight": [{"at": at} for at in hours]}
+    simulator, foretold = Simulator(season_from(SEASON | changes), tmp_path, DEFAULT_PROTOCOL), []
+    for at in hours:
+        simulator.run_until(at - 1e-7)
+        foretold.append({mote for mote in range(90) if would_be_current(simulator, mote)})
+    simulator.run()
+    judged = [{mote for mote in one.current if one.current[mote]} for one in read_record(tmp_path).flights]
+    assert foretold == judged
+    assert len(set(map(len, judged))) > 2
 
 
 def test_a_seal_before_its_time_that_the_next_round_makes_good(tmp_path: Path) -> None:

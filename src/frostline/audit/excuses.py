@@ -1,7 +1,7 @@
 """Which motes need not count towards a quorum while they are `behind`.
 
-The excuses are a wipe, a rollback, a corruption, a wrong clock and being off a roster. Each ends when a flight
-finds the mote `current`, and at the latest when its hour has left the window.
+The excuses are a wipe, a rollback, a corruption, a wrong clock and being off a roster. Each ends when a
+flight finds the mote `current`, and at the latest when its hour has left the window.
 """
 
 import math

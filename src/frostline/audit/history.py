@@ -74,7 +74,7 @@ class History:
 
     @cached_property
     def may_be_silent(self) -> list[int]:
-        """By spell: the members outside `settled`, of the drone's roster or of the newest that has reached it.
+        """By spell: the members outside `settled`, of the drone's roster or of the newest known there.
 
         A part too small for promise 1 can seal nothing, so then all are silent.
         """

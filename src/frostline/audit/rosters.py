@@ -1,7 +1,8 @@
 """The drone's rosters through a run, worked out from who answered each flight, by the rule of the promises.
 
-A roll call that is cut short stands, but the motes may go on sealing under an older roster. That one is *open*
-until so many of its members have been handed a newer one, or are retired, that the rest are no majority of it.
+A roll call that is cut short stands, but the motes may go on sealing under an older roster. That one is
+*open* until so many of its members have been handed a newer one, or are retired, that the rest are no
+majority of it.
 """
 
 import math

@@ -88,7 +88,7 @@ class Standing:
             self.awaits_vouching = True
 
     def foretell(self, hardware_s: float, now_s: float, roster: Roster) -> tuple[int, int]:
-        """`lost_s` and `missed_s` as they would be if the drone came now with this roster. Nothing changes."""
+        """`lost_s` and `missed_s` if the drone came now with this roster. It changes nothing."""
         clock, store = self._clock.copy(), self._store
         clock.advance(hardware_s)
         clock.hear_time(clock.mark(), now_s, now_s)

@@ -1,8 +1,8 @@
 """The sealed readings of the window, and the search for a quorum that could not decode one of them.
 
-Readings in the same batches are one *debt*. A debt remembers the largest blind set found, and among which motes.
-Each mote that joins those, or gives up a codeword, adds one to it at most, so the search is repeated only when
-so many have that it could have become a quorum.
+Readings in the same batches are one *debt*. A debt remembers the largest blind set found, and among which
+motes. Each mote that joins those, or gives up a codeword, adds one to it at most, so the search is repeated
+only when so many have that it could have become a quorum.
 """
 
 import random

@@ -46,7 +46,7 @@ class _Chip:
 
 
 class Holdings:
-    """`symbols` is by reading, then batch. `weakened` has the batches that some mote gave up, until it is cleared."""
+    """`symbols` is by reading, then batch. `weakened` has the batches given up since it was cleared."""
 
     def __init__(self, survey: Survey) -> None:
         self.symbols: dict[str, dict[Spread, range]] = defaultdict(dict)

@@ -46,7 +46,7 @@ class Budgets(Checker):
         )
 
     def _budgets_in(self, row: RadioHour, clocks: Clocks) -> int:
-        """One for each hour of the mote's own clock, and another after a wipe or rollback. A reboot earns none.
+        """One for each hour of the mote's own clock, and another after a wipe or rollback, but no reboot.
 
         The busiest 60 minutes of a row may have begun in the hour before it.
         """

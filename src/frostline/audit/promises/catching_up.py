@@ -4,8 +4,8 @@ A *setback* is any time outside the largest part, any boot, a corruption or a sk
 current. After one it refills within 3 hours if it is alone in that, and is current again once the lost
 hours have left the window. A mote that booted is not current while it lacks what was sealed in those hours.
 
-One limit is allowed for. A mote whose own clock jumped cannot date a boot or a loss, since a set-back while it
-was down, followed by creep, looks the same as a set-back alone. It must date it at the drone's next visit.
+One limit is allowed for. A mote whose own clock jumped cannot date a boot or a loss, since a set-back while
+it was down, followed by creep, looks the same as a set-back alone. It must date it at the drone's next visit.
 """
 
 import math

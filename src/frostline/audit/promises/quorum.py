@@ -88,8 +88,8 @@ class Quorum(Checker):
                 self.history.safely_sealed
             )
             self.finding.notes.append(
-                f"from hour {relapses[0].at:g}, motes that forgot or missed a roll call were enough to seal and cut"
-                f" off from all who knew better; the {unsafe:,} readings that they sealed so are not held to safety"
+                f"from hour {relapses[0].at:g}, motes that forgot or missed a roll call were enough to seal,"
+                f" and cut off from all who knew better; safety is not owed for {unsafe:,} of their readings"
             )
         if figures:
             striped = f", {survey.stripe_quorum:,} in each of {survey.stripes} stripes" * (survey.stripes > 1)

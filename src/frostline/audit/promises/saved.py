@@ -1,9 +1,9 @@
-"""Promise 1: a sealed reading is mixed into codewords on 40 other motes, 20 of them outside any quarter of the
-basin, and its source never takes the seal back.
+"""Promise 1: a sealed reading is mixed into codewords on 40 other motes, 20 of them outside any quarter of
+the basin, and its source never takes the seal back.
 
-A mote that no flight has seen with its flash whole since the seal may have been a holder, if it was up and not
-cut off from the source while the reading waited. Only what fails with all of those counted is a breach. Sets of
-motes are integers here, a bit a mote.
+A mote that no flight has seen with its flash whole since the seal may have been a holder, if it was up and
+not cut off from the source while the reading waited. Only what fails with all of those counted is a breach.
+Sets of motes are integers here, a bit a mote.
 """
 
 import random
@@ -25,7 +25,7 @@ def bits_of(mask: Mask) -> int:
 
 
 def _legible(haul: Haul) -> Mask:
-    """The motes whose answers show all that they hold. Short of a quorum, a batch may be sealed and not decode."""
+    """The motes whose answers show all that they hold. Short of a quorum, a batch may not decode."""
     motes = haul.history.mask(haul.flight.current)
     if not haul.record.survey.is_quorum(haul.counted):
         decoded = {number for batches in haul.symbols.values() for number in batches}
@@ -104,7 +104,7 @@ class Saved(Checker):
         if figures:
             self.finding.margin = (
                 f"{figures['fewest_holders'] - LEAST_HOLDERS:+,} holders over {LEAST_HOLDERS},"
-                f" counting unseen motes; at least {figures['fewest_outside_a_quarter']:,} outside any quarter"
+                f" counting unseen motes; {figures['fewest_outside_a_quarter']:,} or more outside a quarter"
             )
 
     def _check_durable(self, haul: Haul) -> None:
@@ -131,7 +131,7 @@ class Saved(Checker):
         return up & ~(1 << row.mote)
 
     def _find_within_reach(self, first: int, stop: int) -> tuple[int, list[int]]:
-        """The motes that were up in any of these spells, and one side of each partition that lasted them all."""
+        """The motes that were up in any of these spells, and one side of each partition through all."""
         history = self.history
         start, end = history.starts[first], min(history.end_of(stop - 1), self.record.hours)
         sides = [

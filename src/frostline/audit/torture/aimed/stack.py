@@ -1,6 +1,7 @@
 """A few large faults on the same motes, each timed by a roll call or by an earlier one.
 
-A seed picks one large *target*, and each fault hits that, the rest of the basin, a part of either, or one mote.
+A seed picks one large *target*, and each fault hits that, the rest of the basin, a part of either, or one
+mote.
 """
 
 import random
