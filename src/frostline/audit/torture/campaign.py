@@ -25,7 +25,7 @@ from frostline.testbed.scenario import write_scenario
 Draw = Callable[[int, Path], Drawn]
 Play = Callable[[Drawn, Path], Finding | None]  # what the monitor found, if there was one
 
-_SPARE_SEEDS = 10  # and a tenth of those asked for: a vault that never seals must not be redrawn for ever
+_SPARE_SEEDS = 10  # and a quarter of those asked for: a vault that never seals is not redrawn for ever
 
 
 @dataclass(frozen=True)
@@ -85,7 +85,7 @@ def torture(
     seeds: range, method: Method, parent: Path, keep: bool, jobs: int | None, scheduler: str | None = None
 ) -> Iterator[Outcome]:
     """Outcomes as they come. For each seed that does not count, the next one beyond `seeds` is tried."""
-    spares = iter(range(seeds.stop, seeds.stop + _SPARE_SEEDS + len(seeds) // 10))
+    spares = iter(range(seeds.stop, seeds.stop + _SPARE_SEEDS + len(seeds) // 4))
     work = partial(try_seed, method, parent.absolute() if scheduler else parent, keep)
     waiting: Sequence[int] = seeds
     while waiting:
