@@ -13,10 +13,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.errors import UserError
-from frostline.formats.survey import HOUR_S, WINDOW_S, Survey
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
+from frostline.testbed.fading import Fading
+from frostline.testbed.season import Season
 
-WINDOW_HOURS = WINDOW_S // HOUR_S
+LEAST_HOLDERS = 40  # of promise 1
 
 Motes = NDArray[np.intp]
 Mask = NDArray[np.bool_]  # by mote
@@ -43,6 +45,8 @@ class Fault(NamedTuple):
     to: float
     loss: float
     motes: list[int]
+    fading: Fading | None = None
+    hours: float = 0.0  # of a skew
 
 
 class Flight(NamedTuple):
@@ -50,6 +54,13 @@ class Flight(NamedTuple):
     at: float
     roll_call: bool
     current: dict[int, bool]  # of each mote that answered
+    retire: tuple[int, ...] = ()
+    briefs: tuple[int, ...] | None = None  # if it was cut short
+
+    @property
+    def briefed(self) -> set[int]:
+        """The motes that were handed the outcome of its roll call."""
+        return set(self.current) if self.briefs is None else set(self.current).intersection(self.briefs)
 
 
 class RadioHour(NamedTuple):
@@ -104,6 +115,32 @@ def read_unfinished(path: Path) -> Record:
     return replace(record, hours=max(times, default=0))
 
 
+def read_flights(path: Path, survey: Survey) -> list[Flight]:
+    """Those that a run has flown so far."""
+    return _Reader(path, survey.deployed).flights()
+
+
+def planned_record(season: Season, survey: Survey) -> Record:
+    """What is known of a run before it is played: its ground and its faults."""
+    links = {(one, other): share for one, out in enumerate(season.basin.links) for other, share in out}
+    faults = [
+        Fault(
+            fault.kind,
+            fault.at_s / HOUR_S,
+            math.inf if fault.until_s is None else fault.until_s / HOUR_S,
+            fault.to_s / HOUR_S,
+            fault.loss,
+            list(fault.motes),
+            Fading(fault.chance, fault.spell_s, fault.seed) if fault.kind == "fade" else None,
+            fault.skew_s / HOUR_S,
+        )
+        for fault in season.faults
+    ]
+    return Record(
+        Path(), survey, season.hours, 0, np.array(season.basin.positions_m), links, faults, [], [], []
+    )
+
+
 class _Reader:
     def __init__(self, path: Path, deployed: int) -> None:
         self._path, self._deployed = path, deployed
@@ -122,9 +159,12 @@ class _Reader:
             faults=self._faults(),
             ledger=self._rows("ledger.csv", self._offered),
             radio=self._rows("radio.csv", self._radio_hour),
-            flights=self._rows("flights.csv", self._flight),
+            flights=self.flights(),
             roll_calls_elsewhere=self._roll_calls(),
         )
+
+    def flights(self) -> list[Flight]:
+        return self._rows("flights.csv", self._flight)
 
     def _rows(self, name: str, parse: Callable[[dict[str, str]], _Row]) -> list[_Row]:
         with (self._path / name).open(newline="") as file:
@@ -147,14 +187,16 @@ class _Reader:
         return (self._mote(row["src"]), self._mote(row["dst"])), float(row["delivery"])
 
     def _faults(self) -> list[Fault]:
-        def hit(row: dict[str, str]) -> tuple[tuple[str, str, float, float, float, float], int]:
-            details = _time(row["until"]), float(row["to"] or 0), float(row["loss"] or 0)
-            return (row["fault"], row["kind"], float(row["at"]), *details), self._mote(row["mote"])
+        faults: dict[tuple[str, ...], Fault] = {}
 
-        motes = defaultdict(list)
-        for fault, mote in self._rows("faults.csv", hit):
-            motes[fault].append(mote)
-        return [Fault(*fault[1:], hit_motes) for fault, hit_motes in motes.items()]
+        def add(row: dict[str, str]) -> None:
+            mote, cells = self._mote(row.pop("mote")), tuple(row.values())
+            if cells not in faults:
+                faults[cells] = _fault(row)
+            faults[cells].motes.append(mote)
+
+        self._rows("faults.csv", add)
+        return list(faults.values())
 
     def _roll_calls(self) -> dict[float, list[int]]:
         answered = defaultdict(list)
@@ -181,7 +223,18 @@ class _Reader:
         states = self._rows(
             f"flights/{number}/answers.csv", lambda row: (self._mote(row["mote"]), row["state"] == "current")
         )
-        return Flight(number, float(row["at"]), row["roll_call"] == "1", dict(states))
+        retire, briefs = (tuple(map(self._mote, row.get(key, "").split())) for key in ("retire", "briefs"))
+        when = number, float(row["at"]), row["roll_call"] == "1"
+        return Flight(*when, dict(states), retire, briefs if row.get("cut_short") == "1" else None)
+
+
+def _fault(row: dict[str, str]) -> Fault:
+    """With no mote yet."""
+    to, loss, hours = (float(row[key] or 0) for key in ("to", "loss", "hours"))
+    fading = None
+    if row["kind"] == "fade":
+        fading = Fading(float(row["chance"]), 60 * float(row["minutes"]), int(row["seed"]))
+    return Fault(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], fading, hours)
 
 
 def _time(cell: str) -> float:

@@ -42,12 +42,12 @@ class _Contents:
     damaged: bool = False
 
 
-def _scan(block: bytes, number: int) -> _Contents:
+def _scan(block: bytes, number: int, start: int = _HEADER_BYTES) -> _Contents:
     room = block[:_ROOM_END]
     base = number * BLOCK_BYTES
     written = len(room.rstrip(b"\xff"))
-    contents = _Contents()
-    offset, torn = _HEADER_BYTES, False
+    contents = _Contents(end=start)
+    offset, torn = start, False
     while offset < written:
         record = log_entry.unpack(room, offset, base + offset)
         if record is None:
@@ -79,6 +79,15 @@ def _number_in_header(block: bytes, index: int) -> int | None:
         if lap is not None and len(lap) == _LAP_BYTES:
             return int.from_bytes(lap) * BLOCKS + index
     return None
+
+
+def records_in(block: bytes, index: int, start: int = 0) -> tuple[list[bytes], int]:
+    """For an onlooker: the records of a block from an offset on, and the offset at which they end."""
+    number = _number_in_header(block, index)
+    if number is None:
+        return [], 0
+    contents = _scan(block, number, max(start, _HEADER_BYTES))
+    return [record for _, record in contents.records], contents.end
 
 
 def _address_of(number: int) -> int:

@@ -79,14 +79,28 @@ class Standing:
 
     def adopt(self, roster: Roster) -> None:
         """Move to a newer roster, durably."""
-        is_next = roster.version == self.roster.version + 1
-        stays = is_next and self.roster.is_member and self._rom.mote in roster
+        stays = self._stays_on(roster)
         self.roster.commit(roster)
         # That roster may be older than the last boot, and the round that vouched knew nothing of its seals.
         self._store.lost = max(self._store.lost, self._vouched_boot)
         if not stays:
             self.is_witness = self._is_admitted = False
             self.awaits_vouching = True
+
+    def foretell(self, hardware_s: float, now_s: float, roster: Roster) -> tuple[int, int]:
+        """`lost_s` and `missed_s` if the drone came now with this roster. It changes nothing."""
+        clock, store = self._clock.copy(), self._store
+        clock.advance(hardware_s)
+        clock.hear_time(clock.mark(), now_s, now_s)
+        lost, is_witness = max(store.lost, store.doubt, self._booted), self.is_witness
+        if roster.version > self.roster.version:
+            lost, is_witness = max(lost, self._vouched_boot), is_witness and self._stays_on(roster)
+        return clock.latest_s(lost), clock.latest_s(self._missed) if is_witness else LAST_S
+
+    def _stays_on(self, roster: Roster) -> bool:
+        return (
+            roster.version == self.roster.version + 1 and self.roster.is_member and self._rom.mote in roster
+        )
 
     # In a round
 

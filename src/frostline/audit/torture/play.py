@@ -6,6 +6,8 @@ import sys
 from dataclasses import replace
 from pathlib import Path
 
+from frostline.audit.finding import Finding
+from frostline.audit.monitor.watch import MonitoredSimulator
 from frostline.audit.torture.draw import Drawn
 from frostline.audit.torture.storm import Table
 from frostline.formats.survey import HOUR_S
@@ -14,7 +16,6 @@ from frostline.testbed.fault_plan import BROWN_OUT_S
 from frostline.testbed.resolve import season_from
 from frostline.testbed.scenario import write_scenario
 from frostline.testbed.season import Flight
-from frostline.testbed.simulator import Simulator
 
 _STEP_HOURS = 0.000_137  # half a second, and off the round numbers on which motes' timers fall
 
@@ -23,7 +24,9 @@ class RunFailed(Exception):
     """`frostline run` did not finish."""
 
 
-def in_simulator(drawn: Drawn, folder: Path, protocol: str, mote_factory: MoteFactory | None = None) -> None:
+def in_simulator(
+    drawn: Drawn, folder: Path, protocol: str, mote_factory: MoteFactory | None = None
+) -> Finding:
     """Flights are flown from here, since those that ambush a seal have no time until it happens."""
     season = season_from(drawn.table, folder / "scenario.toml")
     planned, ambushes = list(zip(drawn.table["flight"], season.flights, strict=True)), list(drawn.ambushes)
@@ -35,7 +38,7 @@ def in_simulator(drawn: Drawn, folder: Path, protocol: str, mote_factory: MoteFa
 
     planned = [(table, flight) for table, flight in planned if not is_in_brown_out(flight.at_s)]
     flown: list[Table] = []
-    simulator = Simulator(replace(season, flights=[]), folder / "run", protocol, mote_factory)
+    simulator = MonitoredSimulator(replace(season, flights=[]), folder / "run", protocol, mote_factory)
 
     def fly(table: Table, flight: Flight) -> None:
         flown.append(table)
@@ -60,6 +63,16 @@ def in_simulator(drawn: Drawn, folder: Path, protocol: str, mote_factory: MoteFa
             folder / "scenario.toml", drawn.table | {"flight": flown + [table for table, _ in planned]}
         )
         simulator.finish()
+    return simulator.finding()
+
+
+def as_written(drawn: Drawn, folder: Path, protocol: str, mote_factory: MoteFactory | None = None) -> Finding:
+    """In the simulator, for a season with no ambushes."""
+    write_scenario(folder / "scenario.toml", drawn.table)
+    season = season_from(drawn.table, folder / "scenario.toml")
+    simulator = MonitoredSimulator(season, folder / "run", protocol, mote_factory)
+    simulator.run()
+    return simulator.finding()
 
 
 def on_processes(drawn: Drawn, folder: Path, protocol: str, hour_seconds: float | None) -> None:

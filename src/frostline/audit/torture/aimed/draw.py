@@ -1,0 +1,102 @@
+"""From a seed to a plain scenario: a small basin, a stack of faults, and more than a window of flights."""
+
+import math
+import random
+from pathlib import Path
+
+from frostline.audit.record import Points
+from frostline.audit.torture.aimed.flights import draw_flights, draw_roll_calls
+from frostline.audit.torture.aimed.premises import keeps_the_assumptions
+from frostline.audit.torture.aimed.stack import Stack
+from frostline.audit.torture.aimed.steps import hour_of_a_step
+from frostline.audit.torture.draw import Drawn, write_terrain
+from frostline.audit.torture.storm import Table
+from frostline.audit.torture.terrain import Terrain, draw_terrain
+from frostline.audit.torture.traffic import draw_traffic
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, PAYLOAD_BYTES, quorum_of
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.testbed.season import stream
+from frostline.testbed.sheets import write_rows
+
+# Motes, and k. Under half of them are a quorum, and a batch has more than one symbol, as in a real basin.
+_SIZES = ((90, 30), (90, 32), (96, 32), (100, 32), (100, 36), (110, 36), (120, 40), (150, 45))
+_WINDOWS_HOURS = (6, 8, 8, 12)
+_GROUNDS = ("square", "square", "square", "holes", "strip", "camps")
+_WHOLE_WINDOW_EVERY = 12  # seeds, and likewise:
+_LOADED_EVERY = 30
+_LOAD = 7  # times k,
+_LOADED_HOURS = 24  # which fills the flash within so long
+_STEP_CHANCE = 0.35
+
+Offers = list[tuple[float, int, str]]
+
+
+def draw(seed: int, folder: Path, protocol: str = DEFAULT_PROTOCOL, window_hours: int | None = None) -> Drawn:
+    """Writes the scenario's layout, links and readings in `folder`."""
+    rng = stream(seed, "aimed")
+    is_loaded = seed % _LOADED_EVERY == 0 and not window_hours
+    motes, k = _SIZES[0] if is_loaded else rng.choice(_SIZES)
+    short = _WINDOWS_HOURS[0] if is_loaded else rng.choice(_WINDOWS_HOURS)
+    window = window_hours or (DEFAULT_WINDOW_HOURS if seed % _WHOLE_WINDOW_EVERY == 1 else short)
+    ground, terrain = _draw_ground(motes, k, rng)
+    write_terrain(folder, terrain, {})
+    roll_calls = draw_roll_calls(window, _LOADED_HOURS * is_loaded, rng)
+    hours = round(roll_calls[-1] + rng.uniform(0.01, 0.5), 2)
+    table = {
+        "name": f"{ground}-{motes}-w{window}" + "-loaded" * is_loaded,
+        "seed": seed,
+        "hours": hours,
+        "readings_per_hour": k,
+        "window_hours": window,
+        "basin": {"layout": "motes.csv"},
+        "radio": {"links": "links.csv"},
+        "traffic": {"readings": "readings.csv"},
+    }
+    while True:
+        stack = Stack(terrain.positions_m, roll_calls, window, hours, rng)
+        for _ in range(rng.randint(3, 7)):
+            stack.add_blow()
+        table |= {"fault": stack.faults, "flight": draw_flights(stack, roll_calls, hours, rng)}
+        if keeps_the_assumptions(table, folder):
+            break
+    offers = _draw_offers(terrain.positions_m, stack, k * (_LOAD if is_loaded else 1), hours, rng)
+    write_rows(folder / "readings.csv", "at,mote,payload", offers)
+    if rng.random() < _STEP_CHANCE and not is_loaded:
+        aimed = _with_a_blow_at_a_step(table, stack, folder, protocol, rng)
+        table = aimed if keeps_the_assumptions(aimed, folder) else table
+    return Drawn(table, [], 0)
+
+
+def _draw_ground(motes: int, k: int, rng: random.Random) -> tuple[str, Terrain]:
+    ground, grey = rng.choice(_GROUNDS), rng.random() < 0.15
+    while True:
+        terrain = draw_terrain(ground, grey, motes, rng)
+        if 12 * terrain.stranded(set()) <= quorum_of(k):
+            return ground, terrain
+
+
+def _draw_offers(positions_m: Points, stack: Stack, k: int, hours: float, rng: random.Random) -> Offers:
+    """One mote may take a large share of them. Sensors may be stuck, and give one payload for ever."""
+    offers = draw_traffic(rng.choice(("even", "even", "instant", "lull")), positions_m, k, hours, rng)
+    busy, share = stack.loner, rng.choice((0, 0.05, 0.2))
+    stuck = bytes(PAYLOAD_BYTES).hex() if rng.random() < 0.2 else None
+    return [(at, busy if rng.random() < share else mote, stuck or payload) for at, mote, payload in offers]
+
+
+def _with_a_blow_at_a_step(
+    table: Table, stack: Stack, folder: Path, protocol: str, rng: random.Random
+) -> Table:
+    """One more fault, or a roll call. It comes last in the file, so that all before it plays as it did."""
+    after, until = min(stack.when(), stack.when())
+    at = min(hour_of_a_step(table, folder, protocol, after, rng), math.floor(table["hours"]))
+    kind, motes = (
+        rng.choice(("roll call", "roll call", "crash", "freeze", "partition", "wipe", "rollback")),
+        stack.whom(),
+    )
+    if kind == "roll call":
+        flight = {"at": at} | rng.choice(({}, {"briefs": motes}))
+        return table | {"flight": [*table["flight"], flight]}
+    fault = {"at": at, "kind": kind, "until": round(at + until - after, 6), "motes": motes}
+    if kind == "rollback":
+        fault["to"] = round(max(at - rng.choice((0.001, 0.02, 1.2)), 0), 6)
+    return table | {"fault": [*table["fault"], fault]}
