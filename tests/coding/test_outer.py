@@ -18,14 +18,14 @@ def span(rows: Iterable[int], width: int) -> Basis:
 
 
 def test_every_two_rows_of_width_two_are_independent() -> None:
-    assert all(span(rows, 2).rank == 2 for rows in combinations(range(outer.ROWS), 2))
+    assert all(span(rows, 2).rank == 2 for rows in combinations(range(outer.rows_in(1)), 2))
 
 
 @pytest.mark.parametrize("width", [1, 3, 8, 24, 32])
 def test_any_width_rows_are_independent(width: int) -> None:
     rng = random.Random(width)
-    runs = [outer.members(outer.Run(first, width), outer.ROWS) for first in range(outer.ROWS)]
-    for rows in runs + [rng.sample(range(outer.ROWS), width) for _ in range(1_000)]:
+    runs = [outer.members(outer.Run(first, width), outer.rows_in(1)) for first in range(outer.rows_in(1))]
+    for rows in runs + [rng.sample(range(outer.rows_in(1)), width) for _ in range(1_000)]:
         assert span(rows, width).rank == width
 
 
@@ -35,3 +35,7 @@ def test_mixes_of_a_run_that_wraps_span_that_run_and_no_more() -> None:
         mixes.absorb(outer.mix(run, seed, 40, 32))
     assert mixes.rank == 5
     assert not any(mixes.lacks(outer.row(row, 32)) for row in (38, 39, 0, 1, 2))
+
+
+def test_every_row_has_weight_on_every_symbol() -> None:
+    assert all(all(outer.row(number, 38)) for number in range(outer.rows_in(1)))

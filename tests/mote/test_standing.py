@@ -3,6 +3,7 @@
 import pytest
 
 from frostline.formats.batch import BatchName
+from frostline.formats.frames import Invite
 from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
@@ -107,15 +108,35 @@ def test_a_verdict_does_not_undo_a_loss_that_came_after_the_pledge() -> None:
     assert lost_s(desk) >= 60
 
 
+@pytest.mark.parametrize("boots", [0, 1])
 @pytest.mark.parametrize("was_the_newest", [False, True])
-def test_a_round_of_an_old_roster_cannot_vouch_for_a_rollback_from_a_newer(was_the_newest: bool) -> None:
+def test_a_round_of_an_old_roster_cannot_vouch_for_a_rollback_from_a_newer(
+    was_the_newest: bool, boots: int
+) -> None:
     desk = Desk(clock_s=HOUR_S).reboot()
-    standing = desk.mote.parts.standing
     go_through_round(desk, 1)
     if was_the_newest:
-        standing.admit(0)
-    standing.adopt(WITHOUT_ANOTHER)
+        desk.mote.parts.standing.admit(0)
+    for nonce in range(2, 2 + boots):
+        desk.mote.parts.store.save_state()
+        desk = desk.reboot()
+        desk.mote.parts.standing.adopt(WITHOUT_ANOTHER)
+        go_through_round(desk, nonce)
+    if not boots:
+        desk.mote.parts.standing.adopt(WITHOUT_ANOTHER)
+        assert desk.mote.parts.standing.is_witness == was_the_newest
     assert (lost_s(desk) == 0) == was_the_newest
+
+
+def test_a_mote_joins_no_round_of_an_older_roster_and_none_twice() -> None:
+    desk = Desk()
+    desk.mote.parts.standing.adopt(WITHOUT_ANOTHER)
+    joined = []
+    for nonce, version in (1, 0), (2, 1), (3, 1), (2, 1):
+        desk.hear(1, Invite(0, nonce, version, 8))
+        joined.append(desk.mote.schedule.round and desk.mote.schedule.round.name.nonce)
+        desk.wait(5 * 60)
+    assert joined == [None, 2, 3, 3]
 
 
 def test_visits_do_not_prolong_a_doubt() -> None:

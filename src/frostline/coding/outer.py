@@ -1,8 +1,9 @@
-"""The outer code: a row for each element of the field, any `width` of them independent, and random mixes of
-runs of them.
+"""The outer code: a row for each nonzero element of the field, any `width` of them independent, and random
+mixes of runs of them.
 
-Row x is (1, x, x², …), so the rows are those of a Vandermonde matrix. A mix is named by its run and a seed,
-from which any listener can spell out its coefficients: three or four bytes on the air in place of `width`.
+Row x - 1 is (1, x, x², …), so the rows are those of a Vandermonde matrix, each with weight on every symbol.
+A mix is named by its run and a seed, from which any listener can spell out its coefficients: three or four
+bytes on the air in place of `width`.
 The field's `degree` is the bytes in an element: 1 for GF(256), and 2 for GF(65,536) (twins.py).
 """
 
@@ -12,8 +13,6 @@ from typing import NamedTuple
 
 from frostline.coding import twins
 from frostline.coding.basis import combine
-
-ROWS = 256  # to the power of the degree
 
 
 class Run(NamedTuple):
@@ -26,9 +25,13 @@ class Run(NamedTuple):
 WHOLE = Run(0, 0)
 
 
+def rows_in(degree: int) -> int:
+    return (1 << 8 * degree) - 1
+
+
 @lru_cache(maxsize=4096)
-def row(x: int, width: int, degree: int = 1) -> bytes:
-    return twins.powers(x, width)[: width * degree]  # GF(256) is the elements with no b
+def row(number: int, width: int, degree: int = 1) -> bytes:
+    return twins.powers(number + 1, width)[: width * degree]  # GF(256) is the elements with no b
 
 
 def members(run: Run, rows_in_use: int) -> list[int]:

@@ -50,6 +50,7 @@ class StateRecord(NamedTuple):
     correction_s: int  # likewise
     sound_since: int
     lost: int
+    vouched_boot: int
     last_pledge: int
     frames: tuple[int, ...]  # mote/radio.py
 

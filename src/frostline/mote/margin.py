@@ -3,6 +3,10 @@
 A set of motes is *blind* to a batch if its codewords lie in one hyperplane. A quorum decodes when the
 members without a backed codeword and the largest blind set of those with one are together too few to fill it.
 A field of some `degree` has 256 to that power elements.
+
+A codeword holds a reading only if it has weight on the reading's symbols, and a random coefficient may be zero.
+So a mote draws its stored mix until it is *dense*, with no zero, where that costs the bound next to nothing.
+Elsewhere a seal takes a few spare holders.
 """
 
 from functools import lru_cache
@@ -13,6 +17,8 @@ from frostline.formats.survey import quorum_of
 FEWEST_HOLDERS = 40
 _RISK = -32 * log(2)  # the chance, for one batch, that a larger blind set exists at all
 _FIELD = log(256)
+_WIDEST_DENSE = 20  # over GF(256). Wider batches go with quorums, and so majorities, far above 41
+_SPARE_HOLDERS = 10  # that more of some thirty have one coefficient zero is far rarer than the risk
 _QUORUM_PER_SYMBOL = 33  # about 20 batches an hour
 
 
@@ -20,10 +26,22 @@ def log_choose(total: int, chosen: int) -> float:
     return lgamma(total + 1) - lgamma(chosen + 1) - lgamma(total - chosen + 1)
 
 
-def most_by_chance(motes: int, log_hyperplanes: float, degree: int) -> int:
-    """How many motes fall in the best of so many hyperplanes, when each does so once in the field's size."""
+def is_dense(width: int, degree: int) -> bool:
+    return degree > 1 or width <= _WIDEST_DENSE
+
+
+def spare_holders(width: int, degree: int) -> int:
+    return 0 if is_dense(width, degree) else _SPARE_HOLDERS
+
+
+def most_by_chance(motes: int, log_hyperplanes: float, width: int, degree: int) -> int:
+    """How many motes fall in the best of so many hyperplanes, when each does so once in the field's size.
+
+    To draw again until a mix is dense makes any hyperplane likelier, by at most the share of draws refused.
+    """
+    log_odds = degree * _FIELD + (log(1 - width / 256**degree) if is_dense(width, degree) else 0)
     for caught in range((motes >> 8 * degree) + 1, motes + 1):
-        if log_hyperplanes + log_choose(motes, caught) - caught * degree * _FIELD < _RISK:
+        if log_hyperplanes + log_choose(motes, caught) - caught * log_odds < _RISK:
             return caught - 1
     return motes
 
@@ -35,7 +53,7 @@ def log_hyperplanes(dimensions: int, degree: int) -> float:
 @lru_cache(maxsize=64)
 def blind_at_full_rank(motes: int, width: int, degree: int = 1) -> int:
     """The largest blind set when each mote stores its own random mix of the whole batch."""
-    return 0 if width == 1 else most_by_chance(motes, log_hyperplanes(width, degree), degree)
+    return 0 if width == 1 else most_by_chance(motes, log_hyperplanes(width, degree), width, degree)
 
 
 @lru_cache(maxsize=64)
@@ -46,7 +64,8 @@ def blind_with_shares(motes: int, width: int, share: int, degree: int) -> int:
     for held in range(min(width - 1, rows) + 1):
         hyperplanes = log_choose(rows, held) + log_hyperplanes(width - held, degree) + log(width)
         most = max(
-            most, held * share + most_by_chance(max(motes - (held - 1) * share, 0), hyperplanes, degree)
+            most,
+            held * share + most_by_chance(max(motes - (held - 1) * share, 0), hyperplanes, width, degree),
         )
     return most
 
@@ -71,11 +90,11 @@ def usual_slack(quorum: int) -> int:
     return 4 + quorum // 100
 
 
-def fewest_holders(in_service: int, roster: int) -> int:
+def fewest_holders(in_service: int, roster: int, spare: int = 0) -> int:
     """Promise 1 by counting: forty others, most of the roster, twenty outside any quarter of the basin."""
-    return max(FEWEST_HOLDERS + 1, roster // 2 + 1, in_service // 4 + FEWEST_HOLDERS // 2 + 1)
+    return max(FEWEST_HOLDERS + 1, roster // 2 + 1, in_service // 4 + FEWEST_HOLDERS // 2 + 1 + spare)
 
 
-def backed_needed(in_service: int, roster: int, quorum: int, blind: int) -> int:
+def backed_needed(in_service: int, roster: int, quorum: int, blind: int, spare: int = 0) -> int:
     """How many members must hold a backed codeword of a batch for it to seal (promises 1 and 2)."""
-    return max(roster - quorum + blind + 1, fewest_holders(in_service, roster))
+    return max(roster - quorum + blind + 1, fewest_holders(in_service, roster, spare))

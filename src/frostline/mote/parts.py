@@ -7,6 +7,7 @@ from frostline.coding import twins
 from frostline.coding.basis import Basis, whole
 from frostline.formats.batch import batch_capacity
 from frostline.formats.survey import HOUR_S, Rom
+from frostline.mote import margin
 from frostline.mote.clock import Clock
 from frostline.mote.inventory import codeword_footprint
 from frostline.mote.neighbours import Neighbours
@@ -43,6 +44,15 @@ class BatchShape:
     @property
     def footprint(self) -> int:
         return codeword_footprint(self.row_bytes)
+
+    @property
+    def spare_holders(self) -> int:
+        return margin.spare_holders(self.width, self.degree)
+
+    def is_fit_to_store(self, row: bytes) -> bool:
+        """Whether it is dense, or need not be (margin.py)."""
+        symbols = (row[at : self.coefficient_bytes : self.width] for at in range(self.width))
+        return not margin.is_dense(self.width, self.degree) or all(map(any, symbols))
 
     def basis(self) -> Basis:
         return Basis(self.width) if self.degree == 1 else twins.TwinBasis(self.width)

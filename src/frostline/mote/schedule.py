@@ -2,8 +2,9 @@
 
 Each verdict names the next root and its time. If that fails, all motes fall due and a contest of random
 delays lets very few of them speak; of rounds that meet while still growing, the earlier name wins. Motes
-share no clock, so every wait is relative, and a replayed invitation is known by its name. Nothing here bears
-on safety: rounds may overlap or be missed, and each seals on its own count or not at all.
+share no clock, so every wait is relative, and a replayed invitation is known by its name. Rounds may overlap
+or be missed, and each seals on its own count or not at all. One rule here bears on safety (standing.py): a
+mote never joins a round of an older roster than its own.
 """
 
 from collections.abc import Callable

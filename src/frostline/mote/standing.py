@@ -47,7 +47,6 @@ class Standing:
         self.is_witness = store.is_first_boot
         self.awaits_vouching = not store.is_first_boot  # so it must be sure to hear the next verdict
         self._booted = self._missed = NEVER if store.is_first_boot else clock.moment()
-        self._vouched_boot = NEVER  # until the drone says that there was no newer roster
         self._is_admitted = False  # by the drone, to the standing roster
         self._pledge: _Pledge | None = None
         self._last_of_stripe = [0] * rom.stripes  # a root may be of another stripe than its round
@@ -67,7 +66,8 @@ class Standing:
     def admit(self, roster_version: int) -> None:
         """The drone's word that this roster is the newest, and that none without this mote can still seal."""
         if roster_version == self.roster.version and self.roster.is_member:
-            self._is_admitted, self._vouched_boot = True, NEVER
+            self._is_admitted = True
+            self._store.vouched_boot = NEVER
 
     def lost_s(self) -> int:
         """It holds all that it pledged in rounds planned after this true time."""
@@ -80,9 +80,11 @@ class Standing:
     def adopt(self, roster: Roster) -> None:
         """Move to a newer roster, durably."""
         stays = self._stays_on(roster)
+        if self._store.vouched_boot != NEVER:
+            # That roster may be older than the boot, and the round that vouched knew nothing of its seals.
+            self._store.lost = max(self._store.lost, self._store.vouched_boot)
+            self._store.save_state()
         self.roster.commit(roster)
-        # That roster may be older than the last boot, and the round that vouched knew nothing of its seals.
-        self._store.lost = max(self._store.lost, self._vouched_boot)
         if not stays:
             self.is_witness = self._is_admitted = False
             self.awaits_vouching = True
@@ -94,13 +96,14 @@ class Standing:
         clock.hear_time(clock.mark(), now_s, now_s)
         lost, is_witness = max(store.lost, store.doubt, self._booted), self.is_witness
         if roster.version > self.roster.version:
-            lost, is_witness = max(lost, self._vouched_boot), is_witness and self._stays_on(roster)
+            lost, is_witness = max(lost, store.vouched_boot), is_witness and self._stays_on(roster)
         return clock.latest_s(lost), clock.latest_s(self._missed) if is_witness else LAST_S
 
     def _stays_on(self, roster: Roster) -> bool:
-        return (
-            roster.version == self.roster.version + 1 and self.roster.is_member and self._rom.mote in roster
-        )
+        """Whether a witness is still one. Not if it may have held that roster before, and been rolled back."""
+        is_news = self._store.is_first_boot or self._is_admitted
+        is_next = roster.version == self.roster.version + 1
+        return is_news and is_next and self.roster.is_member and self._rom.mote in roster
 
     # In a round
 
@@ -156,5 +159,5 @@ class Standing:
         if pledge.follows and holds_all:
             self._missed = pledge.missed
         if pledge.follows and self._store.doubt != NEVER:
-            self._vouched_boot, self._store.doubt = self._store.doubt, NEVER
+            self._store.vouched_boot, self._store.doubt = self._store.doubt, NEVER
             self._store.save_state()

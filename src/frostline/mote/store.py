@@ -80,11 +80,12 @@ class Store(Inventory):
         self._block_sums = [0] * _BLOCKS
         self.damaged = False  # at boot
         self.is_first_boot = self._replay()
-        state = self.state or StateRecord(0, 0, 0, NEVER, NEVER, 0, ())
+        state = self.state or StateRecord(0, 0, 0, NEVER, NEVER, NEVER, 0, ())
         self.clock = self._resume_clock(state, hardware_s)
         self.lost = self.clock.moment() if self.damaged else state.lost
         self.found_damage = self.damaged
         self.doubt = NEVER  # saved as lost too, but a verdict may lift it (standing.py)
+        self.vouched_boot = state.vouched_boot  # a doubt that was lifted, and that a newer roster brings back
         self.last_pledge, self.frames = state.last_pledge, state.frames
         self.forget_settled()
         while len(self.shelves) > MOST_SHELVES:  # the log still holds rounds that had been evicted
@@ -153,7 +154,7 @@ class Store(Inventory):
         clock = self.clock
         times = int(clock.lived_s), to_unsigned(int(clock.hardware_s)), to_unsigned(clock.correction_s)
         lost = max(self.lost, self.doubt)
-        return StateRecord(*times, clock.sound_since, lost, self.last_pledge, self.frames)
+        return StateRecord(*times, clock.sound_since, lost, self.vouched_boot, self.last_pledge, self.frames)
 
     def save_spans(self) -> None:
         self.write(SpansRecord(tuple(max(field, 0) for span in self.clock.spans for field in span)))

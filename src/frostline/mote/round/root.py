@@ -61,7 +61,7 @@ class Root:
         slack = usual_slack(rom.quorum) + after_failure * int(rom.quorum * _SLACK_AFTER_FAILURE)
         share = self._spread.share_for(seats, shape, allowed - slack)
         can_seal = True
-        too_few = census.members < fewest_holders(self._in_service, self._roster_size)
+        too_few = census.members < fewest_holders(self._in_service, self._roster_size, shape.spare_holders)
         if too_few or self._spread.most_blind(seats, shape, share) > allowed:
             if last.ending == Ending.SEALED:
                 return None
@@ -111,7 +111,8 @@ class Root:
         rest_s = _REST_S + took_s / _REST_SHARE
         if plan.can_seal:
             blind = self._spread.most_blind(plan.seats, self._parts.shape, plan.share)
-            needed = backed_needed(self._in_service, self._roster_size, rom.quorum, blind)
+            spare = self._parts.shape.spare_holders
+            needed = backed_needed(self._in_service, self._roster_size, rom.quorum, blind, spare)
             ending, passed = Ending.SEALED, sum((count >= needed) << n for n, count in enumerate(counts))
             period_s = min(
                 _SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s,

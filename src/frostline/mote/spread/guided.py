@@ -15,7 +15,7 @@ from itertools import groupby
 
 from frostline.coding import outer
 from frostline.coding.basis import Basis
-from frostline.coding.outer import ROWS, WHOLE, Run
+from frostline.coding.outer import WHOLE, Run
 from frostline.formats.frames import CODED_BYTES, Coded
 from frostline.formats.survey import Rom
 from frostline.mote.margin import (
@@ -42,7 +42,7 @@ class Guided(Relay):
     @staticmethod
     def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
         largest = min(most_blind // max(shape.width - 1, 1), motes)
-        shares = range(largest, (motes - 1) // ROWS**shape.degree, -1)
+        shares = range(largest, (motes - 1) // outer.rows_in(shape.degree), -1)
         return next((s for s in shares if Guided.most_blind(motes, shape, s) <= most_blind), FULL_RANK)
 
     @staticmethod
@@ -57,7 +57,7 @@ class Guided(Relay):
         return min(width, 1 + 5 * motes * width // (4 * rom.quorum))  # with a few motes silent
 
     def _prepare(self) -> None:
-        plan, rows = self._plan, ROWS**self._degree
+        plan, rows = self._plan, outer.rows_in(self._degree)
         self._rows_in_use = min(-(-plan.seats // plan.share), rows) if plan.share else rows
         self._code = self._rows_in_use, self._width, self._degree
         self._runs = {peer: self._run_of(side.position, side.seats) for peer, side in self._sides.items()}
@@ -173,7 +173,9 @@ def _shape(deployed: int, quorum: int, readings_per_hour: int) -> BatchShape:
         for degree in (1, 2)
     )
     few, many = quorum // 6, 2 * quorum // 3
-    goes_round = deployed <= ROWS or Guided.share_for(deployed - few, plain, allowed - few) != FULL_RANK
+    goes_round = (
+        deployed <= outer.rows_in(1) or Guided.share_for(deployed - few, plain, allowed - few) != FULL_RANK
+    )
     has_room = many + Guided.most_blind(max(deployed - many, 0), plain, FULL_RANK) < quorum
     return plain if goes_round and has_room else larger
 

@@ -26,6 +26,7 @@ _CROSSING_S = STEP_S / 6  # a request this soon after a burst was sent before th
 _COMPLAIN_AGAIN_S = STEP_S / 2
 _MOST_COMPLAINTS = 6
 _LULL_SLOTS = 5
+_MOST_DRAWS = 32  # a share's span has a dense row, so that over nine draws in ten are dense
 _MOST_MISSING = 24
 _MOST_REQUESTS = 64  # for one batch, so that no confused neighbour can spend the whole budget
 
@@ -249,7 +250,10 @@ class Relay(ABC):
         )
 
     def _to_store(self, basis: Basis) -> bytes:
-        return self._fresh_mix(basis)
+        for _ in range(_MOST_DRAWS):
+            if self._parts.shape.is_fit_to_store(row := self._fresh_mix(basis)):
+                break
+        return row
 
     def _fresh_mix(self, basis: Basis) -> bytes:
         while not any(weights := self._parts.rng.randbytes(basis.rank * self._degree)):

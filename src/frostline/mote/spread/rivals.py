@@ -27,7 +27,7 @@ class Unmixed(Guided):
     @staticmethod
     def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
         share = min(most_blind // max(shape.width - 1, 1), motes)
-        return share if share * outer.ROWS**shape.degree >= motes else FULL_RANK
+        return share if share * outer.rows_in(shape.degree) >= motes else FULL_RANK
 
     @staticmethod
     def most_blind(motes: int, shape: BatchShape, share: int) -> int:
