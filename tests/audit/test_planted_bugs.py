@@ -3,6 +3,7 @@ decoder, and `frostline check` must name the broken promise for the one and noth
 
 import sys
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -119,7 +120,7 @@ def return_unverified_values(patch: Patch) -> None:
 
 def take_any_answers_for_a_quorum(patch: Patch) -> None:
     judge = verdicts.judge_hours
-    replace_everywhere(patch, judge, lambda is_quorum, *rest: judge(lambda motes: True, *rest))
+    replace_everywhere(patch, judge, lambda survey, *rest: judge(replace(survey, readings_per_hour=0), *rest))
 
 
 def trust_the_first_codewords(patch: Patch) -> None:

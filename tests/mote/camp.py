@@ -21,6 +21,7 @@ from frostline.formats.frames import Message, open_frame, pack_frame
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, Rom, Survey
 from frostline.formats.visit import in_pieces
+from frostline.mote.clock import LAST_S
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, Notice
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -173,7 +174,8 @@ class Desk:
 
     def visit(self, now_s: float | None = None, rosters: Rosters | None = None) -> AnswerFile:
         """All that it has, as the drone judges it. True time is the desk's clock, unless it is given."""
-        file = call_on(self.ask, self.rom, max(self.clock_s, 0) if now_s is None else now_s, rosters)
+        now_s = min(max(self.clock_s, 0), LAST_S - 1) if now_s is None else now_s
+        file = call_on(self.ask, self.rom, now_s, rosters)
         assert file, "the mote did not answer the drone"
         return file
 

@@ -7,9 +7,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
 import pytest
 
+from frostline.drone.flight import Pulled
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
+from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, Survey
 from frostline.mote.ports import Notice
 from frostline.testbed.figures import figures_of
@@ -178,8 +182,9 @@ def test_stopping_early_gives_a_prefix_of_the_same_run(tmp_path: Path) -> None:
 class Asked(Beacon):
     asked = 0
 
-    def serve(self, request: bytes, clock_s: float) -> None:
+    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
         self.asked += 1
+        return []
 
 
 def test_flights_count_by_time_and_reach_only_running_motes_under_them(tmp_path: Path) -> None:
@@ -192,7 +197,7 @@ def test_flights_count_by_time_and_reach_only_running_motes_under_them(tmp_path:
     assert (
         tmp_path / "run/flights.csv"
     ).read_text() == "flight,at,roll_call,retire,cut_short,briefs\n0,1.0,0,,0,\n1,3.0,1,,0,\n"
-    assert (tmp_path / "run/flights/1/answers.csv").read_text() == "mote,bytes,state\n"
+    assert (tmp_path / "run/flights/1/answers.csv").read_text() == "mote,bytes,state,horizon,in_round_s\n"
 
 
 def test_a_folder_that_holds_a_run_is_refused_and_left_alone(tmp_path: Path) -> None:
@@ -217,9 +222,13 @@ def test_a_disk_that_fills_is_explained_and_the_run_is_not_marked_finished(tmp_p
 
 def test_a_flight_leaves_a_file_and_a_row_for_each_answer(tmp_path: Path) -> None:
     folder = RunFolder(tmp_path, season_from(scenario()), Survey("toy", 4, 4, "toy", bytes(32)))
-    folder.add_flight(Flight(0, 1_800.0, (0, 1, 2), True), iter([(2, b"two", False), (0, b"zero", True)]))
-    assert contents(tmp_path / "flights") == {
+    pulled = [Pulled(2, b"two", False, float("inf"), 0), Pulled(0, b"zero", True, 900, 7)]
+    rosters = Rosters(Roster.of(1, [0, 2], 4), off_until_s={2: 60})
+    folder.add_flight(Flight(0, 1_800.0, (0, 1, 2), True), rosters, pulled)
+    written = contents(tmp_path / "flights")
+    assert msgspec.json.decode(written.pop("0/rosters.json"), type=Rosters) == rosters
+    assert written == {
         "0/0.bin": b"zero",
         "0/2.bin": b"two",
-        "0/answers.csv": b"mote,bytes,state\n0,4,current\n2,3,behind\n",
+        "0/answers.csv": b"mote,bytes,state,horizon,in_round_s\n0,4,current,0.25,7\n2,3,behind,,0\n",
     }

@@ -112,7 +112,7 @@ class Drone:
 
     def _errand(self, at_s: float, link: Link) -> Errand:
         start_s = window_start_s(self._survey, at_s)
-        return Errand(self._survey, self.rosters, link.now_s, start_s, _TRIES, self._rng.randbytes)
+        return Errand(self._survey, self.rosters, link.now_s, start_s, _TRIES)
 
     def _pull(self, flight: Flight, motes: Sequence[int], link: Link) -> Iterator[Pulled]:
         errand = self._errand(flight.at_s, link)

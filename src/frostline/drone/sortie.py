@@ -126,13 +126,13 @@ class Sortie:
             yield mote
 
     def land(self) -> Outcome:
-        self._site.keep(self.rosters)
         hold, archive, retired = self.hold, self._archive, self.rosters.retired
         cover = hold.cover(retired)
         missing = hold.missing(cover)
         tried_all = len(self.visits.keys() | retired) == self._survey.deployed
         with archive.saving():
             archive.end_flight(cover, missing, hold.window_start_s, tried_all)
+        self._site.keep(self.rosters)
         judged = archive.judged()
         ranks = {hour: one.missing_rank for hour, one in enumerate(judged) if one.missing_rank}
         short = (

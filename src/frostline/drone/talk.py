@@ -4,7 +4,7 @@ sent the frames that came back. So one code serves a drone with one radio and a 
 import secrets
 from collections.abc import Callable, Generator
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from math import ceil, floor, inf
 from typing import TypeVar
 
@@ -50,7 +50,6 @@ class Errand:
     now_s: Callable[[], float]  # true survey time
     window_start_s: int
     tries: int  # of a request that brings nothing, before the mote is taken for silent
-    new_nonce: Callable[[int], bytes] = field(default=secrets.token_bytes)
 
 
 class Talk:
@@ -78,7 +77,7 @@ class Talk:
     def hail(self) -> Dialogue[None]:
         errand = self._errand
         earliest_s = floor(errand.now_s())
-        self.report = yield from self._ask(visit.Hail(errand.new_nonce(CHALLENGE_BYTES)), Report)
+        self.report = yield from self._ask(visit.Hail(secrets.token_bytes(CHALLENGE_BYTES)), Report)
         self._bracket_s = earliest_s, max(ceil(errand.now_s()), earliest_s)
         self._challenge = self.report.challenge
 
