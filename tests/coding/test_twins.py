@@ -19,9 +19,9 @@ def test_no_plain_element_is_a_root_so_it_is_a_field() -> None:
 @pytest.mark.parametrize("width", [2, 7, 36])
 def test_any_width_rows_are_independent(width: int) -> None:
     rng = random.Random(width)
-    runs = [range(first, first + width) for first in (0, 240, 65_536 - width)]
+    runs = [range(first, first + width) for first in (0, 240, outer.rows_in(2) - width)]
     strides = [range(7, 7 + 256 * width, 256)]
-    for rows in runs + strides + [rng.sample(range(65_536), width) for _ in range(100)]:
+    for rows in runs + strides + [rng.sample(range(outer.rows_in(2)), width) for _ in range(100)]:
         basis = twins.TwinBasis(width)
         assert all(basis.absorb(outer.row(row, width, 2)) for row in rows)
 

@@ -10,6 +10,9 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import pytest
+
+from frostline.audit import history
 from frostline.audit.check import check_run
 from frostline.formats.survey import Rom
 from frostline.mote.mote import Mote
@@ -68,13 +71,17 @@ def play(out: Path, longest_s: float, **scenario: Any) -> Simulator:
     return simulator
 
 
-def test_sealing_goes_on_under_churn_on_a_busy_machine(tmp_path: Path) -> None:
+def test_sealing_goes_on_under_churn_on_a_busy_machine(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     """Every 6 minutes other motes go, just under a sixth of a quorum. The freezes are too short to notice."""
     churn = [
         {"at": 0.2 + turn / 10, "kind": kind, "fraction": 0.055, "until": 0.2 + turn / 10 + hours}
         for turn, (kind, hours) in enumerate(36 * [("freeze", 0.05), ("crash", 0.09)])
     ]
     play(tmp_path, 2, hours=8, fault=churn, flight=[{"at": 8}])
+    # Promise 7 lets motes that were down in the last hour be counted silent, which would excuse all of this.
+    monkeypatch.setattr(history, "_SETTLING_HOURS", 0)
     findings = check_run(tmp_path)
     assert findings["7"].verdict == "kept"
     assert not any(finding.breaches for finding in findings.values())

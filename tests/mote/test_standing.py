@@ -135,7 +135,8 @@ def test_a_mote_joins_no_round_of_an_older_roster_and_none_twice() -> None:
     for nonce, version in (1, 0), (2, 1), (3, 1), (2, 1):
         desk.hear(1, Invite(0, nonce, version, 8))
         joined.append(desk.mote.schedule.round and desk.mote.schedule.round.name.nonce)
-        desk.wait(5 * 60)
+        while desk.mote.schedule.running:
+            desk.wait(10)
     assert joined == [None, 2, 3, 3]
 
 

@@ -4,7 +4,7 @@ A set of motes is *blind* to a batch if its codewords lie in one hyperplane. A q
 members without a backed codeword and the largest blind set of those with one are together too few to fill it.
 A field of some `degree` has 256 to that power elements.
 
-A codeword holds a reading only if it has weight on the reading's symbols, and a random coefficient may be zero.
+A codeword holds a reading only if it has weight on its symbols, and a random coefficient may be zero.
 So a mote draws its stored mix until it is *dense*, with no zero, where that costs the bound next to nothing.
 Elsewhere a seal takes a few spare holders.
 """

@@ -100,7 +100,7 @@ class Standing:
         return clock.latest_s(lost), clock.latest_s(self._missed) if is_witness else LAST_S
 
     def _stays_on(self, roster: Roster) -> bool:
-        """Whether a witness is still one. Not if it may have held that roster before, and been rolled back."""
+        """Whether a witness is still one. Not if it may have held that roster before a rollback."""
         is_news = self._store.is_first_boot or self._is_admitted
         is_next = roster.version == self.roster.version + 1
         return is_news and is_next and self.roster.is_member and self._rom.mote in roster
