@@ -75,6 +75,12 @@ def test_one_short_of_a_quorum_is_not_sure(calm: Simulator, tmp_path: Path) -> N
     assert fly(real(calm), tmp_path, range(SURVEY.quorum - 1)).verdicts == {"unconfirmed"}
 
 
+def test_a_flight_that_is_not_sure_takes_the_sources_own_copies(calm: Simulator, tmp_path: Path) -> None:
+    sealed = {entry.reading for entry in calm.mesh.ledger if entry.sealed_at_s and entry.offer.mote == 5}
+    flown = fly(real(calm), tmp_path, [5])
+    assert sealed and {reading.reading for reading in flown.readings if reading.state == "sealed"} == sealed
+
+
 def test_stand_ins_give_what_the_real_motes_give(calm: Simulator, tmp_path: Path) -> None:
     motes = StandIns(calm._folder.path)
     played = fly(Basin(motes.site, motes.serve, motes.now_s), tmp_path / "played", EVERYONE)

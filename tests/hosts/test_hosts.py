@@ -15,13 +15,14 @@ import pytest
 from frostline.audit.check import check_run
 from frostline.audit.history import History
 from frostline.audit.record import read_record
+from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.mote import Mote
 from frostline.testbed.hosts import journal
 from frostline.testbed.hosts.terms import make_secret
 from frostline.testbed.scenario import write_scenario
 from tests.hosts.crew import Crew
 from tests.testbed.puppets import GIVE_UP_S, wait_until
-from tests.testbed.toys import Beacon, rows, scenario
+from tests.testbed.toys import RECORD_BYTES, Beacon, rows, scenario
 
 FOR_EVER = 1_000  # hours
 
@@ -29,6 +30,11 @@ FOR_EVER = 1_000  # hours
 class Doomed(Beacon):
     def offer(self, payload: bytes, clock_s: float) -> str:
         raise ArithmeticError("a bug in the mote")
+
+
+def appended_to(flash: Path) -> bytes:
+    """A beacon's first readings, which lie between what deployment wrote at each end of the first block."""
+    return flash.read_bytes()[RECORD_BYTES : BLOCK_BYTES - RECORD_BYTES].rstrip(b"\xff")
 
 
 def test_one_keeper_has_the_whole_record_whatever_befell_the_hosts(tmp_path: Path) -> None:
@@ -40,7 +46,7 @@ def test_one_keeper_has_the_whole_record_whatever_befell_the_hosts(tmp_path: Pat
         crew.kill(0, 2, 3)
         sealed = {one.reading for host in (0, 2, 3) for one in crew.entries(host, journal.Noticed, keeper=1)}
         [flash] = (tmp_path / "hosts/host-2/flash").glob("*.bin")
-        written = flash.read_bytes().rstrip(b"\xff")
+        written = appended_to(flash)
         for host in 0, 3:
             shutil.rmtree(tmp_path / f"hosts/host-{host}")
         crew.start(2, 3)
@@ -52,7 +58,7 @@ def test_one_keeper_has_the_whole_record_whatever_befell_the_hosts(tmp_path: Pat
         crew.wait_for_hours(1, 1, 2, 3)
         back_s = crew.last_look_s(1)
         wait_until(lambda: min(crew.last_look_s(host, keeper=1) for host in (2, 3)) > back_s)
-    assert flash.read_bytes().startswith(written) and written
+    assert appended_to(flash).startswith(written) and written
     merged = crew.merge(1)
     befell = defaultdict(list)
     for outage in merged.outages:

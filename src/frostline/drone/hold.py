@@ -27,7 +27,7 @@ from frostline.drone.verdicts import (
     spoils_a_quorum,
     window_start_s,
 )
-from frostline.formats.answer import BatchState, Flight
+from frostline.formats.answer import BatchState, Flight, Own
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import batches_in
 from frostline.formats.reading import describe_reading, is_authentic, source_of
@@ -112,9 +112,12 @@ class Hold:
         self.words[batch.name].owing.discard(mote)
         return batch.add(mote, row)
 
-    def take_own(self, mote: int, readings: Iterable[bytes]) -> None:
-        own = (raw for raw in readings if source_of(raw) == mote and is_authentic(self._survey, raw))
-        self._archive.add_readings(_recovered(own, ""))
+    def take_own(self, mote: int, readings: Iterable[Own]) -> None:
+        self._archive.add_readings(
+            Recovered(*describe_reading(raw), "sealed" if sealed else "pending", "")
+            for raw, sealed in readings
+            if source_of(raw) == mote and is_authentic(self._survey, raw)
+        )
 
     def solve(self, batches: Iterable[Unfinished]) -> None:
         for batch in batches:

@@ -110,6 +110,10 @@ class Sortie:
             yield from self._go_back(OUTRIGHT, lambda batch: hold.words[batch.name].owing)
         with self._archive.saving():
             hold.tidy(at_any_cost=True)
+        if not hold.is_sure():  # so a source's own copy may be the only one
+            for mote in hold.heard:
+                self._call_on(mote, partial(self._pull_own, sealed_too=True))
+                yield self.visits[mote]
 
     def call_roll(self) -> Iterator[int]:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
@@ -169,7 +173,7 @@ class Sortie:
                 rows = yield from puller.fetch(some, checks)
                 with self._archive.saving():
                     self._count(mote, *puller.take(some, checks, rows))
-        gave_all_pending = yield from self._pull_pending(talk)
+        gave_all_pending = not talk.standing.pending or (yield from self._pull_pending(talk))
         yield from talk.take_leave()
         self.hold.let_go(mote, Leave(talk.horizon_s, talk.in_round_s, gave_all_pending))
         if talk.is_current:
@@ -181,16 +185,18 @@ class Sortie:
         self.visits[mote] = Visit(mote, so_far.state, so_far.codewords + codewords, so_far.useful + useful)
 
     def _pull_pending(self, talk: Talk) -> Dialogue[bool]:
-        """The mote's own, which may be in no batch yet. False if it could not give them all."""
-        if not talk.standing.pending:
-            return True
+        """They may be in no batch yet. False if the mote could not give them all."""
+        return (yield from self._pull_own(talk, sealed_too=False)) >= talk.standing.pending
+
+    def _pull_own(self, talk: Talk, sealed_too: bool) -> Dialogue[int]:
+        """The mote's own readings that the archive lacks. Returns how many of them it now has in all."""
         known = {mark_in(found.reading) for found in self._archive.readings_of(talk.mote)}
-        marks = yield from talk.fetch_marks(sealed_too=False)
+        marks = yield from talk.fetch_marks(sealed_too)
         wanted = [mark for mark in marks if mark not in known]
         readings = yield from talk.fetch_readings(wanted)
         with self._archive.saving():
-            self.hold.take_own(talk.mote, [own.raw for own in readings])
-        return len(marks) >= talk.standing.pending and len(readings) == len(wanted)
+            self.hold.take_own(talk.mote, readings)
+        return len(marks) - len(wanted) + len(readings)
 
 
 def _health_of(talk: Talk, hailed_s: float, codewords: int) -> Health:

@@ -9,6 +9,7 @@ from frostline.audit.check import check_history
 from frostline.audit.haul import Haul
 from frostline.audit.history import History
 from frostline.audit.obstacles import Neck, binding_necks, lasting_split
+from frostline.audit.promises.archived import Archived
 from frostline.audit.record import read_record, read_unfinished
 from frostline.report.energy import IDLE_MJ_PER_HOUR, Energy
 from frostline.report.flights import Pull, pull_of
@@ -38,14 +39,17 @@ class RunReport:
         self._necks = binding_necks(history)
         self.pulls: dict[int, Pull] = {}
         recovered: set[str] = set()
+        archived = Archived(history, jobs)
 
         def on_haul(haul: Haul) -> None:
+            archived.examine(haul)
             self.pulls[haul.flight.number] = pull_of(haul)
             recovered.update(haul.everyone.returned)
 
         flights = [] if quick else record.flights
         findings = check_history(history, flights, jobs, on_haul, say) if self.is_finished else {}
-        self.findings = list(findings.values())
+        archived.conclude()
+        self.findings = [*findings.values(), archived.finding] if self.is_finished else []
         say("drawing")
         self.figures, self.energy = figures_of(run), Energy(record)
         self.waiting = why_pending(history, self._necks, recovered)
