@@ -167,6 +167,15 @@ def test_every_check_of_a_round_of_many_narrow_batches_is_heeded(
     assert found(fly(made_up(holdings), tmp_path, holdings)) == ids(*batches)
 
 
+def test_the_readings_of_a_batch_that_only_two_motes_hold_are_kept(
+    rng: random.Random, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Guided, "shape", lambda rom: BatchShape(2, 108))
+    batch = draw_batch(rng, 2.2, 2)
+    flown = fly(made_up({0: [batch.codeword(b"\1\0")], 1: [batch.codeword(b"\0\1")]}), tmp_path, range(2))
+    assert found(flown) == ids(batch) and "complete" not in flown.verdicts
+
+
 def test_rank_adds_up_across_flights(rng: random.Random, tmp_path: Path) -> None:
     batch = draw_batch(rng, 2.2, WIDTH)
     basin = made_up({mote: [blind(batch, rng, lacking=3) if mote < 50 else batch.mix(rng)] for mote in MORE})

@@ -64,7 +64,7 @@ class Leave(NamedTuple):
 
 
 class Hold:
-    """`take_…`, `solve` and `tidy` write to the archive, so call them inside `Archive.saving`."""
+    """`take_…`, `solve`, `tidy` and `salvage` write to the archive, so call them inside `Archive.saving`."""
 
     def __init__(self, survey: Survey, width: int, archive: Archive, flight: Flight, rng: random.Random):
         self.unfinished: dict[BatchName, Unfinished] = {}
@@ -133,6 +133,11 @@ class Hold:
                 self._done[_round_of(name)] |= 1 << name.number
                 del self.words[name]
         self._awaiting_seal.clear()
+
+    def salvage(self) -> None:
+        """At the end of a flight: keep the readings that verify, of batches that too few motes gave."""
+        for name, batch in self.unfinished.items():
+            self._archive.add_readings(_recovered(batch.salvage(), str(name)))
 
     def is_sure(self) -> bool:
         """Whether it covers all that the archive needs, with no sealed batch of the window short of rank."""

@@ -110,6 +110,7 @@ class Sortie:
             yield from self._go_back(OUTRIGHT, lambda batch: hold.words[batch.name].owing)
         with self._archive.saving():
             hold.tidy(at_any_cost=True)
+            hold.salvage()
         if not hold.is_sure():  # so a source's own copy may be the only one
             for mote in hold.heard:
                 self._call_on(mote, partial(self._pull_own, sealed_too=True))

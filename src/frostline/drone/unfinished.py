@@ -8,6 +8,7 @@ instead on the batch's digest: a false row among true ones gives a content that 
 import random
 from collections import defaultdict
 from collections.abc import Container
+from contextlib import suppress
 from typing import NamedTuple
 
 from frostline.coding.basis import Basis, misfits
@@ -73,6 +74,13 @@ class Unfinished:
     def solve(self) -> Solved | None:
         contents = filter(None, (basis.solve() for basis in self._bases.values()))
         return next(filter(None, map(self._solved_by, contents)), None)
+
+    def salvage(self) -> list[bytes]:
+        """The readings that verify, though too few motes agree on the batch to say that it has no more."""
+        for content in filter(None, (basis.solve() for basis in self._bases.values())):
+            with suppress(Malformed):
+                return list(filter(None, unpack_batch(self._survey, self.name, content)))
+        return []
 
     def is_worth_a_search(self) -> bool:
         return self.is_spoilt and self._count_rows() >= self._search_at
