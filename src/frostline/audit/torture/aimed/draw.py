@@ -26,6 +26,7 @@ _WHOLE_WINDOW_EVERY = 12  # seeds, and likewise:
 _LOADED_EVERY = 30
 _LOAD = 7  # times k,
 _LOADED_HOURS = 24  # which fills the flash within so long
+_TURNS_CHANCE = 0.4
 _STEP_CHANCE = 0.35
 
 Offers = list[tuple[float, int, str]]
@@ -52,9 +53,12 @@ def draw(seed: int, folder: Path, protocol: str = DEFAULT_PROTOCOL, window_hours
         "radio": {"links": "links.csv"},
         "traffic": {"readings": "readings.csv"},
     }
+    by_turns = rng.random() < _TURNS_CHANCE
     while True:
         stack = Stack(terrain.positions_m, roll_calls, window, hours, rng)
-        for _ in range(rng.randint(3, 7)):
+        if by_turns:
+            stack.add_turns()
+        for _ in range(rng.randint(0, 3) if by_turns else rng.randint(3, 7)):
             stack.add_blow()
         table |= {"fault": stack.faults, "flight": draw_flights(stack, roll_calls, hours, rng)}
         if keeps_the_assumptions(table, folder):

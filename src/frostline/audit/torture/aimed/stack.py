@@ -47,9 +47,7 @@ class Stack:
         blows: dict[Callable[[Span, list[int]], None], int] = {
             self._outage: 6,
             self._loss_of_flash: 5,
-            self._undoing: 3,
             self._partition: 4,
-            self._absences: 3,
             self._wrong_clock: 6,
             self._reboot_loop: 1,
             self._destruction: 2,
@@ -95,18 +93,27 @@ class Stack:
     def _from(self, at: float) -> Span:
         return Span(at, at + self._length(at))
 
+    def _call_after(self, at: float) -> float:
+        return next((call for call in self._roll_calls if call > at), self._hours)
+
+    def _a_side(self) -> list[int]:
+        return self._rng.choice((self.target, self.rest))
+
+    def _moment(self) -> float:
+        """Less than a round takes."""
+        return self._rng.uniform(_SECOND, 30 * _SECOND)
+
     def _while(self) -> float:
         return self._rng.choice((2 * _SECOND, 0.05, 0.5, 2)) * self._rng.uniform(0.3, 1)
 
     def _length(self, at: float) -> float:
         """A while, some hours, to about the next roll call, or about a window and more."""
         rng = self._rng
-        next_call = next((call for call in self._roll_calls if call > at), self._hours)
         some_hours = rng.uniform(1, max(self._window / 4, 3))
         lengths = (
             self._while(),
             some_hours,
-            max(next_call - at + rng.choice((-1, 1)) * self._while(), _SECOND),
+            max(self._call_after(at) - at + rng.choice((-1, 1)) * self._while(), _SECOND),
             self._window * rng.uniform(0.7, 2),
         )
         return rng.choices(lengths, (3, 3, 3, 2))[0]
@@ -137,18 +144,32 @@ class Stack:
         if call and self._rng.random() < 0.5:
             self._add("freeze", max(call - self._while(), span.at), motes, until=call + self._while())
 
-    def _absences(self, span: Span, motes: list[int]) -> None:
-        """Each of a few roll calls in a row misses other motes, so that rosters come and go."""
-        for call in [call for call in self._roll_calls if call > span.at][: self._rng.randint(1, 3)]:
-            self._add("freeze", max(call - self._while(), 0), motes, until=call + self._while())
-            motes = self.whom()
+    def add_turns(self) -> None:
+        """From roll call to roll call, either side may be hit, so that rosters come and go."""
+        rng = self._rng
+        first = rng.randrange(max(len(self._roll_calls) // 3, 1))
+        calls = self._roll_calls[first : first + rng.randint(2, 6)]
+        self.spans += [Span(call, self._call_after(call)) for call in calls]
+        for number, call in enumerate(calls):
+            shift = rng.choice((-1, -1, 1)) * self._moment()
+            kind = rng.choice(("freeze", "crash", "partition", "partition", None))
+            if kind:
+                self._add(kind, call + shift, self._a_side(), until=self._call_after(call) + shift)
+            if rng.random() < 0.3:
+                self._add("freeze", call - self._moment(), self._a_side(), until=call + self._moment())
+            if number and rng.random() < 0.5:
+                self._setback(call + self._moment(), calls[:number])
 
-    def _undoing(self, span: Span, motes: list[int]) -> None:
-        """A rollback, at about the span's end, to about its start, or to the first roll call in it."""
-        at = span.until + self._rng.choice((0, self._while()))
-        call = next((call for call in self._roll_calls if span.at < call < at), span.at)
-        to = self._rng.choice((span.at, call + _SECOND))
-        self._add("rollback", at, motes, until=at + self._while(), to=min(to, at))
+    def _setback(self, at: float, earlier_calls: list[float]) -> None:
+        rng, until = self._rng, at + self._moment()
+        kind = rng.choice(("rollback", "rollback", "rollback", "wipe", "destroy"))
+        if kind == "rollback":
+            to = rng.choice(earlier_calls[-2:]) + rng.choice((-1, 1)) * self._moment()
+            self._add(kind, at, self._a_side(), until=until, to=to)
+        elif kind == "wipe":
+            self._add(kind, at, self._a_side(), until=until)
+        else:
+            self._destruction(Span(at, until), self._a_side())
 
     def _loss_of_flash(self, span: Span, motes: list[int]) -> None:
         rng = self._rng
