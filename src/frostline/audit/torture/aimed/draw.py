@@ -55,7 +55,7 @@ def draw(seed: int, folder: Path, protocol: str = DEFAULT_PROTOCOL, window_hours
     }
     by_turns = rng.random() < _TURNS_CHANCE
     while True:
-        stack = Stack(terrain.positions_m, roll_calls, window, hours, rng)
+        stack = Stack(terrain.positions_m, quorum_of(k), roll_calls, window, hours, rng)
         if by_turns:
             stack.add_turns()
         for _ in range(rng.randint(0, 3) if by_turns else rng.randint(3, 7)):

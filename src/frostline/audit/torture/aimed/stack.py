@@ -30,14 +30,23 @@ class Stack:
     """`spans` has each blow's time, and `faults` its tables."""
 
     def __init__(
-        self, positions_m: Points, roll_calls: list[float], window: int, hours: float, rng: random.Random
+        self,
+        positions_m: Points,
+        quorum: int,
+        roll_calls: list[float],
+        window: int,
+        hours: float,
+        rng: random.Random,
     ) -> None:
         self.faults: list[Table] = []
         self.spans: list[Span] = []
         self._positions_m, self._roll_calls, self._rng = positions_m, roll_calls, rng
         self._window, self._hours = window, hours
         self._everyone = list(range(len(positions_m)))
-        share = rng.choices((rng.uniform(0.33, 0.49), rng.uniform(0.5, 0.7), 1), (7, 2, 1))[0]
+        # Most often both sides are a quorum, and the rest alone can hold a roll call.
+        least = quorum / len(positions_m)
+        shares = rng.uniform(1 / 3, least), rng.uniform(least, 0.49), rng.uniform(0.5, 0.7), 1
+        (share,) = rng.choices(shares, (1, 7, 1, 1))
         self.target = self._some(self._everyone, share)
         self.rest = sorted(set(self._everyone).difference(self.target)) or self._some(self._everyone, 0.4)
         self.loner = rng.choice(self.target)
