@@ -95,7 +95,10 @@ def torture(
     else:
         drawing = partial(draw.draw, fewest_motes=motes, shadowed=ground == "shadowed")
         options = f" --motes {motes} --ground {ground}"
-    method = campaign.Method(playing, drawing, shrinks=aimed and shrink and not processes, traces=branches)
+    is_monitored = aimed and not processes
+    method = campaign.Method(
+        playing, drawing, is_monitored and shrink, branches, needs_a_decode=not is_monitored
+    )
     options += f" --protocol {protocol}" + " --processes" * processes
     options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""
     jobs = jobs or (1 if processes else None)
@@ -107,7 +110,7 @@ def torture(
         outcome.arcs.clear()
         if as_json:
             facts = {key: value for key, value in asdict(outcome).items() if key != "arcs"}
-            print_json(facts | {"folder": str(outcome.folder), "counts": outcome.counts})
+            print_json(facts | {"folder": str(outcome.folder)})
         else:
             _print_outcome(outcome, options)
         counted += [outcome] * outcome.counts

@@ -25,7 +25,7 @@ from frostline.testbed.scenario import write_scenario
 Draw = Callable[[int, Path], Drawn]
 Play = Callable[[Drawn, Path], Finding | None]  # what the monitor found, if there was one
 
-_SPARE_SEEDS = 10  # and a quarter of those asked for: a vault that never seals is not redrawn for ever
+_SPARE_SEEDS = 10  # and a tenth of those asked for: a vault that never seals is not redrawn for ever
 
 
 @dataclass(frozen=True)
@@ -36,6 +36,7 @@ class Outcome:
     folder: Path
     failures: list[str]
     findings: dict[str, Finding] = field(default_factory=dict)
+    counts: bool = True
     fewest_faults: int | None = None  # in shrunk.toml
     arcs: Arcs = field(default_factory=set)
 
@@ -50,11 +51,6 @@ class Outcome:
     def quorums(self) -> int:
         return self.figure("2", "quorums_decoded")
 
-    @property
-    def counts(self) -> bool:
-        """A seed that sealed nothing or decoded no quorum has shown nothing, unless it failed."""
-        return bool(self.failures or (self.sealed and self.quorums))
-
 
 @dataclass(frozen=True)
 class Method:
@@ -64,6 +60,11 @@ class Method:
     draw: Draw = draw
     shrinks: bool = False
     traces: bool = False
+    needs_a_decode: bool = True  # an aimed seed may leave no flight a quorum, and be judged by the monitor
+
+    def counts(self, outcome: Outcome) -> bool:
+        """A seed that sealed nothing or decoded no quorum has shown nothing, unless it failed."""
+        return bool(outcome.failures or (outcome.sealed and (outcome.quorums or not self.needs_a_decode)))
 
 
 def try_seed(method: Method, parent: Path, keep: bool, seed: int) -> Outcome:
@@ -75,7 +76,7 @@ def try_seed(method: Method, parent: Path, keep: bool, seed: int) -> Outcome:
         keep = keep or bool(outcome.failures)
         if outcome.failures and method.shrinks:
             outcome = replace(outcome, fewest_faults=_shrink(method.play, drawn, outcome))
-        return replace(outcome, arcs=arcs)
+        return replace(outcome, counts=method.counts(outcome), arcs=arcs)
     finally:
         if not keep:
             shutil.rmtree(folder)
@@ -85,7 +86,7 @@ def torture(
     seeds: range, method: Method, parent: Path, keep: bool, jobs: int | None, scheduler: str | None = None
 ) -> Iterator[Outcome]:
     """Outcomes as they come. For each seed that does not count, the next one beyond `seeds` is tried."""
-    spares = iter(range(seeds.stop, seeds.stop + _SPARE_SEEDS + len(seeds) // 4))
+    spares = iter(range(seeds.stop, seeds.stop + _SPARE_SEEDS + len(seeds) // 10))
     work = partial(try_seed, method, parent.absolute() if scheduler else parent, keep)
     waiting: Sequence[int] = seeds
     while waiting:
