@@ -27,7 +27,7 @@ from frostline.drone.verdicts import (
     spoils_a_quorum,
     window_start_s,
 )
-from frostline.formats.answer import BatchState, Flight
+from frostline.formats.answer import BatchState, Flight, Own
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import batches_in
 from frostline.formats.reading import describe_reading, is_authentic, source_of
@@ -64,7 +64,7 @@ class Leave(NamedTuple):
 
 
 class Hold:
-    """`take_…`, `solve` and `tidy` write to the archive, so call them inside `Archive.saving`."""
+    """`take_…`, `solve`, `tidy` and `salvage` write to the archive, so call them inside `Archive.saving`."""
 
     def __init__(self, survey: Survey, width: int, archive: Archive, flight: Flight, rng: random.Random):
         self.unfinished: dict[BatchName, Unfinished] = {}
@@ -112,9 +112,12 @@ class Hold:
         self.words[batch.name].owing.discard(mote)
         return batch.add(mote, row)
 
-    def take_own(self, mote: int, readings: Iterable[bytes]) -> None:
-        own = (raw for raw in readings if source_of(raw) == mote and is_authentic(self._survey, raw))
-        self._archive.add_readings(_recovered(own, ""))
+    def take_own(self, mote: int, readings: Iterable[Own]) -> None:
+        self._archive.add_readings(
+            Recovered(*describe_reading(raw), "sealed" if sealed else "pending", "")
+            for raw, sealed in readings
+            if source_of(raw) == mote and is_authentic(self._survey, raw)
+        )
 
     def solve(self, batches: Iterable[Unfinished]) -> None:
         for batch in batches:
@@ -130,6 +133,11 @@ class Hold:
                 self._done[_round_of(name)] |= 1 << name.number
                 del self.words[name]
         self._awaiting_seal.clear()
+
+    def salvage(self) -> None:
+        """At the end of a flight: keep the readings that verify, of batches that too few motes gave."""
+        for name, batch in self.unfinished.items():
+            self._archive.add_readings(_recovered(batch.salvage(), str(name)))
 
     def is_sure(self) -> bool:
         """Whether it covers all that the archive needs, with no sealed batch of the window short of rank."""
