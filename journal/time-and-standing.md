@@ -37,6 +37,19 @@ any number of those. Only the root of a round that has proved live counts now, a
 
 **Another.** A mote that rebooted every 20 minutes reported an expiry 10 hours late, because the time that it lived was saved only with its frames. With readings pending it is now saved every 6 minutes.
 
+**A third.** A pending reading's own stamp was trusted for its age once the drone had found the clock right. The independent check set a clock back, took a reading, and
+put the clock right again, and the reading expired at 24 minutes old. Expiry now goes by the same dating as everything else, and a field of the state went with it.
+
+## Erasure
+The first rule was that a full flash keeps a window's worth of *bytes*. The independent check ran every clock ten times fast. Rounds came ten times as often and nearly empty, the index of
+320 rounds filled at hour 31 with the flash a quarter full, and 617 sealed readings of the window were on no mote. Bytes were the wrong measure.
+
+| a round may be evicted when | verdict |
+| --- | --- |
+| it is old by lived time | loses data to a fast clock |
+| the drone has dated it old | rests on no clock, but at k = 800 sealing would stop some 40 hours after the last flight |
+| **that, or it is old by lived time and a window's worth of readings has sealed since** | sealing stops only when the traffic is light and no drone comes for some 310 rounds |
+
 ## Standing
 | option | verdict |
 | --- | --- |

@@ -50,8 +50,8 @@ def tables(rom: Rom, shape: BatchShape) -> dict[str, Table]:
         "neighbours": Table(
             MOST_NEIGHBOURS, 20 + 8 + 4 * 8 + 2 * 16 + 4, lambda mote: len(mote.parts.neighbours.table)
         ),
-        # Id, token, census, pledge with 30 shortfalls, seat, and when it was last heard and prodded.
-        "children": Table(MOST_CHILDREN, 54 + 12 * 16 + (74 + 30 * 12) + 48 + 32, _children),
+        # Id, token, census, pledge with 29 shortfalls, seat, and when it was last heard and prodded.
+        "children": Table(MOST_CHILDREN, 54 + 12 * 16 + (90 + 29 * 12) + 48 + 32, _children),
         # Of the standing one and one that is arriving.
         "addresses of roster parts": Table(
             2 * (rom.deployed // (8 * ROSTER_PART_BYTES) + 2),

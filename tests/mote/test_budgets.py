@@ -43,7 +43,7 @@ def test_the_caps_add_up_to_64_kb_in_larger_surveys_too(motes: int, k: int) -> N
     shape = PROTOCOLS[DEFAULT_PROTOCOL].shape(rom)
     packed = {name: table.cap * table.entry_bits // 8 for name, table in tables(rom, shape).items()}
     assert sum(packed.values()) + SMALL_TABLES_BYTES <= 64 * 1024, packed
-    assert shape.window_bytes(rom) < CAPACITY_BYTES
+    assert shape.window(rom).flash_bytes < CAPACITY_BYTES
 
 
 def test_a_crowd_of_children_with_readings_fits() -> None:
@@ -91,14 +91,22 @@ def test_settled_readings_make_way_and_pending_ones_never() -> None:
         assert [own.sealed for own in life.pull().readings].count(False) == 1
 
 
-def test_rounds_long_gone_do_not_crowd_out_new_ones() -> None:
-    """A small survey's log holds weeks of rounds."""
+@pytest.mark.parametrize("slept", [False, True], ids=["awake", "asleep until a flight"])
+def test_rounds_long_gone_do_not_crowd_out_new_ones(slept: bool) -> None:
+    """A small survey's log holds weeks of rounds. That they are long gone takes the drone's word."""
     desk = Desk()
     for number in range(MOST_SHELVES):
         assert desk.mote.parts.store.add_codeword(
             BatchName(number, 0, 0, 0), desk.mote.parts.clock.moment(), ROW
         )
-    desk.wait(KEEP_S + HOUR_S)
+    if slept:
+        desk.wait(10)
+        desk.tell_time(desk.clock_s)
+        desk.jump(KEEP_S + HOUR_S)
+        desk.wait(10)
+    else:
+        desk.wait(KEEP_S + HOUR_S)
+    desk.tell_time(desk.clock_s)
     assert desk.mote.parts.store.add_codeword(BatchName(0, 1, 0, 0), desk.mote.parts.clock.moment(), ROW)
     desk.mote.parts.store.sync()
     desk = desk.reboot()

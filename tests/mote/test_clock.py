@@ -61,13 +61,28 @@ def test_codewords_outlast_the_window_while_there_is_room() -> None:
 @pytest.mark.parametrize("rebooted", [False, True])
 def test_a_long_sleep_counts_once_the_drone_vouches_for_it(rebooted: bool) -> None:
     desk = desk_with_data()
+    desk.wait(10)
+    desk.tell_time(desk.clock_s)
+    desk.wait(10)
     if rebooted:
         desk = desk.reboot(60 * HOUR_S)
     else:
         desk.jump(60 * HOUR_S)
-    desk.tell_time(60 * HOUR_S)
+    desk.wait(10)
+    desk.tell_time(desk.clock_s)
     desk.wait(HEARTBEAT_S + 1)
     assert [notice.state for notice in desk.notices] == ["expired"]
+
+
+def test_a_jump_back_that_a_later_jump_undoes_expires_nothing() -> None:
+    desk = Desk(clock_s=60 * HOUR_S)
+    desk.tell_time(desk.clock_s)
+    desk.jump(-50 * HOUR_S)
+    desk.offer()
+    desk.jump(50 * HOUR_S)
+    desk.tell_time(desk.clock_s)
+    desk.wait(HOUR_S)
+    assert not desk.notices
 
 
 def test_a_reading_stamped_by_a_slow_clock_does_not_expire_when_the_drone_sets_it() -> None:

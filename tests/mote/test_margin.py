@@ -99,3 +99,9 @@ def test_at_any_size_a_round_can_seal_with_two_thirds_of_a_quorum_silent(reading
         shape, heard = Guided.shape(rom), deployed - 2 * rom.quorum // 3
         blind = Guided.most_blind(heard, shape, FULL_RANK)
         assert heard >= backed_needed(deployed, deployed, rom.quorum, blind), deployed
+
+
+def test_guests_count_towards_forty_holders_but_towards_no_majority_and_no_quorum() -> None:
+    assert backed_needed(90, 50, 37, 10) == 43
+    assert backed_needed(90, 50, 37, 10, guests=40) == 26
+    assert backed_needed(90, 50, 37, 20, guests=40) == 34

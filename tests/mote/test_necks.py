@@ -56,5 +56,5 @@ def test_a_backlog_gets_the_room_at_a_neck_that_new_readings_leave(
         100,
     )
     plan = root.plan(0)
-    share = root.verdict(plan, [1_200] * plan.batches, 0, 100).backlog_share / FULL_SHARE
+    share = root.verdict(plan, [1_200] * plan.batches, 0, 0, 100).backlog_share / FULL_SHARE
     assert least < share * census.backlog / parts.shape.readings < most

@@ -119,4 +119,4 @@ def test_rounds_that_a_spent_neck_starves_come_further_apart(can_carry: int, bac
     last = blank(Verdict, ending=Ending.SEALED, passed=1, due_ticks=35)
     root = Root(parts, Guided, census, Electorate(100, 100), last, 100)
     plan = root.plan(0)
-    assert (root.verdict(plan, [100] * plan.batches, 0, 100).due_ticks > last.due_ticks) == backs_off
+    assert (root.verdict(plan, [100] * plan.batches, 0, 0, 100).due_ticks > last.due_ticks) == backs_off

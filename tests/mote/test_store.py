@@ -14,7 +14,7 @@ from frostline.mote.clock import NEVER
 from frostline.mote.inventory import codeword_footprint
 from frostline.mote.store import MOST_SHELVES, Store
 from frostline.testbed.flash import MemoryFlash
-from tests.mote.camp import MOTES, SURVEY, Desk
+from tests.mote.camp import MOTES, Desk
 
 ROW_BYTES = 140
 LAP = FLASH_BYTES // codeword_footprint(ROW_BYTES)
@@ -49,6 +49,7 @@ def test_a_crowded_flash_gives_up_only_what_did_not_seal() -> None:
 
 def test_a_verdict_for_a_round_that_is_evicted_as_it_is_written_is_harmless() -> None:
     desk = Desk()
+    desk.tell_time(2 * SURVEY.window_s)
     store = desk.mote.parts.store
     for tick in range(2 * LAP):
         store.write(CodewordRecord(NEVER, BatchName(tick, 0, 0, 0).pack() + bytes(ROW_BYTES)))
@@ -69,7 +70,7 @@ def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(h
         store.set_outcome(RoundName(tick, 0), (1 << 16) - 1)
         if tick % 10 == 9:
             store.sync()
-            rebooted = Store(MemoryFlash(desk.flash.snapshot()), 0, SURVEY.window_s, store.window_bytes)
+            rebooted = Store(MemoryFlash(desk.flash.snapshot()), 0, store.window)
             for life in store, rebooted:
                 whole = {
                     name.start_tick for name, shelf in life.shelves.items() if len(shelf.addresses) == 16
@@ -77,6 +78,28 @@ def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(h
                 vouched_for = {one for one in range(tick + 1) if born[one] > life.lost}
                 assert vouched_for <= whole and len(vouched_for) >= min(tick + 1, 80)
     assert store.lost > born[100]
+
+
+def test_a_fast_clock_and_light_rounds_evict_nothing_until_the_drone_has_dated_it() -> None:
+    """By the mote's clock each round takes an hour, and by the drone's six minutes."""
+    desk = Desk(rom=Survey("full", 3_000, 800, "", bytes(32)).rom(0))
+    store = desk.mote.parts.store
+
+    def takes(tick: int) -> bool:
+        for _ in range(30):
+            store.clock.advance(store.clock.hardware_s + 120)
+        taken = store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.moment(), bytes(50))
+        store.set_outcome(RoundName(tick, 0), 1)
+        return taken
+
+    def visit(hour: float) -> None:
+        store.clock.hear_time(store.clock.mark(), hour * 3_600, hour * 3_600)
+
+    assert all(map(takes, range(MOST_SHELVES)))
+    visit(32)
+    assert not takes(MOST_SHELVES) and not store.has_index_room() and store.lost == NEVER
+    visit(82)
+    assert takes(MOST_SHELVES) and store.has_index_room()
 
 
 def test_a_full_index_of_the_window_takes_no_more_and_gives_up_nothing() -> None:

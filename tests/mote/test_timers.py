@@ -5,7 +5,7 @@ import random
 from frostline.formats.records import RECORDS, StateRecord
 from frostline.mote.clock import Clock
 from frostline.mote.log import Log
-from frostline.mote.store import Store
+from frostline.mote.store import Store, Window
 from frostline.mote.timers import Timers
 from frostline.testbed.flash import MemoryFlash
 
@@ -45,8 +45,8 @@ def test_a_state_too_old_for_timers_counts_as_damage() -> None:
     flash = MemoryFlash()
     log = Log(flash)
     list(log.replay())
-    log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0, 0, 0, ())))
+    log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0, 0, ())))
     log.sync()
-    store = Store(flash, 0.0, 48 * 3_600, 0)
-    assert store.clock.lived_s == store.keep_s
+    store = Store(flash, 0.0, Window(3_600, 0, 0, 1))
+    assert store.clock.lived_s == store.window.keep_s
     assert store.damaged

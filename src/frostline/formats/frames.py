@@ -257,11 +257,13 @@ class Pledge(NamedTuple):
     """Members below me with a backed codeword on flash: `backed`, less a shortfall for each `short` batch.
 
     `witnesses` are those whose pledge before this one was in the plan's `previous` round (mote/standing.py).
+    `guests` are motes off the roster that have a codeword of every batch on flash.
     """
 
     token: int
     backed: int
     witnesses: int
+    guests: int
     short: int
     shortfalls: tuple[int, ...]
 

@@ -48,7 +48,6 @@ class StateRecord(NamedTuple):
     lived_s: int
     hardware_s: int  # signed, as by `to_unsigned`
     correction_s: int  # likewise
-    sound_since: int
     lost: int
     vouched_boot: int
     last_pledge: int

@@ -61,15 +61,12 @@ class Span(NamedTuple):
 class Clock:
     """Lived time, stamps, and what the drone's visits have shown of the past."""
 
-    __slots__ = ("_claims", "correction_s", "gap_s", "lived_s", "sound_since", "spans")
+    __slots__ = ("_claims", "correction_s", "gap_s", "lived_s", "spans")
 
-    def __init__(
-        self, hardware_s: float, lived_s: float, correction_s: int = 0, sound_since: int = NEVER
-    ) -> None:
+    def __init__(self, hardware_s: float, lived_s: float, correction_s: int = 0) -> None:
         self.lived_s = lived_s
         self.gap_s = hardware_s - lived_s  # the hardware clock's lead on lived time
         self.correction_s = correction_s
-        self.sound_since = sound_since  # earlier stamps may have been moved by a correction or a step back
         self.spans: list[Span] = []
         self._claims = [Claim(self.moment(), self.gap_s + correction_s)]
 
@@ -82,7 +79,7 @@ class Clock:
         return self.lived_s + self.gap_s + self.correction_s
 
     def copy(self) -> "Clock":
-        twin = Clock(self.hardware_s, self.lived_s, self.correction_s, self.sound_since)
+        twin = Clock(self.hardware_s, self.lived_s, self.correction_s)
         twin.spans, twin._claims = list(self.spans), list(self._claims)
         return twin
 
@@ -94,8 +91,6 @@ class Clock:
                 self.lived_s += step_s
             return True
         self.gap_s += step_s
-        if step_s < 0:
-            self.sound_since = self.moment()
         self._claims = [Claim(self.moment(), self.gap_s + self.correction_s)]
         return False
 
@@ -124,7 +119,6 @@ class Clock:
         stamp_s = mark.hardware_s + self.correction_s
         if not earliest_s - _RIGHT_WITHIN_S <= stamp_s <= latest_s + _RIGHT_WITHIN_S:
             self.correction_s = round((earliest_s + latest_s) / 2 - mark.hardware_s)
-            self.sound_since = self.moment()
         last = int(mark.lived_s)
         if not self.spans or last > self.spans[-1].last:
             self._add_span(self._span_up_to(last, earliest_s - mark.lived_s, latest_s - mark.lived_s))
@@ -146,6 +140,17 @@ class Clock:
                 span = Span(before.first, span.last, span.last + max(span.offset_s, before.offset_s))
                 self.spans.pop()
         self.spans = [*self.spans, span][-MOST_SPANS:]
+
+    def age_at_last_visit_s(self, moment: int) -> float:
+        """At least this long had passed by then, whatever this mote's clock did. Negative if unknown."""
+        if not self.spans:
+            return -LAST_S
+        return self.spans[-1].last_s - _INVITATION_S - 2 * _DRIFT_S - self.latest_s(moment)
+
+    def best_age_s(self, moment: int) -> float:
+        """As `age_s`, with whatever time asleep the drone's visits have shown."""
+        lived_since_s = self.lived_s - self.spans[-1].last if self.spans else 0
+        return max(self.age_s(moment), self.age_at_last_visit_s(moment) + lived_since_s)
 
     def latest_s(self, moment: int) -> int:
         """The latest true time at which that moment can have been; `LAST_S` if no visit has followed it."""

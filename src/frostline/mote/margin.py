@@ -90,11 +90,17 @@ def usual_slack(quorum: int) -> int:
     return 4 + quorum // 100
 
 
-def fewest_holders(in_service: int, roster: int, spare: int = 0) -> int:
-    """Promise 1 by counting: forty others, most of the roster, twenty outside any quarter of the basin."""
-    return max(FEWEST_HOLDERS + 1, roster // 2 + 1, in_service // 4 + FEWEST_HOLDERS // 2 + 1 + spare)
+def fewest_holders(in_service: int, roster: int, spare: int = 0, guests: int = 0) -> int:
+    """How many members: most of the roster, so that a roll call can close it, and enough for promise 1.
+
+    That asks for forty others, twenty of them outside any quarter of the basin. Guests will do for those.
+    """
+    spread = max(FEWEST_HOLDERS + 1, in_service // 4 + FEWEST_HOLDERS // 2 + 1 + spare)
+    return max(roster // 2 + 1, spread - guests)
 
 
-def backed_needed(in_service: int, roster: int, quorum: int, blind: int, spare: int = 0) -> int:
+def backed_needed(
+    in_service: int, roster: int, quorum: int, blind: int, spare: int = 0, guests: int = 0
+) -> int:
     """How many members must hold a backed codeword of a batch for it to seal (promises 1 and 2)."""
-    return max(roster - quorum + blind + 1, fewest_holders(in_service, roster, spare))
+    return max(roster - quorum + blind + 1, fewest_holders(in_service, roster, spare, guests))

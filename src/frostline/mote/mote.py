@@ -55,7 +55,7 @@ class Mote:
     ) -> None:
         spread = PROTOCOLS[protocol]
         shape = spread.shape(rom)
-        store = Store(flash, clock_s, rom.window_s, shape.window_bytes(rom))
+        store = Store(flash, clock_s, shape.window(rom))
         clock = store.clock
         radio = Radio(rom, clock, store, shape.trunk_frames(rom.stripe_readings_per_hour))
         source = Source(rom, clock, store, rng)

@@ -14,7 +14,7 @@ from frostline.mote.neighbours import Neighbours
 from frostline.mote.radio import Radio
 from frostline.mote.source import LEAST_PENDING, Source
 from frostline.mote.standing import Standing
-from frostline.mote.store import CAPACITY_BYTES, MOST_SHELVES, READING_FOOTPRINT, Store, keep_s
+from frostline.mote.store import CAPACITY_BYTES, MOST_SHELVES, READING_FOOTPRINT, Store, Window, keep_s
 from frostline.mote.tempo import Tempo
 from frostline.mote.timers import Timers
 
@@ -79,9 +79,10 @@ class BatchShape:
         flash_s = HOUR_S * (CAPACITY_BYTES - _OWN_BYTES) / self.hour_bytes(rom)
         return int((min(flash_s, MOST_SHELVES * _USUAL_LEAST_PERIOD_S) - keep_s(0)) // HOUR_S)
 
-    def window_bytes(self, rom: Rom) -> int:
-        """The flash that a whole window takes at the survey's rate."""
-        return int(self.hour_bytes(rom) * keep_s(rom.window_s) / HOUR_S)
+    def window(self, rom: Rom) -> Window:
+        kept_s = keep_s(rom.window_s)
+        readings = rom.stripe_readings_per_hour * kept_s // HOUR_S
+        return Window(kept_s, int(self.hour_bytes(rom) * kept_s / HOUR_S), readings, self.readings)
 
 
 @dataclass(frozen=True, slots=True)

@@ -29,7 +29,7 @@ class Source:
         # random one. The first starts from 0, since a batch writes its readings' shared bytes only once.
         self._salt = 0 if store.is_first_boot else rng.randrange(_SALTS)
         # Its own readings must leave room for a window of everybody's codewords.
-        fitting = (CAPACITY_BYTES - store.window_bytes) // READING_FOOTPRINT
+        fitting = (CAPACITY_BYTES - store.window.flash_bytes) // READING_FOOTPRINT
         self._most_pending = min(max(fitting, LEAST_PENDING), MOST_READINGS)
         for reading in store.readings.values():
             self._notify(reading)  # the power may have gone between a seal and its notice
@@ -82,7 +82,7 @@ class Source:
         """Also keeps the ages of long-waiting readings safe from a crash."""
         store, age_s = self._store, self._clock.age_s
         expiry_s = self._rom.window_s + _EXPIRY_MARGIN_S
-        expired = [one for one in store.pending.values() if age_s(one.born) >= expiry_s]
+        expired = [one for one in store.pending.values() if self._clock.best_age_s(one.born) >= expiry_s]
         self.settle(expired, Fate.EXPIRED)
         is_stale = not store.state or self._clock.lived_s - store.state.lived_s >= SAVE_EVERY_S
         least_s = HOUR_S if store.is_first_boot else 0  # a mote that has rebooted may do so again and again

@@ -57,7 +57,6 @@ class Standing:
         clock, store = self._clock, self._store
         correction_s = clock.correction_s
         clock.hear_time(mark, earliest_s, latest_s)
-        store.count_time_asleep(mark)
         store.save_spans()
         if clock.correction_s != correction_s:
             store.save_state()  # twice, so that one damaged record cannot undo the setting

@@ -5,18 +5,20 @@ the head. Pending readings, the roster and the mote's state always go along. Cod
 sealed, and readings whose fate is settled, go along only while there is room to spare.
 
 All other codewords are *firm*. They are never erased for their age, so a wrong clock costs nothing while
-there is room. When there is none, whole rounds are *evicted*, oldest first, and never one of the window. The
-state on flash says how far that has gone before the erase is made.
+there is room. When there is none, whole rounds are *evicted*, oldest first, and never one that may be of the
+window: if that leaves no room, readings wait. The state on flash says how far eviction has gone before the
+erase is made.
 """
 
 from collections.abc import Iterator
 from contextlib import suppress
+from typing import NamedTuple
 from zlib import crc32
 
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.frames import RosterPart, RoundName, in_groups
-from frostline.formats.reading import READING_BYTES, stamp_of
+from frostline.formats.reading import READING_BYTES
 from frostline.formats.records import (
     RECORDS,
     CodewordRecord,
@@ -31,7 +33,7 @@ from frostline.formats.records import (
     to_unsigned,
 )
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S
-from frostline.mote.clock import GAP_S, LAST_S, MOST_SPANS, NEVER, Clock, Mark, Span
+from frostline.mote.clock import GAP_S, LAST_S, MOST_SPANS, NEVER, Clock, Span
 from frostline.mote.inventory import Inventory, OwnReading, Shelf
 from frostline.mote.log import BLOCK_ROOM_BYTES, Log, LogFull, footprint
 from frostline.mote.ports import Flash
@@ -49,7 +51,7 @@ _ROOMY = 0.8  # of the capacity: below this, what is not firm goes along too
 MOST_SHELVES = 320
 
 
-_WINDOW_MARGIN = 1.1  # on a window's bytes at the survey's rate, for rounds that fail or come often
+_SPARE_SHELVES = 8  # a root takes on nothing once its index is this near to full, as others' may be fuller
 SAVE_EVERY_S = 6 * 60  # while it matters that a crash should lose little lived time
 _LONGEST_LIFE_S = 2 * LAST_S  # a float much larger is too coarse for a timer to move on
 
@@ -57,6 +59,15 @@ _LONGEST_LIFE_S = 2 * LAST_S  # a float much larger is too coarse for a timer to
 def keep_s(window_s: int) -> int:
     """How long a round is safe from eviction: the window touches one more epoch, and a clock may slip."""
     return window_s + HOUR_S + 2 * GAP_S
+
+
+class Window(NamedTuple):
+    """The window, and what it holds at the survey's rate."""
+
+    keep_s: int
+    flash_bytes: int
+    readings: int
+    batch_readings: int  # in a full batch
 
 
 def deploy(flash: Flash) -> None:
@@ -67,20 +78,17 @@ def deploy(flash: Flash) -> None:
 
 
 class Store(Inventory):
-    """A mote's flash. It also starts the mote's clock, which goes on from what is there.
+    """A mote's flash. It also starts the mote's clock, which goes on from what is there."""
 
-    `window_bytes` is what the codewords of a window take at the survey's rate.
-    """
-
-    def __init__(self, flash: Flash, hardware_s: float, window_s: int, window_bytes: int) -> None:
+    def __init__(self, flash: Flash, hardware_s: float, window: Window) -> None:
         super().__init__()
-        self.keep_s, self.window_bytes = keep_s(window_s), window_bytes
+        self.window = window
         self._flash = flash
         self._log = Log(flash)
         self._block_sums = [0] * _BLOCKS
         self.damaged = False  # at boot
         self.is_first_boot = self._replay()
-        state = self.state or StateRecord(0, 0, 0, NEVER, NEVER, NEVER, 0, ())
+        state = self.state or StateRecord(0, 0, 0, NEVER, NEVER, 0, ())
         self.clock = self._resume_clock(state, hardware_s)
         self.lost = self.clock.moment() if self.damaged else state.lost
         self.found_damage = self.damaged
@@ -98,18 +106,16 @@ class Store(Inventory):
         spans = [Span(*fields) for fields in in_groups(self._spans.fields, len(Span._fields))][-MOST_SPANS:]
         elapsed_s = hardware_s - to_signed(state.hardware_s)
         lived_s = max(
-            float(self.keep_s),  # so that a copy from a neighbour can be given its age
+            float(self.window.keep_s),  # so that a copy from a neighbour can be given its age
             state.lived_s + (max(elapsed_s - 1, 0) if elapsed_s < 2 * SAVE_EVERY_S else 0),
             max((span.last for span in spans), default=0),
             max((shelf.born - 1 for shelf in self.shelves.values()), default=0),
             max((reading.born - 1 for reading in self.readings.values()), default=0),
         )
         if lived_s > _LONGEST_LIFE_S:
-            lived_s, spans, self.damaged = float(self.keep_s), [], True
-        clock = Clock(hardware_s, lived_s, to_signed(state.correction_s), state.sound_since)
+            lived_s, spans, self.damaged = float(self.window.keep_s), [], True
+        clock = Clock(hardware_s, lived_s, to_signed(state.correction_s))
         clock.spans = spans
-        if elapsed_s < -1:
-            clock.sound_since = clock.moment()
         return clock
 
     def _replay(self) -> bool:
@@ -154,7 +160,7 @@ class Store(Inventory):
         clock = self.clock
         times = int(clock.lived_s), to_unsigned(int(clock.hardware_s)), to_unsigned(clock.correction_s)
         lost = max(self.lost, self.doubt)
-        return StateRecord(*times, clock.sound_since, lost, self.vouched_boot, self.last_pledge, self.frames)
+        return StateRecord(*times, lost, self.vouched_boot, self.last_pledge, self.frames)
 
     def save_spans(self) -> None:
         self.write(SpansRecord(tuple(max(field, 0) for span in self.clock.spans for field in span)))
@@ -171,7 +177,8 @@ class Store(Inventory):
     def add_codeword(self, name: BatchName, born: int, row: bytes) -> bool:
         """False if it could not be written. The caller has seen to it that there is room."""
         if len(self.shelves) >= MOST_SHELVES and (name.start_tick, name.nonce) not in self.shelves:
-            if self._is_owed(self.shelves[least := self._least_wanted()]):
+            least = self._least_wanted()
+            if self.shelves[least].sealed != 0 and self.shelves[least].born >= self._owed_from():
                 return False
             self._evict(least)
         try:
@@ -267,11 +274,29 @@ class Store(Inventory):
 
     # Room
 
-    def is_in_window(self, shelf: Shelf) -> bool:
-        return self.clock.age_s(shelf.born) <= self.keep_s
+    def _owed_from(self) -> int:
+        """The moment from which rounds may be of the window.
 
-    def _is_owed(self, shelf: Shelf) -> bool:
-        return shelf.sealed != 0 and self.is_in_window(shelf)
+        A round is surely older if the drone has dated it so. Its age by lived time is not enough, since the
+        clock may be fast: it must also lie behind as many sealed readings as a window holds at most.
+        """
+        clock, window = self.clock, self.window
+        readings = 0
+        for shelf in sorted(self.shelves.values(), key=_born, reverse=True):
+            is_covered = readings >= window.readings and clock.age_s(shelf.born) > window.keep_s
+            if is_covered or clock.age_at_last_visit_s(shelf.born) > window.keep_s:
+                return shelf.born + 1
+            if shelf.sealed:  # all of a round's batches are full but the last
+                readings += (shelf.sealed.bit_count() - 1) * window.batch_readings + 1
+        return NEVER
+
+    def owed(self) -> list[Shelf]:
+        """The rounds that may not be evicted."""
+        owed_from = self._owed_from()
+        return [shelf for shelf in self.shelves.values() if shelf.born >= owed_from and shelf.sealed != 0]
+
+    def has_index_room(self) -> bool:
+        return len(self.owed()) < MOST_SHELVES - _SPARE_SHELVES
 
     def _least_wanted(self) -> RoundName:
         return min(self.shelves, key=lambda name: (self.shelves[name].sealed != 0, self.shelves[name].born))
@@ -282,30 +307,25 @@ class Store(Inventory):
             self.lost = max(self.lost, shelf.born)
 
     def _evict_for(self, block: range) -> None:
-        """The oldest rounds go, rather than be copied out of this block, if the flash is nearly all firm.
-
-        What stays is a window at the survey's rate at least, however fast the clock has run.
-        """
+        """The oldest rounds go, rather than be copied out of this block, if the flash is nearly all firm."""
+        owed_from = self._owed_from()
         in_block = [
             shelf.born
             for shelf in self.shelves.values()
-            if not self.is_in_window(shelf) and any(address in block for address in shelf.addresses.values())
+            if shelf.born < owed_from and any(address in block for address in shelf.addresses.values())
         ]
-        room_bytes = CAPACITY_BYTES - self._own_bytes()
-        keep_bytes = min(max(_ROOMY * room_bytes, _WINDOW_MARGIN * self.window_bytes), room_bytes)
-        firm_bytes = sum(shelf.firm_bytes for shelf in self.shelves.values())
+        excess_bytes = sum(shelf.firm_bytes for shelf in self.shelves.values())
+        excess_bytes -= int(_ROOMY * (CAPACITY_BYTES - self._own_bytes()))
         for name in sorted(self.shelves, key=lambda name: self.shelves[name].born):
             shelf = self.shelves[name]
-            if firm_bytes <= keep_bytes or shelf.born > max(in_block, default=-1):
+            if excess_bytes <= 0 or shelf.born > max(in_block, default=-1):
                 break
-            firm_bytes -= shelf.firm_bytes
+            excess_bytes -= shelf.firm_bytes
             self._evict(name)
 
     def room_bytes(self) -> int:
         """How much more can be taken on as firm, with nothing of the window evicted."""
-        oldest = self.clock.lived_s - self.keep_s
-        owed_bytes = sum(shelf.firm_bytes for shelf in self.shelves.values() if shelf.born >= oldest)
-        return CAPACITY_BYTES - owed_bytes - self._own_bytes()
+        return CAPACITY_BYTES - sum(shelf.firm_bytes for shelf in self.owed()) - self._own_bytes()
 
     def _own_bytes(self) -> int:
         return len(self.roster_parts) * _ROSTER_PART_FOOTPRINT + len(self.pending) * READING_FOOTPRINT
@@ -319,13 +339,9 @@ class Store(Inventory):
     def forget_settled(self) -> None:
         """Those that are older than the window. If they sealed, they are in codewords like any others."""
         for reading in list(self.readings.values()):
-            if reading.fate != Fate.PENDING and self.clock.age_s(reading.born) > self.keep_s:
+            if reading.fate != Fate.PENDING and self.clock.age_s(reading.born) > self.window.keep_s:
                 del self.readings[reading.key]
 
-    def count_time_asleep(self, mark: Mark) -> None:
-        """At `mark` the drone found the clock right, so the stamps that it has made since give true ages."""
-        clock = self.clock
-        for reading in self.pending.values():
-            if reading.born > clock.sound_since and (raw := self.raw_of(reading)):
-                age_s = mark.hardware_s + clock.correction_s - stamp_of(raw)
-                reading.born = min(reading.born, max(int(mark.lived_s - age_s) + 1, 1))
+
+def _born(shelf: Shelf) -> int:
+    return shelf.born

@@ -8,7 +8,7 @@ from functools import partial
 from frostline.formats.frames import Census, Pledge, Stage, WantPieces
 from frostline.mote.parts import Parts
 from frostline.mote.round.gather import Gather
-from frostline.mote.round.tally import is_sane
+from frostline.mote.round.tally import is_sane, is_within
 from frostline.mote.round.tree import LAZY_S, Tree
 from frostline.mote.timers import Action, Nag, Patience, Timers
 
@@ -65,11 +65,7 @@ class Reporting:
     def take_pledge(self, mote: int, pledge: Pledge) -> bool:
         """False if it is unsound."""
         child = self._tree.children[mote]
-        if (
-            pledge.token != child.token
-            or not child.census
-            or max(pledge.backed, pledge.witnesses) > child.census.members
-        ):
+        if pledge.token != child.token or not child.census or not is_within(pledge, child.census):
             self._tree.lose(mote)
             return False
         child.pledge = child.pledge or pledge

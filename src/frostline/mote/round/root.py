@@ -61,7 +61,10 @@ class Root:
         slack = usual_slack(rom.quorum) + after_failure * int(rom.quorum * _SLACK_AFTER_FAILURE)
         share = self._spread.share_for(seats, shape, allowed - slack)
         can_seal = True
-        too_few = census.members < fewest_holders(self._in_service, self._roster_size, shape.spare_holders)
+        guests = census.seats - census.members
+        too_few = census.members < fewest_holders(
+            self._in_service, self._roster_size, shape.spare_holders, guests
+        )
         if too_few or self._spread.most_blind(seats, shape, share) > allowed:
             if last.ending == Ending.SEALED:
                 return None
@@ -93,26 +96,28 @@ class Root:
         Stripes take turns, so the root's own flash stands for that of any.
         """
         store, shape = self._parts.store, self._parts.shape
-        bytes_per_s = store.window_bytes / store.keep_s
+        if not store.has_index_room():
+            return 0
+        keep_s = store.window.keep_s
+        bytes_per_s = store.window.flash_bytes / keep_s
         room = least = store.room_bytes()
         age_s = self._parts.clock.age_s
-        owed = filter(store.is_in_window, store.shelves.values())
-        expiries = sorted((store.keep_s - age_s(shelf.born), shelf.firm_bytes) for shelf in owed)
+        expiries = sorted((max(keep_s - age_s(shelf.born), 0), shelf.firm_bytes) for shelf in store.owed())
         for left_s, freed in expiries:
             least = min(least, int(room - left_s * bytes_per_s))
             room += freed
-        least = min(least, int(room - store.keep_s * bytes_per_s))
+        least = min(least, int(room - keep_s * bytes_per_s))
         usual = min(int(HOUR_S * bytes_per_s), store.room_bytes())
         return max(least, usual, 0) // shape.footprint
 
-    def verdict(self, plan: Plan, counts: list[int], witnesses: int, took_s: float) -> Verdict:
+    def verdict(self, plan: Plan, counts: list[int], witnesses: int, guests: int, took_s: float) -> Verdict:
         rom, rng, census = self._parts.rom, self._parts.rng, self._census
         everything = (1 << plan.batches) - 1
         rest_s = _REST_S + took_s / _REST_SHARE
         if plan.can_seal:
             blind = self._spread.most_blind(plan.seats, self._parts.shape, plan.share)
             spare = self._parts.shape.spare_holders
-            needed = backed_needed(self._in_service, self._roster_size, rom.quorum, blind, spare)
+            needed = backed_needed(self._in_service, self._roster_size, rom.quorum, blind, spare, guests)
             ending, passed = Ending.SEALED, sum((count >= needed) << n for n, count in enumerate(counts))
             period_s = min(
                 _SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s,

@@ -22,7 +22,7 @@ from frostline.mote.parts import Parts
 from frostline.mote.round.closing import Closing, passed_for
 from frostline.mote.round.effort import Load
 from frostline.mote.round.gather import Gather
-from frostline.mote.round.holding import STALLED_S, Holding
+from frostline.mote.round.holding import STALLED_S, Holding, every_batch
 from frostline.mote.round.joining import Joining
 from frostline.mote.round.reporting import Reporting
 from frostline.mote.round.root import FULL_SHARE, Root
@@ -37,7 +37,7 @@ from frostline.mote.timers import STEP_S, Timers
 ROUND_LIMIT_S = HOUR_S
 _BRANCH_MOTES = 12  # a subtree this large and its parent watch over each other
 _ORPHANED = Verdict(Ending.ORPHANED, 0, 0, 0, 0, 0, 0, 0, 0, ())
-_NO_PLEDGE = Pledge(0, 0, 0, 0, ())
+_NO_PLEDGE = Pledge(0, 0, 0, 0, 0, ())
 _NOTHING_YET = Status(0, ())
 
 
@@ -315,25 +315,29 @@ class Round:
             return
         self.stage = Stage.PLEDGE
         pledges = [child.pledge for child in self.tree.children.values() if child.pledge]
-        durable, is_witness = self._own_pledge(plan, self._holding.stored)
-        counts = count_backed(plan.batches, durable, pledges)
-        witnesses = is_witness + sum(pledge.witnesses for pledge in pledges)
-        self._pledge = pledge_of(self.joining.token, counts, witnesses)
+        pledges.append(self._own_pledge(plan, self._holding.stored))
+        counts = count_backed(plan.batches, pledges)
+        witnesses = sum(pledge.witnesses for pledge in pledges)
+        guests = sum(pledge.guests for pledge in pledges)
+        self._pledge = pledge_of(self.joining.token, counts, witnesses, guests)
         if self._root:
             took_s = self._parts.clock.lived_s - self.joined_s
-            self._conclude(self._root.verdict(plan, counts, witnesses, took_s), handed_passed=True)
+            self._conclude(self._root.verdict(plan, counts, witnesses, guests, took_s), handed_passed=True)
         else:
             self._upwards.send_pledge(self._pledge, is_leaf=self._census.motes == 1)
 
-    def _own_pledge(self, plan: Plan, stored: int) -> tuple[int, bool]:
-        """The batches for which this mote may be counted, and whether it is a witness."""
+    def _own_pledge(self, plan: Plan, stored: int) -> Pledge:
+        """What this mote alone may be counted for."""
         standing = self._parts.standing
         if not plan.can_seal or self._role == Role.BYSTANDER:
-            return 0, False
+            return _NO_PLEDGE
         is_witness = standing.pledge(self._attendance, plan.previous)
-        if standing.make_durable() and self._role == Role.MEMBER:
-            return stored, is_witness
-        return 0, False
+        lacking = every_batch(plan) & ~stored
+        if not standing.make_durable():
+            return _NO_PLEDGE
+        if self._role == Role.GUEST:
+            return _NO_PLEDGE._replace(guests=not lacking)
+        return _NO_PLEDGE._replace(backed=1, witnesses=is_witness, short=lacking)
 
     # The verdict
 

@@ -18,7 +18,7 @@ from frostline.mote.round.tree import Tree
 from frostline.mote.spread.relay import Relay
 from frostline.mote.standing import Attendance
 
-_MOST_SHORTFALLS = 30  # what fits a frame; further batches are counted as held by nobody
+_MOST_SHORTFALLS = 29  # what fits a frame; further batches are counted as held by nobody
 _MOST_SUM = 1 << 34  # larger ones would overfill the parent's frame
 
 
@@ -75,6 +75,10 @@ def is_sane(census: Census, parts: Parts) -> bool:
     )
 
 
+def is_within(pledge: Pledge, census: Census) -> bool:
+    return max(pledge.backed, pledge.witnesses) <= census.members and pledge.guests <= census.seats
+
+
 def is_doomed(parts: Parts, spread: type[Relay], plan: Plan, tree: Tree, electorate: Electorate) -> bool:
     """Whether this subtree alone has lost so many that nothing can seal, and the round had better end."""
     lost = sum(
@@ -89,9 +93,9 @@ def is_doomed(parts: Parts, spread: type[Relay], plan: Plan, tree: Tree, elector
     return plan.seats - lost < needed
 
 
-def count_backed(batches: int, stored: int, pledges: Iterable[Pledge]) -> list[int]:
+def count_backed(batches: int, pledges: Iterable[Pledge]) -> list[int]:
     """For each batch, the members at or below this mote that have pledged it."""
-    counts = [stored >> number & 1 for number in range(batches)]
+    counts = [0] * batches
     for pledge in pledges:
         shortfalls = dict(zip(batches_in(pledge.short), pledge.shortfalls, strict=False))
         for number in range(batches):
@@ -100,8 +104,8 @@ def count_backed(batches: int, stored: int, pledges: Iterable[Pledge]) -> list[i
     return counts
 
 
-def pledge_of(token: int, counts: list[int], witnesses: int) -> Pledge:
+def pledge_of(token: int, counts: list[int], witnesses: int, guests: int) -> Pledge:
     best = max(counts, default=0)
     short = [number for number, count in enumerate(counts) if count < best]
     shortfalls = tuple(best - counts[number] for number in short[:_MOST_SHORTFALLS])
-    return Pledge(token, best, witnesses, sum(1 << number for number in short), shortfalls)
+    return Pledge(token, best, witnesses, guests, sum(1 << number for number in short), shortfalls)
