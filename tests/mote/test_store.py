@@ -14,7 +14,7 @@ from frostline.mote.clock import NEVER
 from frostline.mote.inventory import codeword_footprint
 from frostline.mote.store import MOST_SHELVES, Store
 from frostline.testbed.flash import MemoryFlash
-from tests.mote.camp import MOTES, Desk
+from tests.mote.camp import MOTES, SURVEY, Desk
 
 ROW_BYTES = 140
 LAP = FLASH_BYTES // codeword_footprint(ROW_BYTES)
