@@ -1,0 +1,112 @@
+/* The bounds, and every variable. docs/model.md explains the model.
+ *
+ * There are no clocks. The search picks any one round, and watches one batch of it. That batch is owed
+ * for as long as the window begins before its plan, and the latest such beginning makes the most motes
+ * current. So a moment is one bit: whether it came after the watched batch was planned.
+ */
+
+#ifndef MOTES
+#define MOTES 4
+#endif
+#ifndef QUORUM
+#define QUORUM 2
+#endif
+#ifndef ROLL_CALLS
+#define ROLL_CALLS 0    /* that make a new roster; at most 3 */
+#endif
+#ifndef RETIREMENTS
+#define RETIREMENTS 0
+#endif
+#ifndef CRASHING
+#define CRASHING 0      /* so many motes may crash, each any number of times */
+#endif
+#ifndef LOSING
+#define LOSING 0        /* and so many of those may also be wiped, rolled back or short of room */
+#endif
+#ifndef SNAPSHOTS
+#define SNAPSHOTS 1     /* kept at once for each of the latter; two give abandoned branches */
+#endif
+#ifndef OVERLAP
+#define OVERLAP 0       /* rounds under way at once, step by step; with 0, nothing interrupts a round */
+#endif
+#if OVERLAP
+#define ROUNDS OVERLAP
+#else
+#define ROUNDS 1
+#endif
+
+#define NO_PLEDGE 0     /* the name, or serial, on the flash of a mote that never pledged */
+#define NEW_NAME 255    /* one that no other round has; reduction.pml then makes it small */
+
+/* A mote's stage in its round. */
+#define IDLE 0
+#define JOINED 1
+#define SEATED 2
+#define PLEDGED 3
+
+typedef Flash {
+    unsigned version : 2;   /* of its roster */
+    bit holds;              /* a codeword of the watched batch */
+    bit lost;               /* a moment; the old rules call it `doubt` */
+    byte last_pledge        /* a round's name; under the old rules its serial */
+}
+
+typedef Mote {
+    /* What is so, whether or not the mote knows. */
+    bit may_crash;
+    bit may_lose;
+    bit is_retired;
+    unsigned rosters : 4;   /* a bit for each version that has it */
+    unsigned newest : 2;    /* the highest version that it ever held */
+    bit dropped;            /* it has given up the watched codeword, if only for a time */
+    bit seen_blind;         /* a flight could have found it current, and without the sealed batch */
+    bit rebooted;           /* since the watched batch was planned; kept only for goals */
+    bit was_wiped;          /* kept only for goals */
+    /* RAM, which a boot clears. */
+    unsigned stage : 2;
+    bit round;
+    bit is_counted;         /* as a member, in that round */
+    bit booted;             /* a moment */
+    bit missed;             /* a moment */
+    RULES_RAM;
+    Flash flash;
+    Flash snapshot[SNAPSHOTS]
+}
+
+typedef Round {
+    bit is_planned;
+    bit is_watched;
+    bit has_relapsed;       /* a mote that once held a later roster, and lost it, pledged as a member */
+    unsigned version : 2;
+    byte name;
+    byte previous;
+    byte holders;           /* members that have pledged */
+    byte witnesses          /* under the old rules, the steady members in the census */
+}
+
+Mote mote[MOTES];
+Round rounds[ROUNDS];
+byte standing;              /* the drone's newest roster */
+byte size[4];               /* of each roster */
+byte retired;               /* how many motes are */
+bit present;                /* the moment that it is now */
+bit is_sealed;              /* the watched batch */
+byte closed_in_time;        /* a bit for each roster that was closed before the watched batch was planned */
+bit is_over;                /* the watched batch cannot seal, or cannot be lost, so the search need not go on */
+
+/* Scratch, which is no part of a state. */
+hidden byte i, j, k, n, slot, in_all, of_roster, gone, closed;
+hidden byte blind_that_count, blind_in_flight, is_reached;
+hidden byte label[MOTES];   /* for trails: which mote is where, since reduction.pml sorts them */
+
+#define EVERY_MOTE ((1 << MOTES) - 1)
+#define M mote[m]
+#define WHO label[m]
+#define R rounds[r]
+#define IS_ON(m, v) (mote[m].rosters >> (v) & 1)
+#define HAS_STANDING(m) (mote[m].flash.version == standing && IS_ON(m, standing))
+#define WITHOUT(m) (~mote[m].rosters & (2 << standing) - 1)    /* the rosters that lack it */
+
+/* The seal's inequality, and a majority. One codeword decodes a batch here, so no holder is blind. */
+#define SEALS(r) (size[rounds[r].version] - rounds[r].holders < QUORUM \
+                  && 2 * rounds[r].holders > size[rounds[r].version])

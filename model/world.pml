@@ -1,0 +1,166 @@
+/* Everything that can happen, in any order.
+ *
+ * No step is ever forced. A mote that is frozen, cut off or destroyed is one that takes no step for a
+ * while or for good, and a lost frame is a step not taken. A repeated frame is a step taken late: a plan
+ * or a verdict stays on the air while any mote waits for it, and a roster for ever.
+ */
+
+#ifdef OLD_RULES
+#include "old_rules.pml"
+#else
+#include "new_rules.pml"
+#endif
+#include "reduction.pml"
+#include "promises.pml"
+
+/* A step of mote m. */
+#define STEP(guard) d_step { !is_over && !M.is_retired && (guard) -> slot = M.round;
+#define END ; settle() }
+
+inline settle() {
+    end_rounds();
+    check_promises();
+    normalise()
+}
+
+#include "rounds.pml"
+
+/* Faults */
+
+inline reboot(m) {
+    leave(m);
+#ifdef GOAL
+    M.rebooted = present;
+#endif
+    boot(m)
+}
+
+inline copy(from, to) {
+    to.version = from.version;
+    to.holds = from.holds;
+    to.lost = from.lost;
+    to.last_pledge = from.last_pledge
+}
+
+inline restore(m, image) {
+    M.dropped = M.dropped || (M.flash.holds && !image.holds);
+    copy(image, M.flash);
+    reboot(m)
+}
+
+hidden Flash blank;
+
+inline wipe(m) {
+    restore(m, blank);
+#ifdef GOAL
+    M.was_wiped = true;
+#endif
+    boot_blank(m)
+}
+
+#define SNAPSHOT(s) STEP(M.may_lose) printf("snapshot %d of %c\n", s, WHO); copy(M.flash, M.snapshot[s]) END
+#define ROLL_BACK(s) STEP(M.may_lose) printf("%c rolls back to %d\n", WHO, s); restore(m, M.snapshot[s]) END
+
+proctype Faults(byte m) {
+    do
+    :: STEP(M.may_crash) printf("%c crashes\n", WHO); reboot(m) END
+    :: STEP(retired < RETIREMENTS) printf("%c is retired\n", WHO); retired++; leave(m); M.is_retired = true END
+#if LOSING
+    :: STEP(M.may_lose) printf("%c is wiped\n", WHO); wipe(m) END
+    :: STEP(M.may_lose && M.flash.holds) printf("%c erases the batch\n", WHO); M.dropped = true; erase(m) END
+    :: SNAPSHOT(0)
+    :: ROLL_BACK(0)
+#if SNAPSHOTS > 1
+    :: SNAPSHOT(1)
+    :: ROLL_BACK(1)
+#endif
+#endif
+    od
+}
+
+/* Rosters */
+
+inline hear_roster(m, v) {
+    printf("%c adopts roster %d\n", WHO, v);
+    adopt(m, v);
+    M.newest = (v > M.newest -> v : M.newest)
+}
+
+#define ADOPT(v) STEP(M.flash.version < v && v <= standing) hear_roster(m, v) END
+
+/* From the drone or a neighbour, each mote in its own time: so a roll call is cut short anywhere. */
+proctype Adoption(byte m) {
+    do
+    :: ADOPT(1)
+    :: ADOPT(2)
+    :: ADOPT(3)
+    od
+}
+
+#define ANSWERS(m) (answered >> (m) & 1 && !mote[m].is_retired)
+
+inline make_roster() {
+    standing++;
+    size[standing] = in_all;
+    printf("a roll call makes roster %d, which is without", standing);
+    for (i : 0 .. MOTES - 1) {
+        mote[i].seen_blind = false;
+        mote[i].rosters = mote[i].rosters | ANSWERS(i) << standing;
+        if
+        :: !ANSWERS(i) -> printf(" %c", label[i])
+        :: else
+        fi
+    }
+    printf(".\n");
+#ifdef BRIEFS_ALL
+    for (i : 0 .. MOTES - 1) {
+        if
+        :: ANSWERS(i) -> hear_roster(i, standing)
+        :: else
+        fi
+    }
+#endif
+}
+
+proctype RollCalls() {
+    byte answered;  /* a bit for each mote */
+    do
+    :: atomic {
+        !is_over && standing < ROLL_CALLS ->
+        select (answered : 1 .. EVERY_MOTE);
+        d_step {
+            in_all = 0; of_roster = 0; gone = 0;
+            for (i : 0 .. MOTES - 1) {
+                in_all = in_all + ANSWERS(i);
+                of_roster = of_roster + (ANSWERS(i) && IS_ON(i, standing));
+                gone = gone + (mote[i].is_retired && IS_ON(i, standing))
+            }
+            if
+            :: ROLL_CALL_STANDS -> make_roster()
+            :: else
+            fi;
+            answered = 0;
+            settle()
+        }
+    }
+    od
+}
+
+init {
+    byte m;
+    atomic {
+        d_step {
+            size[0] = MOTES;
+            for (i : 0 .. MOTES - 1) {
+                label[i] = 'a' + i;
+                mote[i].rosters = 1;
+                mote[i].may_crash = i < CRASHING;
+                mote[i].may_lose = i < LOSING;
+                deploy(i)
+            }
+            normalise()
+        }
+        for (m : 0 .. MOTES - 1) { run Faults(m); run Adoption(m); run Rounds(m) }
+        run RollCalls()
+    }
+}
