@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo test independent outsider torture fuzz peers scale lint clean
+.PHONY: setup demo test independent outsider torture model fuzz peers scale lint clean
 
 setup: .venv/ready
 	$(BIN)/python -m frostline.compiled
@@ -25,6 +25,10 @@ test: lint setup
 
 torture: .venv/ready
 	$(BIN)/frostline torture --seeds 1..1000
+
+# JOBS=2 needs less memory. ONLY="rosters losses" makes just those searches.
+model:
+	$(PYTHON) -m model $(addprefix --jobs=,$(JOBS)) $(ONLY)
 
 fuzz: .venv/ready
 	$(BIN)/python -m tests.fuzz

@@ -1,70 +1,105 @@
-/* The rules of the code as it stands. Each MUTANT_ breaks one, to show that the search would notice. */
+/* The rules of the code as it stands. Each MUTANT_ breaks one, to show that the search would notice.
+ *
+ * A moment is a bit (state.pml), so the later of two is their `||`, and NEVER is 0.
+ */
 
 #define RULES_RAM \
-    bit is_witness;     /* it has been on every roster that can still seal */ \
-    bit will_witness;   /* it was admitted before it joined its round */ \
+    bit is_witness; \
+    bit is_admitted; \
+    bit is_first_boot; \
+    bit was_admitted;   /* when it gave its census */ \
     bit follows;        /* its pledge before this one was in the plan's `previous` */ \
-    bit has_reported;   /* for one mutant, so that it counts no mote twice */ \
-    bit lost_before; \
-    bit missed_before
+    bit has_reported;   /* only for the mutant that counts at the census, so that it counts no mote twice */ \
+    bit doubt;          /* a moment, which the flash has as lost, and a verdict may lift */ \
+    bit missed_before;  /* a moment */ \
+    bit lost            /* a moment: what the flash has, but for the doubt */
 
 #include "state.pml"
 
+/* A mote */
+
 inline deploy(m) {
+    M.is_first_boot = true;
     M.is_witness = true
 }
 
 inline boot(m) {
+    M.is_first_boot = false;
     M.is_witness = false;
+    M.is_admitted = false;
+    M.doubt = 0;
+#ifdef MUTANT_VOUCHED_BOOT_IN_RAM
+    M.flash.vouched_boot = 0;
+#endif
+    M.lost = M.flash.lost;
     M.booted = present;
     M.missed = present
 }
 
 inline boot_blank(m) {
 #ifdef MUTANT_BLANK_IS_DEPLOYMENT
-    M.is_witness = true;
+    deploy(m);
     M.booted = 0;
     M.missed = 0
 #else
-    M.flash.lost = present
+    skip
 #endif
 }
+
+inline save_state(m) {
+    M.flash.lost = M.lost || M.doubt
+}
+
+#ifdef MUTANT_SKIPS_IGNORED
+#define IS_NEXT(m, v) true
+#else
+#define IS_NEXT(m, v) (v == mote[m].flash.version + 1)
+#endif
+#ifdef MUTANT_WITNESS_OUTLASTS_ROLLBACK
+#define IS_NEWS(m) true
+#else
+#define IS_NEWS(m) (mote[m].is_first_boot || mote[m].is_admitted)   /* it cannot have held that roster before */
+#endif
 
 inline adopt(m, v) {
     if
-#ifdef MUTANT_SKIPS_IGNORED
-    :: IS_ON(m, M.flash.version) && IS_ON(m, v)
-#else
-    :: IS_ON(m, M.flash.version) && IS_ON(m, v) && v == M.flash.version + 1
-#endif
-    :: else ->
-        M.is_witness = false;
-        M.will_witness = false;
-        M.is_counted = M.is_counted && M.stage != PLEDGED
+    :: IS_NEXT(m, v) && IS_ON(m, M.flash.version) && IS_ON(m, v) && IS_NEWS(m)
+    :: else -> M.is_witness = false; M.is_admitted = false
     fi;
+#ifndef MUTANT_OLD_ROSTER_VOUCHES
+    M.lost = M.lost || M.flash.vouched_boot;
+    save_state(m);
+#endif
     M.flash.version = v
 }
 
-/* The horizon is written first, so a power cut between the two writes leaves only more on flash. */
+/* The horizon is saved first. A power cut before the erase only leaves more on flash, so this is one step. */
 inline erase(m) {
     M.flash.holds = false;
 #ifdef MUTANT_ERASE_FIRST
-    printf("  the power fails before it writes its horizon\n");
+    printf("  the power fails before it saves its horizon\n");
     reboot(m)
 #else
-    M.flash.lost = 1;
-    M.lost_before = M.stage == PLEDGED
+    M.lost = 1;
+    save_state(m)
 #endif
 }
 
-/* The drone admits every mote that it may, just in time for each census. */
-inline join(m, r) {
-    find_closed();
-    M.will_witness = (!M.is_witness && M.newest == M.flash.version && IS_ON(m, M.flash.version)
-        && (WITHOUT(m) & ~closed & (1 << M.flash.version) - 1) == 0);
+/* A mote in a round */
+
+#ifdef MUTANT_JOINS_OLD_ROUNDS
+#define MAY_JOIN(m, v) true
+#else
+#define MAY_JOIN(m, v) (mote[m].flash.version <= v)
+#endif
+#define HAS_ROSTER_OF(m, r) (mote[m].flash.version == rounds[r].version)
+
+inline give_census(m, r) {
+    M.is_member = HAS_ROSTER_OF(m, r) && IS_ON(m, R.version);
+    M.was_admitted = M.is_admitted;
 #ifdef MUTANT_CENSUS_WITNESSES
     R.previous = (R.witnesses -> R.previous : M.flash.last_pledge);
-    R.witnesses = R.witnesses + (M.is_witness && !M.has_reported && M.flash.last_pledge == R.previous);
+    R.witnesses = R.witnesses + (M.is_member && M.is_witness && !M.has_reported && FOLLOWS(m, r));
     M.has_reported = true
 #endif
 }
@@ -79,74 +114,74 @@ inline plan(m, r) {
 }
 
 inline take_seat(m, r) {
-    M.is_counted = M.flash.version == R.version && IS_ON(m, R.version)
+#ifdef MUTANT_MEMBER_BY_CENSUS
+    skip
+#else
+    M.is_member = M.is_member && HAS_ROSTER_OF(m, r)
+#endif
 }
 
-#ifdef MUTANT_NEWER_GUESTS_PLEDGE
-#define MAY_PLEDGE(m, r) true
+#define MAY_PLEDGE(r) true
+
+#ifdef MUTANT_ONE_WITNESS_FEWER
+#define FEWEST_WITNESSES (QUORUM - 1)
 #else
-#define MAY_PLEDGE(m, r) (mote[m].is_counted || mote[m].flash.version <= rounds[r].version)
+#define FEWEST_WITNESSES QUORUM
 #endif
+#define IS_VOUCHED(r) (rounds[r].witnesses >= FEWEST_WITNESSES)
 
 inline pledge(m, r, stored) {
-    M.follows = M.flash.last_pledge == R.previous;
+    M.follows = FOLLOWS(m, r);
 #ifndef MUTANT_CENSUS_WITNESSES
-    R.witnesses = R.witnesses + (M.is_counted && M.is_witness && M.follows);
+    R.witnesses = R.witnesses + (M.is_member && M.is_witness && M.follows && !IS_VOUCHED(r));
 #endif
-    M.lost_before = M.flash.lost;
     M.missed_before = M.missed || !stored;
-    M.flash.lost = M.flash.lost || M.booted;
     M.missed = present;
+    M.lost = M.lost || M.doubt;
+    M.doubt = M.booted;
+    M.booted = 0;
+    M.is_witness = M.is_witness || (M.was_admitted && M.is_member && HAS_ROSTER_OF(m, r));
+    M.was_admitted = false;
     M.flash.last_pledge = R.name;
-    M.is_witness = M.is_witness || M.will_witness;
-    M.will_witness = false;
-    M.is_counted = M.is_counted && M.flash.version == R.version;
-    M.booted = 0
+    save_state(m)
 }
 
-#define IS_VOUCHED(r) (rounds[r].witnesses >= QUORUM)
-
-inline hear_verdict(m) {
+inline vouch(m, r) {
     if
-    :: M.follows ->
-#ifdef MUTANT_GUESTS_VOUCHED
-        M.flash.lost = M.lost_before;
-#else
-        M.flash.lost = (M.is_counted -> M.lost_before : M.flash.lost);
-#endif
-        M.missed = M.missed_before
+    :: M.flash.version <= R.version ->
+        M.is_witness = M.is_witness || M.is_member;
+        M.missed = (M.follows -> M.missed_before : M.missed);
+        if
+        :: M.follows && M.doubt -> M.flash.vouched_boot = 1; M.doubt = 0; save_state(m)
+        :: else
+        fi
     :: else
-    fi;
-    M.is_witness = M.is_witness || M.is_counted
+    fi
 }
 
+/* What only the round needed. A doubt that it did not lift is never lifted. */
 inline forget_round(m) {
-    M.will_witness = false;
+    M.lost = M.lost || M.doubt;
+    M.doubt = 0;
+    M.was_admitted = false;
     M.follows = false;
-    M.lost_before = 0;
     M.missed_before = 0
 }
 
 inline forget_moments(m) {
-    M.flash.lost = 0;
-    M.booted = 0;
-    M.missed = 0;
-    M.lost_before = 0;
-    M.missed_before = 0
+    M.flash.lost = 0; M.lost = 0; M.doubt = 0; M.booted = 0; M.flash.vouched_boot = 0;
+    M.missed = 0; M.missed_before = 0
 }
 
-/* The drone. */
+/* The drone. It hears of each adoption, and admits each mote, as soon as it may. */
 
 #define ROLL_CALL_STANDS (2 * of_roster > size[standing] - gone && in_all >= QUORUM)
 
-/* Sets `closed`. The drone learns of each adoption at once here: to learn later only makes it warier. */
 inline find_closed() {
     closed = 0;
     for (j : 0 .. standing - 1) {
         gone = 0;
-        for (i : 0 .. MOTES - 1) {
-            gone = gone + (IS_ON(i, j) && (mote[i].newest > j || mote[i].is_retired))
-        }
+        for (i : 0 .. MOTES - 1) { gone = gone + (IS_ON(i, j) && (mote[i].newest > j || mote[i].is_retired)) }
 #ifdef MUTANT_NO_CLOSURE
         gone = size[j];
 #endif
@@ -154,5 +189,15 @@ inline find_closed() {
     }
 }
 
-#define IS_CURRENT(m) (HAS_STANDING(m) && !mote[m].flash.lost && !mote[m].booted \
-                       && ((WITHOUT(m) & ~closed_in_time) == 0 || (mote[m].is_witness && !mote[m].missed)))
+#define MAY_ADMIT(m) (HAS_STANDING(m) && (WITHOUT(m) & ~closed) == 0 && !mote[m].is_admitted \
+                      && !(mote[m].is_first_boot && mote[m].is_witness))   /* to which it means nothing */
+
+inline admit(m) {
+    M.is_admitted = true;
+    M.flash.vouched_boot = 0
+}
+
+#define HAS_LOST(m) (mote[m].lost || mote[m].doubt || mote[m].booted)
+#define HAS_MISSED(m) (!mote[m].is_witness || mote[m].missed)
+#define WAS_OFF(m) (WITHOUT(m) & ~closed_in_time)
+#define IS_CURRENT(m) (HAS_STANDING(m) && !HAS_LOST(m) && !(WAS_OFF(m) && HAS_MISSED(m)))

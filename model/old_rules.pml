@@ -33,6 +33,7 @@ inline adopt(m, v) {
     M.flash.version = v
 }
 
+#define MAY_JOIN(m, v) (mote[m].flash.version <= v)
 #define IS_MEMBER(m, r) (mote[m].flash.version == rounds[r].version && IS_ON(m, rounds[r].version))
 
 byte highest_serial;
@@ -61,10 +62,10 @@ inline plan(m, r) {
 }
 
 inline take_seat(m, r) {
-    M.is_counted = IS_MEMBER(m, r)
+    M.is_member = IS_MEMBER(m, r)
 }
 
-#define MAY_PLEDGE(m, r) (rounds[r].name != 0)
+#define MAY_PLEDGE(r) (rounds[r].name != 0)
 
 inline pledge(m, r, stored) {
     if
@@ -80,8 +81,10 @@ inline pledge(m, r, stored) {
 }
 
 #define IS_VOUCHED(r) false
-#define join(m, r) skip
-#define hear_verdict(m) skip
+#define MAY_ADMIT(m) false
+#define admit(m) skip
+#define give_census(m, r) skip
+#define vouch(m, r) skip
 #define forget_round(m) skip
 #define forget_moments(m) skip
 #define find_closed() closed = 0

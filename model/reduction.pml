@@ -30,6 +30,11 @@ c_code {
 
 #ifndef OLD_RULES
 c_code {
+    /* Of a mote that is not observed, the last pledge matters only if it is a witness, or may become one. */
+    static int is_read(int m) {
+        return now.mote[m].is_observed || now.mote[m].is_witness || now.mote[m].stage == PLEDGED;
+    }
+
     /* A name that fewer than a quorum of witnesses still have can never be vouched for, so who else has it
      * makes no difference. A mote becomes a witness only with the name of a round that is under way.
      */
@@ -38,8 +43,8 @@ c_code {
         for (int r = 0; r < ROUNDS; r++) witnesses[now.rounds[r].name] = witnesses[now.rounds[r].previous] = QUORUM;
         for (int m = 0; m < MOTES; m++) witnesses[*name_at(m, 0)] += now.mote[m].is_witness;
         for (int m = 0; m < MOTES; m++)
-            for (int which = 0; which < NAMES_A_MOTE; which++)
-                if (witnesses[*name_at(m, which)] < QUORUM) *name_at(m, which) = ALONE;
+            for (int which = 0; which < (now.mote[m].is_observed ? NAMES_A_MOTE : 1); which++)
+                if (witnesses[*name_at(m, which)] < FEWEST_WITNESSES || !is_read(m)) *name_at(m, which) = ALONE;
     }
 
     static void shrink(uchar *name, uchar *renamed, uchar *used) {
@@ -59,17 +64,29 @@ c_code {
 }
 #endif
 
+#ifdef ONE_MOTE
+#define MATTERS(m) (mote[m].is_observed && !(is_sealed && mote[m].is_excused && mote[m].stage == IDLE))
+#define ENOUGH 1
+#else
+#define MATTERS(m) true
+#define ENOUGH QUORUM
+#endif
+#define MAY_BE_BLIND(m) (!mote[m].flash.holds || mote[m].may_lose || mote[m].seen_blind)
+
 inline normalise() {
 #ifndef GOAL
-    /* A mote that will hold the watched batch for good is never blind, whatever its moments are. */
+    /* No rule lets one mote's moments bear on another. So they are kept only where a check may read them. */
     n = 0;
     for (i : 0 .. MOTES - 1) {
         if
-        :: mote[i].flash.holds && !mote[i].may_lose && !mote[i].seen_blind -> forget_moments(i)
-        :: else -> n++
+        :: MATTERS(i) && MAY_BE_BLIND(i) -> n++
+        :: else ->
+            forget_moments(i);
+            mote[i].flash.holds = mote[i].flash.holds && mote[i].is_observed;
+            mote[i].is_excused = mote[i].is_excused && mote[i].is_observed
         fi
     }
-    is_over = is_over || n < QUORUM;
+    is_over = is_over || n < ENOUGH;
 #endif
     if
     :: is_over -> c_code { memset(now.mote, 0, sizeof now.mote); memset(now.rounds, 0, sizeof now.rounds); }

@@ -1,71 +1,73 @@
 /* Rounds: either step by step and overlapping, or each as one step, which leaves room for more faults. */
 
-/* Assumption 4: no round seals in which a member pledged that has lost a later roster. */
-#ifdef WITHOUT_ASSUMPTION_4
-#define ENDS_SEALED(r) SEALS(r)
-#else
-#define ENDS_SEALED(r) (SEALS(r) && !rounds[r].has_relapsed)
-#endif
-
 inline leave(m) {
     M.stage = IDLE;
     M.round = 0;
-    M.is_counted = false;
+    M.is_member = false;
+    M.has_relapsed = false;
     forget_round(m)
 }
 
-inline join_census(m, r) {
+inline join(m, r) {
     M.stage = JOINED;
     M.round = r;
-    join(m, r)
+    M.has_relapsed = M.newest > R.version;
+    give_census(m, r)
 }
 
-inline make_plan(m, r, v, has_batch) {
-    printf("%c plans a round under roster %d; the newest is %d\n", WHO, v, standing);
+inline make_plan(m, r, has_batch) {
+    printf("%c plans a round under roster %d; the newest is %d\n", WHO, R.version, standing);
+    R.is_planned = true;
+    R.is_watched = has_batch;
     if
     :: has_batch ->
         printf("  it has the watched batch\n");
         find_closed();
         closed_in_time = closed;
-        present = 1
+        present = 1;
+        for (i : 0 .. MOTES - 1) { mote[i].is_excused = IS_ON(i, R.version) }
     :: else
     fi;
-    R.is_planned = true;
-    R.is_watched = has_batch;
-    R.version = v;
     plan(m, r)
 }
 
+/* Assumption 4: no batch seals on a count that needs members which have lost a later roster. */
+#ifdef WITHOUT_ASSUMPTION_4
+#define MAY_BE_NEEDED(m, r) true
+#else
+#define MAY_BE_NEEDED(m, r) (!mote[m].has_relapsed)
+#endif
+
 inline store_and_pledge(m, r, stored) {
-    M.flash.holds = M.flash.holds || (R.is_watched && stored);
     if
-    :: MAY_PLEDGE(m, r) ->
-        if
-        :: M.is_counted -> printf("  %c pledges\n", WHO)
-        :: else -> printf("  %c pledges as a guest\n", WHO)
-        fi;
-        R.holders = R.holders + (M.is_counted && stored);
-        R.has_relapsed = R.has_relapsed || (M.is_counted && M.newest > R.version);
-        M.stage = PLEDGED;
-        pledge(m, r, stored)
-    :: else -> M.missed = present; leave(m)
-    fi
+    :: M.is_member -> printf("  %c pledges\n", WHO)
+    :: else -> printf("  %c pledges as a guest\n", WHO)
+    fi;
+    if
+    :: R.is_watched && stored ->
+        M.flash.holds = true;
+        M.is_excused = M.is_excused && !M.is_member;
+        R.holders = R.holders + (M.is_member && MAY_BE_NEEDED(m, r))
+    :: else
+    fi;
+    M.stage = PLEDGED;
+    pledge(m, r, stored)
 }
 
-/* A root counts at some time of its own choosing, and misses any pledge that is lost. So a round may seal,
- * or be vouched, from the moment that enough have pledged. A verdict that is not vouched changes nothing.
+/* A root counts when it chooses, and misses any pledge that is lost. So a round may seal, or be vouched,
+ * from the moment that enough have pledged. A verdict that does not vouch changes nothing here.
  */
-#define MAY_HEAR_VOUCHED(m) (mote[m].stage == PLEDGED && ENDS_SEALED(mote[m].round) && IS_VOUCHED(mote[m].round))
+#define MAY_HEAR_VOUCHED(m) (mote[m].stage == PLEDGED && IS_VOUCHED(mote[m].round))
 
-inline take_verdict(m) {
+inline hear_verdict(m, r) {
     printf("  %c hears that the round is vouched\n", WHO);
-    hear_verdict(m)
+    vouch(m, r)
 }
 
 inline end_rounds() {
     for (j : 0 .. ROUNDS - 1) {
         if
-        :: rounds[j].is_watched && !is_sealed && ENDS_SEALED(j) ->
+        :: rounds[j].is_watched && !is_sealed && SEALS(j) ->
             printf("  the watched batch is sealed\n");
             is_sealed = true
         :: else
@@ -83,62 +85,62 @@ inline end_rounds() {
 
 #if OVERLAP
 
-#define JOIN(r) STEP(r < ROUNDS && M.stage == IDLE && !rounds[r].is_planned) \
-    printf("%c joins census %d\n", WHO, r); join_census(m, r) END
+#define OPEN(r) STEP(M.stage == IDLE && !rounds[r].is_open) \
+    printf("%c opens round %d\n", WHO, r); rounds[r].is_open = true; rounds[r].version = M.flash.version; \
+    join(m, r) END
 
-/* The root may have adopted a later roster since it began the round. */
-#define MAY_PLAN(v) (M.stage == JOINED && !rounds[M.round].is_planned && v <= M.flash.version)
-#define PLAN(v) STEP(MAY_PLAN(v)) make_plan(m, slot, v, false) END \
-    :: STEP(MAY_PLAN(v) && !present) make_plan(m, slot, v, true) END
+#define JOIN(r) STEP(M.stage == IDLE && rounds[r].is_open && !rounds[r].is_planned && MAY_JOIN(m, rounds[r].version)) \
+    printf("  %c joins round %d\n", WHO, r); join(m, r) END
 
-proctype Rounds(byte m) {
-    do
+#define HAS_PLAN (rounds[M.round].is_planned)
+
+/* `slot` is the mote's round. Any mote in the census may be the one that plans. */
+inline take_part(m) {
+    if
+    :: OPEN(0)
     :: JOIN(0)
 #if OVERLAP > 1
+    :: OPEN(1)
     :: JOIN(1)
 #endif
-    :: PLAN(0)
-    :: PLAN(1)
-    :: PLAN(2)
-    :: STEP(M.stage == JOINED && rounds[M.round].is_planned)
+    :: STEP(M.stage == JOINED && !HAS_PLAN) make_plan(m, slot, false) END
+    :: STEP(M.stage == JOINED && !HAS_PLAN && !present) make_plan(m, slot, true) END
+    :: STEP(M.stage == JOINED && HAS_PLAN)
         printf("  %c hears its plan\n", WHO); M.stage = SEATED; take_seat(m, slot) END
     :: STEP(M.stage == SEATED) store_and_pledge(m, slot, true) END
     :: STEP(M.stage == SEATED && rounds[M.round].is_watched)
         printf("  %c fails to store the batch\n", WHO); store_and_pledge(m, slot, false) END
-    :: STEP(MAY_HEAR_VOUCHED(m)) take_verdict(m); leave(m) END
+    :: STEP(MAY_HEAR_VOUCHED(m)) hear_verdict(m, slot); leave(m) END
     :: STEP(M.stage != IDLE) printf("  %c leaves its round\n", WHO); leave(m) END
-    od
+    fi
 }
 
 #else
 
 #define FOR_EACH(condition, action) for (k : 0 .. MOTES - 1) { if :: condition -> action :: else fi }
+#define ATTENDS(k) ((2 * others + 1) >> (k + MOTES - m) % MOTES & 1 && !mote[k].is_retired)
 
 /* Mote m is the root, and any others attend. All hear the verdict, since that makes the most current. */
-proctype Rounds(byte m) {
-    byte others;    /* a bit for each mote, counting on from the root */
-    bit watched;
-    do
-    :: atomic {
+inline take_part(m) {
+    atomic {
         !is_over && !M.is_retired ->
-        select (others : 0 .. EVERY_MOTE / 2);
+        select (others : 0 .. EVERY_MOTE / 2);    /* a bit for each mote, counting on from the root */
         if
         :: !present -> watched = true
         :: true
         fi;
         d_step {
-            FOR_EACH((2 * others + 1) >> (k + MOTES - m) % MOTES & 1 && !mote[k].is_retired, join_census(k, 0));
-            n = M.flash.version;
-            make_plan(m, 0, n, watched);
-            FOR_EACH(mote[k].stage == JOINED, take_seat(k, 0); store_and_pledge(k, 0, true));
-            FOR_EACH(MAY_HEAR_VOUCHED(k), take_verdict(k));
+            rounds[0].version = M.flash.version;
+            FOR_EACH(ATTENDS(k) && MAY_JOIN(k, rounds[0].version), join(k, 0));
+            make_plan(m, 0, watched);
+            FOR_EACH(mote[k].stage == JOINED && MAY_PLEDGE(0), take_seat(k, 0); store_and_pledge(k, 0, true));
+            FOR_EACH(MAY_HEAR_VOUCHED(k), hear_verdict(k, 0));
             for (k : 0 .. MOTES - 1) { leave(k) }
             others = 0;
             watched = false;
             settle()
         }
     }
-    od
 }
 
 #endif

@@ -48,24 +48,27 @@ typedef Flash {
     unsigned version : 2;   /* of its roster */
     bit holds;              /* a codeword of the watched batch */
     bit lost;               /* a moment; the old rules call it `doubt` */
+    bit vouched_boot;       /* a moment */
     byte last_pledge        /* a round's name; under the old rules its serial */
 }
 
 typedef Mote {
     /* What is so, whether or not the mote knows. */
+    bit is_observed;        /* every mote, or with ONE_MOTE just the first */
     bit may_crash;
     bit may_lose;
     bit is_retired;
     unsigned rosters : 4;   /* a bit for each version that has it */
     unsigned newest : 2;    /* the highest version that it ever held */
-    bit dropped;            /* it has given up the watched codeword, if only for a time */
+    bit has_relapsed;       /* when it joined its round, it had lost a later roster */
+    bit is_excused;         /* the seal allowed for it: it is on that roster, and was not counted */
     bit seen_blind;         /* a flight could have found it current, and without the sealed batch */
-    bit rebooted;           /* since the watched batch was planned; kept only for goals */
+    bit has_rebooted;       /* since the watched batch was planned; kept only for goals */
     bit was_wiped;          /* kept only for goals */
     /* RAM, which a boot clears. */
     unsigned stage : 2;
     bit round;
-    bit is_counted;         /* as a member, in that round */
+    bit is_member;          /* in that round, and no guest */
     bit booted;             /* a moment */
     bit missed;             /* a moment */
     RULES_RAM;
@@ -74,13 +77,13 @@ typedef Mote {
 }
 
 typedef Round {
+    bit is_open;
     bit is_planned;
     bit is_watched;
-    bit has_relapsed;       /* a mote that once held a later roster, and lost it, pledged as a member */
     unsigned version : 2;
     byte name;
     byte previous;
-    byte holders;           /* members that have pledged */
+    byte holders;           /* members that have pledged the watched batch */
     byte witnesses          /* under the old rules, the steady members in the census */
 }
 
@@ -104,6 +107,7 @@ hidden byte label[MOTES];   /* for trails: which mote is where, since reduction.
 #define WHO label[m]
 #define R rounds[r]
 #define IS_ON(m, v) (mote[m].rosters >> (v) & 1)
+#define FOLLOWS(m, r) (mote[m].flash.last_pledge == rounds[r].previous)
 #define HAS_STANDING(m) (mote[m].flash.version == standing && IS_ON(m, standing))
 #define WITHOUT(m) (~mote[m].rosters & (2 << standing) - 1)    /* the rosters that lack it */
 

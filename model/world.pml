@@ -19,6 +19,13 @@
 
 inline settle() {
     end_rounds();
+    find_closed();
+    for (i : 0 .. MOTES - 1) {
+        if
+        :: MAY_ADMIT(i) -> admit(i)
+        :: else
+        fi
+    }
     check_promises();
     normalise()
 }
@@ -30,7 +37,7 @@ inline settle() {
 inline reboot(m) {
     leave(m);
 #ifdef GOAL
-    M.rebooted = present;
+    M.has_rebooted = present;
 #endif
     boot(m)
 }
@@ -39,11 +46,11 @@ inline copy(from, to) {
     to.version = from.version;
     to.holds = from.holds;
     to.lost = from.lost;
+    to.vouched_boot = from.vouched_boot;
     to.last_pledge = from.last_pledge
 }
 
 inline restore(m, image) {
-    M.dropped = M.dropped || (M.flash.holds && !image.holds);
     copy(image, M.flash);
     reboot(m)
 }
@@ -58,16 +65,23 @@ inline wipe(m) {
     boot_blank(m)
 }
 
-#define SNAPSHOT(s) STEP(M.may_lose) printf("snapshot %d of %c\n", s, WHO); copy(M.flash, M.snapshot[s]) END
-#define ROLL_BACK(s) STEP(M.may_lose) printf("%c rolls back to %d\n", WHO, s); restore(m, M.snapshot[s]) END
+#define HAS_SNAPSHOTS (M.may_lose && M.is_observed)
+#define SNAPSHOT(s) STEP(HAS_SNAPSHOTS) printf("snapshot %d of %c\n", s, WHO); copy(M.flash, M.snapshot[s]) END
+#define ROLL_BACK(s) STEP(HAS_SNAPSHOTS) printf("%c rolls back to snapshot %d\n", WHO, s); restore(m, M.snapshot[s]) END
 
-proctype Faults(byte m) {
-    do
+/* All that other motes can notice of a rollback is the boot, and the roster. */
+#define RELAPSE(v) STEP(M.may_lose && !M.is_observed && v < M.flash.version) \
+    printf("%c rolls back to roster %d\n", WHO, v); M.flash.version = v; reboot(m) END
+
+inline suffer_fault(m) {
+    if
     :: STEP(M.may_crash) printf("%c crashes\n", WHO); reboot(m) END
     :: STEP(retired < RETIREMENTS) printf("%c is retired\n", WHO); retired++; leave(m); M.is_retired = true END
 #if LOSING
     :: STEP(M.may_lose) printf("%c is wiped\n", WHO); wipe(m) END
-    :: STEP(M.may_lose && M.flash.holds) printf("%c erases the batch\n", WHO); M.dropped = true; erase(m) END
+    :: STEP(M.may_lose && M.flash.holds) printf("%c erases the batch\n", WHO); erase(m) END
+    :: RELAPSE(1)
+    :: RELAPSE(2)
     :: SNAPSHOT(0)
     :: ROLL_BACK(0)
 #if SNAPSHOTS > 1
@@ -75,7 +89,7 @@ proctype Faults(byte m) {
     :: ROLL_BACK(1)
 #endif
 #endif
-    od
+    fi
 }
 
 /* Rosters */
@@ -89,12 +103,12 @@ inline hear_roster(m, v) {
 #define ADOPT(v) STEP(M.flash.version < v && v <= standing) hear_roster(m, v) END
 
 /* From the drone or a neighbour, each mote in its own time: so a roll call is cut short anywhere. */
-proctype Adoption(byte m) {
-    do
+inline learn_roster(m) {
+    if
     :: ADOPT(1)
     :: ADOPT(2)
     :: ADOPT(3)
-    od
+    fi
 }
 
 #define ANSWERS(m) (answered >> (m) & 1 && !mote[m].is_retired)
@@ -146,6 +160,16 @@ proctype RollCalls() {
     od
 }
 
+proctype AtMote(byte m) {
+    byte others;    /* these two are the choices of a whole round */
+    bit watched;
+    do
+    :: take_part(m)
+    :: learn_roster(m)
+    :: suffer_fault(m)
+    od
+}
+
 init {
     byte m;
     atomic {
@@ -154,13 +178,18 @@ init {
             for (i : 0 .. MOTES - 1) {
                 label[i] = 'a' + i;
                 mote[i].rosters = 1;
+#ifdef ONE_MOTE
+                mote[i].is_observed = i == 0;
+#else
+                mote[i].is_observed = true;
+#endif
                 mote[i].may_crash = i < CRASHING;
                 mote[i].may_lose = i < LOSING;
                 deploy(i)
             }
             normalise()
         }
-        for (m : 0 .. MOTES - 1) { run Faults(m); run Adoption(m); run Rounds(m) }
+        for (m : 0 .. MOTES - 1) { run AtMote(m) }
         run RollCalls()
     }
 }

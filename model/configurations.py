@@ -1,0 +1,82 @@
+"""What is searched, and what each search must find. state.pml explains the bounds."""
+
+from typing import NamedTuple
+
+FALSE_COMPLETE = "`complete` is false"
+
+
+class Configuration(NamedTuple):
+    """One search. If it `finds` a trail, the shortest must show the patterns of `story`, in order."""
+
+    name: str
+    macros: str
+    finds: bool
+    story: tuple[str, ...] = ()
+
+
+def _holds(name: str, macros: str) -> Configuration:
+    return Configuration(name, macros, finds=False)
+
+
+def _mutant(name: str, macros: str) -> Configuration:
+    return Configuration(f"mutant-{name}", f"{macros} MUTANT_{name.upper().replace('-', '_')}", finds=True)
+
+
+def _goal(name: str, macros: str) -> Configuration:
+    return Configuration(f"goal-{name}", f"{macros} GOAL={name.upper().replace('-', '_')}", finds=True)
+
+
+_ROSTERS = "ROLL_CALLS=3"
+_LOSSES = "CRASHING=4 LOSING=2"
+_LOSSES_AND_A_ROLL_CALL = "ONE_MOTE ROLL_CALLS=1 CRASHING=4 LOSING=4 WITHOUT_ASSUMPTION_4"
+_OVERLAP = "ONE_MOTE MOTES=3 OVERLAP=2 CRASHING=1 LOSING=1"
+_STALLED_ROSTERS = "ONE_MOTE MOTES=3 OVERLAP=1 ROLL_CALLS=2"
+
+# The longest come first, so that the cores finish together.
+CONFIGURATIONS = (
+    _holds("a-loss-and-two-roll-calls", "ONE_MOTE ROLL_CALLS=2 CRASHING=1 LOSING=1"),
+    _holds("stalled-loss-and-roll-call", "ONE_MOTE MOTES=3 OVERLAP=1 ROLL_CALLS=1 CRASHING=1 LOSING=1"),
+    _holds("overlap-and-a-roll-call", "ONE_MOTE MOTES=3 OVERLAP=2 ROLL_CALLS=1"),
+    _holds("abandoned-branches", "ONE_MOTE ROLL_CALLS=1 CRASHING=1 LOSING=1 SNAPSHOTS=2"),
+    _holds("five-motes", "MOTES=5 QUORUM=3 ROLL_CALLS=2"),
+    _holds("losses-and-a-roll-call", _LOSSES_AND_A_ROLL_CALL),
+    _holds("losses-and-two-roll-calls", "ONE_MOTE MOTES=3 ROLL_CALLS=2 CRASHING=3 LOSING=3"),
+    _holds("retirement", "ROLL_CALLS=2 RETIREMENTS=2"),
+    _holds("overlap", _OVERLAP),
+    _holds("stalled-rosters", _STALLED_ROSTERS),
+    _holds("rosters", _ROSTERS),
+    _holds("losses", _LOSSES),
+    Configuration(
+        "old-rejoin-complete",
+        "OLD_RULES ROLL_CALLS=2 BRIEFS_ALL",
+        finds=True,
+        story=("is without", "is sealed", "it rejoins", "has the next serial", FALSE_COMPLETE),
+    ),
+    Configuration(
+        "old-half-roll-call",
+        "OLD_RULES ROLL_CALLS=2",
+        finds=True,
+        story=("it rejoins", "under roster 1; the newest is 2", "is sealed", FALSE_COMPLETE),
+    ),
+    Configuration(
+        "without-assumption-4",
+        "ROLL_CALLS=2 BRIEFS_ALL CRASHING=1 LOSING=1 WITHOUT_ASSUMPTION_4",
+        finds=True,
+        story=("makes roster 2", "is wiped|rolls back", "under roster 1", "is sealed", FALSE_COMPLETE),
+    ),
+    _mutant("no-closure", _ROSTERS),
+    _mutant("skips-ignored", _ROSTERS),
+    _mutant("joins-old-rounds", _ROSTERS),
+    _mutant("erase-first", _LOSSES),
+    _mutant("blank-is-deployment", _LOSSES),
+    _mutant("one-witness-fewer", _LOSSES),
+    _mutant("old-roster-vouches", _LOSSES_AND_A_ROLL_CALL),
+    _mutant("witness-outlasts-rollback", "ONE_MOTE MOTES=3 ROLL_CALLS=2 CRASHING=3 LOSING=3"),
+    _mutant("vouched-boot-in-ram", _LOSSES_AND_A_ROLL_CALL),
+    _mutant("census-witnesses", _OVERLAP),
+    _mutant("member-by-census", _STALLED_ROSTERS),
+    _goal("seals-under-newest-roster", "ROLL_CALLS=2"),
+    _goal("rejoiner-is-current", "ROLL_CALLS=2"),
+    _goal("rebooted-mote-is-current", "CRASHING=1"),
+    _goal("wiped-mote-is-current", "CRASHING=1 LOSING=1"),
+)
