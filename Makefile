@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo test independent outsider torture model fuzz peers scale lint clean
+.PHONY: setup demo test independent outsider torture torture-aimed model fuzz peers scale lint clean
 
 setup: .venv/ready
 	$(BIN)/python -m frostline.compiled
@@ -23,8 +23,12 @@ lint: .venv/ready
 test: lint setup
 	$(BIN)/pytest --quiet --numprocesses $$(nproc)
 
-torture: .venv/ready
+torture: setup
 	$(BIN)/frostline torture --seeds 1..1000
+
+torture-aimed: setup
+	$(BIN)/frostline torture --aimed --seeds 1..2000
+	$(BIN)/frostline torture --aimed --seeds 1..100 --branches
 
 # JOBS=2 needs less memory. ONLY="rosters losses" makes just those searches.
 model:

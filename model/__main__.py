@@ -58,7 +58,9 @@ def _complaint(configuration: Configuration, folder: Path, log: str) -> str:
     (folder / "trail.txt").write_text(trail)
     if not configuration.finds:
         return "found a breach"
-    return "" if re.search(".*".join(f"(?:{p})" for p in configuration.story), trail, re.S) else "another trail"
+    return (
+        "" if re.search(".*".join(f"(?:{p})" for p in configuration.story), trail, re.S) else "another trail"
+    )
 
 
 def search(configuration: Configuration, out: Path) -> Outcome:

@@ -82,7 +82,7 @@ def emptied(answer: Answer) -> Answer:
 def test_a_sound_run_keeps_and_tests_every_promise(sound_run: Path) -> None:
     result = CliRunner().invoke(frostline, ["check", str(sound_run), "--json", "--jobs", "1"])
     assert result.exit_code == 0
-    assert [finding["verdict"] for finding in json.loads(result.output)["promises"]] == ["kept"] * 8
+    assert [finding["verdict"] for finding in json.loads(result.output)["promises"]] == ["kept"] * 9
 
 
 def test_a_breach_is_printed_and_exits_1(run: Path) -> None:
@@ -119,6 +119,18 @@ def test_holders_huddled_in_a_corner(run: Path) -> None:
     rows.sort(key=lambda row: float(row["x"]) ** 2 + float(row["y"]) ** 2)
     rewrite_answers(run, (int(row["id"]) for row in rows[60:]), emptied)
     assert "in one quarter" in breaches(run, "1")
+
+
+@pytest.mark.parametrize(("at", "is_caught"), [(0, True), (4.98, False)])
+def test_absent_motes_count_as_holders_only_if_they_could_have_been(
+    run: Path, at: float, is_caught: bool
+) -> None:
+    answers = run / "flights" / "0" / "answers.csv"
+    answers.write_text("\n".join(answers.read_text().splitlines()[: 1 + 120]))
+    with (run / "faults.csv").open("a") as faults:
+        faults.writelines(f"{at},,destroy,{mote},1,,,,,,\n" for mote in range(120, MOTES))
+    rewrite_answers(run, range(35, 120), emptied)
+    assert ("fewer than 40" in breaches(run, "1")) == is_caught
 
 
 def test_rank_collapse_that_only_the_coefficients_show(run: Path) -> None:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +15,7 @@ from frostline.audit.promises.sealing import Sealing
 from frostline.audit.record import Fault, Flight, Offered, RadioHour, Record
 from frostline.formats.survey import Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.testbed.fading import Fading
 
 MOTES, K, HOURS = 60, 20, 24
 SURVEY = Survey("by hand", MOTES, K + 1, DEFAULT_PROTOCOL, b"key")
@@ -84,6 +86,25 @@ def test_a_link_must_deliver_half(loss: float, silent: int) -> None:
     assert History(record(lambda at: at, fault("loss", 10, loss=loss))).silent == [silent]
 
 
+@pytest.mark.parametrize(("chance", "silent"), [(0.4, 0), (0.5, 10)])
+def test_a_link_that_fades_briefly_counts_at_its_average(chance: float, silent: int) -> None:
+    fade = fault("fade", 10, until=0.2)._replace(fading=Fading(chance, 5, 1))
+    assert History(record(lambda at: at, fade)).silent[0] == silent
+
+
+def test_a_link_is_absent_during_a_long_fade_and_only_then() -> None:
+    fading = Fading(0.6, 3_600, 1)
+    history = History(record(lambda at: at, fault("fade", 1)._replace(fading=fading)))
+    links = [list(islice(fading.spells(other, 59), 99)) for other in (57, 58)]
+
+    def is_cut_off(at_s: float, margin_s: float) -> bool:
+        return all(any(b - a > 300 and a - margin_s <= at_s < b + margin_s for a, b in one) for one in links)
+
+    for at_s in range(0, HOURS * 3_600, 97):
+        assert is_cut_off(at_s, 0) <= history.silent[history.spell(at_s / 3_600)] <= is_cut_off(at_s, 60)
+    assert set(history.silent) == {0, 1}
+
+
 def test_a_link_must_deliver_both_ways() -> None:
     run = record(lambda at: at)
     del run.links[59, 58], run.links[57, 59]
@@ -105,7 +126,7 @@ def test_only_some_faults_excuse_a_mote_from_counting() -> None:
     assert [mote for mote in range(MOTES) if history.is_excused(mote, 4)] == [5, 6, 7, 8, 59]
     assert not any(history.is_excused(mote, 0.9) for mote in range(MOTES))
     seen_current = History(record(lambda at: at, *faults, flights=[roll_call(3, 59)]))
-    assert [mote for mote in range(MOTES) if seen_current.is_excused(mote, 4)] == [7, 8, 59]
+    assert [mote for mote in range(MOTES) if seen_current.is_excused(mote, 4)] == [59]
 
 
 def test_an_excuse_ends_once_the_mote_is_seen_to_be_current() -> None:
@@ -123,8 +144,8 @@ def test_an_excuse_ends_once_the_mote_is_seen_to_be_current() -> None:
 def test_a_backlog_has_six_hours_or_twice_its_wait(
     healed: int, sealed: float, verdict: str, by_roll_call: bool
 ) -> None:
-    outage = fault("destroy", 20) if by_roll_call else fault("partition", 20, until=healed)
-    flights = [roll_call(healed, 40)] if by_roll_call else []
+    outage = fault("destroy", 19) if by_roll_call else fault("partition", 20, until=healed)
+    flights = [roll_call(healed, 41)] if by_roll_call else []
     assert (
         judge(record(lambda at: sealed if at < healed else at + 1, outage, flights=flights)).verdict
         == verdict

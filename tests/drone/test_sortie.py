@@ -2,10 +2,13 @@
 
 import random
 import shutil
+from copy import deepcopy
+from itertools import count
 from pathlib import Path
 
 import pytest
 
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
@@ -64,7 +67,7 @@ def test_it_flies_over_every_protocol(tmp_path: Path, protocol: str) -> None:
 @pytest.mark.parametrize("shape", [BatchShape(1, 108), BatchShape(2, 108), BatchShape(5, 106, degree=2)])
 def test_it_flies_over_narrow_batches_and_the_larger_field(tmp_path: Path, monkeypatch, shape: BatchShape):
     monkeypatch.setattr(Guided, "shape", lambda rom: shape)
-    simulator = play(tmp_path, 2.5)
+    simulator = play(tmp_path, 2.5, window_hours=24)
     assert_true_to_ledger(fly(real(simulator), tmp_path, EVERYONE), simulator)
 
 
@@ -87,8 +90,6 @@ def test_stand_ins_know_of_a_roll_call_whose_answers_stayed_on_another_host(tmp_
     shutil.rmtree(run / "flights/0")
     (run / "flights/1").rename(run / "flights/0")
     (run / "flights.csv").write_text("flight,at,roll_call\n0,3.0,1\n")
-    calls = [*(f"0.5,{mote}" for mote in EVERYONE[1:]), *(f"4.0,{mote}" for mote in EVERYONE[2:])]
-    (run / "roll_calls.csv").write_text("\n".join(["at,mote", *calls]))
     motes = StandIns(run)
     assert_true_to_ledger(fly(Basin(motes.site, motes.serve, motes.now_s), tmp_path, EVERYONE), simulator)
 
@@ -142,8 +143,7 @@ def test_stale_motes_do_not_count_and_do_no_harm(tmp_path: Path) -> None:
 
 
 def test_a_wrong_clock_is_reported_and_set(tmp_path: Path) -> None:
-    alone = {"at": 0.9, "kind": "partition", "motes": [0], "until": 2.0}  # or its neighbours would set it
-    simulator = play(tmp_path, 1.001, fault=[alone, {"at": 1.0, "kind": "skew", "motes": [0], "hours": 5}])
+    simulator = play(tmp_path, 1.001, fault=[{"at": 1.0, "kind": "skew", "motes": [0], "hours": 5}])
     errors_s = [fly(real(simulator), tmp_path, [0], loss=0).motes[0].health.clock_error_s for _ in range(2)]
     assert errors_s == [pytest.approx(5 * HOUR_S, abs=1), pytest.approx(0, abs=1)]
 
@@ -154,17 +154,49 @@ def test_a_roll_call_writes_off_the_dead_and_sealing_resumes(tmp_path: Path) -> 
     assert not any(entry.sealed_at_s for entry in simulator.mesh.ledger)
     fly(real(simulator), tmp_path, range(120), roll_call=True)
     called = Roster.of(1, simulator.mesh.cores, 120)
-    assert simulator.drone.roster == called
+    assert simulator.drone.rosters.standing == called
     assert all(
         core.parts.standing.roster.parts() == parts_of(called) for core in simulator.mesh.cores.values()
     )
     simulator.run_until(6.0)
     assert_true_to_ledger(fly(real(simulator), tmp_path, range(120)), simulator)
     forgetful = real(simulator)
-    forgetful = forgetful._replace(site=forgetful.site._replace(roster=Roster.everyone(120)))
-    assert fly(forgetful, tmp_path, range(120)).verdicts == {"unconfirmed"}
+    forgetful = forgetful._replace(site=forgetful.site._replace(rosters=Rosters.at_deployment(120)))
+    assert fly(forgetful, tmp_path / "other", range(120)).verdicts == {"unconfirmed"}
     with pytest.raises(UserError, match="newer roster"):
         fly(forgetful, tmp_path, range(120), roll_call=True)
+
+
+def test_a_roll_call_killed_at_any_frame_puts_nobody_behind_and_loses_nothing(tmp_path: Path) -> None:
+    """Each kill comes one frame later, in a roll call that writes off one more mote."""
+    dead = [{"at": 1.5 + number / 4, "kind": "destroy", "motes": [number]} for number in range(12)]
+    simulator = play(tmp_path, 1.0, fault=dead)
+    kept = Rosters.at_deployment(MOTES)
+
+    def keep(rosters: Rosters) -> None:
+        nonlocal kept
+        kept = deepcopy(rosters)
+
+    def with_kept_rosters() -> Basin:
+        basin = real(simulator)
+        return basin._replace(site=basin.site._replace(rosters=deepcopy(kept), keep=keep))
+
+    for version, cut in enumerate([*range(8), 90, 95, 96, 97]):
+        simulator.run_until(1.6 + version / 4)
+        basin, frames = with_kept_rosters(), count()
+
+        def serve(mote: int, frame: bytes, basin=basin, frames=frames, version=version, cut=cut):
+            burst = basin.serve(mote, frame)
+            if kept.standing.version > version and next(frames) == cut:
+                raise KeyboardInterrupt
+            return burst
+
+        with pytest.raises(KeyboardInterrupt):
+            fly(basin._replace(serve=serve), tmp_path, EVERYONE, loss=0, roll_call=True)
+        assert kept.standing.version == version + 1
+    flown = fly(with_kept_rosters(), tmp_path, EVERYONE, roll_call=True)
+    assert_true_to_ledger(flown, simulator)
+    assert [mote.state for mote in flown.motes] == 12 * ["silent"] + 52 * ["current"] and not kept.open
 
 
 def test_an_earlier_flights_frames_pass_for_nothing(tmp_path: Path) -> None:
@@ -193,5 +225,5 @@ def test_an_earlier_flights_frames_pass_for_nothing(tmp_path: Path) -> None:
     fly(basin._replace(serve=recording), tmp_path / "first", EVERYONE, loss=0, roll_call=True)
     simulator.run_until(3.5)
     haunted = fly(basin._replace(serve=only_replays), tmp_path / "second", EVERYONE)
-    assert not haunted.verdicts and {mote.state for mote in haunted.motes} == {"silent"}
+    assert haunted.verdicts == {"unconfirmed"} and {mote.state for mote in haunted.motes} == {"silent"}
     assert_true_to_ledger(fly(basin._replace(serve=meddling), tmp_path / "third", EVERYONE), simulator)

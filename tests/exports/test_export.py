@@ -17,6 +17,7 @@ import shapely
 
 from frostline.cli.main import main
 from frostline.drone.archive import Health, open_archive
+from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
 from frostline.exports.folder import write_exports
 from frostline.exports.site import Site
@@ -55,7 +56,7 @@ def _archive(tmp_path, monkeypatch) -> None:
         archive.add_readings([reading(1, 3620, PROBE.pack([1, 2, 3, None]))])
         archive.note_mote(0, "current", Health(5400.0, 2, 700, 4096, 9, -1.5, 1))
         archive.note_mote(1, "silent", None)
-        archive.end_flight({0: "complete", 1: "unconfirmed"}, {})
+        archive.end_flight(Cover(5400.0, since_s=3600), [], 0, tried_all=False)
 
 
 @pytest.fixture
@@ -89,8 +90,8 @@ def test_survey_hours_become_utc_times(export):
     last = ["1-3620", "1", "1.00556", PROBE.pack([1, 2, 3, None]).hex(), "sealed", "batch"]
     assert list(rows("readings.csv")[-1].values()) == [*last, "2024-02-28T23:00:20Z"]
     assert [list(row.values()) for row in rows("hours.csv")] == [
-        ["0", "complete", "30", "0", "2024-02-28T22:00:00Z"],
-        ["1", "unconfirmed", "1", "0", "2024-02-28T23:00:00Z"],
+        ["0", "unconfirmed", "30", "0", "2024-02-28T22:00:00Z", ""],
+        ["1", "complete", "1", "0", "2024-02-28T23:00:00Z", "0"],
     ]
     assert Path("out/boreholes/mote-1.csv").read_text().endswith("\n2024-02-28T23:00:20Z,1.0,2.0,3.0,\n")
 

@@ -7,7 +7,7 @@ them is enough, so owed readings are sorted into *debts* by the set of batches t
 import random
 from array import array
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import chain
 from typing import NamedTuple
@@ -16,14 +16,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.audit.history import History
-from frostline.audit.record import WINDOW_HOURS, Flight, Motes, Offered
+from frostline.audit.record import Flight, Motes, Offered
 from frostline.coding.basis import Basis
 from frostline.drone.decode import Decoded, decode
 from frostline.errors import Malformed
 from frostline.formats.answer import BatchState, Shape, parse_answer_file
-from frostline.formats.batch import place_of, unpack_batch
+from frostline.formats.batch import BatchName, place_of, unpack_batch
 from frostline.formats.reading import reading_id
-from frostline.formats.survey import HOUR_S
+from frostline.formats.survey import HOUR_S, Survey
 
 _ROWS_AT_A_TIME = 32  # enough to skip quickly over motes that add nothing
 
@@ -73,6 +73,15 @@ class Trial(NamedTuple):
     returned: set[str]
 
 
+def symbols_of(survey: Survey, name: BatchName, content: bytes, width: int) -> Iterator[tuple[str, range]]:
+    """Each reading of a batch, and the symbols in which it lies. May raise `Malformed`."""
+    size = len(content) // width
+    for number, raw in enumerate(unpack_batch(survey, name, content)):
+        if raw:
+            place = place_of(content, number)
+            yield reading_id(raw), range(place[0] // size, place[-1] // size + 1)
+
+
 class _Pile:
     def __init__(self, shape: Shape) -> None:
         self.shape, self.width = shape, shape.width
@@ -87,11 +96,8 @@ class Haul:
         self.history, self.flight, self.record = history, flight, history.record
         self.name = f"flight {flight.number} at hour {flight.at:.3f}"
         self.rng = random.Random(flight.number)
-        self.counted = [
-            mote
-            for mote, current in flight.current.items()
-            if current or not history.is_excused(mote, flight.at)
-        ]
+        excused = history.excuses.at(flight.at)
+        self.counted = [mote for mote, current in flight.current.items() if current or not excused[mote]]
         self.drone_at = flight.at  # on real processes the drone may be a little late
         self.own_sealed: dict[str, bool] = {}  # what sources say of their own readings
         self.batches: list[Batch] = []
@@ -101,11 +107,9 @@ class Haul:
             self._add_batch(pile)
         self.everyone = self.decode("all answers", flight.current)
         self._place_the_rest()
-        self.owed = [
-            row
-            for row in self.record.ledger
-            if row.sealed_at <= flight.at and row.at >= self.drone_at - WINDOW_HOURS
-        ]
+        self.window_start = self.drone_at - self.record.survey.window_hours
+        self.sealed = [row for row in history.safely_sealed if row.sealed_at <= flight.at]
+        self.owed = [row for row in self.sealed if row.at >= self.window_start]
         debts = defaultdict(list)
         for row in self.owed:
             debts[tuple(sorted(self.symbols[row.reading]))].append(row)
@@ -147,15 +151,10 @@ class Haul:
         return piles.values()
 
     def _add_batch(self, pile: _Pile) -> None:
-        name, width, length = pile.shape
+        name, width, _ = pile.shape
         with suppress(Malformed):
-            content, size = pile.basis.solve() or b"", length - width
-            for number, raw in enumerate(unpack_batch(self.record.survey, name, content)):
-                if not raw:
-                    continue
-                place = place_of(content, number)
-                symbols = range(place[0] // size, place[-1] // size + 1)
-                self.symbols[reading_id(raw)][len(self.batches)] = symbols
+            for reading, symbols in symbols_of(self.record.survey, name, pile.basis.solve() or b"", width):
+                self.symbols[reading][len(self.batches)] = symbols
         vectors = np.frombuffer(pile.vectors, dtype=np.uint8).reshape(-1, width)
         said = (state for state in (BatchState.SEALED, BatchState.UNSEALED) if state in pile.states)
         holders = np.array(pile.holders, dtype=np.intp)

@@ -14,6 +14,7 @@ from frostline.cli.run import hour_seconds_option
 from frostline.cli.running import protocol_option
 from frostline.cli.scripting import print_json
 from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
+from frostline.compiled import prefer_compiled
 
 if TYPE_CHECKING:
     from frostline.audit.torture.campaign import Outcome
@@ -22,10 +23,35 @@ _FAILURES_FOLDER = Path("runs/torture")
 _MOST_FAILURES_SHOWN = 4  # of one seed; `frostline check` on its folder shows all
 
 
+def _pick_simulator(_context: click.Context, _option: click.Parameter, branches: bool) -> bool:
+    """Before any other option is read, since that imports the mote."""
+    if not branches:
+        prefer_compiled()
+    return branches
+
+
 @click.command()
 @seeds_option("1..100")
+@click.option("--aimed", is_flag=True, help="Stack a few large faults on the same motes of a small basin.")
+@click.option(
+    "--window-hours", type=click.IntRange(4), metavar="H", help="With --aimed: this window for every seed."
+)
+@click.option("--shrink/--no-shrink", default=True, help="With --aimed: find a failure's fewest faults.")
+@click.option(
+    "--branches",
+    is_flag=True,
+    is_eager=True,
+    callback=_pick_simulator,
+    help="List the mote's branches that no seed took. Several times slower.",
+)
 @click.option(
     "--motes", type=click.IntRange(300), default=300, help="At least so many; 3000 makes the budgets bind."
+)
+@click.option(
+    "--ground",
+    type=click.Choice(["discs", "shadowed"]),
+    default="discs",
+    help="Links within a fixed range, or by the shadowing model and fading too.",
 )
 @jobs_option
 @scheduler_option
@@ -38,7 +64,12 @@ _MOST_FAILURES_SHOWN = 4  # of one seed; `frostline check` on its folder shows a
 @click.option("--json", "as_json", is_flag=True, help="Print a line of JSON for each seed instead.")
 def torture(
     seeds: range,
+    aimed: bool,
+    window_hours: int | None,
+    shrink: bool,
+    branches: bool,
     motes: int,
+    ground: str,
     jobs: int | None,
     scheduler: str | None,
     processes: bool,
@@ -51,23 +82,37 @@ def torture(
 
     For example: frostline torture --seeds 1..8
     """
-    from frostline.audit.torture import campaign, play
+    from frostline.audit.torture import campaign, draw, play
+    from frostline.audit.torture.aimed import draw as aimed_draw
+    from frostline.audit.torture.branches import never_taken
 
+    playing: campaign.Play = partial(play.as_written if aimed else play.in_simulator, protocol=protocol)
     if processes:
         playing = partial(play.on_processes, protocol=protocol, hour_seconds=hour_seconds)
+    if aimed:
+        drawing = partial(aimed_draw.draw, protocol=protocol, window_hours=window_hours)
+        options = " --aimed" + (f" --window-hours {window_hours}" if window_hours else "")
     else:
-        playing = partial(play.in_simulator, protocol=protocol)
-    options = f" --motes {motes} --protocol {protocol}" + " --processes" * processes
+        drawing = partial(draw.draw, fewest_motes=motes, shadowed=ground == "shadowed")
+        options = f" --motes {motes} --ground {ground}"
+    method = campaign.Method(playing, drawing, shrinks=aimed and shrink and not processes, traces=branches)
+    options += f" --protocol {protocol}" + " --processes" * processes
     options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""
     jobs = jobs or (1 if processes else None)
-    began_s, counted = time.monotonic(), []
-    parent = keep or _FAILURES_FOLDER
-    for outcome in campaign.torture(seeds, playing, parent, keep is not None, jobs, scheduler, motes):
+    began_s, counted, arcs = time.monotonic(), [], set()
+    for outcome in campaign.torture(
+        seeds, method, keep or _FAILURES_FOLDER, keep is not None, jobs, scheduler
+    ):
+        arcs |= outcome.arcs
+        outcome.arcs.clear()
         if as_json:
-            print_json(asdict(outcome) | {"folder": str(outcome.folder), "counts": outcome.counts})
+            facts = {key: value for key, value in asdict(outcome).items() if key != "arcs"}
+            print_json(facts | {"folder": str(outcome.folder), "counts": outcome.counts})
         else:
             _print_outcome(outcome, options)
         counted += [outcome] * outcome.counts
+    for branch in never_taken(arcs) if branches else ():
+        click.echo(f"never both ways: {branch}", err=as_json)
     failed = sorted(outcome.seed for outcome in counted if outcome.failures)
     margins = [outcome.figure("2", "margin") for outcome in counted if outcome.quorums]
     click.echo(
@@ -93,4 +138,6 @@ def _print_outcome(outcome: "Outcome", options: str) -> None:
         click.echo(f"    {failure}")
     if outcome.failures:
         click.echo(f"    scenario.toml and the run are in {outcome.folder}")
+        if outcome.fewest_faults is not None:
+            click.echo(f"    shrunk.toml there fails with {outcome.fewest_faults:,} faults")
         click.echo(f"    replay: frostline torture --seeds {outcome.seed}{options}")

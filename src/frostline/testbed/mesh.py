@@ -39,7 +39,7 @@ class Mesh:
         self.air = Air(season.basin.links, stream(season.seed, "air"))
         self.meter = Meter(season.basin.batteries_j)
         self.ledger = Ledger()
-        self.flashes = [MemoryFlash(deployed()) for _ in range(motes)]
+        self.flashes = [MemoryFlash(deployed(survey.protocol)) for _ in range(motes)]
         self.cores: dict[int, Core] = {}
         self.dead: set[int] = set()
         self._seed, self._survey, self._agenda = season.seed, survey, agenda
@@ -124,12 +124,12 @@ class Mesh:
         for mote in filter(self.is_running, motes):
             core = self.cores[mote]
             try:
-                reply = core.serve(request_for(mote), self.clock_s(mote))
+                reply = b"".join(core.serve(request_for(mote), self.clock_s(mote)))
             except PowerCut:
                 self.lose_core(mote)
                 continue
             self._settle(mote, core)
-            if reply is not None:
+            if reply:
                 yield mote, reply
 
     def watch_batteries(self) -> None:
@@ -198,7 +198,7 @@ class Mesh:
         self.meter.tally.sent(sender, frame, now_s)
         for delay_s in self.air.echo_delays_s(sender):
             self._agenda.add(now_s + delay_s, Rank.MOTE, self._echo, sender, frame)
-        receivers = self.air.receivers(sender)
+        receivers = self.air.receivers(sender, now_s)
         if self._tap:
             self._tap(now_s, sender, frame, receivers)
         self._deliver(sender, frame, receivers)
@@ -206,7 +206,7 @@ class Mesh:
             self._check_battery(sender)
 
     def _echo(self, sender: int, frame: bytes) -> None:
-        self._deliver(sender, frame, self.air.receivers(sender))
+        self._deliver(sender, frame, self.air.receivers(sender, self._agenda.now_s))
 
     def _deliver(self, sender: int, frame: bytes, receivers: list[int]) -> None:
         self.meter.tally.received(receivers, frame)
