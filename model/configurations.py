@@ -18,8 +18,9 @@ def _holds(name: str, macros: str) -> Configuration:
     return Configuration(name, macros, finds=False)
 
 
-def _mutant(name: str, macros: str) -> Configuration:
-    return Configuration(f"mutant-{name}", f"{macros} MUTANT_{name.upper().replace('-', '_')}", finds=True)
+def _mutant(name: str, macros: str, *story: str) -> Configuration:
+    macros += f" MUTANT_{name.upper().replace('-', '_')}"
+    return Configuration(f"mutant-{name}", macros, finds=True, story=story)
 
 
 def _goal(name: str, macros: str) -> Configuration:
@@ -28,19 +29,21 @@ def _goal(name: str, macros: str) -> Configuration:
 
 _ROSTERS = "ROLL_CALLS=3"
 _LOSSES = "CRASHING=4 LOSING=2"
-_LOSSES_AND_A_ROLL_CALL = "ONE_MOTE ROLL_CALLS=1 CRASHING=4 LOSING=4 WITHOUT_ASSUMPTION_4"
-_OVERLAP = "ONE_MOTE MOTES=3 OVERLAP=2 CRASHING=1 LOSING=1"
-_STALLED_ROSTERS = "ONE_MOTE MOTES=3 OVERLAP=1 ROLL_CALLS=2"
+_LOSSES_AND_A_ROLL_CALL = "OBSERVED=0 ROLL_CALLS=1 CRASHING=4 LOSING=4 WITHOUT_ASSUMPTION_4"
+_OTHERS_LOSSES = "OBSERVED=3 ROLL_CALLS=2 CRASHING=3 LOSING=3"
+_OVERLAP = "OBSERVED=0 MOTES=3 OVERLAP=2 CRASHING=1 LOSING=1"
+_STALLED_ROSTERS = "OBSERVED=0 MOTES=3 OVERLAP=1 ROLL_CALLS=2"
 
 # The longest come first, so that the cores finish together.
 CONFIGURATIONS = (
-    _holds("a-loss-and-two-roll-calls", "ONE_MOTE ROLL_CALLS=2 CRASHING=1 LOSING=1"),
-    _holds("stalled-loss-and-roll-call", "ONE_MOTE MOTES=3 OVERLAP=1 ROLL_CALLS=1 CRASHING=1 LOSING=1"),
-    _holds("overlap-and-a-roll-call", "ONE_MOTE MOTES=3 OVERLAP=2 ROLL_CALLS=1"),
-    _holds("abandoned-branches", "ONE_MOTE ROLL_CALLS=1 CRASHING=1 LOSING=1 SNAPSHOTS=2"),
+    _holds("a-loss-and-two-roll-calls", "OBSERVED=0 ROLL_CALLS=2 CRASHING=1 LOSING=1"),
+    _holds("stalled-loss-and-roll-call", "OBSERVED=0 MOTES=3 OVERLAP=1 ROLL_CALLS=1 CRASHING=1 LOSING=1"),
+    _holds("overlap-and-a-roll-call", "OBSERVED=0 MOTES=3 OVERLAP=2 ROLL_CALLS=1"),
+    _holds("others-losses", _OTHERS_LOSSES),
+    _holds("abandoned-branches", "OBSERVED=0 ROLL_CALLS=1 CRASHING=1 LOSING=1 SNAPSHOTS=2"),
     _holds("five-motes", "MOTES=5 QUORUM=3 ROLL_CALLS=2"),
     _holds("losses-and-a-roll-call", _LOSSES_AND_A_ROLL_CALL),
-    _holds("losses-and-two-roll-calls", "ONE_MOTE MOTES=3 ROLL_CALLS=2 CRASHING=3 LOSING=3"),
+    _holds("losses-and-two-roll-calls", "OBSERVED=0 MOTES=3 ROLL_CALLS=2 CRASHING=3 LOSING=3"),
     _holds("retirement", "ROLL_CALLS=2 RETIREMENTS=2"),
     _holds("overlap", _OVERLAP),
     _holds("stalled-rosters", _STALLED_ROSTERS),
@@ -54,7 +57,7 @@ CONFIGURATIONS = (
     ),
     Configuration(
         "old-half-roll-call",
-        "OLD_RULES ROLL_CALLS=2",
+        "OLD_RULES ROLL_CALLS=2 ONLY_PROMISE_4",
         finds=True,
         story=("it rejoins", "under roster 1; the newest is 2", "is sealed", FALSE_COMPLETE),
     ),
@@ -71,9 +74,9 @@ CONFIGURATIONS = (
     _mutant("blank-is-deployment", _LOSSES),
     _mutant("one-witness-fewer", _LOSSES),
     _mutant("old-roster-vouches", _LOSSES_AND_A_ROLL_CALL),
-    _mutant("witness-outlasts-rollback", "ONE_MOTE MOTES=3 ROLL_CALLS=2 CRASHING=3 LOSING=3"),
+    _mutant("witness-outlasts-rollback", _OTHERS_LOSSES),
     _mutant("vouched-boot-in-ram", _LOSSES_AND_A_ROLL_CALL),
-    _mutant("census-witnesses", _OVERLAP),
+    _mutant("census-witnesses", _OVERLAP, "watched batch", "rolls back|is wiped", "is vouched"),
     _mutant("member-by-census", _STALLED_ROSTERS),
     _goal("seals-under-newest-roster", "ROLL_CALLS=2"),
     _goal("rejoiner-is-current", "ROLL_CALLS=2"),

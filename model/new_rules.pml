@@ -9,7 +9,7 @@
     bit is_first_boot; \
     bit was_admitted;   /* when it gave its census */ \
     bit follows;        /* its pledge before this one was in the plan's `previous` */ \
-    bit has_reported;   /* only for the mutant that counts at the census, so that it counts no mote twice */ \
+    unsigned reported : 2;  /* by round; so that the mutant which counts at the census counts nobody twice */ \
     bit doubt;          /* a moment, which the flash has as lost, and a verdict may lift */ \
     bit missed_before;  /* a moment */ \
     bit lost            /* a moment: what the flash has, but for the doubt */
@@ -58,7 +58,8 @@ inline save_state(m) {
 #ifdef MUTANT_WITNESS_OUTLASTS_ROLLBACK
 #define IS_NEWS(m) true
 #else
-#define IS_NEWS(m) (mote[m].is_first_boot || mote[m].is_admitted)   /* it cannot have held that roster before */
+/* It cannot have held the new roster before. */
+#define IS_NEWS(m) (mote[m].is_first_boot || mote[m].is_admitted)
 #endif
 
 inline adopt(m, v) {
@@ -94,20 +95,32 @@ inline erase(m) {
 #endif
 #define HAS_ROSTER_OF(m, r) (mote[m].flash.version == rounds[r].version)
 
+#ifdef MUTANT_ONE_WITNESS_FEWER
+#define FEWEST_WITNESSES (QUORUM - 1)
+#else
+#define FEWEST_WITNESSES QUORUM
+#endif
+#define IS_VOUCHED(r) (rounds[r].witnesses >= FEWEST_WITNESSES)
+
+/* The count stops once it is enough, which saves states. */
+#define IS_WITNESS_TO(m, r) (mote[m].is_member && mote[m].is_witness && FOLLOWS(m, r) && !IS_VOUCHED(r))
+
 inline give_census(m, r) {
     M.is_member = HAS_ROSTER_OF(m, r) && IS_ON(m, R.version);
     M.was_admitted = M.is_admitted;
 #ifdef MUTANT_CENSUS_WITNESSES
     R.previous = (R.witnesses -> R.previous : M.flash.last_pledge);
-    R.witnesses = R.witnesses + (M.is_member && M.is_witness && !M.has_reported && FOLLOWS(m, r));
-    M.has_reported = true
+    if
+    :: IS_WITNESS_TO(m, r) && !(M.reported >> r & 1) -> R.witnesses++; M.reported = M.reported | 1 << r
+    :: else
+    fi
 #endif
 }
 
 inline plan(m, r) {
     R.name = NEW_NAME;
 #ifdef MUTANT_CENSUS_WITNESSES
-    for (i : 0 .. MOTES - 1) { mote[i].has_reported = false }
+    for (i : 0 .. MOTES - 1) { mote[i].reported = mote[i].reported & ~(1 << r) }
 #else
     R.previous = M.flash.last_pledge
 #endif
@@ -123,17 +136,10 @@ inline take_seat(m, r) {
 
 #define MAY_PLEDGE(r) true
 
-#ifdef MUTANT_ONE_WITNESS_FEWER
-#define FEWEST_WITNESSES (QUORUM - 1)
-#else
-#define FEWEST_WITNESSES QUORUM
-#endif
-#define IS_VOUCHED(r) (rounds[r].witnesses >= FEWEST_WITNESSES)
-
 inline pledge(m, r, stored) {
     M.follows = FOLLOWS(m, r);
 #ifndef MUTANT_CENSUS_WITNESSES
-    R.witnesses = R.witnesses + (M.is_member && M.is_witness && M.follows && !IS_VOUCHED(r));
+    R.witnesses = R.witnesses + IS_WITNESS_TO(m, r);
 #endif
     M.missed_before = M.missed || !stored;
     M.missed = present;

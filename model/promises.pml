@@ -17,7 +17,7 @@ inline check_promises() {
     for (i : 0 .. MOTES - 1) {
 #if defined(GOAL)
         assert(!(is_sealed && GOAL))
-#elif defined(ONE_MOTE)
+#elif defined(OBSERVED)
         /* The seal allowed for fewer than a quorum of excused motes. So this, of every mote, is enough. */
         assert(!(mote[i].is_observed && IS_BLIND(i) && IS_CURRENT(i) && !mote[i].is_excused))
 #else
@@ -32,5 +32,7 @@ inline check_promises() {
     :: else
     fi;
     assert(blind_in_flight < QUORUM);   /* promise 4 */
+#ifndef ONLY_PROMISE_4
     assert(blind_that_count < QUORUM)   /* promise 2 */
+#endif
 }

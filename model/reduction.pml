@@ -40,11 +40,13 @@ c_code {
      */
     static void part_dead_names(void) {
         uchar witnesses[256] = {[NO_PLEDGE] = QUORUM};
-        for (int r = 0; r < ROUNDS; r++) witnesses[now.rounds[r].name] = witnesses[now.rounds[r].previous] = QUORUM;
+        for (int r = 0; r < ROUNDS; r++)
+            witnesses[now.rounds[r].name] = witnesses[now.rounds[r].previous] = QUORUM;
         for (int m = 0; m < MOTES; m++) witnesses[*name_at(m, 0)] += now.mote[m].is_witness;
         for (int m = 0; m < MOTES; m++)
             for (int which = 0; which < (now.mote[m].is_observed ? NAMES_A_MOTE : 1); which++)
-                if (witnesses[*name_at(m, which)] < FEWEST_WITNESSES || !is_read(m)) *name_at(m, which) = ALONE;
+                if (witnesses[*name_at(m, which)] < FEWEST_WITNESSES || !is_read(m))
+                    *name_at(m, which) = ALONE;
     }
 
     static void shrink(uchar *name, uchar *renamed, uchar *used) {
@@ -64,7 +66,7 @@ c_code {
 }
 #endif
 
-#ifdef ONE_MOTE
+#ifdef OBSERVED
 #define MATTERS(m) (mote[m].is_observed && !(is_sealed && mote[m].is_excused && mote[m].stage == IDLE))
 #define ENOUGH 1
 #else

@@ -89,7 +89,8 @@ inline end_rounds() {
     printf("%c opens round %d\n", WHO, r); rounds[r].is_open = true; rounds[r].version = M.flash.version; \
     join(m, r) END
 
-#define JOIN(r) STEP(M.stage == IDLE && rounds[r].is_open && !rounds[r].is_planned && MAY_JOIN(m, rounds[r].version)) \
+#define IS_GROWING(r) (rounds[r].is_open && !rounds[r].is_planned)
+#define JOIN(r) STEP(M.stage == IDLE && IS_GROWING(r) && MAY_JOIN(m, rounds[r].version)) \
     printf("  %c joins round %d\n", WHO, r); join(m, r) END
 
 #define HAS_PLAN (rounds[M.round].is_planned)

@@ -18,10 +18,10 @@
 #define RETIREMENTS 0
 #endif
 #ifndef CRASHING
-#define CRASHING 0      /* so many motes may crash, each any number of times */
+#define CRASHING 0      /* the first so many motes may crash, each any number of times */
 #endif
 #ifndef LOSING
-#define LOSING 0        /* and so many of those may also be wiped, rolled back or short of room */
+#define LOSING 0        /* and the first so many may be wiped, rolled back or short of room */
 #endif
 #ifndef SNAPSHOTS
 #define SNAPSHOTS 1     /* kept at once for each of the latter; two give abandoned branches */
@@ -54,7 +54,7 @@ typedef Flash {
 
 typedef Mote {
     /* What is so, whether or not the mote knows. */
-    bit is_observed;        /* every mote, or with ONE_MOTE just the first */
+    bit is_observed;        /* every mote, unless OBSERVED numbers one */
     bit may_crash;
     bit may_lose;
     bit is_retired;
@@ -95,7 +95,7 @@ byte retired;               /* how many motes are */
 bit present;                /* the moment that it is now */
 bit is_sealed;              /* the watched batch */
 byte closed_in_time;        /* a bit for each roster that was closed before the watched batch was planned */
-bit is_over;                /* the watched batch cannot seal, or cannot be lost, so the search need not go on */
+bit is_over;                /* the watched batch cannot seal, or cannot be lost, so the search stops */
 
 /* Scratch, which is no part of a state. */
 hidden byte i, j, k, n, slot, in_all, of_roster, gone, closed;

@@ -66,8 +66,10 @@ inline wipe(m) {
 }
 
 #define HAS_SNAPSHOTS (M.may_lose && M.is_observed)
-#define SNAPSHOT(s) STEP(HAS_SNAPSHOTS) printf("snapshot %d of %c\n", s, WHO); copy(M.flash, M.snapshot[s]) END
-#define ROLL_BACK(s) STEP(HAS_SNAPSHOTS) printf("%c rolls back to snapshot %d\n", WHO, s); restore(m, M.snapshot[s]) END
+#define SNAPSHOT(s) STEP(HAS_SNAPSHOTS) \
+    printf("snapshot %d of %c\n", s, WHO); copy(M.flash, M.snapshot[s]) END
+#define ROLL_BACK(s) STEP(HAS_SNAPSHOTS) \
+    printf("%c rolls back to snapshot %d\n", WHO, s); restore(m, M.snapshot[s]) END
 
 /* All that other motes can notice of a rollback is the boot, and the roster. */
 #define RELAPSE(v) STEP(M.may_lose && !M.is_observed && v < M.flash.version) \
@@ -76,7 +78,8 @@ inline wipe(m) {
 inline suffer_fault(m) {
     if
     :: STEP(M.may_crash) printf("%c crashes\n", WHO); reboot(m) END
-    :: STEP(retired < RETIREMENTS) printf("%c is retired\n", WHO); retired++; leave(m); M.is_retired = true END
+    :: STEP(retired < RETIREMENTS)
+        printf("%c is retired\n", WHO); retired++; leave(m); M.is_retired = true END
 #if LOSING
     :: STEP(M.may_lose) printf("%c is wiped\n", WHO); wipe(m) END
     :: STEP(M.may_lose && M.flash.holds) printf("%c erases the batch\n", WHO); erase(m) END
@@ -178,8 +181,8 @@ init {
             for (i : 0 .. MOTES - 1) {
                 label[i] = 'a' + i;
                 mote[i].rosters = 1;
-#ifdef ONE_MOTE
-                mote[i].is_observed = i == 0;
+#ifdef OBSERVED
+                mote[i].is_observed = i == OBSERVED;
 #else
                 mote[i].is_observed = true;
 #endif
