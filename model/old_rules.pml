@@ -9,7 +9,7 @@
 
 #include "state.pml"
 
-#define MOST_SERIAL 6
+#define MOST_SERIAL 6   /* the search goes no further */
 
 inline deploy(m) {
     M.is_steady = true
@@ -80,6 +80,7 @@ inline pledge(m, r, stored) {
     M.flash.last_pledge = R.name
 }
 
+/* What only the new rules have. */
 #define IS_VOUCHED(r) false
 #define MAY_ADMIT(m) false
 #define admit(m) skip

@@ -29,6 +29,11 @@
 #ifndef OVERLAP
 #define OVERLAP 0       /* rounds under way at once, step by step; with 0, nothing interrupts a round */
 #endif
+
+/* Other switches: OLD_RULES; OBSERVED, GOAL and ONLY_PROMISE_4 (promises.pml); WITHOUT_ASSUMPTION_4
+ * (rounds.pml); BRIEFS_ALL, with which no roll call is cut short; and the mutants of new_rules.pml.
+ */
+
 #if OVERLAP
 #define ROUNDS OVERLAP
 #else
