@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo test independent outsider torture torture-aimed fuzz peers scale lint clean
+.PHONY: setup demo test independent outsider torture torture-aimed model fuzz peers scale lint clean
 
 setup: .venv/ready
 	$(BIN)/python -m frostline.compiled
@@ -29,6 +29,10 @@ torture: setup
 torture-aimed: setup
 	$(BIN)/frostline torture --aimed --seeds 1..2000
 	$(BIN)/frostline torture --aimed --seeds 1..100 --branches
+
+# JOBS=2 needs less memory. ONLY="rosters losses" makes just those searches.
+model:
+	$(PYTHON) -m model $(addprefix --jobs=,$(JOBS)) $(ONLY)
 
 fuzz: .venv/ready
 	$(BIN)/python -m tests.fuzz
