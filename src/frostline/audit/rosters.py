@@ -29,7 +29,7 @@ class Version:
 
 def stands(survey: Survey, answered: Mask, roster: Mask) -> bool:
     """Whether a roll call writes the rest of `roster` off. Neither mask has a retired mote."""
-    has_majority = 2 * (answered & roster).sum() > roster.sum()
+    has_majority = 2 * (answered & roster).sum() > roster.sum() or not roster.any()  # if all are retired
     return bool(has_majority) and survey.is_quorum(np.flatnonzero(answered).tolist())
 
 

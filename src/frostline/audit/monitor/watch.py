@@ -17,7 +17,7 @@ from frostline.audit.finding import Finding
 from frostline.audit.history import BOOTS, History
 from frostline.audit.monitor.debts import Debt, Debts
 from frostline.audit.monitor.erasures import Erasures
-from frostline.audit.monitor.holdings import Holdings
+from frostline.audit.monitor.holdings import Holdings, Spread
 from frostline.audit.monitor.probe import is_full, rounds_listed, would_be_current
 from frostline.audit.promises.saved import Quarters, bits_of
 from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Offered, planned_record, read_flights
@@ -106,7 +106,7 @@ class MonitoredSimulator(Simulator):
         for kind, holes in sorted(self._holes.items()):
             unexcused = (row for row in holes if not self._history.knowledge.is_sealed_in_a_relapse(row))
             finding.breach(kind, [holes[row] for row in unexcused])
-        if figures := finding.figures:
+        if "seals" in (figures := finding.figures):
             figures.update(searches=self._debts.searches, margin=self._debts.least_margin)
             finding.margin = (
                 f"{figures['seals']:,} seals on at least {figures['fewest_holders']:,} holders;"
@@ -154,12 +154,17 @@ class MonitoredSimulator(Simulator):
         for mote, flash in enumerate(self.mesh.flashes):
             listed = rounds_listed(cores.get(mote))
             if seen[mote] != (now := (flash.operations, -1 if listed is None else len(listed))):
-                given_up = self._holdings.update(mote, flash.snapshot(), listed)
-                if given_up and seen[mote] != _STRUCK and mote not in self._corrupted:
-                    for row, flaw in self._erasures.flaws(mote, given_up, is_full(self, mote)):
-                        self._note(_ERASED, [row], flaw)
-                    self._finding.count("codewords_given_up", len(given_up))
+                if given_up := self._holdings.update(mote, flash.snapshot(), listed):
+                    self._see_losses(mote, given_up)
                 seen[mote] = now
+
+    def _see_losses(self, mote: int, given_up: list[Spread]) -> None:
+        if self._seen[mote] != _STRUCK and mote not in self._corrupted:
+            self._finding.count("codewords_erased", len(given_up))
+            for row, flaw in self._erasures.flaws(mote, given_up, is_full(self, mote)):
+                self._note(_ERASED, [row], flaw)
+            self._finding.figures["copies_erased_in_any_order"] = self._erasures.copies
+        self._erasures.note_loss(mote, given_up)
 
     def _note_fault(self, fault: Fault) -> None:
         if fault.kind == "corrupt":

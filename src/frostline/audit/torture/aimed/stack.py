@@ -18,7 +18,7 @@ _YEAR_HOURS = 8_766
 _SECOND = 1 / 3_600
 _QUIET_START_HOURS = 1.2  # so that something is sealed before the first blow
 _MOST_BOOTS = (200, 600, 2_400)  # of one reboot loop, over all its motes, since each takes time to simulate
-_MOST_STEPS = 12_000  # of one creeping clock, likewise
+_MOST_STEPS = (12_000, 12_000, 90_000)  # of one creeping clock, likewise
 
 
 class Span(NamedTuple):
@@ -202,14 +202,21 @@ class Stack:
         self._rng.choice(ways)(span, motes)
 
     def _jumping_clock(self, span: Span, motes: list[int]) -> None:
+        """It may jump back again as the span ends."""
         size = self._rng.choice((0.02, 0.2, self._window / 4, self._window, _YEAR_HOURS))
-        self._add("skew", span.at, motes, hours=self._rng.choice((-1, 1)) * size * self._rng.uniform(1, 3))
+        hours = self._rng.choice((-1, 1)) * size * self._rng.uniform(1, 3)
+        self._add("skew", span.at, motes, hours=hours)
+        if self._rng.random() < 0.4:
+            self._add("skew", span.until, motes, hours=-hours)
 
     def _creeping_clock(self, span: Span, motes: list[int]) -> None:
         """Fast, slow or all but stopped, in steps too small to be told from the passing of time."""
-        step = self._rng.uniform(0.005, 0.03)
-        every = step / (rate := self._rng.choice((0.1, 1, 6, -0.5, -1)))
-        steps = min(int(max(span.until - span.at, 1) / abs(every)), _MOST_STEPS // len(motes), 1_500)
+        motes = self._rng.choice((motes, motes, motes, self._everyone))
+        step = self._rng.choice((0.03, self._rng.uniform(0.005, 0.03)))
+        every = step / (rate := self._rng.choice((0.1, 1, 6, 9, -0.5, -1)))
+        steps = min(
+            int(max(span.until - span.at, 1) / abs(every)), self._rng.choice(_MOST_STEPS) // len(motes), 1_500
+        )
         for number in range(steps):
             self._add("skew", span.at + number * abs(every), motes, hours=step if rate > 0 else -step)
 
