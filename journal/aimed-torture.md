@@ -9,15 +9,17 @@ excused any count of holders, and it never opened an archive. [docs/checking.md]
 The mote and drone of d994524 were played under the new checker and monitor. They have no `retire` or `briefs`, so those were left out, and
 their window is always 48 hours. Each row is a version of the draw, and gives the first seed that showed each kind of breach.
 
-| draw | seeds played | a sound clock misdates | blank flash passes for new | a rejoined mote vouches |
+| draw | seeds played | a reading is misdated | blank flash passes for new | a rejoined mote vouches |
 | --- | --- | --- | --- | --- |
 | blows timed by roll calls and by each other; every season 58 hours or more | 139 | 29 | 14 | none |
 | more blows on the motes that an earlier one spared; seasons as short as they are drawn | 450 | 17 | 25 | none |
 | two seeds in five hit the two sides by turns | 296 | 17 | 17 | none |
-| both sides most often a quorum (the present draw) | 186 | **9** | **24** | **91** |
+| both sides most often a quorum (commit bcfd22d) | 186 | **9**, **78** | **24** | **91** |
 
-In the last row, 14 of the 186 seeds misdated a reading or lost a sealed one. Those three were shrunk. Seed 91 came down to two faults: 47 of 120 motes frozen across one roll call
+In the last row, 14 of the 186 seeds misdated a reading or lost a sealed one. In seed 9 the source's own clock had jumped, by far less than the error; seed 78 is the first in which it had never been touched.
+Seeds 9, 24 and 91 were shrunk. Seed 24 came down to a crash, a zeroed clock and a wipe of the same motes. Seed 91 came down to two faults: 47 of 120 motes frozen across one roll call
 and up to the next, and the other 73 then rolled back to just before the first. In the other rows the kind was read from the seed's faults.
+The present draw has since gained longer creeps and jumps that are undone, and was not played on the old code again.
 
 No draw has any of the fifteen seasons in it, but **the draw was changed three times because the rejoin breach had not appeared**, by someone who had read them.
 So the last column shows that the ingredients suffice, and not that they would have been chosen blind. What was lacking was general. Independent blows, even on the same motes,
@@ -28,10 +30,17 @@ The monitor catches `check-excuses` on the old mote at hour 51.6, between its fl
 dropped them from their tables. That is why the monitor reads both.
 
 ## What it found in the new code
-FINDINGS
+| seeds | breach | cause |
+| --- | --- | --- |
+| about 1 in 4 | promise 1, with a roster of about 50 | Row 0 of the outer code was (1, 0, 0, …), so the motes due it held codewords with no weight on most readings. The old code had this too. Mended |
+| 3 of about 390 | a flight left sealed readings behind | It did not ask sources for their sealed readings, nor keep a batch that only two motes gave. Mended |
+| 1 of 281 | nothing sealed for 10 hours | Written-off motes stored codewords, but did not count towards the 40 holders. Mended |
+| 2 of 3 loaded | a round was erased before an older one | The older was a copy, whose age a mote knows only as a lower bound. The monitor's rule now binds only what a mote has held since the seal |
+| 1 of 281 | 97.3% sealed in 90 minutes | Every clock in the basin stood still for an hour, so no alarm rang. The promises have no excuse for it, and no mote has another timer |
 
 ## Cost
-COST
+179 seeds took 13.1 core-seconds each on a busy machine, with the compiled simulator, the monitor and the check. In single measurements, a seed with a short window took 5 to 10 seconds,
+one with 48 hours about 38, and a loaded one 33 or more. Under coverage.py three short seeds took 31 seconds each.
 
 ## Choices
 - **Small basins, but not too small a k.** Below k = 30 a batch is one symbol, so nothing is coded and each mote stores every reading. That is both unlike a real basin and slow.

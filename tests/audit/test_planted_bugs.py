@@ -24,7 +24,7 @@ from frostline.mote.radio import Radio
 from frostline.mote.source import Source
 from frostline.mote.standing import Standing
 from frostline.mote.store import Store
-from tests.mote.camp import camp, with_dead_flash
+from tests.mote.camp import SURVEY, camp, with_dead_flash
 
 Patch = pytest.MonkeyPatch
 Season = dict[str, Any]
@@ -103,7 +103,7 @@ def count_each_mote_twice(patch: Patch) -> None:
 
 
 def call_a_wiped_mote_current(patch: Patch) -> None:
-    patch.setattr(Standing, "is_current", True)
+    patch.setattr(Standing, "lost_s", lambda standing: 0)
 
 
 def skip_the_sync(patch: Patch) -> None:
@@ -111,7 +111,7 @@ def skip_the_sync(patch: Patch) -> None:
 
 
 def expire_after_a_minute(patch: Patch) -> None:
-    patch.setattr("frostline.mote.source._EXPIRY_S", 60)
+    patch.setattr("frostline.mote.source._EXPIRY_MARGIN_S", 60 - SURVEY.window_s)
 
 
 def return_unverified_values(patch: Patch) -> None:

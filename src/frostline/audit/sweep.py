@@ -21,6 +21,7 @@ _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
 
 _CONNECT_S = 10
+_TIDYING_S = 10
 
 
 def sweep(
@@ -45,6 +46,7 @@ def _leave_ctrl_c_to_the_parent() -> None:
 
 
 def _exit(number: int, _frame: object) -> None:
+    signal.alarm(_TIDYING_S)  # a finalizer that happens to be running would swallow the exception
     raise SystemExit(128 + number)
 
 
