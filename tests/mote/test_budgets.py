@@ -141,3 +141,19 @@ def test_a_reboot_loop_keeps_the_frame_budget_in_any_sixty_minutes(up_s: float) 
     assert all(
         later - earlier > HOUR_S for earlier, later in zip(sent_s, sent_s[FRAMES_PER_HOUR:], strict=False)
     )
+
+
+def test_damage_that_takes_the_count_of_frames_does_not_break_the_budget() -> None:
+    desk = Desk()
+    while len(desk.sent) < 1_400:
+        desk.hear(1, WantRoster(0))
+        desk.wait(1)
+    before = len(desk.sent)
+    for offset in range(30, len(desk.flash.snapshot()[0][:4_000].rstrip(b"\xff")), 9):
+        desk.flash.program(offset, bytes(2))
+    desk.flash.sync()
+    desk = desk.reboot()
+    while desk.clock_s < HOUR_S:
+        desk.hear(1, WantRoster(0))
+        desk.wait(1)
+    assert before + len(desk.sent) <= FRAMES_PER_HOUR

@@ -165,6 +165,23 @@ def test_a_mote_that_cannot_write_down_its_doubt_still_answers() -> None:
     assert len(file.body.unpack().codewords) == 1 and not file.current
 
 
+@pytest.mark.parametrize("rots_again", [False, True])
+def test_only_new_damage_puts_a_mote_behind_at_a_later_boot(rots_again: bool) -> None:
+    desk = Desk()
+    for nonce in 1, 2:
+        go_through_round(desk, nonce)
+    rot(desk.flash)
+    desk = desk.reboot()
+    go_through_round(desk, 3)
+    desk.wait(HOUR_S)
+    desk.tell_time(desk.clock_s)
+    if rots_again:
+        rot(desk.flash)
+    desk = desk.reboot()
+    go_through_round(desk, 4)
+    assert (lost_s(desk) > HOUR_S) == rots_again
+
+
 def test_erasing_a_rotten_block_does_not_erase_the_doubt() -> None:
     desk = Desk()
     go_through_round(desk, 1)

@@ -45,7 +45,7 @@ def test_a_state_too_old_for_timers_counts_as_damage() -> None:
     flash = MemoryFlash()
     log = Log(flash)
     list(log.replay())
-    log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0, 0, ())))
+    log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0, 0, 0, ())))
     log.sync()
     store = Store(flash, 0.0, Window(3_600, 0, 0, 1))
     assert store.clock.lived_s == store.window.keep_s

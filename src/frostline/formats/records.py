@@ -51,6 +51,7 @@ class StateRecord(NamedTuple):
     lost: int
     vouched_boot: int
     last_pledge: int
+    known_damage: int  # the log's `damage_sum`, of which `lost` takes account
     frames: tuple[int, ...]  # mote/radio.py
 
 

@@ -8,6 +8,7 @@ the power cut short. Writing goes on after a torn stretch with a *fence*, an emp
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from zlib import crc32
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote import log_entry
@@ -39,7 +40,7 @@ class _Contents:
     records: list[tuple[int, bytes]] = field(default_factory=list)
     unmarked: list[int] = field(default_factory=list)
     end: int = _HEADER_BYTES
-    damaged: bool = False
+    damage: list[tuple[int, int]] = field(default_factory=list)  # where each stretch of it starts and ends
 
 
 def _scan(block: bytes, number: int, start: int = _HEADER_BYTES) -> _Contents:
@@ -51,11 +52,11 @@ def _scan(block: bytes, number: int, start: int = _HEADER_BYTES) -> _Contents:
     while offset < written:
         record = log_entry.unpack(room, offset, base + offset)
         if record is None:
+            found = log_entry.search(room, range(offset + 1, written), base)
             if log_entry.is_marked(room[offset]):
-                contents.damaged = True
+                contents.damage.append((offset, found[0] if found else written))
             else:
                 torn = True
-            found = log_entry.search(room, range(offset + 1, written), base)
             if found is None:
                 break
             offset, record = found
@@ -64,7 +65,8 @@ def _scan(block: bytes, number: int, start: int = _HEADER_BYTES) -> _Contents:
         if marked or not record or not torn:
             if record:
                 contents.records.append((offset, record))
-                contents.damaged |= torn  # nothing is synced after a real tear without a fence between
+                if torn:  # nothing is synced after a real tear without a fence between
+                    contents.damage.append((contents.end, offset))
             if not marked:
                 contents.unmarked.append(offset)
             contents.end = offset + footprint(len(record))
@@ -112,23 +114,43 @@ class Log:
         in_use = {number % BLOCKS for number in self._numbers()}
         self._strays = written.keys() - in_use
         # A power cut leaves one stray at most, half erased or half opened, and never takes a block in use.
-        self.damaged = len(self._strays) > 1 or not in_use <= written.keys()
+        self._is_broken = len(self._strays) > 1 or not in_use <= written.keys()
+        self.damage_sum = 0  # a checksum of the damaged entries, by which a later boot can know them again
+        self._damaged_until = 0  # a position
         if in_use:
             contents = _scan(self._block(self._newest), self._newest)
             self._head = contents.end
             self._unmarked = [_address_of(self._newest) + offset for offset in contents.unmarked]
         else:
-            self.damaged |= any(block[_HEADER_BYTES:_ROOM_END].strip(b"\xff") for block in written.values())
+            self._is_broken |= any(
+                block[_HEADER_BYTES:_ROOM_END].strip(b"\xff") for block in written.values()
+            )
 
     def replay(self) -> Iterator[tuple[int, bytes]]:
         """Every record with its address, oldest first. Afterwards `damaged` says whether something that had
         been synced may be lost."""
         for number in self._numbers():
-            contents = _scan(self._block(number), number)
-            self.damaged |= contents.damaged
+            block = self._block(number)
+            contents = _scan(block, number)
+            for first, end in contents.damage:
+                self._damaged_until = number * BLOCK_BYTES + first
+                stretch = self._damaged_until.to_bytes(8) + block[first:end].rstrip(b"\xff")
+                self.damage_sum = crc32(stretch, self.damage_sum)
             start = _address_of(number)
             for offset, record in contents.records:
                 yield start + offset, record
+
+    @property
+    def damaged(self) -> bool:
+        return self._is_broken or self._damaged_until > 0
+
+    def has_new_damage(self, known_sum: int) -> bool:
+        return self._is_broken or (self.damaged and self.damage_sum != known_sum)
+
+    def is_damaged_after(self, address: int) -> bool:
+        """Whether a record written later than this one may be lost."""
+        index, offset = divmod(address, BLOCK_BYTES)
+        return self._is_broken or self._damaged_until > self._number_of(index) * BLOCK_BYTES + offset
 
     def append(self, record: bytes) -> int:
         """Returns the record's address. It is durable after `sync`."""
@@ -141,7 +163,7 @@ class Log:
     def read(self, address: int) -> bytes | None:
         """The record at an address that `append` or `replay` gave, or None if it is beyond repair."""
         index, offset = divmod(address, BLOCK_BYTES)
-        number = self._newest - (self._newest - index) % BLOCKS
+        number = self._number_of(index)
         if number < self._oldest:
             return None
         entry = self._flash.read(address, min(footprint(MOST_RECORD_BYTES), BLOCK_BYTES - offset))
@@ -185,6 +207,9 @@ class Log:
 
     def _numbers(self) -> range:
         return range(self._oldest, self._newest + 1)
+
+    def _number_of(self, index: int) -> int:
+        return self._newest - (self._newest - index) % BLOCKS
 
     def _block(self, number: int) -> bytes:
         return self._flash.read(_address_of(number), BLOCK_BYTES)

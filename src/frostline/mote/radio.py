@@ -75,8 +75,9 @@ class Radio:
                 last_slot = (newest - age + 1) * _SLOTS_SAVED_AS_ONE - 1
                 self._charge(min(last_slot, self._slot), min(frames, _BUDGET))
             self._charge(self._slot, min(ahead, _MOST_RESERVED))
-        if store.damaged:  # the newest count may be gone
-            self._charge(self._slot, max(_BUDGET // 2 - self.spent(), 0))
+        if store.has_stale_state:  # the newest count may be gone
+            self._charge(self._slot, max(_BUDGET - self.spent(), 0))
+            self.reserve()
 
     def bulk_left(self) -> int:
         """How many more frames of readings and codewords may go now."""

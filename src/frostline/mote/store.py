@@ -86,15 +86,18 @@ class Store(Inventory):
         self._flash = flash
         self._log = Log(flash)
         self._block_sums = [0] * _BLOCKS
-        self.damaged = False  # at boot
+        self.damaged = False  # at this boot, beyond what earlier ones found
         self.is_first_boot = self._replay()
-        state = self.state or StateRecord(0, 0, 0, NEVER, NEVER, 0, ())
+        state = self.state or StateRecord(0, 0, 0, NEVER, NEVER, 0, 0, ())
         self.clock = self._resume_clock(state, hardware_s)
         self.lost = self.clock.moment() if self.damaged else state.lost
         self.found_damage = self.damaged
         self.doubt = NEVER  # saved as lost too, but a verdict may lift it (standing.py)
         self.vouched_boot = state.vouched_boot  # a doubt that was lifted, and that a newer roster brings back
         self.last_pledge, self.frames = state.last_pledge, state.frames
+        self.has_stale_state = self.damaged and (
+            not self.state or self._log.is_damaged_after(self._state_address)
+        )
         self.forget_settled()
         while len(self.shelves) > MOST_SHELVES:  # the log still holds rounds that had been evicted
             self._evict(self._least_wanted())
@@ -135,7 +138,7 @@ class Store(Inventory):
         for name, shelf in self.shelves.items():
             if name in outcomes:
                 shelf.sealed, shelf.outcome_address = outcomes[name]
-        self.damaged |= self._log.damaged
+        self.damaged |= self._log.has_new_damage(self.state.known_damage if self.state else -1)
         return kinds == {DeploymentRecord} and not self.damaged
 
     # Writing. Each may raise OSError, and nothing is durable before `sync`.
@@ -160,7 +163,8 @@ class Store(Inventory):
         clock = self.clock
         times = int(clock.lived_s), to_unsigned(int(clock.hardware_s)), to_unsigned(clock.correction_s)
         lost = max(self.lost, self.doubt)
-        return StateRecord(*times, lost, self.vouched_boot, self.last_pledge, self.frames)
+        pledges = lost, self.vouched_boot, self.last_pledge
+        return StateRecord(*times, *pledges, self._log.damage_sum, self.frames)
 
     def save_spans(self) -> None:
         self.write(SpansRecord(tuple(max(field, 0) for span in self.clock.spans for field in span)))
