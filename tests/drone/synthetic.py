@@ -72,12 +72,13 @@ def answer_file(
     codewords: Iterable[Held] = (),
     own: Iterable[Own] = (),
     current: bool = True,
-    old: Iterable[Batch] = (),
+    horizon_hour: float = 0.0,
 ) -> bytes:
-    answer = Answer(mote, 0, list(codewords), list(own), [batch.name[:2] for batch in old])
+    answer = Answer(mote, 0, list(codewords), list(own))
     flight = Flight(hour * HOUR_S, bytes(NONCE_BYTES))
     return pack_answer_file(
-        SURVEY, AnswerFile(flight, current, Body(pack_body(answer)), 0 if current else inf)
+        SURVEY,
+        AnswerFile(flight, current, Body(pack_body(answer)), horizon_hour * HOUR_S if current else inf),
     )
 
 

@@ -33,10 +33,9 @@ def test_an_hour_is_complete_while_covers_join_from_its_start_to_the_last_flight
     assert complete_hours(*flights) == complete
 
 
-def test_a_final_hour_must_be_over_and_covered_up_to_the_flight_that_heard_its_sources():
-    heard_all = Cover(5.5 * HOUR_S, since_s=HOUR_S, sources_s=0)
-    chain = Chain([heard_all, Cover(99 * HOUR_S)])
-    assert [chain.complete_until(hour) for hour in range(7)] == [None, 1, 1, 1, 1, 0, None]
+def test_a_gap_demotes_every_earlier_hour_and_leaves_how_long_it_was_complete():
+    chain = Chain([Cover(2.5 * HOUR_S, since_s=HOUR_S), Cover(9 * HOUR_S, since_s=4 * HOUR_S)])
+    assert [chain.complete_until(hour) for hour in range(6)] == [None, 0, 0, None, 1, 1]
 
 
 @pytest.mark.parametrize("readings_per_hour", [20, 2_400])

@@ -8,7 +8,15 @@ import pytest
 from frostline.drone.decode import Decoded, decode
 from frostline.formats.answer import BatchState, Own
 from frostline.formats.reading import describe_reading, reading_id
-from tests.drone.synthetic import SURVEY, answer_file, close_batch, draw_batch, honest_files, take_reading
+from tests.drone.synthetic import (
+    SURVEY,
+    answer_file,
+    close_batch,
+    draw_batch,
+    honest_files,
+    scramble,
+    take_reading,
+)
 
 QUORUM = range(SURVEY.quorum)
 OPEN, SEALED, UNSEALED = BatchState
@@ -73,19 +81,18 @@ def test_with_a_quorum_only_a_sealed_batch_short_of_rank_marks_its_hours(rng, st
 
 
 @pytest.mark.parametrize("named_hour", [12.1, 40.2])
-def test_a_batch_that_one_current_holder_dates_before_the_window_spoils_nothing(rng, named_hour):
+def test_a_batch_short_of_rank_is_from_before_a_current_quorums_horizon(rng, named_hour):
     going = draw_batch(rng, named_hour)
-    files = [answer_file(mote, 60.9, [going.mix(rng)] * (mote < 3)) for mote in QUORUM[1:]]
-    assert decode(SURVEY, [*files, answer_file(0, 60.9, [going.mix(rng)], old=[going])]).complete
-    behind = answer_file(99, 60.9, [going.mix(rng)], current=False, old=[going])
-    assert not decode(SURVEY, [*files, answer_file(0, 60.9), behind]).complete
+    files = [answer_file(mote, 60.9, [going.mix(rng)] * (mote < 3), horizon_hour=mote > 2) for mote in QUORUM]
+    assert decode(SURVEY, files).complete
 
 
 @pytest.mark.parametrize("named_hour", [0.2, 5_000])
-@pytest.mark.parametrize("motes", [QUORUM, range(3)], ids=["quorum", "few"])
-def test_a_wrong_time_in_its_name_cannot_hide_a_batch_that_is_short_of_rank(rng, named_hour, motes):
+@pytest.mark.parametrize("is_polluted", [False, True])
+def test_a_wrong_time_in_its_name_cannot_hide_a_batch_that_nothing_excuses(rng, named_hour, is_polluted):
     batch = draw_batch(rng, named_hour)
-    files = [answer_file(mote, 60.9, [batch.mix(rng)] * (mote < 3)) for mote in motes]
+    held = [[scramble(batch.mix(rng), rng)] * (is_polluted or mote < 3) for mote in QUORUM]
+    files = [answer_file(mote, 60.9, held[mote], horizon_hour=is_polluted) for mote in QUORUM]
     assert hours_called(decode(SURVEY, files), "undecodable") == list(range(12, 61))
 
 

@@ -1,21 +1,18 @@
 """Promises 4 and 5 for a flight in frames, on made-up motes that hold exactly what would trip it."""
 
 import random
-from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
 from frostline.drone.pulling import OUTRIGHT, THRIFTY
-from frostline.drone.rosters import Rosters
-from frostline.drone.sortie import Site
 from frostline.formats.answer import BatchState, Held
 from frostline.formats.frames import MOST_BATCHES
 from frostline.formats.reading import reading_id
 from frostline.formats.visit import REQUESTS, Fetch
 from frostline.mote.parts import BatchShape
 from frostline.mote.spread.guided import Guided
-from tests.drone.sorties import SURVEY, WIDTH, Basin, Flown, fly, made_up
+from tests.drone.sorties import SURVEY, WIDTH, Flown, fly, made_up
 from tests.drone.synthetic import Batch, close_batch, draw_batch, scramble, take_reading
 
 QUORUM = range(SURVEY.quorum)
@@ -98,15 +95,15 @@ def test_a_batch_that_has_left_the_window_keeps_no_mote_from_counting(rng: rando
 
 
 @pytest.mark.parametrize("state", list(BatchState)[:2])
-@pytest.mark.parametrize("dated_old", [False, True])
+@pytest.mark.parametrize("horizon_hour", [0, 5])
 @pytest.mark.parametrize("named_hour", [0.2, 5_000])
 def test_no_wrong_date_stops_a_flight_short_of_the_rank_that_its_quorum_has(
-    rng: random.Random, tmp_path: Path, named_hour: float, dated_old: bool, state: BatchState
+    rng: random.Random, tmp_path: Path, named_hour: float, horizon_hour: int, state: BatchState
 ) -> None:
     batch = draw_batch(rng, named_hour, WIDTH)
     holdings = {mote: [batch.mix(rng, state) if mote == 100 else blind(batch, rng, state)] for mote in QUORUM}
-    flown = fly(made_up(holdings, 60.5, old=[batch.name[:2]] * dated_old), tmp_path, QUORUM)
-    assert not flown.outcome.gaps and found(flown) == ids(batch)
+    flown = fly(made_up(holdings, 60.5, horizon_hour), tmp_path, QUORUM)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(batch)
 
 
 @pytest.mark.parametrize("named_hour", [0.2, 5_000])
@@ -115,8 +112,10 @@ def test_a_wrong_time_in_its_name_cannot_hide_a_lost_batch(rng: random.Random, t
     holdings = {mote: [blind(batch, rng)] for mote in MORE}
     flown = fly(made_up(holdings, 60.5), tmp_path / "young", MORE)
     assert flown.verdicts == {"undecodable"} and len(flown.sortie.visits) == len(MORE)
-    flown = fly(made_up(holdings, 60.5, 5, old=[batch.name[:2]]), tmp_path / "old", MORE)
+    flown = fly(made_up(holdings, 60.5, 5), tmp_path / "old", MORE)
     assert flown.verdicts == {"complete"} and flown.outcome.gaps == [(0, 4)]
+    polluted = {mote: [scramble(batch.mix(rng), rng)] * (mote < WIDTH + 2) for mote in QUORUM}
+    assert fly(made_up(polluted, 60.5, 5), tmp_path / "polluted", QUORUM).verdicts == {"undecodable"}
 
 
 def test_it_flies_on_past_a_current_quorum_until_it_joins_the_last_flight(tmp_path: Path) -> None:
@@ -133,24 +132,6 @@ def test_a_round_that_straddled_a_flight_is_owed_by_the_next(tmp_path: Path, in_
     holdings = {mote: [] for mote in QUORUM}
     fly(made_up(holdings, 10, in_round_s=in_round_s), tmp_path, QUORUM)
     assert fly(made_up(holdings, 58, 10), tmp_path, QUORUM).outcome.gaps == gaps
-
-
-@pytest.mark.parametrize(
-    ("flaw", "first_gap"), [("none", 10), ("silent", 0), ("unread", 0), ("retired", 10), ("wiped", 0)]
-)
-def test_an_hour_outlasts_a_gap_only_if_every_source_was_heard_after_it(tmp_path: Path, flaw, first_gap):
-    everyone = range(SURVEY.quorum + 1)
-    sound = made_up({mote: [] for mote in everyone}, 10.5)
-    odd = made_up({0: []}, 10.5, 10 * (flaw == "wiped"), unread=flaw == "unread")
-    odd = made_up({}) if flaw in ("silent", "retired") else odd
-    survey = replace(SURVEY, deployed=len(everyone))
-    site = Site(survey, [(0, 0)] * len(everyone), Rosters.at_deployment(len(everyone)), lambda _: None)
-    site.rosters.retire(survey, [0] * (flaw == "retired"), 0)
-    basin = Basin(site, lambda mote, frame: (sound if mote else odd).serve(mote, frame), sound.now_s)
-    fly(basin, tmp_path, everyone, roll_call=True)
-    late = made_up({mote: [] for mote in everyone}, 100, 40)
-    late = late._replace(site=site._replace(rosters=Rosters.at_deployment(len(everyone))))
-    assert fly(late, tmp_path, everyone).outcome.gaps == [(first_gap, 39)]
 
 
 def test_every_check_of_a_round_of_many_narrow_batches_is_heeded(

@@ -62,6 +62,13 @@ def test_the_retired_are_out_of_the_count_and_the_roster_even_if_they_answer(ros
         rosters.retire(SMALL, [1, 60], 0)
 
 
+def test_a_roll_call_stands_on_a_quorum_when_every_member_is_retired(rosters):
+    rosters.call_roll(SMALL, range(31), 0)
+    rosters.retire(SMALL, range(31), 0)
+    assert not rosters.call_roll(SMALL, range(31, 53), 0).stands
+    assert rosters.call_roll(SMALL, range(31, 60), 0).stands and not rosters.open
+
+
 def test_a_mote_that_rejoins_counts_only_from_when_the_roster_without_it_closed(rosters):
     rosters.call_roll(SMALL, range(40), 100)
     brief(rosters, range(40), 100)

@@ -35,9 +35,7 @@ NAME = BatchName(0x010203, 0x04050607, 8, 9)
 PAYLOAD = bytes(range(64))
 READING = sign_reading(KEY, 2999, 0xABC, 3619.9, PAYLOAD)
 HALF_ALIKE = [sign_reading(KEY, 2999, 0, 0, PAYLOAD[:23] + bytes([n]) * 40 + PAYLOAD[63:]) for n in range(3)]
-ANSWER = Answer(
-    2999, 513, [Held(NAME, 2, b"abcde", BatchState.UNSEALED)], [Own(READING, True)], [NAME[:2]], 700, 3
-)
+ANSWER = Answer(2999, 513, [Held(NAME, 2, b"abcde", BatchState.UNSEALED)], [Own(READING, True)], 700)
 
 
 def damaged(raw: bytes) -> list[bytes]:
@@ -155,7 +153,7 @@ def test_an_answer_file_is_bound_to_its_survey():
         parse_answer_file(replace(SURVEY, master_key=bytes(32)), raw)
 
 
-@pytest.mark.parametrize("sent", [Hail(b"nonce"), Brief(12, 13, 8, 0, b"12345678")])
+@pytest.mark.parametrize("sent", [Hail(b"nonce"), Brief(12, 13, 8, b"12345678")])
 def test_a_request_is_for_one_mote(sent):
     raw = Exchange(KEY, b"challenge", sent).request_frame(5)
     exchange, had = parse_request_frame(KEY, b"challenge", raw)

@@ -15,6 +15,7 @@ from frostline.formats.records import Fate, ReadingRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.formats.visit import REQUESTS, Brief, Exchange, Hail, Sweep, WantLines, WantMarks, WantStanding
+from frostline.mote.clock import GAP_S
 from frostline.mote.inventory import MOST_READINGS
 from frostline.mote.store import MOST_SHELVES
 from frostline.testbed.drone_link import DroneLink
@@ -161,3 +162,13 @@ def test_a_time_that_was_held_back_cannot_turn_the_clock_back_or_date_anything_e
     desk.wait(60)
     desk.visit(11 * HOUR_S + 60)
     assert clock.latest_s(moments[0]) >= 11 * HOUR_S
+
+
+@pytest.mark.parametrize("lost_hours", [0, 4, 9])
+def test_a_sleep_counts_as_time_in_a_round_though_the_clock_lost_some_of_it(lost_hours: int) -> None:
+    desk = Desk()
+    while not desk.mote.schedule.running:
+        desk.wait(1)
+    true_s = desk.clock_s + 8 * HOUR_S
+    desk.jump((8 - lost_hours) * HOUR_S)
+    assert desk.visit(true_s).body.in_round_s == pytest.approx(8 * HOUR_S, abs=GAP_S)

@@ -26,7 +26,7 @@ _SCHEMA = """
 CREATE TABLE survey (name TEXT NOT NULL, fingerprint BLOB NOT NULL);
 CREATE TABLE flights (
     flight INTEGER PRIMARY KEY, at_s REAL NOT NULL, since_s REAL NOT NULL, in_round_s INTEGER NOT NULL,
-    sources_s REAL NOT NULL, finished INTEGER NOT NULL DEFAULT 0, given_up_s REAL NOT NULL DEFAULT 0);
+    finished INTEGER NOT NULL DEFAULT 0, given_up_s REAL NOT NULL DEFAULT 0);
 CREATE TABLE motes (
     mote INTEGER PRIMARY KEY, x REAL NOT NULL, y REAL NOT NULL, state TEXT NOT NULL DEFAULT 'unvisited',
     heard_s REAL, pending INTEGER, codewords INTEGER, room_bytes INTEGER, neighbours INTEGER,
@@ -235,7 +235,7 @@ class Archive:
             raise UserError(
                 f"{self.path} already has a later flight, at hour {last_s / HOUR_S:g}; name another archive"
             )
-        self._run("INSERT INTO flights VALUES (?, ?, ?, ?, ?, 0, 0)", (self._flight, *Cover(at_s)))
+        self._run("INSERT INTO flights VALUES (?, ?, ?, ?, 0, 0)", (self._flight, *Cover(at_s)))
         return int(self._flight)
 
     def note_mote(self, mote: int, state: State, health: Health | None) -> None:
@@ -274,7 +274,7 @@ class Archive:
         self, cover: Cover, missing: Iterable[Missing], window_start_s: int, tried_all: bool
     ) -> None:
         """After a flight that `tried_all` motes, later ones stop trying to close gaps before its window."""
-        query = "UPDATE flights SET since_s = ?, in_round_s = ?, sources_s = ?, finished = 1 WHERE flight = ?"
+        query = "UPDATE flights SET since_s = ?, in_round_s = ?, finished = 1 WHERE flight = ?"
         self._run(query, (*cover[1:], self._flight))
         if tried_all and isfinite(cover.since_s):
             given_up_s = min(self._chain().backs_s[self._flight], window_start_s)
@@ -286,7 +286,7 @@ class Archive:
         self._connection.executemany("INSERT INTO missing VALUES (?, ?, ?, ?, ?)", rows)
 
     def _covers(self) -> list[Cover]:
-        query = "SELECT at_s, since_s, in_round_s, sources_s FROM flights ORDER BY flight"
+        query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
         return list(map(Cover._make, self._run(query)))
 
     def _chain(self) -> Chain:

@@ -20,7 +20,6 @@ class Cover(NamedTuple):
     at_s: float
     since_s: float = inf  # X
     in_round_s: int = 0  # the longest that a mote had been in a round in which it had yet to pledge
-    sources_s: float = inf  # every reading taken from then on was sealed by the flight, or is aboard
 
     @property
     def until_s(self) -> float:
@@ -58,11 +57,9 @@ class Chain:
         """The last flight before which every seal of this hour is known to be aboard, if there is one."""
         start_s, last = hour * HOUR_S, None
         for flight, (cover, back_s) in enumerate(zip(self._covers, self.backs_s, strict=True)):
-            if back_s <= start_s <= cover.at_s:
-                if cover.sources_s <= start_s and start_s + HOUR_S <= cover.at_s:
-                    return len(self._covers) - 1  # no later seal can add to it
-                last = flight
-            elif last is not None and cover.at_s == self._covers[last].at_s:
+            if back_s <= start_s <= cover.at_s or (
+                last is not None and cover.at_s == self._covers[last].at_s
+            ):
                 last = flight
         return last
 

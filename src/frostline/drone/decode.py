@@ -7,14 +7,14 @@ verifies or in its source's own answer. Its stamp does not matter: its source's 
 
 import random
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from operator import attrgetter
 from typing import Literal, NamedTuple
 
 from frostline.drone.rebuild import Claim, Pile, Version, rebuild
-from frostline.drone.verdicts import Verdict, judge_hours
+from frostline.drone.verdicts import Failure, Verdict, judge_hours
 from frostline.errors import Malformed
-from frostline.formats.answer import AnswerFile, BatchState, Flight, Shape, parse_answer_file
+from frostline.formats.answer import AnswerFile, BatchState, Shape, parse_answer_file
 from frostline.formats.batch import BatchName
 from frostline.formats.reading import describe_reading, is_authentic, source_of
 from frostline.formats.survey import HOUR_S, Survey
@@ -84,7 +84,6 @@ class _Decoder:
         self.readings: dict[str, Recovered] = {}
         self._survey = survey
         self._piles: dict[bytes, Pile] = {}
-        self._old: dict[tuple[int, Flight], Collection[tuple[int, int]]] = {}  # rounds, by who dates them so
         self._polluted: Counter[int] = Counter()
         self._forged: Counter[int] = Counter()
         # The same answers always decode alike, yet no mote can foresee the search.
@@ -92,9 +91,8 @@ class _Decoder:
 
     def take(self, file: AnswerFile) -> None:
         mote, piles = file.body.mote, self._piles
-        claims = [Claim(mote, file.flight, file.current, state) for state in BatchState]
+        claims = [Claim(mote, file.flight, file.current, state, file.horizon_s == 0) for state in BatchState]
         self.answered.append(claims[BatchState.OPEN])
-        self._old[mote, file.flight] = set(file.body.old_rounds())
         for shape, state, row in file.body.codewords():
             pile = piles.get(shape)
             if pile is None:
@@ -107,7 +105,7 @@ class _Decoder:
             else:
                 self._forged[mote] += 1
 
-    def rebuild_all(self) -> dict[BatchName, set[Claim]]:
+    def rebuild_all(self) -> dict[BatchName, Failure]:
         """Recover what can be, and return what was said of each batch that cannot."""
         batches: dict[BatchName, list[Pile]] = defaultdict(list)
         for pile in self._piles.values():
@@ -115,15 +113,11 @@ class _Decoder:
         failed = [name for name in sorted(batches) if not self._rebuild(name, batches[name])]
         if self._polluted:  # a liar caught late may be what stood in the way of an earlier batch
             failed = [name for name in failed if not self._rebuild(name, batches[name])]
-        return {name: self._claims_on(name, batches[name]) for name in failed}
+        return {name: _failure_of(batches[name]) for name in failed}
 
     def suspects(self) -> list[Suspect]:
         motes = sorted(self._polluted.keys() | self._forged.keys())
         return [Suspect(mote, self._polluted[mote], self._forged[mote]) for mote in motes]
-
-    def _claims_on(self, name: BatchName, piles: list[Pile]) -> set[Claim]:
-        claims = {claim for pile in piles for claim in pile.claims}
-        return {claim._replace(old=name[:2] in self._old[claim.mote, claim.flight]) for claim in claims}
 
     def _rebuild(self, name: BatchName, piles: list[Pile]) -> bool:
         rebuilt = rebuild(self._survey, piles, self._polluted, self._rng)
@@ -153,3 +147,8 @@ class _Decoder:
             self.readings[key] = known._replace(state="sealed", batch=batch or known.batch)
         elif not known.batch:
             self.readings[key] = known._replace(batch=batch)
+
+
+def _failure_of(piles: list[Pile]) -> Failure:
+    claims = {claim for pile in piles for claim in pile.claims}
+    return Failure(claims, is_polluted=any(pile.is_of_full_rank() for pile in piles))

@@ -127,11 +127,10 @@ def take_all(flight: Flight, catalogues: Catalogues, talk: Talk) -> Dialogue[Ans
     codewords = yield from _sweep(talk, catalogue)
     readings = yield from talk.fetch_readings((yield from talk.fetch_marks(sealed_too=True)))
     yield from talk.take_leave()
-    version, old = talk.standing.roster_version, [line[:2] for line in catalogue if line.old]
-    unread = max(talk.standing.pending - sum(not own.sealed for own in readings), 0)
-    if max(version, unread, len(codewords), len(readings), len(old)) > _MOST_OF_A_KIND:
+    version = talk.standing.roster_version
+    if max(version, len(codewords), len(readings)) > _MOST_OF_A_KIND:
         raise Lost
-    answer = Answer(talk.mote, version, codewords, readings, old, talk.in_round_s, unread)
+    answer = Answer(talk.mote, version, codewords, readings, talk.in_round_s)
     return AnswerFile(flight, talk.is_current, Body(pack_body(answer)), talk.horizon_s)
 
 

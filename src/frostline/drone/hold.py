@@ -3,7 +3,7 @@
 The decoder sees every codeword of every mote. Here a mote's catalogue stands in for its codewords of batches
 that are rebuilt or known not to have sealed, where they could add nothing that is owed. So a mote *counts*
 once its visit has come to its end and it owes no codeword of any other batch. No batch is left out of that
-for its age, so neither a wrong time in its name nor a mote's wrong dating can make a flight stop too soon.
+for its age, so no wrong time in its name can make a flight stop too soon.
 """
 
 import random
@@ -23,8 +23,8 @@ from frostline.drone.verdicts import (
     WITNESSES_OF_A_SEAL,
     hours_in_window,
     hours_spoilt,
-    may_be_missed,
-    spoils_a_quorum,
+    may_be_sealed,
+    was_sealed,
     window_start_s,
 )
 from frostline.formats.answer import BatchState, Flight, Own
@@ -60,7 +60,6 @@ class Leave(NamedTuple):
 
     horizon_s: float
     in_round_s: int
-    gave_all_pending: bool
 
 
 class Hold:
@@ -95,7 +94,7 @@ class Hold:
             if held := line.held & ~self._done[line[:3]]:
                 names = [line.name_of(number) for number in batches_in(held)]
                 for name in names:
-                    self._note(name, Claim(*said, line.state_of(name.number), bool(line.old)))
+                    self._note(name, Claim(*said, line.state_of(name.number)))
                 rounds.append([self.unfinished[name] for name in names if name in self.unfinished])
         return rounds
 
@@ -140,10 +139,10 @@ class Hold:
             self._archive.add_readings(_recovered(batch.salvage(), str(name)))
 
     def is_sure(self) -> bool:
-        """Whether it covers all that the archive needs, with no sealed batch of the window short of rank."""
+        """Whether it covers all that the archive needs, with no sealed batch short of rank."""
         if not self._survey.is_quorum(self.reaching):
             return False
-        if any(spoils_a_quorum(self.words[batch.name].claims.values()) for batch in self.wanted()):
+        if any(self.words[batch.name].has_outcome for batch in self.wanted()):
             return False
         return self._survey.is_quorum(self.reaching - self._owing())
 
@@ -155,31 +154,24 @@ class Hold:
         """The batches that are short of rank, and may be owed."""
         return [batch for name, batch in self.unfinished.items() if self.words[name].may_be_sealed]
 
-    def cover(self, retired: Collection[int]) -> Cover:
+    def cover(self) -> Cover:
         since_s = quorum_horizon_s(self._survey, self._horizons_s(self._owing()))
         in_round_s = max((leave.in_round_s for leave in self.heard.values() if leave), default=0)
-        # Of a reading older than the window, a source may say nothing because it has expired.
-        sources_s = max(self._flight.at_s - self._survey.window_s, 0)
-        for mote in range(self._survey.deployed):
-            if mote not in retired:
-                leave = self.heard.get(mote)
-                sources_s = max(sources_s, leave.horizon_s if leave and leave.gave_all_pending else inf)
-        return Cover(self._flight.at_s, since_s, in_round_s, sources_s)
+        return Cover(self._flight.at_s, since_s, in_round_s)
 
     def missing(self, cover: Cover) -> list[Missing]:
         """The batches that failed, with the hours that they may have held."""
         window, found = hours_in_window(self._survey, self._flight.at_s), []
         for batch in self.wanted():
-            name, word = batch.name, self.words[batch.name]
-            claims = word.claims.values()
-            spoils = cover.since_s <= self.window_start_s and spoils_a_quorum(claims)
-            if spoils or may_be_missed(claims):
-                hours = hours_spoilt(name, window)
-                first = hours.start - name.reach_hours if hours.start == window.start else hours.start
-                found.append(Missing(name, first, hours.stop - 1, spoils, batch.missing_rank))
-            elif word.tally[BatchState.SEALED]:
-                last = min(name.hours().stop - 1, window.start)
-                found.append(Missing(name, name.hours().start, last, False, batch.missing_rank))
+            name, claims = batch.name, self.words[batch.name].claims.values()
+            hours = name.hours()
+            is_unexcused = cover.since_s == 0 or (cover.since_s <= self.window_start_s and batch.is_polluted)
+            if is_unexcused and was_sealed(claims):
+                spoilt = hours_spoilt(name, window)
+                first = min(hours.start, spoilt.start)
+                found.append(Missing(name, first, spoilt.stop - 1, True, batch.missing_rank))
+            elif may_be_sealed(claims):
+                found.append(Missing(name, hours.start, hours.stop - 1, False, batch.missing_rank))
         return found
 
     def ranks(self) -> dict[int, tuple[int, int]]:

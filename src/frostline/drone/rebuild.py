@@ -27,7 +27,7 @@ class Claim(NamedTuple):
     flight: Flight
     current: bool
     state: BatchState
-    old: bool = False  # whether it dates the batch before the window
+    lacks_nothing: bool = False  # its horizon is the survey's start
 
 
 @dataclass(slots=True)
@@ -37,6 +37,11 @@ class Pile:
     shape: Shape
     rows: list[bytes] = field(default_factory=list)
     claims: list[Claim] = field(default_factory=list)
+
+    def is_of_full_rank(self) -> bool:
+        """By the rows of current motes alone."""
+        rows = (row for row, claim in zip(self.rows, self.claims, strict=True) if claim.current)
+        return solve(b"".join(rows), self.shape.width, self.shape.length) is not None
 
     def by_mote(self) -> dict[int, list[bytes]]:
         given = defaultdict(list)

@@ -66,7 +66,7 @@ class Rosters:
         old, heard = self.standing, set(answered) - self.retired
         members = old.size - sum(mote in old for mote in self.retired)
         members_heard = sum(mote in old for mote in heard)
-        stands = 2 * members_heard > members and survey.is_quorum(heard)
+        stands = (2 * members_heard > members or not members) and survey.is_quorum(heard)
         called = Roster.of(old.version + 1, heard, survey.deployed, len(self.retired))
         if stands and (called.members, called.retired) != (old.members, old.retired):
             sizes = stripe_sizes(survey.mesh_key, survey.stripes, old.members)

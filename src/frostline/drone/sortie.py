@@ -132,7 +132,7 @@ class Sortie:
 
     def land(self) -> Outcome:
         hold, archive, retired = self.hold, self._archive, self.rosters.retired
-        cover = hold.cover(retired)
+        cover = hold.cover()
         missing = hold.missing(cover)
         tried_all = len(self.visits.keys() | retired) == self._survey.deployed
         with archive.saving():
@@ -174,9 +174,10 @@ class Sortie:
                 rows = yield from puller.fetch(some, checks)
                 with self._archive.saving():
                     self._count(mote, *puller.take(some, checks, rows))
-        gave_all_pending = not talk.standing.pending or (yield from self._pull_pending(talk))
+        if talk.standing.pending:  # which may be in no batch yet
+            yield from self._pull_own(talk, sealed_too=False)
         yield from talk.take_leave()
-        self.hold.let_go(mote, Leave(talk.horizon_s, talk.in_round_s, gave_all_pending))
+        self.hold.let_go(mote, Leave(talk.horizon_s, talk.in_round_s))
         if talk.is_current:
             self.visits[mote] = self.visits[mote]._replace(state="current")
         return _health_of(talk, hailed_s, sum(line.held.bit_count() for line in catalogue))
@@ -185,19 +186,14 @@ class Sortie:
         so_far = self.visits[mote]
         self.visits[mote] = Visit(mote, so_far.state, so_far.codewords + codewords, so_far.useful + useful)
 
-    def _pull_pending(self, talk: Talk) -> Dialogue[bool]:
-        """They may be in no batch yet. False if the mote could not give them all."""
-        return (yield from self._pull_own(talk, sealed_too=False)) >= talk.standing.pending
-
-    def _pull_own(self, talk: Talk, sealed_too: bool) -> Dialogue[int]:
-        """The mote's own readings that the archive lacks. Returns how many of them it now has in all."""
+    def _pull_own(self, talk: Talk, sealed_too: bool) -> Dialogue[None]:
+        """The mote's own readings that the archive lacks."""
         known = {mark_in(found.reading) for found in self._archive.readings_of(talk.mote)}
         marks = yield from talk.fetch_marks(sealed_too)
         wanted = [mark for mark in marks if mark not in known]
         readings = yield from talk.fetch_readings(wanted)
         with self._archive.saving():
             self.hold.take_own(talk.mote, readings)
-        return len(marks) - len(wanted) + len(readings)
 
 
 def _health_of(talk: Talk, hailed_s: float, codewords: int) -> Health:

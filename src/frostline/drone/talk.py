@@ -88,7 +88,7 @@ class Talk:
             for part in parts_of(rosters.standing):
                 yield from self._ask(part, Goods)
         admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) else 0
-        brief = visit.Brief(*self._bracket_s, admitted, errand.window_start_s, expected)
+        brief = visit.Brief(*self._bracket_s, admitted, expected)
         self.standing = yield from self._ask(brief, Standing)
         rosters.note_version(errand.survey, self.mote, self.standing.roster_version, errand.now_s())
         self.horizon_s = rosters.horizon_s(self.mote, self.standing)

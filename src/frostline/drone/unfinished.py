@@ -51,6 +51,11 @@ class Unfinished:
     def missing_rank(self) -> int:
         return max(self._width - self.rank, 1)
 
+    @property
+    def is_polluted(self) -> bool:
+        """Whether a lie may be what keeps it unfinished."""
+        return any(mote in self._suspects for mote in self.givers) or (self.is_spoilt and not self.salvage())
+
     def check(self, rng: random.Random) -> bytes:
         """A vector that tells whether a codeword would add rank. It overlooks one in 256 of those that do."""
         basis = max(self._bases.values(), key=lambda basis: basis.rank, default=Basis(self._width))

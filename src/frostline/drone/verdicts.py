@@ -3,14 +3,15 @@
 Only the newest flight speaks here. Older answers may add rank, but they know nothing of later seals, and
 name batches that the mesh has since let go.
 
-The time in a batch's name is only its root's clock. So whether a batch is from before the window is for its
-holders to say, who date it by the drone's time. The name only says which hours suffer if it is not.
+A current quorum has the rank of every batch of the window that sealed. So a sealed batch that is short of
+rank is from before the window, whatever time its root's clock put in its name. It spoils the quorum's verdict
+only if nothing can be that old, or if its rank is there and false.
 """
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from math import floor
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from frostline.drone.rebuild import Claim
 from frostline.formats.answer import BatchState, Flight
@@ -23,8 +24,15 @@ Verdict = Literal["complete", "unconfirmed", "undecodable"]
 WITNESSES_OF_A_SEAL = 2
 
 
+class Failure(NamedTuple):
+    """What is known of a batch that did not decode."""
+
+    claims: Collection[Claim]
+    is_polluted: bool  # it has full rank, but no content that verifies
+
+
 def judge_hours(
-    survey: Survey, answered: Iterable[Claim], failed: Mapping[BatchName, Collection[Claim]]
+    survey: Survey, answered: Collection[Claim], failed: Mapping[BatchName, Failure]
 ) -> dict[int, Verdict]:
     """A verdict for each hour of the newest flight's window, or none if nobody answered."""
     current: dict[Flight, set[int]] = defaultdict(set)
@@ -36,10 +44,15 @@ def judge_hours(
     has_quorum = any(flight.at_s == now_s and survey.is_quorum(motes) for flight, motes in current.items())
     hours = hours_in_window(survey, now_s)
     verdicts: dict[int, Verdict] = dict.fromkeys(hours, "complete" if has_quorum else "unconfirmed")
-    spoils = spoils_a_quorum if has_quorum else may_be_missed
-    for name, claims in failed.items():
-        if spoils([claim for claim in claims if claim.flight.at_s == now_s]):
+    lacks_nothing = survey.is_quorum(
+        {claim.mote for claim in answered if claim.lacks_nothing and claim.flight.at_s == now_s}
+    )
+    for name, (all_claims, is_polluted) in failed.items():
+        claims = [claim for claim in all_claims if claim.flight.at_s == now_s]
+        if has_quorum and was_sealed(claims) and (is_polluted or lacks_nothing):
             verdicts.update((hour, "undecodable") for hour in hours_spoilt(name, hours))
+        elif not has_quorum and may_be_sealed(claims):
+            verdicts.update((hour, "undecodable") for hour in name.hours() if hour in hours)
     return verdicts
 
 
@@ -58,15 +71,11 @@ def hours_spoilt(name: BatchName, hours: range) -> range:
     return range(max(named.start, hours.start), min(named.stop, hours.stop)) or hours
 
 
-def spoils_a_quorum(claims: Collection[Claim]) -> bool:
-    """Whether current motes say that the batch sealed, and none of them that it is old."""
-    current = [claim for claim in claims if claim.current]
-    witnesses = {claim.mote for claim in current if claim.state is BatchState.SEALED}
-    return len(witnesses) >= WITNESSES_OF_A_SEAL and not any(claim.old for claim in current)
+def was_sealed(claims: Iterable[Claim]) -> bool:
+    witnesses = {claim.mote for claim in claims if claim.current and claim.state is BatchState.SEALED}
+    return len(witnesses) >= WITNESSES_OF_A_SEAL
 
 
-def may_be_missed(claims: Collection[Claim]) -> bool:
-    """Whether, for all that these motes know, the batch sealed and is of the window."""
+def may_be_sealed(claims: Iterable[Claim]) -> bool:
     states = {claim.state for claim in claims}
-    may_be_sealed = BatchState.SEALED in states or states == {BatchState.OPEN}
-    return may_be_sealed and not any(claim.old for claim in claims)
+    return BatchState.SEALED in states or states == {BatchState.OPEN}

@@ -1,13 +1,13 @@
 """All that a mote has to give the drone, and the file in which the drone keeps it.
 
-An answer's body is a head, a table with an entry of fixed size for each codeword, the codewords' rows, the
-mote's own readings, and the rounds that it dates before the window. The table lets a reader check and walk a
+An answer's body is a head, a table with an entry of fixed size for each codeword, the codewords' rows, and
+the mote's own readings. The table lets a reader check and walk a
 thousand codewords without making an object for each. The drone puts the body together from a visit, and
 files it with its own time and judgement under a key that no mote has.
 """
 
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from enum import IntEnum
 from math import isfinite
 from operator import le
@@ -22,10 +22,9 @@ from frostline.formats.tagged import add_tag, strip_tag
 NONCE_BYTES = 16
 MOST_WIDTH = 80
 
-_HEAD = struct.Struct(">IHIHHHH")
+_HEAD = struct.Struct(">IHIHH")
 _ENTRY = struct.Struct(f"{NAME_BYTES + 2}sB")  # a shape, then a state
 _OWN = struct.Struct(f"{READING_BYTES}s?")
-_ROUND = struct.Struct(">II")  # a start tick and a nonce
 _MAGIC = b"FROST\x00A2"
 _FILE_HEAD = struct.Struct(f">{len(_MAGIC)}sd{NONCE_BYTES}s?d")
 
@@ -55,9 +54,7 @@ class Answer(NamedTuple):
     roster_version: int
     codewords: list[Held]
     readings: list[Own]
-    old: Sequence[tuple[int, int]] = ()  # the start tick and nonce of each round from before the window
     in_round_s: int = 0  # how long it had been in a round in which it had yet to pledge
-    unread: int = 0  # pending readings that it could not read from its flash
 
 
 class Shape(NamedTuple):
@@ -78,19 +75,17 @@ class Body:
     mote: int
     roster_version: int
     in_round_s: int
-    unread: int
 
     def __init__(self, raw: bytes) -> None:
         if len(raw) < _HEAD.size:
             raise Malformed("the answer has no head")
         self.raw = raw
-        self.mote, self.roster_version, self.in_round_s, self.unread, held, own, old = _HEAD.unpack_from(raw)
+        self.mote, self.roster_version, self.in_round_s, held, own = _HEAD.unpack_from(raw)
         self._rows_start = _HEAD.size + held * _ENTRY.size
         self._table = raw[_HEAD.size : self._rows_start]
         widths, self._lengths, states = (self._table[NAME_BYTES + n :: _ENTRY.size] for n in range(3))
         self._own_start = self._rows_start + sum(self._lengths)
-        self._old_start = self._own_start + own * _OWN.size
-        if len(raw) != self._old_start + old * _ROUND.size:
+        if len(raw) != self._own_start + own * _OWN.size:
             raise Malformed("the answer's size is not what its table says")
         # A table has a thousand entries and only a few values in each column.
         widest, shortest = max(set(widths), default=0), min(set(self._lengths), default=1)
@@ -107,17 +102,13 @@ class Body:
             start += length
 
     def readings(self) -> list[Own]:
-        return [Own(*fields) for fields in _OWN.iter_unpack(self.raw[self._own_start : self._old_start])]
-
-    def old_rounds(self) -> list[tuple[int, int]]:
-        return list(_ROUND.iter_unpack(self.raw[self._old_start :]))
+        return [Own(*fields) for fields in _OWN.iter_unpack(self.raw[self._own_start :])]
 
     def unpack(self) -> Answer:
         held = [
             Held(*Shape.unpack(shape)[:2], row, BatchState(state)) for shape, state, row in self.codewords()
         ]
-        rest = self.readings(), self.old_rounds(), self.in_round_s, self.unread
-        return Answer(self.mote, self.roster_version, held, *rest)
+        return Answer(self.mote, self.roster_version, held, self.readings(), self.in_round_s)
 
 
 class Flight(NamedTuple):
@@ -133,12 +124,11 @@ class AnswerFile(NamedTuple):
 
 
 def pack_body(answer: Answer) -> bytes:
-    mote, roster_version, codewords, readings, old, in_round_s, unread = answer
-    parts = [_HEAD.pack(mote, roster_version, in_round_s, unread, len(codewords), len(readings), len(old))]
+    mote, roster_version, codewords, readings, in_round_s = answer
+    parts = [_HEAD.pack(mote, roster_version, in_round_s, len(codewords), len(readings))]
     parts += [name.pack() + bytes((width, len(row), state)) for name, width, row, state in codewords]
     parts += [held.row for held in codewords]
     parts += [_OWN.pack(*own) for own in readings]
-    parts += [_ROUND.pack(*name) for name in old]
     return b"".join(parts)
 
 

@@ -63,7 +63,6 @@ class Brief(NamedTuple):
     earliest_s: int
     latest_s: int
     admitted: int  # 0, or 1 more than the roster version for which the drone admits the mote
-    window_start_s: int  # a round that was surely planned by then is `old`
     expected: bytes  # the `outline_digest` that the drone expects, if any
 
 
@@ -188,7 +187,6 @@ class Line(NamedTuple):
     reach_hours: int
     held: int  # a bitmap of batches
     outcome: int  # 0 while unknown, then 1 more than the bitmap of those that sealed
-    old: int  # whether it was planned before the window, by the mote's own dating
 
     @property
     def slice(self) -> int:

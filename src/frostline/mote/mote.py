@@ -155,8 +155,10 @@ class Mote:
         if not current or current.stage >= Stage.PLEDGE:
             return 0
         clock = self.parts.clock
-        slept_s = max(clock.gap_s - current.joined_gap_s, 0)
-        return int(min(clock.lived_s - current.joined_s + slept_s, LAST_S)) + 1
+        slept_s = clock.gap_s - current.joined_gap_s
+        if slept_s:  # its clock may have lost time meanwhile, as far as the drone has since put it forward
+            slept_s += max(clock.correction_s - current.joined_correction_s, 0)
+        return int(min(clock.lived_s - current.joined_s + max(slept_s, 0), LAST_S)) + 1
 
     def _settle(self) -> None:
         """After every input: see to what it left undone, and tell the host when to wake the mote."""

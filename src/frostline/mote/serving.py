@@ -1,8 +1,8 @@
 """The mote's side of a visit (formats/visit.py).
 
 Every reply is worked out afresh from what the mote has in `Stock`, and is read from flash as its frames
-leave. All that a mote remembers of a visit is its nonce, its challenge, the instant of the hail and where the
-window starts, so the drone can vanish at any frame and a replay finds nothing new to do.
+leave. All that a mote remembers of a visit is its nonce, its challenge and the instant of the hail, so
+the drone can vanish at any frame and a replay finds nothing new to do.
 """
 
 from collections.abc import Callable, Iterator
@@ -127,7 +127,6 @@ class MoteStock:
     def __init__(self, parts: Parts, greeting: Greeting, in_round_s: Callable[[], int]) -> None:
         self._parts, self._greeting, self._in_round_s = parts, greeting, in_round_s
         self._hailed = parts.clock.mark()
-        self._window_start_s = 0
 
     def begin_visit(self) -> None:
         self._hailed = self._parts.clock.mark()
@@ -157,12 +156,11 @@ class MoteStock:
         )
 
     def catalogue(self) -> Iterator[Line]:
-        shelves, clock = self._parts.store.shelves, self._parts.clock
+        shelves = self._parts.store.shelves
         for name in sorted(shelves):
             if (shelf := shelves.get(name)) and shelf.held:
                 outcome = 0 if shelf.sealed is None else 1 + (shelf.sealed & shelf.held)
-                is_old = clock.latest_s(shelf.born) <= self._window_start_s
-                yield Line(*name, shelf.reach_hours, shelf.held, outcome, is_old)
+                yield Line(*name, shelf.reach_hours, shelf.held, outcome)
 
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:
         store = self._parts.store
@@ -178,7 +176,6 @@ class MoteStock:
 
     def take_brief(self, brief: Brief) -> None:
         standing = self._parts.standing
-        self._window_start_s = brief.window_start_s
         with suppress(OSError):
             standing.hear_time(self._hailed, brief.earliest_s, brief.latest_s)
         if brief.admitted:

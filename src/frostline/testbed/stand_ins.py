@@ -110,8 +110,7 @@ class AnswerStock:
             held[key] |= 1 << number
             if state != BatchState.OPEN:
                 sealed[key] = sealed.get(key, 0) | (state == BatchState.SEALED) << number
-        old = set(answer.old)
-        self._lines = [Line(*key, held[key], sealed.get(key, -1) + 1, key[:2] in old) for key in sorted(held)]
+        self._lines = [Line(*key, held[key], sealed.get(key, -1) + 1) for key in sorted(held)]
 
     def report(self) -> Report:
         width = self._answer.codewords[0].width if self._answer.codewords else 0
@@ -119,7 +118,7 @@ class AnswerStock:
 
     def standing(self) -> Standing:
         answer = self._answer
-        pending = sum(not own.sealed for own in answer.readings) + answer.unread
+        pending = sum(not own.sealed for own in answer.readings)
         return Standing(answer.roster_version, self._lost_s, 0, answer.in_round_s, pending, b"")
 
     def catalogue(self) -> Iterator[Line]:

@@ -59,7 +59,7 @@ class Round:
         self.stale = False  # the rest of the mesh has probably finished
         self.missed_something = False
         self.joined_s = self.ends_s = parts.clock.lived_s
-        self.joined_gap_s = parts.clock.gap_s
+        self.joined_gap_s, self.joined_correction_s = parts.clock.gap_s, parts.clock.correction_s
         self.timers = Timers(parts.clock, parts.timers, stretch_of(invite.tempo))
         self._began_s = self.timers.now_s
         self.tree = Tree(parts, self.timers, self._awaited, self._lost)
