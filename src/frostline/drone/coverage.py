@@ -57,9 +57,8 @@ class Chain:
         """The last flight before which every seal of this hour is known to be aboard, if there is one."""
         start_s, last = hour * HOUR_S, None
         for flight, (cover, back_s) in enumerate(zip(self._covers, self.backs_s, strict=True)):
-            if back_s <= start_s <= cover.at_s or (
-                last is not None and cover.at_s == self._covers[last].at_s
-            ):
+            is_at_the_same_instant = last is not None and cover.at_s == self._covers[last].at_s
+            if back_s <= start_s <= cover.at_s or is_at_the_same_instant:
                 last = flight
         return last
 
