@@ -71,6 +71,14 @@ def test_a_mote_that_was_down_in_the_last_hour_may_be_counted_silent() -> None:
     assert [history.may_be_silent[history.spell(at)] for at in (1.9, 3.9, 4.1)] == [0, 10, 0]
 
 
+@pytest.mark.parametrize(
+    ("steps", "hours", "silent"), [(18, -0.01, 1), (15, -0.01, 0), (1, -9, 0), (30, 0.01, 0)]
+)
+def test_only_a_clock_that_stands_still_is_like_an_outage(steps: int, hours: float, silent: int) -> None:
+    history = History(quiet(*(hit("skew", 2 + step / 100, hours=hours) for step in range(steps))))
+    assert [history.may_be_silent[history.spell(at)] for at in (1.9, 3, 3.4)] == [0, silent, 0]
+
+
 @pytest.mark.parametrize(("briefs", "verdict"), [((), "untested"), ((0,), "BREACHED"), (None, "BREACHED")])
 def test_sealing_is_owed_once_the_roll_call_has_reached_a_mote(briefs: Any, verdict: str) -> None:
     run = record(lambda at: math.inf, fault("destroy", 18), flights=[call(1, range(42), briefs=briefs)])

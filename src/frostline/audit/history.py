@@ -19,6 +19,7 @@ from frostline.audit.fades import Fade
 from frostline.audit.knowledge import Knowledge
 from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Motes, Offered, Record
 from frostline.audit.rosters import Rosters, stands
+from frostline.audit.stoppages import stoppages
 
 BOOTS = ("crash", "wipe", "rollback")
 DEATHS = ("destroy", "drained")
@@ -54,10 +55,11 @@ class History:
         self.rosters = Rosters(record)
         self.excuses = Excuses(record, self.rosters)
         changes = {0.0, *self._link_changes, *(flight.at for flight in self.rosters.flights)}
-        for fault, until in self._outages:
+        self._stoppages = [(fault, fault.at) for fault in stoppages(record)]
+        for fault, until in self._outages + self._stoppages:
             changes.update((fault.at, until, until + _SETTLING_HOURS))
         self.starts = sorted(time for time in changes if time <= record.hours)
-        self.up = self._up_for(0)
+        self.up = self._up_for(self._outages, 0)
         self.joined = self._largest_parts(self.up)
         versions = self.rosters.versions
         self.roster = np.array([versions[self.rosters.number_at(start)].members for start in self.starts])
@@ -66,7 +68,7 @@ class History:
     @cached_property
     def settled(self) -> Mask:
         """As `joined`, without the motes that were down in the last hour, which may be counted silent."""
-        return self._largest_parts(self._up_for(_SETTLING_HOURS))
+        return self._largest_parts(self._up_for(self._outages + self._stoppages, _SETTLING_HOURS))
 
     @cached_property
     def knowledge(self) -> Knowledge:
@@ -170,10 +172,10 @@ class History:
         chosen[list(motes)] = True
         return chosen
 
-    def _up_for(self, hours: float) -> Mask:
+    def _up_for(self, outages: list[tuple[Fault, float]], hours: float) -> Mask:
         """By spell, then mote: those that are up, and have been for so long."""
         steps = np.zeros((len(self.starts) + 1, self.record.survey.deployed), dtype=np.int32)
-        for fault, until in self._outages:
+        for fault, until in outages:
             steps[bisect_left(self.starts, fault.at), fault.motes] += 1
             steps[bisect_left(self.starts, until + hours), fault.motes] -= 1
         up: Mask = steps[:-1].cumsum(axis=0, dtype=np.int32) == 0
