@@ -38,6 +38,8 @@ dropped them from their tables. That is why the monitor reads both.
 | 2 of 3 loaded | a round was erased before an older one | The older was a copy, whose age a mote knows only as a lower bound. The monitor's rule now binds only what a mote has held since the seal |
 | 2 of about 640 | 97.3% and 98.1% sealed in 90 minutes | Every clock in the basin stood still for an hour, or ran at half pace for two, so alarms rang late. The promises have no excuse for it, and no mote has another timer. The checker now takes such a clock for an outage |
 
+These come from several versions of the draw and of the mote. On the last, 180 seeds had one failure, which was the second with slow clocks.
+
 ## Cost
 179 seeds took 13.1 core-seconds each on a busy machine, with the compiled simulator, the monitor and the check. In single measurements, a seed with a short window took 5 to 10 seconds,
 one with 48 hours about 38, and a loaded one 33 or more. Under coverage.py three short seeds took 31 seconds each.

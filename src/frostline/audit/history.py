@@ -55,8 +55,8 @@ class History:
         self.rosters = Rosters(record)
         self.excuses = Excuses(record, self.rosters)
         changes = {0.0, *self._link_changes, *(flight.at for flight in self.rosters.flights)}
-        self._stoppages = [(fault, fault.at) for fault in stoppages(record)]
-        for fault, until in self._outages + self._stoppages:
+        self.stoppages = [(fault, fault.at) for fault in stoppages(record)]
+        for fault, until in self._outages + self.stoppages:
             changes.update((fault.at, until, until + _SETTLING_HOURS))
         self.starts = sorted(time for time in changes if time <= record.hours)
         self.up = self._up_for(self._outages, 0)
@@ -68,7 +68,7 @@ class History:
     @cached_property
     def settled(self) -> Mask:
         """As `joined`, without the motes that were down in the last hour, which may be counted silent."""
-        return self._largest_parts(self._up_for(self._outages + self._stoppages, _SETTLING_HOURS))
+        return self._largest_parts(self._up_for(self._outages + self.stoppages, _SETTLING_HOURS))
 
     @cached_property
     def knowledge(self) -> Knowledge:

@@ -38,6 +38,8 @@ class Sealing(Checker):
     def conclude(self) -> None:
         survey, finding = self.record.survey, self.finding
         finding.figures.update(most_silent=max(self.history.silent), silent_at_end=self.history.silent[-1])
+        stopped = {mote for fault, _ in self.history.stoppages for mote in fault.motes}
+        finding.figures["motes_excused_for_a_stopped_clock"] = len(stopped)
         sealed = [row.at for row in self.record.ledger if row.sealed_at < math.inf]
         finding.figures["newest_sealed_hour"] = max(sealed, default=0)
         if survey.deployed > PACED_MOTES:
