@@ -75,6 +75,18 @@ Copies from neighbours still do not make a mote count, since they add no rank. D
 
 A counter on flash would be cheaper than a random salt, but a rollback brings it back. The longer reading no longer let a window fit at k = 1,199 over GF(65,536), so such surveys get stripes from k = 1,001.
 
+## Holders that do not hold it
+The aimed torture found seals on 38 holders. Row 0 of the outer code was (1, 0, 0, …), so the motes due it had no weight on most readings, and any random mix has a zero once in 256.
+
+| option | cost |
+| --- | --- |
+| always draw the stored mix until it has no zero | the bound rises from 906 to 912 at full size, which takes a smaller share and more flow |
+| always ask for ten more holders | small rosters stop sealing where promise 7 is owed |
+| **the first for narrow batches, the second for wide ones** | none at full size |
+
+**What failed.** The slightly larger bound took a symbol from batches of two or three, and `grounded` then lost 421 readings to a full flash. A batch's width was being chosen for all the motes deployed,
+though the case that limits it has two thirds of a quorum silent. It is now chosen for those who then attend.
+
 ## The roster
 A version number alone leaves a wiped mote unable to know whether it is a member, so a wiped quarter would be silent until the next
 flight. The roster is therefore a bitmap that neighbours pass on: 375 bytes at 3,000 motes.

@@ -77,10 +77,10 @@ def widest_batch(deployed: int, quorum: int, readings_per_hour: int, most: int, 
     Where the motes are very many for their readings, chance alone uses up that margin. Batches then stay wide
     enough for a window of them to fit the flash, and fewer motes may be silent.
     """
-    allowed = 0.9 * quorum / 3
+    allowed, heard = 0.9 * quorum / 3, max(deployed - 2 * quorum // 3, 1)
     least = min(-(-quorum_of(readings_per_hour) // _QUORUM_PER_SYMBOL), most)
     return max(
-        (w for w in range(least, most + 1) if blind_at_full_rank(deployed, w, degree) < allowed),
+        (w for w in range(least, most + 1) if blind_at_full_rank(heard, w, degree) < allowed),
         default=least,
     )
 
