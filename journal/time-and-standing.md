@@ -50,6 +50,8 @@ The first rule was that a full flash keeps a window's worth of *bytes*. The inde
 | the drone has dated it old | rests on no clock, but at k = 800 sealing would stop some 40 hours after the last flight |
 | **that, or it is old by lived time and a window's worth of readings has sealed since** | sealing stops only when the traffic is light and no drone comes for some 310 rounds |
 
+Readings count from when they were taken, by their round's reach, or a backlog would make the rounds before it look old.
+
 ## Standing
 | option | verdict |
 | --- | --- |

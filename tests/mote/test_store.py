@@ -102,6 +102,18 @@ def test_a_fast_clock_and_light_rounds_evict_nothing_until_the_drone_has_dated_i
     assert takes(MOST_SHELVES) and store.has_index_room()
 
 
+@pytest.mark.parametrize("reach_hours", [0, 255])
+def test_a_backlog_is_no_evidence_that_the_rounds_before_it_are_old(reach_hours: int) -> None:
+    desk = Desk()
+    store = desk.mote.parts.store
+    shelve(store, 1, 1)
+    desk.wait(store.window.keep_s + 600)
+    for tick in range(2, 12):
+        assert store.add_codeword(BatchName(tick, 0, 0, reach_hours), store.clock.moment(), bytes(50))
+        store.set_outcome(RoundName(tick, 0), (1 << MOST_BATCHES) - 1)
+    assert (store.shelves[RoundName(1, 0)] in store.owed()) == bool(reach_hours)
+
+
 def test_a_full_index_of_the_window_takes_no_more_and_gives_up_nothing() -> None:
     store = Desk().mote.parts.store
     taken = [

@@ -282,16 +282,27 @@ class Store(Inventory):
         """The moment from which rounds may be of the window.
 
         A round is surely older if the drone has dated it so. Its age by lived time is not enough, since the
-        clock may be fast: it must also lie behind as many sealed readings as a window holds at most.
+        clock may be fast: as many readings as a window holds at most must also have been taken since.
         """
-        clock, window = self.clock, self.window
+        clock, keep_s = self.clock, self.window.keep_s
+        covered = min(self._a_window_of_readings_ago(), clock.lived_s - keep_s)
+        for born in sorted((shelf.born for shelf in self.shelves.values()), reverse=True):
+            if born < covered or clock.age_at_last_visit_s(born) > keep_s:
+                return born + 1
+        return NEVER
+
+    def _a_window_of_readings_ago(self) -> int:
+        """By the sealed rounds on flash. A backlog was taken long before its round, as its reach tells."""
+        rounds = [
+            (shelf.born - shelf.reach_hours * HOUR_S, shelf.sealed.bit_count())
+            for shelf in self.shelves.values()
+            if shelf.sealed
+        ]
         readings = 0
-        for shelf in sorted(self.shelves.values(), key=_born, reverse=True):
-            is_covered = readings >= window.readings and clock.age_s(shelf.born) > window.keep_s
-            if is_covered or clock.age_at_last_visit_s(shelf.born) > window.keep_s:
-                return shelf.born + 1
-            if shelf.sealed:  # all of a round's batches are full but the last
-                readings += (shelf.sealed.bit_count() - 1) * window.batch_readings + 1
+        for taken_since, batches in sorted(rounds, reverse=True):
+            readings += (batches - 1) * self.window.batch_readings + 1  # all are full but the last
+            if readings >= self.window.readings:
+                return taken_since
         return NEVER
 
     def owed(self) -> list[Shelf]:
@@ -345,7 +356,3 @@ class Store(Inventory):
         for reading in list(self.readings.values()):
             if reading.fate != Fate.PENDING and self.clock.age_s(reading.born) > self.window.keep_s:
                 del self.readings[reading.key]
-
-
-def _born(shelf: Shelf) -> int:
-    return shelf.born
