@@ -143,13 +143,18 @@ class Invite(NamedTuple):
 
 
 class Join(NamedTuple):
-    """`tempo` is what my last round trip calls for."""
+    """`tempo` is what my last round trip calls for.
+
+    I get `hears` percent of your frames, and I think that you get `heard` percent of mine.
+    """
 
     to: int
     token: int
     attempt: int
     tempo: int
     load: int
+    hears: int
+    heard: int
 
 
 class Stage(IntEnum):
@@ -172,9 +177,13 @@ class Ack(NamedTuple):
 
 
 class Disown(NamedTuple):
-    """You are neither my parent nor my child."""
+    """You are neither my parent nor my child.
+
+    If `hears` is not 0, that is only because I get just so many percent of your frames. You may ask again.
+    """
 
     to: int
+    hears: int = 0
 
 
 class Piece(NamedTuple):
@@ -304,7 +313,7 @@ def kind_of(frame: bytes) -> type:
 
 
 def pack_frame(mesh_key: bytes, round_name: bytes, sender: int, sequence: int, message: Message) -> bytes:
-    """`sequence` counts the sender's frames, Coded ones aside, so that listeners can measure the link."""
+    """`sequence` counts the sender's frames, Coded and Piece aside, so that listeners can measure the link."""
     if isinstance(message, Coded):
         body = bytes((CODED | message.number,)) + message.body
     else:

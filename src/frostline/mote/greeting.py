@@ -17,8 +17,9 @@ from frostline.mote.parts import Parts
 from frostline.mote.schedule import Schedule
 from frostline.mote.timers import STEP_S, Nag, Patience
 
-_FIRST_HELLOS = 10  # enough to tell a good link from a grey one
-_HELLOS_FOR_NEWCOMER = 5
+_FIRST_HELLOS = 24  # enough to tell a good link from a grey one
+_NEW_HELLOS = 5  # the first of them, which ask for an answer
+_HELLOS_FOR_NEWCOMER = 8
 _HELLOS_WITH_LINKS = 3  # the last of a series, when links are best known
 _HELLO_GAP_S = 30
 _ASKS = 3
@@ -37,7 +38,7 @@ class Greeting:
         self._welcomes: dict[int, Ask] = {}  # by asker
         self._wanted_version = 0
         self._asking, self._wanting = Nag(parts.timers), Nag(parts.timers)
-        self._new_hellos = _FIRST_HELLOS // 2
+        self._new_hellos = _NEW_HELLOS
         self._calling = False  # whether the last Ask was about a round
 
     def introduce(self) -> None:
@@ -109,7 +110,7 @@ class Greeting:
         clock = parts.clock
         for mote, ask in self._welcomes.items():
             if due_in_s if ask.calling else clock.exact or clock.now_tick > ask.now_tick + 1:
-                frames = parts.neighbours[mote].frames_sent
+                frames = parts.neighbours.frames_sent_by(mote)
                 parts.radio.send(Welcome(ask.nonce, int(clock.now_s), clock.exact, due_in_s, frames))
         self._welcomes.clear()
 

@@ -123,7 +123,7 @@ class Mote:
             parts.neighbours.heard(sender, -1)  # most frames: another's codeword, not worth opening
         elif opened := open_frame(parts.rom.mesh_key, radio.round_name, sender, frame):
             message, sequence = opened
-            parts.neighbours.heard(sender, sequence)
+            parts.neighbours.heard(sender, -1 if type(message) is frames.Piece else sequence)
             try:
                 if ear := _ROUND_EARS.get(type(message)):
                     if current:
@@ -203,7 +203,7 @@ class Mote:
             parts.neighbours.take_stock()
             parts.radio.air_bytes *= _LOAD_KEPT
             if parts.neighbours.has_news():
-                self._greeting.say_hello(2)
+                self._greeting.say_hello()
             elif not parts.clock.exact:
                 self._greeting.say_hello()
         if self._chores_done % _CHORES_PER_SCRUB == 0:

@@ -96,7 +96,7 @@ class Radio:
             return
         self._charge(1)
         self.sent += 1
-        self._sequence += kind is not Coded
+        self._sequence += kind is not Coded and kind is not Piece
         frame = pack_frame(self._rom.mesh_key, self.round_name, self._rom.mote, self._sequence, message)
         self.air_bytes += len(frame) + AIR_BYTES
         self.outbox.append(frame)

@@ -27,7 +27,6 @@ _ASKING_S = 12 * STEP_S
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02  # of an hour's readings
 _NONCE_BITS = 32
-_RIVALS_TICKS = 2 * 60 // TICK_S  # rounds that begin closer than this may be rivals, of which one will come
 _MOST_EXPECTED = 16
 _MOST_LEFT = 8  # rounds remembered, so as not to join one twice
 
@@ -40,9 +39,7 @@ class Schedule:
         self._parts, self._spread, self._ask, self._tell_ended = parts, spread, ask, ended
         self._last: Verdict | None = None
         self._expected: set[int] | None = None  # the last tree joined everyone, so its links can again
-        self._bridges: list[int] = []
         self._newcomers: set[int] = set()
-        self._shunned: RoundName | None = None  # the first since this mote was last in a round
         self._declined: tuple[int, Invite] | None = None
         self._left: list[RoundName] = []
         self._due_s: float | None = None  # in lived time, if anyone has said
@@ -93,13 +90,9 @@ class Schedule:
 
     def hear_invite(self, sender: int, invite: Invite) -> None:
         name = RoundName(invite.start_tick, invite.nonce)
-        if self._shuns(sender, name):
-            if not self.round or name > self.round.name:
-                self._shunned = self._shunned or name
-            return
         if not self.round or name != self.round.name:
             is_outdated = invite.roster_version < self._parts.standing.roster.version
-            if not name.is_valid() or name in self._left or is_outdated:
+            if not name.is_valid() or name in self._left or is_outdated or self._is_stray(sender):
                 return
             self._parts.clock.at_least(name.start_tick * TICK_S)
             age_s = self._parts.clock.now_s - name.start_tick * TICK_S
@@ -115,21 +108,11 @@ class Schedule:
         self.round.notice(sender)
         self.round.joining.hear_invite(sender)
 
-    def _shuns(self, sender: int, name: RoundName) -> bool:
-        """A grey link would hold the whole round up, so it is used only where it may be the only way."""
-        neighbours = self._parts.neighbours
-        if not neighbours.is_grey(sender) or not neighbours.usable():
-            return False
-        fell_short = self._last is not None and self._last.ending != Ending.SEALED
-        seating = self.round and self.round.seating
-        was_bridge = sender in (seating.bridges() if seating else self._bridges)
-        return not fell_short and not was_bridge and not self._was_left_out_before(name)
-
-    def _was_left_out_before(self, name: RoundName) -> bool:
-        """While its own rounds come on time, one that a mote shunned was only some island's."""
-        if not self._shunned or name.start_tick <= self._shunned.start_tick + _RIVALS_TICKS:
-            return False
-        return self._due_s is None or self._parts.clock.lived_s > self._due_s + _GRACE_S
+    def _is_stray(self, sender: int) -> bool:
+        """An island's round, heard over a grey link, must not draw a mote from rounds that seal on time."""
+        is_sealing = self._last is not None and self._last.ending == Ending.SEALED
+        is_early = self._due_s is not None and self._parts.clock.lived_s < self._due_s - _RETRY_S
+        return is_sealing and (is_early or self._is_busy) and self._parts.neighbours.is_grey(sender)
 
     def _prefers(self, name: RoundName, sender: int) -> bool:
         running = self.running
@@ -145,7 +128,7 @@ class Schedule:
             self._left = [*self._left, self.round.name][-_MOST_LEFT:]
         for action in self._ask_first, self._call, self._take_turn:
             parts.timers.cancel(action)
-        self._insist, self._declined, self._shunned = False, None, None
+        self._insist, self._declined = False, None
         parts.neighbours.take_stock()
         expected = parts.neighbours.usable() if self._expected is None else self._expected | self._newcomers
         self._newcomers = set()
@@ -159,7 +142,7 @@ class Schedule:
 
     def _remember_tree(self, ended: Round) -> None:
         if ended.seating:
-            self._expected, self._bridges = set(ended.tree.heard_s), ended.seating.bridges()
+            self._expected = set(ended.tree.heard_s)
 
     def _ended(self, ended: Round) -> None:
         parts, verdict = self._parts, ended.verdict

@@ -9,6 +9,7 @@ It invites only once its parent has answered, so every link of the tree has work
 from collections.abc import Iterable
 
 from frostline.formats.frames import Disown, Invite, Join, Stage
+from frostline.mote.neighbours import X, percent
 from frostline.mote.parts import Parts
 from frostline.mote.round.effort import Load
 from frostline.mote.round.tree import Tree
@@ -19,7 +20,8 @@ _ANSWER_S = _HOP_S / 4  # so that one answer serves all who ask at once
 _LONGEST_ANSWER_S = 15
 _FULL_HOUSE = 4.0  # with this many neighbours still to win, a mote's price is doubled
 _LONGEST_PRICE_S = 30 * STEP_S
-_LONGEST_PENALTY_S = 30 * STEP_S
+_LONGEST_PENALTY_S = X("LP", 30) * STEP_S
+_LONGEST_DEBT_S = X("LD", 60) * STEP_S
 _TOKENS = 1 << 20  # so that twice a token fits three bytes
 _MOST_TURNS = 5
 _MOST_CANDIDATES = 16
@@ -59,7 +61,8 @@ class Joining:
         self._nag = Nag(timers)
         self._turns = self._repeats = self._tries = 0
         self._placed = False
-        self._placed_s = self._price_s = self._surcharge_s = 0.0
+        self._placed_s = self._price_s = self._surcharge_s = self._debt_s = 0.0
+        self._price = load.price()
 
     @property
     def has_prospects(self) -> bool:
@@ -80,7 +83,10 @@ class Joining:
     def hear_invite(self, sender: int) -> None:
         if self._placed or sender in self._candidates or len(self._candidates) >= _MOST_CANDIDATES:
             return
-        wait_s = self._parts.neighbours.penalty(sender) * _HOP_S
+        self._consider(sender)
+
+    def _consider(self, sender: int) -> None:
+        wait_s = self._parts.neighbours.penalty(sender, self._price) * _HOP_S
         self._candidates[sender] = self._timers.now_s + wait_s
         if self._asking is None:
             self._timers.within(min(wait_s, _LONGEST_PENALTY_S), self._choose)
@@ -112,7 +118,9 @@ class Joining:
         self._tries += 1
         parts, attempt = self._parts, len(self._asked_s)
         self._asked_s.append(parts.clock.lived_s)
-        parts.radio.send(Join(self._asking, self.token, attempt, parts.tempo.measured, self._load.own))
+        link = parts.neighbours[self._asking]
+        qualities = percent(link.inward), percent(link.outward)
+        parts.radio.send(Join(self._asking, self.token, attempt, parts.tempo.measured, self._load.own, *qualities))
 
     def time_answer(self, token: int, attempt: int) -> None:
         """Also one that came too late to be of use: those tell the most."""
@@ -123,26 +131,39 @@ class Joining:
 
     def _try_another(self) -> None:
         assert self._asking is not None
-        if self._turns == 1:
-            self._parts.neighbours.unanswered(self._asking)
-        self._candidates[self._asking] = self._timers.now_s + _LONGEST_PENALTY_S
+        self._note_tries(self._asking, was_answered=False)
+        wait_s = self._parts.neighbours.penalty(self._asking, self._price) * _HOP_S
+        self._candidates[self._asking] = self._timers.now_s + max(wait_s, _LONGEST_PENALTY_S)
         self._choose()
 
-    def refused_by(self, mote: int) -> None:
-        if mote == self._asking:
-            del self._candidates[mote]
+    def _note_tries(self, mote: int, was_answered: bool) -> None:
+        if link := self._parts.neighbours.table.get(mote):
+            link.note_tries(self._tries, was_answered)
+
+    def refused_by(self, mote: int, hears: int) -> None:
+        if mote != self._asking:
+            return
+        del self._candidates[mote]
+        link = self._parts.neighbours.table.get(mote)
+        if not hears or not link:
             self._choose()
+            return
+        link.take_report(hears / 100)
+        self._asking = None
+        self._nag.stop()
+        self._consider(mote)
+        self._timers.within(max(min(self._candidates.values()) - self._timers.now_s, 0), self._choose)
 
     def accepted_by(self, mote: int) -> None:
         if mote != self._asking:
             return
         self._asking, self._placed = None, True
         self._nag.stop()
-        if self._tries == 1:
-            self._parts.neighbours.answered(mote)
+        self._note_tries(mote, was_answered=True)
+        self._debt_s = min(max(self._candidates[mote] - self._timers.now_s, 0), _LONGEST_DEBT_S)
         self._tree.attach(mote)
         self._price_s, self._surcharge_s = (
-            self._load.price() * _HOP_S,
+            self._price * _HOP_S,
             self._load.surcharge(self._timers.stretch) * _HOP_S,
         )
         self._placed_s = self._timers.now_s
@@ -163,7 +184,7 @@ class Joining:
         wait_s = min(
             self._price_s * (1 + _FULL_HOUSE / max(to_win, 0.5)) + self._surcharge_s, _LONGEST_PRICE_S
         )
-        left_s = self._placed_s + wait_s - self._timers.now_s
+        left_s = self._placed_s + self._debt_s + wait_s - self._timers.now_s
         if left_s > _HOP_S / 20:
             self._timers.after(left_s, self._weigh_inviting)
         else:
@@ -185,13 +206,19 @@ class Joining:
         self._tell_closed()
 
     def hear_join(self, sender: int, join: Join) -> None:
-        if neighbour := self._parts.neighbours.table.get(sender):
-            neighbour.load = join.load
+        neighbours = self._parts.neighbours
+        if link := neighbours.table.get(sender):
+            link.load = join.load
             self._parts.tempo.hear_of(join.tempo)
         if join.to != self._parts.rom.mote:
             return
-        welcome = (self._placed and not self.closed) or sender in self._tree.children
-        if welcome and join.token < _TOKENS and self._tree.adopt(sender, join.token):
+        if link:
+            link.take_report(join.hears / 100)
+            link.told = min(join.heard / 100, 1.0)
+        is_open, is_child = self._placed and not self.closed, sender in self._tree.children
+        if link and is_open and not is_child and neighbours.is_mistaken(sender):
+            self._parts.radio.send(Disown(sender, percent(link.inward)))
+        elif (is_open or is_child) and join.token < _TOKENS and self._tree.adopt(sender, join.token):
             self._tree.ack(Stage.JOIN, join.token, _ANSWER_S, join.attempt & 0x7F)
         else:
             self._parts.radio.send(Disown(sender))

@@ -138,8 +138,9 @@ class Round:
 
     def hear_disown(self, sender: int, disown: Disown) -> None:
         if disown.to == self._parts.rom.mote:
-            self.joining.refused_by(sender)
-            self.tree.lose(sender)
+            self.joining.refused_by(sender, disown.hears)
+            if not disown.hears:
+                self.tree.lose(sender)
 
     def hear_ack(self, sender: int, ack: Ack) -> None:
         if not ack.tokens:

@@ -7,8 +7,6 @@ from frostline.mote.neighbours import Neighbours
 from frostline.mote.round.tree import Tree, ticket_of
 from frostline.mote.spread.relay import Side
 
-_HANDFUL = 4
-
 
 class Seating:
     """`plan` holds this mote's own position and first batch. Its children follow it."""
@@ -60,11 +58,6 @@ class Seating:
             self._takes_turn = False
             return verdict._replace(next_position=min(heirs, key=lambda side: side.motes).position + 1)
         return verdict
-
-    def bridges(self) -> list[int]:
-        """The peers whose link had more than a handful of motes on either side."""
-        most = 1 + sum(side.motes for side in self.sides.values()) - _HANDFUL
-        return [peer for peer, side in self.sides.items() if _HANDFUL < side.motes < most]
 
     def passes_on(self, child: int) -> bool:
         """Whether others wait on this child, so that it must be seen to have the plan."""

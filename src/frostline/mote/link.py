@@ -1,0 +1,125 @@
+"""How well the link with one neighbour works, in each direction: the share of frames that it delivers.
+
+As in the four-bit link estimator, there are three kinds of evidence. Gaps in the neighbour's sequence numbers
+measure the link from it. Its reports say what it has measured of the link to it, since hearing a neighbour
+does not mean that it hears us. And a question that it answers, or does not, tests that report.
+"""
+
+from math import sqrt
+
+_MEMORY_FRAMES = 96  # the estimate follows about this many of the neighbour's latest frames
+_MEMORY_KEPT = 0.75  # when that is full
+_DOUBTED_FRAMES = 0.3  # taken off those heard
+_FEW_FRAMES = 8
+_SILENT_HOUR_FRAMES = 4  # taken as lost
+_FLUKE = 0.001  # a streak as unlikely as this means that the link has changed
+_SHORTEST_STREAK, _LONGEST_STREAK = 6, 15
+
+# A number that is further on than the longest gap, or behind, is out of step: a replay, a reboot or an
+# absence. It is believed only once further frames follow it, which replays seldom do.
+_SEQUENCES = 256
+_LONGEST_GAP = 16
+_CLOSE_GAP, _CLOSE_FOLLOWERS = 3, 2  # what it takes to believe a step back
+
+DEAF = 0.05
+_UNREPORTED = 0.7  # of the link from it, until it says
+_REPORT_TRIES = 8  # a report weighs as much as so many tries
+
+
+class LinkEstimator:
+    """`missed` is how many of the neighbour's frames went unheard before the first, numbered `sequence`."""
+
+    __slots__ = ("_arrived","_followers","_heard","_reported","_sequence","_stray","_streak","_tries","frames","load","sent","told")
+
+    def __init__(self, sequence: int, missed: float = 0) -> None:
+        self.frames = 1  # heard lately
+        self.load = 0
+        self.told = 0.0  # how well it thinks that we hear it
+        self.sent = 1.0 + min(missed, _LONGEST_GAP)
+        self._heard = 1.0
+        self._sequence = sequence
+        self._streak = 0  # frames in a row with none lost
+        self._stray: int | None = None  # the last number, if it was out of step
+        self._followers = 0
+        self._reported: float | None = None
+        self._tries = self._arrived = 0.0  # since that report
+
+    # From the neighbour
+
+    @property
+    def inward(self) -> float:
+        """On the low side while there is little to go by."""
+        heard = self._heard - _DOUBTED_FRAMES
+        return (heard if heard > _DOUBTED_FRAMES else _DOUBTED_FRAMES) / (self.sent + 1)
+
+    @property
+    def is_in_step(self) -> bool:
+        """Whether the last frame was a new one, as far as its number shows."""
+        return self._stray is None
+
+    def hear(self, sequence: int) -> None:
+        gap = (sequence - self._sequence) % _SEQUENCES
+        if 0 < gap <= _LONGEST_GAP:
+            self._count(sequence, gap)
+            return
+        step = (sequence - self._stray) % _SEQUENCES if self._stray is not None else 0
+        self._followers = self._followers + 1 if 0 < step <= _CLOSE_GAP else 0
+        self._stray = sequence
+        if 0 < gap < _SEQUENCES // 2 and 0 < step <= _LONGEST_GAP:
+            self._count(sequence, max(step, _FEW_FRAMES))
+        elif self._followers >= _CLOSE_FOLLOWERS:
+            self._sequence, self._stray = sequence, None
+
+    def _count(self, sequence: int, gap: int) -> None:
+        self._sequence, self._stray = sequence, None
+        self._heard += 1
+        self.sent += gap
+        self._streak = streak = self._streak + 1 if gap == 1 else 0
+        if _SHORTEST_STREAK <= streak <= _LONGEST_STREAK and self.inward**streak < _FLUKE:
+            self._heard = self.sent = float(streak)  # the weather has cleared
+        if self.sent > _MEMORY_FRAMES:
+            self._heard *= _MEMORY_KEPT
+            self.sent *= _MEMORY_KEPT
+
+    # To the neighbour
+
+    @property
+    def outward(self) -> float:
+        told = _UNREPORTED * self.inward if self._reported is None else self._reported
+        return (_REPORT_TRIES * told + self._arrived) / (_REPORT_TRIES + self._tries)
+
+    def take_report(self, quality: float) -> None:
+        """The neighbour has counted those of our tries that it heard, so they are not counted again."""
+        self._reported = min(max(quality, DEAF), 1.0)
+        self._tries = self._arrived = 0.0
+
+    def note_tries(self, tries: int, was_answered: bool) -> None:
+        """Of a question. Some of those that went unanswered did arrive, and it was the answer that was lost."""
+        outward, inward = self.outward, self.inward
+        answer_lost = outward * (1 - inward) / (1 - outward * inward)
+        self._tries += tries
+        self._arrived += 1 + (tries - 1) * answer_lost if was_answered else 0
+
+    # Both ways
+
+    @property
+    def both_ways(self) -> float:
+        return self.inward * self.outward
+
+    @property
+    def worse_way(self) -> float:
+        return min(self.inward, self.outward)
+
+    @property
+    def doubt(self) -> float:
+        """The standard error of either estimate, if the neighbour has heard as much as we have."""
+        quality = self.worse_way
+        return sqrt(quality * (1 - quality) / self.sent)
+
+    def age(self) -> None:
+        """Hourly. A link that has delivered only a frame or two and then nothing is a poor one."""
+        if not self.frames and self._heard < _FEW_FRAMES:
+            self.sent = min(self.sent + _SILENT_HOUR_FRAMES, _MEMORY_FRAMES)
+        self.frames //= 2
+        self._tries /= 2
+        self._arrived /= 2
