@@ -12,7 +12,6 @@ def X(name: str, default: float) -> float:
 
 MOST_NEIGHBOURS = 48
 _WORTH_KEEPING = 0.55  # a link better than this keeps its place in a full table
-_FRAMES_SENT_MARGIN = 1.15
 
 # Reports
 _LINKS_PER_HELLO = 24
@@ -70,11 +69,6 @@ class Neighbours:
                 return False
             del self.table[worst]
         return True
-
-    def frames_sent_by(self, mote: int) -> int:
-        """A high guess at how many it has lately sent."""
-        link = self[mote]
-        return int(_FRAMES_SENT_MARGIN * link.frames / max(link.inward, _POOREST_USUAL))
 
     # Reports
 

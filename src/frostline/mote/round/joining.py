@@ -9,7 +9,7 @@ It invites only once its parent has answered, so every link of the tree has work
 from collections.abc import Iterable
 
 from frostline.formats.frames import Disown, Invite, Join, Stage
-from frostline.mote.neighbours import X, percent
+from frostline.mote.neighbours import percent
 from frostline.mote.parts import Parts
 from frostline.mote.round.effort import Load
 from frostline.mote.round.tree import Tree
@@ -20,9 +20,10 @@ _ANSWER_S = _HOP_S / 4  # so that one answer serves all who ask at once
 _LONGEST_ANSWER_S = 15
 _FULL_HOUSE = 4.0  # with this many neighbours still to win, a mote's price is doubled
 _LONGEST_PRICE_S = 30 * STEP_S
-_LONGEST_PENALTY_S = X("LP", 30) * STEP_S
-_LONGEST_DEBT_S = X("LD", 60) * STEP_S
-_TOKENS = 1 << 20  # so that twice a token fits three bytes
+_LONGEST_PENALTY_S = 30 * STEP_S  # before answering an invitation,
+_LONGEST_DEBT_S = 60 * STEP_S  # and what is left of it, before inviting
+_TOKENS = 1 << 34  # so that no reboot draws a token of an earlier life; twice a token fits five bytes
+_FIRST_LIFE_TOKENS = 1 << 20  # with no earlier life to fear, three bytes will do
 _MOST_TURNS = 5
 _MOST_CANDIDATES = 16
 _FIRST_REPEAT_S = 12 * STEP_S
@@ -108,7 +109,7 @@ class Joining:
 
     def _fresh_token(self) -> int:
         """Two parents that knew this mote by one token would both count it."""
-        token = self._parts.rng.randrange(_TOKENS)
+        token = self._parts.rng.randrange(_FIRST_LIFE_TOKENS if self._parts.store.is_first_boot else _TOKENS)
         while token in self._tokens.values():
             token = (token + 1) % _TOKENS
         return token
@@ -149,6 +150,7 @@ class Joining:
             self._choose()
             return
         link.take_report(hears / 100)
+        self._turns -= 1
         self._asking = None
         self._nag.stop()
         self._consider(mote)
