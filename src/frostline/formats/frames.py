@@ -283,12 +283,16 @@ class Ending(IntEnum):
     SEALED = 3  # `passed` batches are sealed
 
 
+STARVED_AT_A_NECK = 2  # a second tree found no way round the spent relays either
+
+
 class Verdict(NamedTuple):
     """How the round ended and who opens the next.
 
     `children` holds twice each token, plus one if all that child's readings are in `passed` batches.
     `vouches` says that no round sealed between the plan's `previous` and this one. The next is due
-    `due_ticks` after this one began, of which it took `took_ticks`.
+    `due_ticks` after this one began, of which it took `took_ticks`. `starved` counts the rounds in a row, up to
+    `STARVED_AT_A_NECK`, that turned batches away for want of frames. `shared` says that motes got only a share.
     """
 
     ending: int
@@ -300,6 +304,8 @@ class Verdict(NamedTuple):
     backlog_share: int
     mean_level: int
     discount: int
+    starved: int
+    shared: int
     children: tuple[int, ...]
 
 

@@ -29,7 +29,20 @@ _REPORT_TRIES = 8  # a report weighs as much as so many tries
 class LinkEstimator:
     """`missed` is how many of the neighbour's frames went unheard before the first, numbered `sequence`."""
 
-    __slots__ = ("_arrived","_followers","_heard","_reported","_sequence","_stray","_streak","_tries","frames","load","sent","told")
+    __slots__ = (
+        "_arrived",
+        "_followers",
+        "_heard",
+        "_reported",
+        "_sequence",
+        "_stray",
+        "_streak",
+        "_tries",
+        "frames",
+        "load",
+        "sent",
+        "told",
+    )
 
     def __init__(self, sequence: int, missed: float = 0) -> None:
         self.frames = 1  # heard lately

@@ -1,29 +1,25 @@
 """Who is in range, and what to make of each link: whom to take as a parent, and how long to keep trying."""
 
 from math import log, sqrt
-import os
 
 from frostline.formats.frames import HELLO_ALL, Hello, in_groups
 from frostline.mote.link import DEAF, LinkEstimator
 from frostline.mote.timers import STEP_S, Patience
-
-def X(name: str, default: float) -> float:
-    return float(os.environ.get(name, default))
 
 MOST_NEIGHBOURS = 48
 _WORTH_KEEPING = 0.55  # a link better than this keeps its place in a full table
 
 # Reports
 _LINKS_PER_HELLO = 24
-_NEWS = X("NEWS", 0.15)  # a change in a link that is worth telling
+_NEWS = 0.15  # a change in a link that is worth telling
 _WORTH_TELLING = 0.15  # a neighbour that is left out of a whole list knows that it is heard worse than this
 
 # Judging a link
 _POOREST_USUAL, _BEST_USUAL = 0.45, 0.9  # bounds on what a mote takes for a usual link
 _GOOD, _USABLE, _GREY = 0.66, 0.42, 0.35  # of a usual link
-_GREY_HOPS = X("GH", 900)
-_WARY = X("WARY", 0.5)
-_PRICED = X("PRICED", 2)
+_GREY_HOPS = 900
+_WARY = 0.5  # standard errors, taken off an estimate in choosing a parent
+_PRICED = 2  # as a mote with few neighbours to win charges about twice its price
 
 # Trying again
 _LEAST_TRIES, _MOST_TRIES = 16, 40
@@ -101,7 +97,9 @@ class Neighbours:
 
     def take_stock(self) -> None:
         links = sorted((link.inward for link in self.table.values()), reverse=True)
-        links = [quality for quality in links if 2 * quality >= links[0]]  # faint ones say nothing of the weather
+        links = [
+            quality for quality in links if 2 * quality >= links[0]
+        ]  # faint ones say nothing of the weather
         better = links[: len(links) // 2 + 1]
         self.usual = min(max(sum(better) / max(len(better), 1), _POOREST_USUAL), _BEST_USUAL)
 

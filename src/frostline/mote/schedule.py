@@ -9,9 +9,10 @@ on safety: rounds may overlap or be missed, and each seals on its own count or n
 from collections.abc import Callable
 from math import inf, log
 
-from frostline.formats.frames import Ending, Invite, RoundName, Stage, Verdict
+from frostline.formats.frames import STARVED_AT_A_NECK, Ending, Invite, RoundName, Stage, Verdict
 from frostline.formats.reading import TICK_S, tick_of
 from frostline.mote.parts import Parts
+from frostline.mote.ration import RoundRation
 from frostline.mote.round.round import ROUND_LIMIT_S, Round
 from frostline.mote.spread.relay import Relay
 from frostline.mote.timers import STEP_S, Action
@@ -22,7 +23,8 @@ _BUSY_S = 45 * 60  # at the usual tempo; a round older than this is given up for
 _GRACE_S = 8 * 60  # for the named root's invitation to arrive
 _CONTEST_S = 8 * 60
 _RETRY_S = 2 * 60
-_ORPHAN_S = 5 * 60  # beyond the likely end of the round that was lost
+_ORPHAN_S = 35 * 60  # beyond the likely end of a round: a root that has lost a branch comes back by then
+_SETTLING_S = 5 * 60  # beyond that end, before even an overdue reading calls another
 _ASKING_S = 12 * STEP_S
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02  # of an hour's readings
@@ -44,6 +46,8 @@ class Schedule:
         self._heard_s: dict[RoundName, float] = {}  # when each was first heard of; -inf once it is left
         self._due_s: float | None = None  # in lived time, if anyone has said
         self._insist = False
+        self._quiet_until_s = 0.0  # overdue readings call no round before this
+        self._ration = RoundRation(parts.clock, parts.rom.stripes)
 
     def await_first_round(self) -> None:
         self._contest_after(_FIRST_ROUND_S)
@@ -64,7 +68,8 @@ class Schedule:
         """For a neighbour that is about to call a round: how long to wait, or 0 if unknown."""
         if self._is_busy:
             return _RETRY_S
-        return max(int(self._due_s - self._parts.clock.lived_s), 0) if self._due_s else 0
+        due_in_s = self._due_s - self._parts.clock.lived_s if self._due_s else 0.0
+        return int(max(due_in_s, self._ration.wait_s()))
 
     def hear_due(self, due_in_s: int) -> None:
         if not due_in_s or self._is_busy:
@@ -160,18 +165,26 @@ class Schedule:
         assert verdict
         lived_s = parts.clock.lived_s
         self._due_s = None
+        if ended.has_reported:
+            self._ration.draw()
         if verdict.ending == Ending.ORPHANED:
-            self._contest_after(max(ended.ends_s - lived_s, 0) + _ORPHAN_S * ended.timers.stretch)
+            left_s = max(ended.ends_s - lived_s, 0)
+            self._quiet_until_s = max(
+                self._quiet_until_s, lived_s + left_s + _SETTLING_S * ended.timers.stretch
+            )
+            parts.source.note_orphaned()
+            self._contest_after(left_s + _ORPHAN_S / parts.rom.stripes)
             parts.timers.after(0, self._reconsider)
         elif verdict.ending == Ending.CALLED_OFF:
-            wait_s = min(verdict.due_ticks * TICK_S, ROUND_LIMIT_S)
+            wait_s = min(max(verdict.due_ticks * TICK_S, self._ration.wait_s()), ROUND_LIMIT_S)
             self._contest_after(wait_s + _GRACE_S)
             if ended.tree.parent is None:
                 parts.timers.after(wait_s, self._take_turn)
         else:
             due_in_s = (verdict.due_ticks - verdict.took_ticks) * TICK_S
-            due_in_s = min(max(due_in_s, 60), ROUND_LIMIT_S)
+            due_in_s = min(max(due_in_s, 60, self._ration.wait_s()), ROUND_LIMIT_S)
             self._due_s = lived_s + due_in_s
+            self._quiet_until_s = self._due_s if verdict.starved >= STARVED_AT_A_NECK else 0.0
             self._contest_after(due_in_s + _GRACE_S)
             if ended.seating and ended.seating.is_next_root(verdict):
                 parts.timers.after(due_in_s, self._take_turn)
@@ -186,10 +199,11 @@ class Schedule:
 
         So their sources call a round themselves. A few readings are not worth one, and a branch's are: each
         has one chance, such that about a fiftieth of an hour's readings bring a call. With stripes a round is
-        never far off, and a reading this old is waiting for frames, which a call would only use up.
+        never far off, and a reading this old is waiting for frames, which a call would only use up. So
+        it is at a neck.
         """
         parts = self._parts
-        if self._is_busy or parts.rom.stripes > 1:
+        if self._is_busy or parts.rom.stripes > 1 or parts.clock.lived_s < self._quiet_until_s:
             return
         overdue = parts.source.newly_overdue(_OVERDUE_S)
         can_seal = self._last is None or self._last.ending != Ending.SPREAD
@@ -207,6 +221,9 @@ class Schedule:
 
     def _ask_first(self) -> None:
         """One mote that missed a verdict should not stir the whole mesh."""
+        if wait_s := self._ration.wait_s():
+            self._contest_after(wait_s)
+            return
         self._ask()
         self._parts.timers.after(_ASKING_S, self._call)
 

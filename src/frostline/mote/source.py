@@ -69,6 +69,10 @@ class Source:
         """A round was too small to seal."""
         self._stalled_s = self._clock.lived_s
 
+    def note_orphaned(self) -> None:
+        """The round that overdue readings may have called is lost, so they count as newly overdue again."""
+        self._asked_s = self._clock.lived_s - _STILL_IN_TIME_S
+
     def newly_overdue(self, after_s: float) -> int:
         """How many pending readings have reached that age since last asked, and could still be in time."""
         lived_s = self._clock.lived_s

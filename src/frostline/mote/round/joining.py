@@ -121,7 +121,9 @@ class Joining:
         self._asked_s.append(parts.clock.lived_s)
         link = parts.neighbours[self._asking]
         qualities = percent(link.inward), percent(link.outward)
-        parts.radio.send(Join(self._asking, self.token, attempt, parts.tempo.measured, self._load.own, *qualities))
+        parts.radio.send(
+            Join(self._asking, self.token, attempt, parts.tempo.measured, self._load.own, *qualities)
+        )
 
     def time_answer(self, token: int, attempt: int) -> None:
         """Also one that came too late to be of use: those tell the most."""

@@ -2,7 +2,7 @@
 
 from math import log, sqrt
 
-from frostline.formats.frames import MOST_BATCHES, Census, Ending, Plan, Verdict
+from frostline.formats.frames import MOST_BATCHES, STARVED_AT_A_NECK, Census, Ending, Plan, Verdict
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
 from frostline.mote.enrolment import Electorate
@@ -43,7 +43,9 @@ class Root:
     ) -> None:
         self._parts, self._spread, self._census = parts, spread, census
         self._roster_size, self._in_service = electorate
-        self._last = last or Verdict(Ending.SEALED, 1, 0, _LONGEST_PERIOD_S // TICK_S, 0, 0, 0, 0, 0, ())
+        self._last = last or Verdict(
+            Ending.SEALED, 1, 0, _LONGEST_PERIOD_S // TICK_S, 0, 0, 0, 0, 0, 0, 0, ()
+        )
         self._flash_batches = self._flash_room()
         # Prices are paid in time. Where they make the tree slow to grow, all are lowered alike.
         target_s = _LEAST_GROWTH_S + _GROWTH_PER_MOTE_S * sqrt(parts.rom.deployed)
@@ -53,13 +55,16 @@ class Root:
         self._prices = mean_level, max(min(discount, most), 0)
 
     def plan(self, stripe: int) -> Plan | None:
-        """None to call the round off: one relay that dies during the census can hide half the basin."""
+        """None to call the round off: one relay that dies during the census can hide half the basin.
+
+        A second census costs far less than a round that cannot seal, or than one at full rank.
+        """
         rom, census, shape, last = self._parts.rom, self._census, self._parts.shape, self._last
         seats = max(census.seats, 1)
         allowed = rom.quorum - 1 - (self._roster_size - census.members)
-        after_failure = last.ending == Ending.CALLED_OFF or (last.ending == Ending.SEALED and not last.passed)
-        slack = usual_slack(rom.quorum) + after_failure * int(rom.quorum * _SLACK_AFTER_FAILURE)
-        share = self._spread.share_for(seats, shape, allowed - slack)
+        share = self._share_for(seats, allowed)
+        if not share and last.shared and last.ending == Ending.SEALED:
+            return None
         can_seal = True
         too_few = census.members < fewest_holders(self._in_service, self._roster_size)
         if too_few or self._spread.most_blind(seats, shape, share) > allowed:
@@ -81,11 +86,24 @@ class Root:
             children=(),
         )
 
+    def _share_for(self, seats: int, allowed: int) -> int:
+        """After a failure more motes may fail unnoticed, but only as many as do not take full rank."""
+        quorum, last = self._parts.rom.quorum, self._last
+        after_failure = last.ending == Ending.CALLED_OFF or (last.ending == Ending.SEALED and not last.passed)
+        extra = after_failure * int(quorum * _SLACK_AFTER_FAILURE)
+        while True:
+            share = self._spread.share_for(seats, self._parts.shape, allowed - usual_slack(quorum) - extra)
+            if share or not extra:
+                return share
+            extra //= 2
+
     def call_off(self) -> Verdict:
         """Of two rounds that split the mesh between them, the larger should try again first."""
         absent = max(1 - self._census.members / max(self._roster_size, 1), 0)
         wait_s = _REST_S + absent * self._parts.rng.uniform(0, _YIELD_S)
-        return Verdict(Ending.CALLED_OFF, 0, 0, int(wait_s // TICK_S), 0, 0, 0, *self._prices, ())
+        return Verdict(
+            Ending.CALLED_OFF, 0, 0, int(wait_s // TICK_S), 0, 0, 0, *self._prices, self._last.starved, 0, ()
+        )
 
     def _flash_room(self) -> int:
         """Batches that fit now and still leave room, in every hour to come, for the survey's usual rate.
@@ -132,7 +150,9 @@ class Root:
         share = self._backlog_share(period_s) if plan.can_seal and passed == everything else 0
         successor = 1 + rng.randrange(plan.seats)
         ticks = int(period_s // TICK_S), round(took_s / TICK_S)
-        return Verdict(ending, passed, witnesses >= rom.quorum, *ticks, successor, share, *self._prices, ())
+        starved = min(self._last.starved + 1, STARVED_AT_A_NECK) if census.can_carry < census.batches else 0
+        load = *self._prices, starved, plan.share > 0
+        return Verdict(ending, passed, witnesses >= rom.quorum, *ticks, successor, share, *load, ())
 
     def _back_off_s(self) -> float:
         """With stripes, rounds come so close that their trees alone would use up a spent neck's frames."""

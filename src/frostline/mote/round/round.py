@@ -35,7 +35,7 @@ from frostline.mote.timers import STEP_S, Timers
 
 ROUND_LIMIT_S = HOUR_S
 _BRANCH_MOTES = 12  # a subtree this large and its parent watch over each other
-_ORPHANED = Verdict(Ending.ORPHANED, 0, 0, 0, 0, 0, 0, 0, 0, ())
+_ORPHANED = Verdict(Ending.ORPHANED, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ())
 _NO_PLEDGE = Pledge(0, 0, 0, 0, ())
 _NOTHING_YET = Status(0, ())
 
@@ -92,6 +92,10 @@ class Round:
     def is_idle(self) -> bool:
         """Whether this mote has nothing left to give to the round or to get from it."""
         return self.stage == Stage.PLEDGE and self._census is not None and not has_stake(self._census)
+
+    @property
+    def has_reported(self) -> bool:
+        return self._census is not None
 
     # Keeping in touch
 
