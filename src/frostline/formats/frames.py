@@ -291,8 +291,10 @@ class Verdict(NamedTuple):
 
     `children` holds twice each token, plus one if all that child's readings are in `passed` batches.
     `vouches` says that no round sealed between the plan's `previous` and this one. The next is due
-    `due_ticks` after this one began, of which it took `took_ticks`. `starved` counts the rounds in a row, up to
-    `STARVED_AT_A_NECK`, that turned batches away for want of frames. `shared` says that motes got only a share.
+    `due_ticks` after this one began, of which it took `took_ticks`.
+
+    `starved` counts the rounds in a row, up to `STARVED_AT_A_NECK`, that turned batches away for want of
+    frames. `shared` says that motes got only a share of each batch, and not full rank.
     """
 
     ending: int
@@ -323,7 +325,7 @@ def kind_of(frame: bytes) -> type:
 
 
 def pack_frame(mesh_key: bytes, round_name: bytes, sender: int, sequence: int, message: Message) -> bytes:
-    """`sequence` counts the sender's frames, Coded and Piece aside, so that listeners can measure the link."""
+    """`sequence` counts the sender's frames, Coded and Piece aside, for listeners to measure the link by."""
     if isinstance(message, Coded):
         body = bytes((CODED | message.number,)) + message.body
     else:

@@ -107,7 +107,7 @@ class LinkEstimator:
         self._tries = self._arrived = 0.0
 
     def note_tries(self, tries: int, was_answered: bool) -> None:
-        """Of a question. Some of those that went unanswered did arrive, and it was the answer that was lost."""
+        """Of a question. Some that went unanswered did arrive, and it was the answer that was lost."""
         outward, inward = self.outward, self.inward
         answer_lost = outward * (1 - inward) / (1 - outward * inward)
         self._tries += tries

@@ -181,7 +181,7 @@ class Schedule:
             if ended.tree.parent is None:
                 parts.timers.after(wait_s, self._take_turn)
         else:
-            due_in_s = (verdict.due_ticks - verdict.took_ticks) * TICK_S
+            due_in_s: float = (verdict.due_ticks - verdict.took_ticks) * TICK_S
             due_in_s = min(max(due_in_s, 60, self._ration.wait_s()), ROUND_LIMIT_S)
             self._due_s = lived_s + due_in_s
             self._quiet_until_s = self._due_s if verdict.starved >= STARVED_AT_A_NECK else 0.0
