@@ -19,7 +19,6 @@ _POOREST_USUAL, _BEST_USUAL = 0.45, 0.9  # bounds on what a mote takes for a usu
 _GOOD, _USABLE, _GREY = 0.66, 0.42, 0.35  # of a usual link
 _GREY_HOPS = 900
 _WARY = 0.5  # standard errors, taken off an estimate in choosing a parent
-_PRICED = 2  # as a mote with few neighbours to win charges about twice its price
 
 # Trying again
 _LEAST_TRIES, _MOST_TRIES = 16, 40
@@ -125,15 +124,12 @@ class Neighbours:
     def usable(self) -> list[int]:
         return list(filter(self.is_usable, self.table))
 
-    def penalty(self, mote: int, price: float = 0.0) -> float:
-        """What this link costs beyond a usual one, in hops, where relaying has that price.
-
-        Every frame that is sent again is paid for again. A grey link is a last resort.
-        """
+    def penalty(self, mote: int) -> float:
+        """What this link costs beyond a usual one, in hops. A grey link is a last resort."""
         link = self[mote]
         frames = self.usual * sqrt(self.usual) / (link.inward * sqrt(link.outward))
         wary_grade = (link.worse_way - _WARY * link.doubt) / self.usual
-        return max(frames - 1, 0) * (1 + _PRICED * price) + max(_GOOD - wary_grade, 0) ** 2 * _GREY_HOPS
+        return max(frames - 1, 0) + max(_GOOD - wary_grade, 0) ** 2 * _GREY_HOPS
 
     def delivery(self, mote: int) -> float:
         """A fair guess at the link to it, where `outward` is a wary one."""

@@ -98,7 +98,6 @@ class Schedule:
         if not self.round or name != self.round.name:
             if self._is_stray(sender) or not self._is_joinable(name, invite):
                 return
-            self._parts.clock.note_claim(name.start_tick * TICK_S)
             if self.round and not self._prefers(name, sender):
                 self._declined = sender, invite
                 self.expect(sender)

@@ -63,7 +63,6 @@ class Joining:
         self._turns = self._repeats = self._tries = 0
         self._placed = False
         self._placed_s = self._price_s = self._surcharge_s = self._debt_s = 0.0
-        self._price = load.price()
 
     @property
     def has_prospects(self) -> bool:
@@ -87,7 +86,7 @@ class Joining:
         self._consider(sender)
 
     def _consider(self, sender: int) -> None:
-        wait_s = self._parts.neighbours.penalty(sender, self._price) * _HOP_S
+        wait_s = self._parts.neighbours.penalty(sender) * _HOP_S
         self._candidates[sender] = self._timers.now_s + wait_s
         if self._asking is None:
             self._timers.within(min(wait_s, _LONGEST_PENALTY_S), self._choose)
@@ -135,7 +134,7 @@ class Joining:
     def _try_another(self) -> None:
         assert self._asking is not None
         self._note_tries(self._asking, was_answered=False)
-        wait_s = self._parts.neighbours.penalty(self._asking, self._price) * _HOP_S
+        wait_s = self._parts.neighbours.penalty(self._asking) * _HOP_S
         self._candidates[self._asking] = self._timers.now_s + max(wait_s, _LONGEST_PENALTY_S)
         self._choose()
 
@@ -167,7 +166,7 @@ class Joining:
         self._debt_s = min(max(self._candidates[mote] - self._timers.now_s, 0), _LONGEST_DEBT_S)
         self._tree.attach(mote)
         self._price_s, self._surcharge_s = (
-            self._price * _HOP_S,
+            self._load.price() * _HOP_S,
             self._load.surcharge(self._timers.stretch) * _HOP_S,
         )
         self._placed_s = self._timers.now_s
