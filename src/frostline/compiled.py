@@ -1,7 +1,7 @@
 """A compiled copy of the mote and of the simulator's loop, with which a simulation takes about half as long.
 
 mypyc makes it from the Python source as it stands, so that source is its plain twin, and the two give the
-same bytes. Only a simulation that asks for it uses it: motes on processes, torture and the tests run the
+same bytes. Only a simulation that asks for it uses it: motes on processes and the tests run the
 source. The copy is filed under a digest of the source, so after any edit it is simply not found.
 
     python -m frostline.compiled    # `make setup` does this

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import click
 
+from frostline.cli.check import tell
 from frostline.cli.progress import progress_bar
 from frostline.cli.running import pcap_option, print_summary, scenario_arguments
 from frostline.cli.scripting import json_option
@@ -12,9 +13,20 @@ from frostline.cli.scripting import json_option
 @click.command()
 @scenario_arguments
 @pcap_option
+@click.option(
+    "--monitor",
+    is_flag=True,
+    help="Hold the motes' flash to promises 1 and 2 meanwhile. Exits 1 on a breach.",
+)
 @json_option
 def sim(
-    scenario: Path, out: Path, protocol: str, hours: float | None, pcap: Path | None, as_json: bool
+    scenario: Path,
+    out: Path,
+    protocol: str,
+    hours: float | None,
+    pcap: Path | None,
+    monitor: bool,
+    as_json: bool,
 ) -> None:
     """Run SCENARIO in the simulator. The same seed gives the same bytes.
 
@@ -27,5 +39,13 @@ def sim(
     season = load_season(scenario)
     with capture(pcap) as sniff, progress_bar(season.name, season.last_hour(hours)) as show_hour:
         tap = (lambda at_s, sender, frame, _receivers: sniff(at_s, sender, frame)) if sniff else None
-        Simulator(season, out, protocol, tap=tap).run(hours, show_hour)
+        if monitor:
+            from frostline.audit.monitor.watch import MonitoredSimulator
+
+            monitored = MonitoredSimulator(season, out, protocol, tap=tap)
+            monitored.run(hours, show_hour)
+        else:
+            Simulator(season, out, protocol, tap=tap).run(hours, show_hour)
     print_summary(out, as_json)
+    if monitor:
+        tell([monitored.finding()], as_json)

@@ -81,6 +81,11 @@ class Clock:
     def stamp_s(self) -> float:
         return self.lived_s + self.gap_s + self.correction_s
 
+    def copy(self) -> "Clock":
+        twin = Clock(self.hardware_s, self.lived_s, self.correction_s, self.sound_since)
+        twin.spans, twin._claims = list(self.spans), list(self._claims)
+        return twin
+
     def advance(self, hardware_s: float) -> bool:
         """Read the hardware clock. False if it has a gap."""
         step_s = hardware_s - self.gap_s - self.lived_s

@@ -57,7 +57,7 @@ def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: boo
             break
     weather.fly(healed_at)
     weather.fly(hours - rng.uniform(0.001, 0.01))
-    _write_terrain(folder, terrain, {mote: round(rng.uniform(0.6, 2), 2) for mote in sorted(frail)})
+    write_terrain(folder, terrain, {mote: round(rng.uniform(0.6, 2), 2) for mote in sorted(frail)})
     write_rows(
         folder / "readings.csv", "at,mote,payload", draw_traffic(traffic, terrain.positions_m, k, hours, rng)
     )
@@ -89,7 +89,7 @@ def _draw_weather(weather: Weather, healed_at: float, is_long: bool, rng: random
     return weather
 
 
-def _write_terrain(folder: Path, terrain: Terrain, batteries_j: dict[int, float]) -> None:
+def write_terrain(folder: Path, terrain: Terrain, batteries_j: dict[int, float]) -> None:
     places = enumerate(terrain.positions_m.tolist())
     layout = ((mote, *place, batteries_j.get(mote, DEFAULT_BATTERY_J)) for mote, place in places)
     write_rows(folder / "motes.csv", "id,x,y,battery_j", layout)

@@ -1,0 +1,27 @@
+"""What the monitor asks of a simulated mote's RAM, and of the drone. None of it changes either."""
+
+from collections.abc import Collection
+
+from frostline.audit.monitor.holdings import RoundKey
+from frostline.drone.verdicts import window_start_s
+from frostline.formats.visit import Standing
+from frostline.mote.mote import Mote
+from frostline.mote.ports import Core
+from frostline.testbed.simulator import Simulator
+
+
+def rounds_listed(core: Core | None) -> Collection[RoundKey] | None:
+    """The rounds whose codewords the mote would give."""
+    return core.parts.store.shelves.keys() if isinstance(core, Mote) else None
+
+
+def would_be_current(simulator: Simulator, mote: int) -> bool:
+    """As the drone would judge it if it came now."""
+    mesh = simulator.mesh
+    core = mesh.cores.get(mote)
+    if not isinstance(core, Mote) or not mesh.is_running(mote):
+        return False
+    rosters, now_s = simulator.drone.rosters, mesh.now_s()
+    lost_s, missed_s = core.parts.standing.foretell(mesh.clock_s(mote), now_s, rosters.standing)
+    told = Standing(rosters.standing.version, lost_s, missed_s, in_round_s=0, pending=0, outline=b"")
+    return rosters.horizon_s(mote, told) <= window_start_s(simulator.survey, now_s)

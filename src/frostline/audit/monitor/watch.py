@@ -1,0 +1,195 @@
+"""A simulator that stops to look at the motes' flash, and changes nothing by it.
+
+It looks at every seal, as each fault begins and ends, round each flight, and every 72 seconds between. An
+erasure or a change of standing is undone only by a refill or a round, which take longer than that.
+"""
+
+import math
+from bisect import bisect_right
+from collections.abc import Callable
+from dataclasses import replace
+from itertools import takewhile
+from pathlib import Path
+
+import numpy as np
+
+from frostline.audit.finding import Finding
+from frostline.audit.history import BOOTS, History
+from frostline.audit.monitor.debts import Debt, Debts
+from frostline.audit.monitor.holdings import Holdings
+from frostline.audit.monitor.probe import rounds_listed, would_be_current
+from frostline.audit.promises.saved import Quarters, bits_of
+from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Offered, planned_record, read_flights
+from frostline.formats.survey import HOUR_S
+from frostline.mote.ports import MoteFactory, Notice
+from frostline.testbed.ledger import Ledger, Outcome
+from frostline.testbed.mesh import Tap
+from frostline.testbed.season import Flight, Offer, Season
+from frostline.testbed.simulator import Simulator
+
+_LOOKS_PER_HOUR = 50
+_JUST_AFTER_HOURS = 1e-9
+_FEW = f"promise 1: sealed on fewer than {LEAST_HOLDERS} other motes"
+_HUDDLED = "promise 1: holders huddled in one quarter of the basin"
+_BLIND = "promise 2: a quorum could not decode"
+_FALSE_COMPLETE = "promise 4: a quorum of current motes lacks a sealed reading"
+
+
+class _TellingLedger(Ledger):
+    def __init__(self, on_seal: Callable[[Offered], None]) -> None:
+        super().__init__()
+        self._on_seal = on_seal
+        self._pending: dict[str, Offer] = {}
+
+    def offered(self, offer: Offer, outcome: Outcome, reading: str = "") -> None:
+        super().offered(offer, outcome, reading)
+        self._pending[reading] = offer
+
+    def noticed(self, mote: int, notice: Notice, now_s: float) -> None:
+        super().noticed(mote, notice, now_s)
+        if (offer := self._pending.pop(notice.reading, None)) and notice.state == "sealed":
+            what = offer.at_s / HOUR_S, mote, offer.payload, "accepted", notice.reading
+            self._on_seal(Offered(*what, now_s / HOUR_S, math.inf))
+
+
+class MonitoredSimulator(Simulator):
+    """Play it as any simulator, and then ask for its `finding`."""
+
+    def __init__(
+        self,
+        season: Season,
+        out: Path,
+        protocol: str,
+        mote_factory: MoteFactory | None = None,
+        tap: Tap | None = None,
+    ) -> None:
+        super().__init__(season, out, protocol, mote_factory, tap)
+        self.mesh.ledger = _TellingLedger(self._see_seal)
+        self._record = replace(planned_record(season, self.survey), path=out)
+        self._see_flights()
+        self._holdings = Holdings(self.survey)
+        self._debts = Debts(self.survey, self._record.positions_m, self._holdings)
+        times = {at for fault in self._record.faults for at in (fault.at, fault.until)}
+        self._stops = sorted(at + _JUST_AFTER_HOURS for at in {math.inf, *times})
+        self._faults = self._record.faults[::-1]  # those to come, the next one last
+        self._seen = [(-1, 0)] * len(season.basin)  # by mote: its flash's operations, and rounds listed
+        self._unscrubbed: set[int] = set()
+        self._pool, self._first_hour = 0, 0
+        self._finding = Finding("M", "The flash holds what is sealed")
+        self._holes: dict[str, dict[Offered, str]] = {}  # by kind, each reading's first
+
+    def run_until(self, hour: float) -> None:
+        end = self.season.last_hour(hour)
+        while True:
+            tick = (math.floor(self.hour * _LOOKS_PER_HOUR + 1e-6) + 1) / _LOOKS_PER_HOUR
+            stop = min(tick, self._stops[bisect_right(self._stops, self.hour + _JUST_AFTER_HOURS / 2)])
+            super().run_until(min(stop, end))
+            if stop <= end:
+                self._look()
+            if stop >= end:
+                return
+
+    def fly(self, flight: Flight) -> None:
+        self._look()
+        super().fly(flight)
+        self._see_flights()
+        self._unscrubbed.difference_update(self._record.flights[-1].current)
+        self._look()
+
+    def finding(self) -> Finding:
+        finding = replace(self._finding, breaches=[])
+        for kind, holes in sorted(self._holes.items()):
+            unexcused = (row for row in holes if not self._history.knowledge.is_sealed_in_a_relapse(row))
+            finding.breach(kind, [holes[row] for row in unexcused])
+        if figures := finding.figures:
+            figures.update(searches=self._debts.searches, margin=self._debts.least_margin)
+            finding.margin = (
+                f"{figures['seals']:,} seals on at least {figures['fewest_holders']:,} holders;"
+                f" {figures['margin']:+,} motes to a blind quorum in {figures['searches']:,} searches"
+            )
+        return finding
+
+    def _see_flights(self) -> None:
+        self._record = replace(self._record, flights=read_flights(self._record.path, self.survey))
+        self._history = History(self._record)
+        self._quarters = Quarters(self._record.positions_m, self._history.rosters.retired(math.inf))
+
+    def _see_seal(self, row: Offered) -> None:
+        self._read_flash()
+        debt = self._debts.add(row)
+        holders = 0
+        for spread in debt.spreads:
+            holders |= spread.holders & ~(1 << row.mote)
+        outside, quarter = self._quarters.fewest_outside(holders)
+        self._finding.count("seals")
+        self._finding.least("fewest_holders", holders.bit_count())
+        self._note(_FEW, [row] * (holders.bit_count() < LEAST_HOLDERS), f"is on {holders.bit_count()}")
+        self._note(_HUDDLED, [row] * (2 * outside < LEAST_HOLDERS), f"has {outside} outside {quarter}")
+        if len(debt.readings) == 1 or debt.blind >= self.survey.stripe_quorum - 1:
+            self._search(debt, self._counted())
+
+    def _look(self) -> None:
+        self._read_flash()
+        if self._first_hour < (first_hour := math.floor(self.hour - self.survey.window_hours)):
+            self._first_hour = first_hour
+            self._debts.forget_before(first_hour)
+        counted = self._counted()
+        has_grown, self._pool = bits_of(counted) & ~self._pool, bits_of(counted)
+        if self._debts.note_losses() or has_grown:
+            for debt in self._debts.open.values():
+                if self._debts.is_at_risk(debt, self._pool):
+                    self._search(debt, counted)
+
+    def _read_flash(self) -> None:
+        """What a fault does to a chip is no operation of it."""
+        while self._faults and self._faults[-1].at < self.hour - _JUST_AFTER_HOURS / 2:
+            self._note_fault(self._faults.pop())
+        for fault in takewhile(lambda one: one.at < self.hour + _JUST_AFTER_HOURS, reversed(self._faults)):
+            self._note_fault(fault)  # it may be of this very instant, and yet to come
+        cores, seen = self.mesh.cores, self._seen
+        for mote, flash in enumerate(self.mesh.flashes):
+            listed = rounds_listed(cores.get(mote))
+            if seen[mote] != (now := (flash.operations, -1 if listed is None else len(listed))):
+                seen[mote] = now
+                self._holdings.read(mote, flash.snapshot())
+                self._holdings.note_listed(mote, listed)
+
+    def _note_fault(self, fault: Fault) -> None:
+        self._unscrubbed.update(fault.motes if fault.kind == "corrupt" else ())
+        for mote in fault.motes if fault.kind in (*BOOTS, "corrupt") else ():
+            self._seen[mote] = -1, 0
+
+    def _counted(self) -> Mask:
+        """The motes that count towards a quorum, those that are down among them."""
+        counted = ~self._history.excuses.at(self.hour + _JUST_AFTER_HOURS / 2)
+        counted |= self._current_among(~counted)
+        counted[list(self.mesh.dead)] = False
+        return counted
+
+    def _current_among(self, motes: Mask) -> Mask:
+        """A visit would find any damage to a mote's flash, so it is taken for behind until one has looked."""
+        asked = (mote for mote in np.flatnonzero(motes).tolist() if mote not in self._unscrubbed)
+        return self._history.mask([mote for mote in asked if would_be_current(self, mote)])
+
+    def _search(self, debt: Debt, counted: Mask) -> None:
+        """Promise 2 is owed for the window, and `complete` for all of its oldest hour."""
+        debts, quorum = self._debts, self.survey.stripe_quorum
+        blind = debts.blind_among(debt, counted)
+        debt.searched, debt.blind = bits_of(counted), debts.size_of(blind)
+        self._pool &= debt.searched
+        if owed := [row for row in debt.readings if row.at >= self.hour - self.survey.window_hours]:
+            debts.least_margin = min(debts.least_margin, quorum - debt.blind)
+        if debt.blind < quorum:
+            return
+        self._note(
+            _BLIND, [row for row in owed if not blind[row.mote]], f"has {debt.blind} motes blind to it"
+        )
+        blind = debts.blind_among(debt, self._current_among(counted))
+        if (size := debts.size_of(blind)) >= quorum:
+            lacking = [row for row in debt.readings if not blind[row.mote]]
+            self._note(_FALSE_COMPLETE, lacking, f"has {size} current motes blind to it")
+
+    def _note(self, kind: str, rows: list[Offered], what: str) -> None:
+        for row in rows:
+            case = f"at hour {self.hour:.4f}, {row.reading}, sealed at hour {row.sealed_at:.3f}, {what}"
+            self._holes.setdefault(kind, {}).setdefault(row, case)
