@@ -167,17 +167,51 @@ def test_of_an_overload_only_k_an_hour_are_owed(sealed_share: float, verdict: st
     assert judge(run).verdict == verdict
 
 
-@pytest.mark.parametrize(("busy_mote", "verdict"), [(30, "kept"), (59, "BREACHED")])
-def test_a_binding_neck_excuses_a_delay_and_is_named(busy_mote: int, verdict: str) -> None:
-    radio = [RadioHour(5, busy_mote, 1_490, 0, 1_490, 0)]
-    finding = judge(record(lambda at: at + (2 if 5 < at < 6 else 1), radio=radio))
+def with_a_neck(seal: Callable[[float], float], rush: int, delivery: float = 0.6, at: int = 30) -> Record:
+    """Only mote `at` joins the strip's ends, by links of that delivery. Hour 5 has `rush` readings."""
+    run = record(seal)
+    for link in (at - 1, at + 1), (at + 1, at - 1):
+        del run.links[link]
+    run.links.update({link: delivery for link in run.links if at in link})
+    times = [5 + (place + 0.5) / (rush - K) for place in range(rush - K)]
+    run.ledger.extend(Offered(at, 0, b"", "accepted", f"rush {at}", seal(at), math.inf) for at in times)
+    return run
+
+
+@pytest.mark.parametrize(
+    ("rush", "delivery", "at", "verdict"),
+    [
+        (451, 0.6, 30, "kept"),
+        (449, 0.6, 30, "BREACHED"),
+        (451, 0.61, 30, "BREACHED"),
+        (570, 0.6, 39, "kept"),  # 20 motes beyond it need only four fifths of each batch
+        (560, 0.6, 39, "BREACHED"),
+        (451, 0.6, 12, "kept"),  # but all that is read there must cross
+    ],
+)
+def test_a_neck_excuses_a_delay_by_arithmetic_and_is_named(
+    rush: int, delivery: float, at: int, verdict: str
+) -> None:
+    finding = judge(with_a_neck(lambda at: at + (2 if 5 < at < 6 else 1), rush, delivery, at))
     assert finding.verdict == verdict
-    assert any("neck, mote 30" in note for note in finding.notes) == (verdict == "kept")
+    assert any(f"neck, mote {at}" in note for note in finding.notes) == (verdict == "kept")
+
+
+def test_what_a_mote_spends_excuses_nothing() -> None:
+    radio = [RadioHour(5, 30, 1_490, 0, 1_490, 0)]
+    assert judge(record(lambda at: at + (2 if 5 < at < 6 else 1), radio=radio)).verdict == "BREACHED"
 
 
 def test_a_neck_excuses_a_delay_but_not_for_ever() -> None:
-    radio = [RadioHour(5, 30, 1_490, 0, 1_490, 0)]
-    assert judge(record(lambda at: math.inf if 5 < at < 6 else at + 1, radio=radio)).verdict == "BREACHED"
+    assert judge(with_a_neck(lambda at: math.inf if 5 < at < 6 else at + 1, 451)).verdict == "BREACHED"
+
+
+@pytest.mark.parametrize(("passed", "verdict"), [(305, "kept"), (295, "BREACHED")])
+def test_a_third_of_a_necks_capacity_must_seal(passed: int, verdict: str) -> None:
+    run = with_a_neck(lambda at: at + 0.01 if at < 4.9 or at > 7.5 else 9, 600, at=12)
+    run = replace(run, survey=replace(SURVEY, readings_per_hour=600))
+    run.ledger[-passed:] = [row._replace(sealed_at=6) for row in run.ledger[-passed:]]
+    assert judge(run).verdict == verdict
 
 
 def test_a_lasting_split_is_named() -> None:

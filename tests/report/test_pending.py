@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from frostline.audit.history import History
-from frostline.audit.obstacles import binding_necks
-from frostline.audit.record import Fault, Flight, Offered, RadioHour, Record
+from frostline.audit.necks import binding_necks
+from frostline.audit.record import Fault, Flight, Offered, Record
 from frostline.formats.survey import Survey
 from frostline.report.pending import Cause, why_pending
 
@@ -47,7 +47,7 @@ def fault(kind: str, motes: range, until: float = math.inf) -> list[Fault]:
         (Cause.SILENT, {"faults": fault("destroy", range(100, MOTES))}),
         (Cause.YOUNG, {"ledger": [OLD._replace(at=8.6)]}),
         (Cause.YOUNG, {"ledger": [OLD._replace(at=7.1)], "faults": fault("destroy", range(110, MOTES))}),
-        (Cause.NECK, {"radio": [RadioHour(6, 60, 1_490, 0, 1_490, 0)]}),
+        (Cause.NECK, {"ledger": [OLD, *[OLD._replace(at=6, sealed_at=7)] * 1_400]}),
         (
             Cause.BACKLOG,
             {

@@ -152,8 +152,9 @@ def test_a_neck_and_a_split_are_named(tmp_path: Path) -> None:
     (tmp_path / "strip.csv").write_text("\n".join(["id,x,y", *layout]))
     split = {"at": 1.75, "kind": "partition", "motes": list(range(50)), "until": 9}
     run = simulate(tmp_path, hours=2, basin={"layout": "strip.csv"}, fault=[split], flight=[])
-    edit(run / "radio.csv", 1 + 60, 8, "1480")
+    with (run / "ledger.csv").open("a") as ledger:
+        ledger.writelines(["0.5,0,00,refused,,,\n"] * 6_000)
     words = words_of(RunReport(run))
-    assert "In hour 0 the frame budget binds at a neck, mote 60 round (600, 0)" in words
+    assert "In hour 0 the load passes half the capacity of a neck, " in words
     assert "A lasting split since hour 1.75, which no roll call cures: 50 living motes" in words
     assert "The basin is split" in words

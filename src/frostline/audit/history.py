@@ -136,6 +136,10 @@ class History:
 
     def graph(self, spell: int, among: Mask) -> csr_array:
         """The links that deliver at least half both ways, between those of `among` that are up."""
+        return (self.deliveries(spell, among) > 0).astype(float)
+
+    def deliveries(self, spell: int, among: Mask) -> csr_array:
+        """As `graph`, with the delivery of each link's worse direction."""
         one, other = self._ends
         living = among & self.up[spell]
         delivery = self._delivery * (living[one] & living[other])
@@ -147,8 +151,10 @@ class History:
                 delivery *= self._fades[fault.fading].factors(self.starts[spell])
             else:
                 delivery[hit[one] | hit[other]] *= 1 - fault.loss
-        ends = self._ends[:, delivery >= _GOOD_DELIVERY]
-        graph = coo_array((np.ones(ends.shape[1]), tuple(ends)), shape=(len(living), len(living)))
+        is_good = delivery >= _GOOD_DELIVERY
+        graph = coo_array(
+            (delivery[is_good], tuple(self._ends[:, is_good])), shape=(len(living), len(living))
+        )
         return (graph + graph.T).tocsr()
 
     def labels(self, spell: int, among: Mask) -> Motes:

@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from frostline.audit.obstacles import BINDING_FRAMES
 from frostline.audit.promises.sealing import FAST_TIER, PERCENT_IN_TIME
 from frostline.audit.record import read_record
 from frostline.errors import UserError
@@ -23,6 +22,8 @@ from frostline.testbed.season import Season
 from frostline.testbed.simulator import Simulator
 
 _SURVIVING_PERCENT = 60  # promise 2
+
+_NEAR_THE_BUDGET = 0.9  # a mote stops somewhat short of it
 
 
 class Budget(NamedTuple):
@@ -67,7 +68,9 @@ class Trial:
         """A mote never passes the budget, so it fails to hold when a mote is held back by it."""
         peak = self.figures.peak_frames
         detail = f"at most {peak:,} of {FRAMES_PER_HOUR:,} in 60 min"
-        return Budget("Frames", peak < BINDING_FRAMES, detail, "widen the necks, or lower k")
+        return Budget(
+            "Frames", peak < _NEAR_THE_BUDGET * FRAMES_PER_HOUR, detail, "widen the necks, or lower k"
+        )
 
     def _flash(self) -> Budget:
         """The usual mote's bytes for each sealed reading, times a full window's readings.

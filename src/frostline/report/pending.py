@@ -13,7 +13,8 @@ from typing import NamedTuple
 import numpy as np
 
 from frostline.audit.history import DEATHS, History
-from frostline.audit.obstacles import Neck, lasting_split
+from frostline.audit.necks import Neck
+from frostline.audit.obstacles import lasting_split
 from frostline.audit.promises.sealing import FAST_TIER, SLOW_TIER
 from frostline.audit.record import Offered
 from frostline.mote.margin import fewest_holders

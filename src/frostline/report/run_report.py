@@ -8,7 +8,8 @@ from pathlib import Path
 from frostline.audit.check import check_history
 from frostline.audit.haul import Haul
 from frostline.audit.history import History
-from frostline.audit.obstacles import Neck, binding_necks, lasting_split
+from frostline.audit.necks import Neck, binding_necks
+from frostline.audit.obstacles import lasting_split
 from frostline.audit.record import read_record, read_unfinished
 from frostline.report.energy import IDLE_MJ_PER_HOUR, Energy
 from frostline.report.flights import Pull, pull_of

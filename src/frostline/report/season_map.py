@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.audit.history import DEATHS, History
-from frostline.audit.obstacles import Neck
+from frostline.audit.necks import Neck
 from frostline.audit.promises.sealing import FAST_TIER
 from frostline.audit.record import Mask, Record
 from frostline.drone.archive import open_archive

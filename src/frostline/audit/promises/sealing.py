@@ -7,11 +7,13 @@ source was cut off, joins a backlog, which has a deadline of its own once the wa
 import math
 from collections import Counter, defaultdict
 from functools import cache, cached_property
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
 
-from frostline.audit.obstacles import Neck, binding_necks, lasting_split
+from frostline.audit.necks import Neck, binding_necks
+from frostline.audit.obstacles import lasting_split
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import Offered
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -46,6 +48,7 @@ class Sealing(Checker):
             margins = [self._check_tier(FAST_TIER), self._check_tier(SLOW_TIER), self._check_backlogs()]
         else:
             margins = [self._check_tier(FAST_TIER)]
+        self._check_necks_pass_some()
         finding.margin = "; ".join(filter(None, margins))
         finding.notes += [f"hour {neck.hour}: {neck.description}" for neck in self._necks]
         finding.notes += filter(None, [lasting_split(self.history)])
@@ -105,6 +108,30 @@ class Sealing(Checker):
             or due > row.at + self.record.survey.window_hours
             or not self._is_in(SLOW_TIER._replace(hours=due - row.at), row)
         )
+
+    def _check_necks_pass_some(self) -> None:
+        """Over each run of hours in which a neck binds, a third of its capacity seals, or at most k."""
+        history, record = self.history, self.record
+        tiers = (FAST_TIER, SLOW_TIER) if record.survey.protocol == DEFAULT_PROTOCOL else (FAST_TIER,)
+
+        def due(neck: Neck) -> float | None:
+            for tier in tiers:
+                deadline = neck.hour + 1 + tier.hours
+                silent = max(history.may_be_silent[history.spells(neck.hour, deadline)])
+                if deadline <= record.hours and self._is_quiet(tier, silent):
+                    return deadline
+            return None
+
+        judged = [(neck, deadline) for neck in self._necks if (deadline := due(neck))]
+        for _, group in groupby(enumerate(judged), lambda entry: entry[1][0].hour - entry[0]):
+            necks, deadlines = zip(*(entry for _, entry in group), strict=True)
+            owed = sum(min(neck.capacity / 3, record.survey.readings_per_hour) for neck in necks)
+            sealed = sum(necks[0].hour <= row.sealed_at <= max(deadlines) for row in record.ledger)
+            if sealed < owed:
+                hours = f"hours {necks[0].hour} to {necks[-1].hour}"
+                self.finding.breach(
+                    f"under a third of a neck's capacity sealed in {hours}", [f"{sealed:,} of {owed:,.0f}"]
+                )
 
     def _check_tier(self, tier: Tier) -> str:
         rows = [row for row in self.record.ledger if self._is_in(tier, row)]

@@ -1,0 +1,160 @@
+"""Necks, by promise 7's arithmetic. Nothing that a mote sent or spent comes into it.
+
+A *neck* is a smallest set of motes whose loss parts two sides. They are looked for by minimum cuts between
+patches at the basin's far ends and round its busiest source. One that is missed excuses nothing.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import combinations
+from typing import NamedTuple
+
+import numpy as np
+from scipy.sparse import block_array, csr_array, diags_array
+from scipy.sparse.csgraph import (
+    breadth_first_order,
+    connected_components,
+    dijkstra,
+    maximum_flow,
+    minimum_spanning_tree,
+)
+
+from frostline.audit.history import History
+from frostline.audit.obstacles import describe
+from frostline.audit.record import Mask, Motes
+from frostline.formats.survey import FRAMES_PER_HOUR
+
+_LEAST_LOAD_PER_MOTE = FRAMES_PER_HOUR / 4  # half of what passes a link that delivers half
+_FAR_ENDS = 4
+_PATCH_QUORUMS = 0, 1 / 8, 1 / 4, 1 / 2, 1  # a small patch finds a short arm, and a large one sees past it
+
+
+class Neck(NamedTuple):
+    """In this hour its load passed half its capacity. Both are in readings an hour."""
+
+    hour: int
+    description: str
+    place_m: list[float]
+    capacity: float
+    load: float
+
+
+class _Cut(NamedTuple):
+    motes: Motes
+    smaller: Mask
+    larger: Mask
+    capacity: float
+
+
+def binding_necks(history: History) -> list[Neck]:
+    """The most overloaded of each hour that has any, as the basin is in the middle of it."""
+    necks = []
+    known: dict[bytes, list[_Cut]] = {}
+    offers = _offers_by_hour(history)
+    busiest = int(np.argmax(sum(offers.values())))
+    most_width = int(max(map(np.sum, offers.values()), default=0) / _LEAST_LOAD_PER_MOTE)
+    for hour, offered in sorted(offers.items()):
+        if offered.sum() <= _LEAST_LOAD_PER_MOTE:
+            continue
+        spell = history.spell(hour + 0.5)
+        graph = history.deliveries(spell, history.joined[spell])
+        key = graph.indices.tobytes() + graph.data.tobytes()
+        if graph.nnz and key not in known:
+            known[key] = list(_cuts(graph, busiest, history.record.survey.quorum, most_width))
+        found = [_judge(history, hour, cut, offered) for cut in known.get(key, ())]
+        if binding := [neck for neck in found if 2 * neck.load > neck.capacity]:
+            necks.append(max(binding, key=lambda neck: neck.load / neck.capacity))
+    return necks
+
+
+def _offers_by_hour(history: History) -> dict[int, Motes]:
+    """How many readings each mote was offered while it was in the largest part."""
+    offers: dict[int, Motes] = defaultdict(lambda: np.zeros(history.record.survey.deployed, dtype=np.intp))
+    for row in history.record.ledger:
+        offers[int(row.at)][row.mote] += history.joined[history.spell(row.at), row.mote]
+    return offers
+
+
+def _judge(history: History, hour: int, cut: _Cut, offered: Motes) -> Neck:
+    share = min(cut.smaller.sum() / history.record.survey.quorum, 1)
+    load = float(max(offered.sum() * share, offered[cut.smaller].sum()))
+    description = (
+        f"the load passes half the capacity of a neck, {describe(history, cut.motes)}, between"
+        f" {cut.larger.sum():,} and {cut.smaller.sum():,} motes ({cut.capacity:,.0f} readings an hour)"
+    )
+    place_m = history.record.positions_m[cut.motes].mean(axis=0).tolist()
+    return Neck(hour, description, place_m, cut.capacity, load)
+
+
+def _cuts(graph: csr_array, busiest: int, quorum: int, most_width: int) -> Iterator[_Cut]:
+    orders = [
+        breadth_first_order(graph, mote, return_predecessors=False) for mote in _far_ends(graph, busiest)
+    ]
+    seen = set()
+    for first, second in combinations(orders, 2):
+        for quorums in _PATCH_QUORUMS:
+            size = max(min(int(quorums * quorum), len(first) // 3), 1)
+            one, other = first[:size], second[:size]
+            for near, far in (one, other), (other, one):
+                motes = _smallest_cut(graph, near, far, most_width)
+                if not len(motes):
+                    break
+                if (key := (motes.tobytes(), size)) not in seen:
+                    seen.add(key)
+                    yield _measure(graph, motes, near, far)
+
+
+def _far_ends(graph: csr_array, busiest: int) -> list[int]:
+    """The busiest source, if it is joined, and motes as many hops as may be from it and from one another."""
+    degrees = np.diff(graph.indptr)
+    ends = [busiest if degrees[busiest] else int(degrees.argmax())]
+    for _ in range(_FAR_ENDS):
+        hops = dijkstra(graph, indices=ends, unweighted=True, min_only=True)
+        ends.append(int(np.where(np.isfinite(hops), hops, -1).argmax()))
+    return ends
+
+
+def _smallest_cut(graph: csr_array, near: Motes, far: Motes, most_width: int) -> Motes:
+    """Of those that part the two patches, the closest to `far`. Empty if it takes more motes than that."""
+    motes, plenty = graph.shape[0], most_width + 1
+    # Each mote is an entrance and an exit, and outside the patches the way between them is narrow.
+    through = np.ones(motes, dtype=np.int32)
+    through[near] = through[far] = plenty
+    blocks = [[None, diags_array(through, dtype=np.int32)], [(graph > 0) * plenty, None]]
+    network = csr_array(block_array(blocks), dtype=np.int32)
+    source, sink = int(far[0]), motes + int(near[0])
+    flow = maximum_flow(network, source, sink)
+    if flow.flow_value > most_width:
+        return np.empty(0, dtype=np.intp)
+    reached = np.zeros(2 * motes, dtype=np.bool_)
+    reached[breadth_first_order((network - flow.flow) > 0, source, return_predecessors=False)] = True
+    return np.flatnonzero(reached[:motes] & ~reached[motes:])
+
+
+def _measure(graph: csr_array, motes: Motes, near: Motes, far: Motes) -> _Cut:
+    rest = np.ones(graph.shape[0], dtype=np.bool_)
+    rest[motes] = False
+    labels = connected_components(_among(graph, rest), directed=False)[1]
+    smaller, larger = sorted((labels == labels[patch[0]] for patch in (near, far)), key=np.count_nonzero)
+    capacity = 0.0
+    for mote in motes.tolist():
+        worst = _worst_links(_among(graph, rest | (np.arange(len(rest)) == mote)), mote)
+        capacity += FRAMES_PER_HOUR * min(worst[near].max(), worst[far].max())
+    return _Cut(motes, smaller, larger, capacity)
+
+
+def _among(graph: csr_array, motes: Mask) -> csr_array:
+    kept = diags_array(motes.astype(float))
+    among = csr_array(kept @ graph @ kept)
+    among.eliminate_zeros()
+    return among
+
+
+def _worst_links(graph: csr_array, start: int) -> np.ndarray:
+    """By mote, the delivery of the worst link on the best way there, which a maximum spanning tree holds."""
+    order, parents = breadth_first_order(minimum_spanning_tree(-graph), start, directed=False)
+    worst = np.zeros(graph.shape[0])
+    worst[start] = 1
+    for mote, delivery in zip(order[1:], graph[parents[order[1:]], order[1:]], strict=True):
+        worst[mote] = min(worst[parents[mote]], delivery)
+    return worst
