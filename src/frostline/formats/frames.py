@@ -15,6 +15,7 @@ from frostline.formats.survey import FRAME_BYTES, tag
 
 TAG_BYTES = 4
 CODED = 0x80  # with a batch number, the first byte of a codeword
+REPEATED = 0x40  # set in the first byte by a helper that repeats the frame of another (mote/round/detour.py)
 CODED_BYTES = FRAME_BYTES - TAG_BYTES - 1  # the room in a Coded frame
 PIECE_BYTES = FRAME_BYTES - TAG_BYTES - 3  # the room in a Piece
 MOST_BATCHES = 42  # in one round; a bitmap of them takes six bytes
@@ -310,8 +311,16 @@ class Verdict(NamedTuple):
     children: tuple[int, ...]
 
 
+class Detour(NamedTuple):
+    """From `one`: who will repeat frames between us? From `helper`: I will. From `other`: please do."""
+
+    one: int
+    other: int
+    helper: int
+
+
 _BETWEEN = (Hello, Ask, Welcome, WantRoster, RosterPart, WantShelves, Shelves, WantCopies, Copy, Invite)
-_WITHIN = (Join, Ack, Disown, Piece, Census, WantPieces, Plan, Prod, Status, Pledge, Verdict)
+_WITHIN = (Join, Ack, Disown, Piece, Census, WantPieces, Plan, Prod, Status, Pledge, Verdict, Detour)
 KINDS = _BETWEEN + _WITHIN
 
 Message = tuple[object, ...]
@@ -320,7 +329,7 @@ _CODEC: Codec[Message] = Codec(KINDS)
 
 def kind_of(frame: bytes) -> type:
     """What an eavesdropper without keys can tell of a well-formed frame."""
-    return Coded if frame[0] & CODED else KINDS[frame[0]]
+    return Coded if frame[0] & CODED else KINDS[frame[0] & ~REPEATED]
 
 
 def pack_frame(mesh_key: bytes, round_name: bytes, sender: int, sequence: int, message: Message) -> bytes:
@@ -351,6 +360,11 @@ def open_frame(mesh_key: bytes, round_name: bytes, sender: int, frame: bytes) ->
         return _CODEC.unpack(body[:-1]), body[-1]
     except Malformed:
         return None
+
+
+def toggle_repeated(frame: bytes) -> bytes:
+    """The tag is of the frame as it was first sent."""
+    return bytes((frame[0] ^ REPEATED,)) + frame[1:]
 
 
 def batches_in(bitmap: int) -> list[int]:

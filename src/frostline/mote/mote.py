@@ -6,7 +6,7 @@ from typing import Any
 
 from frostline.errors import Malformed
 from frostline.formats import frames
-from frostline.formats.frames import CODED, Stage, open_frame
+from frostline.formats.frames import CODED, REPEATED, Stage, open_frame, toggle_repeated
 from frostline.formats.survey import HOUR_S, Rom
 from frostline.mote.clock import HEARTBEAT_S, LAST_S
 from frostline.mote.greeting import Greeting
@@ -44,6 +44,7 @@ _ROUND_EARS: dict[type, Callable[[Round, int, Any], None]] = {
     frames.Status: Round.hear_status,
     frames.Pledge: Round.hear_pledge,
     frames.Verdict: Round.hear_verdict,
+    frames.Detour: Round.hear_detour,
 }
 
 
@@ -111,21 +112,38 @@ class Mote:
             self._settle()
         radio, current = parts.radio, self.schedule.round
         radio.air_bytes += len(frame) + AIR_BYTES
-        if frame and frame[0] & CODED and not (current and current.wants(sender, frame[0] ^ CODED)):
+        first = frame[0] if frame else 0
+        if first & REPEATED:
+            self._hear_repeated(sender, toggle_repeated(frame))
+        elif first & CODED and not (current and current.wants(sender, first ^ CODED)):
             parts.neighbours.heard(sender, -1)  # most frames: another's codeword, not worth opening
         elif opened := open_frame(parts.rom.mesh_key, radio.round_name, sender, frame):
             message, sequence = opened
             parts.neighbours.heard(sender, -1 if type(message) is frames.Piece else sequence)
-            try:
-                if ear := _ROUND_EARS.get(type(message)):
-                    if current:
-                        current.notice(sender)
-                        ear(current, sender, message)
-                else:
-                    self._ears[type(message)](sender, message)
-            except OSError:
-                pass  # a failing flash loses this frame, and no more
-            self._settle()
+            if current and sender in current.helper.ends and type(message) in _ROUND_EARS:
+                current.helper.overhear(sender, message, frame)
+            self._take(sender, message)
+
+    def _hear_repeated(self, helper: int, frame: bytes) -> None:
+        """It says nothing of the link to the mote that first sent it."""
+        parts, current = self.parts, self.schedule.round
+        origin = current.tree.detours.origins.get(helper) if current else None
+        if origin is not None:
+            opened = open_frame(parts.rom.mesh_key, parts.radio.round_name, origin, frame)
+            if opened and type(opened[0]) in _ROUND_EARS:
+                self._take(origin, opened[0])
+
+    def _take(self, sender: int, message: frames.Message) -> None:
+        try:
+            if ear := _ROUND_EARS.get(type(message)):
+                if current := self.schedule.round:
+                    current.notice(sender)
+                    ear(current, sender, message)
+            else:
+                self._ears[type(message)](sender, message)
+        except OSError:
+            pass  # a failing flash loses this frame, and no more
+        self._settle()
 
     def wake(self, clock_s: float) -> None:
         self._look_at_clock(clock_s)

@@ -6,7 +6,7 @@ Frames are *reserved* on flash before they go, a few at a time, so no crash can 
 from collections import deque
 from contextlib import suppress
 
-from frostline.formats.frames import Coded, Join, Message, Piece, pack_frame
+from frostline.formats.frames import Coded, Join, Message, Piece, kind_of, pack_frame, toggle_repeated
 from frostline.formats.survey import FRAMES_PER_HOUR, Rom
 from frostline.mote.clock import Clock
 from frostline.mote.store import Store
@@ -109,13 +109,21 @@ class Radio:
     def send(self, message: Message) -> None:
         """Past the budget a frame is dropped, which to the rest of the protocol is just loss."""
         kind = type(message)
-        if self.spent() >= (BULK_BUDGET if kind is Coded or kind is Piece else _BUDGET):
+        if not self._can_afford(kind) or (kind is Join and not self._take_join()):
             return
-        if kind is Join and not self._take_join():
-            return
+        self._sequence += kind is not Coded and kind is not Piece
+        self._emit(pack_frame(self._rom.mesh_key, self.round_name, self._rom.mote, self._sequence, message))
+
+    def repeat(self, frame: bytes) -> None:
+        """Send a neighbour's frame again."""
+        if self._can_afford(kind_of(frame)):
+            self._emit(toggle_repeated(frame))
+
+    def _can_afford(self, kind: type) -> bool:
+        return self.spent() < (BULK_BUDGET if kind is Coded or kind is Piece else _BUDGET)
+
+    def _emit(self, frame: bytes) -> None:
         self._charge(self._slot, 1)
         self.sent += 1
-        self._sequence += kind is not Coded and kind is not Piece
-        frame = pack_frame(self._rom.mesh_key, self.round_name, self._rom.mote, self._sequence, message)
         self.air_bytes += len(frame) + AIR_BYTES
         self.outbox.append(frame)

@@ -25,7 +25,7 @@ Amounts = NDArray[np.float64]
 IDLE_MJ_PER_HOUR = IDLE_MJ_PER_S * HOUR_S
 _PURPOSES = {
     "Spreading codewords": ("Coded",),
-    "Asking for missed ones": ("Prod", "Status"),
+    "Asking for missed ones": ("Prod", "Status", "Detour"),
     "Growing the tree": ("Invite", "Join", "Disown"),
     "Gathering readings": ("Piece", "Census", "WantPieces"),
     "Planning and sealing": ("Plan", "Pledge", "Verdict"),

@@ -1,6 +1,6 @@
 -- Names Frostline's frames in Wireshark:  tshark -X lua_script:FILE.lua -r FILE
 local kinds = { $kinds }
-local coded, tag_bytes, dispatch = $coded, $tag_bytes, $dispatch
+local coded, repeated, tag_bytes, dispatch = $coded, $repeated, $tag_bytes, $dispatch
 
 local frostline = Proto("frostline", "Frostline mesh")
 local kind = ProtoField.string("frostline.kind", "Kind")
@@ -15,6 +15,9 @@ frostline:register_heuristic("wpan", function(bytes, packet, root)
         return false
     end
     local first = bytes(1, 1):uint()
+    if first % coded >= repeated then
+        first = first - repeated
+    end
     local name = first >= coded and "Coded" or kinds[first + 1] or "Unknown"
     local tree = root:add(frostline, bytes())
     tree:add(kind, bytes(1, 1), name)

@@ -76,6 +76,7 @@ def _dissector() -> str:
     return Template(_DISSECTOR.read_text()).substitute(
         kinds=", ".join(f'"{kind.__name__}"' for kind in frames.KINDS),
         coded=frames.CODED,
+        repeated=frames.REPEATED,
         tag_bytes=frames.TAG_BYTES,
         dispatch=_NOT_LOWPAN,
     )

@@ -42,8 +42,12 @@ class Reporting:
         assert self._tree.parent is not None
         self._tree.forget_acks(stage)  # the children will overhear this, which says as much
         tries, wait_s = self._parts.neighbours.patience(self._tree.parent)
-        say = partial(self._parts.radio.send, message)
+        say = partial(self._say, message, self._tree.parent)
         self._nag.start(say, Patience(tries, wait_s + slack_s), self._unanswered)
+
+    def _say(self, message: Census | Pledge, parent: int) -> None:
+        self._parts.radio.send(message)
+        self._tree.detours.note_question(parent)
 
     # As a parent
 

@@ -8,6 +8,7 @@
     Verdict        down   sources seal; the next root is named             root.py, closing.py
 
 This module is only the order of those stages. reporting.py sees messages up the tree, and telling.py down.
+detour.py carries them round a link that has faded.
 A mote pledges to one parent, once, under a token that a reboot forgets, so no count can hold it twice.
 """
 
@@ -20,6 +21,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.neighbours import MOST_NEIGHBOURS
 from frostline.mote.parts import Parts
 from frostline.mote.round.closing import Closing, passed_for
+from frostline.mote.round.detour import Helper
 from frostline.mote.round.effort import Load
 from frostline.mote.round.gather import Gather
 from frostline.mote.round.holding import STALLED_S, Holding
@@ -63,6 +65,7 @@ class Round:
         self.timers = Timers(parts.clock, parts.timers, stretch_of(invite.tempo))
         self._began_s = self.timers.now_s
         self.tree = Tree(parts, self.timers, self._awaited, self._lost)
+        self.helper = Helper(parts, self.timers)
         self._load = Load(parts, last, spread.minds_load)
         is_cut_off = last is not None and last.ending == Ending.SPREAD
         self.joining = Joining(
@@ -104,12 +107,14 @@ class Round:
     def wants(self, sender: int, number: int) -> bool:
         """Whether a codeword of that batch could tell this mote anything."""
         holding = self._holding
-        return (holding is not None and not holding.relay.done >> number & 1) or sender in self.tree.heard_s
+        lacks = holding is not None and not holding.relay.done >> number & 1
+        return lacks or sender in self.tree.heard_s or sender in self.helper.ends
 
     def notice(self, sender: int) -> None:
         """The sender is alive, and in this round."""
         if sender in self.tree.heard_s:
             self.tree.heard_s[sender] = self.timers.now_s
+            self.tree.detours.unanswered.pop(sender, None)
         if self.stage == Stage.JOIN and sender in self._parts.neighbours.table:
             if len(self.joining.heard) >= 2 * MOST_NEIGHBOURS:  # in a crowd that table turns over
                 self.joining.heard.intersection_update(self._parts.neighbours.table)
@@ -147,6 +152,17 @@ class Round:
             self.joining.refused_by(sender, disown.hears)
             if not disown.hears:
                 self.tree.lose(sender)
+
+    def hear_detour(self, sender: int, detour: frames.Detour) -> None:
+        mote = self._parts.rom.mote
+        if detour.one == detour.other:
+            return
+        if mote not in (detour.one, detour.other):
+            self.helper.hear(sender, detour)
+            return
+        peer = detour.one if mote == detour.other else detour.other
+        if sender == detour.helper != peer and peer in self.tree.heard_s:
+            self.tree.detours.hear_offer(detour, peer)
 
     def hear_ack(self, sender: int, ack: Ack) -> None:
         if not ack.tokens:

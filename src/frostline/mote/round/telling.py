@@ -27,6 +27,8 @@ class Telling:
     def _say(self) -> None:
         children, self._next = self._next, None
         self.tell(self._untold if children is None else children)
+        for child in self._untold:
+            self._tree.detours.note_question(child)
 
     def tell(self, children: list[int]) -> None:
         for at in range(0, max(len(children), 1), _CHILDREN_PER_FRAME):

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from frostline.formats.frames import Ack, Census, Pledge, Prod, Stage
 from frostline.mote.parts import Parts
+from frostline.mote.round.detour import Detours
 from frostline.mote.timers import STEP_S, Patience, Timers
 
 MOST_CHILDREN = 48
@@ -42,6 +43,7 @@ class Tree:
         self.parent: int | None = None
         self.children: dict[int, Child] = {}
         self.heard_s: dict[int, float] = {}  # by peer; a lost one is struck out
+        self.detours = Detours(parts, timers)
         self._parts, self._timers, self._awaited, self._lost = parts, timers, awaited, lost
         self._prods: dict[int, tuple[int, float]] = {}  # by peer: tries so far, and when the next is due
         self._acks: dict[Stage, list[int]] = {}
@@ -129,6 +131,7 @@ class Tree:
         if asked := tuple(peer for peer in due if peer not in gone)[:_NAMES_PER_FRAME]:
             self._parts.radio.send(Prod(asked))
         for peer in asked:
+            self.detours.note_question(peer)
             tries = self._prods[peer][0]
             self._prods[peer] = tries + 1, now_s + self._patience(peer).wait_s(tries)
         for peer in gone:
