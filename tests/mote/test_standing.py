@@ -3,6 +3,7 @@
 import pytest
 
 from frostline.formats.batch import BatchName
+from frostline.formats.frames import Invite
 from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
@@ -55,21 +56,21 @@ def rot(flash: MemoryFlash) -> None:
 def test_a_boot_is_behind_until_a_round_shows_that_nothing_was_missed() -> None:
     desk = Desk()
     go_through_round(desk, 1)
-    assert desk.pull().current
+    assert desk.visit().current
     desk = desk.reboot()
-    assert not desk.pull().current
+    assert not desk.visit().current
     pledge_in(desk, 2)
-    assert not desk.pull().current
+    assert not desk.visit().current
     desk.mote.parts.standing.vouch(2, holds_all=True)
-    assert desk.pull().current
+    assert desk.visit().current
 
 
 def test_blank_flash_is_a_wiped_mote_whatever_its_clock_says() -> None:
-    assert not Desk(MemoryFlash(), clock_s=0).pull().current
+    assert not Desk(MemoryFlash(), clock_s=0).visit().current
 
 
 def test_a_rollback_to_the_first_instant_is_no_deployment() -> None:
-    assert not Desk(MemoryFlash(Desk().flash.snapshot()), clock_s=0).pull().current
+    assert not Desk(MemoryFlash(Desk().flash.snapshot()), clock_s=0).visit().current
 
 
 @pytest.mark.parametrize("rounds_kept", [None, 0, 1], ids=["wiped", "to its birth", "rolled back"])
@@ -83,9 +84,9 @@ def test_lost_rounds_keep_a_mote_behind_through_reboots_until_they_leave_the_win
     desk = desk.reboot()
     go_through_round(desk, 4)
     desk.wait_until(1.9 * HOUR_S + WINDOW_S)
-    assert not desk.pull().current
+    assert not desk.visit().current
     desk.wait_until(2.1 * HOUR_S + WINDOW_S)
-    assert desk.pull().current
+    assert desk.visit().current
 
 
 def test_a_pledge_that_no_verdict_vouches_for_leaves_the_boot_in_doubt_for_good() -> None:
@@ -107,15 +108,35 @@ def test_a_verdict_does_not_undo_a_loss_that_came_after_the_pledge() -> None:
     assert lost_s(desk) >= 60
 
 
+@pytest.mark.parametrize("boots", [0, 1])
 @pytest.mark.parametrize("was_the_newest", [False, True])
-def test_a_round_of_an_old_roster_cannot_vouch_for_a_rollback_from_a_newer(was_the_newest: bool) -> None:
+def test_a_round_of_an_old_roster_cannot_vouch_for_a_rollback_from_a_newer(
+    was_the_newest: bool, boots: int
+) -> None:
     desk = Desk(clock_s=HOUR_S).reboot()
-    standing = desk.mote.parts.standing
     go_through_round(desk, 1)
     if was_the_newest:
-        standing.admit(0)
-    standing.adopt(WITHOUT_ANOTHER)
+        desk.mote.parts.standing.admit(0)
+    for nonce in range(2, 2 + boots):
+        desk.mote.parts.store.save_state()
+        desk = desk.reboot()
+        desk.mote.parts.standing.adopt(WITHOUT_ANOTHER)
+        go_through_round(desk, nonce)
+    if not boots:
+        desk.mote.parts.standing.adopt(WITHOUT_ANOTHER)
+        assert desk.mote.parts.standing.is_witness == was_the_newest
     assert (lost_s(desk) == 0) == was_the_newest
+
+
+def test_a_mote_joins_no_round_of_an_older_roster_and_none_twice() -> None:
+    desk = Desk()
+    desk.mote.parts.standing.adopt(WITHOUT_ANOTHER)
+    joined = []
+    for nonce, version in (1, 0), (2, 1), (3, 1), (2, 1):
+        desk.hear(1, Invite(0, nonce, version, 8))
+        joined.append(desk.mote.schedule.round and desk.mote.schedule.round.name.nonce)
+        desk.wait(5 * 60)
+    assert joined == [None, 2, 3, 3]
 
 
 def test_visits_do_not_prolong_a_doubt() -> None:
@@ -123,15 +144,15 @@ def test_visits_do_not_prolong_a_doubt() -> None:
     for _ in range(10):
         desk.tell_time(desk.clock_s)
     desk.wait_until(1.1 * HOUR_S + WINDOW_S)
-    assert desk.pull().current
+    assert desk.visit().current
 
 
 def test_a_rotten_codeword_is_not_given_and_puts_the_mote_behind() -> None:
     desk = Desk()
     go_through_round(desk, 1)
     rot(desk.flash)
-    answer = desk.pull()
-    assert not answer.codewords and not answer.current
+    file = desk.visit()
+    assert not file.body.unpack().codewords and not file.current
 
 
 def test_a_mote_that_cannot_write_down_its_doubt_still_answers() -> None:
@@ -139,8 +160,8 @@ def test_a_mote_that_cannot_write_down_its_doubt_still_answers() -> None:
     go_through_round(desk, 1)
     go_through_round(desk, 2)
     rot(desk.flash)
-    answer = Desk(Failing(desk.flash, "program"), desk.clock_s + 1).pull()
-    assert len(answer.codewords) == 1 and not answer.current
+    file = Desk(Failing(desk.flash, "program"), desk.clock_s + 1).visit()
+    assert len(file.body.unpack().codewords) == 1 and not file.current
 
 
 def test_erasing_a_rotten_block_does_not_erase_the_doubt() -> None:
@@ -151,7 +172,7 @@ def test_erasing_a_rotten_block_does_not_erase_the_doubt() -> None:
         desk.mote.parts.store.write(CodewordRecord(NEVER, BatchName(0, 0, 0, 0).pack() + bytes(180)))
     desk = desk.reboot()
     go_through_round(desk, 2)
-    assert not desk.pull().current
+    assert not desk.visit().current
 
 
 def test_only_a_mote_that_pledged_in_both_rounds_in_one_life_is_a_witness() -> None:
