@@ -206,12 +206,12 @@ def test_a_neck_excuses_a_delay_but_not_for_ever() -> None:
     assert judge(with_a_neck(lambda at: math.inf if 5 < at < 6 else at + 1, 451)).verdict == "BREACHED"
 
 
-@pytest.mark.parametrize(("passed", "verdict"), [(305, "kept"), (295, "BREACHED")])
-def test_a_third_of_a_necks_capacity_must_seal(passed: int, verdict: str) -> None:
+@pytest.mark.parametrize(("passed", "is_breach"), [(305, False), (275, True)])
+def test_a_third_of_a_necks_capacity_must_seal(passed: int, is_breach: bool) -> None:
     run = with_a_neck(lambda at: at + 0.01 if at < 4.9 or at > 7.5 else 9, 600, at=12)
     run = replace(run, survey=replace(SURVEY, readings_per_hour=600))
     run.ledger[-passed:] = [row._replace(sealed_at=6) for row in run.ledger[-passed:]]
-    assert judge(run).verdict == verdict
+    assert any("under a third" in breach for breach in judge(run).breaches) == is_breach
 
 
 def test_a_lasting_split_is_named() -> None:

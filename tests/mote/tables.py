@@ -47,8 +47,9 @@ def tables(rom: Rom, shape: BatchShape) -> dict[str, Table]:
         ),
         # The flash is the cap: all of a round's batches are full but the last.
         "codeword addresses": Table(FLASH_BYTES // shape.footprint + MOST_SHELVES, 18, _addresses),
+        # Id, two sequence numbers, two short runs, six counts and shares, frames heard lately, and load.
         "neighbours": Table(
-            MOST_NEIGHBOURS, 20 + 8 + 4 * 8 + 2 * 16 + 4, lambda mote: len(mote.parts.neighbours.table)
+            MOST_NEIGHBOURS, 20 + 17 + 6 + 6 * 8 + 12 + 16, lambda mote: len(mote.parts.neighbours.table)
         ),
         # Id, token, census, pledge with 30 shortfalls, seat, and when it was last heard and prodded.
         "children": Table(MOST_CHILDREN, 54 + 12 * 16 + (74 + 30 * 12) + 48 + 32, _children),

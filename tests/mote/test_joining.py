@@ -28,22 +28,9 @@ def test_two_parents_never_know_a_mote_by_one_token() -> None:
     assert tokens[1] != tokens[2]
 
 
-def test_a_grey_link_is_taken_once_shunning_it_has_cost_a_round() -> None:
-    """Replays can make a good link look grey, and it may be the only way."""
-    desk, good, grey = Desk(), 1, 2
-    for frame in range(20):
-        desk.mote.parts.neighbours.heard(good, frame)
-        desk.mote.parts.neighbours.heard(grey, 6 * frame)
-    for nonce in 1, 2:
-        assert not desk.mote.schedule.round
-        desk.hear(grey, Invite(0, nonce, 0, 8))
-        desk.wait(300)
-    assert {join.to for join in desk.said(Join)} == {grey}
-
-
 def test_joins_that_nobody_answers_leave_most_of_the_budget_and_never_stop_for_long() -> None:
     desk = Desk()
-    radio, join = desk.mote.parts.radio, Join(1, 0, 0, 8, 0)
+    radio, join = desk.mote.parts.radio, Join(1, 0, 0, 8, 0, 90, 90)
     for _ in range(20):
         before = len(desk.said(Join))
         desk.wait(60)

@@ -48,7 +48,7 @@ class LinkEstimator:
         self.frames = 1  # heard lately
         self.load = 0
         self.told = 0.0  # how well it thinks that we hear it
-        self.sent = 1.0 + min(missed, _LONGEST_GAP)
+        self.sent = 1.0 + min(missed, _FEW_FRAMES)
         self._heard = 1.0
         self._sequence = sequence
         self._streak = 0  # frames in a row with none lost
@@ -122,6 +122,11 @@ class LinkEstimator:
     @property
     def worse_way(self) -> float:
         return min(self.inward, self.outward)
+
+    @property
+    def is_known(self) -> bool:
+        """Whether there is more to go by than a first few frames, which may follow a long absence."""
+        return self._reported is not None or self.sent > _FEW_FRAMES + _LONGEST_GAP
 
     @property
     def doubt(self) -> float:

@@ -119,7 +119,7 @@ class Neighbours:
     def is_grey(self, mote: int) -> bool:
         """Surely too poor, and not just too little known."""
         link = self[mote]
-        return link.worse_way + link.doubt < _GREY * self.usual
+        return link.is_known and link.worse_way + link.doubt < _GREY * self.usual
 
     def usable(self) -> list[int]:
         return list(filter(self.is_usable, self.table))

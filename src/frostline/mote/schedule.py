@@ -97,7 +97,10 @@ class Schedule:
     def hear_invite(self, sender: int, invite: Invite) -> None:
         name = RoundName(invite.start_tick, invite.nonce)
         if not self.round or name != self.round.name:
-            if self._is_stray(sender) or not self._is_joinable(name, invite):
+            if not self._is_joinable(name, invite):
+                return
+            if self._is_stray(sender):
+                self.expect(sender)
                 return
             if self.round and not self._prefers(name, sender):
                 self._declined = sender, invite

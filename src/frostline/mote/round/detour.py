@@ -1,6 +1,6 @@
 """Going round a tree link that has faded, through a neighbour of both its ends.
 
-The tree stays as it is. The *helper* only repeats each end's frames, tags and all, so to the rest of the round
+The tree stays as it is. The *helper* only repeats each end's frames, tags and all, so to the round
 a detour is a slower link, and to a seal's safety it is a replay. One message sets it up, said three times:
 
     one end      asks, when its peer has left several questions unanswered

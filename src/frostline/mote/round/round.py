@@ -87,7 +87,7 @@ class Round:
         self._gather = Gather(parts)
         self._census: Census | None = None
         self._holding: Holding | None = None
-        self._finished = False
+        self._finished = self._agrees_with_root = False
         self._pledge = _NO_PLEDGE
         self._upwards = Reporting(parts, self.timers, self.tree, self._orphan)
         self._downwards = Telling(parts, self.timers, self.tree)
@@ -296,6 +296,15 @@ class Round:
             self._role = Role.GUEST
         if plan.previous not in (0, store.last_pledge):
             self.missed_something = all(name.nonce != plan.previous for name in store.shelves)
+        self._agrees_with_root = plan.previous == store.last_pledge != 0
+
+    def _may_have_missed_a_round(self, verdict: Verdict) -> bool:
+        """One that its root missed too. Where rounds stay unvouched, only the first of them is a sign."""
+        was_unvouched = (
+            self._last is not None and self._last.ending == Ending.SEALED and not self._last.vouches
+        )
+        is_unvouched = verdict.ending == Ending.SEALED and not verdict.vouches
+        return self._agrees_with_root and is_unvouched and not was_unvouched
 
     def hear_coded(self, sender: int, coded: frames.Coded) -> None:
         if self._holding:
@@ -392,7 +401,9 @@ class Round:
         closing = Closing(verdict, handed_passed, self.tree, self.seating, gather)
         closing.tell_children(self._downwards)
         if holding and self.seating and self.seating.plan.can_seal and self.seating.is_seated:
-            self.missed_something |= closing.missed_any(holding.stored)
+            self.missed_something |= closing.missed_any(holding.stored) or self._may_have_missed_a_round(
+                verdict
+            )
         try:
             closing.record(self._parts, self.name, holding.stored if holding else 0)
         finally:
