@@ -24,7 +24,9 @@ expects its sender in its own next round. The price is up to seven short frames 
 The root kept room for k new readings an hour, however few came. A neck that carries fewer had none to spare, and passed one batch of backlog a round: 241 of 691
 were late, with no mote above 596 frames. Now it keeps room for as many as the last round met, and all 690 of that season's backlog are on time.
 
-## An overloaded neck thrashes, and still does
+## An overloaded neck thrashed
+This has [since been mended](rough-ground.md#the-overloaded-neck), in the promise, the checker and the mote.
+
 That file passes about 650 readings an hour. Offered 800, readings grow overdue, and their sources call rounds, as they should when a round has left them
 out. Here each such round spends the neck's frames on a tree and carries next to nothing. Calling less was tried, with 7,000 readings offered in 10 hours:
 
