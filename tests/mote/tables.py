@@ -47,9 +47,12 @@ def tables(rom: Rom, shape: BatchShape) -> dict[str, Table]:
         ),
         # The flash is the cap: all of a round's batches are full but the last.
         "codeword addresses": Table(FLASH_BYTES // shape.footprint + MOST_SHELVES, 18, _addresses),
-        # Id, two sequence numbers, two short runs, six counts and shares, frames heard lately, and load.
+        # Id; two sequence numbers; 0 to 2 followers, or no stray number; the streak; four counts; two
+        # percentages; frames heard lately, which a budget and an hourly halving keep under 3,000; and load.
         "neighbours": Table(
-            MOST_NEIGHBOURS, 20 + 17 + 6 + 6 * 8 + 12 + 16, lambda mote: len(mote.parts.neighbours.table)
+            MOST_NEIGHBOURS,
+            20 + 16 + 2 + 4 + 4 * 8 + 2 * 7 + 12 + 16,
+            lambda mote: len(mote.parts.neighbours.table),
         ),
         # Id, token, census, pledge with 29 shortfalls, seat, and when it was last heard and prodded.
         "children": Table(MOST_CHILDREN, 54 + 12 * 16 + (90 + 29 * 12) + 48 + 32, _children),

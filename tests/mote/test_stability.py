@@ -42,7 +42,7 @@ def test_a_second_starved_round_in_a_row_says_that_calling_is_useless(can_carry:
     last = blank(Verdict, ending=Ending.SEALED, passed=1, starved=1)
     root = root_of(0, last, batches=9, can_carry=can_carry)
     plan = root.plan(0)
-    assert root.verdict(plan, [3_000] * plan.batches, 3_000, 100).starved == starved
+    assert root.verdict(plan, [3_000] * plan.batches, 3_000, 0, 100).starved == starved
 
 
 def test_a_mote_calls_no_round_while_its_ration_is_spent() -> None:
