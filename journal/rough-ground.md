@@ -19,7 +19,9 @@ was lost. Nearly all of those delivered 0.05 to 0.3 towards the parent, where th
 | harsh, seed 2, the same | 8 | 55.4 | 80.7 | 221 | 0 of 9 |
 | calm, before | 24 | 39.2 | 64.7 | 99.6 | 0 of 25 |
 | calm, the estimator alone | 24 | 39.4 | 64.0 | 100.6 | 0 of 25 |
+| calm, all of this, with the new time and standing too | 24 | 41.0 | 65.9 | 102.5 | 0 of 25 |
 
+The last row has 53 readings in a batch for 55, and was not compared with a mote that lacks only this page's changes.
 A round's worst trunk link went from 0.05–0.3 to about 0.35–0.6. Shunning grey links, and remembering which had been bridges or had cost a round, was no longer needed.
 
 With damping and detours too, 50 hours each, and `frostline check` clean. Seed 6 had not been looked at before.
@@ -67,7 +69,8 @@ in twelve. A backup parent would mend only those lost before the plan, and only 
 | and four times the patience wherever a detour was lately seen | 3, 1, 1 | 119, 126, 123 | all, 335, all | 620, 470, 481 |
 
 Waiting for a link to come back doubled the cost and saved next to nothing, so it was taken out. With spells of a minute the ration held the mesh to about five rounds an hour,
-but none sealed. **That breaches promise 7, and so do some seeds of `torture --ground shadowed`.** In the logs of ten-minute spells, a lost branch mostly had no neighbour with good living links to both ends.
+but none sealed. **That breaches promise 7.** Seeds 13 and 20 of `torture --ground shadowed` breached it for the same reason on earlier versions. They pass on the last, as do the
+others from 11 to 49, but nothing was mended for them: any change draws other trees. Expect a few seeds in a hundred to fail. In the logs of ten-minute spells, a lost branch mostly had no neighbour with good living links to both ends.
 Detours through two helpers, or sealing what a smaller tree can, are the next things to try.
 
 ## The overloaded neck
