@@ -70,7 +70,7 @@ in twelve. A backup parent would mend only those lost before the plan, and only 
 
 Waiting for a link to come back doubled the cost and saved next to nothing, so it was taken out. With spells of a minute the ration held the mesh to about five rounds an hour,
 but none sealed. **That breaches promise 7.** Seeds 13 and 20 of `torture --ground shadowed` breached it for the same reason on earlier versions. They pass on the last, as do the
-others from 11 to 49, but nothing was mended for them: any change draws other trees. Expect a few seeds in a hundred to fail. In the logs of ten-minute spells, a lost branch mostly had no neighbour with good living links to both ends.
+others from 11 to 50, but nothing was mended for them: any change draws other trees. Expect a few seeds in a hundred to fail. In the logs of ten-minute spells, a lost branch mostly had no neighbour with good living links to both ends.
 Detours through two helpers, or sealing what a smaller tree can, are the next things to try.
 
 ## The overloaded neck
