@@ -15,6 +15,7 @@ from frostline.formats.survey import FRAME_BYTES, tag
 
 TAG_BYTES = 4
 CODED = 0x80  # with a batch number, the first byte of a codeword
+REPEATED = 0x40  # set in the first byte by a helper that repeats the frame of another (mote/round/detour.py)
 CODED_BYTES = FRAME_BYTES - TAG_BYTES - 1  # the room in a Coded frame
 PIECE_BYTES = FRAME_BYTES - TAG_BYTES - 3  # the room in a Piece
 MOST_BATCHES = 42  # in one round; a bitmap of them takes six bytes
@@ -136,13 +137,18 @@ class Invite(NamedTuple):
 
 
 class Join(NamedTuple):
-    """`tempo` is what my last round trip calls for."""
+    """`tempo` is what my last round trip calls for.
+
+    I get `hears` percent of your frames, and I think that you get `heard` percent of mine.
+    """
 
     to: int
     token: int
     attempt: int
     tempo: int
     load: int
+    hears: int
+    heard: int
 
 
 class Stage(IntEnum):
@@ -165,9 +171,13 @@ class Ack(NamedTuple):
 
 
 class Disown(NamedTuple):
-    """You are neither my parent nor my child."""
+    """You are neither my parent nor my child.
+
+    If `hears` is not 0, that is only because I get just so many percent of your frames. You may ask again.
+    """
 
     to: int
+    hears: int = 0
 
 
 class Piece(NamedTuple):
@@ -275,12 +285,18 @@ class Ending(IntEnum):
     SEALED = 3  # `passed` batches are sealed
 
 
+STARVED_AT_A_NECK = 2  # a second tree found no way round the spent relays either
+
+
 class Verdict(NamedTuple):
     """How the round ended and who opens the next.
 
     `children` holds twice each token, plus one if all that child's readings are in `passed` batches.
     `vouches` says that no round sealed between the plan's `previous` and this one. The next is due
     `due_ticks` after this one began, of which it took `took_ticks`.
+
+    `starved` counts the rounds in a row, up to `STARVED_AT_A_NECK`, that turned batches away for want of
+    frames. `shared` says that motes got only a share of each batch, and not full rank.
     """
 
     ending: int
@@ -292,11 +308,21 @@ class Verdict(NamedTuple):
     backlog_share: int
     mean_level: int
     discount: int
+    starved: int
+    shared: int
     children: tuple[int, ...]
 
 
+class Detour(NamedTuple):
+    """From `one`: who will repeat frames between us? From `helper`: I will. From `other`: please do."""
+
+    one: int
+    other: int
+    helper: int
+
+
 _BETWEEN = (Hello, Ask, Welcome, WantRoster, RosterPart, WantShelves, Shelves, WantCopies, Copy, Invite)
-_WITHIN = (Join, Ack, Disown, Piece, Census, WantPieces, Plan, Prod, Status, Pledge, Verdict)
+_WITHIN = (Join, Ack, Disown, Piece, Census, WantPieces, Plan, Prod, Status, Pledge, Verdict, Detour)
 KINDS = _BETWEEN + _WITHIN
 
 Message = tuple[object, ...]
@@ -305,11 +331,11 @@ _CODEC: Codec[Message] = Codec(KINDS)
 
 def kind_of(frame: bytes) -> type:
     """What an eavesdropper without keys can tell of a well-formed frame."""
-    return Coded if frame[0] & CODED else KINDS[frame[0]]
+    return Coded if frame[0] & CODED else KINDS[frame[0] & ~REPEATED]
 
 
 def pack_frame(mesh_key: bytes, round_name: bytes, sender: int, sequence: int, message: Message) -> bytes:
-    """`sequence` counts the sender's frames, Coded ones aside, so that listeners can measure the link."""
+    """`sequence` counts the sender's frames, Coded and Piece aside, for listeners to measure the link by."""
     if isinstance(message, Coded):
         body = bytes((CODED | message.number,)) + message.body
     else:
@@ -336,6 +362,11 @@ def open_frame(mesh_key: bytes, round_name: bytes, sender: int, frame: bytes) ->
         return _CODEC.unpack(body[:-1]), body[-1]
     except Malformed:
         return None
+
+
+def toggle_repeated(frame: bytes) -> bytes:
+    """The tag is of the frame as it was first sent."""
+    return bytes((frame[0] ^ REPEATED,)) + frame[1:]
 
 
 def batches_in(bitmap: int) -> list[int]:

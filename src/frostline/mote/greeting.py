@@ -13,8 +13,9 @@ from frostline.mote.parts import Parts
 from frostline.mote.schedule import Schedule
 from frostline.mote.timers import STEP_S, Nag, Patience
 
-_FIRST_HELLOS = 10  # enough to tell a good link from a grey one
-_HELLOS_FOR_NEWCOMER = 5
+_FIRST_HELLOS = 24  # enough to tell a good link from a grey one
+_NEW_HELLOS = 5  # the first of them, which ask for an answer
+_HELLOS_FOR_NEWCOMER = 8
 _HELLOS_WITH_LINKS = 3  # the last of a series, when links are best known
 _HELLO_GAP_S = 30
 _ASKS = 3
@@ -31,7 +32,7 @@ class Greeting:
         self._welcomes: dict[int, Ask] = {}  # by asker
         self._wanted_version = 0
         self._asking, self._wanting = Nag(parts.timers), Nag(parts.timers)
-        self._new_hellos = _FIRST_HELLOS // 2
+        self._new_hellos = _NEW_HELLOS
 
     def introduce(self) -> None:
         self.say_hello(_FIRST_HELLOS)

@@ -8,6 +8,7 @@
     Verdict        down   sources seal; the next root is named             root.py, closing.py
 
 This module is only the order of those stages. reporting.py sees messages up the tree, and telling.py down.
+detour.py carries them round a link that has faded.
 A mote pledges to one parent, once, under a token that a reboot forgets, so no count can hold it twice.
 """
 
@@ -20,6 +21,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.neighbours import MOST_NEIGHBOURS
 from frostline.mote.parts import Parts
 from frostline.mote.round.closing import Closing, passed_for
+from frostline.mote.round.detour import Helper
 from frostline.mote.round.effort import Load
 from frostline.mote.round.gather import Gather
 from frostline.mote.round.holding import STALLED_S, Holding, every_batch
@@ -36,7 +38,7 @@ from frostline.mote.timers import STEP_S, Timers
 
 ROUND_LIMIT_S = HOUR_S
 _BRANCH_MOTES = 12  # a subtree this large and its parent watch over each other
-_ORPHANED = Verdict(Ending.ORPHANED, 0, 0, 0, 0, 0, 0, 0, 0, ())
+_ORPHANED = Verdict(Ending.ORPHANED, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ())
 _NO_PLEDGE = Pledge(0, 0, 0, 0, 0, ())
 _NOTHING_YET = Status(0, ())
 
@@ -63,6 +65,7 @@ class Round:
         self.timers = Timers(parts.clock, parts.timers, stretch_of(invite.tempo))
         self._began_s = self.timers.now_s
         self.tree = Tree(parts, self.timers, self._awaited, self._lost)
+        self.helper = Helper(parts, self.timers)
         self._load = Load(parts, last, spread.minds_load)
         is_cut_off = last is not None and last.ending == Ending.SPREAD
         self.joining = Joining(
@@ -84,7 +87,7 @@ class Round:
         self._gather = Gather(parts)
         self._census: Census | None = None
         self._holding: Holding | None = None
-        self._finished = False
+        self._finished = self._agrees_with_root = False
         self._pledge = _NO_PLEDGE
         self._upwards = Reporting(parts, self.timers, self.tree, self._orphan)
         self._downwards = Telling(parts, self.timers, self.tree)
@@ -95,17 +98,23 @@ class Round:
         """Whether this mote has nothing left to give to the round or to get from it."""
         return self.stage == Stage.PLEDGE and self._census is not None and not has_stake(self._census)
 
+    @property
+    def has_reported(self) -> bool:
+        return self._census is not None
+
     # Keeping in touch
 
     def wants(self, sender: int, number: int) -> bool:
         """Whether a codeword of that batch could tell this mote anything."""
         holding = self._holding
-        return (holding is not None and not holding.relay.done >> number & 1) or sender in self.tree.heard_s
+        lacks = holding is not None and not holding.relay.done >> number & 1
+        return lacks or sender in self.tree.heard_s or sender in self.helper.ends
 
     def notice(self, sender: int) -> None:
         """The sender is alive, and in this round."""
         if sender in self.tree.heard_s:
             self.tree.heard_s[sender] = self.timers.now_s
+            self.tree.detours.unanswered.pop(sender, None)
         if self.stage == Stage.JOIN and sender in self._parts.neighbours.table:
             if len(self.joining.heard) >= 2 * MOST_NEIGHBOURS:  # in a crowd that table turns over
                 self.joining.heard.intersection_update(self._parts.neighbours.table)
@@ -140,8 +149,20 @@ class Round:
 
     def hear_disown(self, sender: int, disown: Disown) -> None:
         if disown.to == self._parts.rom.mote:
-            self.joining.refused_by(sender)
-            self.tree.lose(sender)
+            self.joining.refused_by(sender, disown.hears)
+            if not disown.hears:
+                self.tree.lose(sender)
+
+    def hear_detour(self, sender: int, detour: frames.Detour) -> None:
+        mote = self._parts.rom.mote
+        if detour.one == detour.other:
+            return
+        if mote not in (detour.one, detour.other):
+            self.helper.hear(sender, detour)
+            return
+        peer = detour.one if mote == detour.other else detour.other
+        if sender == detour.helper != peer and peer in self.tree.heard_s:
+            self.tree.detours.hear_offer(detour, peer)
 
     def hear_ack(self, sender: int, ack: Ack) -> None:
         if not ack.tokens:
@@ -275,6 +296,15 @@ class Round:
             self._role = Role.GUEST
         if plan.previous not in (0, store.last_pledge):
             self.missed_something = all(name.nonce != plan.previous for name in store.shelves)
+        self._agrees_with_root = plan.previous == store.last_pledge != 0
+
+    def _may_have_missed_a_round(self, verdict: Verdict) -> bool:
+        """One that its root missed too. Where rounds stay unvouched, only the first of them is a sign."""
+        was_unvouched = (
+            self._last is not None and self._last.ending == Ending.SEALED and not self._last.vouches
+        )
+        is_unvouched = verdict.ending == Ending.SEALED and not verdict.vouches
+        return self._agrees_with_root and is_unvouched and not was_unvouched
 
     def hear_coded(self, sender: int, coded: frames.Coded) -> None:
         if self._holding:
@@ -375,7 +405,9 @@ class Round:
         closing = Closing(verdict, handed_passed, self.tree, self.seating, gather)
         closing.tell_children(self._downwards)
         if holding and self.seating and self.seating.plan.can_seal and self.seating.is_seated:
-            self.missed_something |= closing.missed_any(holding.stored)
+            self.missed_something |= closing.missed_any(holding.stored) or self._may_have_missed_a_round(
+                verdict
+            )
         try:
             closing.record(self._parts, self.name, holding.stored if holding else 0)
         finally:
