@@ -55,6 +55,31 @@ def chatter(record: Record) -> None:
     record.radio[5]["peak_frames"] = "1501"
 
 
+def borrowed_clock(record: Record) -> None:
+    """Readings of motes whose clocks jumped by 0.7 hours were really taken an hour before their stamps."""
+    jumped = {fault.mote for fault in record.faults if fault.hours == 0.7}
+    for offer in record.offers:
+        offer.at -= offer.mote in jumped
+
+
+def huddled_holders(record: Record) -> None:
+    """Only a patch of little more than a quarter holds anything."""
+    flight = record.flights[FLIGHT]
+    nearest = sorted(flight.files, key=lambda mote: record.places[mote][0])[: len(record.places) // 4 + 10]
+    flight.files = {mote: flight.files[mote if mote in nearest else nearest[0]] for mote in flight.files}
+
+
+def erased_for_age(record: Record) -> None:
+    offer = next(offer for offer in record.offers if offer.sealed < 2)
+    offer.reading = "0-000000-00000000000"
+
+
+def late_expiry(record: Record) -> None:
+    for offer in record.offers:
+        offer.expired += 3
+
+
+IN_WINDOW = {erased_for_age, late_expiry}  # These need the long season.
 DOCTORS = {
     other_payload: ["4 no wrong value in a decode", "3 each offer is in the ledger once"],
     dropped_row: ["3 each offer is in the ledger once"],
@@ -68,12 +93,16 @@ DOCTORS = {
     vanished_reading: ["3 an accepted reading comes back"],
     slow_seals: ["7 99% seal within 3 hours"],
     chatter: ["6 at most 1,500 frames in 60 minutes"],
+    borrowed_clock: ["4 no wrong value in a decode"],
+    huddled_holders: ["1 twenty mix it outside any quarter"],
+    erased_for_age: ["2 what is older than the window is given too"],
+    late_expiry: ["3 an unsealed reading is reported expired"],
 }
 
 
-def check_doctored(season: Path, number: int) -> Findings:
+def check_doctored(out: Path, number: int) -> Findings:
     doctor, rules = list(DOCTORS.items())[number]
-    record, found = Record(season), Findings()
+    record, found = Record(out / ("window" if doctor in IN_WINDOW else "amnesia")), Findings()
     doctor(record)
     seen = check_sensors(record)
     if not seen.breaches.keys() >= set(rules):

@@ -64,7 +64,7 @@ class FlightCheck:
         if not times or not offer:
             same = [o for o in self.record.offers if (o.mote, o.payload) == (mote, row["payload"])]
             return bool(times) and any(o.outcome == "unknown" for o in same)
-        timely = abs(float(row["at"]) - offer.at) <= MINUTE or self.record.hit(mote, {"skew"}, 0, offer.at)
+        timely = abs(float(row["at"]) - offer.at) <= MINUTE + self.record.own_error(mote, offer.at)
         return (offer.mote, offer.payload) == (mote, row["payload"]) and timely
 
     def check_verdicts(self, label: str, got: Decoded, quorate: bool) -> None:
@@ -98,6 +98,10 @@ class FlightCheck:
             self.expect(
                 "1 no quarter holds most", 2 * most <= len(holders), f"{batch}: {most}/{len(holders)}"
             )
+            owners, rows = self.words[batch]
+            mixing = min((set(owners[symbol != 0].tolist()) for symbol in rows.T), key=len)
+            outside = min(len(mixing - quarter) for quarter in quarters)
+            self.expect("1 twenty mix it outside any quarter", outside >= 20, f"{batch}: {outside}")
             sealed = min(offer.sealed for offer in offers)
             roster = [roster for since, roster in self.record.rosters if since <= sealed][-1]
             lost = {m for m in everyone if not self.record.kept_flash(m, max(0, sealed - 1), self.flight.at)}
@@ -114,6 +118,21 @@ class FlightCheck:
                 self.expect("3 an accepted reading comes back", row, str(offer))
                 if row and offer.sealed <= at:
                     self.expect("1 a seal is durable", row["state"] == "sealed", str(offer))
+
+    def check_before_window(self) -> None:
+        """No flash fills in these seasons, so nothing may be erased, whatever its age or the clocks."""
+        record, at = self.record, self.flight.at
+        sound = [
+            m for m in self.flight.states if record.kept_flash(m, 0, at) and not record.written_off(m, at)
+        ]
+        if len(sound) >= record.quorum and max(int(row["flash_bytes"]) for row in record.radio) < 200_000:
+            for offer in record.offers:
+                if offer.sealed <= at and offer.at < at - 48:
+                    self.expect(
+                        "2 what is older than the window is given too",
+                        offer.reading in self.whole.values,
+                        str(offer),
+                    )
 
     def blindest(self) -> list[int]:
         """The largest set of counting motes found that cannot solve some sealed batch."""
@@ -238,6 +257,7 @@ def check_flight(record: Record, number: int, foreign: list[Path]) -> Findings:
     check = FlightCheck(record, record.flights[number], foreign)
     check.check_holders()
     check.check_pending()
+    check.check_before_window()
     check.check_poison(check.check_quorums())
     check.check_standing()
     return check.found

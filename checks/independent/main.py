@@ -19,6 +19,7 @@ from sensors import check_sensors
 # A check that never met one of these cases has shown too little to pass.
 MUST_BE_TRIED = [
     "2 a quorum decodes",
+    "2 what is older than the window is given too",
     "3 an unsealed reading is reported expired",
     "7 99% seal within 90 minutes",
     "7 99% seal within 3 hours",
@@ -57,7 +58,7 @@ def main() -> int:
             print(f"{name}: played by {facts['runner']}, lag at most {facts['lag_s']} s", flush=True)
             jobs[name] = [pool.submit(check_sensors, record)]
             jobs[name] += [pool.submit(check_flight, record, f.number, foreign) for f in record.flights]
-        jobs["doctored"] = [pool.submit(check_doctored, out / "amnesia", n) for n in range(len(DOCTORS))]
+        jobs["doctored"] = [pool.submit(check_doctored, out, n) for n in range(len(DOCTORS))]
         misuse = check_misuse(scratch, record.flights[0].files[min(record.flights[0].files)])
     total, parts = Findings(), {name: [job.result() for job in group] for name, group in jobs.items()}
     for name, results in (parts | {"misuse": [misuse]}).items():

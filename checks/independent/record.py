@@ -42,6 +42,7 @@ class Fault:
     number: str
     to: float
     loss: float
+    hours: float
 
 
 @dataclass
@@ -76,7 +77,7 @@ class Record:
         for flight in self.flights:
             roster = self.rosters[-1][1]
             present = len(roster & set(flight.states))
-            if flight.roll_call and 2 * present > len(roster) and present >= self.quorum:
+            if flight.roll_call and 2 * present > len(roster) and len(flight.states) >= self.quorum:
                 self.rosters.append((flight.at, set(flight.states)))
 
     @staticmethod
@@ -88,7 +89,7 @@ class Record:
     def fault(row: dict) -> Fault:
         at, kind = float(row["at"]), row["kind"]
         until = at if kind in ("skew", "corrupt") else time(row["until"])
-        more = float(row["to"] or 0), float(row["loss"] or 0)
+        more = float(row["to"] or 0), float(row["loss"] or 0), float(row["hours"] or 0)
         return Fault(at, until, kind, int(row["mote"]), row["fault"], *more)
 
     def flight(self, row: dict) -> Flight:
@@ -105,6 +106,13 @@ class Record:
             f.kind in FLASH_LOST and start <= f.at <= end and f.to <= start + MINUTE
             for f in self.faults_of[mote]
         )
+
+    def own_error(self, mote: int, at: float) -> float:
+        """Its clock's jumps since the drone last set it, or since hour 0 if that may have been undone."""
+        since = max((f.at for f in self.flights if mote in f.states and f.at < at - MINUTE), default=0)
+        if self.hit(mote, {"wipe", "rollback"}, since, at):
+            since = 0
+        return sum(abs(f.hours) for f in self.faults_of[mote] if since - MINUTE <= f.at <= at + MINUTE)
 
     def written_off(self, mote: int, at: float) -> bool:
         return any(since < at and mote not in roster for since, roster in self.rosters)

@@ -65,6 +65,9 @@ def check_fate(record: Record, offer: Offer, found: Findings) -> None:
     sound = offer.sealed >= offer.at and NEVER in (offer.sealed, offer.expired)
     found.expect("3 one fate, never early", sound and offer.expired >= offer.at + 48 - MINUTE, str(offer))
     due = offer.at + 48 + 3
+    for fault in record.faults_of[offer.mote]:  # late by as long as it was down, or its clock was set back
+        if fault.until >= offer.at and fault.at < due:
+            due += fault.until - max(fault.at, offer.at) if fault.kind in DOWN else max(-fault.hours, 0)
     up = not record.hit(offer.mote, DOWN, due - 3, due)
     if due < record.hours and offer.sealed > due and up and record.kept_flash(offer.mote, offer.at, due):
         found.expect("3 an unsealed reading is reported expired", offer.expired <= due, str(offer))

@@ -48,9 +48,15 @@ def traffic(motes, hourly, hours, seed):
     return sorted(offers)
 
 
-def write_scenario(folder, hourly, hours, faults=(), flights=(), offers=()):
+def write_scenario(folder, hourly, hours, faults=(), flights=(), offers=(), window=48):
     lines = [f'name = "{folder.name}"', "seed = 7", f"hours = {hours}", f"readings_per_hour = {hourly}"]
-    lines += ["[basin]", 'layout = "layout.csv"', "[radio]", 'links = "links.csv"']
+    lines += [
+        f"window_hours = {window}",
+        "[basin]",
+        'layout = "layout.csv"',
+        "[radio]",
+        'links = "links.csv"',
+    ]
     if offers:
         write_table(folder / "offers.csv", "at,mote,payload", offers)
         lines += ["[traffic]", 'readings = "offers.csv"']

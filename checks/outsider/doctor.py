@@ -2,11 +2,13 @@
 
 import copy
 import math
+import pickle
 from collections import Counter
 
+import archives
 import liveness
 import safety
-from record import Fault
+from record import MINUTE, SPOILS_FLASH, Fault, Offer
 
 
 def subject(record):
@@ -46,7 +48,7 @@ def return_a_refusal(record):
 
 def expire_early(record):
     offer = subject(record)[2]
-    offer.expired_at = offer.at + 47
+    offer.expired_at = offer.at + record.window - 1
 
 
 def be_sure_too_soon(record):
@@ -65,7 +67,7 @@ def count_an_empty_mote(record):
 
 def stay_behind(record):
     flight = record.flights[-1]
-    flight.at, flight.states = record.end + 60, dict.fromkeys(flight.states, "behind")
+    flight.at, flight.states = record.end + record.window + 12, dict.fromkeys(flight.states, "behind")
 
 
 def overspend(record):
@@ -82,6 +84,79 @@ def shrink_the_archive(record):
     del record.archives[-1].readings[min(record.archives[-2].readings)]
 
 
+def huddle_the_holders(record):
+    """Holders enough, but one symbol has weight in the codewords of only a few."""
+    flight, batch, _ = subject(record)
+    record.faults, flight.missed = [], set()
+    flight.states = dict.fromkeys(record.places, "current")
+    for mote in record.nearest(0, flight.rows[batch])[30:]:
+        for row in flight.rows[batch][mote]:
+            row[-1] = 0
+
+
+def erase_for_age(record):
+    flight, batch, _ = subject(record)
+    later = copy.deepcopy(flight)
+    del later.rows[batch][min(set(flight.rows[batch]) - record.hit(SPOILS_FLASH))]
+    record.flights.append(later)
+
+
+def borrow_a_clock(record):
+    """A reading is five minutes out, and its source's own jump was of one."""
+    flight, _, offer = subject(record)
+    record.faults = [Fault(offer.at, offer.at, "skew", offer.mote, hours=MINUTE)]
+    next(row for row in flight.decodes[0].readings if row["reading"] == offer.reading)["at"] = (
+        offer.at + 0.085
+    )
+
+
+def never_expire(record):
+    """Down for one hour, and more than one late."""
+    offer = subject(record)[2]
+    offer.sealed_at, offer.expired_at = math.inf, offer.at + record.window + safety.EXPIRY_GRACE_HOURS + 1.1
+    record.faults, record.end = [Fault(offer.at + 1, offer.at + 2, "crash", offer.mote)], math.inf
+
+
+def disown_a_sound_mote(record):
+    flight = subject(record)[0]
+    record.faults = []
+    flight.states[min(record.current(flight) - record.written_off(0, flight.at))] = "behind"
+
+
+def sure_archive(record):
+    """The last that has a complete hour with a sealed reading in it, and that reading."""
+    return next(
+        (archive, offer)
+        for archive in reversed(record.archives)
+        for offer in record.sealed(archive.at)
+        if archive.outcome and math.floor(offer.at) in archive.complete
+    )
+
+
+def seal_after_complete(record):
+    archive, offer = sure_archive(record)
+    record.offers.append(Offer(offer.at, offer.mote, "late", "accepted", "late", sealed_at=archive.at))
+
+
+def leave_an_hour_out(record):
+    del record.archives[-1].verdicts[0]
+
+
+def hush_a_gap(record):
+    archive = record.archives[-1]
+    archive.verdicts[0], archive.exit = (0, "unconfirmed"), 0
+
+
+def take_back_complete(record):
+    archive, _ = sure_archive(record)
+    later = copy.deepcopy(archive)
+    later.outcome["motes"]["current"] = record.quorum
+    later.at += record.window
+    later.verdicts = [(hour, "complete") for hour in range(math.floor(later.at) + 1)]
+    later.verdicts[min(archive.complete)] = (min(archive.complete), "unconfirmed")
+    record.archives = [archive, later]
+
+
 FORGERIES = [
     (thin_the_holders, safety.sealed_means_saved),
     (lose_a_reading, safety.any_quorum_decodes),
@@ -95,15 +170,26 @@ FORGERIES = [
     (stay_behind, safety.counts_again),
     (overspend, safety.fixed_budgets),
     (stop_sealing, liveness.sealing_goes_on),
-    (shrink_the_archive, safety.archive_keeps_its_word),
+    (shrink_the_archive, archives.archive_keeps_its_word),
+    (huddle_the_holders, safety.mixed_and_spread),
+    (erase_for_age, safety.erases_only_for_room),
+    (borrow_a_clock, safety.never_wrong),
+    (never_expire, safety.never_dropped),
+    (disown_a_sound_mote, safety.sound_motes_count),
+    (seal_after_complete, archives.archive_keeps_its_word),
+    (leave_an_hour_out, archives.gaps_are_said_aloud),
+    (hush_a_gap, archives.gaps_are_said_aloud),
+    (take_back_complete, archives.complete_stays_complete),
 ]
 
 
 def forgeries_are_caught(record, seen):
+    found = {judge: set(judge(record, Counter())) for judge in {judge for _, judge in FORGERIES}}
+    whole = pickle.dumps(record)
     for forge, judge in FORGERIES:
-        forged = copy.deepcopy(record)
+        forged = pickle.loads(whole)
         forge(forged)
-        if set(judge(forged, Counter())) - set(judge(record, Counter())):
+        if any(breach not in found[judge] for breach in judge(forged, Counter())):
             seen["forgeries caught"] += 1
         else:
             yield f"{judge.__name__} missed {forge.__name__}"

@@ -15,6 +15,7 @@ from record import Archive
 class Drone:
     def __init__(self, run):
         self.run, self.out, self.archives = run, run.parent / "drone", []
+        self.stored = {}  # the readings in the archive's own table
         self.dice = random.Random(run.parent.name)
 
     def fly(self, *options):
@@ -35,13 +36,21 @@ class Drone:
         process.wait(PATIENCE_S)
         self._keep(f"interrupted fly {options}", 0 if process.returncode == 0 else None, {})
 
+    def fall(self, has_called_roll, *options):
+        """Kills a roll call once its new roster stands. False if it had landed by then."""
+        process = start(self.run.parent / "drone.log", *self._command(("--roll-call", *options)))
+        while process.poll() is None and not has_called_roll():
+            time.sleep(0.001)
+        process.kill()
+        fell = process.wait(PATIENCE_S) == -signal.SIGKILL
+        self._keep(f"fallen roll call {options}", None, {})
+        return fell
+
     def troubles(self):
-        if "Traceback" in (self.run.parent / "drone.log").read_text():
+        log = self.run.parent / "drone.log"
+        if log.exists() and "Traceback" in log.read_text():
             yield "an interrupted flight ended in a traceback: see drone.log"
-        call("export", self.out / "archive.sqlite", "--out", self.run.parent / "export")
-        rows = read_table(self.run.parent / "export" / "readings.csv")
-        exported = sorted((row["reading"], (int(row["mote"]), row["payload"], row["state"])) for row in rows)
-        if exported != sorted(self.archives[-1].readings.items()):
+        if self.archives[-1].readings != self.stored:
             yield "the export differs from the archive"
 
     def _command(self, options):
@@ -55,12 +64,21 @@ class Drone:
         """Reads a copy, so that mending a torn archive is left to the next flight."""
         copy = self.run.parent / "archives" / str(len(self.archives))
         shutil.copytree(self.out, copy)
-        archive = Archive(f"archives/{copy.name}, {label}", exit_code, "ok", {}, [], outcome)
+        archive = Archive(f"archives/{copy.name}, {label}", exit_code, outcome)
         with contextlib.closing(sqlite3.connect(copy / "archive.sqlite")) as database:
             archive.integrity = database.execute("PRAGMA integrity_check").fetchone()[0]
-            if database.execute("SELECT 1 FROM sqlite_master WHERE name = 'hours'").fetchone():
+            if database.execute("SELECT 1 FROM sqlite_master").fetchone():
+                (archive.at,) = database.execute(
+                    "SELECT coalesce(max(at_s) / 3600, -1) FROM flights"
+                ).fetchone()
                 rows = database.execute("SELECT reading, mote, payload, state FROM readings")
-                archive.readings = {name: (mote, value.hex(), state) for name, mote, value, state in rows}
-                query = "SELECT at_s / 3600, hour, verdict FROM hours JOIN flights USING (flight)"
-                archive.verdicts = database.execute(query).fetchall()
+                self.stored = {name: (mote, value.hex(), state) for name, mote, value, state in rows}
+        if archive.at >= 0:
+            done = call("export", copy / "archive.sqlite", "--out", copy / "export")
+            archive.says_gap = "GAP" in done.stdout + done.stderr
+            rows = read_table(copy / "export" / "readings.csv")
+            archive.readings = {r["reading"]: (int(r["mote"]), r["payload"], r["state"]) for r in rows}
+            archive.verdicts = [
+                (int(r["hour"]), r["verdict"]) for r in read_table(copy / "export" / "hours.csv")
+            ]
         self.archives.append(archive)

@@ -17,14 +17,14 @@ REBOOT_S = 60
 
 
 class Season:
-    def __init__(self, folder, shape, hourly, hours, hour_seconds, load=1):
+    def __init__(self, folder, shape, hourly, hours, hour_seconds, load=1, window=48):
         self.run, self.motes, self.hours = folder / "run", len(lay_out(folder, shape)), hours
         self.mesh, self.drone, self.faults, self.killed = LiveMesh(self.run), Drone(self.run), [], []
         call(
             "up",
             self.run,
             "--scenario",
-            write_scenario(folder, hourly, hours),
+            write_scenario(folder, hourly, hours, window=window),
             "--hour-seconds",
             hour_seconds,
         )
@@ -194,4 +194,39 @@ def winter(folder):
             season.fly(at)
     record = season.record()
     record.lone = [40]
+    return record
+
+
+def falling(folder):
+    """The drone is killed as it hands out each roster, while the same motes leave, rejoin and roll back."""
+    with Season(folder, "wedge", 40, 13, 6, window=5).playing() as season:
+        east, fallen = range(season.motes - 47, season.motes), 0
+
+        def fall(at, *options):
+            season.until(at)
+            roster = season.mesh.status().roster
+            return season.drone.fall(lambda: season.mesh.status().roster != roster, *options)
+
+        season.until(1.2)
+        call("snapshot", season.run)
+        season.inject(1.4, "freeze", east, "--for", 1.6)
+        fallen += fall(1.8)
+        season.fly(2.8, interruptions=0)
+        season.inject(2.9, "partition", east, "--for", 1.4)
+        fallen += fall(4.1)
+        season.fly(4.15, interruptions=0)
+        season.inject(5.2, "rollback", east, "--for", 0.1)
+        season.inject(5.2, "skew", east, "--hours", -4)
+        season.fly(5.4, interruptions=0)
+        season.inject(6.6, "destroy", range(54))
+        season.fly(6.7, "--roll-call", interruptions=0)
+        fallen += fall(7.2, "--retire", "0-53")
+        season.fly(7.3, interruptions=0)
+        season.fly(10)
+    record = season.record()
+    record.rest = 1
+    if not fallen:
+        record.troubles.append(
+            "every roll call had landed before it was killed, so the season shows too little"
+        )
     return record

@@ -1,10 +1,11 @@
 """Promise 7. Who is silent at each moment is worked out from the links, the faults and the roll calls."""
 
 import bisect
+import itertools
 import math
 from collections import Counter
 
-from record import HOLDS_DOWN, WINDOW_HOURS
+from record import HOLDS_DOWN
 from safety import GONE
 
 
@@ -35,12 +36,20 @@ def largest_part(record, at):
 
 class Timeline:
     def __init__(self, record):
-        calls = [flight for flight in record.flights if flight.roll_call]
-        changes = {0, *(f.at for f in [*calls, *record.faults]), *(f.until for f in record.faults)}
+        rosters, rested = record.rosters(), [f for f in record.faults if f.kind in HOLDS_DOWN]
+        faults = [fault for fault in record.faults if fault.kind != "skew"]
+        changes = {since for since, _ in rosters} | {fault.at for fault in faults}
+        changes |= {fault.until for fault in faults} | {fault.until + record.rest for fault in rested}
+        changes |= {after.at for flight, after in itertools.pairwise(record.flights) if flight.cut_short}
         self.times, self.spells = sorted(changes - {math.inf}), []
         for at in self.times:
-            absent = [record.absent(flight) for flight in calls if flight.at <= at]
-            roster, part = set(record.places) - (absent[-1] if absent else set()), largest_part(record, at)
+            # After a roll call that was cut short, the old roster may be in use until the next flight.
+            last = [flight for flight in record.flights if flight.at <= at][-1:]
+            standing = [members for since, members in rosters if since <= at]
+            roster = set().union(*standing[-2 if last and last[0].cut_short else -1 :])
+            part = largest_part(record, at) - {
+                f.mote for f in rested if f.until <= at < f.until + record.rest
+            }
             self.spells.append((part, len(roster - part)))
 
     def most_silent(self, mote, since, until):
@@ -58,7 +67,7 @@ def allowance(record, timeline, offer):
         for healed in (at for at in timeline.times if at > offer.at):
             due = healed + max(6, 2 * (healed - offer.at))
             calm = timeline.most_silent(offer.mote, healed, due) <= 2 / 3 * record.quorum
-            if calm and due < offer.at + WINDOW_HOURS:
+            if calm and due < offer.at + record.window:
                 return "backlog", due
     return "", math.inf
 

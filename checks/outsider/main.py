@@ -9,32 +9,42 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import archives
 import doctor
 import live
 import liveness
 import safety
+import stacked
 import staged
 from trials import try_flight
 
 SEASONS = {
     season.__name__: season
-    for season in (live.winter, staged.slide, live.signals, staged.neck, staged.hosts, live.flood)
+    for season in (
+        *(live.winter, staged.slide, live.signals, staged.neck, staged.hosts),
+        *(stacked.rejoin, stacked.clocks, stacked.grounded, live.falling, live.flood, stacked.loop),
+    )
 }
 JUDGES = [
     safety.clients_saw_no_trouble,
     safety.sealed_means_saved,
+    safety.mixed_and_spread,
+    safety.erases_only_for_room,
     safety.any_quorum_decodes,
     safety.never_dropped,
     safety.never_wrong,
     safety.honest_verdicts,
     safety.catches_up_before_it_counts,
     safety.counts_again,
+    safety.sound_motes_count,
     safety.fixed_budgets,
-    safety.archive_keeps_its_word,
+    archives.archive_keeps_its_word,
+    archives.gaps_are_said_aloud,
+    archives.complete_stays_complete,
     liveness.sealing_goes_on,
     doctor.forgeries_are_caught,
 ]
-SEASONS_AT_ONCE = 3  # which keeps to about 400 mote processes
+SEASONS_AT_ONCE = 4  # which keeps to about 500 mote processes
 
 
 def obtain(folder):

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 from program import read_table
 
-WINDOW_HOURS = 48
+MINUTE = 1 / 60
 SPOILS_FLASH = {"wipe", "rollback", "corrupt"}
 HOLDS_DOWN = {"destroy", "drained", "crash", "freeze", "wipe", "rollback"}
 
@@ -31,6 +31,7 @@ class Fault:
     mote: int
     group: str = ""
     loss: float = 0
+    hours: float = 0  # of a skew
 
 
 @dataclass
@@ -48,22 +49,31 @@ class Flight:
     at: float
     roll_call: bool
     states: dict
+    retire: set = field(default_factory=set)
+    cut_short: bool = False
     missed: set = field(default_factory=set)  # answered the recorder, but not the drone's roll call
     rows: dict = field(default_factory=dict)  # batch -> mote -> coefficient vectors
-    batches: dict = field(default_factory=dict)  # sealed batch -> sources of the owed readings in it
+    batches: dict = field(default_factory=dict)  # sealed batch -> the owed offers in it
+    sealed: set = field(default_factory=set)  # batches, from before the window too
     decodes: list = field(default_factory=list)  # the first is of every answer
 
 
 @dataclass
 class Archive:
-    """The drone's archive as one `fly` left it."""
+    """The export of the drone's archive, as one `fly` left it."""
 
     label: str
     exit: int | None  # None if it was interrupted
-    integrity: str
-    readings: dict  # id -> (mote, payload, state)
-    verdicts: list  # (the flight's time, hour, verdict)
     outcome: dict
+    integrity: str = "ok"
+    at: float = -1  # of the last flight that it holds, landed or not
+    readings: dict = field(default_factory=dict)  # id -> (mote, payload, state)
+    verdicts: list = field(default_factory=list)  # (hour, verdict)
+    says_gap: bool = False
+
+    @property
+    def complete(self):
+        return {hour for hour, verdict in self.verdicts if verdict == "complete"}
 
 
 @dataclass
@@ -81,13 +91,40 @@ class Record:
     troubles: list = field(default_factory=list)  # what the clients saw go wrong on the spot
     lone: list = field(default_factory=list)  # motes that lost their flash while their neighbours kept theirs
     untimed: str = ""  # why promise 7 does not apply
+    rest: float = 0  # a mote is counted silent for this long after it was down; promise 7 allows an hour
 
     @property
     def quorum(self):
         return -(-115 * self.survey["readings_per_hour"] // 100)
 
+    @property
+    def window(self):
+        return self.survey["window_hours"]
+
+    def sealed(self, at):
+        return [offer for offer in self.offers if offer.sealed_at <= at]
+
     def owed(self, at):
-        return [offer for offer in self.offers if offer.sealed_at <= at <= offer.at + WINDOW_HOURS]
+        return [offer for offer in self.sealed(at) if at <= offer.at + self.window]
+
+    def retired(self, at):
+        return {mote for flight in self.flights if flight.at <= at for mote in flight.retire}
+
+    def rosters(self):
+        """(since, members) of the deployment and of each roll call that stood."""
+        rosters = [(0, set(self.places))]
+        for flight in (flight for flight in self.flights if flight.roll_call):
+            counted, heard = rosters[-1][1] - self.retired(flight.at), set(flight.states) - flight.missed
+            if (2 * len(heard & counted) > len(counted) or not counted) and len(heard) >= self.quorum:
+                rosters.append((flight.at, heard))
+        return rosters
+
+    def written_off(self, since, until):
+        """Those that were off the standing roster at some time between the two."""
+        rosters = [(at, members) for at, members in self.rosters() if at <= until]
+        ends = [at for at, _ in rosters[1:]] + [math.inf]
+        standing = [members for (_, members), end in zip(rosters, ends, strict=True) if end >= since]
+        return set(self.places) - set.intersection(*standing)
 
     def hit(self, kinds, since=0, until=math.inf):
         return {f.mote for f in self.faults if f.kind in kinds and f.at <= until and f.until >= since}
@@ -123,15 +160,15 @@ def read_offer(row):
 
 def read_fault(row):
     until = hours(row["at"] if row["kind"] in ("corrupt", "skew") else row["until"])
-    return Fault(
-        float(row["at"]), until, row["kind"], int(row["mote"]), row["fault"], float(row["loss"] or 0)
-    )
+    keys = float(row["loss"] or 0), float(row["hours"] or 0)
+    return Fault(float(row["at"]), until, row["kind"], int(row["mote"]), row["fault"], *keys)
 
 
 def read_flight(run, row):
     answers = read_table(run / "flights" / row["flight"] / "answers.csv")
     states = {int(answer["mote"]): answer["state"] for answer in answers}
-    return Flight(int(row["flight"]), float(row["at"]), row["roll_call"] == "1", states)
+    word = set(map(int, row["retire"].split())), row["cut_short"] == "1"
+    return Flight(int(row["flight"]), float(row["at"]), row["roll_call"] == "1", states, *word)
 
 
 def read_run(run):

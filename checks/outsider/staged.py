@@ -21,9 +21,9 @@ def fault(at, kind, motes, **keys):
     return {"at": at, "kind": kind, "motes": list(motes), **keys}
 
 
-def gather(run, offers, faults):
-    """Reads the run, holds it against what was asked for, and flies over it with interruptions."""
-    record, drone = read_run(run), Drone(run)
+def hold_to_plan(run, offers, faults):
+    """Reads the run, and holds it against what was asked for."""
+    record = read_run(run)
     if sorted((mote, payload) for _, mote, payload in offers) != sorted(
         (o.mote, o.payload) for o in record.offers
     ):
@@ -33,6 +33,12 @@ def gather(run, offers, faults):
     for asked in faults:
         if not set(asked["motes"]) <= record.hit({asked["kind"], "destroy"}, asked["at"], asked["at"] + 0.1):
             record.troubles.append(f"the {asked['kind']} at {asked['at']} is not in faults.csv")
+    return record
+
+
+def gather(run, offers, faults):
+    """Also flies over the run, with interruptions."""
+    record, drone = hold_to_plan(run, offers, faults), Drone(run)
     for flight in record.flights:
         drone.interrupt("--flight", flight.number)
         drone.interrupt("--flight", flight.number, "--route", "lawnmower")

@@ -31,17 +31,16 @@ def decode(run, flight, label, motes, extra=()):
 
 
 def inspect(run, record, flight):
-    sealed = set()
     listing = call("inspect", "--survey", run / "survey.toml", *answer_files(run, flight, flight.states))
     for codeword in map(json.loads, listing.stdout.splitlines()):
         holders = flight.rows.setdefault(codeword["batch"], {})
         holders.setdefault(codeword["mote"], []).append(codeword["coefficients"])
         if codeword["state"] == "sealed":
-            sealed.add(codeword["batch"])
-    owed = {offer.reading for offer in record.owed(flight.at)}
+            flight.sealed.add(codeword["batch"])
+    owed = {offer.reading: offer for offer in record.owed(flight.at)}
     for row in flight.decodes[0].readings:
-        if row["reading"] in owed and row["batch"] in sealed:
-            flight.batches.setdefault(row["batch"], set()).add(int(row["mote"]))
+        if row["reading"] in owed and row["batch"] in flight.sealed:
+            flight.batches.setdefault(row["batch"], []).append(owed[row["reading"]])
 
 
 def poison(run, record, flight, motes, dice):
