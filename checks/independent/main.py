@@ -4,7 +4,7 @@ import argparse
 import json
 import sys
 import tempfile
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from doctor import DOCTORS, check_doctored
@@ -15,6 +15,8 @@ from program import frostline
 from record import Record
 from seasons import SEASONS
 from sensors import check_sensors
+
+WORKERS = 6  # so the five seasons on real processes play at once, with 1,700 motes in all
 
 # A check that never met one of these cases has shown too little to pass.
 MUST_BE_TRIED = [
@@ -46,21 +48,20 @@ def main() -> int:
     print(f"Records are kept in {out}", flush=True)
     scratch = Path(tempfile.mkdtemp(dir=out)) / "misuse"
     foreign, jobs = tiny_survey(scratch)[:5], {}
-    with ProcessPoolExecutor(3) as pool:
-        simulated = {n: pool.submit(play, out / n) for n, (runner, _) in SEASONS.items() if runner == "sim"}
-        for name in SEASONS:
-            if name in simulated:
-                simulated[name].result()
-            else:
-                play(out / name)
+    with ProcessPoolExecutor(WORKERS) as pool:
+        played = {pool.submit(play, out / name): name for name in SEASONS}
+        for season in as_completed(played):
+            season.result()
+            name = played[season]
             record = Record(out / name)
             facts = json.loads((record.run / "run.json").read_text())
             print(f"{name}: played by {facts['runner']}, lag at most {facts['lag_s']} s", flush=True)
             jobs[name] = [pool.submit(check_sensors, record)]
             jobs[name] += [pool.submit(check_flight, record, f.number, foreign) for f in record.flights]
         jobs["doctored"] = [pool.submit(check_doctored, out, n) for n in range(len(DOCTORS))]
+        record = Record(out / "blackout")
         misuse = check_misuse(scratch, record.flights[0].files[min(record.flights[0].files)])
-    total, parts = Findings(), {name: [job.result() for job in group] for name, group in jobs.items()}
+    total, parts = Findings(), {name: [job.result() for job in group] for name, group in sorted(jobs.items())}
     for name, results in (parts | {"misuse": [misuse]}).items():
         found = Findings()
         for result in results:

@@ -22,8 +22,15 @@ def lose_a_reading(record):
     flight.decodes[0].readings = [r for r in flight.decodes[0].readings if r["reading"] != offer.reading]
 
 
+def hear_everyone(record, flight):
+    """So that no absent mote can be taken for a holder."""
+    record.faults, flight.missed = [], set()
+    flight.states = dict.fromkeys(record.places, "current")
+
+
 def thin_the_holders(record):
     flight, batch, _ = subject(record)
+    hear_everyone(record, flight)
     flight.rows[batch] = dict(list(flight.rows[batch].items())[:8])
 
 
@@ -87,11 +94,18 @@ def shrink_the_archive(record):
 def huddle_the_holders(record):
     """Holders enough, but one symbol has weight in the codewords of only a few."""
     flight, batch, _ = subject(record)
-    record.faults, flight.missed = [], set()
-    flight.states = dict.fromkeys(record.places, "current")
+    hear_everyone(record, flight)
     for mote in record.nearest(0, flight.rows[batch])[30:]:
         for row in flight.rows[batch][mote]:
             row[-1] = 0
+
+
+def lean_on_the_absent(record):
+    """Eight hold the batch, and all the others were down from before it was taken."""
+    flight, batch, _ = subject(record)
+    flight.rows[batch] = dict(list(flight.rows[batch].items())[:8])
+    flight.states = dict.fromkeys(flight.rows[batch], "current")
+    record.faults = [Fault(-1, math.inf, "destroy", mote) for mote in record.absent(flight)]
 
 
 def erase_for_age(record):
@@ -172,6 +186,7 @@ FORGERIES = [
     (stop_sealing, liveness.sealing_goes_on),
     (shrink_the_archive, archives.archive_keeps_its_word),
     (huddle_the_holders, safety.mixed_and_spread),
+    (lean_on_the_absent, safety.mixed_and_spread),
     (erase_for_age, safety.erases_only_for_room),
     (borrow_a_clock, safety.never_wrong),
     (never_expire, safety.never_dropped),

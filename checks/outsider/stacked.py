@@ -83,7 +83,8 @@ def grounded(folder):
         fault(10.1, "wipe", wiped, until=10.2),
         fault(14.2, "freeze", frozen, until=14.4),
     ]
-    flights = [look(1.3, everyone), {"at": 3.5}, look(5.7, [61]), look(9.5, everyone)]
+    flights = [look(1.3, everyone), {"at": 3.5}, look(5.7, [61]), look(9.5, [*wiped, *frozen[3:]])]
+    # The last look hears a bare quorum, wiped but for three that were frozen and long unvisited.
     flights += [look(15.3, range(36)), {"at": 15.9}]
     return play(folder, motes, 30, 16, faults, flights, window=3, aimed=[(1.5, 60), (4.9, 61), (5.3, 61)])
 
