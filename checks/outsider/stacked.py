@@ -15,12 +15,12 @@ def creep(at, motes, steps):
     return [fault(round(at + step * 0.005, 3), "skew", motes, hours=0.05) for step in range(steps)]
 
 
-def play(folder, motes, hourly, hours, faults, flights, window=48, aimed=()):
+def play(folder, motes, hourly, hours, faults, flights, window=48, aimed=(), pace=()):
     """`aimed` are (at, mote) of readings besides the k - 1 an hour. Each flight goes into one archive."""
     offers = traffic(motes, hourly - 1, hours, folder.name)
     offers = sorted(offers + [(at, mote, f"{n + 1:0128x}") for n, (at, mote) in enumerate(aimed)])
     scenario = write_scenario(folder, hourly, hours, faults, flights, offers, window)
-    call("run", scenario, "--out", folder / "run")
+    call("run", scenario, "--out", folder / "run", *pace)
     record, drone = hold_to_plan(folder / "run", offers, faults), Drone(folder / "run")
     for flight in record.flights:
         drone.fly("--flight", flight.number, *["--roll-call"] * flight.roll_call)
@@ -90,17 +90,16 @@ def grounded(folder):
 
 
 def loop(folder):
-    """One mote reboots every two seconds for an hour, among others that do so every few minutes."""
+    """One mote reboots every two seconds for an hour, among others that do so every three minutes.
+
+    The pace is slow, or its process would be killed each time before it had booted.
+    """
     motes = len(lay_out(folder, "tarn"))
     everyone, patch = range(motes), range(30, 36)
-    faults = [
-        fault(round(2 + turn / 1800, 6), "crash", [34], until=round(2 + (turn + 0.5) / 1800, 6))
-        for turn in range(1800)
-    ]
-    faults += [
-        fault(round(1.5 + turn / 20, 2), "crash", patch, until=round(1.51 + turn / 20, 2))
-        for turn in range(40)
-    ]
-    faults += [fault(2.5, "skew", patch, hours=-2.5), fault(3.6, "rollback", patch, until=3.7, to=2.4)]
-    flights = [look(1.4, everyone), look(3.55, everyone), look(3.75, everyone), {"at": 6.9}]
-    return play(folder, motes, 30, 7, faults, flights)
+    starts = [1 + turn / 1800 for turn in range(1800)]
+    faults = [fault(round(at, 6), "crash", [34], until=round(at + 0.00003, 6)) for at in starts]
+    starts = [0.9 + turn / 20 for turn in range(26)]
+    faults += [fault(round(at, 2), "crash", patch, until=round(at + 0.01, 2)) for at in starts]
+    faults += [fault(1.5, "skew", patch[:4], hours=-1.5), fault(2.3, "rollback", patch, until=2.35, to=1.4)]
+    flights = [look(0.85, everyone), look(2.25, everyone), look(2.4, everyone), {"at": 3.9}]
+    return play(folder, motes, 30, 4, faults, flights, pace=("--hour-seconds", 60))
