@@ -21,8 +21,8 @@ from trials import try_flight
 SEASONS = {
     season.__name__: season
     for season in (
-        *(live.winter, staged.slide, live.signals, staged.neck, staged.hosts),
-        *(stacked.rejoin, stacked.clocks, stacked.grounded, live.falling, live.flood, stacked.loop),
+        *(live.winter, staged.slide, live.signals, staged.neck, stacked.loop, stacked.clocks),
+        *(stacked.rejoin, staged.hosts, stacked.grounded, live.falling, live.flood),
     )
 }
 JUDGES = [
@@ -44,7 +44,7 @@ JUDGES = [
     liveness.sealing_goes_on,
     doctor.forgeries_are_caught,
 ]
-SEASONS_AT_ONCE = 4  # which keeps to about 500 mote processes
+SEASONS_AT_ONCE = 6  # which keeps to about 650 mote processes
 
 
 def obtain(folder):
