@@ -35,7 +35,8 @@ The price is that a mote with a wrong clock stays `behind` up to a round or a fl
 **A wrong guess.** Neighbours' Hellos were at first taken as second accounts too. A random test of the clock failed at once: a stale claim agrees with a crept clock by chance, and replays supply
 any number of those. Only the root of a round that has proved live counts now, and Hellos carry no time.
 
-**Another.** A mote that rebooted every 20 minutes reported an expiry 10 hours late, because the time that it lived was saved only with its frames. With readings pending it is now saved every 6 minutes.
+**Another.** A mote that rebooted every 20 minutes reported an expiry 10 hours late, because the time that it lived was saved only with its frames. With readings pending it is now saved every 6 minutes. That was at first spared in a
+mote's first life and a reading's first hour, and two aimed seeds then reported an expiry an hour late.
 
 **A third.** A pending reading's own stamp was trusted for its age once the drone had found the clock right. The independent check set a clock back, took a reading, and
 put the clock right again, and the reading expired at 24 minutes old. Expiry now goes by the same dating as everything else, and a field of the state went with it.
@@ -65,6 +66,9 @@ Witnesses were first to be counted in the census. A branch that stalls can hold 
 The model's author found that one mote rolled back to before a roll call could be vouched for by a round of the old roster, while the new one sealed elsewhere. That is within what safety assumes, but promise 7
 does not ask for it, so it was closed: adopting a newer roster brings the doubt back. That memory was first kept in RAM alone, on an argument that the next vouching would cover a crash. Spin broke
 the argument with a pledge made as a guest, and it is now on flash.
+
+A refill used to give up after two passes that brought nothing, even if nobody had answered. One seed of each torture found a mote that had been cut off through both. Only a pass that
+reaches the end of a donor's list counts now, and the retries ask four donors.
 
 Copies from neighbours still do not make a mote count, since they add no rank. Damage is dated by the round that was lost and not by when it was found, as a scrub can come 100 minutes late.
 

@@ -8,6 +8,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.resolve import season_from
 from frostline.testbed.simulator import Simulator
+from tests.mote.camp import camp
 
 MOTES = 400
 SEASON = {
@@ -36,6 +37,18 @@ def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilli
     simulator.mesh.kill(root)
     simulator.run()
     assert MOTES < sent[WantShelves] < 2 * MOST_ASKS_A_PASS * MOTES
+
+
+def test_a_mote_that_was_cut_off_through_its_first_passes_refills_once_it_is_not(tmp_path: Path) -> None:
+    faults = [
+        {"at": 1.5, "kind": "wipe", "motes": [0], "until": 1.6},
+        {"at": 1.5, "kind": "partition", "motes": [0], "until": 3.5},
+    ]
+    simulator = camp(tmp_path, DEFAULT_PROTOCOL, hours=6.5, fault=faults)
+    simulator.run_until(1.4)
+    sealed = {name for name, shelf in simulator.mesh.cores[0].parts.store.shelves.items() if shelf.sealed}
+    simulator.run()
+    assert sealed and sealed <= simulator.mesh.cores[0].parts.store.shelves.keys()
 
 
 def spreading_root(simulator: Simulator) -> int | None:

@@ -36,8 +36,9 @@ _COPY_PATIENCE = Patience(16, 2 * STEP_S)
 _RESERVE_FRAMES = 100
 _OPEN_S = 30 * 60  # a round with no verdict is listed only once it must be over
 _DONORS = 6  # that take turns; the other neighbours stand by in case these do not answer
+_DONORS_ON_RETRY = 4
 _MOST_SHORT_DONORS = 2  # passed over in one pass
-_MOST_FRUITLESS_PASSES = 2
+_MOST_FRUITLESS_PASSES = 2  # that reach the end of the list; silence is no reason to give up
 _PASS_GAP_S = 5 * 60
 _IDLE_GAP_S = 40 * 60  # after a pass that brought nothing; news from a neighbour cuts it short
 _RESERVE_BATCHES = 60  # flash that copies leave to the rounds to come
@@ -54,7 +55,7 @@ class Refill:
         self._cursor = RoundName(0, 0)
         self._donors: list[int] = []
         self._short = 0  # donors passed over in this pass
-        self._all_there = self._gained = self._was_busy = False  # in this pass
+        self._all_there = self._gained = self._was_cut_short = False  # in this pass
         self._page: list[ShelfEntry] | None = None
         self._halves: dict[int, Copy] = {}
 
@@ -64,6 +65,7 @@ class Refill:
         if self._running:
             self._again = True
         else:
+            self._was_cut_short = False
             self._parts.timers.within(delay_s, self._begin_pass)
 
     def hear_neighbour_gained(self) -> None:
@@ -74,7 +76,8 @@ class Refill:
         self._running, self._again = True, False
         # After a pass in vain the donors are known to be short, and one that gains will say so.
         self._cursor, self._short = RoundName(0, 0), _MOST_SHORT_DONORS if self._fruitless else 0
-        self._all_there, self._gained, self._was_busy = True, False, False
+        is_retry = self._was_cut_short and not self._gained
+        self._all_there, self._gained, self._was_cut_short = True, False, False
         rom, neighbours = self._parts.rom, self._parts.neighbours
         self._donors = sorted(
             neighbours.usable() or neighbours.table,
@@ -84,11 +87,13 @@ class Refill:
                 neighbours.penalty(mote) + self._parts.rng.random(),
             ),
         )
+        if is_retry:  # it may go on for as long as this mote is cut off, so it must cost little
+            self._donors = [mote for mote in self._donors if neighbours[mote].frames][:_DONORS_ON_RETRY]
         self._next_page()
 
     def _next_page(self) -> None:
         if not self._donors or not self._can_spare():
-            self._was_busy |= bool(self._donors)
+            self._was_cut_short = True
             self._all_there = False
             self._end_pass()
             return
@@ -110,7 +115,7 @@ class Refill:
         if not self._running or sender != self._donor:
             return
         if shelves.stock == Stock.BUSY:
-            self._was_busy = True
+            self._was_cut_short = True
             self._parts.timers.cancel(self._fetch)
             self._drop_donor()
         elif self._page is None and shelves.after_tick == self._cursor.start_tick:
@@ -197,7 +202,7 @@ class Refill:
         self._running, self._page = False, None
         self._nag.stop()
         parts.timers.cancel(self._fetch)
-        self._fruitless = 0 if self._gained or self._again else self._fruitless + (not self._was_busy)
+        self._fruitless = 0 if self._gained or self._again else self._fruitless + (not self._was_cut_short)
         self.whole = self._all_there and not self._again
         if not self.whole and self._fruitless < _MOST_FRUITLESS_PASSES:
             parts.timers.within(_PASS_GAP_S if self._gained or self._again else _IDLE_GAP_S, self._begin_pass)

@@ -83,14 +83,13 @@ class Source:
         )
 
     def expire(self) -> None:
-        """Also keeps the ages of long-waiting readings safe from a crash."""
-        store, age_s = self._store, self._clock.age_s
+        """Also keeps the ages of pending readings safe from a crash."""
+        store = self._store
         expiry_s = self._rom.window_s + _EXPIRY_MARGIN_S
         expired = [one for one in store.pending.values() if self._clock.best_age_s(one.born) >= expiry_s]
         self.settle(expired, Fate.EXPIRED)
         is_stale = not store.state or self._clock.lived_s - store.state.lived_s >= SAVE_EVERY_S
-        least_s = HOUR_S if store.is_first_boot else 0  # a mote that has rebooted may do so again and again
-        if is_stale and any(age_s(reading.born) > least_s for reading in store.pending.values()):
+        if is_stale and store.pending:
             store.save_state()
 
     def settle(self, readings: list[OwnReading], fate: Fate) -> None:
