@@ -126,6 +126,9 @@ def test_a_time_may_be_wrong_only_by_its_own_jumps_since_the_drone_came(
     assert bool(finding.breaches) == is_wrong
 
 
+CREEP = [hit("skew", 2 + step / 100, hours=0.03) for step in range(100)]
+
+
 @pytest.mark.parametrize(
     ("faults", "expired_at", "verdict"),
     [
@@ -138,8 +141,10 @@ def test_a_time_may_be_wrong_only_by_its_own_jumps_since_the_drone_came(
         ([hit("partition", 2, 24)], 12.1, "BREACHED"),
         ([hit("skew", 2, hours=-3)], 14.9, "kept"),
         ([hit("skew", 2, hours=-3)], 10.9, "BREACHED"),
-        ([hit("skew", 2, hours=3)], 8.1, "kept"),
-        ([hit("skew", 2, hours=3)], 7.9, "BREACHED"),
+        (CREEP, 8.1, "kept"),
+        (CREEP, 7.9, "BREACHED"),
+        ([hit("skew", 2, hours=3)], 10.8, "kept"),
+        ([hit("skew", 2, hours=3)], 10.7, "BREACHED"),
         ([hit("skew", 2, hours=3)], 12.1, "BREACHED"),
         ([hit("skew", 0.5, hours=3)], 8.1, "BREACHED"),
     ],
@@ -159,6 +164,7 @@ def test_when_a_reading_of_hour_1_may_expire(faults: list[Fault], expired_at: fl
         ([hit("wipe", 5.2, 5.3)], 3_001, "BREACHED"),
         ([hit("rollback", 3.2, 3.3)], 1_501, "BREACHED"),
         ([hit("skew", 5.2, hours=1)], 3_000, "kept"),
+        ([hit("skew", 5.2, hours=0.0001)], 1_501, "BREACHED"),
         ([hit("skew", 5.2, hours=-1)], 1_501, "BREACHED"),
     ],
 )
@@ -175,6 +181,7 @@ def test_what_earns_another_budget_of_frames(faults: list[Fault], frames: int, v
         ([hit("crash", 2, 3)], 14.1, True),
         ([hit("skew", 1.5, hours=2), hit("crash", 2, 3)], 18.9, False),
         ([hit("skew", 1.5, hours=2), hit("crash", 2, 3)], 19.1, True),
+        ([hit("skew", 1.5, hours=0.0001), hit("crash", 2, 3)], 14.1, True),
         ([hit("skew", 0.5, hours=2), hit("crash", 2, 3)], 14.1, True),
         ([hit("skew", 1.5, hours=2), hit("freeze", 2, 3)], 14.1, True),
         ([Fault("skew", 1.5, math.inf, 0, 0, [1], hours=2), hit("crash", 2, 3)], 14.1, True),

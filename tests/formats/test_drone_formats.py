@@ -88,7 +88,7 @@ def test_a_batch_holds_its_capacity_and_no_more(width, symbol_bytes):
 def test_bytes_that_all_readings_share_are_written_once():
     readings = [sign_reading(KEY, 2999, 0, 0, bytes([n, 255 - n]) + PAYLOAD[2:]) for n in range(50)]
     content = pack_batch(SURVEY.mesh_key, NAME, readings, 1)
-    assert len(content) < 2 * len(readings) + 114
+    assert len(content) < 2 * len(readings) + 113
     assert unpack_batch(SURVEY, NAME, content) == readings
 
 

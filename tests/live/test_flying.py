@@ -52,6 +52,7 @@ def test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume(tmp_path: Path) -> 
         mesh.retire(lost[:3])
         facts = fly("--roll-call", "--retire", lost[3])
         assert (facts["complete"], facts["roster"]) == (True, {"version": 1, "motes": 60, "called": True})
+        hours_before = int(mesh.status().hour) + 1
         kill(mesh)
         assert (mesh.up().roster, mesh.status().retired) == (60, 4)
         assert mesh.wait(stuck.id).state == "sealed"
@@ -60,7 +61,8 @@ def test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume(tmp_path: Path) -> 
         facts = fly("--out", tmp_path / "other drone")
         assert facts["roster"]["version"] == 1
         # Motes that all boot at once cannot show that they were not all rolled back (docs/design.md).
-        assert [hour["verdict"] for hour in facts["hours"][:2]] == ["unconfirmed"] * 2
+        verdicts = [hour["verdict"] for hour in facts["hours"]]
+        assert verdicts[:hours_before] == ["unconfirmed"] * hours_before and "undecodable" not in verdicts
         assert facts["motes"]["current"] == 0 and not facts["complete"]
         mesh.down()
     with open_archive(tmp_path / "other drone/archive.sqlite") as archive:

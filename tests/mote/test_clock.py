@@ -156,11 +156,13 @@ def test_a_root_whom_the_drone_bears_out_dates_the_boot_of_a_spare() -> None:
     assert 40 * HOUR_S <= clock.latest_s(booted) <= 40 * HOUR_S + 600
 
 
+@pytest.mark.parametrize("creeps", [False, True])
 @pytest.mark.parametrize("seed", range(20))
-def test_no_history_of_jumps_sleeps_and_visits_makes_a_moment_older_than_it_is(seed: int) -> None:
+def test_no_history_of_jumps_sleeps_and_visits_makes_a_moment_older_than_it_is(
+    seed: int, creeps: bool
+) -> None:
     """By its age, which needs a clock that does not creep; and by its date, which needs nothing."""
     rng, clock = random.Random(seed), Clock(0, 0)
-    creeps = seed % 2
     true_s = skew_s = 0.0
     moments = []
     for _ in range(200):

@@ -7,6 +7,7 @@ import pytest
 from frostline.formats.reading import reading_id
 from frostline.formats.records import Fate
 from frostline.formats.survey import HOUR_S, WINDOW_S
+from frostline.mote.clock import HEARTBEAT_S
 from frostline.mote.ports import Notice, Refused
 from frostline.testbed.flash import MemoryFlash
 from tests.mote.camp import Desk, Failing, fail
@@ -98,6 +99,11 @@ def test_a_mote_boots_on_a_failing_flash_with_an_expiry_due() -> None:
     desk = Desk()
     reading = desk.offer()
     desk.wait(WINDOW_S)
-    desk = Desk(Failing(desk.flash, "program"), desk.clock_s)
+    desk.mote.parts.store.save_state()
+    snapshot, due_s = desk.flash.snapshot(), desk.clock_s + 10 * 60
+    sound = Desk(MemoryFlash(snapshot), due_s)
+    sound.wait(HEARTBEAT_S)
+    assert sound.notices == [Notice(reading, "expired")]
+    desk = Desk(Failing(MemoryFlash(snapshot), "program"), due_s)
     desk.wait(HOUR_S)
     assert held(desk) == {reading: False} and not desk.notices

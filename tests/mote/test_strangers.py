@@ -8,7 +8,7 @@ import pytest
 
 from frostline.formats.frames import Ask, RosterPart, Welcome, pack_frame
 from frostline.formats.roster import Roster
-from frostline.formats.visit import Exchange, Hail
+from frostline.formats.visit import Brief, Exchange, Hail
 from frostline.mote.enrolment import parts_of
 from frostline.mote.neighbours import Neighbours
 from frostline.mote.protocols import PROTOCOLS
@@ -69,8 +69,9 @@ def test_a_request_under_another_key_gets_no_answer() -> None:
     desk = Desk()
     desk.pull()
     for key in SURVEY.key_of(1), SURVEY.mesh_key, replace(SURVEY, master_key=b"other").key_of(0):
-        for request in Hail(bytes(8)), *parts_of(WITHOUT_MOTE_0):
+        for request in Hail(bytes(8)), Brief(9_000, 9_000, 0, b""), *parts_of(WITHOUT_MOTE_0):
             assert not desk.ask(Exchange(key, desk.mote._serving._challenge, request).request_frame(0))
+    assert desk.mote.parts.clock.correction_s == 0
     assert desk.pull().roster_version == 0
 
 

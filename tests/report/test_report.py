@@ -76,7 +76,7 @@ def test_rank_is_full_just_when_the_decoder_has_enough(landslide: RunReport) -> 
 
 def test_too_few_answers_never_reach_full_rank(landslide: RunReport) -> None:
     flight = landslide.record.flights[1]
-    few = flight._replace(current=dict(list(flight.current.items())[:1]))
+    few = flight._replace(current=dict(list(flight.current.items())[:2]))
     pull = pull_of(Haul(History(replace(landslide.record, flights=[few])), few))
     assert pull.returned < pull.owed
     assert pull.needed == [None] * 3

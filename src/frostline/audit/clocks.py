@@ -8,6 +8,8 @@ from typing import NamedTuple
 
 from frostline.audit.history import BOOTS, History
 
+_MOST_UNNOTICED_HOURS = 0.25  # of one step: a mote that reboots counts a short absence as time passed
+
 
 class Jumps(NamedTuple):
     """Hours, each 0 or more."""
@@ -39,6 +41,12 @@ class Clocks:
         first = totals[bisect_right(times, after - self._lag_hours)]
         last = totals[bisect_right(times, by + self._lag_hours)]
         return Jumps(last.back - first.back, last.forward - first.forward)
+
+    def crept(self, mote: int, after: float, by: float) -> float:
+        """Hours forward that the mote may take for time passed. A long step it can notice."""
+        skews = self._history.faults_of(mote, ["skew"], by + self._lag_hours)
+        steps = (skew.hours for skew in skews if skew.hours > 0 and skew.at > after - self._lag_hours)
+        return sum(min(step, _MOST_UNNOTICED_HOURS) for step in steps)
 
     def error(self, mote: int, at: float) -> Jumps:
         """How far the mote's time may be behind at that hour, and how far ahead."""

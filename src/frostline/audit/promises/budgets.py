@@ -6,6 +6,7 @@ import math
 from frostline.audit.clocks import Clocks
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import RadioHour
+from frostline.audit.values import TIME_GOOD_TO_HOURS
 from frostline.formats.survey import FLASH_BYTES, FRAME_BYTES, FRAMES_PER_HOUR
 
 
@@ -52,5 +53,5 @@ class Budgets(Checker):
         """
         start, end = row.hour - 1, row.hour + 1
         losses = self.history.faults_of(row.mote, ["wipe", "rollback"], end)
-        own_hours = math.ceil(1 + clocks.jumps(row.mote, start, end).forward)
+        own_hours = math.ceil(1 + max(clocks.jumps(row.mote, start, end).forward - TIME_GOOD_TO_HOURS, 0))
         return own_hours + sum(start <= fault.until <= end for fault in losses)

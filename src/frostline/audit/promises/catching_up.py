@@ -22,6 +22,7 @@ from frostline.audit.record import Mask
 from frostline.formats.answer import BatchState
 
 _REFILL_HOURS = 3
+_SOUND_CLOCK_HOURS = 0.5 / 60  # a clock that is out by no more still dates the past
 
 
 class _Setback(NamedTuple):
@@ -99,7 +100,7 @@ class CatchingUp(Checker):
     def _is_undated(self, mote: int, loss: float, first_hour: int, at: float) -> bool:
         """Whether the mote's clock was wrong at the first visit after the loss, and that is in the window."""
         visit = min(self._clocks.next_setting(mote, loss), at)
-        return first_hour <= visit and any(self._clocks.error(mote, visit))
+        return first_hour <= visit and sum(self._clocks.error(mote, visit)) > _SOUND_CLOCK_HOURS
 
     def _check_refills(self, haul: Haul) -> None:
         history, at, current = self.history, haul.flight.at, haul.flight.current

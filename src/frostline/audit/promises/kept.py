@@ -61,12 +61,12 @@ class Kept(Checker):
         return Clocks(self.history)
 
     def _is_early(self, row: Offered) -> bool:
-        """Only its source's own forward jumps may bring an expiry on."""
+        """Only the creep of its source's own clock may bring an expiry on, and no one long jump."""
         if row.expired_at == math.inf:
             return False
-        jumped = self._clocks.jumps(row.mote, row.at, row.expired_at).forward
+        crept = self._clocks.crept(row.mote, row.at, row.expired_at)
         slack = TIME_GOOD_TO_HOURS + self.record.lag_hours
-        return row.expired_at + jumped + slack < row.at + self.record.survey.window_hours
+        return row.expired_at + crept + slack < row.at + self.record.survey.window_hours
 
     def _is_overdue(self, row: Offered) -> bool:
         """It may be late by as long as its source was down, or the source's clock was set back."""
