@@ -100,7 +100,7 @@ def test_a_mote_boots_on_a_failing_flash_with_an_expiry_due() -> None:
     reading = desk.offer()
     desk.wait(WINDOW_S)
     desk.mote.parts.store.save_state()
-    snapshot, due_s = desk.flash.snapshot(), desk.clock_s + 10 * 60
+    snapshot, due_s = desk.flash.snapshot(), desk.clock_s + 8 * 60
     sound = Desk(MemoryFlash(snapshot), due_s)
     sound.wait(HEARTBEAT_S)
     assert sound.notices == [Notice(reading, "expired")]
