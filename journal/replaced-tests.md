@@ -66,6 +66,6 @@ write the change checks it. This page is that check, for everything since commit
 ## Limits that no test holds against the system
 - A mote that sleeps or boots again between a loss and the next visit can stay `behind` past the window. The checker starts the window again at every
   setback, as it did before, so it does not see this. The promises make no such exception.
-- With 320 rounds on the index and no flight, readings wait though flash has room. Promise 7 has no such excuse, and no season is long enough to meet it.
+- With 320 rounds on the index and no flight, readings wait though flash has room. Promise 7 has no such excuse, and the torture's seasons are too short to meet it.
 - A sealed batch that is short of rank used to spoil its hour even under a quorum. Once a quorum's horizons are past hour 0 it no longer does, so
   `complete` rests on promise 2 alone. That follows from trusting no clock in a batch's name.
