@@ -10,9 +10,10 @@ mote never joins a round of an older roster than its own.
 from collections.abc import Callable
 from math import inf, log
 
-from frostline.formats.frames import Ending, Invite, RoundName, Stage, Verdict
+from frostline.formats.frames import STARVED_AT_A_NECK, Ending, Invite, RoundName, Stage, Verdict
 from frostline.formats.reading import TICK_S, tick_of
 from frostline.mote.parts import Parts
+from frostline.mote.ration import RoundRation
 from frostline.mote.round.round import ROUND_LIMIT_S, Round
 from frostline.mote.spread.relay import Relay
 from frostline.mote.timers import STEP_S, Action
@@ -23,12 +24,12 @@ _BUSY_S = 45 * 60  # at the usual tempo; a round older than this is given up for
 _GRACE_S = 8 * 60  # for the named root's invitation to arrive
 _CONTEST_S = 8 * 60
 _RETRY_S = 2 * 60
-_ORPHAN_S = 5 * 60  # beyond the likely end of the round that was lost
+_ORPHAN_S = 35 * 60  # beyond the likely end of a round: a root that has lost a branch comes back by then
+_SETTLING_S = 5 * 60  # beyond that end, before even an overdue reading calls another
 _ASKING_S = 12 * STEP_S
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02  # of an hour's readings
 _NONCE_BITS = 32
-_RIVALS_S = 2 * 60  # rounds that begin closer than this may be rivals, of which one will come
 _MOST_EXPECTED = 16
 _MOST_REMEMBERED = 40  # rounds, besides those on flash
 
@@ -41,13 +42,13 @@ class Schedule:
         self._parts, self._spread, self._ask, self._tell_ended = parts, spread, ask, ended
         self._last: Verdict | None = None
         self._expected: set[int] | None = None  # the last tree joined everyone, so its links can again
-        self._bridges: list[int] = []
         self._newcomers: set[int] = set()
-        self._shunned_s: float | None = None  # of the first since this mote was last in a round
         self._declined: tuple[int, Invite] | None = None
         self._heard_s: dict[RoundName, float] = {}  # when each was first heard of; -inf once it is left
         self._due_s: float | None = None  # in lived time, if anyone has said
         self._insist = False
+        self._quiet_until_s = 0.0  # overdue readings call no round before this
+        self._ration = RoundRation(parts.clock, parts.rom.stripes)
 
     def await_first_round(self) -> None:
         self._contest_after(_FIRST_ROUND_S)
@@ -68,7 +69,8 @@ class Schedule:
         """For a neighbour that is about to call a round: how long to wait, or 0 if unknown."""
         if self._is_busy:
             return _RETRY_S
-        return max(int(self._due_s - self._parts.clock.lived_s), 0) if self._due_s else 0
+        due_in_s = self._due_s - self._parts.clock.lived_s if self._due_s else 0.0
+        return int(max(due_in_s, self._ration.wait_s()))
 
     def hear_due(self, due_in_s: int) -> None:
         if not due_in_s or self._is_busy:
@@ -94,14 +96,12 @@ class Schedule:
 
     def hear_invite(self, sender: int, invite: Invite) -> None:
         name = RoundName(invite.start_tick, invite.nonce)
-        is_another = not self.round or name != self.round.name
-        if is_another and not self._is_joinable(name, invite):
-            return
-        if self._shuns(sender, name):
-            if is_another and self._shunned_s is None:
-                self._shunned_s = self._heard_s[name]
-            return
-        if is_another:
+        if not self.round or name != self.round.name:
+            if not self._is_joinable(name, invite):
+                return
+            if self._is_stray(sender):
+                self.expect(sender)
+                return
             if self.round and not self._prefers(name, sender):
                 self._declined = sender, invite
                 self.expect(sender)
@@ -127,21 +127,11 @@ class Schedule:
         if len(self._heard_s) > _MOST_REMEMBERED:
             del self._heard_s[next(iter(self._heard_s))]
 
-    def _shuns(self, sender: int, name: RoundName) -> bool:
-        """A grey link would hold the whole round up, so it is used only where it may be the only way."""
-        neighbours = self._parts.neighbours
-        if not neighbours.is_grey(sender) or not neighbours.usable():
-            return False
-        fell_short = self._last is not None and self._last.ending != Ending.SEALED
-        seating = self.round and self.round.seating
-        was_bridge = sender in (seating.bridges() if seating else self._bridges)
-        return not fell_short and not was_bridge and not self._was_left_out_before(name)
-
-    def _was_left_out_before(self, name: RoundName) -> bool:
-        """While its own rounds come on time, one that a mote shunned was only some island's."""
-        if self._shunned_s is None or self._heard_s.get(name, -inf) <= self._shunned_s + _RIVALS_S:
-            return False
-        return self._due_s is None or self._parts.clock.lived_s > self._due_s + _GRACE_S
+    def _is_stray(self, sender: int) -> bool:
+        """An island's round, heard over a grey link, must not draw a mote from rounds that seal on time."""
+        is_sealing = self._last is not None and self._last.ending == Ending.SEALED
+        is_early = self._due_s is not None and self._parts.clock.lived_s < self._due_s - _RETRY_S
+        return is_sealing and (is_early or self._is_busy) and self._parts.neighbours.is_grey(sender)
 
     def _prefers(self, name: RoundName, sender: int) -> bool:
         running = self.running
@@ -157,7 +147,7 @@ class Schedule:
             self._remember(self.round.name, -inf)
         for action in self._ask_first, self._call, self._take_turn:
             parts.timers.cancel(action)
-        self._insist, self._declined, self._shunned_s = False, None, None
+        self._insist, self._declined = False, None
         parts.neighbours.take_stock()
         expected = parts.neighbours.usable() if self._expected is None else self._expected | self._newcomers
         self._newcomers = set()
@@ -171,25 +161,33 @@ class Schedule:
 
     def _remember_tree(self, ended: Round) -> None:
         if ended.seating:
-            self._expected, self._bridges = set(ended.tree.heard_s), ended.seating.bridges()
+            self._expected = set(ended.tree.heard_s)
 
     def _ended(self, ended: Round) -> None:
         parts, verdict = self._parts, ended.verdict
         assert verdict
         lived_s = parts.clock.lived_s
         self._due_s = None
+        if ended.has_reported:
+            self._ration.draw()
         if verdict.ending == Ending.ORPHANED:
-            self._contest_after(max(ended.ends_s - lived_s, 0) + _ORPHAN_S * ended.timers.stretch)
+            left_s = max(ended.ends_s - lived_s, 0)
+            self._quiet_until_s = max(
+                self._quiet_until_s, lived_s + left_s + _SETTLING_S * ended.timers.stretch
+            )
+            parts.source.note_orphaned()
+            self._contest_after(left_s + _ORPHAN_S / parts.rom.stripes)
             parts.timers.after(0, self._reconsider)
         elif verdict.ending == Ending.CALLED_OFF:
-            wait_s = min(verdict.due_ticks * TICK_S, ROUND_LIMIT_S)
+            wait_s = min(max(verdict.due_ticks * TICK_S, self._ration.wait_s()), ROUND_LIMIT_S)
             self._contest_after(wait_s + _GRACE_S)
             if ended.tree.parent is None:
                 parts.timers.after(wait_s, self._take_turn)
         else:
-            due_in_s = (verdict.due_ticks - verdict.took_ticks) * TICK_S
-            due_in_s = min(max(due_in_s, 60), ROUND_LIMIT_S)
+            left_ticks = verdict.due_ticks - verdict.took_ticks
+            due_in_s = min(max(left_ticks * TICK_S, 60, self._ration.wait_s()), ROUND_LIMIT_S)
             self._due_s = lived_s + due_in_s
+            self._quiet_until_s = self._due_s if verdict.starved >= STARVED_AT_A_NECK else 0.0
             self._contest_after(due_in_s + _GRACE_S)
             if ended.seating and ended.seating.is_next_root(verdict):
                 parts.timers.after(due_in_s, self._take_turn)
@@ -204,10 +202,11 @@ class Schedule:
 
         So their sources call a round themselves. A few readings are not worth one, and a branch's are: each
         has one chance, such that about a fiftieth of an hour's readings bring a call. With stripes a round is
-        never far off, and a reading this old is waiting for frames, which a call would only use up.
+        never far off, and a reading this old is waiting for frames, which a call would only use up. So
+        it is at a neck.
         """
         parts = self._parts
-        if self._is_busy or parts.rom.stripes > 1:
+        if self._is_busy or parts.rom.stripes > 1 or parts.clock.lived_s < self._quiet_until_s:
             return
         overdue = parts.source.newly_overdue(_OVERDUE_S)
         can_seal = self._last is None or self._last.ending != Ending.SPREAD
@@ -225,6 +224,9 @@ class Schedule:
 
     def _ask_first(self) -> None:
         """One mote that missed a verdict should not stir the whole mesh."""
+        if wait_s := self._ration.wait_s():
+            self._contest_after(wait_s)
+            return
         self._ask()
         self._parts.timers.after(_ASKING_S, self._call)
 
