@@ -52,7 +52,7 @@ write the change checks it. This page is that check, for everything since commit
 | `mote/test_standing`, `test_store`, `test_timers`, `test_power_cuts` | The same cases and more. Those of rejoining now stop at the mote's report, and `drone/test_flight` takes it on to `current`. |
 | `mote/test_lateness` | Same faults, and as strict as before. |
 | `mote/test_joining`: a grey link is taken | Moved to `test_links`, and stricter: in the first round. |
-| `mote/tables.py` | Follows the formats: the census lost a field, and a frame holds 29 shortfalls. The limit is the same. |
+| `mote/tables.py` | Follows the formats: the census lost a field, and a frame holds 29 shortfalls. A neighbour's bits match its fields. The limit is the same, and at 30,000 motes and k = 8,000 only 2 bytes are spare. |
 | `formats`: shared bytes | The limit rose by 4 bytes where a reading grew by 3. **Tightened**. |
 | `formats`, `fuzz`: the whole-answer pull | Deleted with its format. Every byte of a visit's frames is guarded, and they are fuzzed with the same seed and cases. |
 | `drone/test_flight`, `test_moving_mesh`, `test_hold` | As strict, over real motes. The rules of rosters moved to `test_rosters`. |
