@@ -1,7 +1,56 @@
 # An independent check of the promises
 
-[checks/independent](../checks/independent/PROMISES.md) was written from the brief and the documents alone. It lists 35
-promises, checks 26 through the command line, and says why it cannot check the rest. These results are for the vault at
+[The list of promises](../checks/independent/PROMISES.md) says how two black-box checks hold the vault to each, and how to run them.
+This page has two rounds of checking, the later one first. Neither was made by anyone who wrote the vault.
+
+## After the promises changed
+
+### What changed in the checks
+No earlier season's limits, timing, workload or seed changed. More seasons now play at once. Five are new, all in `checks/outsider`.
+
+| rule | change | why |
+| --- | --- | --- |
+| expiry, in both | **looser**: it may be late by the source's time down and set back | promise 3 now allows it |
+| a flight's exit, in `outsider` | **replaced**. It was 0 exactly with a current quorum. Now it is 0 exactly with no gap since hour 0, and a current quorum must complete its window | promise 4. An earlier flight may now make up for a quorum that is not current |
+| the archive, in `outsider` | **replaced**: read from an export after each flight, and held to every seal before its last flight | its table of hours is gone, and promise 4 now binds exports |
+| who is on the roster, in both | a quorum *in all*; in `outsider` also the retired, and roll calls that fall or fall short | the new rule for a roll call |
+| current again, in `outsider` | **looser**: not demanded of a mote that was written off within the window | it is `behind` by the promises. No earlier season met the case |
+| the forgery `thin_the_holders` | it first marks every mote as heard | with 47 absent the old judge cannot fail. `mixed_and_spread` is new for that, with its own forgery |
+| a reading's time, in both | stricter: a skew excuses only its own size, and only until the drone's next visit | promise 4 |
+
+### Runs
+The machine's 32 cores had a load of 20 to 60. In the last run `hosts`, whose pace is fixed, lagged by 44 survey seconds, and the other seasons by 9 at most.
+
+| vault | what | result |
+| --- | --- | --- |
+| a92e57f | `outsider`, unchanged | **failed** in all six seasons, on the archive alone: the check looked for the table that is gone, and so saw no readings |
+| a92e57f | `independent`, new rules | ten seasons held. `amnesia` **failed**, because it had been stopped by hand at hour 4.7 and its record was judged as whole |
+| a92e57f | the five new seasons | `grounded` **failed** on findings 3 and 4. `falling` **failed** on the forgery above. The others held |
+| a92e57f | `loop` again, slower | held. At the first pace its mote sent 23 frames in the hour and the simulator's 496, so it was mostly killed before it booted. It now sends 567 |
+| d930dd8 | both, 14.3 minutes | `independent` held. `grounded`, now aimed at finding 2 as well, **failed** on findings 2 and 3. The other ten held |
+| bdc750c | both, 10.5 minutes | no promise was breached in the 22 seasons. `winter` **failed** on a forgery, `take_back_complete`, which rounding had put just over a window after the flight before. With the forgery a minute earlier, the same eleven records all held |
+
+### What reading the code found
+Each was then reproduced in the simulator at a92e57f, but for the last two.
+
+| | season | breach | at bdc750c |
+| --- | --- | --- | --- |
+| 1 | 70 motes whose clocks all run ten times too fast | Promise 2. The index of rounds filled, and 617 sealed readings of the window were on no mote | nothing is lost at b611d22, but nothing seals after hour 31 until the drone comes |
+| 2 | a quorum of long-wiped motes, and three that were frozen | Promise 4. A batch from before the window made every hour `undecodable` | mended |
+| 3 | one mote rolled back past a reading, and later to just after it | Promise 4. A *final* hour stayed `complete` without a sealed reading | mended: no hour is final |
+| 4 | a clock jumps back, and then forward again | Promise 3. A reading expired after 24 minutes | mended |
+| 5 | every member of a roster is destroyed and retired | No roll call could stand again | mended |
+| 6 | a wipe, and ten hours later a short freeze | The mote stays `behind` for a window after the freeze | **open**, and listed as a limit |
+| 7 | 338 hours with no flight, then all motes freeze for 12 minutes | All are `behind`, as eviction is dated at the freeze | **open** |
+| 8 | flipped bits, and ten hours later a crash | The old damage makes the mote `behind` for another window | **open** for the first boot after damage that a running mote found |
+| 9 | damage that takes the count of frames | Promise 6, by reading only | the whole budget is now taken as spent |
+| 10 | a backlog of 46 hours seals, and then all clocks run fast | Promise 2, by reading only: eviction counts the readings sealed since a round, which may have been taken long before | not reproduced. At d930dd8, 1,000 motes at k = 800 lost none of 51,500 sealed readings in 80 hours, nor did 70 motes in three tries |
+
+These held: 8 of 70 clocks ten times too fast for 49 hours; a rollback to hour 0 with flipped bits; and an old roster whose majority dies before the drone has seen it closed.
+
+## The first round
+
+The check then listed 35 promises, and checked 26. These results are for the vault at
 **aefec94**. `make independent` took 6.5 minutes on 6 shared cores and **exited 1**.
 
 No sealed reading was lost and no hour was wrongly called `complete`. Promise 7, that sealing goes on, is breached.
@@ -17,7 +66,7 @@ No sealed reading was lost and no hour was wrongly called `complete`. Promise 7,
 | 6: a freeze as lag | a frame that its sender held while frozen no longer counts. The 100 s still reported in `amnesia` was an alarm that a skew brought forward, which no longer counts either |
 | 7: documents | filled in |
 
-## Findings
+### Findings
 
 **1. Sealing stalls on a long, lossy basin with no fault at all** (promise 7). `ribbon` is 300 motes on 3 km by 230 m,
 45 hops long, whose links deliver 0.6 at best. Nobody is silent, and nobody reaches 90% of the frame budget.
@@ -64,7 +113,7 @@ freeze of six motes. Its other spells were at most 64 s. `frostline check` is do
 **7. Documents.** `seal.md` still has the placeholders `MARGIN`, `BOUND` and `MEASURED`. The README gives neither the √n
 limit nor a measured capacity.
 
-## What held
+### What held
 
 | season | runner | motes, Q | sealed of offered | late for 90 min | late for 3 h | largest blind set | most frames |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -86,7 +135,7 @@ These four also passed at f7a1cb7. Over all nine seasons and 44 flights:
 Once, outside the command, the simulator played 3,000 motes at k = 800 and lost 40% at hour 3. All 1,910 sealed readings
 decoded from every quorum tried. The largest blind set found was 636, against a quorum of 920.
 
-## The failing seasons on later commits
+### The failing seasons on later commits
 
 Single runs of the same seasons; the whole command was not repeated.
 

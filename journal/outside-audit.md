@@ -3,10 +3,13 @@
 Written from the brief, the README, `docs/` and `--help`, without sight of the source, the tests or the other checks. It uses
 the `frostline` command and the `frostline.live` client, and never `frostline check`.
 
-    make outsider                          # every season, three at a time; exits 1 on a breach
+    make outsider                          # every season, six at a time; exits 1 on a breach
     make outsider SEASONS="signals flood"  # some of them
 
 Each season's folder is kept in `runs/outsider/TIME/`, with `breaches.txt`, the clients' record and every decode's list of files.
+
+The rest of this page is of the promises as they were first worded. [The list](../checks/independent/PROMISES.md) has the rules as they stand, and
+[independent-check.md](independent-check.md) the later runs.
 
 ## What is promised, and how it is held
 | promise | from | the record must show |

@@ -165,7 +165,7 @@ def take_back_complete(record):
     archive, _ = sure_archive(record)
     later = copy.deepcopy(archive)
     later.outcome["motes"]["current"] = record.quorum
-    later.at += record.window
+    later.at += record.window - MINUTE
     later.verdicts = [(hour, "complete") for hour in range(math.floor(later.at) + 1)]
     later.verdicts[min(archive.complete)] = (min(archive.complete), "unconfirmed")
     record.archives = [archive, later]
