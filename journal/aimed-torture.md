@@ -37,6 +37,11 @@ dropped them from their tables. That is why the monitor reads both.
 | 1 of 281 | nothing sealed for 10 hours | Written-off motes stored codewords, but did not count towards the 40 holders. Mended |
 | 2 of 3 loaded | a round was erased before an older one | The older was a copy, whose age a mote knows only as a lower bound. The monitor's rule now binds only what a mote has held since the seal |
 | 2 of about 640 | 97.3% and 98.1% sealed in 90 minutes | Every clock in the basin stood still for an hour, or ran at half pace for two, so alarms rang late. The promises have no excuse for it, and no mote has another timer. The checker now takes such a clock for an outage |
+| 2 of 986 | an expiry was reported an hour late | Lived time was not saved in a reading's first hour. Mended |
+| 1 of 986, and 1 of the first torture's 495 | a mote never refilled | It gave up after two passes in which it was cut off. Mended |
+| 1 of 1,014 | a mote stayed `behind` too long | A visit in the very second of a boot did not date it. Mended |
+| 1 of 1,014 | 98.8% sealed in 90 minutes | A mote whose clock ran ten times fast ended healthy rounds at their time limit. The limit now runs from a round's last progress |
+| 1 of 1,014 | a backlog was late | The checker was wrong: promise 7 says "unless it expires first", and a creeping source had reported the expiry. Promise 3 judges that |
 
 These come from several versions of the draw and of the mote. On the last, 180 seeds had one failure, which was the second with slow clocks.
 

@@ -128,6 +128,16 @@ def test_a_moment_is_undated_until_a_visit_follows_it() -> None:
     assert clock.latest_s(clock.moment()) == LAST_S
 
 
+def test_a_visit_in_the_very_second_of_a_boot_dates_that_boot() -> None:
+    clock = Clock(HOUR_S, 100)
+    booted = clock.moment()
+    clock.hear_time(clock.mark(), HOUR_S, HOUR_S)
+    clock.advance(9 * HOUR_S)
+    woken = clock.moment()
+    clock.hear_time(clock.mark(), 9 * HOUR_S, 9 * HOUR_S)
+    assert HOUR_S <= clock.latest_s(booted) <= HOUR_S + 2 and clock.latest_s(woken) >= 9 * HOUR_S
+
+
 def test_a_sound_clock_dates_the_past_to_the_second_through_any_number_of_visits() -> None:
     clock = Clock(HOUR_S, 100)
     booted = clock.moment()
@@ -143,7 +153,7 @@ def test_a_clock_that_was_set_back_and_then_crept_dates_nothing_early() -> None:
     booted = clock.moment()
     creep(clock, 50 * HOUR_S)
     clock.hear_time(clock.mark(), 42 * HOUR_S, 42 * HOUR_S)
-    assert clock.latest_s(booted) == 42 * HOUR_S
+    assert 42 * HOUR_S <= clock.latest_s(booted) <= 42 * HOUR_S + 1
 
 
 def test_a_root_whom_the_drone_bears_out_dates_the_boot_of_a_spare() -> None:

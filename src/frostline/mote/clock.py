@@ -33,6 +33,7 @@ class Mark(NamedTuple):
 
     lived_s: float
     hardware_s: float
+    moment: int
 
 
 class Claim(NamedTuple):
@@ -95,8 +96,9 @@ class Clock:
         return False
 
     def moment(self, ago_s: float = 0.0) -> int:
-        """Rounded up, so that ages are rounded down."""
-        return int(max(self.lived_s - ago_s, 0)) + 1
+        """Rounded up, so that ages are rounded down. The present is later than all that a visit has dated."""
+        dated = self.spans[-1].last if self.spans and not ago_s else 0
+        return max(int(self.lived_s - ago_s), dated) + 1
 
     def age_s(self, moment: int) -> float:
         """At least this long has passed since, unless the hardware clock runs fast."""
@@ -112,14 +114,14 @@ class Clock:
             self._claims.append(Claim(self.moment(), offset_s, _INVITATION_S))
 
     def mark(self) -> Mark:
-        return Mark(self.lived_s, self.hardware_s)
+        return Mark(self.lived_s, self.hardware_s, self.moment())
 
     def hear_time(self, mark: Mark, earliest_s: float, latest_s: float) -> None:
         """The drone's word that true time at `mark` lay between these two. It is harmless to repeat."""
         stamp_s = mark.hardware_s + self.correction_s
         if not earliest_s - _RIGHT_WITHIN_S <= stamp_s <= latest_s + _RIGHT_WITHIN_S:
             self.correction_s = round((earliest_s + latest_s) / 2 - mark.hardware_s)
-        last = int(mark.lived_s)
+        last = mark.moment
         if not self.spans or last > self.spans[-1].last:
             self._add_span(self._span_up_to(last, earliest_s - mark.lived_s, latest_s - mark.lived_s))
             has_no_gap = abs(self.gap_s - (mark.hardware_s - mark.lived_s)) < 1

@@ -180,8 +180,10 @@ class Sealing(Checker):
             wait_hours = healed - min(row.at for row, _ in waiting)
             deadline = healed + max(_BACKLOG_HOURS, 2 * wait_hours)
             for row, until in waiting:
+                # Whether an expiry came too early is for promise 3 to say.
+                expiry = min(row.at + self.record.survey.window_hours, row.expired_at)
                 if (
-                    deadline <= min(until, self.record.hours, row.at + self.record.survey.window_hours)
+                    deadline <= min(until, self.record.hours, expiry)
                     and history.stays(history.up, row.mote, row.at, healed)
                     and not history.may_have_lost(row.mote, row.at, deadline)
                 ):

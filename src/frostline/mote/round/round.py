@@ -36,7 +36,7 @@ from frostline.mote.spread.relay import Relay
 from frostline.mote.tempo import stretch_of
 from frostline.mote.timers import STEP_S, Timers
 
-ROUND_LIMIT_S = HOUR_S
+ROUND_LIMIT_S = HOUR_S  # with no progress
 _BRANCH_MOTES = 12  # a subtree this large and its parent watch over each other
 _ORPHANED = Verdict(Ending.ORPHANED, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ())
 _NO_PLEDGE = Pledge(0, 0, 0, 0, 0, ())
@@ -91,7 +91,7 @@ class Round:
         self._pledge = _NO_PLEDGE
         self._upwards = Reporting(parts, self.timers, self.tree, self._orphan)
         self._downwards = Telling(parts, self.timers, self.tree)
-        self.timers.after(ROUND_LIMIT_S, self._orphan)
+        self._note_progress()
 
     @property
     def is_idle(self) -> bool:
@@ -103,6 +103,11 @@ class Round:
         return self._census is not None
 
     # Keeping in touch
+
+    def _note_progress(self) -> None:
+        """A limit on the whole round would let one mote with a fast clock end it for all below."""
+        self.progress_s = self._parts.clock.lived_s
+        self.timers.after(ROUND_LIMIT_S, self._orphan)
 
     def wants(self, sender: int, number: int) -> bool:
         """Whether a codeword of that batch could tell this mote anything."""
@@ -215,6 +220,7 @@ class Round:
         if not child.census:
             if not self._upwards.take_census(sender, census, self._gather):
                 return
+            self._note_progress()
         elif self.seating:
             self._downwards.tell([sender])
             return
@@ -271,6 +277,7 @@ class Round:
     def _begin(self, plan: Plan) -> None:
         parts, tree = self._parts, self.tree
         self.stage = Stage.PLAN
+        self._note_progress()
         self._upwards.stop()
         is_seated = self._role != Role.BYSTANDER
         self.seating = seating = Seating(plan, tree, self._gather.batches, is_seated, parts.rom.stripes)
@@ -344,6 +351,7 @@ class Round:
         if not is_ready and not is_doomed(self._parts, self._spread, plan, self.tree, self._electorate):
             return
         self.stage = Stage.PLEDGE
+        self._note_progress()
         pledges = [child.pledge for child in self.tree.children.values() if child.pledge]
         pledges.append(self._own_pledge(plan, self._holding.stored))
         counts = count_backed(plan.batches, pledges)
