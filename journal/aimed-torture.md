@@ -42,6 +42,7 @@ dropped them from their tables. That is why the monitor reads both.
 | 1 of 1,014 | a mote stayed `behind` too long | A visit in the very second of a boot did not date it. Mended |
 | 1 of 1,014 | 98.8% sealed in 90 minutes | A mote whose clock ran ten times fast ended healthy rounds at their time limit. The limit now runs from a round's last progress |
 | 1 of 1,014 | a backlog was late | The checker was wrong: promise 7 says "unless it expires first", and a creeping source had reported the expiry. Promise 3 judges that |
+| 1 of 1,014 | a flight over ten motes left a batch one rank short | A check overlooks one useful codeword in 256, and the drone went back for those only with a quorum. Mended |
 
 These come from several versions of the draw and of the mote. On the last, 180 seeds had one failure, which was the second with slow clocks.
 

@@ -154,6 +154,10 @@ class Hold:
         """The batches that are short of rank, and may be owed."""
         return [batch for name, batch in self.unfinished.items() if self.words[name].may_be_sealed]
 
+    def owing(self, batch: Unfinished, most_missing: int) -> set[int]:
+        """The motes whose codeword of it this flight has not seen, unless it lacks more rank than that."""
+        return self.words[batch.name].owing if batch.missing_rank <= most_missing else set()
+
     def cover(self) -> Cover:
         since_s = quorum_horizon_s(self._survey, self._horizons_s(self._owing()))
         in_round_s = max((leave.in_round_s for leave in self.heard.values() if leave), default=0)

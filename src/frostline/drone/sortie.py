@@ -29,6 +29,7 @@ from frostline.mote.protocols import PROTOCOLS
 FRUITLESS_TRIES = 16
 
 _Result = TypeVar("_Result")
+_Whom = Callable[[Unfinished], set[int]]  # the motes that are to be asked for a batch
 
 
 class Link(Protocol):
@@ -106,8 +107,10 @@ class Sortie:
             if not to_the_end and hold.is_sure():
                 return
         yield from self._go_back(CHECKED, lambda batch: batch.rested_past)
-        if hold.has_heard_a_quorum():  # a check can err, and only a mote that owes nothing counts
-            yield from self._go_back(OUTRIGHT, lambda batch: hold.words[batch.name].owing)
+        # A check can err. Only a mote that owes nothing counts towards a quorum; short of one, the error
+        # matters only to a batch that lacks a single rank.
+        most_missing = hold.width if hold.has_heard_a_quorum() else 1
+        yield from self._go_back(OUTRIGHT, partial(hold.owing, most_missing=most_missing))
         with self._archive.saving():
             hold.tidy(at_any_cost=True)
             hold.salvage()
@@ -146,31 +149,31 @@ class Sortie:
         verdicts = {hour: judged[hour].verdict for hour in self.hours}
         return Outcome(verdicts, ranks, max(short, default=0), archive.gaps())
 
-    def _go_back(self, thrift: Thrift, passed_over: Callable[[Unfinished], set[int]]) -> Iterator[Visit]:
+    def _go_back(self, thrift: Thrift, passed_over: _Whom) -> Iterator[Visit]:
         hold = self.hold
         for mote in reversed(list(hold.heard)):
             if any(mote in passed_over(batch) for batch in hold.wanted()) and not hold.is_sure():
-                yield self._visit(mote, thrift, 0)
+                yield self._visit(mote, thrift, 0, passed_over if thrift == OUTRIGHT else None)
 
     def _call_on(self, mote: int, business: Callable[[Talk], Dialogue[_Result]]) -> _Result | None:
         return hold_dialogue(pay_visit(self._errand, mote, business), partial(self._link.ask, mote))
 
-    def _visit(self, mote: int, thrift: Thrift, motes_to_come: int) -> Visit:
+    def _visit(self, mote: int, thrift: Thrift, motes_to_come: int, only: _Whom | None = None) -> Visit:
         self.visits.setdefault(mote, Visit(mote, "silent", 0, 0))
-        health = self._call_on(mote, partial(self._pull, thrift, motes_to_come))
+        health = self._call_on(mote, partial(self._pull, thrift, motes_to_come, only))
         with self._archive.saving():
             self._archive.note_mote(mote, self.visits[mote].state, health)
             self.hold.tidy()
         return self.visits[mote]
 
-    def _pull(self, thrift: Thrift, motes_to_come: int, talk: Talk) -> Dialogue[Health]:
+    def _pull(self, thrift: Thrift, motes_to_come: int, only: _Whom | None, talk: Talk) -> Dialogue[Health]:
         mote, hailed_s = talk.mote, self._link.now_s()
         self._roster_versions[mote] = talk.report.roster_version
         self.visits[mote] = self.visits[mote]._replace(state="behind")  # until the visit's end shows better
         catalogue = yield from self._catalogues.greet(talk)
         puller = Puller(self.hold, talk, thrift, motes_to_come, self._rng)
         for batches in self.hold.hear(talk, catalogue):
-            for some, checks in puller.requests(batches):
+            for some, checks in puller.requests([one for one in batches if not only or mote in only(one)]):
                 rows = yield from puller.fetch(some, checks)
                 with self._archive.saving():
                     self._count(mote, *puller.take(some, checks, rows))
