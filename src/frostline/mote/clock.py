@@ -62,13 +62,14 @@ class Span(NamedTuple):
 class Clock:
     """Lived time, stamps, and what the drone's visits have shown of the past."""
 
-    __slots__ = ("_claims", "correction_s", "gap_s", "lived_s", "spans")
+    __slots__ = ("_claims", "_marked", "correction_s", "gap_s", "lived_s", "spans")
 
     def __init__(self, hardware_s: float, lived_s: float, correction_s: int = 0) -> None:
         self.lived_s = lived_s
         self.gap_s = hardware_s - lived_s  # the hardware clock's lead on lived time
         self.correction_s = correction_s
         self.spans: list[Span] = []
+        self._marked = NEVER  # the moment of the last hail
         self._claims = [Claim(self.moment(), self.gap_s + correction_s)]
 
     @property
@@ -81,7 +82,7 @@ class Clock:
 
     def copy(self) -> "Clock":
         twin = Clock(self.hardware_s, self.lived_s, self.correction_s)
-        twin.spans, twin._claims = list(self.spans), list(self._claims)
+        twin.spans, twin._claims, twin._marked = list(self.spans), list(self._claims), self._marked
         return twin
 
     def advance(self, hardware_s: float) -> bool:
@@ -96,9 +97,8 @@ class Clock:
         return False
 
     def moment(self, ago_s: float = 0.0) -> int:
-        """Rounded up, so that ages are rounded down. The present is later than all that a visit has dated."""
-        dated = self.spans[-1].last if self.spans and not ago_s else 0
-        return max(int(self.lived_s - ago_s), dated) + 1
+        """Rounded up, so that ages are rounded down. The present is later than the last `mark`."""
+        return max(int(self.lived_s - ago_s), NEVER if ago_s else self._marked) + 1
 
     def age_s(self, moment: int) -> float:
         """At least this long has passed since, unless the hardware clock runs fast."""
@@ -114,7 +114,8 @@ class Clock:
             self._claims.append(Claim(self.moment(), offset_s, _INVITATION_S))
 
     def mark(self) -> Mark:
-        return Mark(self.lived_s, self.hardware_s, self.moment())
+        self._marked = min(self.moment(), int(self.lived_s) + 2)  # however many hails come in one second
+        return Mark(self.lived_s, self.hardware_s, self._marked)
 
     def hear_time(self, mark: Mark, earliest_s: float, latest_s: float) -> None:
         """The drone's word that true time at `mark` lay between these two. It is harmless to repeat."""
