@@ -68,9 +68,11 @@ does not ask for it, so it was closed: adopting a newer roster brings the doubt 
 the argument with a pledge made as a guest, and it is now on flash.
 
 A refill used to give up after two passes that brought nothing, even if nobody had answered. One seed of each torture found a mote that had been cut off through both. Only a pass that
-reaches the end of a donor's list counts now, and the retries ask four donors. After a root died, news of each mote that became whole then set off passes all round it, which
-asked other neighbours: 5,005 requests among 400 motes where a test allows 4,000. A mote now asks the neighbour that had the news first, and stays with a whole donor until there are copies to fetch. That
-season then took 1,040. Four other seeds took 2,763 to 3,168, against 2,990 to 3,747.
+reaches the end of a donor's list counts now, and the retries ask four donors.
+
+**Not mended.** After a root dies, news of each mote that becomes whole sets off passes all round it. The test of this allows 4,000 requests among 400 motes, and its season takes 3,177. A change that only moved
+a timer gave that season another course, with 5,005; four other seeds took 2,990 to 3,747. Asking the neighbour with the news first, and staying with a whole donor, brought it to 1,040 (commit 621d8ec). But torture seed 26 then left a mote
+unfilled, probably because a donor can be wrong about being whole, so that was taken out. The timer no longer moves, and the test passes on its old course. The weakness is still there.
 
 Copies from neighbours still do not make a mote count, since they add no rank. Damage is dated by the round that was lost and not by when it was found, as a scrub can come 100 minutes late.
 

@@ -227,7 +227,7 @@ class Mote:
     def _hear_hello(self, sender: int, hello: frames.Hello) -> None:
         self._greeting.hear_hello(sender, hello)
         if hello.flags & frames.HELLO_REFILLED:
-            self._refill.hear_neighbour_gained(sender)
+            self._refill.hear_neighbour_gained()
 
     def _hear_invite(self, sender: int, invite: frames.Invite) -> None:
         self._greeting.hear_of_roster(sender, invite.roster_version)

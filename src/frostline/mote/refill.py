@@ -54,7 +54,6 @@ class Refill:
         self._fruitless = self._donor = self._asked = 0
         self._cursor = RoundName(0, 0)
         self._donors: list[int] = []
-        self._gainer: int | None = None  # the neighbour that last had news, and so is asked first
         self._short = 0  # donors passed over in this pass
         self._all_there = self._gained = self._was_cut_short = False  # in this pass
         self._page: list[ShelfEntry] | None = None
@@ -69,9 +68,8 @@ class Refill:
             self._was_cut_short = False
             self._parts.timers.within(delay_s, self._begin_pass)
 
-    def hear_neighbour_gained(self, sender: int) -> None:
+    def hear_neighbour_gained(self) -> None:
         if not self.whole:
-            self._gainer = sender
             self.start(_PASS_GAP_S / 3)  # others nearby may be about to finish too
 
     def _begin_pass(self) -> None:
@@ -84,13 +82,11 @@ class Refill:
         self._donors = sorted(
             neighbours.usable() or neighbours.table,
             key=lambda mote: (
-                mote != self._gainer,
                 not neighbours[mote].frames,
                 rom.stripe_of(mote) != rom.stripe,
                 neighbours.penalty(mote) + self._parts.rng.random(),
             ),
         )
-        self._gainer = None
         if is_retry:  # it may go on for as long as this mote is cut off, so it must cost little
             self._donors = [mote for mote in self._donors if neighbours[mote].frames][:_DONORS_ON_RETRY]
         self._next_page()
@@ -138,8 +134,6 @@ class Refill:
             for e in entries
             if _name(e).is_valid() and _name(e) > self._cursor and e.reach_hours <= MOST_REACH_HOURS
         ]
-        if shelves.stock == Stock.WHOLE and not any(map(self._lacking, self._page)):
-            self._donors.sort(key=lambda mote: mote != self._donor)  # they take turns only to share copies
         if self._page:
             self._fetch()
         else:

@@ -60,7 +60,7 @@ class Round:
         self.verdict: Verdict | None = None
         self.stale = False  # the rest of the mesh has probably finished
         self.missed_something = False
-        self.joined_s = self.ends_s = parts.clock.lived_s
+        self.joined_s = self.progress_s = self.ends_s = parts.clock.lived_s
         self.joined_gap_s, self.joined_correction_s = parts.clock.gap_s, parts.clock.correction_s
         self.timers = Timers(parts.clock, parts.timers, stretch_of(invite.tempo))
         self._began_s = self.timers.now_s
@@ -91,7 +91,7 @@ class Round:
         self._pledge = _NO_PLEDGE
         self._upwards = Reporting(parts, self.timers, self.tree, self._orphan)
         self._downwards = Telling(parts, self.timers, self.tree)
-        self._note_progress()
+        self.timers.after(ROUND_LIMIT_S, self._give_up_if_stuck)
 
     @property
     def is_idle(self) -> bool:
@@ -105,9 +105,15 @@ class Round:
     # Keeping in touch
 
     def _note_progress(self) -> None:
-        """A limit on the whole round would let one mote with a fast clock end it for all below."""
         self.progress_s = self._parts.clock.lived_s
-        self.timers.after(ROUND_LIMIT_S, self._orphan)
+
+    def _give_up_if_stuck(self) -> None:
+        """A limit on the whole round would let one mote with a fast clock end it for all below."""
+        left_s = ROUND_LIMIT_S - (self._parts.clock.lived_s - self.progress_s) / self.timers.stretch
+        if left_s > STEP_S and not self.verdict:
+            self.timers.after(left_s, self._give_up_if_stuck)
+        else:
+            self._orphan()
 
     def wants(self, sender: int, number: int) -> bool:
         """Whether a codeword of that batch could tell this mote anything."""
