@@ -20,7 +20,7 @@ from frostline.mote.timers import STEP_S, Action
 
 _FIRST_ROUND_S = 25 * 60  # after a boot, once links are measured
 _JOINABLE_S = 25 * 60  # after a round was first heard of; a later invitation to it is a replay
-_BUSY_S = 45 * 60  # at the usual tempo; a round with no progress for so long is given up for any other
+_BUSY_S = 45 * 60  # at the usual tempo; a round older than this is given up for any other
 _GRACE_S = 8 * 60  # for the named root's invitation to arrive
 _CONTEST_S = 8 * 60
 _RETRY_S = 2 * 60
@@ -63,7 +63,7 @@ class Schedule:
         running = self.running
         if not running or running.stale or running.is_idle or not running.joining.has_prospects:
             return False
-        return self._parts.clock.lived_s - running.progress_s < _BUSY_S * running.timers.stretch
+        return self._parts.clock.lived_s - running.joined_s < _BUSY_S * running.timers.stretch
 
     def due_in_s(self) -> int:
         """For a neighbour that is about to call a round: how long to wait, or 0 if unknown."""
