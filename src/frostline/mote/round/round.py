@@ -110,7 +110,7 @@ class Round:
     def _give_up_if_stuck(self) -> None:
         """A limit on the whole round would let one mote with a fast clock end it for all below."""
         left_s = ROUND_LIMIT_S - (self._parts.clock.lived_s - self.progress_s) / self.timers.stretch
-        if left_s > STEP_S and not self.verdict:
+        if left_s > STEP_S and not self.verdict and not self.is_idle:
             self.timers.after(left_s, self._give_up_if_stuck)
         else:
             self._orphan()
