@@ -21,7 +21,7 @@ lint: .venv/ready
 	$(BIN)/lint-imports
 
 test: lint setup
-	$(BIN)/pytest --quiet --numprocesses $$(nproc)
+	$(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 
 torture: setup
 	$(BIN)/frostline torture --seeds 1..1000

@@ -70,9 +70,16 @@ the argument with a pledge made as a guest, and it is now on flash.
 A refill used to give up after two passes that brought nothing, even if nobody had answered. One seed of each torture found a mote that had been cut off through both. Only a pass that
 reaches the end of a donor's list counts now, and the retries ask four donors.
 
-**Not mended.** After a root dies, news of each mote that becomes whole sets off passes all round it. The test of this allows 4,000 requests among 400 motes, and its season takes 3,177. A change that only moved
-a timer gave that season another course, with 5,005; four other seeds took 2,990 to 3,747. Asking the neighbour with the news first, and staying with a whole donor, brought it to 1,040 (commit 621d8ec). But torture seed 26 then left a mote
-unfilled, probably because a donor can be wrong about being whole, so that was taken out. The timer no longer moves, and the test passes on its old course. The weakness is still there.
+**Not mended.** After a root dies, news of each mote that becomes whole sets off passes all round it. The test of this allows 4,000 requests among 400 motes, and its season takes 3,177. Letting idle motes wait
+longer for a verdict gave that season another course, with 5,005, and the test failed.
+
+| tried | requests in the test's season | in other seeds |
+| --- | --: | --- |
+| ask the neighbour with the news first | 4,512 | 3,050 to 5,732 |
+| that, and stay with a whole donor (commit 621d8ec) | 1,040 | 2,763 to 3,168, but torture seed 26 left a mote unfilled |
+| **idle motes wait no longer than before** | 3,177 | 3,133 to 4,102 |
+
+So the test passes again on its old course, and one other seed in seven is over its limit. The cost is real, and a donor can probably be wrong about being whole.
 
 Copies from neighbours still do not make a mote count, since they add no rank. Damage is dated by the round that was lost and not by when it was found, as a scrub can come 100 minutes late.
 
