@@ -1,7 +1,34 @@
 # What was run, on which commit
 
-The last change to any behaviour is 1259435, in the mote. Edits to tests and checkers were read by someone who did not make them
-([below](#changes-made-after-a-test-failed)). Runs that failed are listed too.
+The last change to any behaviour is 2c71b38, in the mote. Edits to tests and checkers were read by someone who did not make them
+([replaced-tests.md](replaced-tests.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too.
+
+## Since the rules for time and standing changed
+| check | commit | result |
+| --- | --- | --- |
+| aimed torture, seeds 1 to 986; first torture, about 495 seeds | 8768a3c | **3 and 1 failed** ([aimed-torture.md](aimed-torture.md)) |
+| aimed, 987 to 2,000; first, about 500 more | b22a46b | **4 failed**, and none |
+| aimed, 824 seeds; first, 410 | 3674390 | none failed, but **two tests did**: a held-back time, and the cost of refills |
+| aimed, 94 seeds; first, 41 | 621d8ec | **seed 26 of the first failed**, and that change was taken out ([time-and-standing.md](time-and-standing.md)) |
+| aimed, seeds 1 to 2,000; first, 1 to 1,000 | 2c71b38 | 1,805 and 939 seeds had ended, and none had failed |
+| aimed seeds on real processes | 3674390 | 12 counted and none failed. Two more had no quorum at any flight |
+| `make independent`, `make outsider` | 3674390, 2c71b38 | every promise held, both times |
+| `make model` | 31b919d | all 35 searches ended as they should. No modelled rule has changed since |
+| the tests, with the fifteen seasons | 2c71b38 | 1,299 pass |
+| the mote's branches, over 12 aimed seeds | 2c71b38 | about 98 were not taken both ways, mostly guards against damage and bad frames |
+
+Not repeated: `make fuzz`, `make demo`, the tests on 2 cores, the torture at 3,000 motes, and anything on many machines. One rule of the checker changed after the
+second reader had finished: a backlog is owed no seal after its source has reported it expired. The test of a clock that was set back and crept, which is new, allows a second of rounding.
+
+| season, 3,000 motes; `frostline check` is clean on each | commit | hours | frames | mean | busiest 1% | p99 to seal, min | random | worst shape |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **calm** | 2c71b38 | 50 | 41.4 | 67.3 | 95.4 | 58 | 44 | 724 |
+| rough, seed 1 | b22a46b | 50 | 46.2 | 81.6 | 126.8 | 59 | 44 | 743 |
+| rough, seed 2 | b22a46b | 50 | 48.0 | 82.6 | 132.3 | 59 | 44 | 747 |
+| rough, seed 3 | b22a46b | 50 | 47.1 | 80.8 | 130.7 | 59 | 46 | 724 |
+| landslide | b22a46b | 62 | 47.3 | 72.5 | 109.2 | 453 | 53 | 796 |
+
+The sections below are of the design before, up to commit d994524.
 
 ## Faults
 | check | commit | result |
@@ -139,6 +166,8 @@ is later and no mote stops counting.
 - With one stripe it demands just what it did. With three, `tests/audit/test_catching_up.py` has it catch motes that do not refill.
 
 ## Broken, and known
+This list is of d994524. [The promises](../docs/promises.md#where-progress-stops) have the present one.
+
 - **Promise 7 under heavy churn or on poor links, when round trips take a second and at times ten.** The default pace keeps clear of that, and
   there both of the independent check's hardest seasons pass ([tempo.md](tempo.md)).
 - **An overloaded neck thrashes, and can hold readings back with its motes just short of the 1,350 frames** at which the checker excuses it
