@@ -10,7 +10,7 @@ The last change to any behaviour is 2c71b38, in the mote. Edits to tests and che
 | aimed, 987 to 2,000; first, about 500 more | b22a46b | **4 failed**, and none |
 | aimed, 824 seeds; first, 410 | 3674390 | none failed, but **two tests did**: a held-back time, and the cost of refills |
 | aimed, 94 seeds; first, 41 | 621d8ec | **seed 26 of the first failed**, and that change was taken out ([time-and-standing.md](time-and-standing.md)) |
-| aimed, seeds 1 to 2,000; first, 1 to 1,000 | 2c71b38 | 1,805 and 939 seeds had ended, and none had failed |
+| aimed, seeds 1 to 2,000; first, 1 to 1,000 | 2c71b38 | none failed. Aimed seed 1927 sealed nothing, so 2001 took its place: 1,090,880 readings sealed, 23,472 quorums decoded, least margin 6 motes |
 | aimed seeds on real processes | 3674390 | 12 counted and none failed. Two more had no quorum at any flight |
 | `make independent`, `make outsider` | 3674390, 2c71b38 | every promise held, both times |
 | `make model` | 31b919d | all 35 searches ended as they should. No modelled rule has changed since |
