@@ -11,8 +11,8 @@ from pathlib import Path
 
 import numpy as np
 
-from frostline.testbed.hosts.terms import share_out
-from frostline.testbed.resolve import load_season
+from frostline.testbed.cluster.terms import share_out
+from frostline.testbed.scenario.resolve import load_season
 
 _KEEPERS = 3
 _MIDDLE = 0.26, 0.33  # of the basin's width and height, as in scenarios/landslide-hosts.toml

@@ -25,9 +25,9 @@ from frostline.cli.running import hours_option, protocol_option
 from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.testbed.figures import figures_of
-from frostline.testbed.resolve import load_season
-from frostline.testbed.season import Flight, Season, stream
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolve import load_season
+from frostline.testbed.scenario.resolved import Flight, Season, stream
+from frostline.testbed.sim.simulator import Simulator
 
 
 @click.command(help=__doc__)

@@ -23,7 +23,7 @@ from frostline.cli.main import main
 from frostline.cli.run import hour_seconds_option
 from frostline.cli.running import scenario_arguments
 from frostline.testbed.figures import figures_of, rows_of
-from frostline.testbed.resolve import load_season
+from frostline.testbed.scenario.resolve import load_season
 
 _FROSTLINE = sys.executable, "-m", "frostline"
 _FIRST_WEIGHING_S, _WEIGH_EVERY_S = 2, 60  # weighing 3,000 processes takes seconds of a core

@@ -20,11 +20,11 @@ from scipy.spatial import KDTree
 from frostline.audit.torture.terrain import grey_pair
 from frostline.audit.torture.traffic import draw_traffic
 from frostline.cli.main import main
-from frostline.testbed.placement import range_for
-from frostline.testbed.resolve import load_season
-from frostline.testbed.scenario import write_scenario
-from frostline.testbed.season import stream
-from frostline.testbed.sheets import DEFAULT_BATTERY_J, write_rows
+from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J, write_rows
+from frostline.testbed.scenario.placement import range_for
+from frostline.testbed.scenario.resolve import load_season
+from frostline.testbed.scenario.resolved import stream
+from frostline.testbed.scenario.schema import write_scenario
 
 CALM = Path(__file__).parents[1] / "scenarios" / "calm.toml"
 GREY_NEIGHBOURS = 13  # of whom about ten are good both ways

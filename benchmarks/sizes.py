@@ -26,9 +26,9 @@ from frostline.cli.main import main
 from frostline.cli.running import hours_option, protocol_option
 from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
 from frostline.testbed.figures import Figures, figures_of
-from frostline.testbed.resolve import load_season, season_from
-from frostline.testbed.season import Season
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolve import load_season, season_from
+from frostline.testbed.scenario.resolved import Season
+from frostline.testbed.sim.simulator import Simulator
 
 
 @click.command(help=__doc__)

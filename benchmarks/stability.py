@@ -35,9 +35,9 @@ from frostline.cli.sweeping import jobs_option, seeds_option
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.figures import Figures, figures_of, rows_of
-from frostline.testbed.resolve import season_from
-from frostline.testbed.season import Basin, Offer, Season
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolved import Basin, Offer, Season
+from frostline.testbed.sim.simulator import Simulator
 
 Table = dict[str, Any]
 

@@ -10,9 +10,9 @@ from pathlib import Path
 import click
 
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.resolve import load_season
-from frostline.testbed.season import Flight
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolve import load_season
+from frostline.testbed.scenario.resolved import Flight
+from frostline.testbed.sim.simulator import Simulator
 
 
 class Metered(Simulator):

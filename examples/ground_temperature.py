@@ -14,7 +14,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from frostline.formats.probe import Probe
-from frostline.live import LiveMesh
+from frostline.testbed.live import LiveMesh
 
 MOTES_A_BOREHOLE = 6
 HOURS_BETWEEN_FLIGHTS = 36  # within the 48 that the mesh keeps

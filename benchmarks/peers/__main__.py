@@ -25,8 +25,8 @@ from benchmarks.peers.trial import Row, run_trial
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
 from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
-from frostline.testbed.resolve import season_from
-from frostline.testbed.season import Season
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolved import Season
 
 _ROOT = Path(__file__).parents[2]
 _SCENARIO = _ROOT / "scenarios" / "calm.toml"

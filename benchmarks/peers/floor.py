@@ -11,7 +11,7 @@ from scipy.sparse.csgraph import shortest_path
 
 from benchmarks.peers.oracle import link_matrix
 from frostline.formats.survey import quorum_of
-from frostline.testbed.season import Season
+from frostline.testbed.scenario.resolved import Season
 
 
 def floor_frames(season: Season) -> float:

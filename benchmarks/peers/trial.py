@@ -25,8 +25,8 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.testbed.figures import figures_of
 from frostline.testbed.flash import ERASED, MemoryFlash
-from frostline.testbed.season import Flight, Season, stream
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolved import Flight, Season, stream
+from frostline.testbed.sim.simulator import Simulator
 
 _QUIET_HOURS = 1
 _RANDOM_SETS = 8

@@ -13,10 +13,10 @@ from typing import NamedTuple
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.store import keep_s
+from frostline.mote.storage.store import keep_s
 from frostline.testbed.figures import figures_of, rows_of
-from frostline.testbed.resolve import season_from
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.sim.simulator import Simulator
 
 _SCENARIO = Path(__file__).parents[2] / "scenarios" / "wide.toml"
 _IN_TIME_S = 1.5 * HOUR_S

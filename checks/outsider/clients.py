@@ -8,7 +8,7 @@ import time
 
 from record import Offer
 
-from frostline.live import NotAccepted
+from frostline.testbed.live import NotAccepted
 
 SENSORS = 6
 

@@ -10,7 +10,7 @@ from drone import Drone
 from program import call, family, mote_processes, read_table, signal_all
 from record import Fault, read_run
 
-from frostline.live import LiveMesh
+from frostline.testbed.live import LiveMesh
 
 STALL_S = 180
 REBOOT_S = 60

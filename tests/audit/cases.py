@@ -6,9 +6,9 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-from frostline.testbed.resolve import season_from
-from frostline.testbed.scenario import write_scenario
-from frostline.testbed.sheets import write_rows
+from frostline.testbed.scenario.csv_inputs import write_rows
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.schema import write_scenario
 
 Table = dict[str, Any]
 

@@ -14,10 +14,10 @@ from frostline.audit.torture.campaign import Method, try_seed
 from frostline.audit.torture.draw import Drawn
 from frostline.audit.torture.play import as_written
 from frostline.audit.torture.shrink import fewest_faults
-from frostline.mote.clock import Clock
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.standing import Standing
-from frostline.testbed.resolve import load_season
+from frostline.mote.repair.freshness import Standing
+from frostline.mote.time.clock import Clock
+from frostline.testbed.scenario.resolve import load_season
 
 PLAY = partial(as_written, protocol=DEFAULT_PROTOCOL)
 SMALL: dict[str, Any] = {

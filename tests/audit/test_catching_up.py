@@ -11,7 +11,7 @@ from frostline.audit.promises.catching_up import CatchingUp
 from frostline.audit.record import read_record
 from frostline.formats.answer import BatchState
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.refill import Refill
+from frostline.mote.repair.anti_entropy import Refill
 from tests.mote.camp import camp
 from tests.mote.test_scale import CORNER, STRIPED
 

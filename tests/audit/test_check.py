@@ -23,8 +23,8 @@ from frostline.formats.survey_file import read_survey
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, Notice
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.resolve import season_from
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.sim.simulator import Simulator
 
 MOTES, QUORUM, WIPED = 200, 63, 7
 SCENARIO = {

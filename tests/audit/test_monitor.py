@@ -16,11 +16,11 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Notice
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.standing import Standing
-from frostline.mote.store import Store
-from frostline.testbed.resolve import season_from
-from frostline.testbed.scenario import write_scenario
-from frostline.testbed.simulator import Simulator
+from frostline.mote.repair.freshness import Standing
+from frostline.mote.storage.store import Store
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.schema import write_scenario
+from frostline.testbed.sim.simulator import Simulator
 
 SEASON = {
     "name": "monitored",

@@ -16,14 +16,14 @@ from frostline.formats import reading
 from frostline.formats.frames import WantRoster
 from frostline.formats.records import Fate
 from frostline.formats.survey import Rom
-from frostline.mote import margin
-from frostline.mote.log import Log
+from frostline.mote.link.budget import Radio
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.radio import Radio
+from frostline.mote.repair.freshness import Standing
+from frostline.mote.round import seal_bound
 from frostline.mote.source import Source
-from frostline.mote.standing import Standing
-from frostline.mote.store import Store
+from frostline.mote.storage.log import Log
+from frostline.mote.storage.store import Store
 from tests.mote.camp import SURVEY, camp, with_dead_flash
 
 Patch = pytest.MonkeyPatch
@@ -93,12 +93,12 @@ def pledge_without_storing(patch: Patch) -> None:
 
 
 def seal_at_forty_holders(patch: Patch) -> None:
-    replace_everywhere(patch, margin.backed_needed, lambda *arguments: margin.FEWEST_HOLDERS + 1)
+    replace_everywhere(patch, seal_bound.backed_needed, lambda *arguments: seal_bound.FEWEST_HOLDERS + 1)
 
 
 def count_each_mote_twice(patch: Patch) -> None:
     """Wherever a count is held against what a seal needs."""
-    needed = margin.backed_needed
+    needed = seal_bound.backed_needed
     replace_everywhere(patch, needed, lambda *arguments: -(-needed(*arguments) // 2))
 
 

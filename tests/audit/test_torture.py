@@ -12,9 +12,9 @@ from frostline.audit.torture.draw import Drawn, draw
 from frostline.audit.torture.play import in_simulator
 from frostline.audit.torture.terrain import grey_pair
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.resolve import load_season, season_from
-from frostline.testbed.season import FaultKind
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolve import load_season, season_from
+from frostline.testbed.scenario.resolved import FaultKind
+from frostline.testbed.sim.simulator import Simulator
 from tests.testbed.toys import Beacon
 
 PLAY = partial(in_simulator, protocol=DEFAULT_PROTOCOL)

@@ -17,8 +17,8 @@ from benchmarks.peers.table import END, START, rewrite, tables
 from benchmarks.peers.trial import play, run_trial
 from frostline.errors import UserError
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.resolve import season_from
-from frostline.testbed.season import Basin
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolved import Basin
 
 MOTES, K = 150, 60  # at this k a full codeword takes two frames
 SEASON = season_from(

@@ -8,7 +8,7 @@ import pytest
 from click.testing import CliRunner
 
 from frostline.cli.main import frostline
-from frostline.testbed.scenario import write_scenario
+from frostline.testbed.scenario.schema import write_scenario
 from tests.testbed.toys import scenario
 
 

@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from frostline.coding import basis as basis_module
-from frostline.coding import plain
+from frostline.coding import reference
 from frostline.coding.basis import Basis, whole
 from frostline.coding.field import inverse, multiply
 
@@ -64,7 +64,7 @@ def native_kernels():
 
 @pytest.fixture(params=["plain", "native"], scope="module")
 def kernels(request):
-    chosen = plain if request.param == "plain" else native_kernels()
+    chosen = reference if request.param == "plain" else native_kernels()
     with pytest.MonkeyPatch.context() as patch:
         for name in ("absorb", "combine", "lacks"):
             patch.setattr(basis_module, name, getattr(chosen, name))
@@ -159,11 +159,11 @@ def test_the_twins_give_the_same_bytes_at_every_row_length():
         ours, theirs = (bytearray(), bytearray()), (bytearray(), bytearray())
         for vector in draw_vectors(rng, width, min(width + 2, 20)):
             row, probes = vector + rng.randbytes(length - width), vector + rng.randbytes(2 * width)
-            assert native.lacks(*ours, width, probes) == plain.lacks(*theirs, width, probes)
-            assert native.absorb(*ours, width, row) == plain.absorb(*theirs, width, row)
+            assert native.lacks(*ours, width, probes) == reference.lacks(*theirs, width, probes)
+            assert native.absorb(*ours, width, row) == reference.absorb(*theirs, width, row)
             assert ours == theirs
         weights = rng.randbytes(len(ours[1]))
-        assert native.combine(weights, ours[0]) == plain.combine(weights, ours[0])
+        assert native.combine(weights, ours[0]) == reference.combine(weights, ours[0])
 
 
 def test_the_native_kernels_survive_arguments_that_are_no_echelon():
@@ -186,6 +186,6 @@ def test_an_orthogonal_vector_passes_the_span_and_little_else(rank: int) -> None
     outside = [vector for _ in range(100) if basis.lacks(vector := rng.randbytes(6))]
 
     def caught(vectors: list[bytes]) -> int:
-        return sum(any(plain.combine(basis.orthogonal(rng.randbytes(6)), vector)) for vector in vectors)
+        return sum(any(reference.combine(basis.orthogonal(rng.randbytes(6)), vector)) for vector in vectors)
 
     assert caught(inside) == 0 and caught(outside) >= len(outside) - 3

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from frostline.coding import outer, twins
+from frostline.coding import gf65536, outer
 from frostline.coding.basis import Basis, combine
 from frostline.coding.field import multiply
 
@@ -13,7 +13,7 @@ CONTENT = random.Random(1).randbytes(2 * WIDTH * 11)
 
 
 def test_no_plain_element_is_a_root_so_it_is_a_field() -> None:
-    assert all(multiply(x, x) ^ x != twins.Y_SQUARED_LESS_Y for x in range(256))
+    assert all(multiply(x, x) ^ x != gf65536.Y_SQUARED_LESS_Y for x in range(256))
 
 
 @pytest.mark.parametrize("width", [2, 7, 36])
@@ -22,12 +22,12 @@ def test_any_width_rows_are_independent(width: int) -> None:
     runs = [range(first, first + width) for first in (0, 240, outer.rows_in(2) - width)]
     strides = [range(7, 7 + 256 * width, 256)]
     for rows in runs + strides + [rng.sample(range(outer.rows_in(2)), width) for _ in range(100)]:
-        basis = twins.TwinBasis(width)
+        basis = gf65536.TwinBasis(width)
         assert all(basis.absorb(outer.row(row, width, 2)) for row in rows)
 
 
 def test_mixes_of_a_run_span_that_run_and_no_more() -> None:
-    run, mixes = outer.Run(first=998, rows=4), twins.TwinBasis(WIDTH)
+    run, mixes = outer.Run(first=998, rows=4), gf65536.TwinBasis(WIDTH)
     wanted = outer.vectors(run, 1_000, WIDTH, 2)
     assert mixes.lacks(wanted) == 4
     for seed in range(256):
@@ -37,13 +37,13 @@ def test_mixes_of_a_run_span_that_run_and_no_more() -> None:
 
 
 def test_remixed_codewords_split_into_plain_ones_that_decode() -> None:
-    rng, source, plain = random.Random(2), twins.whole(WIDTH, CONTENT), Basis(2 * WIDTH)
+    rng, source, plain = random.Random(2), gf65536.whole(WIDTH, CONTENT), Basis(2 * WIDTH)
     assert source.solve() == CONTENT
     for _ in range(WIDTH):
-        relay = twins.TwinBasis(WIDTH)
+        relay = gf65536.TwinBasis(WIDTH)
         for coefficients in rng.randbytes(2 * WIDTH), rng.randbytes(2 * WIDTH):
             relay.absorb(coefficients + source.express(coefficients))
-        for row in twins.split(relay.mix(rng.randbytes(4)), WIDTH):
+        for row in gf65536.split(relay.mix(rng.randbytes(4)), WIDTH):
             assert row[2 * WIDTH :] == combine(row[: 2 * WIDTH], CONTENT)
             assert plain.absorb(row)
     assert plain.solve() == CONTENT
@@ -51,4 +51,4 @@ def test_remixed_codewords_split_into_plain_ones_that_decode() -> None:
 
 def test_a_row_that_cannot_be_halved_is_refused() -> None:
     with pytest.raises(ValueError, match="no pair of twins"):
-        twins.TwinBasis(WIDTH).absorb(bytes(range(2 * WIDTH + 5)))
+        gf65536.TwinBasis(WIDTH).absorb(bytes(range(2 * WIDTH + 5)))

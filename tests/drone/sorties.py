@@ -14,9 +14,9 @@ from frostline.errors import Malformed
 from frostline.formats.answer import Answer, Held
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
-from frostline.mote.serving import Serving
+from frostline.mote.visit import Serving
 from frostline.testbed.drone_link import DroneLink, Serve
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.sim.simulator import Simulator
 from frostline.testbed.stand_ins import AnswerStock
 from tests.drone import synthetic
 

@@ -12,7 +12,7 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import Survey
 from frostline.formats.visit import Standing
-from frostline.mote.clock import LAST_S
+from frostline.mote.time.clock import LAST_S
 from tests.drone.synthetic import SURVEY
 
 SMALL = replace(SURVEY, deployed=60)  # its quorum is 23

@@ -13,11 +13,11 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.formats.visit import in_pieces
-from frostline.mote.enrolment import parts_of
+from frostline.mote.disseminate.guided import Guided
 from frostline.mote.parts import BatchShape
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
-from frostline.mote.spread.guided import Guided
-from frostline.testbed.simulator import Simulator
+from frostline.mote.storage.roster import parts_of
+from frostline.testbed.sim.simulator import Simulator
 from frostline.testbed.stand_ins import StandIns
 from tests.drone.sorties import Basin, Flown, fly, real
 from tests.mote.camp import MOTES, SURVEY, camp

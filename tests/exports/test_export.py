@@ -23,7 +23,7 @@ from frostline.exports.folder import write_exports
 from frostline.exports.site import Site
 from frostline.formats.origin import Origin
 from frostline.formats.probe import Probe
-from frostline.testbed.placement import read_outline
+from frostline.testbed.scenario.placement import read_outline
 from tests.drone.synthetic import SURVEY
 
 PROBE = Probe([-0.5, 0, 0.0625, 12])

@@ -12,10 +12,10 @@ from typing import get_args
 from frostline.formats.reading import reading_id
 from frostline.formats.records import RECORDS, Record
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
-from frostline.mote.log import Log
-from frostline.mote.log_entry import MOST_RECORD_BYTES
 from frostline.mote.ports import Refused
 from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.storage.log import Log
+from frostline.mote.storage.log_entry import MOST_RECORD_BYTES
 from frostline.testbed.flash import BLANK, BLOCKS, MemoryFlash, Snapshot
 from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording
 from tests.mote.camp import Desk

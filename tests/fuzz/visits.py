@@ -20,7 +20,7 @@ from frostline.formats.answer import parse_answer_file
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.serving import Serving
+from frostline.mote.visit import Serving
 from frostline.testbed.stand_ins import AnswerStock
 from tests.drone.sorties import Basin, fly
 from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording

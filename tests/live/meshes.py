@@ -10,8 +10,8 @@ from typing import Any
 from click.testing import CliRunner, Result
 
 from frostline.cli import main
-from frostline.live import LiveMesh
-from frostline.testbed.scenario import write_scenario
+from frostline.testbed.live import LiveMesh
+from frostline.testbed.scenario.schema import write_scenario
 from tests.testbed.puppets import descendants, state_of, wait_until
 from tests.testbed.toys import scenario
 

@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from frostline.errors import UserError
-from frostline.live import LiveMesh, orders
-from frostline.live.logbook import home_of
+from frostline.testbed.live import LiveMesh, orders
+from frostline.testbed.live.logbook import home_of
 from tests.live.meshes import frostline, live_mesh
 from tests.testbed.toys import rows
 

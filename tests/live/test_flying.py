@@ -9,7 +9,7 @@ from datetime import datetime, timedelta
 from pathlib import Path
 
 from frostline.drone.archive import open_archive
-from frostline.live import LiveMesh
+from frostline.testbed.live import LiveMesh
 from tests.live.meshes import frostline, kill, live_mesh
 from tests.testbed.toys import rows
 

@@ -21,13 +21,13 @@ from frostline.formats.frames import Message, open_frame, pack_frame
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, Rom, Survey
 from frostline.formats.visit import in_pieces
-from frostline.mote.clock import LAST_S
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, Notice
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash, deployed
-from frostline.testbed.resolve import season_from
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.sim.simulator import Simulator
 
 MOTES = 64
 SURVEY = Survey("desk", MOTES, 40, DEFAULT_PROTOCOL, bytes(32))

@@ -10,14 +10,14 @@ from typing import Any, NamedTuple
 from frostline.formats.frames import MOST_BATCHES
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import FLASH_BYTES, Rom
-from frostline.mote.inventory import MOST_READINGS
+from frostline.mote.disseminate.base import most_rows
+from frostline.mote.link.neighbours import MOST_NEIGHBOURS
 from frostline.mote.mote import Mote
-from frostline.mote.neighbours import MOST_NEIGHBOURS
 from frostline.mote.parts import BatchShape
-from frostline.mote.round.gather import MOST_COLLECTED
+from frostline.mote.round.collect import MOST_COLLECTED
 from frostline.mote.round.tree import MOST_CHILDREN
-from frostline.mote.spread.relay import most_rows
-from frostline.mote.store import MOST_SHELVES, ROSTER_PART_BYTES
+from frostline.mote.storage.index import MOST_READINGS
+from frostline.mote.storage.store import MOST_SHELVES, ROSTER_PART_BYTES
 
 # Timers, minutes of the frame budget, candidate parents, welcomes, halves of copies and the like.
 SMALL_TABLES_BYTES = 3_072

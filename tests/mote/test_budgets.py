@@ -17,11 +17,11 @@ from frostline.formats.frames import (
 )
 from frostline.formats.records import Fate
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, MOST_MOTES, Survey
-from frostline.mote.clock import NEVER
-from frostline.mote.inventory import MOST_READINGS
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.round.tree import MOST_CHILDREN
-from frostline.mote.store import CAPACITY_BYTES, MOST_SHELVES, keep_s
+from frostline.mote.storage.index import MOST_READINGS
+from frostline.mote.storage.store import CAPACITY_BYTES, MOST_SHELVES, keep_s
+from frostline.mote.time.clock import NEVER
 from tests.mote.camp import Desk, blank
 from tests.mote.tables import SMALL_TABLES_BYTES, assert_small_tables_are_small, assert_within_caps, tables
 

@@ -9,7 +9,7 @@ from frostline.formats.batch import BatchName
 from frostline.formats.frames import Invite
 from frostline.formats.reading import describe_reading, tick_of
 from frostline.formats.survey import HOUR_S
-from frostline.mote.clock import GAP_S, HEARTBEAT_S, LAST_S, MOST_SPANS, Clock
+from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, LAST_S, MOST_SPANS, Clock
 from tests.mote.camp import SURVEY, Desk
 
 YEAR_S = 365 * 24 * HOUR_S

@@ -3,7 +3,7 @@
 from frostline.formats.frames import Invite, RosterPart, WantRoster
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.mote.enrolment import parts_of
+from frostline.mote.storage.roster import parts_of
 from tests.mote.camp import Desk
 from tests.mote.tables import assert_within_caps
 

@@ -18,7 +18,7 @@ from frostline.formats.survey import Rom
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.sim.simulator import Simulator
 from tests.mote.camp import breaches, camp
 from tests.mote.test_seasons import BASIN, STORM
 

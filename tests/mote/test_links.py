@@ -5,8 +5,8 @@ import random
 import pytest
 
 from frostline.formats.frames import HELLO_ALL, Ack, Disown, Hello, Invite, Join, Stage
-from frostline.mote.link import LinkEstimator
-from frostline.mote.neighbours import Neighbours
+from frostline.mote.link.estimator import LinkEstimator
+from frostline.mote.link.neighbours import Neighbours
 from tests.mote.camp import Desk, blank
 
 

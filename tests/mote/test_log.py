@@ -6,7 +6,7 @@ from collections.abc import Callable
 import pytest
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
-from frostline.mote.log import BLOCK_ROOM_BYTES, BLOCKS, Log, LogFull, footprint
+from frostline.mote.storage.log import BLOCK_ROOM_BYTES, BLOCKS, Log, LogFull, footprint
 
 Write = tuple[int, bytes | None]  # None erases the block at that offset
 

@@ -7,11 +7,11 @@ import pytest
 
 from frostline.formats.frames import Census, Ending, Verdict
 from frostline.formats.survey import Survey
-from frostline.mote.enrolment import Electorate
+from frostline.mote.disseminate.guided import Guided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.root import FULL_SHARE, Root
-from frostline.mote.spread.guided import Guided
-from frostline.testbed.sheets import write_rows
+from frostline.mote.storage.roster import Electorate
+from frostline.testbed.scenario.csv_inputs import write_rows
 from tests.mote.camp import Desk, blank, breaches, camp
 
 SIDE = 7  # of the smaller lobe, which alone cannot seal

@@ -5,10 +5,10 @@ from pathlib import Path
 
 from frostline.formats.frames import Coded, Prod, Status, kind_of
 from frostline.formats.survey import HOUR_S
-from frostline.mote.neighbours import Neighbours
+from frostline.mote.link.neighbours import Neighbours
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.resolve import season_from
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.sim.simulator import Simulator
 from tests.mote.camp import camp
 
 

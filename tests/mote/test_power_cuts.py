@@ -18,12 +18,12 @@ from frostline.formats.frames import Pledge, open_frame
 from frostline.formats.reading import reading_id
 from frostline.formats.records import RECORDS, CodewordRecord
 from frostline.formats.survey import HOUR_S, Rom
-from frostline.mote.clock import NEVER
-from frostline.mote.log import Log
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.storage.log import Log
+from frostline.mote.time.clock import NEVER
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot
-from frostline.testbed.season import Offer
+from frostline.testbed.scenario.resolved import Offer
 from tests.mote.camp import MOTES, PAYLOAD, Desk, breaches, camp, pull, with_dead_flash
 
 WATCHED = 5

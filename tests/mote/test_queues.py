@@ -11,8 +11,8 @@ from frostline.formats.survey import Rom
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.resolve import season_from
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.sim.simulator import Simulator
 
 SEASON = {
     "name": "queue",

@@ -9,11 +9,11 @@ from frostline.audit.check import check_run
 from frostline.drone.decode import decode
 from frostline.formats.frames import Census, Ending, Verdict
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.mote.enrolment import Electorate
+from frostline.mote.disseminate.guided import Guided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.root import Root
-from frostline.mote.spread.guided import Guided
-from frostline.testbed.simulator import Simulator
+from frostline.mote.storage.roster import Electorate
+from frostline.testbed.sim.simulator import Simulator
 from tests.drone.sorties import fly, real
 from tests.mote.camp import Desk, blank, breaches, camp, pull
 from tests.mote.tables import assert_small_tables_are_small, assert_within_caps

@@ -15,9 +15,9 @@ from frostline.formats.records import Fate, ReadingRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.formats.visit import REQUESTS, Brief, Exchange, Hail, Sweep, WantLines, WantMarks, WantStanding
-from frostline.mote.clock import GAP_S
-from frostline.mote.inventory import MOST_READINGS
-from frostline.mote.store import MOST_SHELVES
+from frostline.mote.storage.index import MOST_READINGS
+from frostline.mote.storage.store import MOST_SHELVES
+from frostline.mote.time.clock import GAP_S
 from frostline.testbed.drone_link import DroneLink
 from tests.mote.camp import PAYLOAD, SURVEY, Desk, Failing, call_on
 

@@ -7,8 +7,8 @@ import pytest
 from frostline.formats.reading import reading_id
 from frostline.formats.records import Fate
 from frostline.formats.survey import HOUR_S, WINDOW_S
-from frostline.mote.clock import HEARTBEAT_S
 from frostline.mote.ports import Notice, Refused
+from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.testbed.flash import MemoryFlash
 from tests.mote.camp import Desk, Failing, fail
 

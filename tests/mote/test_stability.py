@@ -7,10 +7,10 @@ import pytest
 
 from frostline.formats.frames import STARVED_AT_A_NECK, Census, Ending, Invite, Verdict
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.mote.enrolment import Electorate
+from frostline.mote.disseminate.guided import Guided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.root import Root
-from frostline.mote.spread.guided import Guided
+from frostline.mote.storage.roster import Electorate
 from tests.mote.camp import Desk, blank, breaches, camp
 
 FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32)).rom(0)

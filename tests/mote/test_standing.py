@@ -7,7 +7,7 @@ from frostline.formats.frames import Invite
 from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
-from frostline.mote.clock import LAST_S, NEVER
+from frostline.mote.time.clock import LAST_S, NEVER
 from frostline.testbed.flash import MemoryFlash
 from tests.mote.camp import MOTES, SURVEY, Desk, Failing
 

@@ -10,9 +10,9 @@ from frostline.formats.frames import MOST_BATCHES, RoundName
 from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FLASH_BYTES, Survey
-from frostline.mote.clock import NEVER
-from frostline.mote.inventory import codeword_footprint
-from frostline.mote.store import MOST_SHELVES, Store
+from frostline.mote.storage.index import codeword_footprint
+from frostline.mote.storage.store import MOST_SHELVES, Store
+from frostline.mote.time.clock import NEVER
 from frostline.testbed.flash import MemoryFlash
 from tests.mote.camp import MOTES, SURVEY, Desk
 

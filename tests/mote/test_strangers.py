@@ -9,9 +9,9 @@ import pytest
 from frostline.formats.frames import Ask, RosterPart, Welcome, pack_frame
 from frostline.formats.roster import Roster
 from frostline.formats.visit import Brief, Exchange, Hail
-from frostline.mote.enrolment import parts_of
-from frostline.mote.neighbours import Neighbours
+from frostline.mote.link.neighbours import Neighbours
 from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.storage.roster import parts_of
 from tests.fuzz.hostile import recording
 from tests.mote.camp import MOTES, SURVEY, Desk, blank, breaches, camp
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from frostline.mote.tempo import Tempo, stretch_of
-from frostline.mote.timers import STEP_S
+from frostline.mote.link.rtt import Tempo, stretch_of
+from frostline.mote.time.timers import STEP_S
 
 BRISKEST = stretch_of(0)
 

@@ -3,10 +3,10 @@
 import random
 
 from frostline.formats.records import RECORDS, StateRecord
-from frostline.mote.clock import Clock
-from frostline.mote.log import Log
-from frostline.mote.store import Store, Window
-from frostline.mote.timers import Timers
+from frostline.mote.storage.log import Log
+from frostline.mote.storage.store import Store, Window
+from frostline.mote.time.clock import Clock
+from frostline.mote.time.timers import Timers
 from frostline.testbed.flash import MemoryFlash
 
 

@@ -19,9 +19,9 @@ from frostline.plan.site import Site
 from frostline.plan.survey_plan import Plan
 from frostline.plan.trial import Trial, play
 from frostline.testbed.figures import rows_of
-from frostline.testbed.placement import links_within
-from frostline.testbed.resolve import load_season, season_from
-from frostline.testbed.season import Basin
+from frostline.testbed.scenario.placement import links_within
+from frostline.testbed.scenario.resolve import load_season, season_from
+from frostline.testbed.scenario.resolved import Basin
 from tests.report.browser import PHONE_PX, opened
 
 RANGE_M, QUORUM = 45, 46

@@ -4,8 +4,8 @@ from pathlib import Path
 from typing import Any
 
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.resolve import season_from
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.sim.simulator import Simulator
 
 MOTES, SLID, FROZEN = 150, 30, 3
 LANDSLIDE = {

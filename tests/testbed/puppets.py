@@ -12,14 +12,14 @@ from typing import Any
 from frostline.formats.survey import Rom, Survey
 from frostline.mote.ports import Flash, Notice
 from frostline.testbed.meter import Meter, Tally
-from frostline.testbed.processes import wire
-from frostline.testbed.processes.caller import Caller
-from frostline.testbed.processes.faults import Faults
-from frostline.testbed.processes.fleet import Fleet
-from frostline.testbed.processes.relay import Relay
-from frostline.testbed.resolve import season_from
+from frostline.testbed.process import wire
+from frostline.testbed.process.caller import Caller
+from frostline.testbed.process.faults import Faults
+from frostline.testbed.process.fleet import Fleet
+from frostline.testbed.process.relay import Relay
 from frostline.testbed.run_folder import RunFolder
-from frostline.testbed.season import Fault, FaultKind
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolved import Fault, FaultKind
 from tests.testbed.toys import scenario
 
 RATE = 1_000.0

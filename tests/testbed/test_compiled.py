@@ -10,7 +10,7 @@ import pytest
 
 import frostline
 from frostline.audit.torture.draw import draw
-from frostline.testbed.scenario import write_scenario
+from frostline.testbed.scenario.schema import write_scenario
 
 _RUN_AND_TELL = """
 import atexit, sys

@@ -8,10 +8,10 @@ from typing import Any
 import pytest
 
 from frostline.errors import UserError
-from frostline.testbed.processes.child import RunFailed
-from frostline.testbed.processes.conductor import conduct
-from frostline.testbed.processes.lag import Lag
-from frostline.testbed.resolve import season_from
+from frostline.testbed.process.child import RunFailed
+from frostline.testbed.process.conductor import conduct
+from frostline.testbed.process.lag import Lag
+from frostline.testbed.scenario.resolve import season_from
 from tests.testbed.toys import Beacon, rows, scenario, traffic
 
 READING = b"r" * 64

@@ -7,9 +7,9 @@ from collections.abc import Iterator
 
 import pytest
 
-from frostline.testbed.processes.board import Board
-from frostline.testbed.processes.lag import Lag
-from frostline.testbed.processes.pace import TICK_WALL_S, Pace
+from frostline.testbed.process.board import Board
+from frostline.testbed.process.lag import Lag
+from frostline.testbed.process.pace import TICK_WALL_S, Pace
 
 
 class Wall:

@@ -12,7 +12,7 @@ import pytest
 from frostline.errors import UserError
 from frostline.formats.survey import FRAME_BYTES, MOST_MOTES
 from frostline.testbed.pcap import capture, mac_frame
-from frostline.testbed.scenario import write_scenario
+from frostline.testbed.scenario.schema import write_scenario
 from tests.testbed.toys import rows, scenario
 
 needs_tshark = pytest.mark.skipif(not shutil.which("tshark"), reason="tshark is not installed")

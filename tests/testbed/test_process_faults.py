@@ -13,9 +13,9 @@ import pytest
 
 from frostline.formats.survey import FLASH_BYTES, HOUR_S
 from frostline.mote.ports import Notice
-from frostline.testbed.processes import wire
-from frostline.testbed.processes.child import RunFailed
-from frostline.testbed.processes.relay import Relay
+from frostline.testbed.process import wire
+from frostline.testbed.process.child import RunFailed
+from frostline.testbed.process.relay import Relay
 from tests.testbed.puppets import RATE, Rig, puppet_rig, state_of, wait_until
 from tests.testbed.toys import rows
 

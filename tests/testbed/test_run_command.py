@@ -14,7 +14,7 @@ import pytest
 
 from frostline.formats.survey import quorum_of
 from frostline.testbed.recovery import recover
-from frostline.testbed.scenario import write_scenario
+from frostline.testbed.scenario.schema import write_scenario
 from tests.testbed.puppets import GIVE_UP_S, descendants, state_of, wait_until
 from tests.testbed.toys import rows, scenario
 

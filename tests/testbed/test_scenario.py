@@ -8,9 +8,9 @@ from typing import Any
 import pytest
 
 from frostline.errors import UserError
-from frostline.testbed.resolve import load_season, season_from
-from frostline.testbed.scenario import write_scenario
-from frostline.testbed.season import Links
+from frostline.testbed.scenario.resolve import load_season, season_from
+from frostline.testbed.scenario.resolved import Links
+from frostline.testbed.scenario.schema import write_scenario
 from tests.testbed.toys import scenario
 
 SHIPPED = sorted((Path(__file__).parents[2] / "scenarios").glob("*.toml"))

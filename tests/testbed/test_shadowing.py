@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from frostline.plan.strain import Graph
-from frostline.testbed.resolve import season_from
+from frostline.testbed.scenario.resolve import season_from
 
 
 @pytest.mark.parametrize(("grade", "usable", "best"), [("rough", 8.5, 0.96), ("harsh", 6.5, 0.88)])

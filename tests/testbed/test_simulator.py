@@ -16,12 +16,12 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, Survey
 from frostline.mote.ports import Notice
+from frostline.testbed.channel import OversizedFrame
 from frostline.testbed.figures import figures_of
 from frostline.testbed.meter import Meter, Tally
-from frostline.testbed.radio import OversizedFrame
-from frostline.testbed.resolve import season_from
 from frostline.testbed.run_folder import RunFolder
-from frostline.testbed.season import Flight
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolved import Flight
 from tests.testbed.toys import Beacon, rows, scenario, simulator, traffic
 
 ROOT = Path(__file__).parents[2]

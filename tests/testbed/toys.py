@@ -7,8 +7,8 @@ from typing import Any
 
 from frostline.formats.survey import Rom
 from frostline.mote.ports import Flash, Notice, Refused
-from frostline.testbed.resolve import season_from
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.sim.simulator import Simulator
 
 BEACON_S = 60.0
 BEACON_BYTES = 20

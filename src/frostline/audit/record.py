@@ -16,7 +16,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.testbed.fading import Fading
-from frostline.testbed.season import Season
+from frostline.testbed.scenario.resolved import Season
 
 LEAST_HOLDERS = 40  # of promise 1
 

@@ -28,7 +28,7 @@ def demo(out: Path | None, hour_seconds: float | None) -> None:
     from frostline.mote.protocols import DEFAULT_PROTOCOL
     from frostline.report.run_report import RunReport
     from frostline.testbed.recovery import recover
-    from frostline.testbed.resolve import load_season
+    from frostline.testbed.scenario.resolve import load_season
 
     out = out or next(path for number in count(1) if not (path := Path(f"runs/demo-{number}")).exists())
     season = load_season(_SCENARIO)

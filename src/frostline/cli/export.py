@@ -77,7 +77,7 @@ def _origin(text: str | None, outline: Path | None) -> "Origin | None":
     if outline and text is not None:
         raise UserError("--origin and --outline both say where the basin is; give one")
     if outline:
-        from frostline.testbed.placement import locate_outline
+        from frostline.testbed.scenario.placement import locate_outline
 
         return locate_outline(outline, "--outline: ")[1]
     if text is None:

@@ -7,10 +7,10 @@ import click
 from frostline.cli.live_mesh import describe_fault, mesh_argument
 from frostline.cli.scripting import json_option, print_json
 from frostline.errors import UserError
-from frostline.testbed.season import FaultKind
+from frostline.testbed.scenario.resolved import FaultKind
 
 if TYPE_CHECKING:
-    from frostline.live import LiveMesh
+    from frostline.testbed.live import LiveMesh
 
 
 def _parse_motes(_context: click.Context, _option: click.Parameter, text: str | None) -> list[int] | None:

@@ -59,10 +59,10 @@ def fly(
       frostline fly runs/small --route lawnmower
     """
     from frostline.cli.flying import fly_and_file, lines_of, parse_ids, plan_route
-    from frostline.live import LiveMesh
-    from frostline.live.logbook import is_live
     from frostline.testbed.drone_link import DroneLink
-    from frostline.testbed.season import stream
+    from frostline.testbed.live import LiveMesh
+    from frostline.testbed.live.logbook import is_live
+    from frostline.testbed.scenario.resolved import stream
     from frostline.testbed.stand_ins import StandIns
 
     if not 0 <= loss < 1:

@@ -20,7 +20,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.run_folder import writing
-from frostline.testbed.sheets import read_waypoints
+from frostline.testbed.scenario.csv_inputs import read_waypoints
 
 _VISITS = "flight,at,order,mote,x,y,state,codewords,useful,received_bytes,sent_bytes,energy_mj"
 _BARS = "·▁▂▃▄▅▆▇█"

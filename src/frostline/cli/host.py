@@ -90,12 +90,12 @@ def host(
 
     from frostline.formats.survey import HOUR_S
     from frostline.mote.mote import Mote
-    from frostline.testbed.hosts.directory import own_index, read_directory
-    from frostline.testbed.hosts.disk import Disk
-    from frostline.testbed.hosts.host import Host
-    from frostline.testbed.hosts.terms import Pact, Terms, digest_of, read_secret
-    from frostline.testbed.processes.child import RunFailed
-    from frostline.testbed.resolve import load_season
+    from frostline.testbed.cluster.directory import own_index, read_directory
+    from frostline.testbed.cluster.disk import Disk
+    from frostline.testbed.cluster.host import Host
+    from frostline.testbed.cluster.terms import Pact, Terms, digest_of, read_secret
+    from frostline.testbed.process.child import RunFailed
+    from frostline.testbed.scenario.resolve import load_season
 
     directory, secret, season = read_directory(hosts_file, port), read_secret(key_file), load_season(scenario)
     hosts, hours = len(directory.addresses), season.last_hour(hours)

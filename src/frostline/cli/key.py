@@ -16,6 +16,6 @@ def key(file: Path) -> None:
 
     For example: frostline key survey.key
     """
-    from frostline.testbed.hosts.terms import make_secret
+    from frostline.testbed.cluster.terms import make_secret
 
     make_secret(file)

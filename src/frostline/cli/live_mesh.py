@@ -10,13 +10,13 @@ from frostline.cli.progress import status_line
 from frostline.cli.scripting import print_json
 
 if TYPE_CHECKING:
-    from frostline.live import Injected, LiveMesh, Status
+    from frostline.testbed.live import Injected, LiveMesh, Status
 
 NOT_SEALED = 1
 
 
 def _mesh_in(_context: click.Context, _argument: click.Parameter, run: Path) -> "LiveMesh":
-    from frostline.live import LiveMesh
+    from frostline.testbed.live import LiveMesh
 
     return LiveMesh(run)
 

@@ -22,10 +22,10 @@ def merge(scenario: Path, folders: tuple[Path, ...], key_file: Path, out: Path, 
 
     For example: frostline merge scenarios/small.toml runs/hosts --key survey.key --out runs/merged
     """
+    from frostline.testbed.cluster.merge import Merge
+    from frostline.testbed.cluster.terms import read_secret
     from frostline.testbed.figures import figures_of
-    from frostline.testbed.hosts.merge import Merge
-    from frostline.testbed.hosts.terms import read_secret
-    from frostline.testbed.resolve import load_season
+    from frostline.testbed.scenario.resolve import load_season
 
     merged = Merge(load_season(scenario), read_secret(key_file), folders)
     merged.write(out)

@@ -13,7 +13,7 @@ from frostline.cli.progress import status_line
 from frostline.cli.scripting import json_option
 from frostline.cli.sweeping import jobs_option
 from frostline.formats.survey import MOST_MOTES
-from frostline.testbed.season import GradeName
+from frostline.testbed.scenario.resolved import GradeName
 
 if TYPE_CHECKING:
     from frostline.plan.survey_plan import Plan

@@ -8,7 +8,7 @@ from frostline.cli.live_mesh import follow_reading, mesh_argument, timeout_optio
 from frostline.cli.scripting import json_option
 
 if TYPE_CHECKING:
-    from frostline.live import LiveMesh
+    from frostline.testbed.live import LiveMesh
 
 
 @click.command()

@@ -12,7 +12,7 @@ from frostline.cli.scripting import json_option
 from frostline.errors import UserError
 
 if TYPE_CHECKING:
-    from frostline.testbed.season import Season
+    from frostline.testbed.scenario.resolved import Season
 
 _LONGEST_HOUR_S = 86_400
 _STOP_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
@@ -53,7 +53,7 @@ def run(
 
     For example: frostline run scenarios/calm.toml --out runs/calm --hours 3
     """
-    from frostline.testbed.resolve import load_season
+    from frostline.testbed.scenario.resolve import load_season
 
     run_on_processes(load_season(scenario), out, protocol, hours, hour_seconds, port, pcap)
     print_summary(out, as_json)
@@ -77,8 +77,8 @@ def run_on_processes(
 ) -> None:
     from frostline.mote.mote import Mote
     from frostline.testbed.pcap import capture
-    from frostline.testbed.processes.child import RunFailed
-    from frostline.testbed.processes.conductor import conduct
+    from frostline.testbed.process.child import RunFailed
+    from frostline.testbed.process.conductor import conduct
 
     hours = season.last_hour(hours)
     for number in _STOP_SIGNALS:

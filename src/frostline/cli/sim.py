@@ -33,8 +33,8 @@ def sim(
     For example: frostline sim scenarios/small.toml --out runs/small --hours 2
     """
     from frostline.testbed.pcap import capture
-    from frostline.testbed.resolve import load_season
-    from frostline.testbed.simulator import Simulator
+    from frostline.testbed.scenario.resolve import load_season
+    from frostline.testbed.sim.simulator import Simulator
 
     season = load_season(scenario)
     with capture(pcap) as sniff, progress_bar(season.name, season.last_hour(hours)) as show_hour:

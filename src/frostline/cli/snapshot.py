@@ -8,7 +8,7 @@ from frostline.cli.live_mesh import mesh_argument
 from frostline.cli.scripting import json_option, print_json
 
 if TYPE_CHECKING:
-    from frostline.live import LiveMesh
+    from frostline.testbed.live import LiveMesh
 
 
 @click.command()

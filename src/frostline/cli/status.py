@@ -9,7 +9,7 @@ from frostline.cli.live_mesh import mesh_argument, print_status
 from frostline.cli.scripting import json_option
 
 if TYPE_CHECKING:
-    from frostline.live import LiveMesh
+    from frostline.testbed.live import LiveMesh
 
 DOWN = 1
 

@@ -10,7 +10,7 @@ from frostline.cli.scripting import json_option
 from frostline.errors import UserError
 
 if TYPE_CHECKING:
-    from frostline.live import LiveMesh
+    from frostline.testbed.live import LiveMesh
 
 
 @click.command()
@@ -30,7 +30,7 @@ def submit(
 
     For example: frostline submit runs/live 7 "frost at 0.4 m" --wait
     """
-    from frostline.live import NotAccepted
+    from frostline.testbed.live import NotAccepted
 
     try:
         raw = bytes.fromhex(payload) if in_hex else os.fsencode(payload)

@@ -10,7 +10,7 @@ from frostline.cli.progress import status_line
 from frostline.cli.scripting import json_option
 
 if TYPE_CHECKING:
-    from frostline.live import LiveMesh
+    from frostline.testbed.live import LiveMesh
 
 
 @click.command()

@@ -5,12 +5,12 @@ with those coefficients as weights. A basis keeps its rows in reduced row echelo
 they depend on the span alone and not on the order of hearing, and at full rank their data is the batch.
 """
 
-from frostline.coding.plain import MOST_WIDTH
+from frostline.coding.reference import MOST_WIDTH
 
 try:
     from frostline.coding.native import absorb, combine, lacks, misfits, solve
 except ImportError:  # it was not built
-    from frostline.coding.plain import absorb, combine, lacks, misfits, solve
+    from frostline.coding.reference import absorb, combine, lacks, misfits, solve
 
 __all__ = ["Basis", "combine", "misfits", "solve", "whole"]
 

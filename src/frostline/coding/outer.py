@@ -4,14 +4,14 @@ mixes of runs of them.
 Row x - 1 is (1, x, x², …), so the rows are those of a Vandermonde matrix, each with weight on every symbol.
 A mix is named by its run and a seed, from which any listener can spell out its coefficients: three or four
 bytes on the air in place of `width`.
-The field's `degree` is the bytes in an element: 1 for GF(256), and 2 for GF(65,536) (twins.py).
+The field's `degree` is the bytes in an element: 1 for GF(256), and 2 for GF(65,536) (gf65536.py).
 """
 
 from functools import lru_cache
 from hashlib import shake_128
 from typing import NamedTuple
 
-from frostline.coding import twins
+from frostline.coding import gf65536
 from frostline.coding.basis import combine
 
 
@@ -31,7 +31,7 @@ def rows_in(degree: int) -> int:
 
 @lru_cache(maxsize=4096)
 def row(number: int, width: int, degree: int = 1) -> bytes:
-    return twins.powers(number + 1, width)[: width * degree]  # GF(256) is the elements with no b
+    return gf65536.powers(number + 1, width)[: width * degree]  # GF(256) is the elements with no b
 
 
 def members(run: Run, rows_in_use: int) -> list[int]:
@@ -42,7 +42,7 @@ def members(run: Run, rows_in_use: int) -> list[int]:
 def vectors(run: Run, rows_in_use: int, width: int, degree: int = 1) -> bytes:
     """What spans the run over GF(256)."""
     rows = [row(x, width, degree) for x in members(run, rows_in_use)]
-    return b"".join(rows if degree == 1 else [*rows, *map(twins.twin, rows)])
+    return b"".join(rows if degree == 1 else [*rows, *map(gf65536.twin, rows)])
 
 
 def name_of(run: Run, seed: int, degree: int) -> bytes:

@@ -18,7 +18,7 @@ from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
 from frostline.formats.survey import Survey
 from frostline.formats.visit import Standing
-from frostline.mote.clock import LAST_S
+from frostline.mote.time.clock import LAST_S
 
 
 class RollCall(NamedTuple):

@@ -24,8 +24,8 @@ from frostline.formats.visit import (
     Standing,
     in_pieces,
 )
-from frostline.mote.clock import LAST_S
-from frostline.mote.enrolment import parts_of
+from frostline.mote.storage.roster import parts_of
+from frostline.mote.time.clock import LAST_S
 
 CALLS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old hail replayed
 MOST_PAGES = 128  # more than a flash can fill, so that a liar cannot keep the drone for ever

@@ -266,7 +266,8 @@ class Status(NamedTuple):
 class Pledge(NamedTuple):
     """Members below me with a backed codeword on flash: `backed`, less a shortfall for each `short` batch.
 
-    `witnesses` are those whose pledge before this one was in the plan's `previous` round (mote/standing.py).
+    `witnesses` are those whose pledge before this one was in the plan's `previous` round
+    (mote/repair/freshness.py).
     `guests` are motes off the roster that have a codeword of every batch on flash.
     """
 

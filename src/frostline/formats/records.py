@@ -1,4 +1,5 @@
-"""What a mote writes to its log. docs/formats.md has the bytes; a `born` is a moment of mote/clock.py."""
+"""What a mote writes to its log. docs/formats.md has the bytes; a `born` is a moment of
+mote/time/clock.py."""
 
 from enum import IntEnum
 from typing import NamedTuple, get_args
@@ -52,11 +53,11 @@ class StateRecord(NamedTuple):
     vouched_boot: int
     last_pledge: int
     known_damage: int  # the log's `damage_sum`, of which `lost` takes account
-    frames: tuple[int, ...]  # mote/radio.py
+    frames: tuple[int, ...]  # mote/link/budget.py
 
 
 class SpansRecord(NamedTuple):
-    """The `Span`s of mote/clock.py, flattened. Only the newest counts."""
+    """The `Span`s of mote/time/clock.py, flattened. Only the newest counts."""
 
     fields: tuple[int, ...]
 

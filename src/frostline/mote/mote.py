@@ -8,22 +8,22 @@ from frostline.errors import Malformed
 from frostline.formats import frames
 from frostline.formats.frames import CODED, REPEATED, Stage, open_frame, toggle_repeated
 from frostline.formats.survey import HOUR_S, Rom
-from frostline.mote.clock import HEARTBEAT_S, LAST_S
-from frostline.mote.greeting import Greeting
-from frostline.mote.neighbours import Neighbours
+from frostline.mote.link.budget import AIR_BYTES, Radio
+from frostline.mote.link.discovery import Greeting
+from frostline.mote.link.neighbours import Neighbours
+from frostline.mote.link.rtt import Tempo
 from frostline.mote.parts import Parts
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
-from frostline.mote.radio import AIR_BYTES, Radio
-from frostline.mote.refill import Refill
+from frostline.mote.repair.anti_entropy import Refill
+from frostline.mote.repair.freshness import Standing
+from frostline.mote.round.election import Schedule
 from frostline.mote.round.round import Round
-from frostline.mote.schedule import Schedule
-from frostline.mote.serving import MoteStock, Serving
 from frostline.mote.source import Source
-from frostline.mote.standing import Standing
-from frostline.mote.store import Store
-from frostline.mote.tempo import Tempo
-from frostline.mote.timers import Timers
+from frostline.mote.storage.store import Store
+from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
+from frostline.mote.time.timers import Timers
+from frostline.mote.visit import MoteStock, Serving
 
 _CHORES_S = 20 * 60
 _CHORES_PER_SCRUB = 5

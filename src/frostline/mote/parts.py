@@ -3,20 +3,27 @@
 from dataclasses import dataclass
 from random import Random
 
-from frostline.coding import twins
+from frostline.coding import gf65536
 from frostline.coding.basis import Basis, whole
 from frostline.formats.batch import batch_capacity
 from frostline.formats.survey import HOUR_S, Rom
-from frostline.mote import margin
-from frostline.mote.clock import Clock
-from frostline.mote.inventory import codeword_footprint
-from frostline.mote.neighbours import Neighbours
-from frostline.mote.radio import Radio
+from frostline.mote.link.budget import Radio
+from frostline.mote.link.neighbours import Neighbours
+from frostline.mote.link.rtt import Tempo
+from frostline.mote.repair.freshness import Standing
+from frostline.mote.round import seal_bound
 from frostline.mote.source import LEAST_PENDING, Source
-from frostline.mote.standing import Standing
-from frostline.mote.store import CAPACITY_BYTES, MOST_SHELVES, READING_FOOTPRINT, Store, Window, keep_s
-from frostline.mote.tempo import Tempo
-from frostline.mote.timers import Timers
+from frostline.mote.storage.index import codeword_footprint
+from frostline.mote.storage.store import (
+    CAPACITY_BYTES,
+    MOST_SHELVES,
+    READING_FOOTPRINT,
+    Store,
+    Window,
+    keep_s,
+)
+from frostline.mote.time.clock import Clock
+from frostline.mote.time.timers import Timers
 
 _OWN_BYTES = 2 * LEAST_PENDING * READING_FOOTPRINT  # a mote's own pending readings, and as much for rosters
 _USUAL_LEAST_PERIOD_S = 35 * 60  # between the rounds of a stripe, over a whole window
@@ -47,24 +54,24 @@ class BatchShape:
 
     @property
     def spare_holders(self) -> int:
-        return margin.spare_holders(self.width, self.degree)
+        return seal_bound.spare_holders(self.width, self.degree)
 
     def is_fit_to_store(self, row: bytes) -> bool:
-        """Whether it is dense, or need not be (margin.py)."""
+        """Whether it is dense, or need not be (seal_bound.py)."""
         symbols = (row[at : self.coefficient_bytes : self.width] for at in range(self.width))
-        return not margin.is_dense(self.width, self.degree) or all(map(any, symbols))
+        return not seal_bound.is_dense(self.width, self.degree) or all(map(any, symbols))
 
     def basis(self) -> Basis:
-        return Basis(self.width) if self.degree == 1 else twins.TwinBasis(self.width)
+        return Basis(self.width) if self.degree == 1 else gf65536.TwinBasis(self.width)
 
     def whole(self, content: bytes) -> Basis:
-        return (whole if self.degree == 1 else twins.whole)(self.width, content)
+        return (whole if self.degree == 1 else gf65536.whole)(self.width, content)
 
     def plain_rows(self, row: bytes) -> tuple[bytes, ...]:
         """A stored codeword over GF(256). Nothing if it cannot be one, or the drone would refuse it all."""
         if len(row) <= self.coefficient_bytes or len(row) % self.degree:
             return ()
-        return (row,) if self.degree == 1 else twins.split(row, self.width)
+        return (row,) if self.degree == 1 else gf65536.split(row, self.width)
 
     def trunk_frames(self, readings_per_hour: int) -> float:
         """What it takes to pass on an hour's batches whole, over middling links."""

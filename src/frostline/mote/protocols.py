@@ -1,9 +1,9 @@
 """The ways of spreading that `--protocol` can pick."""
 
-from frostline.mote.spread.gossip import Gossip
-from frostline.mote.spread.guided import Guided
-from frostline.mote.spread.relay import Relay
-from frostline.mote.spread.rivals import Unmixed, Unpriced, Whole
+from frostline.mote.disseminate.ablations import Unmixed, Unpriced, Whole
+from frostline.mote.disseminate.base import Relay
+from frostline.mote.disseminate.gossip import Gossip
+from frostline.mote.disseminate.guided import Guided
 
 PROTOCOLS: dict[str, type[Relay]] = {
     "guided": Guided,

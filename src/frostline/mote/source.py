@@ -5,10 +5,10 @@ from random import Random
 from frostline.formats.reading import SALT_BITS, reading_id, sign_reading
 from frostline.formats.records import Fate, FateRecord, ReadingRecord
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Rom
-from frostline.mote.clock import GAP_S, Clock
-from frostline.mote.inventory import MOST_READINGS, OwnReading
 from frostline.mote.ports import Notice, Refused
-from frostline.mote.store import CAPACITY_BYTES, READING_FOOTPRINT, SAVE_EVERY_S, Store
+from frostline.mote.storage.index import MOST_READINGS, OwnReading
+from frostline.mote.storage.store import CAPACITY_BYTES, READING_FOOTPRINT, SAVE_EVERY_S, Store
+from frostline.mote.time.clock import GAP_S, Clock
 
 _SALTS = 1 << SALT_BITS
 _KEYS_PER_RECORD = 24

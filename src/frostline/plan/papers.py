@@ -10,8 +10,8 @@ from frostline.report.charts import PALE, PURPLE, TEAL
 from frostline.report.energy import IDLE_MJ_PER_HOUR, energy_ramp
 from frostline.report.page import write_page
 from frostline.testbed.run_folder import writing
-from frostline.testbed.scenario import write_scenario
-from frostline.testbed.sheets import write_rows
+from frostline.testbed.scenario.csv_inputs import write_rows
+from frostline.testbed.scenario.schema import write_scenario
 
 _ROLES = (
     Style("as given", PALE, "speck"),

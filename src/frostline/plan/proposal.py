@@ -10,11 +10,11 @@ import shapely
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.plan.site import Site
-from frostline.testbed import placement, sheets
-from frostline.testbed.resolve import layout_rng, load_season
-from frostline.testbed.scenario import read_scenario
-from frostline.testbed.season import Basin, GradeName, Links, Season
-from frostline.testbed.shadowing import shadowed_basin, shadowed_links
+from frostline.testbed.scenario import csv_inputs, placement
+from frostline.testbed.scenario.resolve import layout_rng, load_season
+from frostline.testbed.scenario.resolved import Basin, GradeName, Links, Season
+from frostline.testbed.scenario.schema import read_scenario
+from frostline.testbed.scenario.shadowing import shadowed_basin, shadowed_links
 
 _USUAL_NEIGHBOURS = 10
 _USUAL_LOSS = 0.1
@@ -76,10 +76,10 @@ def _basin(path: Path, outline: Path | None, seed: int, options: Options) -> Bas
     if outline:
         _refuse(options, ("links",), "links need a layout, not an outline")
         points, links = _scatter(placement.read_outline(outline, ""), options, rng)
-        batteries_j = [sheets.DEFAULT_BATTERY_J] * len(points)
+        batteries_j = [csv_inputs.DEFAULT_BATTERY_J] * len(points)
     else:
         _refuse(options, ("motes",), "the layout settles that")
-        layout_m, batteries_j = sheets.read_layout(path, "")
+        layout_m, batteries_j = csv_inputs.read_layout(path, "")
         points = np.array(layout_m)
         links = _links(points, options, rng)
     if options.battery_j:
@@ -103,7 +103,7 @@ def _scatter(
 def _links(points: placement.Points, options: Options, rng: np.random.Generator) -> Links:
     if options.links:
         _refuse(options, _OF_DISCS, "--links settles that")
-        return sheets.read_links(options.links, "", len(points))
+        return csv_inputs.read_links(options.links, "", len(points))
     if not options.wants_discs:
         return shadowed_links(points, options.shadowing or _USUAL_GRADE, rng)
     range_m = options.range_m or placement.range_for(points, options.neighbours or _USUAL_NEIGHBOURS)

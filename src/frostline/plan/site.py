@@ -11,8 +11,8 @@ from frostline.audit.record import Points
 from frostline.errors import UserError
 from frostline.plan.strain import Graph
 from frostline.report.basin_map import ground_under
-from frostline.testbed.placement import range_for
-from frostline.testbed.season import Basin
+from frostline.testbed.scenario.placement import range_for
+from frostline.testbed.scenario.resolved import Basin
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,7 @@
 """A sketch of the rounds, far quicker than the simulator, that says where load cannot be shared.
 
-Each round grows the cheapest tree from a random root, as motes do (mote/round/effort.py), and a relay sends
+Each round grows the cheapest tree from a random root, as motes do (mote/round/relay_cost.py), and a relay
+sends
 what the motes beyond it need. No frame is followed. *Strain* is a mote's energy an hour in units of sending
 an hour's batches whole. The sketch only proposes: every figure of a plan comes from the simulator.
 """
@@ -15,7 +16,7 @@ from scipy.sparse.csgraph import connected_components, dijkstra
 
 from frostline.audit.record import Mask, Motes
 from frostline.testbed.meter import RECEIVE_MJ_PER_BYTE, SEND_MJ_PER_BYTE
-from frostline.testbed.season import Links
+from frostline.testbed.scenario.resolved import Links
 
 Amounts = NDArray[np.float64]  # by mote
 
@@ -25,7 +26,7 @@ _STEEPNESS = 6  # a mote with twice the strain is 2⁶ times as dear
 _LEAST_PRICE = 0.02  # of the mean price, so that no path wanders for nothing
 _CONTROL = 0.006  # what every mote sends besides codewords
 _TWIG = 0.03  # one row of each batch, which is the least that a relay sends
-_WHOLE_AT_QUORUMS = 0.8  # so many motes beyond a link need every row (mote/spread/guided.py)
+_WHOLE_AT_QUORUMS = 0.8  # so many motes beyond a link need every row (mote/disseminate/guided.py)
 
 
 class Graph:

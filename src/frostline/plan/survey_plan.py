@@ -16,7 +16,7 @@ from frostline.plan.proposal import Proposal
 from frostline.plan.trial import Trial, play
 from frostline.report.page import counted
 from frostline.testbed.run_folder import writing
-from frostline.testbed.season import Season
+from frostline.testbed.scenario.resolved import Season
 
 RUNS = "as-given", "with-extra"
 _NOISE = 0.1  # motes placed at random moved the busiest 1% by 6% (journal/planning.md)

@@ -13,13 +13,13 @@ from frostline.audit.record import read_record
 from frostline.errors import UserError
 from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.store import CAPACITY_BYTES
+from frostline.mote.storage.store import CAPACITY_BYTES
 from frostline.plan.site import Site
 from frostline.report.energy import Energy
 from frostline.report.page import counted
 from frostline.testbed.figures import figures_of
-from frostline.testbed.season import Season
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolved import Season
+from frostline.testbed.sim.simulator import Simulator
 
 _SURVIVING_PERCENT = 60  # promise 2
 

@@ -18,7 +18,7 @@ from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Limi
 from frostline.report.page import unit_for
 from frostline.testbed.figures import rows_of
 from frostline.testbed.meter import IDLE_MJ_PER_S
-from frostline.testbed.sheets import DEFAULT_BATTERY_J
+from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J
 
 Amounts = NDArray[np.float64]
 

@@ -19,7 +19,7 @@ from frostline.report.charts import BLUE, GREY, ORANGE, PALE, PURPLE, RED, TEAL,
 from frostline.report.energy import Energy, energy_ramp
 from frostline.report.page import counted
 from frostline.report.readings import Readings
-from frostline.testbed.placement import range_for
+from frostline.testbed.scenario.placement import range_for
 
 _MOST_HOURS_SHOWN = 200  # a longer run is shown every so many hours
 _MOST_FAULTS_NAMED = 8

@@ -11,8 +11,8 @@ from dataclasses import astuple, dataclass
 
 from frostline.formats.survey import FRAME_BYTES
 from frostline.formats.visit import in_pieces
+from frostline.testbed.channel import OversizedFrame
 from frostline.testbed.meter import OVERHEAD_BYTES, RECEIVE_MJ_PER_BYTE, SEND_MJ_PER_BYTE
-from frostline.testbed.radio import OversizedFrame
 
 BYTES_PER_S = 250_000 / 8
 

@@ -8,7 +8,7 @@ import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from frostline.testbed.season import stream
+from frostline.testbed.scenario.resolved import stream
 
 Spell = tuple[float, float]  # its start and end, in survey seconds
 

@@ -9,8 +9,8 @@ import random
 from bisect import bisect_left
 from collections.abc import Callable
 
-from frostline.testbed.agenda import Agenda, Rank
-from frostline.testbed.season import Fault, Season, stream
+from frostline.testbed.scenario.resolved import Fault, Season, stream
+from frostline.testbed.sim.event_queue import Agenda, Rank
 
 BROWN_OUT_S = 30.0
 BROWN_OUT_OPERATIONS = 4  # enough to reach the erase, the programs and the sync of one append

@@ -11,7 +11,7 @@ from itertools import accumulate
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
-from frostline.mote.store import deploy
+from frostline.mote.storage.store import deploy
 
 Snapshot = tuple[bytes, ...]
 

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
 from frostline.mote.ports import Notice
-from frostline.testbed.season import Offer
+from frostline.testbed.scenario.resolved import Offer
 
 Outcome = Literal["accepted", "refused", "unknown"]
 

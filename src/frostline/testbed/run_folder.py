@@ -21,8 +21,8 @@ from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
 from frostline.testbed.ledger import Entry
 from frostline.testbed.meter import KindRow, RadioRow
-from frostline.testbed.scenario import KEYS_OF_KIND
-from frostline.testbed.season import Fault, Flight, Season
+from frostline.testbed.scenario.resolved import Fault, Flight, Season
+from frostline.testbed.scenario.schema import KEYS_OF_KIND
 
 LEDGER_HEADER = ("at", "mote", "payload", "outcome", "reading", "sealed_at", "expired_at")
 ROSTERS = "rosters.json"  # in a flight's folder

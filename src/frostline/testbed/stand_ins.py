@@ -22,13 +22,13 @@ from frostline.formats.frames import RosterPart, RoundName
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from frostline.formats.visit import Brief, Line, Report, Standing
-from frostline.mote.clock import LAST_S
-from frostline.mote.serving import Serving
+from frostline.mote.time.clock import LAST_S
+from frostline.mote.visit import Serving
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.figures import rows_of
 from frostline.testbed.run_folder import ROSTERS
-from frostline.testbed.season import stream
-from frostline.testbed.sheets import read_layout
+from frostline.testbed.scenario.csv_inputs import read_layout
+from frostline.testbed.scenario.resolved import stream
 
 
 def fly_again(

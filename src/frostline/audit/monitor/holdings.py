@@ -16,8 +16,8 @@ from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.records import RECORDS, CodewordRecord
 from frostline.formats.survey import BLOCK_BYTES, Survey
-from frostline.mote.log import records_in
 from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.storage.log import records_in
 from frostline.testbed.flash import BLANK, ERASED, Snapshot
 
 RoundKey = tuple[int, int]  # as a round's name

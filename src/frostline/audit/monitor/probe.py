@@ -8,8 +8,8 @@ from frostline.formats.survey import FLASH_BYTES
 from frostline.formats.visit import Standing
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Core
-from frostline.mote.store import MOST_SHELVES
-from frostline.testbed.simulator import Simulator
+from frostline.mote.storage.store import MOST_SHELVES
+from frostline.testbed.sim.simulator import Simulator
 
 _FULL = 0.85  # the log keeps a few blocks spare
 

@@ -24,9 +24,9 @@ from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Offered, planned_
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import MoteFactory, Notice
 from frostline.testbed.ledger import Ledger, Outcome
-from frostline.testbed.mesh import Tap
-from frostline.testbed.season import Flight, Offer, Season
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolved import Flight, Offer, Season
+from frostline.testbed.sim.mesh import Tap
+from frostline.testbed.sim.simulator import Simulator
 
 _LOOKS_PER_HOUR = 50
 _JUST_AFTER_HOURS = 1e-9

@@ -20,7 +20,7 @@ from frostline.audit.torture.shrink import fewest_faults
 from frostline.audit.torture.storm import Table
 from frostline.errors import UserError
 from frostline.formats.survey import quorum_of
-from frostline.testbed.scenario import write_scenario
+from frostline.testbed.scenario.schema import write_scenario
 
 Draw = Callable[[int, Path], Drawn]
 Play = Callable[[Drawn, Path], Finding | None]  # what the monitor found, if there was one

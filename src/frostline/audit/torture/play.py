@@ -13,9 +13,9 @@ from frostline.audit.torture.storm import Table
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import MoteFactory
 from frostline.testbed.fault_plan import BROWN_OUT_S
-from frostline.testbed.resolve import season_from
-from frostline.testbed.scenario import write_scenario
-from frostline.testbed.season import Flight
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolved import Flight
+from frostline.testbed.scenario.schema import write_scenario
 
 _STEP_HOURS = 0.000_137  # half a second, and off the round numbers on which motes' timers fall
 

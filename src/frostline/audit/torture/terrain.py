@@ -12,9 +12,9 @@ from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
-from frostline.testbed import placement
-from frostline.testbed.season import GradeName
-from frostline.testbed.shadowing import shadowed_basin
+from frostline.testbed.scenario import placement
+from frostline.testbed.scenario.resolved import GradeName
+from frostline.testbed.scenario.shadowing import shadowed_basin
 
 Deliveries = dict[tuple[int, int], float]
 

@@ -6,7 +6,7 @@ A child is told whether *all* the readings that it handed over passed, so no rea
 from frostline.formats.frames import Ending, RoundName, Verdict
 from frostline.formats.records import Fate
 from frostline.mote.parts import Parts
-from frostline.mote.round.gather import Gather
+from frostline.mote.round.collect import Gather
 from frostline.mote.round.seating import Seating
 from frostline.mote.round.telling import Telling
 from frostline.mote.round.tree import Tree

@@ -10,7 +10,7 @@ a detour is a slower link, and to a seal's safety it is a replay. One message se
 
 from frostline.formats.frames import Coded, Detour, Join, Message, Status, in_groups
 from frostline.mote.parts import Parts
-from frostline.mote.timers import STEP_S, Timers
+from frostline.mote.time.timers import STEP_S, Timers
 
 _ASK_EVERY = 2  # unanswered questions
 _MOST_HELPERS = 8  # whose offers are remembered

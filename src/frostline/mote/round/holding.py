@@ -5,12 +5,12 @@ from math import sqrt
 
 from frostline.formats.batch import BatchName, pack_batch
 from frostline.formats.frames import Plan, RoundName
+from frostline.mote.disseminate.base import Relay
 from frostline.mote.parts import Parts
-from frostline.mote.round.gather import Gather
+from frostline.mote.round.collect import Gather
 from frostline.mote.round.seating import Seating
 from frostline.mote.round.tree import Tree
-from frostline.mote.spread.relay import Relay
-from frostline.mote.timers import STEP_S, Action, Timers
+from frostline.mote.time.timers import STEP_S, Action, Timers
 
 STALLED_S = 60 * STEP_S
 _CROSSING_S = 2 * STEP_S  # for each mote across the basin: a batch is repaired at every hop, unlike a plan

@@ -9,11 +9,11 @@ It invites only once its parent has answered, so every link of the tree has work
 from collections.abc import Iterable
 
 from frostline.formats.frames import Disown, Invite, Join, Stage
-from frostline.mote.neighbours import percent
+from frostline.mote.link.neighbours import percent
 from frostline.mote.parts import Parts
-from frostline.mote.round.effort import Load
+from frostline.mote.round.relay_cost import Load
 from frostline.mote.round.tree import Tree
-from frostline.mote.timers import STEP_S, Action, Nag, Timers
+from frostline.mote.time.timers import STEP_S, Action, Nag, Timers
 
 _HOP_S = 0.4 * STEP_S
 _ANSWER_S = _HOP_S / 4  # so that one answer serves all who ask at once

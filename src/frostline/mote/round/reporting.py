@@ -7,10 +7,10 @@ from functools import partial
 
 from frostline.formats.frames import Census, Pledge, Stage, WantPieces
 from frostline.mote.parts import Parts
-from frostline.mote.round.gather import Gather
+from frostline.mote.round.collect import Gather
 from frostline.mote.round.tally import is_sane, is_within
 from frostline.mote.round.tree import LAZY_S, Tree
-from frostline.mote.timers import Action, Nag, Patience, Timers
+from frostline.mote.time.timers import Action, Nag, Patience, Timers
 
 
 class Reporting:

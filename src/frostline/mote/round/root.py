@@ -5,11 +5,11 @@ from math import log, sqrt
 from frostline.formats.frames import MOST_BATCHES, STARVED_AT_A_NECK, Census, Ending, Plan, Verdict
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
-from frostline.mote.enrolment import Electorate
-from frostline.mote.margin import backed_needed, fewest_holders, usual_slack
+from frostline.mote.disseminate.base import Relay
 from frostline.mote.parts import Parts
-from frostline.mote.round.effort import LOAD_PER_FOLD, seconds_to_fill_trunk
-from frostline.mote.spread.relay import Relay
+from frostline.mote.round.relay_cost import LOAD_PER_FOLD, seconds_to_fill_trunk
+from frostline.mote.round.seal_bound import backed_needed, fewest_holders, usual_slack
+from frostline.mote.storage.roster import Electorate
 
 FULL_SHARE = 127  # of the backlog
 

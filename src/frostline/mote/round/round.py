@@ -18,23 +18,23 @@ from frostline.formats import frames
 from frostline.formats.frames import Ack, Census, Disown, Ending, Plan, Pledge, Stage, Status, Verdict
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
-from frostline.mote.neighbours import MOST_NEIGHBOURS
+from frostline.mote.disseminate.base import Relay
+from frostline.mote.link.neighbours import MOST_NEIGHBOURS
+from frostline.mote.link.rtt import stretch_of
 from frostline.mote.parts import Parts
 from frostline.mote.round.closing import Closing, passed_for
+from frostline.mote.round.collect import Gather
 from frostline.mote.round.detour import Helper
-from frostline.mote.round.effort import Load
-from frostline.mote.round.gather import Gather
 from frostline.mote.round.holding import STALLED_S, Holding, every_batch
 from frostline.mote.round.joining import Joining
+from frostline.mote.round.relay_cost import Load
 from frostline.mote.round.reporting import Reporting
 from frostline.mote.round.root import FULL_SHARE, Root
 from frostline.mote.round.seating import Seating, has_stake, seat_in
 from frostline.mote.round.tally import Role, count_backed, is_doomed, pledge_of, role_in, take_census
 from frostline.mote.round.telling import Telling
 from frostline.mote.round.tree import LAZY_S, Tree
-from frostline.mote.spread.relay import Relay
-from frostline.mote.tempo import stretch_of
-from frostline.mote.timers import STEP_S, Timers
+from frostline.mote.time.timers import STEP_S, Timers
 
 ROUND_LIMIT_S = HOUR_S  # with no progress
 _BRANCH_MOTES = 12  # a subtree this large and its parent watch over each other

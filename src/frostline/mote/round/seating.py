@@ -3,9 +3,9 @@
 from frostline.formats.batch import MOST_REACH_HOURS
 from frostline.formats.frames import MOST_BATCHES, Census, Plan, RoundName, Verdict, in_groups
 from frostline.formats.survey import Rom
-from frostline.mote.neighbours import Neighbours
+from frostline.mote.disseminate.base import Side
+from frostline.mote.link.neighbours import Neighbours
 from frostline.mote.round.tree import Tree, ticket_of
-from frostline.mote.spread.relay import Side
 
 
 class Seating:

@@ -9,14 +9,14 @@ from frostline.formats.batch import MOST_REACH_HOURS
 from frostline.formats.frames import Census, Plan, Pledge, batches_in
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import HOUR_S
-from frostline.mote.enrolment import Electorate
-from frostline.mote.margin import backed_needed
+from frostline.mote.disseminate.base import Relay
 from frostline.mote.parts import Parts
-from frostline.mote.round.effort import Load, batches_within_budget
-from frostline.mote.round.gather import Gather
+from frostline.mote.repair.freshness import Attendance
+from frostline.mote.round.collect import Gather
+from frostline.mote.round.relay_cost import Load, batches_within_budget
+from frostline.mote.round.seal_bound import backed_needed
 from frostline.mote.round.tree import Tree
-from frostline.mote.spread.relay import Relay
-from frostline.mote.standing import Attendance
+from frostline.mote.storage.roster import Electorate
 
 _MOST_SHORTFALLS = 29  # what fits a frame; further batches are counted as held by nobody
 _MOST_SUM = 1 << 34  # larger ones would overfill the parent's frame

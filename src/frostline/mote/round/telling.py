@@ -5,7 +5,7 @@ from collections.abc import Callable
 from frostline.formats.frames import Message
 from frostline.mote.parts import Parts
 from frostline.mote.round.tree import Tree
-from frostline.mote.timers import Nag, Patience, Timers
+from frostline.mote.time.timers import Nag, Patience, Timers
 
 _CHILDREN_PER_FRAME = 8
 

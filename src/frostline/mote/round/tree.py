@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from frostline.formats.frames import Ack, Census, Pledge, Prod, Stage
 from frostline.mote.parts import Parts
 from frostline.mote.round.detour import Detours
-from frostline.mote.timers import STEP_S, Patience, Timers
+from frostline.mote.time.timers import STEP_S, Patience, Timers
 
 MOST_CHILDREN = 48
 LAZY_S = 3 * STEP_S  # answers to leaves wait this long to share a frame

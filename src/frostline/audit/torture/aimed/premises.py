@@ -8,7 +8,7 @@ from frostline.audit.record import Flight, planned_record
 from frostline.audit.torture.storm import Table
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.resolve import season_from
+from frostline.testbed.scenario.resolve import season_from
 
 
 def keeps_the_assumptions(table: Table, folder: Path) -> bool:

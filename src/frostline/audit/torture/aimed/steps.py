@@ -11,8 +11,8 @@ from pathlib import Path
 from frostline.audit.torture.storm import Table
 from frostline.formats import frames
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.resolve import season_from
-from frostline.testbed.simulator import Simulator
+from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.sim.simulator import Simulator
 
 _STEPS = frames.Invite, frames.Census, frames.Plan, frames.Coded, frames.Pledge, frames.Verdict
 _PATIENCE_HOURS = 2

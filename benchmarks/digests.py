@@ -1,0 +1,58 @@
+"""Digests of simulated runs, to show that a change is only a move or a rename.
+
+    python -m benchmarks.digests > before.txt    # then make the change
+    python -m benchmarks.digests | diff before.txt -
+
+It plays a few seeds of each torture and prints a line for each. The columns are digests of what the sensors
+saw, of the radio's meters, of the faults, of the drone's files and of the checker's figures.
+"""
+
+import tempfile
+from collections.abc import Iterable
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from hashlib import blake2s
+from pathlib import Path
+
+import click
+
+from frostline.audit.torture import play
+from frostline.audit.torture.aimed.draw import draw as draw_aimed
+from frostline.audit.torture.campaign import Method, try_seed
+from frostline.audit.torture.draw import draw
+
+_METHODS = {
+    "discs": Method(partial(play.in_simulator, protocol="guided")),
+    "shadowed": Method(partial(play.in_simulator, protocol="guided"), partial(draw, shadowed=True)),
+    "gossip": Method(partial(play.in_simulator, protocol="gossip")),
+    "aimed": Method(partial(play.as_written, protocol="guided"), draw_aimed),
+}
+_SEEDS = {"discs": (1, 2, 3), "shadowed": (1, 2), "gossip": (1,), "aimed": (1, 2, 3, 4, 5, 6)}
+_COLUMNS = "ledger.csv", "radio.csv", "faults.csv", "flights/*/*"
+
+
+def _digest(parts: Iterable[bytes]) -> str:
+    return blake2s(b"".join(parts), digest_size=4).hexdigest()
+
+
+def _line(method: str, seed: int) -> str:
+    with tempfile.TemporaryDirectory() as scratch:
+        outcome = try_seed(_METHODS[method], Path(scratch), True, seed)
+        run = outcome.folder / "run"
+        files = [_digest(path.read_bytes() for path in sorted(run.glob(column))) for column in _COLUMNS]
+    figures = [value for finding in outcome.findings.values() for value in finding.figures.values()]
+    checked = _digest(sorted(repr(value).encode() for value in figures))
+    return " ".join([method, str(seed), *files, checked, *outcome.failures])
+
+
+@click.command(help=__doc__)
+@click.option("--jobs", type=int, help="Seeds at a time. The default is one for each core.")
+def main(jobs: int | None) -> None:
+    cases = [(method, seed) for method, seeds in _SEEDS.items() for seed in seeds]
+    with ProcessPoolExecutor(jobs) as pool:
+        for line in pool.map(_line, *zip(*cases, strict=True)):
+            print(line)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,6 +1,0 @@
-"""A live mesh: mote processes that are kept running, stopped and resumed (docs/live.md)."""
-
-from frostline.live.client import LiveMesh, NotAccepted
-from frostline.live.status import Injected, Reading, Status
-
-__all__ = ["Injected", "LiveMesh", "NotAccepted", "Reading", "Status"]

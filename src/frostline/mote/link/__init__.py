@@ -1,0 +1,1 @@
+"""One hop: who the neighbours are, how good each link is, and the budget of frames."""

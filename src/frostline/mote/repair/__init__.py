@@ -1,0 +1,1 @@
+"""Noticing that codewords may be missing, and fetching them from neighbours."""

@@ -1,0 +1,126 @@
+"""What a mote has on flash, and where: tables in RAM that follow from its log's records alone.
+
+A record is entered in the same way whether it has just been written or is replayed at a boot.
+"""
+
+from dataclasses import dataclass, field
+from hashlib import blake2s
+
+from frostline.errors import Malformed
+from frostline.formats.batch import NAME_BYTES, BatchName
+from frostline.formats.frames import MOST_BATCHES, RosterPart, RoundName
+from frostline.formats.reading import READING_BYTES
+from frostline.formats.records import (
+    KEY_BYTES,
+    CodewordRecord,
+    Fate,
+    FateRecord,
+    ReadingRecord,
+    Record,
+    SpansRecord,
+    StateRecord,
+)
+from frostline.mote.storage.log import footprint
+from frostline.mote.time.clock import NEVER
+
+MOST_READINGS = 960  # its own; a settled one makes way for a new one
+_CODEWORD_HEAD_BYTES = 5  # its record's kind and moment
+_OUTCOME_FOOTPRINT = 24
+
+
+def codeword_footprint(row_bytes: int) -> int:
+    return footprint(_CODEWORD_HEAD_BYTES + NAME_BYTES + row_bytes)
+
+
+@dataclass(slots=True)
+class Shelf:
+    """One round's codewords."""
+
+    born: int
+    reach_hours: int
+    footprint: int = 0  # of its longest codeword
+    addresses: dict[int, int] = field(default_factory=dict)  # by batch number
+    held: int = 0  # the same numbers, as a bitmap
+    sealed: int | None = None  # unknown until the verdict
+    outcome_address: int = -1
+
+    def is_firm(self, number: int) -> bool:
+        return self.sealed is None or bool(self.sealed >> number & 1)
+
+    @property
+    def firm_bytes(self) -> int:
+        firm = len(self.addresses) if self.sealed is None else (self.held & self.sealed).bit_count()
+        return firm * self.footprint + _OUTCOME_FOOTPRINT
+
+
+@dataclass(slots=True)
+class OwnReading:
+    key: bytes
+    born: int
+    address: int
+    fate: Fate = Fate.PENDING
+    tried: bool = False  # it has been in a round; a reboot forgets
+
+
+class Inventory:
+    def __init__(self) -> None:
+        self.shelves: dict[RoundName, Shelf] = {}
+        self.readings: dict[bytes, OwnReading] = {}
+        self.pending: dict[bytes, OwnReading] = {}  # those of them whose fate is open
+        self.state: StateRecord | None = None
+        self.roster_parts: dict[tuple[int, int], int] = {}  # addresses, by version and part
+        self.lost = NEVER  # the latest moment of which it may lack a codeword that it pledged
+        self.found_damage = False  # since the mote last saw to that
+        self._spans = SpansRecord(())
+        self._state_address = self._spans_address = -1
+
+    def _index(self, address: int, record: Record) -> None:
+        match record:
+            case CodewordRecord(born, body):
+                name = BatchName.unpack(body[:NAME_BYTES])
+                if name.number >= MOST_BATCHES:
+                    raise Malformed("no round has so many batches")
+                round_name = RoundName(name.start_tick, name.nonce)
+                if (shelf := self.shelves.get(round_name)) is None:
+                    shelf = self.shelves[round_name] = Shelf(born, name.reach_hours)
+                shelf.born = max(shelf.born, born)  # a copy's age is only a neighbour's word
+                shelf.addresses[name.number] = address
+                shelf.held |= 1 << name.number
+                shelf.footprint = max(shelf.footprint, codeword_footprint(len(body) - NAME_BYTES))
+            case ReadingRecord(born, fate, raw):
+                if len(raw) != READING_BYTES:
+                    raise Malformed("not a reading")
+                key = blake2s(raw, digest_size=KEY_BYTES).digest()
+                if key not in self.readings and len(self.readings) >= MOST_READINGS:
+                    self._forget_one_settled()
+                reading = self.readings.setdefault(key, OwnReading(key, born, address))
+                reading.address = address
+                self._set_fate(reading, Fate(fate))
+            case FateRecord(fate, keys):
+                for at in range(0, len(keys), KEY_BYTES):
+                    if settled := self.readings.get(keys[at : at + KEY_BYTES]):
+                        self._set_fate(settled, Fate(fate))
+            case StateRecord():
+                self.state, self._state_address = record, address
+            case SpansRecord():
+                self._spans, self._spans_address = record, address
+            case RosterPart():
+                self.roster_parts[record.version, record.part] = address
+
+    def _forget_one_settled(self) -> None:
+        if settled := next((old for old in self.readings.values() if old.fate != Fate.PENDING), None):
+            del self.readings[settled.key]
+
+    def _set_fate(self, reading: OwnReading, fate: Fate) -> None:
+        reading.fate = reading.fate or fate
+        if reading.fate == Fate.PENDING:
+            self.pending[reading.key] = reading
+        else:
+            self.pending.pop(reading.key, None)
+
+    def _lose(self, shelf: Shelf, number: int) -> None:
+        del shelf.addresses[number]
+        shelf.held &= ~(1 << number)
+        if shelf.is_firm(number):
+            self.lost = max(self.lost, shelf.born)
+            self.found_damage = True

@@ -1,0 +1,265 @@
+"""A checksummed ring log on NOR flash (docs/flash-log.md has the bytes).
+
+Blocks are opened in ring order and numbered for ever, so the log is the blocks `oldest..newest`. Each has
+its lap in a header at either end, and entries between. `sync` makes entries durable and *then* marks them,
+which tells the two kinds of unreadable bytes apart: behind a mark they are damage, otherwise a write that
+the power cut short. Writing goes on after a torn stretch with a *fence*, an empty entry.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from zlib import crc32
+
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
+from frostline.mote.ports import Flash
+from frostline.mote.storage import log_entry
+from frostline.mote.storage.log_entry import MARK, MOST_RECORD_BYTES, OVERHEAD_BYTES
+
+BLOCKS = FLASH_BYTES // BLOCK_BYTES
+_LAP_BYTES = 4
+_HEADER_BYTES = _LAP_BYTES + OVERHEAD_BYTES
+_ROOM_END = BLOCK_BYTES - _HEADER_BYTES
+_HEADER_OFFSETS = (0, _ROOM_END)
+BLOCK_ROOM_BYTES = _ROOM_END - _HEADER_BYTES
+_FENCE_GAP_BYTES = 4  # so that a fence cannot happen to supply the last bytes of a torn entry's checksum
+_BLANK = b"\xff" * BLOCK_BYTES
+
+
+class LogFull(Exception):
+    """Every block is in use. `drop_oldest` frees one."""
+
+
+def footprint(record_bytes: int) -> int:
+    return record_bytes + OVERHEAD_BYTES
+
+
+@dataclass(slots=True)
+class _Contents:
+    """What a block holds. Offsets count from the block's start."""
+
+    records: list[tuple[int, bytes]] = field(default_factory=list)
+    unmarked: list[int] = field(default_factory=list)
+    end: int = _HEADER_BYTES
+    damage: list[tuple[int, int]] = field(default_factory=list)  # where each stretch of it starts and ends
+
+
+def _scan(block: bytes, number: int, start: int = _HEADER_BYTES) -> _Contents:
+    room = block[:_ROOM_END]
+    base = number * BLOCK_BYTES
+    written = len(room.rstrip(b"\xff"))
+    contents = _Contents(end=start)
+    offset, torn = start, False
+    while offset < written:
+        record = log_entry.unpack(room, offset, base + offset)
+        if record is None:
+            found = log_entry.search(room, range(offset + 1, written), base)
+            if log_entry.is_marked(room[offset]):
+                contents.damage.append((offset, found[0] if found else written))
+            else:
+                torn = True
+            if found is None:
+                break
+            offset, record = found
+        marked = log_entry.is_marked(room[offset])
+        # An unsynced entry that outlived an earlier one is left out, so that what survives is a prefix.
+        if marked or not record or not torn:
+            if record:
+                contents.records.append((offset, record))
+                if torn:  # nothing is synced after a real tear without a fence between
+                    contents.damage.append((contents.end, offset))
+            if not marked:
+                contents.unmarked.append(offset)
+            contents.end = offset + footprint(len(record))
+            torn = False
+        offset += footprint(len(record))
+    return contents
+
+
+def _number_in_header(block: bytes, index: int) -> int | None:
+    for offset in _HEADER_OFFSETS:
+        lap = log_entry.unpack(block, offset, index * BLOCK_BYTES + offset)
+        if lap is not None and len(lap) == _LAP_BYTES:
+            return int.from_bytes(lap) * BLOCKS + index
+    return None
+
+
+def records_in(block: bytes, index: int, start: int = 0) -> tuple[list[bytes], int]:
+    """For an onlooker: the records of a block from an offset on, and the offset at which they end."""
+    number = _number_in_header(block, index)
+    if number is None:
+        return [], 0
+    contents = _scan(block, number, max(start, _HEADER_BYTES))
+    return [record for _, record in contents.records], contents.end
+
+
+def _address_of(number: int) -> int:
+    return number % BLOCKS * BLOCK_BYTES
+
+
+class Log:
+    """If flash raises `OSError` the log stays usable. The record of a failed `append` is like any unsynced
+    one: the next boot may or may not find it."""
+
+    def __init__(self, flash: Flash) -> None:
+        self._flash = flash
+        self._head = _ROOM_END  # where the newest block's next entry goes
+        self._unmarked: list[int] = []
+        written = {index: block for index in range(BLOCKS) if (block := self._block(index)) != _BLANK}
+        headers = (_number_in_header(block, index) for index, block in written.items())
+        numbers = [number for number in headers if number is not None]
+        self._newest = max(numbers, default=-1)
+        self._oldest = min((number for number in numbers if number > self._newest - BLOCKS), default=0)
+        while self.free_blocks and self._follows_without_header(written):
+            self._newest += 1
+        in_use = {number % BLOCKS for number in self._numbers()}
+        self._strays = written.keys() - in_use
+        # A power cut leaves one stray at most, half erased or half opened, and never takes a block in use.
+        self._is_broken = len(self._strays) > 1 or not in_use <= written.keys()
+        self.damage_sum = 0  # a checksum of the damaged entries, by which a later boot can know them again
+        self._damaged_until = 0  # a position
+        if in_use:
+            contents = _scan(self._block(self._newest), self._newest)
+            self._head = contents.end
+            self._unmarked = [_address_of(self._newest) + offset for offset in contents.unmarked]
+        else:
+            self._is_broken |= any(
+                block[_HEADER_BYTES:_ROOM_END].strip(b"\xff") for block in written.values()
+            )
+
+    def replay(self) -> Iterator[tuple[int, bytes]]:
+        """Every record with its address, oldest first. Afterwards `damaged` says whether something that had
+        been synced may be lost."""
+        for number in self._numbers():
+            block = self._block(number)
+            contents = _scan(block, number)
+            for first, end in contents.damage:
+                self._damaged_until = number * BLOCK_BYTES + first
+                stretch = self._damaged_until.to_bytes(8) + block[first:end].rstrip(b"\xff")
+                self.damage_sum = crc32(stretch, self.damage_sum)
+            start = _address_of(number)
+            for offset, record in contents.records:
+                yield start + offset, record
+
+    @property
+    def damaged(self) -> bool:
+        return self._is_broken or self._damaged_until > 0
+
+    def has_new_damage(self, known_sum: int) -> bool:
+        return self._is_broken or (self.damaged and self.damage_sum != known_sum)
+
+    def is_damaged_after(self, address: int) -> bool:
+        """Whether a record written later than this one may be lost."""
+        index, offset = divmod(address, BLOCK_BYTES)
+        return self._is_broken or self._damaged_until > self._number_of(index) * BLOCK_BYTES + offset
+
+    def append(self, record: bytes) -> int:
+        """Returns the record's address. It is durable after `sync`."""
+        if not 1 <= len(record) <= MOST_RECORD_BYTES:
+            raise ValueError(f"a record has 1 to {MOST_RECORD_BYTES} bytes, not {len(record)}")
+        if not self._make_room(footprint(len(record))):
+            self._open_block()
+        return self._write(record, self._head)
+
+    def read(self, address: int) -> bytes | None:
+        """The record at an address that `append` or `replay` gave, or None if it is beyond repair."""
+        index, offset = divmod(address, BLOCK_BYTES)
+        number = self._number_of(index)
+        if number < self._oldest:
+            return None
+        entry = self._flash.read(address, min(footprint(MOST_RECORD_BYTES), BLOCK_BYTES - offset))
+        return log_entry.unpack(entry, 0, number * BLOCK_BYTES + offset) or None
+
+    def sync(self) -> None:
+        if not self._unmarked:
+            return
+        self._flash.sync()
+        # A failure must not undo the marks made so far, or a flaky chip would fall ever further behind.
+        while len(self._unmarked) > 1:
+            self._flash.program(self._unmarked[0], MARK)
+            del self._unmarked[0]
+        self._flash.program(self._unmarked[0], MARK)
+        self._flash.sync()
+        self._unmarked.clear()
+
+    @property
+    def free_blocks(self) -> int:
+        return BLOCKS - len(self._numbers())
+
+    def oldest_block(self) -> range:
+        start = _address_of(self._oldest)
+        return range(start, start + BLOCK_BYTES) if self._numbers() else range(0)
+
+    def drop_oldest(self) -> None:
+        """Syncs, then erases the oldest block. The caller has appended again what it still needs of it."""
+        if not self._numbers():
+            return
+        self.sync()
+        self._erase_strays()
+        if self._oldest == self._newest:
+            self._head = _ROOM_END
+        # The headers go first: under a sound header, a half-erased block would look like damage.
+        for offset in _HEADER_OFFSETS:
+            self._flash.program(_address_of(self._oldest) + offset, bytes(_HEADER_BYTES))
+        self._flash.sync()
+        self._strays.add(self._oldest % BLOCKS)
+        self._oldest += 1
+        self._erase_strays()
+
+    def _numbers(self) -> range:
+        return range(self._oldest, self._newest + 1)
+
+    def _number_of(self, index: int) -> int:
+        return self._newest - (self._newest - index) % BLOCKS
+
+    def _block(self, number: int) -> bytes:
+        return self._flash.read(_address_of(number), BLOCK_BYTES)
+
+    def _follows_without_header(self, written: dict[int, bytes]) -> bool:
+        """Whether the next block was in use although both its headers are lost. Its entries tell."""
+        number = self._newest + 1
+        block = written.get(number % BLOCKS)
+        return block is not None and bool(_scan(block, number).records)
+
+    def _make_room(self, size: int) -> bool:
+        """Whether the newest block can take `size` more bytes, once any torn stretch is fenced off."""
+        if self._head + size > _ROOM_END:
+            return False
+        rest = self._flash.read(_address_of(self._newest) + self._head, _ROOM_END - self._head)
+        if _BLANK.startswith(rest):
+            return True
+        fence = self._head + len(rest.rstrip(b"\xff")) + _FENCE_GAP_BYTES
+        if fence + footprint(0) + size > _ROOM_END:
+            return False
+        self._write(b"", fence)
+        return True
+
+    def _write(self, record: bytes, offset: int) -> int:
+        address = _address_of(self._newest) + offset
+        self._flash.program(address + len(MARK), log_entry.pack(record, self._newest * BLOCK_BYTES + offset))
+        self._head = offset + footprint(len(record))
+        self._unmarked.append(address)
+        return address
+
+    def _open_block(self) -> None:
+        if not self.free_blocks:
+            raise LogFull
+        self.sync()  # so that a tear never spans two blocks
+        number = self._newest + 1
+        lap, index = divmod(number, BLOCKS)
+        if self._block(number) != _BLANK:
+            self._strays.add(index)
+        self._erase_strays()
+        self._head = _ROOM_END
+        self._strays.add(index)
+        for offset in _HEADER_OFFSETS:
+            address = _address_of(number) + offset
+            self._flash.program(address, MARK + log_entry.pack(lap.to_bytes(_LAP_BYTES), address))
+        self._flash.sync()
+        self._strays.clear()
+        self._newest, self._head = number, _HEADER_BYTES
+
+    def _erase_strays(self) -> None:
+        for index in sorted(self._strays):
+            self._flash.erase(index)
+            self._flash.sync()
+            self._strays.remove(index)

@@ -1,0 +1,97 @@
+"""A mote's copy of the roster. It takes a bit for every mote deployed, so it stays on flash.
+
+RAM holds only what follows from it. The parts of a newer roster go to flash as they come, and that roster
+stands once an empty part has been written after the last.
+"""
+
+from typing import NamedTuple
+
+from frostline.formats.frames import RosterPart
+from frostline.formats.roster import Roster
+from frostline.formats.stripes import stripe_sizes
+from frostline.formats.survey import Rom
+from frostline.mote.storage.store import ROSTER_PART_BYTES, Store
+
+_VERSIONS = 1 << 16
+_RETIRED_BYTES = 3  # after the members
+
+
+def parts_of(roster: Roster) -> list[RosterPart]:
+    members = roster.members + roster.retired.to_bytes(_RETIRED_BYTES)
+    starts = range(0, len(members), ROSTER_PART_BYTES)
+    return [
+        RosterPart(roster.version, part, members[at : at + ROSTER_PART_BYTES])
+        for part, at in enumerate(starts)
+    ]
+
+
+class Electorate(NamedTuple):
+    """What a seal in one stripe is counted against."""
+
+    members: int
+    in_service: int  # deployed, and not retired
+
+
+class Enrolment:
+    """The standing roster, and a newer one that may be arriving."""
+
+    def __init__(self, rom: Rom, store: Store) -> None:
+        self._rom, self._store = rom, store
+        self._bytes = -(-rom.deployed // 8) + _RETIRED_BYTES
+        self._end = -(-self._bytes // ROSTER_PART_BYTES)  # the number of the empty part
+        stood = [version for version, part in store.roster_parts if part == self._end and version < _VERSIONS]
+        stored = next(filter(None, map(self._read, sorted(stood, reverse=True))), None)
+        self._stand(stored or Roster.everyone(rom.deployed))
+
+    def parts(self) -> list[RosterPart]:
+        """Those of the standing roster that can be read."""
+        if not self.version:
+            return parts_of(Roster.everyone(self._rom.deployed))
+        return [
+            part for number in range(self._end) if (part := self._store.roster_part(self.version, number))
+        ]
+
+    def take(self, part: RosterPart) -> Roster | None:
+        """Keep a part of a newer roster, in place of any other that was arriving. Return it once whole."""
+        version, number, members = part
+        size = min(self._bytes - number * ROSTER_PART_BYTES, ROSTER_PART_BYTES)
+        if not self.version < version < _VERSIONS or not 0 < len(members) == size:
+            return None
+        self._keep_only(self.version, version)
+        if self._store.roster_part(version, number) != part:
+            self._store.write(part)
+        return self._read(version)
+
+    def commit(self, roster: Roster) -> None:
+        """Make a newer roster the standing one, durably."""
+        self._keep_only(self.version, roster.version)
+        for part in parts_of(roster):
+            if self._store.roster_part(part.version, part.part) != part:
+                self._store.write(part)
+        self._store.write(RosterPart(roster.version, self._end, b""), sync=True)
+        self._stand(roster)
+
+    def _read(self, version: int) -> Roster | None:
+        if any((version, number) not in self._store.roster_parts for number in range(self._end)):
+            return None
+        parts = (self._store.roster_part(version, number) for number in range(self._end))
+        raw = b"".join(part.members for part in parts if part)
+        roster = Roster(version, raw[:-_RETIRED_BYTES], int.from_bytes(raw[-_RETIRED_BYTES:]))
+        # No roll call writes everyone off.
+        return roster if len(raw) == self._bytes and roster.size else None
+
+    def _stand(self, roster: Roster) -> None:
+        rom = self._rom
+        self.version, self.is_member = roster.version, rom.mote in roster
+        self.stripe_sizes = stripe_sizes(rom.mesh_key, rom.stripes, roster.members)
+        self._in_service = -(-max(rom.deployed - roster.retired, 0) // rom.stripes)
+        self._keep_only(roster.version)
+
+    def electorate(self, stripe: int) -> Electorate:
+        return Electorate(self.stripe_sizes[stripe], self._in_service)
+
+    def _keep_only(self, *versions: int) -> None:
+        parts = self._store.roster_parts
+        for version, number in list(parts):
+            if version not in versions or number > self._end:
+                del parts[version, number]

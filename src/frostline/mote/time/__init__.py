@@ -1,0 +1,1 @@
+"""The mote's own clock and its timers."""

@@ -1,0 +1,116 @@
+"""Deadlines in lived time, and the patience to repeat something until it is answered."""
+
+from collections.abc import Callable
+from math import inf
+from typing import NamedTuple
+
+from frostline.mote.time.clock import Clock
+
+Action = Callable[[], None]
+
+# The unit of all the protocol's waits: long enough for a burst of frames and its answer.
+STEP_S = 2.0
+# A host converts deadlines to its own clock and back; rounding must not leave one just out of reach.
+_EARLY_S = 1e-3
+
+
+class Timers:
+    """At most one deadline an action.
+
+    Timers within a `parent` can be dropped all at once, and keep a time of their own, in which a second lasts
+    `stretch` lived seconds.
+    """
+
+    __slots__ = ("_clock", "_deadlines", "_parent", "next_s", "stretch")
+
+    def __init__(self, clock: Clock, parent: "Timers | None" = None, stretch: float = 1.0) -> None:
+        self.stretch = stretch
+        self.next_s = inf  # never later than the first deadline
+        self._clock = clock
+        self._parent = parent
+        self._deadlines: dict[Action, float] = {}
+
+    @property
+    def now_s(self) -> float:
+        return self._clock.lived_s / self.stretch
+
+    def after(self, delay_s: float, action: Action) -> None:
+        at_s = self._deadlines[action] = self._clock.lived_s / self.stretch + delay_s
+        if at_s < self.next_s:
+            self.next_s = at_s
+            if self._parent:
+                self._parent.after(delay_s * self.stretch, self.fire)
+
+    def within(self, delay_s: float, action: Action) -> None:
+        """As `after`, but an earlier deadline stands."""
+        if self.now_s + delay_s < self._deadlines.get(action, inf):
+            self.after(delay_s, action)
+
+    def cancel(self, action: Action) -> None:
+        self._deadlines.pop(action, None)
+
+    def clear(self) -> None:
+        self._deadlines.clear()
+
+    def fire(self) -> None:
+        limit_s = self.now_s + _EARLY_S / self.stretch
+        deadlines = self._deadlines
+        while True:
+            first_s = inf
+            for action, at_s in deadlines.items():  # several times quicker than `min` on so few
+                if at_s < first_s:
+                    first, first_s = action, at_s
+            if first_s > limit_s:
+                break
+            del deadlines[first]
+            try:  # noqa: SIM105
+                first()
+            except OSError:
+                pass  # a failing flash must not stop the other timers
+        self.next_s = first_s
+        if self._parent and deadlines:
+            # Beyond the parent's reach too, or rounding could have it call here again and again.
+            self._parent.after(max((self.next_s - self.now_s) * self.stretch, 1.01 * _EARLY_S), self.fire)
+
+
+class Patience(NamedTuple):
+    tries: int
+    first_wait_s: float = STEP_S
+
+    def hasty(self) -> "Patience":
+        """For when there is somewhere else to turn."""
+        return self._replace(tries=self.tries * 2 // 5)
+
+    def wait_s(self, tries: int) -> float:
+        """The wait after that many tries: it grows, in case the silence is only a slow neighbour."""
+        return self.first_wait_s + STEP_S * tries * 3 / max(self.tries, 18)
+
+
+_NO_PATIENCE = Patience(0)
+
+
+class Nag:
+    """Says something again and again, until it is stopped or gives up."""
+
+    def __init__(self, timers: Timers) -> None:
+        self._timers = timers
+        self._say: Action | None = None
+        self._patience, self._tries = _NO_PATIENCE, 0
+
+    def start(self, say: Action, patience: Patience, give_up: Action) -> None:
+        self._say, self._patience, self._give_up = say, patience, give_up
+        self._tries = 0
+        self._again()
+
+    def stop(self) -> None:
+        self._say = None
+        self._timers.cancel(self._again)
+
+    def _again(self) -> None:
+        assert self._say
+        if self._tries == self._patience.tries:
+            self._give_up()
+            return
+        self._timers.after(self._patience.wait_s(self._tries), self._again)
+        self._tries += 1
+        self._say()

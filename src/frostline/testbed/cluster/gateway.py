@@ -1,0 +1,160 @@
+"""The process that carries radio frames between a host and its peers: the hosts within radio range.
+
+A mote on the border sends here, and its frames go on to its own relay and once to each peer in range. That
+peer's relay draws who hears them, so the radio is the same as on one machine. The network's loss comes on
+top.
+
+A datagram is the sender's index and clock, any number of frames, and a tag under the receiver's key. One
+without frames is a *beat*. Beats decide nothing: they let the record say who was silent, and when.
+"""
+
+import select
+import socket
+import struct
+import time
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from typing import NamedTuple
+
+from frostline.errors import Malformed
+from frostline.formats.survey import tag
+from frostline.formats.tagged import add_tag, strip_tag
+from frostline.testbed.cluster.journal import Silence, Traffic
+from frostline.testbed.cluster.terms import Terms
+from frostline.testbed.process import wire
+from frostline.testbed.process.board import Board
+from frostline.testbed.process.child import answer
+from frostline.testbed.process.wire import Address
+
+_HEAD = struct.Struct("<Id")
+_FRAMES_BYTES = 1_350  # so that a datagram fits an ordinary network's packet, even in a tunnel
+_BEATS_A_LAPSE = 5
+_MOST_DATAGRAMS_A_TURN = 256
+
+
+class Routes(NamedTuple):
+    peers: Sequence[int]
+    motes: frozenset[Address]  # this host's own
+    hosts_of: Mapping[int, Sequence[int]]  # the peers in range of each own mote on the border
+    relay_of: Mapping[int, Address]  # for those motes, and for the peers' motes that can be heard here
+
+
+def key_of(hosts_key: bytes, receiver: int) -> bytes:
+    return tag(hosts_key, b"gateway", receiver.to_bytes(4), 32)
+
+
+def pack_datagram(key: bytes, host: int, now_s: float, frames: bytes) -> bytes:
+    return add_tag(key, b"frames", _HEAD.pack(host, now_s) + frames)
+
+
+class Gateway:
+    def __init__(
+        self, board: int, inside: int, outside: int, host: int, terms: Terms, hosts_key: bytes, routes: Routes
+    ) -> None:
+        self._board, self._host, self._terms, self._routes = Board(board), host, terms, routes
+        self._inside, self._outside = socket.socket(fileno=inside), socket.socket(fileno=outside)
+        self._keys = {one: key_of(hosts_key, one) for one in (host, *routes.peers)}
+        self._addresses: dict[int, Address] = {}
+        self._heard_s: dict[int, float] = {}  # by the peer's clock
+        self._born_s = terms.now_s()
+        self._silences: list[Silence] = []
+        self._sent = self._received = self._refused = 0
+        self._delay_s = 0.0
+
+    def serve(self, parent: Connection) -> None:
+        poll = select.poll()
+        for watched in self._inside, self._outside, parent:
+            poll.register(watched, select.POLLIN)
+        beat_wall_s, between_wall_s = 0.0, self._terms.lapse_s / self._terms.rate / _BEATS_A_LAPSE
+        while True:
+            ready = dict(poll.poll(max(1_000 * (beat_wall_s - time.monotonic()), 0)))
+            if self._inside.fileno() in ready:
+                self._carry_out()
+            if self._outside.fileno() in ready:
+                self._carry_in()
+            if time.monotonic() >= beat_wall_s:
+                beat_wall_s = time.monotonic() + between_wall_s
+                for peer in self._routes.peers:
+                    self._send(peer, b"")
+            if parent.fileno() in ready:
+                answer(parent, self)
+
+    def locate(self, peer: int, address: Address) -> None:
+        self._addresses[peer] = address
+
+    def silent(self) -> list[Silence]:
+        silences = (self._silence_of(peer, self._board.now_s()) for peer in self._routes.peers)
+        return [silence for silence in silences if silence]
+
+    def hand_over(self) -> tuple[Traffic, list[Silence]]:
+        """All since the last time."""
+        traffic = Traffic(self._sent, self._received, round(self._delay_s, 3), self._refused)
+        silences, self._silences = self._silences + self.silent(), []
+        self._sent, self._received, self._delay_s, self._refused = 0, 0, 0.0, 0
+        return traffic, silences
+
+    def _silence_of(self, peer: int, until_s: float) -> Silence | None:
+        since_s = self._heard_s.get(peer, self._born_s)
+        if until_s - since_s < self._terms.lapse_s:
+            return None
+        return Silence(peer, round(since_s, 1), round(until_s, 1), peer in self._heard_s)
+
+    def _carry_out(self) -> None:
+        own = [datagram for datagram, source in _waiting(self._inside) if source in self._routes.motes]
+        outbound: defaultdict[int, list[bytes]] = defaultdict(lambda: [b""])
+        for sender, packed in self._relay(own):
+            for peer in self._routes.hosts_of.get(sender, ()):
+                if len(outbound[peer][-1]) + len(packed) > _FRAMES_BYTES:
+                    outbound[peer].append(b"")
+                outbound[peer][-1] += packed
+        for peer, loads in outbound.items():
+            for load in loads:
+                self._send(peer, load)
+
+    def _carry_in(self) -> None:
+        inbound = []
+        for datagram, _ in _waiting(self._outside):
+            try:
+                body = strip_tag(self._keys[self._host], b"frames", datagram)
+            except Malformed:
+                self._refused += 1
+                continue
+            peer, sent_s = _HEAD.unpack_from(body)
+            if self._board.paused or sent_s <= self._heard_s.get(peer, 0.0) - self._terms.lapse_s:
+                continue  # this host stands still, or that is a replay
+            if silence := self._silence_of(peer, sent_s):
+                self._silences.append(silence)
+            self._heard_s[peer] = max(sent_s, self._heard_s.get(peer, 0.0))
+            self._received += 1
+            self._delay_s += self._board.now_s() - sent_s
+            inbound.append(wire.AIR + body[_HEAD.size :])
+        self._relay(inbound)
+
+    def _relay(self, datagrams: list[bytes]) -> list[tuple[int, bytes]]:
+        """Hand their frames to this host's relays. Returns each, packed, with its sender."""
+        frames = [
+            (frame[0], wire.pack_frame(*frame))
+            for datagram in datagrams
+            for frame in wire.frames_in(datagram)
+        ]
+        by_relay = defaultdict(list)
+        for sender, packed in frames:
+            by_relay[self._routes.relay_of[sender]].append(packed)
+        for relay, waiting in by_relay.items():
+            wire.send_frames(self._inside, waiting, relay)
+        return frames
+
+    def _send(self, peer: int, frames: bytes) -> None:
+        if peer in self._addresses and not self._board.paused:
+            datagram = pack_datagram(self._keys[peer], self._host, self._board.now_s(), frames)
+            with suppress(OSError):  # no route, or no room: a datagram lost
+                self._outside.sendto(datagram, socket.MSG_DONTWAIT, self._addresses[peer])
+                self._sent += 1
+
+
+def _waiting(link: socket.socket) -> Iterator[tuple[bytes, Address]]:
+    with suppress(BlockingIOError):
+        for _ in range(_MOST_DATAGRAMS_A_TURN):
+            yield link.recvfrom(wire.DATAGRAM_BYTES, socket.MSG_DONTWAIT)

@@ -1,0 +1,116 @@
+"""What the hosts of one run agree on without ever talking: its terms, its keys, and who has which motes.
+
+All of it follows from the command's arguments, the scenario and the secret. Every key is bound to the terms,
+so a host that was given other terms is a stranger to the rest, and a secret may serve many runs.
+"""
+
+import os
+import secrets
+import time
+from functools import cached_property
+from hashlib import blake2s
+from pathlib import Path
+
+import msgspec
+
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S, tag
+from frostline.testbed.scenario.resolved import Basin, Season
+
+_SECRET_BYTES = 32
+_LAPSE_S = 30.0  # motes ride out a shorter silence
+_LEAST_LAPSE_WALL_S = 0.25  # a busy machine's scheduler makes shorter ones
+
+
+class Terms(msgspec.Struct, frozen=True):
+    season: str  # a digest
+    protocol: str
+    hosts: int
+    keepers: int  # the first so many hosts
+    start_unix_s: float
+    hour_seconds: float
+    end_s: float
+
+    @property
+    def rate(self) -> float:
+        """Survey seconds a real second."""
+        return HOUR_S / self.hour_seconds
+
+    @property
+    def lapse_s(self) -> float:
+        """A host that stands still this long has stalled, and one unheard this long is silent."""
+        return max(_LAPSE_S, _LEAST_LAPSE_WALL_S * self.rate)
+
+    def wall_s_until(self, at_s: float) -> float:
+        return self.start_unix_s + at_s / self.rate - time.time()
+
+    def now_s(self) -> float:
+        """Survey time by this machine's wall clock."""
+        return min(max(-self.wall_s_until(0) * self.rate, 0.0), self.end_s)
+
+
+class Pact:
+    def __init__(self, terms: Terms, season: Season, secret: bytes) -> None:
+        self.terms, self.season = terms, season
+        written = msgspec.json.encode(terms)
+        self.hosts_key = tag(secret, b"hosts", written, 32)
+        self.fingerprint = tag(secret, b"run", written, 8).hex()
+        master_key = tag(secret, b"survey", written, 32)
+        self.survey = season.survey(terms.protocol, master_key)
+        self.shares = share_out(season.basin, list(range(len(season.basin))), terms.hosts)
+        self.host_of = {mote: host for host, share in enumerate(self.shares) for mote in share}
+
+    @cached_property
+    def peers(self) -> list[set[int]]:
+        """For each host, those with which it has a radio link in either direction."""
+        peers: list[set[int]] = [set() for _ in self.shares]
+        for sender, host in self.host_of.items():
+            for other in self.hosts_in_range(sender):
+                peers[host].add(other)
+                peers[other].add(host)
+        return peers
+
+    def hosts_in_range(self, sender: int) -> set[int]:
+        """But for its own."""
+        hosts = {self.host_of[receiver] for receiver, _ in self.season.basin.links[sender]}
+        return hosts - {self.host_of[sender]}
+
+
+def digest_of(season: Season) -> str:
+    return blake2s(msgspec.msgpack.encode(season), digest_size=16).hexdigest()
+
+
+def share_out(basin: Basin, motes: list[int], hosts: int) -> list[list[int]]:
+    """Cut across the longer side again and again: shares are equal and compact, and so are runs of them."""
+    if hosts == 1:
+        return [sorted(motes)]
+    spans_m = [
+        max(axis) - min(axis) for axis in zip(*(basin.positions_m[mote] for mote in motes), strict=True)
+    ]
+    longer = spans_m.index(max(spans_m))
+    motes = sorted(motes, key=lambda mote: basin.positions_m[mote][longer])
+    half = hosts // 2
+    cut = len(motes) * half // hosts
+    return share_out(basin, motes[:cut], half) + share_out(basin, motes[cut:], hosts - half)
+
+
+def make_secret(path: Path) -> None:
+    try:
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+    except FileExistsError as error:
+        raise UserError(f"{path} is there already, and may be a run's only key; give another name") from error
+    with os.fdopen(descriptor, "w") as file:
+        file.write(secrets.token_hex(_SECRET_BYTES) + "\n")
+
+
+def read_secret(path: Path) -> bytes:
+    mend = "make one with `frostline key`, and give every host the same"
+    try:
+        secret = bytes.fromhex(path.read_text())
+    except OSError as error:
+        raise UserError(f"{path}: {error.strerror}; {mend}") from error
+    except ValueError:
+        secret = b""
+    if len(secret) != _SECRET_BYTES:
+        raise UserError(f"{path} is not a key; {mend}")
+    return secret

@@ -1,0 +1,114 @@
+"""A mote's flash as a flat file, and what faults do to that file from outside.
+
+Writes stay in the process's memory until `sync`, so SIGKILL drops whatever was not synced. A kill would
+hardly ever meet a write, so tearing one takes a brown-out: told by the board that its power is failing, the
+flash tears one of its next operations, leaves the result in the file, and kills its own process.
+"""
+
+import os
+import random
+import signal
+from collections.abc import Callable
+from pathlib import Path
+
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
+from frostline.testbed.flash import ERASED, MemoryFlash, PowerCut, deployed, snapshot_of
+from frostline.testbed.process.board import Board
+
+BLANK_IMAGE = ERASED * FLASH_BYTES
+
+_Operation = Callable[[MemoryFlash], None]
+
+
+class FileFlash:
+    """Implements `mote.ports.Flash`."""
+
+    def __init__(self, path: Path, board: Board, mote: int) -> None:
+        self._file = os.open(path, os.O_RDWR)
+        self._board, self._mote = board, mote
+        self._unsynced: list[_Operation] = []
+        self._dirty: dict[int, None] = {}  # blocks, in the order of their first unsynced write
+        self._load()
+
+    def read(self, offset: int, size: int) -> bytes:
+        return self._fresh_chip().read(offset, size)
+
+    def program(self, offset: int, data: bytes) -> None:
+        data = bytes(data)
+        blocks = range(offset // BLOCK_BYTES, (offset + len(data) - 1) // BLOCK_BYTES + 1)
+        self._write(blocks, lambda chip: chip.program(offset, data))
+
+    def erase(self, block: int) -> None:
+        self._write(range(block, block + 1), lambda chip: chip.erase(block))
+
+    def sync(self) -> None:
+        self._operate(MemoryFlash.sync)
+        self._store()
+        self._unsynced.clear()
+        self._dirty.clear()
+
+    def _write(self, blocks: range, operation: _Operation) -> None:
+        self._dirty |= dict.fromkeys(blocks)
+        self._operate(operation)
+        self._unsynced.append(operation)
+
+    def _operate(self, operation: _Operation) -> None:
+        board, mote, chip = self._board, self._mote, self._fresh_chip()
+        if board.power_left[mote]:
+            chip.arm(int(board.power_left[mote]), random.Random())
+            board.power_left[mote] = 0
+        try:
+            operation(chip)
+        except PowerCut:
+            self._store()
+            board.cut_at_s[mote] = board.now_s()
+            board.switch_off(mote)
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    def _fresh_chip(self) -> MemoryFlash:
+        if self._board.flash_edits[self._mote] != self._edits:
+            self._load()
+        return self._chip
+
+    def _load(self) -> None:
+        self._edits = self._board.flash_edits[self._mote]
+        self._chip = MemoryFlash(snapshot_of(os.pread(self._file, FLASH_BYTES, 0)))
+        for operation in self._unsynced:
+            operation(self._chip)
+        self._board.flash_bytes[self._mote] = self._chip.used_bytes()
+
+    def _store(self) -> None:
+        for block in self._dirty:
+            os.pwrite(self._file, self._chip.read(block * BLOCK_BYTES, BLOCK_BYTES), block * BLOCK_BYTES)
+        os.fdatasync(self._file)
+        self._board.flash_bytes[self._mote] = self._chip.used_bytes()
+
+
+def deployed_image(protocol: str) -> bytes:
+    return MemoryFlash(deployed(protocol)).read(0, FLASH_BYTES)
+
+
+def is_image(path: Path) -> bool:
+    return path.exists() and path.stat().st_size >= FLASH_BYTES
+
+
+def put_image(path: Path, image: bytes) -> None:
+    """Written in full and in place, so that the mote's own writes never need more of the disk."""
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:  # noqa: PTH123
+        file.write(image)
+        file.flush()
+        os.fdatasync(file)
+
+
+def flip_bits(path: Path, bits: int, rng: random.Random) -> None:
+    """Only the bytes that change are written, because the mote may be writing too."""
+    with path.open("r+b", buffering=0) as file:
+        before = file.readall()
+        chip = MemoryFlash(snapshot_of(before))
+        chip.flip_bits(bits, rng)
+        for start in range(0, FLASH_BYTES, BLOCK_BYTES):
+            block = chip.read(start, BLOCK_BYTES)
+            if not before.startswith(block, start):
+                for offset, byte in enumerate(block, start):
+                    if byte != before[offset]:
+                        os.pwrite(file.fileno(), bytes([byte]), offset)

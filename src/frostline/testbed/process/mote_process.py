@@ -1,0 +1,144 @@
+"""One boot of one mote: the thin adapter between a `Core` and its socket, its flash file and the clock.
+
+Whatever waits in the socket is taken before any timer, so that a mote which was kept waiting for a processor
+does not give up on a neighbour whose answer has already come.
+"""
+
+import gc
+import random
+import select
+import socket
+import time
+from pathlib import Path
+from typing import NamedTuple, NoReturn
+
+from frostline.formats.survey import FRAME_BYTES, HOUR_S, Rom
+from frostline.mote.ports import MoteFactory, Refused
+from frostline.testbed.channel import OversizedFrame
+from frostline.testbed.process import wire
+from frostline.testbed.process.board import Board
+from frostline.testbed.process.flash_file import FileFlash
+from frostline.testbed.process.wire import Address, Call, Piece, Reply
+
+_LONGEST_SLEEP_WALL_S = 60.0
+
+
+class Berth(NamedTuple):
+    """Where one mote lives, whichever process it is at the time."""
+
+    rom: Rom
+    protocol: str
+    socket: int
+    flash: Path
+    relay: Address
+    friends: frozenset[Address]  # all that it listens to
+
+
+class MoteProcess:
+    def __init__(
+        self, board: Board, berth: Berth, link: socket.socket, sensors: Address, factory: MoteFactory
+    ) -> None:
+        self._board, self._link, self._relay, self._sensors = board, link, berth.relay, sensors
+        self._mote, self._friends = berth.rom.mote, berth.friends
+        self._boot = board.boot[self._mote]
+        self._booted_s = self._now_s = board.now_s()
+        self._offers: dict[int, Reply] = {}  # by call, so that a repeated call is not a second reading
+        self._served = 0, Reply(0.0, False, b"")  # the drone's last call
+        self._unreceipted: dict[bytes, None] = {}
+        self._remind_wall_s = 0.0
+        self._collect_s = self._now_s + self._mote % HOUR_S  # so that not all do it at once
+        flash = FileFlash(berth.flash, board, self._mote)
+        self._core = factory(berth.rom, flash, random.SystemRandom(), self._clock_s(), berth.protocol)
+
+    def run(self) -> NoReturn:
+        board, core, watched = self._board, self._core, [self._link]
+        while True:
+            self._pass_on()
+            due_s = max(core.wake_at_s - board.skew_s[self._mote], self._now_s)
+            board.due_s[self._mote] = due_s
+            longest_wall_s = wire.REPEAT_WALL_S if self._unreceipted else _LONGEST_SLEEP_WALL_S
+            if select.select(watched, (), (), min(board.wall_s_until(due_s), longest_wall_s))[0]:
+                self._take(*self._link.recvfrom(wire.DATAGRAM_BYTES))
+            elif (clock_s := self._clock_s()) >= core.wake_at_s:
+                self._note_lateness(due_s)
+                core.wake(clock_s)
+                self._collect_hourly()
+
+    def _collect_hourly(self) -> None:
+        """Ended rounds are cycles, and a mote makes too few objects for Python to look for them unasked."""
+        if self._now_s >= self._collect_s:
+            self._collect_s = self._now_s + HOUR_S
+            gc.collect()
+
+    def _clock_s(self) -> float:
+        """Notes true time, which never steps back here, and gives the mote's own."""
+        self._now_s = max(self._now_s, self._board.now_s())
+        return self._now_s + self._board.skew_s[self._mote]
+
+    def _note_lateness(self, due_s: float, is_frame: bool = False) -> None:
+        board, mote = self._board, self._mote
+        late_s = self._now_s - max(due_s, board.up_since_s[mote])
+        if late_s > board.late_s[mote]:
+            board.late_s[mote] = late_s
+        if is_frame and late_s > board.frame_late_s[mote]:
+            board.frame_late_s[mote] = late_s
+
+    def _take(self, datagram: bytes, client: Address) -> None:
+        if client not in self._friends:
+            return
+        # Read for a nudge too: an alarm that a skew has brought forward is due only from now.
+        kind, clock_s = datagram[:1], self._clock_s()
+        if kind == wire.AIR:
+            for sender, sent_s, frame in wire.frames_in(datagram):
+                if sent_s >= self._booted_s:  # the socket outlives a crash, but a radio's buffer does not
+                    self._note_lateness(sent_s, is_frame=True)
+                    self._core.hear(sender, frame, clock_s)
+        elif kind == wire.CALL:
+            self._answer(Call.unpack(datagram), client)
+        elif kind == wire.RECEIPT:
+            self._unreceipted.pop(datagram[1:], None)
+
+    def _answer(self, call: Call, client: Address) -> None:
+        if call.boot != self._boot or (call.verb == wire.SERVE and call.number < self._served[0]):
+            return
+        if call.verb == wire.OFFER:
+            if call.number not in self._offers:
+                self._offers[call.number] = self._offer(call.body)
+            reply = self._offers[call.number]
+        elif call.verb == wire.SERVE:
+            if call.number != self._served[0]:
+                burst = b"".join(self._core.serve(call.body, self._clock_s()))
+                self._served = call.number, Reply(self._now_s, bool(burst), burst)
+            reply = self._served[1]
+        else:
+            reply = Reply(self._now_s, not self._unreceipted, b"")
+        part = reply._replace(body=reply.body[call.offset : call.offset + wire.PIECE_BYTES])
+        self._link.sendto(Piece(call.number, call.offset, len(reply.body), part).pack(), client)
+
+    def _offer(self, payload: bytes) -> Reply:
+        try:
+            reading = self._core.offer(payload, self._clock_s())
+        except Refused as refusal:
+            return Reply(self._now_s, False, str(refusal).encode())
+        return Reply(self._now_s, True, reading.encode())
+
+    def _pass_on(self) -> None:
+        core = self._core
+        if core.notices:
+            self._clock_s()
+            self._unreceipted |= {
+                wire.pack_notice(self._mote, self._now_s, one): None for one in core.notices
+            }
+            core.notices.clear()
+            self._remind_wall_s = 0.0
+        if self._unreceipted and time.monotonic() >= self._remind_wall_s:
+            self._remind_wall_s = time.monotonic() + wire.REPEAT_WALL_S
+            for notice in self._unreceipted:
+                self._link.sendto(wire.NOTICE + notice, self._sensors)
+        if core.outbox:
+            if (size := max(map(len, core.outbox))) > FRAME_BYTES:
+                raise OversizedFrame(self._mote, size)
+            packed = [wire.pack_frame(self._mote, self._now_s, frame) for frame in core.outbox]
+            core.outbox.clear()
+            self._board.sent_s[self._mote] = self._now_s
+            wire.send_frames(self._link, packed, self._relay)

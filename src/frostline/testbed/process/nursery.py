@@ -1,0 +1,106 @@
+"""The parent of every mote process. It is warm and lean: it has imported the mote and little else, so a
+boot is one `fork`, and the motes share its pages.
+
+It keeps each mote's socket open, so that a mote has the same port after a crash.
+"""
+
+import gc
+import os
+import signal
+import socket
+import sys
+import traceback
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from typing import NoReturn
+
+from frostline.mote.ports import MoteFactory
+from frostline.testbed.process.board import OFF, Board
+from frostline.testbed.process.child import MoteKilled, RunFailed, answer, die_with
+from frostline.testbed.process.mote_process import Berth, MoteProcess
+from frostline.testbed.process.wire import DATAGRAM_BYTES, Address
+
+
+class Nursery:
+    def __init__(
+        self, board: int, berths: Mapping[int, Berth], sensors: Address, factory: MoteFactory
+    ) -> None:
+        self._board = Board(board)
+        self._berths, self._sensors, self._factory = berths, sensors, factory
+        self._process_of: dict[int, int] = {}
+        self._last_words, self._deathbed = socket.socketpair(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+
+    def serve(self, parent: Connection) -> None:
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+        gc.collect()
+        gc.freeze()  # or each mote's collector would copy every shared page
+        try:
+            while True:
+                answer(parent, self)
+        finally:
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            self.send(self._process_of, signal.SIGKILL)
+            self.reap(list(self._process_of))
+
+    def boot(self, motes: Iterable[int]) -> str | None:
+        """Returns why not, if the system refuses a process."""
+        nursery = os.getpid()
+        for mote in motes:
+            try:
+                process = os.fork()
+            except OSError as error:
+                return error.strerror
+            if not process:
+                self._become(mote, nursery)
+            self._process_of[mote] = process
+        return None
+
+    def send(self, motes: Iterable[int], number: int) -> None:
+        for mote in motes:
+            if mote in self._process_of:
+                os.kill(self._process_of[mote], number)
+
+    def reap(self, motes: Iterable[int]) -> None:
+        """Wait until these, which were killed, can no longer touch their flash."""
+        for mote in motes:
+            if mote in self._process_of:
+                os.waitpid(self._process_of.pop(mote), 0)
+
+    def failure(self) -> RunFailed | None:
+        """What happened, if a mote ended without being told to. Each call tells of one."""
+        if words := self._hear_last_words():
+            return words
+        with suppress(ChildProcessError):
+            while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+                mote = next(mote for mote, process in self._process_of.items() if process == ended[0])
+                del self._process_of[mote]
+                if self._board.boot[mote] != OFF:
+                    return self._hear_last_words() or MoteKilled(mote, os.waitstatus_to_exitcode(ended[1]))
+        return None
+
+    def _hear_last_words(self) -> RunFailed | None:
+        with suppress(BlockingIOError):
+            return RunFailed(self._last_words.recv(DATAGRAM_BYTES).decode(errors="replace"))
+        return None
+
+    def _become(self, mote: int, nursery: int) -> NoReturn:
+        berth, deathbed = self._berths[mote], self._deathbed
+        try:
+            die_with(nursery)
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            _close_all_but([berth.socket, deathbed.fileno()])
+            link = socket.socket(fileno=os.dup(berth.socket))  # `select` needs a low number
+            MoteProcess(self._board, berth, link, self._sensors, self._factory).run()
+        except BaseException:
+            words = f"mote {mote} died of an exception\n{traceback.format_exc(limit=-30).rstrip()}"
+            deathbed.send(words.encode()[:DATAGRAM_BYTES])
+        finally:
+            os._exit(1)
+
+
+def _close_all_but(kept: Iterable[int]) -> None:
+    start = 3
+    for descriptor in [*sorted(kept), os.sysconf("SC_OPEN_MAX")]:
+        os.closerange(start, descriptor)
+        start = descriptor + 1

@@ -1,0 +1,112 @@
+"""One shard of the radio layer. It takes the frames of its own senders, draws who gets each, counts what
+that costs, and sends each receiver one datagram with all that is waiting for it.
+
+The busier it is, the more frames share a datagram. While the clock is held nothing is delivered, so a flight
+sees one consistent instant of the mesh.
+"""
+
+import heapq
+import math
+import random
+import select
+import socket
+from collections import defaultdict
+from collections.abc import Mapping
+from multiprocessing.connection import Connection
+
+from frostline.testbed.channel import Air
+from frostline.testbed.meter import Tally
+from frostline.testbed.process import wire
+from frostline.testbed.process.board import Board
+from frostline.testbed.process.child import answer
+from frostline.testbed.process.wire import Address
+from frostline.testbed.scenario.resolved import Fault, Links
+
+_MOST_DATAGRAMS_A_TURN = 512
+_HELD_POLL_WALL_S = 0.002
+
+
+class Relay:
+    def __init__(
+        self, board: int, link: int, links: Links, addresses: Mapping[int, Address], hubs: frozenset[Address]
+    ) -> None:
+        self._board = Board(board)
+        self._link = socket.socket(fileno=link)
+        self._air = Air(links, random.Random())
+        self._addresses, self._friends = addresses, hubs.union(addresses.values())
+        self._motes = len(links)
+        self._tally = Tally(self._motes)
+        self._waiting: defaultdict[int, list[bytes]] = defaultdict(list)
+        self._echoes: list[tuple[float, int, bytes]] = []
+        self._overheard: list[tuple[float, int, bytes]] | None = None
+
+    def serve(self, parent: Connection) -> None:
+        poll = select.poll()
+        poll.register(self._link, select.POLLIN)
+        poll.register(parent, select.POLLIN)
+        while True:
+            ready = poll.poll(self._patience_ms())
+            self._receive()
+            while self._echoes and self._echoes[0][0] <= self._board.now_s():
+                self._broadcast(*heapq.heappop(self._echoes))
+            if self._waiting and not self._board.paused:
+                now_s, due_s = self._board.now_s(), self._board.due_s
+                for receiver, packed in self._waiting.items():
+                    due_s[receiver] = min(due_s[receiver], now_s)
+                    wire.send_frames(self._link, packed, self._addresses[receiver])
+                self._waiting.clear()
+            if any(descriptor == parent.fileno() for descriptor, _ in ready):
+                answer(parent, self)
+
+    def begin(self, fault: Fault) -> None:
+        self._air.begin(fault)
+
+    def end(self, fault: Fault) -> None:
+        self._air.end(fault)
+
+    def hand_over(self) -> Tally:
+        """All that was counted since the last time."""
+        tally, self._tally = self._tally, Tally(self._motes)
+        return tally
+
+    def overheard(self) -> list[tuple[float, int, bytes]]:
+        """The time, sender and bytes of each frame since the last call. None is kept before the first."""
+        frames, self._overheard = self._overheard or [], []
+        return frames
+
+    def _patience_ms(self) -> int | None:
+        if self._waiting:
+            return math.ceil(1_000 * _HELD_POLL_WALL_S)
+        if self._echoes:
+            return math.ceil(1_000 * min(self._board.wall_s_until(self._echoes[0][0]), 60))
+        return None
+
+    def _receive(self) -> None:
+        for _ in range(_MOST_DATAGRAMS_A_TURN):
+            try:
+                datagram, source = self._link.recvfrom(wire.DATAGRAM_BYTES, socket.MSG_DONTWAIT)
+            except BlockingIOError:
+                return
+            if datagram[:1] != wire.AIR or source not in self._friends:
+                continue
+            for sender, sent_s, frame in wire.frames_in(datagram):
+                self._board.sent_s[sender] = 0
+                if self._board.is_up(sender):  # it may have been frozen with this frame in its hand
+                    sent_s = max(sent_s, self._board.up_since_s[sender])
+                if sender in self._addresses:  # any other is metered on its own machine
+                    self._tally.sent(sender, frame, sent_s)
+                if self._overheard is not None:
+                    self._overheard.append((sent_s, sender, frame))
+                self._broadcast(sent_s, sender, frame)
+                for delay_s in self._air.echo_delays_s(sender):
+                    heapq.heappush(self._echoes, (sent_s + delay_s, sender, frame))
+
+    def _broadcast(self, sent_s: float, sender: int, frame: bytes) -> None:
+        """Only to those who have been up since it was sent, however late this relay is."""
+        up_since_s = self._board.up_since_s
+        reached = self._air.receivers(sender, sent_s)
+        receivers = [receiver for receiver in reached if up_since_s[receiver] <= sent_s]
+        self._tally.received(receivers, frame)
+        packed = wire.pack_frame(sender, sent_s, frame)
+        for receiver in receivers:
+            self._waiting[receiver].append(packed)

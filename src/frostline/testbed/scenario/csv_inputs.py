@@ -1,0 +1,129 @@
+"""The CSV files and id lists that a scenario points to. An error names the file, the line and the column."""
+
+import csv
+import math
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.testbed.scenario.resolved import Links, Offer
+from frostline.testbed.scenario.schema import read_text
+
+DEFAULT_BATTERY_J = 20_000.0
+
+
+def mote_id(value: str | int, motes: int, where: str) -> int:
+    try:
+        if 0 <= int(value) < motes:
+            return int(value)
+    except ValueError:
+        pass
+    raise UserError(f"{where}unknown mote {value!r:.20}; use an id from 0 to {motes - 1}")
+
+
+class _Row:
+    def __init__(self, cells: dict[str, str], where: str) -> None:
+        self.cells, self.where = cells, where
+
+    def mote(self, column: str, motes: int) -> int:
+        return mote_id(self.cells[column], motes, f"{self.where}`{column}`: ")
+
+    def number(self, column: str, mend: str, fits: Callable[[float], bool] = math.isfinite) -> float:
+        try:
+            if math.isfinite(number := float(self.cells[column])) and fits(number):
+                return number
+        except ValueError:
+            pass
+        raise UserError(f"{self.where}`{column}` is {self.cells[column]!r:.20}; make it {mend}")
+
+    def payload(self) -> bytes:
+        mend = f"make it {PAYLOAD_BYTES} bytes, as {2 * PAYLOAD_BYTES} hex digits"
+        try:
+            payload = bytes.fromhex(self.cells["payload"])
+        except ValueError as error:
+            raise UserError(f"{self.where}`payload` is not hex; {mend}") from error
+        if len(payload) != PAYLOAD_BYTES:
+            raise UserError(f"{self.where}`payload` has {len(payload)} bytes; {mend}")
+        return payload
+
+
+def _rows(path: Path, named_by: str, *headers: str) -> Iterator[_Row]:
+    lines = csv.reader(read_text(path, named_by).splitlines())
+    try:
+        columns = [column.strip() for column in next(lines, [])]
+        if sorted(columns) not in [sorted(header.split(",")) for header in headers]:
+            raise UserError(
+                f"{path}: the header is {','.join(columns)!r:.60}; make it {' or '.join(headers)}"
+            )
+        for cells in filter(None, lines):
+            where = f"{path}: line {lines.line_num}: "
+            if len(cells) != len(columns):
+                raise UserError(f"{where}{len(cells)} values; give one for each of {','.join(columns)}")
+            yield _Row(dict(zip(columns, cells, strict=True)), where)
+    except csv.Error as error:
+        raise UserError(f"{path}: line {lines.line_num}: not CSV; mend this: {error}") from error
+
+
+def read_layout(path: Path, named_by: str) -> tuple[list[tuple[float, float]], list[float]]:
+    """Positions in metres and batteries in joules, by mote."""
+    rows = list(_rows(path, named_by, "id,x,y", "id,x,y,battery_j"))
+    if not rows:
+        raise UserError(f"{path}: no motes; add a line for each")
+    positions_m: dict[int, tuple[float, float]] = {}
+    batteries_j = [DEFAULT_BATTERY_J] * len(rows)
+    for row in rows:
+        mote = row.mote("id", len(rows))
+        if mote in positions_m:
+            raise UserError(f"{row.where}`id` {mote} is given twice; keep one")
+        positions_m[mote] = row.number("x", "a number of metres"), row.number("y", "a number of metres")
+        if row.cells.get("battery_j", "").strip():
+            batteries_j[mote] = row.number("battery_j", "0 or more joules", lambda joules: joules >= 0)
+    return [positions_m[mote] for mote in range(len(rows))], batteries_j
+
+
+def read_waypoints(path: Path, named_by: str) -> list[tuple[float, float]]:
+    rows = list(_rows(path, named_by, "x,y"))
+    if not rows:
+        raise UserError(f"{path}: no waypoints; add a line for each")
+    return [(row.number("x", "a number of metres"), row.number("y", "a number of metres")) for row in rows]
+
+
+def read_links(path: Path, named_by: str, motes: int) -> Links:
+    links: list[dict[int, float]] = [{} for _ in range(motes)]
+    for row in _rows(path, named_by, "src,dst,delivery"):
+        sender, receiver = row.mote("src", motes), row.mote("dst", motes)
+        if sender == receiver or receiver in links[sender]:
+            raise UserError(
+                f"{row.where}the link from {sender} to {receiver} is a loop or a repeat; remove it"
+            )
+        links[sender][receiver] = row.number(
+            "delivery", "above 0 and at most 1", lambda share: 0 < share <= 1
+        )
+    return [sorted(deliveries.items()) for deliveries in links]
+
+
+def read_traffic(path: Path, named_by: str, motes: int) -> dict[int, list[Offer]]:
+    """Offers by hour. Those of one instant keep the file's order."""
+    offers = [
+        Offer(
+            row.number("at", "0 or more hours", lambda at: 0 <= at < 1e9) * HOUR_S,
+            row.mote("mote", motes),
+            row.payload(),
+        )
+        for row in _rows(path, named_by, "at,mote,payload")
+    ]
+    by_hour: dict[int, list[Offer]] = {}
+    for offer in sorted(offers, key=lambda offer: offer.at_s):
+        by_hour.setdefault(int(offer.at_s // HOUR_S), []).append(offer)
+    return by_hour
+
+
+def read_ids(path: Path, named_by: str, motes: int) -> list[int]:
+    lines = enumerate(read_text(path, named_by).splitlines(), 1)
+    return [mote_id(line, motes, f"{path}: line {number}: ") for number, line in lines if line.strip()]
+
+
+def write_rows(path: Path, header: str, rows: Iterable[Sequence[object]]) -> None:
+    with path.open("w", newline="") as file:
+        csv.writer(file, lineterminator="\n").writerows([header.split(","), *rows])

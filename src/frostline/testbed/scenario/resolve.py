@@ -1,0 +1,192 @@
+"""From a scenario to a `Season`: read the files that it names, place the motes, and pick who is hit.
+
+All that can be wrong with a scenario is found here or in `scenario`, before anything starts.
+"""
+
+import math
+import random
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import shapely
+
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.testbed.scenario import csv_inputs, placement
+from frostline.testbed.scenario.resolved import Basin, Fault, Flight, Season, stream
+from frostline.testbed.scenario.schema import (
+    Event,
+    FaultTable,
+    Scenario,
+    fault_from,
+    read_scenario,
+    scenario_from,
+)
+from frostline.testbed.scenario.shadowing import shadowed_basin, shadowed_links
+
+
+def load_season(path: Path) -> Season:
+    return _resolve(read_scenario(path), path)
+
+
+def season_from(table: Mapping[str, Any], path: Path = Path("scenario.toml")) -> Season:
+    """The season of a scenario made in memory, as if it were the file at `path`."""
+    return _resolve(scenario_from(table, path), path)
+
+
+def lone_fault(table: Mapping[str, Any], season: Season, number: int, destroyed: Iterable[int]) -> Fault:
+    """One more fault for a season that is under way."""
+    selector = _Selector(season.basin, Path())
+    for mote in destroyed:
+        selector.destroyed_at[mote] = 0.0
+    return _fault(fault_from(table), number, season.seed, selector, "")
+
+
+def _resolve(scenario: Scenario, path: Path) -> Season:
+    basin = _basin(scenario, path)
+    _check_window(scenario, len(basin), path)
+    traffic = None
+    if scenario.traffic and scenario.traffic.readings:
+        readings = path.parent / scenario.traffic.readings
+        traffic = csv_inputs.read_traffic(readings, f"{path}: traffic: `readings`: ", len(basin))
+    selector = _Selector(basin, path.parent)
+    faults = _faults(scenario, selector, path)
+    flights = _flights(scenario, selector, path)
+    return Season(
+        scenario.name,
+        scenario.seed,
+        scenario.hours,
+        scenario.readings_per_hour,
+        basin,
+        faults,
+        flights,
+        traffic,
+        scenario.window_hours,
+    )
+
+
+def _check_window(scenario: Scenario, motes: int, path: Path) -> None:
+    k, hours = scenario.readings_per_hour, scenario.window_hours
+    rom = Survey(scenario.name, motes, k, DEFAULT_PROTOCOL, b"").rom(0)
+    longest = PROTOCOLS[DEFAULT_PROTOCOL].shape(rom).longest_window_hours(rom)
+    if hours > longest:
+        raise UserError(
+            f"{path}: `window_hours` is {hours}, but at {k:,} readings an hour a mote has room for {longest};"
+            f" make it {longest} or less"
+        )
+
+
+def _basin(scenario: Scenario, path: Path) -> Basin:
+    basin, radio = scenario.basin, scenario.radio
+    rng = layout_rng(scenario.seed)
+    if basin.motes and radio.shadowing:
+        points, links = shadowed_basin(
+            _ground(scenario, basin.motes, path), basin.motes, radio.shadowing, rng
+        )
+        return Basin(
+            [(x, y) for x, y in points.tolist()], [csv_inputs.DEFAULT_BATTERY_J] * basin.motes, links
+        )
+    if basin.motes:
+        ground = _ground(scenario, basin.motes, path)
+        points, range_m = placement.scatter(ground, basin.motes, rng), 0.0
+        if radio.neighbours:
+            points, range_m = placement.join_up(points, ground, radio.neighbours, rng)
+        batteries_j = [csv_inputs.DEFAULT_BATTERY_J] * basin.motes
+    else:
+        layout_m, batteries_j = csv_inputs.read_layout(
+            path.parent / str(basin.layout), f"{path}: basin: `layout`: "
+        )
+        points = np.array(layout_m)
+        range_m = placement.range_for(points, radio.neighbours or 0)
+    if radio.links:
+        links = csv_inputs.read_links(path.parent / radio.links, f"{path}: radio: `links`: ", len(points))
+    elif radio.shadowing:
+        links = shadowed_links(points, radio.shadowing, rng)
+    else:
+        links = placement.links_within(points, range_m, radio.loss or 0.0)
+    return Basin([(x, y) for x, y in points.tolist()], batteries_j, links)
+
+
+def layout_rng(seed: int) -> np.random.Generator:
+    return np.random.default_rng(stream(seed, "layout").getrandbits(128))
+
+
+def _ground(scenario: Scenario, motes: int, path: Path) -> shapely.Geometry:
+    if scenario.basin.outline:
+        return placement.read_outline(path.parent / scenario.basin.outline, f"{path}: basin: `outline`: ")
+    return placement.square(motes)
+
+
+class _Selector:
+    """Picks the motes of a selection, knowing when each was destroyed."""
+
+    def __init__(self, basin: Basin, folder: Path) -> None:
+        self._positions_m = basin.positions_m
+        self._folder = folder
+        self.destroyed_at = [math.inf] * len(basin)
+
+    def select(self, event: Event, where: str, rng: random.Random) -> list[int]:
+        motes = len(self._positions_m)
+        chosen = list(range(motes))
+        if event.motes is not None:
+            chosen = list(self.named(event.motes, f"{where}`motes`: "))
+        elif event.motes_file is not None:
+            chosen = csv_inputs.read_ids(self._folder / event.motes_file, f"{where}`motes_file`: ", motes)
+        elif event.fraction is not None:
+            standing = self.standing(chosen, event.at)
+            chosen = rng.sample(standing, min(round(event.fraction * motes), len(standing)))
+        elif event.disc is not None:
+            centre_m = event.disc.x, event.disc.y
+            chosen.sort(key=lambda mote: math.dist(self._positions_m[mote], centre_m))
+            del chosen[round(event.disc.fraction * motes) :]
+        return sorted(set(chosen))
+
+    def named(self, motes: list[int], where: str) -> tuple[int, ...]:
+        return tuple(sorted({csv_inputs.mote_id(mote, len(self._positions_m), where) for mote in motes}))
+
+    def standing(self, motes: list[int], at: float) -> list[int]:
+        return [mote for mote in motes if self.destroyed_at[mote] > at]
+
+
+def _faults(scenario: Scenario, selector: _Selector, path: Path) -> list[Fault]:
+    return [
+        _fault(table, number, scenario.seed, selector, f"{path}: fault {number + 1}: ")
+        for number, table in sorted(enumerate(scenario.fault), key=lambda entry: entry[1].at)
+    ]
+
+
+def _fault(table: FaultTable, number: int, seed: int, selector: _Selector, where: str) -> Fault:
+    motes = selector.standing(selector.select(table, where, stream(seed, "fault", number)), table.at)
+    if table.kind == "destroy":
+        for mote in motes:
+            selector.destroyed_at[mote] = table.at
+    return Fault(
+        number,
+        table.kind,
+        table.at * HOUR_S,
+        tuple(motes),
+        until_s=None if table.until is None else table.until * HOUR_S,
+        to_s=(table.to or 0.0) * HOUR_S,
+        bits=table.bits or 0,
+        loss=table.loss or 0.0,
+        chance=table.chance or 0.0,
+        delay_s=(table.delay or 0.0) * HOUR_S,
+        skew_s=(table.hours or 0.0) * HOUR_S,
+        spell_s=(table.minutes or 0.0) * 60,
+        seed=stream(seed, "fade", number).getrandbits(48) if table.kind == "fade" else 0,
+    )
+
+
+def _flights(scenario: Scenario, selector: _Selector, path: Path) -> list[Flight]:
+    flights: list[Flight] = []
+    for place, table in sorted(enumerate(scenario.flight), key=lambda entry: entry[1].at):
+        where = f"{path}: flight {place + 1}: "
+        motes = selector.select(table, where, stream(scenario.seed, "flight", place))
+        retire = selector.named(table.retire or [], f"{where}`retire`: ")
+        briefs = None if table.briefs is None else selector.named(table.briefs, f"{where}`briefs`: ")
+        roll_call = not table.selections
+        flights.append(Flight(len(flights), table.at * HOUR_S, tuple(motes), roll_call, retire, briefs))
+    return flights

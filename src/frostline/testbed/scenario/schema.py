@@ -1,0 +1,227 @@
+"""A scenario file as written (docs/scenarios.md): its tables, its keys, and what each may hold.
+
+The structs are the schema. Each key's type carries a description, which is the mend that an error offers.
+Whatever needs the basin or another file to judge, such as a mote's id, is left to `resolve`.
+"""
+
+import difflib
+import tomllib
+from collections.abc import Collection, Mapping
+from pathlib import Path
+from typing import Annotated, Any, TypeVar, get_args
+
+import msgspec
+from msgspec import Meta, Struct
+
+from frostline.errors import UserError
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, MOST_MOTES
+from frostline.testbed.scenario.resolved import FaultKind, GradeName
+
+_VAST = 1e9  # an upper bound is what keeps out TOML's inf and nan
+
+Text = Annotated[str, Meta(min_length=1, description="text in quotes")]
+Seed = Annotated[int, Meta(description="a whole number")]
+Count = Annotated[int, Meta(ge=1, le=MOST_MOTES, description=f"a whole number from 1 to {MOST_MOTES}")]
+Hour = Annotated[float, Meta(ge=0, le=_VAST, description="a number of hours, 0 or more")]
+Positive = Annotated[float, Meta(gt=0, le=_VAST, description="a number above 0")]
+Degree = Annotated[float, Meta(ge=1, le=_VAST, description="a number, 1 or more")]
+Signed = Annotated[float, Meta(ge=-_VAST, le=_VAST, description="a number")]
+Share = Annotated[float, Meta(ge=0, le=1, description="a number from 0 to 1")]
+Ids = Annotated[list[int], Meta(description="a list of mote ids, such as [3, 17]")]
+Kind = Annotated[FaultKind, Meta(description="one of " + ", ".join(get_args(FaultKind)))]
+Grade = Annotated[GradeName, Meta(description="one of " + ", ".join(get_args(GradeName)))]
+Minutes = Annotated[float, Meta(ge=0.01, le=_VAST, description="a number of minutes, 0.01 or more")]
+
+
+class BasinTable(Struct):
+    layout: Text | None = None
+    motes: Count | None = None
+    outline: Text | None = None
+
+
+class RadioTable(Struct):
+    links: Text | None = None
+    neighbours: Degree | None = None
+    loss: Share | None = None
+    shadowing: Grade | None = None
+
+
+class TrafficTable(Struct):
+    readings: Text | None = None
+
+
+class Disc(Struct):
+    x: Signed
+    y: Signed
+    fraction: Share
+
+
+class Event(Struct, kw_only=True):
+    """A time and a selection: the start of a flight, and of a fault."""
+
+    at: Hour
+    motes: Ids | None = None
+    motes_file: Text | None = None
+    fraction: Share | None = None
+    disc: Disc | None = None
+
+    @property
+    def selections(self) -> list[str]:
+        return _given(self, ("motes", "motes_file", "fraction", "disc"))
+
+
+class FaultTable(Event, kw_only=True):
+    kind: Kind
+    until: Hour | None = None
+    to: Hour | None = None
+    bits: Count | None = None
+    loss: Share | None = None
+    chance: Share | None = None
+    delay: Hour | None = None
+    hours: Signed | None = None
+    minutes: Minutes | None = None
+
+
+class FlightTable(Event, kw_only=True):
+    retire: Ids | None = None
+    briefs: Ids | None = None
+
+
+class Scenario(Struct):
+    name: Text
+    seed: Seed
+    hours: Positive
+    readings_per_hour: Count
+    basin: BasinTable
+    radio: RadioTable
+    window_hours: Count = DEFAULT_WINDOW_HOURS
+    traffic: TrafficTable | None = None
+    fault: list[FaultTable] = []
+    flight: list[FlightTable] = []
+
+
+KEYS_OF_KIND: dict[FaultKind, tuple[str, ...]] = {
+    "destroy": (),
+    "crash": ("until",),
+    "freeze": ("until",),
+    "wipe": ("until",),
+    "rollback": ("until", "to"),
+    "corrupt": ("bits",),
+    "partition": ("until",),
+    "loss": ("until", "loss"),
+    "fade": ("until", "chance", "minutes"),
+    "echo": ("until", "chance", "delay"),
+    "skew": ("hours",),
+}
+_FAULT_KEYS = sorted({key for keys in KEYS_OF_KIND.values() for key in keys})
+_Table = TypeVar("_Table", bound=Struct)
+
+
+def read_text(path: Path, named_by: str = "") -> str:
+    """A file that a person wrote. `named_by` is the file and key that pointed to it."""
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except OSError as error:
+        raise UserError(f"{named_by}{path}: {error.strerror}; mend the path") from error
+    except ValueError as error:
+        raise UserError(f"{named_by}{path}: not UTF-8 text; save it as such") from error
+
+
+def read_scenario(path: Path) -> Scenario:
+    try:
+        return scenario_from(tomllib.loads(read_text(path)), path)
+    except tomllib.TOMLDecodeError as error:
+        raise UserError(f"{path}: not valid TOML; mend this: {error}") from error
+
+
+def write_scenario(path: Path, table: Mapping[str, Any]) -> None:
+    """Keep a generated scenario, so that it can be replayed."""
+    path.write_bytes(msgspec.toml.encode(table))
+
+
+def scenario_from(table: Mapping[str, Any], path: Path) -> Scenario:
+    """Check a scenario's tables. `path` is the name that errors give it."""
+    scenario = _convert(table, Scenario, f"{path}: ")
+    if _given(scenario.basin) not in (["layout"], ["motes"], ["motes", "outline"]):
+        raise UserError(f"{path}: basin: give either `layout`, or `motes` with or without `outline`")
+    if _given(scenario.radio) not in (["links"], ["shadowing"], ["neighbours", "loss"]):
+        raise UserError(
+            f"{path}: radio: give either `links`, or `shadowing`, or both `neighbours` and `loss`"
+        )
+    for number, fault in enumerate(scenario.fault, 1):
+        _check_event(fault, scenario.hours, f"{path}: fault {number}: ")
+        _check_fault(fault, f"{path}: fault {number}: ")
+    for number, flight in enumerate(scenario.flight, 1):
+        _check_event(flight, scenario.hours, f"{path}: flight {number}: ")
+        if flight.selections and (keys := _given(flight, ("retire", "briefs"))):
+            raise UserError(
+                f"{path}: flight {number}: `{keys[0]}` belongs to a roll call; remove it,"
+                f" or `{flight.selections[0]}`"
+            )
+    return scenario
+
+
+def fault_from(table: Mapping[str, Any]) -> FaultTable:
+    """Check one fault that is in no file."""
+    fault = _convert(table, FaultTable, "")
+    _check_event(fault, _VAST, "")
+    _check_fault(fault, "")
+    return fault
+
+
+def _given(table: Struct, keys: Collection[str] = ()) -> list[str]:
+    return [key for key in keys or table.__struct_fields__ if getattr(table, key) is not None]
+
+
+def _check_event(event: Event, hours: float, where: str) -> None:
+    if event.at > hours:
+        raise UserError(
+            f"{where}`at` is {event.at:g}, after the end; make it {hours:g} or less, or raise `hours`"
+        )
+    if len(event.selections) > 1:
+        raise UserError(f"{where}`{'` and `'.join(event.selections)}` each select motes; keep one")
+
+
+def _check_fault(fault: FaultTable, where: str) -> None:
+    needed, given = KEYS_OF_KIND[fault.kind], _given(fault, _FAULT_KEYS)
+    for key in _FAULT_KEYS:
+        if key in needed and key not in given:
+            raise UserError(f"{where}kind {fault.kind} needs `{key}`; add it")
+        if key in given and key not in needed:
+            raise UserError(f"{where}kind {fault.kind} takes no `{key}`; remove it")
+    if fault.until is not None and fault.until < fault.at:
+        raise UserError(f"{where}`until` is before `at`; make it {fault.at:g} or more")
+    if fault.to is not None and fault.to > fault.at:
+        raise UserError(f"{where}`to` is after `at`; make it {fault.at:g} or less")
+
+
+def _convert(table: object, schema: type[_Table], where: str) -> _Table:
+    """Key by key, because msgspec's own message for a whole table would name no mend."""
+    fields = {field.name: field for field in msgspec.structs.fields(schema)}
+    if not isinstance(table, Mapping):
+        raise UserError(f"{where}not a table; make it one, with keys among {', '.join(fields)}")
+    for key in table:
+        if key not in fields:
+            likely = difflib.get_close_matches(key, fields, n=1)
+            mend = f"did you mean `{likely[0]}`?" if likely else f"use only {', '.join(fields)}"
+            raise UserError(f"{where}unknown key `{key}`; {mend}")
+    for key, field in fields.items():
+        if field.required and key not in table:
+            raise UserError(f"{where}`{key}` is missing; add it")
+    return schema(**{key: _convert_value(table[key], fields[key].type, key, where) for key in table})
+
+
+def _convert_value(value: object, annotation: Any, key: str, where: str) -> object:
+    if type(None) in get_args(annotation):
+        annotation = get_args(annotation)[0]
+    if isinstance(annotation, type) and issubclass(annotation, Struct):
+        return _convert(value, annotation, f"{where}{key}: ")
+    inner, *metas = get_args(annotation)
+    if not metas:  # a list of tables
+        if not isinstance(value, list):
+            raise UserError(f"{where}`{key}` is not a list of tables; head each with [[{key}]]")
+        return [_convert(item, inner, f"{where}{key} {number}: ") for number, item in enumerate(value, 1)]
+    try:
+        return msgspec.convert(value, annotation)
+    except msgspec.ValidationError as error:
+        raise UserError(f"{where}`{key}` is {value!r:.60}; make it {metas[0].description}") from error

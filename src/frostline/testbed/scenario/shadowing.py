@@ -1,0 +1,100 @@
+"""Links as uneven as measured ones, by the log-normal shadowing model (Zuniga and Krishnamachari).
+
+A signal weakens with distance. Obstacles add a random loss that both directions of a link share, and each
+radio has its own power and noise floor, which make the directions differ. Delivery rises along a logistic
+curve with what is left. A link is *usable* if it delivers half both ways, as promise 7 asks.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+import shapely
+from numpy.typing import NDArray
+from scipy.sparse import coo_array, csr_array
+from scipy.sparse.csgraph import breadth_first_order, connected_components
+from scipy.spatial import KDTree
+
+from frostline.testbed.scenario.placement import Points, range_for, scatter
+from frostline.testbed.scenario.resolved import GradeName, Links
+
+_DB_PER_DECADE = 33  # of distance
+_EDGE_DB = 1.3  # the scale of the logistic curve
+_USABLE, _FAINTEST = 0.5, 0.05  # a fainter link is left out
+_CANDIDATES_PER_USABLE = 12  # so many nearest neighbours reach about 3.5 ranges, or 18 dB
+_SPARE_SHARE = 0.06  # of the motes: so many more are scattered, since some will be cut off
+_POWER_STEP_DB = 0.1
+
+
+class Grade(NamedTuple):
+    """How uneven the ground is."""
+
+    usable_neighbours: float  # of the mean mote
+    shadow_db: float  # the standard deviation of a link's own loss
+    radio_db: float  # and of a radio's power, and of its noise floor
+    best_delivery: float
+
+
+GRADES: dict[GradeName, Grade] = {"rough": Grade(8.5, 3.0, 1.0, 0.96), "harsh": Grade(6.5, 4.5, 2.0, 0.88)}
+
+
+class _Channel:
+    """The gain of each pair of motes near enough to matter, and the power that the grade calls for."""
+
+    def __init__(self, points: Points, grade: Grade, rng: np.random.Generator) -> None:
+        self._motes, self._best = len(points), grade.best_delivery
+        reach_m = range_for(points, _CANDIDATES_PER_USABLE * grade.usable_neighbours)
+        pairs = np.unique(KDTree(points).query_pairs(reach_m, output_type="ndarray"), axis=0)
+        self._ends = ends = pairs.T
+        metres = np.maximum(np.hypot(*(points[ends[0]] - points[ends[1]]).T), 1)
+        shared_db = rng.normal(0, grade.shadow_db, len(pairs)) - _DB_PER_DECADE * np.log10(metres)
+        sending_db, noise_db = rng.normal(0, grade.radio_db, (2, self._motes))
+        self._gain_db = shared_db + sending_db[ends] - noise_db[ends[::-1]]  # there, and back
+        # The least power at which each pair is usable.
+        self._needs_db = -_EDGE_DB * math.log(self._best / _USABLE - 1) - self._gain_db.min(axis=0)
+        wanted = math.ceil(self._motes * grade.usable_neighbours / 2)
+        self.power_db = float(np.sort(self._needs_db)[:wanted].max(initial=0))
+        self.most_power_db = float(self._needs_db.max(initial=0))
+
+    def usable(self) -> csr_array:
+        ends = self._ends[:, self._needs_db <= self.power_db]
+        return coo_array((np.ones(ends.shape[1]), tuple(ends)), shape=(self._motes, self._motes)).tocsr()
+
+    def links(self, kept: list[int]) -> Links:
+        """Among these motes, each under its place in the list."""
+        ids = {mote: place for place, mote in enumerate(kept)}
+        deliveries = (self._best / (1 + np.exp(-(self._gain_db + self.power_db) / _EDGE_DB))).round(3)
+        heard = deliveries >= _FAINTEST
+        rows = self._ends[heard].tolist(), self._ends[::-1][heard].tolist(), deliveries[heard].tolist()
+        links: Links = [[] for _ in kept]
+        for sender, receiver, delivery in zip(*rows, strict=True):
+            if sender in ids and receiver in ids:
+                links[ids[sender]].append((ids[receiver], delivery))
+        return [sorted(out) for out in links]
+
+
+def shadowed_links(points: Points, grade: GradeName, rng: np.random.Generator) -> Links:
+    """For motes that stand where they stand, cut off or not."""
+    return _Channel(points, GRADES[grade], rng).links(list(range(len(points))))
+
+
+def shadowed_basin(
+    ground: shapely.Geometry, motes: int, grade: GradeName, rng: np.random.Generator
+) -> tuple[Points, Links]:
+    """Motes on that ground, all joined by usable links. Where too few would be, radios get more power."""
+    points = scatter(ground, motes + int(_SPARE_SHARE * motes), rng)
+    channel = _Channel(points, GRADES[grade], rng)
+    while len(joined := _largest_part(channel.usable())) < motes and channel.power_db < channel.most_power_db:
+        channel.power_db += _POWER_STEP_DB
+    # Any start of a breadth-first order is joined. Only ground in distant pieces needs more than that.
+    cut_off = np.setdiff1d(np.arange(len(points)), joined)
+    kept = np.sort(np.concatenate([joined, cut_off])[:motes]).tolist()
+    return points[kept], channel.links(kept)
+
+
+def _largest_part(graph: csr_array) -> NDArray[np.int32]:
+    """In breadth-first order."""
+    _, parts = connected_components(graph, directed=False)
+    start = int((parts == np.bincount(parts).argmax()).argmax())
+    order: NDArray[np.int32] = breadth_first_order(graph, start, directed=False, return_predecessors=False)
+    return order
