@@ -48,6 +48,16 @@ def test_the_seeds_have_every_ingredient(tmp_path: Path, monkeypatch: pytest.Mon
     assert 48 in {table["window_hours"] for table in tables}
 
 
+def test_only_shadowed_ground_has_uneven_links_that_fade(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(aimed, "hour_of_a_step", lambda table, folder, protocol, after, rng: after)
+    for shadowed in False, True:
+        tables = [aimed.draw(seed, tmp_path, shadowed=shadowed).table for seed in range(2, 10)]
+        assert any(fault["kind"] == "fade" for table in tables for fault in table["fault"]) == shadowed
+        assert all(("rough" in table["name"] or "harsh" in table["name"]) == shadowed for table in tables)
+
+
 def test_seasons_that_break_an_assumption_are_known(tmp_path: Path) -> None:
     asleep = {"at": 0.4, "kind": "freeze", "until": 0.6, "motes": [0]}
     table = SMALL | {"fault": [asleep], "flight": [{"at": 0.5}]}

@@ -89,17 +89,18 @@ def torture(
     playing: campaign.Play = partial(play.as_written if aimed else play.in_simulator, protocol=protocol)
     if processes:
         playing = partial(play.on_processes, protocol=protocol, hour_seconds=hour_seconds)
+    shadowed = ground == "shadowed"
     if aimed:
-        drawing = partial(aimed_draw.draw, protocol=protocol, window_hours=window_hours)
+        drawing = partial(aimed_draw.draw, protocol=protocol, window_hours=window_hours, shadowed=shadowed)
         options = " --aimed" + (f" --window-hours {window_hours}" if window_hours else "")
     else:
-        drawing = partial(draw.draw, fewest_motes=motes, shadowed=ground == "shadowed")
-        options = f" --motes {motes} --ground {ground}"
+        drawing = partial(draw.draw, fewest_motes=motes, shadowed=shadowed)
+        options = f" --motes {motes}"
     is_monitored = aimed and not processes
     method = campaign.Method(
         playing, drawing, is_monitored and shrink, branches, needs_a_decode=not is_monitored
     )
-    options += f" --protocol {protocol}" + " --processes" * processes
+    options += f" --ground {ground} --protocol {protocol}" + " --processes" * processes
     options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""
     jobs = jobs or (1 if processes else None)
     began_s, counted, arcs = time.monotonic(), [], set()

@@ -11,17 +11,18 @@ from frostline.audit.torture.aimed.stack import Stack
 from frostline.audit.torture.aimed.steps import hour_of_a_step
 from frostline.audit.torture.draw import Drawn, write_terrain
 from frostline.audit.torture.storm import Table
-from frostline.audit.torture.terrain import Terrain, draw_terrain
+from frostline.audit.torture.terrain import Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import draw_traffic
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, PAYLOAD_BYTES, quorum_of
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.scenario.csv_inputs import write_rows
-from frostline.testbed.scenario.resolved import stream
+from frostline.testbed.scenario.resolved import GradeName, stream
 
 # Motes, and k. Under half of them are a quorum, and a batch has more than one symbol, as in a real basin.
 _SIZES = ((90, 30), (90, 32), (96, 32), (100, 32), (100, 36), (110, 36), (120, 40), (150, 45))
 _WINDOWS_HOURS = (6, 8, 8, 12)
 _GROUNDS = ("square", "square", "square", "holes", "strip", "camps")
+_GRADES: tuple[GradeName, ...] = ("rough", "rough", "harsh")
 _WHOLE_WINDOW_EVERY = 12  # seeds, and likewise:
 _LOADED_EVERY = 30
 _LOAD = 7  # times k,
@@ -32,14 +33,20 @@ _STEP_CHANCE = 0.35
 Offers = list[tuple[float, int, str]]
 
 
-def draw(seed: int, folder: Path, protocol: str = DEFAULT_PROTOCOL, window_hours: int | None = None) -> Drawn:
-    """Writes the scenario's layout, links and readings in `folder`."""
+def draw(
+    seed: int,
+    folder: Path,
+    protocol: str = DEFAULT_PROTOCOL,
+    window_hours: int | None = None,
+    shadowed: bool = False,
+) -> Drawn:
+    """Writes the scenario's layout, links and readings in `folder`. Shadowed links may also fade."""
     rng = stream(seed, "aimed")
     is_loaded = seed % _LOADED_EVERY == 0 and not window_hours
     motes, k = _SIZES[0] if is_loaded else rng.choice(_SIZES)
     short = _WINDOWS_HOURS[0] if is_loaded else rng.choice(_WINDOWS_HOURS)
     window = window_hours or (DEFAULT_WINDOW_HOURS if seed % _WHOLE_WINDOW_EVERY == 1 else short)
-    ground, terrain = _draw_ground(motes, k, rng)
+    ground, terrain = _draw_ground(motes, k, shadowed, rng)
     write_terrain(folder, terrain, {})
     roll_calls = draw_roll_calls(window, _LOADED_HOURS * is_loaded, rng)
     hours = round(roll_calls[-1] + rng.uniform(0.01, 0.5), 2)
@@ -59,7 +66,7 @@ def draw(seed: int, folder: Path, protocol: str = DEFAULT_PROTOCOL, window_hours
         if by_turns:
             stack.add_turns()
         for _ in range(rng.randint(0, 3) if by_turns else rng.randint(3, 7)):
-            stack.add_blow()
+            stack.add_blow(may_fade=shadowed)
         table |= {"fault": stack.faults, "flight": draw_flights(stack, roll_calls, hours, rng)}
         if keeps_the_assumptions(table, folder):
             break
@@ -71,8 +78,12 @@ def draw(seed: int, folder: Path, protocol: str = DEFAULT_PROTOCOL, window_hours
     return Drawn(table, [], 0)
 
 
-def _draw_ground(motes: int, k: int, rng: random.Random) -> tuple[str, Terrain]:
+def _draw_ground(motes: int, k: int, shadowed: bool, rng: random.Random) -> tuple[str, Terrain]:
     ground, grey = rng.choice(_GROUNDS), rng.random() < 0.15
+    if shadowed:
+        ground = "square" if ground == "camps" else ground
+        grade = rng.choice(_GRADES)
+        return f"{ground}-{grade}", draw_shadowed_terrain(ground, grade, motes, rng)
     while True:
         terrain = draw_terrain(ground, grey, motes, rng)
         if 12 * terrain.stranded(set()) <= quorum_of(k):

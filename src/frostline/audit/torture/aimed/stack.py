@@ -19,6 +19,7 @@ _SECOND = 1 / 3_600
 _QUIET_START_HOURS = 1.2  # so that something is sealed before the first blow
 _MOST_BOOTS = (200, 600, 2_400)  # of one reboot loop, over all its motes, since each takes time to simulate
 _MOST_STEPS = (12_000, 12_000, 90_000)  # of one creeping clock, likewise
+_FADE_HOURS_MAX = 6  # the checker follows a fade minute by minute
 
 
 class Span(NamedTuple):
@@ -52,7 +53,7 @@ class Stack:
         self.loner = rng.choice(self.target)
         self._dead: set[int] = set()
 
-    def add_blow(self) -> None:
+    def add_blow(self, may_fade: bool) -> None:
         blows: dict[Callable[[Span, list[int]], None], int] = {
             self._outage: 6,
             self._loss_of_flash: 5,
@@ -62,6 +63,8 @@ class Stack:
             self._destruction: 2,
             self._bad_air: 1,
         }
+        if may_fade:
+            blows[self._fade] = 4
         (blow,) = self._rng.choices(list(blows), list(blows.values()))
         span = self.when()
         blow(span, self.whom(lone_weight=5 if blow in (self._wrong_clock, self._reboot_loop) else 1))
@@ -247,6 +250,12 @@ class Stack:
             doomed = self._some(living, min(room / len(living), 1))
             self._dead.update(doomed)
             self._add("destroy", span.at, doomed)
+
+    def _fade(self, span: Span, motes: list[int]) -> None:
+        chance = self._rng.choice((0.02, 0.1, 0.3))
+        minutes = self._rng.choice((0.05, 1, 10, 60))
+        until = min(span.until, span.at + _FADE_HOURS_MAX)
+        self._add("fade", span.at, motes, until=until, chance=chance, minutes=minutes)
 
     def _bad_air(self, span: Span, motes: list[int]) -> None:
         rng = self._rng
