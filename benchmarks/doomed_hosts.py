@@ -12,14 +12,14 @@ from pathlib import Path
 import numpy as np
 
 from frostline.testbed.cluster.terms import share_out
-from frostline.testbed.scenario.resolve import load_season
+from frostline.testbed.scenario.resolve import load_scenario
 
 _KEEPERS = 3
 _MIDDLE = 0.26, 0.33  # of the basin's width and height, as in scenarios/landslide-hosts.toml
 
 
 def main(scenario: Path, hosts: int) -> None:
-    season = load_season(scenario)
+    season = load_scenario(scenario)
     positions_m = np.array(season.basin.positions_m)
     middle_m = positions_m.min(axis=0) + np.ptp(positions_m, axis=0) * _MIDDLE
     shares = share_out(season.basin, list(range(len(season.basin))), hosts)

@@ -24,9 +24,9 @@ from frostline.cli.progress import progress_bar
 from frostline.cli.running import hours_option, protocol_option
 from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.testbed.figures import figures_of
-from frostline.testbed.scenario.resolve import load_season
-from frostline.testbed.scenario.resolved import Flight, Season, stream
+from frostline.record.figures import figures_of
+from frostline.testbed.scenario.resolve import load_scenario
+from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario, stream
 from frostline.testbed.sim.simulator import Simulator
 
 
@@ -35,7 +35,7 @@ from frostline.testbed.sim.simulator import Simulator
 @protocol_option
 @hours_option
 def measure(scenario: Path, protocol: str, hours: float | None) -> None:
-    season = _with_closing_flight(load_season(scenario), hours)
+    season = _with_closing_flight(load_scenario(scenario), hours)
     with tempfile.TemporaryDirectory() as folder, progress_bar(season.name, season.hours) as show_hour:
         run = Path(folder)
         started_s = time.perf_counter()
@@ -51,10 +51,10 @@ def measure(scenario: Path, protocol: str, hours: float | None) -> None:
     )
 
 
-def _with_closing_flight(season: Season, hours: float | None) -> Season:
+def _with_closing_flight(season: ResolvedScenario, hours: float | None) -> ResolvedScenario:
     hours = season.last_hour(hours)
     flights = [flight for flight in season.flights if flight.at_s < hours * HOUR_S]
-    closing = Flight(len(flights), hours * HOUR_S, tuple(range(len(season.basin))), roll_call=False)
+    closing = FlightPlan(len(flights), hours * HOUR_S, tuple(range(len(season.basin))), roll_call=False)
     return dataclasses.replace(season, hours=hours, flights=[*flights, closing])
 
 

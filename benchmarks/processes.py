@@ -22,8 +22,8 @@ import click
 from frostline.cli.main import main
 from frostline.cli.run import hour_seconds_option
 from frostline.cli.running import scenario_arguments
-from frostline.testbed.figures import figures_of, rows_of
-from frostline.testbed.scenario.resolve import load_season
+from frostline.record.figures import figures_of, rows_of
+from frostline.testbed.scenario.resolve import load_scenario
 
 _FROSTLINE = sys.executable, "-m", "frostline"
 _FIRST_WEIGHING_S, _WEIGH_EVERY_S = 2, 60  # weighing 3,000 processes takes seconds of a core
@@ -49,7 +49,7 @@ class Cost(NamedTuple):
 def processes(
     scenario: Path, out: Path, protocol: str, hours: float | None, hour_seconds: float | None
 ) -> None:
-    season = load_season(scenario)
+    season = load_scenario(scenario)
     hours = season.last_hour(hours)
     real, simulated = out / "processes", out / "simulator"
     arguments = str(scenario), f"--protocol={protocol}", f"--hours={hours}"

@@ -16,9 +16,9 @@ from frostline.drone.pulling import CHECKED, OUTRIGHT, THRIFTY, Thrift
 from frostline.drone.routes import lawnmower, met_along
 from frostline.drone.sortie import Sortie
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.record.figures import rows_of
 from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.figures import rows_of
-from frostline.testbed.stand_ins import StandIns
+from frostline.testbed.replayed_motes import ReplayedMotes
 
 REACH_M = 100
 THRIFTS = {
@@ -47,7 +47,7 @@ def measure(run: Path, route_name: str, thrift: str, loss: float, seed: int) -> 
     rng = random.Random(seed)
     with TemporaryDirectory() as folder, open_archive(Path(folder, "archive"), create=True) as archive:
         for flight, _ in enumerate(rows_of(run / "flights.csv")):
-            motes = StandIns(run, flight)
+            motes = ReplayedMotes(run, flight)
             places = motes.site.positions_m
             route = rng.sample(range(len(places)), len(places))
             if route_name == "lawnmower":

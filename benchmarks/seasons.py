@@ -22,7 +22,7 @@ from frostline.audit.torture.traffic import draw_traffic
 from frostline.cli.main import main
 from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J, write_rows
 from frostline.testbed.scenario.placement import range_for
-from frostline.testbed.scenario.resolve import load_season
+from frostline.testbed.scenario.resolve import load_scenario
 from frostline.testbed.scenario.resolved import stream
 from frostline.testbed.scenario.schema import write_scenario
 
@@ -39,7 +39,7 @@ FRAIL_BATTERY_J = 10, 75  # a week takes about 80
 @click.argument("outlines", nargs=-1, type=click.Path(exists=True, path_type=Path))
 def seasons(folder: Path, outlines: tuple[Path, ...]) -> None:
     calm = tomllib.loads(CALM.read_text())
-    points = np.array(load_season(CALM).basin.positions_m)
+    points = np.array(load_scenario(CALM).basin.positions_m)
     rng = stream(calm["seed"], "seasons")
     folder.mkdir(parents=True, exist_ok=True)
 

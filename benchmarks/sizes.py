@@ -25,9 +25,9 @@ from frostline.audit.sweep import sweep
 from frostline.cli.main import main
 from frostline.cli.running import hours_option, protocol_option
 from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
-from frostline.testbed.figures import Figures, figures_of
-from frostline.testbed.scenario.resolve import load_season, season_from
-from frostline.testbed.scenario.resolved import Season
+from frostline.record.figures import Figures, figures_of
+from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
+from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
 
 
@@ -52,14 +52,14 @@ def sizes(
     jobs: int | None,
     scheduler: str | None,
 ) -> None:
-    usual = load_season(scenario)
+    usual = load_scenario(scenario)
     table = tomllib.loads(scenario.read_text())
     seasons = []
     for motes, seed in product(sorted(counts, reverse=True) or [len(usual.basin)], seeds):  # longest first
         changes = {"seed": seed, "basin": table["basin"] | {"motes": motes}}
         if in_proportion:
             changes["readings_per_hour"] = round(usual.readings_per_hour * motes / len(usual.basin))
-        seasons.append(season_from(table | changes, scenario))
+        seasons.append(resolve_scenario(table | changes, scenario))
     writer = csv.writer(sys.stdout, lineterminator="\n")
     writer.writerow(["motes", "k", "seed", *(field.name for field in dataclasses.fields(Figures))])
     for row in sweep(partial(_row_of, protocol, hours), seasons, jobs, scheduler):
@@ -67,7 +67,7 @@ def sizes(
         sys.stdout.flush()
 
 
-def _row_of(protocol: str, hours: float | None, season: Season) -> tuple[float, ...]:
+def _row_of(protocol: str, hours: float | None, season: ResolvedScenario) -> tuple[float, ...]:
     with tempfile.TemporaryDirectory() as folder:
         Simulator(season, Path(folder), protocol).run(hours)
         figures = dataclasses.astuple(figures_of(Path(folder)))

@@ -34,9 +34,9 @@ from frostline.cli.main import main
 from frostline.cli.sweeping import jobs_option, seeds_option
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.figures import Figures, figures_of, rows_of
-from frostline.testbed.scenario.resolve import season_from
-from frostline.testbed.scenario.resolved import Basin, Offer, Season
+from frostline.record.figures import Figures, figures_of, rows_of
+from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.testbed.scenario.resolved import Basin, Offer, ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
 
 Table = dict[str, Any]
@@ -77,7 +77,7 @@ class Result(NamedTuple):
         return fmean(sealed - at <= hours for at, sealed in self.waits if at + hours <= len(self.hourly_mj))
 
 
-def play(season: Season) -> Result:
+def play(season: ResolvedScenario) -> Result:
     with tempfile.TemporaryDirectory() as folder:
         run = Path(folder)
         Simulator(season, run, DEFAULT_PROTOCOL).run()
@@ -91,7 +91,7 @@ def play(season: Season) -> Result:
         return Result(figures_of(run), hourly_mj, waits, breached)
 
 
-def season_on(ground: str, seed: int, hours: float, motes: int, **more: Any) -> Season:
+def season_on(ground: str, seed: int, hours: float, motes: int, **more: Any) -> ResolvedScenario:
     """`ground` is a grade, or `branching` for rough links on a long outline."""
     is_branching = ground == "branching"
     table = {
@@ -103,7 +103,7 @@ def season_on(ground: str, seed: int, hours: float, motes: int, **more: Any) -> 
         "radio": {"shadowing": "rough" if is_branching else ground},
         "flight": [{"at": hours - 0.1}],
     }
-    return season_from(table | more)
+    return resolve_scenario(table | more)
 
 
 def _run_all(works: Iterable[Callable[[], str]], jobs: int | None) -> None:
@@ -116,24 +116,26 @@ def _run_one(works: list[Callable[[], str]], number: int) -> str:
     return works[number]()
 
 
-def _told(season: Season) -> str:
+def _told(season: ResolvedScenario) -> str:
     return f"{season.name} {season.seed}, {season.hours:g} hours: {play(season).line()}"
 
 
 # Upsets. Each returns its season, the same survivors left in peace, and the hour at which it is over.
 
-Upset = Callable[[Callable[..., Season]], tuple[Season, Season, float]]
+Upset = Callable[[Callable[..., ResolvedScenario]], tuple[ResolvedScenario, ResolvedScenario, float]]
 
 
 def _faults(*faults: Table) -> Upset:
     return partial(_with_faults, list(faults))
 
 
-def _with_faults(faults: list[Table], season: Callable[..., Season]) -> tuple[Season, Season, float]:
+def _with_faults(
+    faults: list[Table], season: Callable[..., ResolvedScenario]
+) -> tuple[ResolvedScenario, ResolvedScenario, float]:
     return season(fault=faults), season(), max(fault["until"] for fault in faults)
 
 
-def _burst(season: Callable[..., Season]) -> tuple[Season, Season, float]:
+def _burst(season: Callable[..., ResolvedScenario]) -> tuple[ResolvedScenario, ResolvedScenario, float]:
     calm, rng = season(), random.Random(1)
     traffic = {hour: calm.offers_in(hour) for hour in range(int(calm.hours))}
     more = [
@@ -146,12 +148,12 @@ def _burst(season: Callable[..., Season]) -> tuple[Season, Season, float]:
     return replace(calm, traffic=traffic), calm, UPSET_HOUR + 1
 
 
-def _without(season: Callable[..., Season], dead: list[int]) -> Season:
+def _without(season: Callable[..., ResolvedScenario], dead: list[int]) -> ResolvedScenario:
     flights = [{"at": 0.01}, {"at": RECOVERY_HOURS - 0.1}]
     return season(fault=[{"at": 0, "kind": "destroy", "motes": dead}], flight=flights)
 
 
-def _batteries(season: Callable[..., Season]) -> tuple[Season, Season, float]:
+def _batteries(season: Callable[..., ResolvedScenario]) -> tuple[ResolvedScenario, ResolvedScenario, float]:
     """A tenth of the motes run out within three hours. No roll call writes them off."""
     calm, rng = season(), random.Random(1)
     dying = rng.sample(range(len(calm.basin)), len(calm.basin) // 10)
@@ -162,7 +164,7 @@ def _batteries(season: Callable[..., Season]) -> tuple[Season, Season, float]:
     return upset, season(fault=[{"at": 0, "kind": "destroy", "motes": dying}]), UPSET_HOUR + 3.5
 
 
-def _landslide(season: Callable[..., Season]) -> tuple[Season, Season, float]:
+def _landslide(season: Callable[..., ResolvedScenario]) -> tuple[ResolvedScenario, ResolvedScenario, float]:
     slide = {"at": UPSET_HOUR, "kind": "destroy", "disc": {"x": 0, "y": 0, "fraction": 0.25}}
     cold = {"at": UPSET_HOUR, "kind": "destroy", "fraction": 0.15}
     upset = season(fault=[slide, cold], flight=[{"at": UPSET_HOUR + 3}, {"at": RECOVERY_HOURS - 0.1}])
@@ -201,7 +203,7 @@ def _recovery(ground: str, upset: str, motes: int) -> str:
     )
 
 
-def _lobes(seed: int) -> Season:
+def _lobes(seed: int) -> ResolvedScenario:
     """Two of 625 motes, joined by a file of five whose links deliver 0.52."""
     lobe = [(x, y) for x in range(25) for y in range(25)]
     places = [*lobe, *((x + 30, y) for x, y in lobe), *((x, 12) for x in range(25, 30))]
@@ -215,7 +217,7 @@ def _lobes(seed: int) -> Season:
         for mote, (x, y) in enumerate(places)
     ]
     basin = Basin([(50.0 * x, 50.0 * y) for x, y in places], [20_000.0] * len(places), links)
-    return Season("neck", seed, 10, 800, basin)
+    return ResolvedScenario("neck", seed, 10, 800, basin)
 
 
 def _neck(seed: int) -> str:

@@ -10,15 +10,15 @@ from pathlib import Path
 import click
 
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import load_season
-from frostline.testbed.scenario.resolved import Flight
+from frostline.testbed.scenario.resolve import load_scenario
+from frostline.testbed.scenario.resolved import FlightPlan
 from frostline.testbed.sim.simulator import Simulator
 
 
 class Metered(Simulator):
     """It stands between the drone and the mesh."""
 
-    def fly(self, flight: Flight) -> None:
+    def fly(self, flight: FlightPlan) -> None:
         self.exchanges = self.replies = self.reply_bytes = 0
         began_s = time.process_time()
         self._folder.fly(flight, self.drone, self)
@@ -43,7 +43,7 @@ class Metered(Simulator):
 @click.argument("scenario", type=Path)
 @click.option("--out", required=True, type=Path)
 def main(scenario: Path, out: Path) -> None:
-    Metered(load_season(scenario), out, DEFAULT_PROTOCOL).run()
+    Metered(load_scenario(scenario), out, DEFAULT_PROTOCOL).run()
 
 
 if __name__ == "__main__":

@@ -25,8 +25,8 @@ from benchmarks.peers.trial import Row, run_trial
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
 from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
-from frostline.testbed.scenario.resolve import season_from
-from frostline.testbed.scenario.resolved import Season
+from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.testbed.scenario.resolved import ResolvedScenario
 
 _ROOT = Path(__file__).parents[2]
 _SCENARIO = _ROOT / "scenarios" / "calm.toml"
@@ -41,7 +41,7 @@ _PAGE = _ROOT / "docs" / "peers.md"
 @scheduler_option
 def peers(only: tuple[str, ...], seeds: range, jobs: int | None, scheduler: str | None) -> None:
     scenario = tomllib.loads(_SCENARIO.read_text())
-    seasons = [season_from(scenario | {"seed": seed}, _SCENARIO) for seed in seeds]
+    seasons = [resolve_scenario(scenario | {"seed": seed}, _SCENARIO) for seed in seeds]
     due = [
         (name, season)
         for season in seasons
@@ -61,7 +61,7 @@ def peers(only: tuple[str, ...], seeds: range, jobs: int | None, scheduler: str 
     click.echo(text)
 
 
-def _measure(trial: tuple[str, Season]) -> tuple[str, int, Row]:
+def _measure(trial: tuple[str, ResolvedScenario]) -> tuple[str, int, Row]:
     name, season = trial
     return name, season.seed, run_trial(name, ENTRANTS[name], season)
 

@@ -13,7 +13,7 @@ from benchmarks.peers.entrants import ENTRANTS
 from benchmarks.peers.table import KIB, column
 from benchmarks.peers.trial import Row
 from frostline.formats.survey import FLASH_BYTES, quorum_of
-from frostline.testbed.scenario.resolved import Season
+from frostline.testbed.scenario.resolved import ResolvedScenario
 
 _COLOURS = "#9ecae1", "#2171b5", "#d95f02"
 _VAULT_BAND = "#f0f0f0"
@@ -27,7 +27,9 @@ class _Panel(NamedTuple):
     logarithmic: bool = True
 
 
-def draw_chart(trials: Mapping[str, Sequence[Row]], season: Season, floor: float, path: Path) -> None:
+def draw_chart(
+    trials: Mapping[str, Sequence[Row]], season: ResolvedScenario, floor: float, path: Path
+) -> None:
     def columns(field: str, unit: int = 1) -> list[list[float]]:
         return [column(rows, field, unit) for rows in trials.values()]
 

@@ -11,10 +11,10 @@ from scipy.sparse.csgraph import shortest_path
 
 from benchmarks.peers.oracle import link_matrix
 from frostline.formats.survey import quorum_of
-from frostline.testbed.scenario.resolved import Season
+from frostline.testbed.scenario.resolved import ResolvedScenario
 
 
-def floor_frames(season: Season) -> float:
+def floor_frames(season: ResolvedScenario) -> float:
     """Frames a mote-hour, each with one reading's worth, when sources are spread evenly."""
     motes, quorum = len(season.basin), quorum_of(season.readings_per_hour)
     most = 0

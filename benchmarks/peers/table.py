@@ -12,7 +12,7 @@ from benchmarks.peers.entrants import ENTRANTS
 from benchmarks.peers.trial import Row
 from frostline.errors import UserError
 from frostline.formats.survey import FLASH_BYTES, FRAMES_PER_HOUR, quorum_of
-from frostline.testbed.scenario.resolved import Season
+from frostline.testbed.scenario.resolved import ResolvedScenario
 
 START, END = "<!-- table: `make peers` rewrites from here -->", "<!-- to here -->"
 KIB = 1_024
@@ -31,7 +31,7 @@ _TERMS = ("name", "seeds", "hours", "readings spread", "CPU seconds", "favours")
 _EVERY_PEERS_FAVOURS = "no tags, seals, frame budget or flash budget"
 
 
-def tables(trials: Mapping[str, Sequence[Row]], season: Season, floor: float) -> str:
+def tables(trials: Mapping[str, Sequence[Row]], season: ResolvedScenario, floor: float) -> str:
     figures = [[ENTRANTS[name].title, *_figures(rows, season)] for name, rows in trials.items()]
     figures.append(["Cut-set floor", f"{floor:.1f}", *[""] * (len(_FIGURES) - 1)])
     terms = [[ENTRANTS[name].title, *_terms(name, rows)] for name, rows in trials.items()]
@@ -50,7 +50,7 @@ def column(rows: Sequence[Row], field: str, unit: int = 1) -> list[float]:
     return [getattr(row, field) / unit for row in rows]
 
 
-def _figures(rows: Sequence[Row], season: Season) -> list[str]:
+def _figures(rows: Sequence[Row], season: ResolvedScenario) -> list[str]:
     quorum = quorum_of(season.readings_per_hour)
     needed = (column(rows, f"needed_{kind}") for kind in ("random", "patch", "adversary"))
     return [

@@ -23,9 +23,9 @@ from frostline.audit.record import Motes, Record, read_record
 from frostline.audit.shapes import contiguous
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.figures import figures_of
+from frostline.record.figures import figures_of
 from frostline.testbed.flash import ERASED, MemoryFlash
-from frostline.testbed.scenario.resolved import Flight, Season, stream
+from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario, stream
 from frostline.testbed.sim.simulator import Simulator
 
 _QUIET_HOURS = 1
@@ -52,7 +52,7 @@ class Row(NamedTuple):
     cpu_s: float
 
 
-def run_trial(name: str, entrant: Entrant, season: Season) -> Row:
+def run_trial(name: str, entrant: Entrant, season: ResolvedScenario) -> Row:
     started_s = time.process_time()
     with tempfile.TemporaryDirectory() as folder:
         record, holdings, stored_bytes = play(name, entrant, season, Path(folder))
@@ -86,13 +86,15 @@ def run_trial(name: str, entrant: Entrant, season: Season) -> Row:
     )
 
 
-def play(name: str, entrant: Entrant, season: Season, folder: Path) -> tuple[Record, Holdings, float]:
+def play(
+    name: str, entrant: Entrant, season: ResolvedScenario, folder: Path
+) -> tuple[Record, Holdings, float]:
     """The run's record, what the motes hold at its end, and in how many bytes each on average."""
     hours, everyone = entrant.hours + _QUIET_HOURS, tuple(range(len(season.basin)))
     traffic = {hour: season.offers_in(hour) for hour in range(entrant.hours)}
     season = dataclasses.replace(season, hours=hours, traffic=traffic, faults=[], flights=[])
     if (peer := entrant.peer) is None:
-        flight = Flight(0, hours * HOUR_S, everyone, roll_call=False)
+        flight = FlightPlan(0, hours * HOUR_S, everyone, roll_call=False)
         simulator = Simulator(dataclasses.replace(season, flights=[flight]), folder, name)
         simulator.run()
         record = read_record(folder)

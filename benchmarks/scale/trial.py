@@ -14,8 +14,8 @@ from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.storage.store import keep_s
-from frostline.testbed.figures import figures_of, rows_of
-from frostline.testbed.scenario.resolve import season_from
+from frostline.record.figures import figures_of, rows_of
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 
 _SCENARIO = Path(__file__).parents[2] / "scenarios" / "wide.toml"
@@ -52,7 +52,7 @@ def run_trial(size: Size, out: Path) -> Row:
     scenario["flight"] = [{"at": size.hours - 0.1}]
     shutil.rmtree(out, ignore_errors=True)
     began_s = time.process_time()
-    simulator = Simulator(season_from(scenario), out, DEFAULT_PROTOCOL)
+    simulator = Simulator(resolve_scenario(scenario), out, DEFAULT_PROTOCOL)
     simulator.run()
     end_s = size.hours * HOUR_S
     times_s = [(entry.offer.at_s, entry.sealed_at_s or math.inf) for entry in simulator.mesh.ledger]

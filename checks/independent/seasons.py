@@ -16,7 +16,7 @@ def toml(value: object) -> str:
     return json.dumps(value)
 
 
-class Season:
+class ResolvedScenario:
     """A scenario under construction, at the brief's load of k = 4n/15."""
 
     def __init__(self, seed: int, motes: int, hours: float, ground: Callable, grey: float):
@@ -119,9 +119,9 @@ def square(x: int, y: int) -> int:
     return max(abs(x), abs(y))
 
 
-def landslide() -> Season:
+def landslide() -> ResolvedScenario:
     """40% die at once, a contiguous quarter among them; then a roll call and more trouble."""
-    s = Season(101, 360, 11.2, square, grey=0.3)
+    s = ResolvedScenario(101, 360, 11.2, square, grey=0.3)
     quarter = s.claim(s.patch(-6, 5, 90))
     s.fault(3.4, "destroy", quarter + s.some(54))
     s.weak = s.some(2)
@@ -134,9 +134,9 @@ def landslide() -> Season:
     return s
 
 
-def silence() -> Season:
+def silence() -> ResolvedScenario:
     """A long tongue is cut in two, heals, and then has 55 of a quorum of 92 silent for hours."""
-    s = Season(202, 300, 11.2, lambda x, y: max(abs(x) / 3.5, abs(y)), grey=0.5)
+    s = ResolvedScenario(202, 300, 11.2, lambda x, y: max(abs(x) / 3.5, abs(y)), grey=0.5)
     s.fault(1.6, "partition", s.patch(-40, 0, 130), until=2.8)
     s.fault(3.2, "partition", s.claim(s.patch(18, 0, 25)), until=8.6)
     s.fault(3.2, "freeze", s.some(12), until=8.4)
@@ -151,9 +151,9 @@ def silence() -> Season:
     return s
 
 
-def amnesia() -> Season:
+def amnesia() -> ResolvedScenario:
     """Wipes, rollbacks, damage and wrong clocks on a ring, across roll calls."""
-    s = Season(303, 420, 11.2, lambda x, y: abs(math.hypot(x, y) - 9.5), grey=0.3)
+    s = ResolvedScenario(303, 420, 11.2, lambda x, y: abs(math.hypot(x, y) - 9.5), grey=0.3)
     s.fault(4.4, "rollback", s.claim(s.patch(9, 0, 30)), until=4.7, to=1.9)
     s.fault(3.1, "wipe", s.claim(s.patch(-9, 0, 15)), until=3.9)
     s.fault(3.2, "skew", s.claim(s.patch(0, 9, 12)), hours=100)
@@ -175,9 +175,9 @@ def amnesia() -> Season:
     return s
 
 
-def window() -> Season:
+def window() -> ResolvedScenario:
     """Longer than the window: expiry, stale motes becoming current, and a late landslide."""
-    s = Season(404, 300, 58.2, lambda x, y: math.hypot(x / 1.5, y), grey=0.3)
+    s = ResolvedScenario(404, 300, 58.2, lambda x, y: math.hypot(x / 1.5, y), grey=0.3)
     quarter = s.claim(s.patch(9, 3, 75))
     s.fault(0.5, "partition", s.claim(s.patch(-12, 0, 8)), until=54)
     s.fault(57.3, "destroy", quarter + s.some(45))
@@ -195,9 +195,9 @@ def window() -> Season:
     return s
 
 
-def churn(count: int, turns: int, hours: int) -> Season:
+def churn(count: int, turns: int, hours: int) -> ResolvedScenario:
     """Never more than `count` are down, but they are others every 6 minutes."""
-    s = Season(5, 300, hours, square, grey=0.3)
+    s = ResolvedScenario(5, 300, hours, square, grey=0.3)
     for turn in range(turns):
         at, motes = round(0.2 + turn * 0.1, 2), s.random.sample(range(300), count)
         s.fault(at, "crash" if turn % 2 else "freeze", motes, until=round(at + 0.09, 2))
@@ -205,38 +205,38 @@ def churn(count: int, turns: int, hours: int) -> Season:
     return s
 
 
-def heavy_churn() -> Season:
+def heavy_churn() -> ResolvedScenario:
     """14 down at a time, just under a sixth of a quorum."""
     s = churn(14, 130, 14)
     s.look(3, 6, 9)
     return s
 
 
-def light_churn() -> Season:
+def light_churn() -> ResolvedScenario:
     return churn(5, 75, 8)
 
 
-def ribbon() -> Season:
+def ribbon() -> ResolvedScenario:
     """No fault at all, on ground 4 motes wide whose links deliver 0.6 at best."""
-    s = Season(8, 300, 10, lambda x, y: max(abs(x) / 13, abs(y)), grey=0.3)
+    s = ResolvedScenario(8, 300, 10, lambda x, y: max(abs(x) / 13, abs(y)), grey=0.3)
     s.links = [(a, b, min(delivery, 0.6)) for a, b, delivery in s.links]
     s.look(3, 6)
     s.roll_call(9.9)
     return s
 
 
-def fog() -> Season:
+def fog() -> ResolvedScenario:
     """No fault at all, and every link only just good enough to count."""
-    s = Season(7, 300, 10, square, grey=0.3)
+    s = ResolvedScenario(7, 300, 10, square, grey=0.3)
     s.links = [(a, b, 0.52) for a, b, _ in s.links]
     s.look(3, 6)
     s.roll_call(9.9)
     return s
 
 
-def blackout() -> Season:
+def blackout() -> ResolvedScenario:
     """Every mote loses power at once."""
-    s = Season(3, 300, 9, square, grey=0.3)
+    s = ResolvedScenario(3, 300, 9, square, grey=0.3)
     s.fault(2.4, "crash", list(range(300)), until=3.6)
     s.look(3.7, 5.5)
     s.roll_call(8.9)

@@ -16,7 +16,7 @@ STALL_S = 180
 REBOOT_S = 60
 
 
-class Season:
+class ResolvedScenario:
     def __init__(self, folder, shape, hourly, hours, hour_seconds, load=1, window=48):
         self.run, self.motes, self.hours = folder / "run", len(lay_out(folder, shape)), hours
         self.mesh, self.drone, self.faults, self.killed = LiveMesh(self.run), Drone(self.run), [], []
@@ -132,7 +132,7 @@ class Season:
 
 def signals(folder):
     """Motes are killed, paused and given old or empty disks behind the keeper's back; then it dies too."""
-    with Season(folder, "wedge", 46, 15, 6).playing() as season:
+    with ResolvedScenario(folder, "wedge", 46, 15, 6).playing() as season:
         season.kill(0.4, range(0, season.motes, 9))
         season.until(0.9)
         old = {mote: season.flash(mote).read_bytes() for mote in range(40, 70, 2)}
@@ -165,7 +165,7 @@ def signals(folder):
 
 def flood(folder):
     """Six times the load that the survey is sized for, while motes die every 15 minutes and a relay once."""
-    with Season(folder, "tarn", 30, 7, 6, load=6).playing() as season:
+    with ResolvedScenario(folder, "tarn", 30, 7, 6, load=6).playing() as season:
         for step in range(1, 24):
             season.kill(step / 4, [(step * 11 + n * 23) % season.motes for n in range(3)])
             if step % 6 == 0:
@@ -183,7 +183,7 @@ def flood(folder):
 
 def winter(folder):
     """Longer than the window: a blackout and a wipe are outlived, and a cut-off mote's readings expire."""
-    with Season(folder, "tarn", 30, 55, 1).playing() as season:
+    with ResolvedScenario(folder, "tarn", 30, 55, 1).playing() as season:
         season.inject(0.2, "partition", [0, 1], "--for", 60)
         season.fly(1.6)
         season.inject(1.8, "wipe", [40], "--for", 0.1)
@@ -199,7 +199,7 @@ def winter(folder):
 
 def falling(folder):
     """The drone is killed as it hands out each roster, while the same motes leave, rejoin and roll back."""
-    with Season(folder, "wedge", 40, 13, 6, window=5).playing() as season:
+    with ResolvedScenario(folder, "wedge", 40, 13, 6, window=5).playing() as season:
         east, fallen = range(season.motes - 47, season.motes), 0
 
         def fall(at, *options):

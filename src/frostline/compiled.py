@@ -24,7 +24,7 @@ _REPLACED = "frostline.formats", "frostline.mote", "frostline.testbed"
 _HOT = (
     "formats/packing.py",
     "mote/**/*.py",
-    *(f"testbed/{name}.py" for name in ("sim/event_queue", "flash", "sim/mesh", "meter", "channel")),
+    *(f"testbed/{name}.py" for name in ("event_queue", "flash", "sim/mesh", "meter", "channel")),
 )
 _LEFT_PLAIN = "__init__.py", "ports.py"  # compiled, a protocol would admit only its own subclasses
 _SETUP = """

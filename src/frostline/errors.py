@@ -1,5 +1,9 @@
 """The two kinds of bad input: a person's, which is explained, and a peer's, which is ignored."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
 
 class UserError(Exception):
     """Something that a person can mend. The message is one line and says how."""
@@ -7,3 +11,14 @@ class UserError(Exception):
 
 class Malformed(Exception):
     """Bytes from the radio, flash or a file that are not what they claim to be."""
+
+
+@contextmanager
+def writing(path: Path) -> Iterator[None]:
+    """A failed write, as on a full disk, does not name its file by itself."""
+    try:
+        yield
+    except OSError as error:
+        raise UserError(
+            f"cannot write {path}: {error.strerror}; make room, or choose another --out"
+        ) from error

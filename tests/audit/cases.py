@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from frostline.testbed.scenario.csv_inputs import write_rows
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.schema import write_scenario
 
 Table = dict[str, Any]
@@ -34,7 +34,7 @@ def fault(at: float, kind: str, **keys: Any) -> Table:
 
 @cache
 def _places_m() -> list[tuple[float, float]]:
-    return season_from(season(1, [])).basin.positions_m
+    return resolve_scenario(season(1, [])).basin.positions_m
 
 
 def _from_the_west() -> list[int]:

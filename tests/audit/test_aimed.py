@@ -17,7 +17,7 @@ from frostline.audit.torture.shrink import fewest_faults
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.repair.freshness import Standing
 from frostline.mote.time.clock import Clock
-from frostline.testbed.scenario.resolve import load_season
+from frostline.testbed.scenario.resolve import load_scenario
 
 PLAY = partial(as_written, protocol=DEFAULT_PROTOCOL)
 SMALL: dict[str, Any] = {
@@ -85,7 +85,7 @@ def test_a_failing_seed_leaves_its_fewest_faults(tmp_path: Path, monkeypatch: py
     outcome = try_seed(Method(PLAY, lambda seed, folder: drawn, shrinks=True), tmp_path, False, 1)
     assert outcome.fewest_faults == 1
     assert tomllib.loads((outcome.folder / "shrunk.toml").read_text())["fault"] == [wipe]
-    assert load_season(outcome.folder / "shrunk.toml").faults
+    assert load_scenario(outcome.folder / "shrunk.toml").faults
 
 
 def test_a_branch_is_listed_until_some_seed_goes_its_other_way() -> None:

@@ -15,7 +15,7 @@ from frostline.drone.archive import Archive
 from frostline.drone.decode import Hour
 from frostline.drone.sortie import Sortie
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.stand_ins import fly_all_again
+from frostline.testbed.replayed_motes import fly_all_again
 from tests.mote.camp import camp
 
 FLIGHTS = [{"at": 1.9}, {"at": 3.8}, {"at": 5.7}, {"at": 6.9, "motes": [0]}]

@@ -11,7 +11,7 @@ import pytest
 from frostline.audit.check import check_run
 from frostline.audit.record import read_record
 from frostline.drone.archive import open_archive
-from frostline.testbed.stand_ins import fly_all_again
+from frostline.testbed.replayed_motes import fly_all_again
 from tests.audit.cases import CASES, Table, grounded, stale_archive, stuck_for_good, write_case
 
 

@@ -23,7 +23,7 @@ from frostline.formats.survey_file import read_survey
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, Notice
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 
 MOTES, QUORUM, WIPED = 200, 63, 7
@@ -40,7 +40,7 @@ SCENARIO = {
 
 
 def simulate(folder: Path, mote: Any = None, **changes: Any) -> Path:
-    Simulator(season_from(SCENARIO | changes), folder / "run", DEFAULT_PROTOCOL, mote).run()
+    Simulator(resolve_scenario(SCENARIO | changes), folder / "run", DEFAULT_PROTOCOL, mote).run()
     return folder / "run"
 
 

@@ -18,7 +18,7 @@ from frostline.mote.ports import Notice
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.repair.freshness import Standing
 from frostline.mote.storage.store import Store
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.schema import write_scenario
 from frostline.testbed.sim.simulator import Simulator
 
@@ -36,7 +36,7 @@ WIPE = {"fault": [{"at": 2, "kind": "wipe", "until": 2.01, **HALF}]}
 
 
 def monitored(out: Path, mote: Any = None, **changes: Any) -> str:
-    simulator = MonitoredSimulator(season_from(SEASON | changes), out, DEFAULT_PROTOCOL, mote)
+    simulator = MonitoredSimulator(resolve_scenario(SEASON | changes), out, DEFAULT_PROTOCOL, mote)
     simulator.run()
     assert simulator.finding().figures["seals"]
     return "\n".join(simulator.finding().breaches)
@@ -51,7 +51,7 @@ def test_a_sound_run_passes_and_has_the_bytes_that_it_has_unwatched(tmp_path: Pa
     ]
     changes = {"fault": faults, "flight": [{"at": 1.5}, {"at": 2.9}]}
     assert not monitored(tmp_path / "watched", **changes)
-    Simulator(season_from(SEASON | changes), tmp_path / "plain", DEFAULT_PROTOCOL).run()
+    Simulator(resolve_scenario(SEASON | changes), tmp_path / "plain", DEFAULT_PROTOCOL).run()
     for path in (tmp_path / "plain").rglob("*.*"):
         assert path.read_bytes() == (tmp_path / "watched" / path.relative_to(tmp_path / "plain")).read_bytes()
 
@@ -65,7 +65,7 @@ def test_it_foretells_the_drones_judgement(tmp_path: Path) -> None:
     ]
     hours = 1, 2, 3.61, 4.9, 6.1
     changes = {"hours": 7, "window_hours": 2, "fault": faults, "flight": [{"at": at} for at in hours]}
-    simulator, foretold = Simulator(season_from(SEASON | changes), tmp_path, DEFAULT_PROTOCOL), []
+    simulator, foretold = Simulator(resolve_scenario(SEASON | changes), tmp_path, DEFAULT_PROTOCOL), []
     for at in hours:
         simulator.run_until(at - 1e-7)
         foretold.append({mote for mote in range(90) if would_be_current(simulator, mote)})

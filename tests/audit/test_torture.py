@@ -12,7 +12,7 @@ from frostline.audit.torture.draw import Drawn, draw
 from frostline.audit.torture.play import in_simulator
 from frostline.audit.torture.terrain import grey_pair
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import load_season, season_from
+from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.scenario.resolved import FaultKind
 from frostline.testbed.sim.simulator import Simulator
 from tests.testbed.toys import Beacon
@@ -31,7 +31,7 @@ def test_a_seed_keeps_every_promise(seed: int, tmp_path: Path) -> None:
 def test_the_scenario_left_behind_replays_the_run_with_its_ambushes(tmp_path: Path) -> None:
     drawn = draw(3, tmp_path)
     PLAY(drawn, tmp_path)
-    season = load_season(tmp_path / "scenario.toml")
+    season = load_scenario(tmp_path / "scenario.toml")
     assert len(season.flights) > len(drawn.table["flight"])
     Simulator(season, tmp_path / "again", DEFAULT_PROTOCOL).run()
     for path in (tmp_path / "run").rglob("*.*"):
@@ -44,7 +44,7 @@ def test_a_storm_has_every_fault_and_kills_no_more_than_is_promised(
     seed: int, shadowed: bool, tmp_path: Path
 ) -> None:
     drawn = draw(seed, tmp_path, shadowed=shadowed)
-    season = season_from(drawn.table, tmp_path / "scenario.toml")
+    season = resolve_scenario(drawn.table, tmp_path / "scenario.toml")
     assert {fault.kind for fault in season.faults} == set(get_args(FaultKind)) - (
         set() if shadowed else {"fade"}
     )
@@ -64,7 +64,7 @@ def test_a_mote_that_raises_is_a_failure_with_its_scenario_kept(tmp_path: Path) 
 
     outcome = try_seed(Method(partial(PLAY, mote_factory=Broken)), tmp_path, False, 1)
     assert "planted" in outcome.failures[0]
-    assert load_season(outcome.folder / "scenario.toml").seed == 1
+    assert load_scenario(outcome.folder / "scenario.toml").seed == 1
 
 
 def all_dead_from_the_start(drawn: Drawn, folder: Path) -> None:

@@ -6,7 +6,7 @@ import pytest
 
 from benchmarks.scale.chart import draw_chart, rim_frames
 from benchmarks.scale.trial import Size, run_trial
-from frostline.testbed.figures import figures_of
+from frostline.record.figures import figures_of
 
 
 def test_a_row_agrees_with_the_runs_own_figures_and_can_be_charted(tmp_path: Path) -> None:

@@ -17,11 +17,11 @@ from benchmarks.peers.table import END, START, rewrite, tables
 from benchmarks.peers.trial import play, run_trial
 from frostline.errors import UserError
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import Basin
 
 MOTES, K = 150, 60  # at this k a full codeword takes two frames
-SEASON = season_from(
+SEASON = resolve_scenario(
     {
         "name": "tiny",
         "seed": 3,

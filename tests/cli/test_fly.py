@@ -14,8 +14,8 @@ import pytest
 
 from frostline.drone.archive import open_archive
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.figures import rows_of
-from frostline.testbed.stand_ins import fly_all_again
+from frostline.record.figures import rows_of
+from frostline.testbed.replayed_motes import fly_all_again
 from tests.mote.camp import camp
 
 PROGRAM = Path(sys.executable).with_name("frostline")

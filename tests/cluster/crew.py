@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 from frostline.testbed.cluster import journal
 from frostline.testbed.cluster.merge import Merge
 from frostline.testbed.cluster.terms import make_secret, read_secret
-from frostline.testbed.scenario.resolve import load_season
+from frostline.testbed.scenario.resolve import load_scenario
 from frostline.testbed.scenario.schema import write_scenario
 from tests.testbed.puppets import wait_until
 from tests.testbed.toys import scenario
@@ -86,7 +86,7 @@ class Crew(ExitStack):
 
     def merge(self, *hosts: int, out: str = "run") -> Merge:
         folders = [self.folder / "hosts" / f"host-{host}" for host in hosts]
-        merged = Merge(load_season(self.folder / "toy.toml"), read_secret(self.folder / "toy.key"), folders)
+        merged = Merge(load_scenario(self.folder / "toy.toml"), read_secret(self.folder / "toy.key"), folders)
         merged.write(self.folder / out)
         return merged
 

@@ -4,13 +4,13 @@ import asyncio
 from pathlib import Path
 
 from frostline.testbed.cluster.pilot import Pilot
-from frostline.testbed.scenario.resolved import Flight
+from frostline.testbed.scenario.resolved import FlightPlan
 
 
 def hold_later_flights(gate: str) -> None:
     try_flight = Pilot._try
 
-    async def held(pilot: Pilot, flight: Flight) -> bool:
+    async def held(pilot: Pilot, flight: FlightPlan) -> bool:
         while flight.number and not Path(gate).exists():
             await asyncio.sleep(0.05)
         return await try_flight(pilot, flight)

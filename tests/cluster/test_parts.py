@@ -19,9 +19,9 @@ from frostline.testbed.cluster.hangar import Ballot, Claim, Hangar, Memory, Stor
 from frostline.testbed.cluster.line import Line, Unreachable, answer_calls
 from frostline.testbed.cluster.terms import Pact, Terms, digest_of, make_secret, read_secret
 from frostline.testbed.process import machine, wire
-from frostline.testbed.process.board import Board
-from frostline.testbed.process.child import Child
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.process.shared_state import SharedState
+from frostline.testbed.process.worker import Worker
+from frostline.testbed.scenario.resolve import resolve_scenario
 from tests.testbed.puppets import GIVE_UP_S
 from tests.testbed.toys import scenario
 
@@ -29,7 +29,7 @@ KEY = bytes(range(32))
 
 
 def pact(hosts: int, start_unix_s: float = 0.0, **changes: Any) -> Pact:
-    season = season_from(scenario(**changes))
+    season = resolve_scenario(scenario(**changes))
     return Pact(Terms(digest_of(season), "toy", hosts, 1, start_unix_s, 3_600.0, 1e12), season, KEY)
 
 
@@ -145,16 +145,16 @@ def test_a_gateway_lets_in_only_authentic_frames() -> None:
     def datagram(key: bytes, to: int, frame: bytes) -> bytes:
         return gateway.pack_datagram(gateway.key_of(key, to), 1, 1.0, wire.pack_frame(3, 1.0, frame))
 
-    board = Board.create(4, 1.0)
-    board.run_to(1e9, 1.0)
+    shared = SharedState.create(4, 1.0)
+    shared.run_to(1e9, 1.0)
     with machine.open_port(0) as inside, machine.open_port(0) as outside, machine.open_port(0) as relay:
         links, routes = (
             [inside.fileno(), outside.fileno()],
             gateway.Routes([1], frozenset(), {}, {3: relay.getsockname()}),
         )
-        child = Child("gateway", [board.descriptor, *links])
+        child = Worker("gateway", [shared.descriptor, *links])
         try:
-            child.ask(gateway.Gateway, board.descriptor, *links, 0, pact(2).terms, KEY, routes)
+            child.ask(gateway.Gateway, shared.descriptor, *links, 0, pact(2).terms, KEY, routes)
             real = datagram(KEY, 0, b"real")
             forged = (
                 b"",

@@ -16,8 +16,8 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.visit import Serving
 from frostline.testbed.drone_link import DroneLink, Serve
+from frostline.testbed.replayed_motes import AnswerStock
 from frostline.testbed.sim.simulator import Simulator
-from frostline.testbed.stand_ins import AnswerStock
 from tests.drone import synthetic
 
 SURVEY = replace(synthetic.SURVEY, protocol=DEFAULT_PROTOCOL, readings_per_hour=200)

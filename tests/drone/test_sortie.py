@@ -17,8 +17,8 @@ from frostline.mote.disseminate.guided import Guided
 from frostline.mote.parts import BatchShape
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.storage.roster import parts_of
+from frostline.testbed.replayed_motes import ReplayedMotes
 from frostline.testbed.sim.simulator import Simulator
-from frostline.testbed.stand_ins import StandIns
 from tests.drone.sorties import Basin, Flown, fly, real
 from tests.mote.camp import MOTES, SURVEY, camp
 
@@ -82,7 +82,7 @@ def test_a_flight_that_is_not_sure_takes_the_sources_own_copies(calm: Simulator,
 
 
 def test_stand_ins_give_what_the_real_motes_give(calm: Simulator, tmp_path: Path) -> None:
-    motes = StandIns(calm._folder.path)
+    motes = ReplayedMotes(calm._folder.path)
     played = fly(Basin(motes.site, motes.serve, motes.now_s), tmp_path / "played", EVERYONE)
     actual = fly(real(calm), tmp_path / "actual", EVERYONE)
     assert (played.readings, played.outcome) == (actual.readings, actual.outcome)
@@ -96,7 +96,7 @@ def test_stand_ins_know_of_a_roll_call_whose_answers_stayed_on_another_host(tmp_
     shutil.rmtree(run / "flights/0")
     (run / "flights/1").rename(run / "flights/0")
     (run / "flights.csv").write_text("flight,at,roll_call\n0,3.0,1\n")
-    motes = StandIns(run)
+    motes = ReplayedMotes(run)
     assert_true_to_ledger(fly(Basin(motes.site, motes.serve, motes.now_s), tmp_path, EVERYONE), simulator)
 
 

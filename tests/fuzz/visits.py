@@ -21,7 +21,7 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.visit import Serving
-from frostline.testbed.stand_ins import AnswerStock
+from frostline.testbed.replayed_motes import AnswerStock
 from tests.drone.sorties import Basin, fly
 from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording
 from tests.mote.tables import assert_small_tables_are_small, assert_within_caps

@@ -102,7 +102,7 @@ def test_the_ledger_and_the_flash_agree_after_kills_under_load(tmp_path: Path) -
 
 def test_motes_that_are_killed_together_all_boot_again_even_with_no_flash_file(tmp_path: Path) -> None:
     with live_mesh(tmp_path) as mesh:
-        _warden, nursery, *motes, _relay = before = processes_of(mesh)
+        _warden, nursery, *motes, _shard = before = processes_of(mesh)
         os.kill(nursery, signal.SIGSTOP)  # so that it finds them dead all at once
         for process in motes[:3]:
             os.kill(process, signal.SIGKILL)

@@ -26,7 +26,7 @@ from frostline.mote.ports import Flash, MoteFactory, Notice
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash, deployed
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 
 MOTES = 64
@@ -43,7 +43,7 @@ def camp(out: Path, protocol: str, factory: MoteFactory | None = None, **scenari
         "basin": {"motes": MOTES},
         "radio": {"neighbours": 8, "loss": 0.1},
     }
-    return Simulator(season_from(table | scenario), out, protocol, factory)
+    return Simulator(resolve_scenario(table | scenario), out, protocol, factory)
 
 
 def breaches(out: Path) -> dict[str, list[str]]:

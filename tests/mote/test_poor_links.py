@@ -7,7 +7,7 @@ from frostline.formats.frames import Coded, Prod, Status, kind_of
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.neighbours import Neighbours
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 from tests.mote.camp import camp
 
@@ -23,7 +23,7 @@ def test_the_full_rate_seals_in_time_with_half_of_all_frames_lost(tmp_path: Path
 
 def test_with_half_of_all_frames_lost_asking_again_costs_less_than_the_codewords(tmp_path: Path) -> None:
     table = {"name": "fog", "seed": 1, "hours": 1.3, "readings_per_hour": 800, "basin": {"motes": 1_000}}
-    season = season_from(table | {"radio": {"neighbours": 10, "loss": 0.5}})
+    season = resolve_scenario(table | {"radio": {"neighbours": 10, "loss": 0.5}})
     sent: Counter[type] = Counter()
     simulator = Simulator(
         season,

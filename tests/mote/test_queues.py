@@ -11,7 +11,7 @@ from frostline.formats.survey import Rom
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 
 SEASON = {
@@ -57,7 +57,7 @@ def busiest_codewords(out: Path, delay_s: float) -> int:
     def tap(_at_s: float, sender: int, frame: bytes, _heard: list[int]) -> None:
         sent[sender] += kind_of(frame) is Coded
 
-    simulator = Simulator(season_from(SEASON), out, DEFAULT_PROTOCOL, partial(Queued, delay_s), tap)
+    simulator = Simulator(resolve_scenario(SEASON), out, DEFAULT_PROTOCOL, partial(Queued, delay_s), tap)
     simulator.run()
     assert sum(entry.sealed_at_s is not None for entry in simulator.mesh.ledger) > 400
     return max(sent.values())

@@ -6,7 +6,7 @@ from pathlib import Path
 from frostline.formats.frames import WantShelves, kind_of
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 from tests.mote.camp import camp
 
@@ -25,7 +25,7 @@ MOST_ASKS_A_PASS = 5  # two donors passed over, a page, the empty page after it,
 def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilling(tmp_path: Path) -> None:
     sent: Counter[type] = Counter()
     simulator = Simulator(
-        season_from(SEASON),
+        resolve_scenario(SEASON),
         tmp_path,
         DEFAULT_PROTOCOL,
         tap=lambda _at, _sender, frame, _heard: sent.update([kind_of(frame)]),

@@ -18,9 +18,9 @@ from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.site import Site
 from frostline.plan.survey_plan import Plan
 from frostline.plan.trial import Trial, play
-from frostline.testbed.figures import rows_of
+from frostline.record.figures import rows_of
 from frostline.testbed.scenario.placement import links_within
-from frostline.testbed.scenario.resolve import load_season, season_from
+from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.scenario.resolved import Basin
 from tests.report.browser import PHONE_PX, opened
 
@@ -101,7 +101,7 @@ def test_the_advice_is_measured_and_helps(made: dict) -> None:
 
 def test_the_folder_holds_a_season_with_the_extra_motes(made: dict) -> None:
     folder = Path(made["map"]).parent
-    basin = load_season(folder / "scenario.toml").basin
+    basin = load_scenario(folder / "scenario.toml").basin
     extra = [(float(row["x"]), float(row["y"])) for row in rows_of(folder / "extra-motes.csv")]
     assert basin.positions_m == LOBES + NECK + extra
     assert all(basin.links)
@@ -130,7 +130,7 @@ def test_budgets_that_fail_say_what_to_do(tmp_path: Path) -> None:
 def test_the_flash_needed_is_not_lowered_by_hours_that_have_expired(tmp_path: Path) -> None:
     """A short run is rewritten as 200 hours whose flash was full by the end of the first window."""
     table = {"name": "long", "seed": 1, "hours": 2, "readings_per_hour": 30}
-    season = season_from(table | {"basin": {"motes": 60}, "radio": {"neighbours": 12, "loss": 0.1}})
+    season = resolve_scenario(table | {"basin": {"motes": 60}, "radio": {"neighbours": 12, "loss": 0.1}})
     site, run = Site.of(season.basin, None), tmp_path / "run"
     play(season, site, 2, run, lambda _: None)
     (run / "run.json").write_text(json.dumps({"hours": 200, "lag_s": 0}))
@@ -175,7 +175,7 @@ def test_an_outline_gets_the_layout_of_its_scenario(options: Options, radio: dic
     proposal = read_proposal(OUTLINE, options._replace(motes=200, readings_per_hour=50, seed=4))
     table = {"name": "same", "seed": 4, "hours": 1, "readings_per_hour": 50}
     table |= {"basin": {"motes": 200, "outline": str(OUTLINE)}, "radio": radio}
-    assert proposal.site.basin == season_from(table).basin
+    assert proposal.site.basin == resolve_scenario(table).basin
     assert proposal.origin == Origin.of_box(20, 70, 70.03193)
 
 

@@ -4,7 +4,7 @@ from pathlib import Path
 from typing import Any
 
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 
 MOTES, SLID, FROZEN = 150, 30, 3
@@ -24,6 +24,6 @@ LANDSLIDE = {
 
 
 def simulate(folder: Path, **changes: Any) -> Path:
-    season = season_from(LANDSLIDE | changes, folder / "scenario.toml")
+    season = resolve_scenario(LANDSLIDE | changes, folder / "scenario.toml")
     Simulator(season, folder / "run", DEFAULT_PROTOCOL).run()
     return folder / "run"

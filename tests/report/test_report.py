@@ -15,10 +15,10 @@ from frostline.audit.haul import Haul
 from frostline.audit.history import History
 from frostline.cli.main import frostline
 from frostline.errors import UserError
+from frostline.record.figures import rows_of
 from frostline.report.charts import SHARE, Axis, Chart, Line
 from frostline.report.flights import pull_of
 from frostline.report.run_report import RunReport
-from frostline.testbed.figures import rows_of
 from tests.report.runs import simulate
 
 

@@ -1,4 +1,4 @@
-"""A mote that does what a test tells it, and a rig that steps a fleet of them without an agenda."""
+"""A mote that does what a test tells it, and a rig that steps a pool of them without an queue."""
 
 import os
 import pickle
@@ -13,12 +13,12 @@ from frostline.formats.survey import Rom, Survey
 from frostline.mote.ports import Flash, Notice
 from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.process import wire
-from frostline.testbed.process.caller import Caller
+from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.faults import Faults
-from frostline.testbed.process.fleet import Fleet
-from frostline.testbed.process.relay import Relay
+from frostline.testbed.process.mote_pool import MotePool
+from frostline.testbed.process.rpc import RpcClient
 from frostline.testbed.run_folder import RunFolder
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import Fault, FaultKind
 from tests.testbed.toys import scenario
 
@@ -77,23 +77,23 @@ class Puppet:
 
 
 class Rig:
-    def __init__(self, fleet: Fleet, faults: Faults) -> None:
-        self.fleet, self.board, self.faults = fleet, fleet.board, faults
+    def __init__(self, pool: MotePool, faults: Faults) -> None:
+        self.pool, self.shared, self.faults = pool, pool.shared, faults
         self.notices: list[bytes] = []
-        self.caller = Caller(fleet.client_link, fleet.board, fleet.addresses, self.notices.append)
+        self.rpc = RpcClient(pool.client_link, pool.shared, pool.addresses, self.notices.append)
         self._faults = 0
 
     def ask(self, mote: int, name: str, *arguments: object) -> Any:
         """Raises `LookupError` if the mote gives no answer."""
         request = pickle.dumps((name, arguments))
-        replies = dict(self.caller.call_each([mote], wire.SERVE, lambda _: request, self.fleet.watch))
+        replies = dict(self.rpc.call_each([mote], wire.SERVE, lambda _: request, self.pool.watch))
         return pickle.loads(replies[mote].body)
 
     def say(self, mote: int, frame: bytes) -> Tally:
         """Returns once the frame is in its receivers' sockets, with what was metered."""
         self.ask(mote, "say", frame)
         self.ask(mote, "process")
-        [tally] = self.fleet.ask_relays(Relay.hand_over)
+        [tally] = self.pool.ask_shards(ChannelShard.hand_over)
         return tally
 
     def begin(self, kind: FaultKind, *motes: int, **details: Any) -> Fault:
@@ -110,15 +110,15 @@ class Rig:
 @contextmanager
 def puppet_rig(folder: Path) -> Iterator[Rig]:
     """Four puppets that all hear each other. The clock runs."""
-    season = season_from(scenario())
+    season = resolve_scenario(scenario())
     survey = Survey("toy", 4, 4, "toy", bytes(32))
-    with Fleet(season.basin, folder / "run" / "flash", RATE, None) as fleet:
+    with MotePool(season.basin, folder / "run" / "flash", RATE, None) as pool:
         run = RunFolder(folder / "run", season, survey)
-        rig = Rig(fleet, Faults(fleet, Meter(season.basin.batteries_j), run, season.seed))
-        fleet.start(survey, Puppet)
+        rig = Rig(pool, Faults(pool, Meter(season.basin.batteries_j), run, season.seed))
+        pool.start(survey, Puppet)
         for mote in range(4):
             rig.ask(mote, "process")
-        fleet.board.run_to(1e9, RATE)
+        pool.shared.run_to(1e9, RATE)
         yield rig
 
 

@@ -8,10 +8,10 @@ from typing import Any
 import pytest
 
 from frostline.errors import UserError
-from frostline.testbed.process.child import RunFailed
 from frostline.testbed.process.conductor import conduct
 from frostline.testbed.process.lag import Lag
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.process.worker import RunFailed
+from frostline.testbed.scenario.resolve import resolve_scenario
 from tests.testbed.toys import Beacon, rows, scenario, traffic
 
 READING = b"r" * 64
@@ -23,7 +23,7 @@ class Doomed(Beacon):
 
 
 def run(folder: Path, mote: Any = Beacon, pace: float = 0.3, port: int | None = None, **changes: Any) -> Lag:
-    season = season_from(scenario(**changes), folder / "toy.toml")
+    season = resolve_scenario(scenario(**changes), folder / "toy.toml")
     return conduct(season, folder / "run", "toy", mote, pace, first_port=port)
 
 

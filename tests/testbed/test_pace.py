@@ -7,27 +7,27 @@ from collections.abc import Iterator
 
 import pytest
 
-from frostline.testbed.process.board import Board
 from frostline.testbed.process.lag import Lag
-from frostline.testbed.process.pace import TICK_WALL_S, Pace
+from frostline.testbed.process.shared_state import SharedState
+from frostline.testbed.process.time_scale import TICK_WALL_S, TimeScale
 
 
 class Wall:
     def __init__(self) -> None:
         self.now_s = 1_000.0
-        self.board: Board
+        self.shared: SharedState
 
     def start(self, hour_seconds: float | None) -> None:
-        self.pace = Pace(hour_seconds)
-        self.board = Board.create(1, self.pace.top_rate)
+        self.pace = TimeScale(hour_seconds)
+        self.shared = SharedState.create(1, self.pace.top_rate)
 
     def tick(self, ticks: int, late_s: float = 0.0, stop_s: float = math.inf) -> float:
         """Returns the survey seconds that passed."""
-        before_s = self.board.now_s()
+        before_s = self.shared.now_s()
         for _ in range(ticks):
-            self.pace.tick(self.board, late_s, stop_s)
+            self.pace.tick(self.shared, late_s, stop_s)
             self.now_s += TICK_WALL_S
-        return self.board.now_s() - before_s
+        return self.shared.now_s() - before_s
 
 
 @pytest.fixture
@@ -35,7 +35,7 @@ def wall(monkeypatch: pytest.MonkeyPatch) -> Iterator[Wall]:
     wall = Wall()
     monkeypatch.setattr(time, "monotonic", lambda: wall.now_s)
     yield wall
-    os.close(wall.board.descriptor)
+    os.close(wall.shared.descriptor)
 
 
 def test_a_pace_that_was_asked_for_is_kept_whatever_the_lag(wall: Wall) -> None:
@@ -56,7 +56,7 @@ def test_the_clock_slows_under_lag_and_recovers(wall: Wall) -> None:
 def test_the_clock_waits_at_its_stop_and_goes_on_without_a_jump(wall: Wall) -> None:
     wall.start(36.0)
     assert wall.tick(500, stop_s=50.0) == 50.0
-    assert wall.board.held
+    assert wall.shared.held
     assert wall.tick(1) == pytest.approx(1)
 
 
@@ -64,7 +64,7 @@ def test_the_clock_waits_at_its_stop_and_goes_on_without_a_jump(wall: Wall) -> N
 def test_nobody_oversleeps_while_the_clock_speeds_up(wall: Wall, ahead_s: float) -> None:
     wall.start(None)
     wall.tick(1)
-    ticks = int(wall.board.wall_s_until(wall.board.now_s() + ahead_s) / TICK_WALL_S)
+    ticks = int(wall.shared.wall_s_until(wall.shared.now_s() + ahead_s) / TICK_WALL_S)
     assert ahead_s / 2 < wall.tick(ticks) < 1.02 * ahead_s
 
 

@@ -14,8 +14,8 @@ import pytest
 from frostline.formats.survey import FLASH_BYTES, HOUR_S
 from frostline.mote.ports import Notice
 from frostline.testbed.process import wire
-from frostline.testbed.process.child import RunFailed
-from frostline.testbed.process.relay import Relay
+from frostline.testbed.process.channel_shard import ChannelShard
+from frostline.testbed.process.worker import RunFailed
 from tests.testbed.puppets import RATE, Rig, puppet_rig, state_of, wait_until
 from tests.testbed.toys import rows
 
@@ -41,7 +41,7 @@ def test_destroy_takes_the_process_and_its_flash(rig: Rig) -> None:
     process = rig.ask(1, "process")
     rig.begin("destroy", 1)
     assert not state_of(process)
-    assert not rig.fleet.flash_of(1).exists()
+    assert not rig.pool.flash_of(1).exists()
     assert rig.say(0, b"anyone?").rx_frames == [0, 0, 1, 1]
 
 
@@ -60,12 +60,12 @@ def test_a_crash_keeps_only_what_was_synced(rig: Rig) -> None:
 def test_a_brown_out_tears_a_write_and_is_recorded_when_it_came(rig: Rig, tmp_path: Path) -> None:
     torn, armed_s, cut_s = 0, 0.0, 0.0
     for block in range(64):  # three in eight tear, so that none does is out of the question
-        armed_s = rig.board.now_s()
+        armed_s = rig.shared.now_s()
         rig.faults.arm(1, 1, random.Random())
         with pytest.raises(LookupError):
             rig.ask(1, "write", 4096 * block, bytes(100))
-        cut_s = rig.board.now_s()
-        rig.fleet.watch()
+        cut_s = rig.shared.now_s()
+        rig.pool.watch()
         rig.faults.end(rig.begin("crash", 1))
         if torn := rig.ask(1, "flash", "read", 4096 * block, 100) not in (bytes(100), b"\xff" * 100):
             break
@@ -89,15 +89,15 @@ def test_a_starved_mote_hears_waiting_frames_before_its_overdue_timer(rig: Rig) 
     rig.ask(1, "set_alarm", 1e6)
     os.kill(process, signal.SIGSTOP)
     wait_until(lambda: state_of(process) == "T")
-    rig.board.skew_s[1] = 2e6
+    rig.shared.skew_s[1] = 2e6
     rig.say(0, b"first")
     rig.say(2, b"second")
-    sent_s = rig.board.now_s()
-    wait_until(lambda: rig.board.now_s() > sent_s + 100)
+    sent_s = rig.shared.now_s()
+    wait_until(lambda: rig.shared.now_s() > sent_s + 100)
     os.kill(process, signal.SIGCONT)
     wait_until(lambda: len(rig.ask(1, "diary")) == 3)
     assert rig.ask(1, "diary") == [b"first", b"second", b"woke"]
-    assert rig.board.late_s[1] > 100
+    assert rig.shared.late_s[1] > 100
 
 
 def test_wipe_and_rollback_replace_the_flash(rig: Rig) -> None:
@@ -118,7 +118,7 @@ def test_corruption_reaches_a_running_mote_and_outlasts_its_next_write(rig: Rig)
     rig.begin("corrupt", 1, bits=7)
     assert int.from_bytes(rig.ask(1, "flash", "read", 0, 1000)).bit_count() == 7
     rig.ask(1, "flash", "sync")
-    image = rig.fleet.flash_of(1).read_bytes()
+    image = rig.pool.flash_of(1).read_bytes()
     assert (int.from_bytes(image[:1000]).bit_count(), image[1000:1008]) == (7, b"unsynced")
 
 
@@ -132,14 +132,14 @@ def test_skew_moves_one_clock_for_good_and_rings_its_alarm(rig: Rig) -> None:
 
 def test_an_alarm_that_a_skew_rings_is_not_lag(rig: Rig) -> None:
     """Lag widens the checker's tolerances."""
-    board = rig.board
+    shared = rig.shared
     rig.ask(1, "set_alarm", 1e8)
-    board.run_to(board.now_s() + 100, RATE)
-    wait_until(lambda: board.held)
+    shared.run_to(shared.now_s() + 100, RATE)
+    wait_until(lambda: shared.held)
     rig.begin("skew", 1, skew_s=2e8)
-    wait_until(lambda: board.due_s[1] == math.inf)
+    wait_until(lambda: shared.due_s[1] == math.inf)
     assert rig.ask(1, "diary") == [b"woke"]
-    assert board.late_s[1] == 0
+    assert shared.late_s[1] == 0
 
 
 def test_partition_and_loss_stop_frames_until_they_end(rig: Rig) -> None:
@@ -172,20 +172,20 @@ def test_a_mote_is_up_only_when_no_fault_holds_it(rig: Rig) -> None:
     crash = rig.begin("crash", 1)
     rig.begin("destroy", 1)
     rig.faults.end(crash)
-    assert not rig.board.is_up(1)
+    assert not rig.shared.is_up(1)
 
 
 def lose_next(rig: Rig, kind: bytes) -> None:
-    while rig.fleet.client_link.recv(wire.DATAGRAM_BYTES)[:1] != kind:
+    while rig.pool.client_link.recv(wire.DATAGRAM_BYTES)[:1] != kind:
         pass
 
 
 def test_a_lost_reply_and_a_lost_notice_cost_only_time(rig: Rig) -> None:
     replies: list[wire.Reply | None] = []
-    rig.caller.call(1, wire.OFFER, b"reading", replies.append)
+    rig.rpc.call(1, wire.OFFER, b"reading", replies.append)
     lose_next(rig, wire.REPLY)
     lose_next(rig, wire.NOTICE)
-    wait_until(lambda: rig.caller.listen(0.1) or (replies and rig.notices))
+    wait_until(lambda: rig.rpc.listen(0.1) or (replies and rig.notices))
     assert [reply and reply.body for reply in replies] == [b"reading".hex().encode()]
     assert wire.unpack_notice(rig.notices[0])[2] == (b"reading".hex(), "sealed")
     assert rig.ask(1, "diary") == [b"reading"]
@@ -196,7 +196,7 @@ def test_an_offer_is_not_repeated_to_a_mote_that_has_rebooted(rig: Rig) -> None:
     os.kill(process, signal.SIGSTOP)
     wait_until(lambda: state_of(process) == "T")
     replies: list[wire.Reply | None] = []
-    rig.caller.call(1, wire.OFFER, b"reading", replies.append)
+    rig.rpc.call(1, wire.OFFER, b"reading", replies.append)
     rig.faults.end(rig.begin("crash", 1))
     assert rig.ask(1, "diary") == []
     assert replies == [None]
@@ -207,19 +207,19 @@ def test_an_answer_as_large_as_the_flash_survives_a_lost_piece(rig: Rig) -> None
     for start in range(0, FLASH_BYTES, 32_768):
         rig.ask(1, "write", start, image[start : start + 32_768])
     replies: list[wire.Reply] = []
-    rig.caller.call(1, wire.SERVE, pickle.dumps(("flash", ("read", 0, FLASH_BYTES))), replies.append)
+    rig.rpc.call(1, wire.SERVE, pickle.dumps(("flash", ("read", 0, FLASH_BYTES))), replies.append)
     lose_next(rig, wire.REPLY)
-    wait_until(lambda: rig.caller.listen(0.1) or replies)
+    wait_until(lambda: rig.rpc.listen(0.1) or replies)
     assert pickle.loads(replies[0].body) == image
 
 
 def test_nothing_is_delivered_while_the_clock_is_held(rig: Rig) -> None:
-    rig.board.run_to(rig.board.now_s() + 1, RATE)
-    wait_until(lambda: rig.board.held)
+    rig.shared.run_to(rig.shared.now_s() + 1, RATE)
+    wait_until(lambda: rig.shared.held)
     rig.say(0, b"held")
     assert rig.ask(1, "diary") == []
-    rig.board.run_to(1e9, RATE)
-    rig.fleet.ask_relays(Relay.hand_over)
+    rig.shared.run_to(1e9, RATE)
+    rig.pool.ask_shards(ChannelShard.hand_over)
     assert rig.ask(1, "diary") == [b"held"]
 
 
@@ -235,11 +235,11 @@ def test_a_mote_killed_from_outside_fails_the_run(rig: Rig) -> None:
 
 
 def test_a_stranger_on_the_same_machine_is_not_heard(rig: Rig) -> None:
-    offer = wire.Call(1, int(rig.board.boot[0]), 0, wire.OFFER, b"forged").pack()
-    air = wire.AIR + wire.pack_frame(1, rig.board.now_s(), b"forged")
+    offer = wire.Call(1, int(rig.shared.boot[0]), 0, wire.OFFER, b"forged").pack()
+    air = wire.AIR + wire.pack_frame(1, rig.shared.now_s(), b"forged")
     notice = wire.NOTICE + wire.pack_notice(0, 0.0, Notice("forged", "sealed"))
     with socket.socket(type=socket.SOCK_DGRAM) as stranger:
-        for address in rig.fleet.addresses[0], rig.fleet.relay_of[1], rig.fleet.client_link.getsockname():
+        for address in rig.pool.addresses[0], rig.pool.shard_of[1], rig.pool.client_link.getsockname():
             for datagram in offer, air, notice, air[:3]:
                 stranger.sendto(datagram, address)
     rig.say(1, b"true")

@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 
 from frostline.errors import UserError
-from frostline.testbed.scenario.resolve import load_season, season_from
+from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.scenario.resolved import Links
 from frostline.testbed.scenario.schema import write_scenario
 from tests.testbed.toys import scenario
@@ -29,19 +29,19 @@ def reached(links: Links) -> int:
 
 @pytest.mark.parametrize("path", SHIPPED, ids=lambda path: path.stem)
 def test_every_shipped_scenario_loads_joined_up(path: Path) -> None:
-    basin = load_season(path).basin
+    basin = load_scenario(path).basin
     assert reached(basin.links) == len(basin)
 
 
 def test_a_square_has_its_area_degree_and_loss() -> None:
-    basin = season_from(scenario(**MESH)).basin
+    basin = resolve_scenario(scenario(**MESH)).basin
     assert 990 < max(map(max, basin.positions_m)) <= 1_000
     assert sum(map(len, basin.links)) == 10 * 400
     assert {delivery for links in basin.links for _, delivery in links} == {0.9}
 
 
 def test_too_few_neighbours_still_join_up() -> None:
-    basin = season_from(scenario(basin={"motes": 400}, radio={"neighbours": 3, "loss": 0})).basin
+    basin = resolve_scenario(scenario(basin={"motes": 400}, radio={"neighbours": 3, "loss": 0})).basin
     assert reached(basin.links) == 400
 
 
@@ -53,20 +53,20 @@ def test_an_outline_becomes_metres_and_its_hole_stays_empty(tmp_path: Path) -> N
     geometry = {"type": "MultiPolygon", "coordinates": [[ring(0, 1_000), ring(300, 700)]]}
     (tmp_path / "ice.json").write_text(json.dumps({"type": "Feature", "geometry": geometry}))
     table = scenario(**MESH) | {"basin": {"motes": 400, "outline": "ice.json"}}
-    positions_m = season_from(table, tmp_path / "s.toml").basin.positions_m
+    positions_m = resolve_scenario(table, tmp_path / "s.toml").basin.positions_m
     assert all(199 < max(abs(x - 500), abs(y - 500)) <= 500 for x, y in positions_m)
     assert min(max(x for x, _ in positions_m), max(y for _, y in positions_m)) > 980
 
 
 def test_links_from_a_file_may_be_one_way(tmp_path: Path) -> None:
     (tmp_path / "side").write_text("src,dst,delivery\n0,1,0.5\n1,0,1\n\n3,0,0.25\n")
-    links = season_from(scenario(**LINKS), tmp_path / "s.toml").basin.links
+    links = resolve_scenario(scenario(**LINKS), tmp_path / "s.toml").basin.links
     assert links == [[(1, 0.5)], [(0, 1.0)], [], [(0, 0.25)]]
 
 
 def test_a_disc_takes_the_nearest_and_a_fraction_spares_the_destroyed() -> None:
     faults = [DESTROY | {"disc": {"x": 0, "y": 0, "fraction": 0.25}}, DESTROY | {"fraction": 0.15}]
-    season = season_from(scenario(**MESH, fault=faults, readings_per_hour=100))
+    season = resolve_scenario(scenario(**MESH, fault=faults, readings_per_hour=100))
     disc, scattered = (set(fault.motes) for fault in season.faults)
     by_distance = sorted(range(400), key=lambda mote: math.hypot(*season.basin.positions_m[mote]))
     assert disc == set(by_distance[:100])
@@ -81,8 +81,8 @@ def test_a_generated_scenario_replays_from_its_file(tmp_path: Path) -> None:
     (tmp_path / "ids.txt").write_text("3\n1\n")
     table = scenario(fault=[DESTROY | {"motes_file": "ids.txt"}], flight=[{"at": 2, "fraction": 0.5}])
     write_scenario(tmp_path / "s.toml", table)
-    season = load_season(tmp_path / "s.toml")
-    assert season == season_from(table, tmp_path / "s.toml")
+    season = load_scenario(tmp_path / "s.toml")
+    assert season == resolve_scenario(table, tmp_path / "s.toml")
     assert season.faults[0].motes == (1, 3)
 
 
@@ -126,7 +126,7 @@ def test_a_bad_scenario_gets_one_line_that_says_where_and_how(
 ) -> None:
     (tmp_path / "side").write_text(side_file)
     with pytest.raises(UserError) as raised:
-        season_from(scenario(**changes), tmp_path / "s.toml")
+        resolve_scenario(scenario(**changes), tmp_path / "s.toml")
     assert message in str(raised.value)
     assert "\n" not in str(raised.value)
 
@@ -137,4 +137,4 @@ def test_a_bad_scenario_gets_one_line_that_says_where_and_how(
 def test_a_file_that_is_not_toml_is_explained(tmp_path: Path, text: bytes, message: str) -> None:
     (tmp_path / "s.toml").write_bytes(text)
     with pytest.raises(UserError, match=f"s.toml: {message}"):
-        load_season(tmp_path / "s.toml")
+        load_scenario(tmp_path / "s.toml")

@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 
 from frostline.plan.strain import Graph
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 
 
 @pytest.mark.parametrize(("grade", "usable", "best"), [("rough", 8.5, 0.96), ("harsh", 6.5, 0.88)])
 def test_a_grade_has_its_degree_and_many_grey_links(grade: str, usable: float, best: float) -> None:
     table = {"name": grade, "seed": 1, "hours": 1, "readings_per_hour": 9, "basin": {"motes": 1_000}}
-    basin = season_from(table | {"radio": {"shadowing": grade}}).basin
+    basin = resolve_scenario(table | {"radio": {"shadowing": grade}}).basin
     links = {(sender, receiver): share for sender, out in enumerate(basin.links) for receiver, share in out}
     shares, graph = np.array(list(links.values())), Graph(basin.links)
     assert len(basin) == 1_000

@@ -16,12 +16,12 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, Survey
 from frostline.mote.ports import Notice
+from frostline.record.figures import figures_of
 from frostline.testbed.channel import OversizedFrame
-from frostline.testbed.figures import figures_of
 from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.run_folder import RunFolder
-from frostline.testbed.scenario.resolve import season_from
-from frostline.testbed.scenario.resolved import Flight
+from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.testbed.scenario.resolved import FlightPlan
 from tests.testbed.toys import Beacon, rows, scenario, simulator, traffic
 
 ROOT = Path(__file__).parents[2]
@@ -221,10 +221,10 @@ def test_a_disk_that_fills_is_explained_and_the_run_is_not_marked_finished(tmp_p
 
 
 def test_a_flight_leaves_a_file_and_a_row_for_each_answer(tmp_path: Path) -> None:
-    folder = RunFolder(tmp_path, season_from(scenario()), Survey("toy", 4, 4, "toy", bytes(32)))
+    folder = RunFolder(tmp_path, resolve_scenario(scenario()), Survey("toy", 4, 4, "toy", bytes(32)))
     pulled = [Pulled(2, b"two", False, float("inf"), 0), Pulled(0, b"zero", True, 900, 7)]
     rosters = Rosters(Roster.of(1, [0, 2], 4), off_until_s={2: 60})
-    folder.add_flight(Flight(0, 1_800.0, (0, 1, 2), True), rosters, pulled)
+    folder.add_flight(FlightPlan(0, 1_800.0, (0, 1, 2), True), rosters, pulled)
     written = contents(tmp_path / "flights")
     assert msgspec.json.decode(written.pop("0/rosters.json"), type=Rosters) == rosters
     assert written == {

@@ -7,7 +7,7 @@ from typing import Any
 
 from frostline.formats.survey import Rom
 from frostline.mote.ports import Flash, Notice, Refused
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 
 BEACON_S = 60.0
@@ -75,7 +75,9 @@ def scenario(**changes: Any) -> dict[str, Any]:
 
 def simulator(folder: Path, mote: Any = Beacon, tap: Any = None, **changes: Any) -> Simulator:
     """Its run goes to `folder / "run"`, and the scenario's files are looked for in `folder`."""
-    return Simulator(season_from(scenario(**changes), folder / "toy.toml"), folder / "run", "toy", mote, tap)
+    return Simulator(
+        resolve_scenario(scenario(**changes), folder / "toy.toml"), folder / "run", "toy", mote, tap
+    )
 
 
 def traffic(folder: Path, *offers: tuple[float, int, bytes]) -> dict[str, str]:

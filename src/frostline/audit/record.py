@@ -16,7 +16,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.testbed.fading import Fading
-from frostline.testbed.scenario.resolved import Season
+from frostline.testbed.scenario.resolved import ResolvedScenario
 
 LEAST_HOLDERS = 40  # of promise 1
 
@@ -120,7 +120,7 @@ def read_flights(path: Path, survey: Survey) -> list[Flight]:
     return _Reader(path, survey.deployed).flights()
 
 
-def planned_record(season: Season, survey: Survey) -> Record:
+def planned_record(season: ResolvedScenario, survey: Survey) -> Record:
     """What is known of a run before it is played: its ground and its faults."""
     links = {(one, other): share for one, out in enumerate(season.basin.links) for other, share in out}
     faults = [

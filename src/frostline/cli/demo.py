@@ -28,10 +28,10 @@ def demo(out: Path | None, hour_seconds: float | None) -> None:
     from frostline.mote.protocols import DEFAULT_PROTOCOL
     from frostline.report.run_report import RunReport
     from frostline.testbed.recovery import recover
-    from frostline.testbed.scenario.resolve import load_season
+    from frostline.testbed.scenario.resolve import load_scenario
 
     out = out or next(path for number in count(1) if not (path := Path(f"runs/demo-{number}")).exists())
-    season = load_season(_SCENARIO)
+    season = load_scenario(_SCENARIO)
     click.echo(f"{len(season.basin):,} mote processes, {season.hours:g} survey hours")
     run_on_processes(season, out, DEFAULT_PROTOCOL, hour_seconds=hour_seconds)
     print_summary(out)

@@ -62,15 +62,15 @@ def fly(
     from frostline.testbed.drone_link import DroneLink
     from frostline.testbed.live import LiveMesh
     from frostline.testbed.live.logbook import is_live
+    from frostline.testbed.replayed_motes import ReplayedMotes
     from frostline.testbed.scenario.resolved import stream
-    from frostline.testbed.stand_ins import StandIns
 
     if not 0 <= loss < 1:
         raise UserError(f"--loss is {loss:g}; make it at least 0 and less than 1")
     if not 1 <= reach_m < math.inf:
         raise UserError(f"--reach is {reach_m:g}; make it a metre or more")
     live = flight is None and is_live(run)
-    with LiveMesh(run).take_off() if live else nullcontext(StandIns(run, flight)) as motes:
+    with LiveMesh(run).take_off() if live else nullcontext(ReplayedMotes(run, flight)) as motes:
         plan = plan_route(route, motes.site.positions_m, reach_m, stream(seed, "route", motes.now_s()))
         link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
         retired = parse_ids(retire, motes.site.survey.deployed) if retire is not None else []

@@ -16,10 +16,9 @@ from frostline.drone.archive import open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.routes import Point, lawnmower, met_along, where_next
 from frostline.drone.sortie import Site, Sortie
-from frostline.errors import UserError
+from frostline.errors import UserError, writing
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.run_folder import writing
 from frostline.testbed.scenario.csv_inputs import read_waypoints
 
 _VISITS = "flight,at,order,mote,x,y,state,codewords,useful,received_bytes,sent_bytes,energy_mj"

@@ -94,10 +94,14 @@ def host(
     from frostline.testbed.cluster.disk import Disk
     from frostline.testbed.cluster.host import Host
     from frostline.testbed.cluster.terms import Pact, Terms, digest_of, read_secret
-    from frostline.testbed.process.child import RunFailed
-    from frostline.testbed.scenario.resolve import load_season
+    from frostline.testbed.process.worker import RunFailed
+    from frostline.testbed.scenario.resolve import load_scenario
 
-    directory, secret, season = read_directory(hosts_file, port), read_secret(key_file), load_season(scenario)
+    directory, secret, season = (
+        read_directory(hosts_file, port),
+        read_secret(key_file),
+        load_scenario(scenario),
+    )
     hosts, hours = len(directory.addresses), season.last_hour(hours)
     index = own_index(index, os.environ, hosts)
     if hosts > len(season.basin):

@@ -22,12 +22,12 @@ def merge(scenario: Path, folders: tuple[Path, ...], key_file: Path, out: Path, 
 
     For example: frostline merge scenarios/small.toml runs/hosts --key survey.key --out runs/merged
     """
+    from frostline.record.figures import figures_of
     from frostline.testbed.cluster.merge import Merge
     from frostline.testbed.cluster.terms import read_secret
-    from frostline.testbed.figures import figures_of
-    from frostline.testbed.scenario.resolve import load_season
+    from frostline.testbed.scenario.resolve import load_scenario
 
-    merged = Merge(load_season(scenario), read_secret(key_file), folders)
+    merged = Merge(load_scenario(scenario), read_secret(key_file), folders)
     merged.write(out)
     outages = Counter(outage.kind for outage in merged.outages)
     busiest = max(merged.hosts, key=lambda row: row.mean_cores)

@@ -12,7 +12,7 @@ from frostline.cli.scripting import json_option
 from frostline.errors import UserError
 
 if TYPE_CHECKING:
-    from frostline.testbed.scenario.resolved import Season
+    from frostline.testbed.scenario.resolved import ResolvedScenario
 
 _LONGEST_HOUR_S = 86_400
 _STOP_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
@@ -53,9 +53,9 @@ def run(
 
     For example: frostline run scenarios/calm.toml --out runs/calm --hours 3
     """
-    from frostline.testbed.scenario.resolve import load_season
+    from frostline.testbed.scenario.resolve import load_scenario
 
-    run_on_processes(load_season(scenario), out, protocol, hours, hour_seconds, port, pcap)
+    run_on_processes(load_scenario(scenario), out, protocol, hours, hour_seconds, port, pcap)
     print_summary(out, as_json)
 
 
@@ -67,7 +67,7 @@ def _stop(_number: int, _frame: object) -> None:
 
 
 def run_on_processes(
-    season: "Season",
+    season: "ResolvedScenario",
     out: Path,
     protocol: str,
     hours: float | None = None,
@@ -77,8 +77,8 @@ def run_on_processes(
 ) -> None:
     from frostline.mote.mote import Mote
     from frostline.testbed.pcap import capture
-    from frostline.testbed.process.child import RunFailed
     from frostline.testbed.process.conductor import conduct
+    from frostline.testbed.process.worker import RunFailed
 
     hours = season.last_hour(hours)
     for number in _STOP_SIGNALS:

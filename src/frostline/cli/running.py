@@ -53,7 +53,7 @@ def scenario_arguments(command: _Command) -> _Command:
 
 
 def print_summary(run: Path, as_json: bool = False) -> None:
-    from frostline.testbed.figures import figures_of
+    from frostline.record.figures import figures_of
 
     if as_json:
         print_json(figures_of(run))

@@ -33,10 +33,10 @@ def sim(
     For example: frostline sim scenarios/small.toml --out runs/small --hours 2
     """
     from frostline.testbed.pcap import capture
-    from frostline.testbed.scenario.resolve import load_season
+    from frostline.testbed.scenario.resolve import load_scenario
     from frostline.testbed.sim.simulator import Simulator
 
-    season = load_season(scenario)
+    season = load_scenario(scenario)
     with capture(pcap) as sniff, progress_bar(season.name, season.last_hour(hours)) as show_hour:
         tap = (lambda at_s, sender, frame, _receivers: sniff(at_s, sender, frame)) if sniff else None
         if monitor:

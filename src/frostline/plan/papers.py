@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from frostline.errors import writing
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS
 from frostline.plan.survey_plan import RUNS, Plan
 from frostline.plan.trial import Trial
@@ -9,7 +10,6 @@ from frostline.report.basin_map import BasinMap, Layer, Pin, Style
 from frostline.report.charts import PALE, PURPLE, TEAL
 from frostline.report.energy import IDLE_MJ_PER_HOUR, energy_ramp
 from frostline.report.page import write_page
-from frostline.testbed.run_folder import writing
 from frostline.testbed.scenario.csv_inputs import write_rows
 from frostline.testbed.scenario.schema import write_scenario
 

@@ -11,8 +11,8 @@ from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.plan.site import Site
 from frostline.testbed.scenario import csv_inputs, placement
-from frostline.testbed.scenario.resolve import layout_rng, load_season
-from frostline.testbed.scenario.resolved import Basin, GradeName, Links, Season
+from frostline.testbed.scenario.resolve import layout_rng, load_scenario
+from frostline.testbed.scenario.resolved import Basin, GradeName, Links, ResolvedScenario
 from frostline.testbed.scenario.schema import read_scenario
 from frostline.testbed.scenario.shadowing import shadowed_basin, shadowed_links
 
@@ -45,7 +45,7 @@ class Options(NamedTuple):
 class Proposal:
     """`season` is calm: no fault and no flight. `origin` is known only from an outline."""
 
-    season: Season
+    season: ResolvedScenario
     site: Site
     origin: Origin | None
 
@@ -53,13 +53,15 @@ class Proposal:
 def read_proposal(path: Path, options: Options) -> Proposal:
     if path.suffix == ".toml":
         _refuse(options, Options._fields, "the scenario settles that")
-        season, named = load_season(path), read_scenario(path).basin.outline
+        season, named = load_scenario(path), read_scenario(path).basin.outline
         season, outline = replace(season, faults=[], flights=[]), path.parent / named if named else None
     else:
         if options.readings_per_hour is None:
             raise UserError("-k is missing; give the readings an hour that the survey is sized for")
         outline, seed = None if path.suffix == ".csv" else path, 1 if options.seed is None else options.seed
-        season = Season(path.stem, seed, 0, options.readings_per_hour, _basin(path, outline, seed, options))
+        season = ResolvedScenario(
+            path.stem, seed, 0, options.readings_per_hour, _basin(path, outline, seed, options)
+        )
     if outline is None:
         return Proposal(season, Site.of(season.basin, None, options.range_m), None)
     site = Site.of(season.basin, placement.read_outline(outline, ""), options.range_m)

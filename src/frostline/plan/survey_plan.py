@@ -8,15 +8,14 @@ import numpy as np
 
 from frostline.audit.record import Mask
 from frostline.audit.workers import share_out
-from frostline.errors import UserError
+from frostline.errors import UserError, writing
 from frostline.formats.survey import quorum_of
 from frostline.plan.advice import advise
 from frostline.plan.necks import find_necks
 from frostline.plan.proposal import Proposal
 from frostline.plan.trial import Trial, play
 from frostline.report.page import counted
-from frostline.testbed.run_folder import writing
-from frostline.testbed.scenario.resolved import Season
+from frostline.testbed.scenario.resolved import ResolvedScenario
 
 RUNS = "as-given", "with-extra"
 _NOISE = 0.1  # motes placed at random moved the busiest 1% by 6% (journal/planning.md)
@@ -100,7 +99,7 @@ class Plan:
         return f"{change}." if self.gain > 0 else f"{change}. Do not place them."
 
 
-def _refuse_idle_hours(season: Season, hours: int) -> None:
+def _refuse_idle_hours(season: ResolvedScenario, hours: int) -> None:
     """Hours after a scenario's own readings end would pass for a cheap survey."""
     busy_hours = hours if season.traffic is None else max(season.traffic, default=-1) + 1
     if hours > busy_hours:

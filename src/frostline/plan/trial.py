@@ -15,10 +15,10 @@ from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.storage.store import CAPACITY_BYTES
 from frostline.plan.site import Site
+from frostline.record.figures import figures_of
 from frostline.report.energy import Energy
 from frostline.report.page import counted
-from frostline.testbed.figures import figures_of
-from frostline.testbed.scenario.resolved import Season
+from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
 
 _SURVIVING_PERCENT = 60  # promise 2
@@ -39,7 +39,9 @@ class Budget(NamedTuple):
         return {True: "holds", False: "fails", None: "unknown"}[self.holds]
 
 
-def play(season: Season, site: Site, hours: int, out: Path, on_progress: Callable[[float], None]) -> None:
+def play(
+    season: ResolvedScenario, site: Site, hours: int, out: Path, on_progress: Callable[[float], None]
+) -> None:
     Simulator(replace(season, basin=site.basin, hours=hours), out, DEFAULT_PROTOCOL).run(None, on_progress)
 
 

@@ -13,10 +13,10 @@ from frostline.audit.history import DEATHS
 from frostline.audit.record import Mask, Record
 from frostline.errors import UserError
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
+from frostline.record.figures import rows_of
 from frostline.report.basin_map import Layer, Ramp, Style
 from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Limit, Line, hours_axis
 from frostline.report.page import unit_for
-from frostline.testbed.figures import rows_of
 from frostline.testbed.meter import IDLE_MJ_PER_S
 from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J
 

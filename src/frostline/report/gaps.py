@@ -8,7 +8,7 @@ from frostline.drone.archive import open_archive
 from frostline.drone.coverage import Chain, Cover, name_spans, quorum_horizon_s, spans_of
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.figures import rows_of
+from frostline.record.figures import rows_of
 
 
 def gaps_of(record: Record) -> Iterator[str]:

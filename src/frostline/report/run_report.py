@@ -12,6 +12,7 @@ from frostline.audit.necks import Neck, binding_necks
 from frostline.audit.obstacles import lasting_split
 from frostline.audit.promises.archived import Archived
 from frostline.audit.record import read_record, read_unfinished
+from frostline.record.figures import figures_of
 from frostline.report.energy import IDLE_MJ_PER_HOUR, Energy
 from frostline.report.flights import Pull, pull_of
 from frostline.report.gaps import gaps_of
@@ -19,7 +20,6 @@ from frostline.report.page import write_page
 from frostline.report.pending import why_pending
 from frostline.report.readings import Readings
 from frostline.report.season_map import events_of, season_map, timeline
-from frostline.testbed.figures import figures_of
 
 _MOST_NECKS_NAMED = 5
 _MOST_RANK_CHARTS = 6

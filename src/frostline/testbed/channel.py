@@ -1,7 +1,7 @@
 """The air between the motes: who gets a frame, given the links and the faults in force.
 
 It keeps no clock and no queue, and a frame's fate depends only on its sender. So senders may be shared out
-among several `Air`s, each with its own randomness, as long as all are told of every fault and every mote
+among several `Channel`s, each with its own randomness, as long as all are told of every fault and every mote
 that stops listening.
 """
 
@@ -21,7 +21,7 @@ class OversizedFrame(Exception):
         super().__init__(f"mote {sender} sent a frame of {size} bytes; the radio takes {FRAME_BYTES}")
 
 
-class Air:
+class Channel:
     def __init__(self, links: Links, rng: random.Random) -> None:
         # One object for each id: every reception looks ids up, and dicts compare by identity first.
         ids = list(range(len(links)))

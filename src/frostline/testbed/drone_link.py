@@ -20,7 +20,7 @@ Serve = Callable[[int, bytes], bytes | None]  # a mote's frames end to end, or N
 
 
 @dataclass(slots=True)
-class Bill:
+class LinkUsage:
     """Bytes are frames' payloads, as the drone sent and received them. The rest counts lost frames too."""
 
     received_bytes: int = 0
@@ -34,11 +34,11 @@ class DroneLink:
 
     def __init__(self, serve: Serve, now_s: Callable[[], float], loss: float, rng: random.Random) -> None:
         self.now_s = now_s
-        self.bills: dict[int, Bill] = defaultdict(Bill)  # by mote
+        self.bills: dict[int, LinkUsage] = defaultdict(LinkUsage)  # by mote
         self._serve, self._loss, self._rng = serve, loss, rng
 
-    def total(self) -> Bill:
-        return Bill(*map(sum, zip(*map(astuple, self.bills.values()), strict=True)))
+    def total(self) -> LinkUsage:
+        return LinkUsage(*map(sum, zip(*map(astuple, self.bills.values()), strict=True)))
 
     def ask(self, mote: int, frame: bytes) -> list[bytes]:
         if len(frame) > FRAME_BYTES:

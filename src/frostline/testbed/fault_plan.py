@@ -9,8 +9,8 @@ import random
 from bisect import bisect_left
 from collections.abc import Callable
 
-from frostline.testbed.scenario.resolved import Fault, Season, stream
-from frostline.testbed.sim.event_queue import Agenda, Rank
+from frostline.testbed.event_queue import EventQueue, Priority
+from frostline.testbed.scenario.resolved import Fault, ResolvedScenario, stream
 
 BROWN_OUT_S = 30.0
 BROWN_OUT_OPERATIONS = 4  # enough to reach the erase, the programs and the sync of one append
@@ -20,7 +20,7 @@ Arm = Callable[[int, int, random.Random], None]  # a mote, its flash operation t
 
 
 def plan_faults(
-    agenda: Agenda, season: Season, take_snapshots: Step, arm: Arm, begin: Step, end: Step
+    queue: EventQueue, season: ResolvedScenario, take_snapshots: Step, arm: Arm, begin: Step, end: Step
 ) -> None:
     def brown_out(fault: Fault) -> None:
         rng = stream(season.seed, "brown-out", fault.number)
@@ -32,11 +32,11 @@ def plan_faults(
     instants_s.update(at_s for fault in season.faults for at_s in (fault.at_s, fault.until_s) if at_s)
     in_order_s = sorted(instants_s)
     for fault in season.faults:
-        agenda.add(fault.at_s, Rank.FAULT, begin, fault)
+        queue.add(fault.at_s, Priority.FAULT, begin, fault)
         if fault.until_s is not None:
-            agenda.add(fault.until_s, Rank.FAULT_END, end, fault)
+            queue.add(fault.until_s, Priority.FAULT_END, end, fault)
         if fault.kind == "rollback":
-            agenda.add(fault.to_s, Rank.SNAPSHOT, take_snapshots, fault)
+            queue.add(fault.to_s, Priority.SNAPSHOT, take_snapshots, fault)
         if fault.kind == "crash" and fault.at_s > 0:
             quiet_since_s = in_order_s[bisect_left(in_order_s, fault.at_s) - 1]
-            agenda.add(max(fault.at_s - BROWN_OUT_S, quiet_since_s), Rank.MOTE, brown_out, fault)
+            queue.add(max(fault.at_s - BROWN_OUT_S, quiet_since_s), Priority.MOTE, brown_out, fault)

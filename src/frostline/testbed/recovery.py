@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from frostline.drone.decode import decode
 from frostline.formats.survey_file import read_survey
-from frostline.testbed.figures import rows_of
+from frostline.record.figures import rows_of
 
 
 class Recovery(NamedTuple):

@@ -6,8 +6,7 @@ run.json comes last, so a folder without it is a run that did not finish.
 
 import csv
 import json
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Iterable, Sequence
 from math import isfinite
 from pathlib import Path
 
@@ -16,12 +15,12 @@ import msgspec
 from frostline.drone.crowd import Link
 from frostline.drone.flight import Drone, Pulled
 from frostline.drone.rosters import Rosters
-from frostline.errors import UserError
+from frostline.errors import UserError, writing
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
 from frostline.testbed.ledger import Entry
 from frostline.testbed.meter import KindRow, RadioRow
-from frostline.testbed.scenario.resolved import Fault, Flight, Season
+from frostline.testbed.scenario.resolved import Fault, FlightPlan, ResolvedScenario
 from frostline.testbed.scenario.schema import KEYS_OF_KIND
 
 LEDGER_HEADER = ("at", "mote", "payload", "outcome", "reading", "sealed_at", "expired_at")
@@ -40,7 +39,7 @@ _HEADERS = {
 
 
 class RunFolder:
-    def __init__(self, path: Path, season: Season, survey: Survey) -> None:
+    def __init__(self, path: Path, season: ResolvedScenario, survey: Survey) -> None:
         """Claim the folder and write what is known before the start."""
         self.path = path
         self._season, self._survey = season, survey
@@ -93,12 +92,12 @@ class RunFolder:
         """A file that only some runners write."""
         self._add_rows(name, [header, *rows], mode="w")
 
-    def fly(self, flight: Flight, drone: Drone, link: Link) -> None:
+    def fly(self, flight: FlightPlan, drone: Drone, link: Link) -> None:
         """Make a flight of a season, with the clock held, and add it."""
         drone.rosters.retire(self._survey, flight.retire, link.now_s())
         self.add_flight(flight, drone.rosters, drone.fly(flight.motes, link, flight.roll_call, flight.briefs))
 
-    def add_flight(self, flight: Flight, rosters: Rosters, pulled: Iterable[Pulled]) -> None:
+    def add_flight(self, flight: FlightPlan, rosters: Rosters, pulled: Iterable[Pulled]) -> None:
         """Exhaust `pulled`. `rosters` are as the drone had them at take-off, and are written first."""
         folder = self.path / "flights" / str(flight.number)
         with writing(folder):
@@ -152,14 +151,3 @@ def _ids(motes: Iterable[int]) -> str:
 def _hours(time_s: float | None) -> float | None:
     """To 4 µs: fine enough to keep the order of events, and coarse enough that 20.4 comes back as 20.4."""
     return None if time_s is None else round(time_s / HOUR_S, 9)
-
-
-@contextmanager
-def writing(path: Path) -> Iterator[None]:
-    """A failed write, as on a full disk, does not name its file by itself."""
-    try:
-        yield
-    except OSError as error:
-        raise UserError(
-            f"cannot write {path}: {error.strerror}; make room, or choose another --out"
-        ) from error

@@ -24,7 +24,7 @@ from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Offered, planned_
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import MoteFactory, Notice
 from frostline.testbed.ledger import Ledger, Outcome
-from frostline.testbed.scenario.resolved import Flight, Offer, Season
+from frostline.testbed.scenario.resolved import FlightPlan, Offer, ResolvedScenario
 from frostline.testbed.sim.mesh import Tap
 from frostline.testbed.sim.simulator import Simulator
 
@@ -60,7 +60,7 @@ class MonitoredSimulator(Simulator):
 
     def __init__(
         self,
-        season: Season,
+        season: ResolvedScenario,
         out: Path,
         protocol: str,
         mote_factory: MoteFactory | None = None,
@@ -94,7 +94,7 @@ class MonitoredSimulator(Simulator):
             if stop >= end:
                 return
 
-    def fly(self, flight: Flight) -> None:
+    def fly(self, flight: FlightPlan) -> None:
         self._look()
         super().fly(flight)
         self._see_flights()

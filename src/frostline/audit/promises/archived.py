@@ -18,8 +18,8 @@ from frostline.errors import UserError
 from frostline.exports.site import Site
 from frostline.exports.tables import write_hours, write_readings
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.figures import rows_of
-from frostline.testbed.stand_ins import fly_again
+from frostline.record.figures import rows_of
+from frostline.testbed.replayed_motes import fly_again
 
 
 class _Export(NamedTuple):

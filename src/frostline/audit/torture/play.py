@@ -13,8 +13,8 @@ from frostline.audit.torture.storm import Table
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import MoteFactory
 from frostline.testbed.fault_plan import BROWN_OUT_S
-from frostline.testbed.scenario.resolve import season_from
-from frostline.testbed.scenario.resolved import Flight
+from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.testbed.scenario.resolved import FlightPlan
 from frostline.testbed.scenario.schema import write_scenario
 
 _STEP_HOURS = 0.000_137  # half a second, and off the round numbers on which motes' timers fall
@@ -28,7 +28,7 @@ def in_simulator(
     drawn: Drawn, folder: Path, protocol: str, mote_factory: MoteFactory | None = None
 ) -> Finding:
     """Flights are flown from here, since those that ambush a seal have no time until it happens."""
-    season = season_from(drawn.table, folder / "scenario.toml")
+    season = resolve_scenario(drawn.table, folder / "scenario.toml")
     planned, ambushes = list(zip(drawn.table["flight"], season.flights, strict=True)), list(drawn.ambushes)
     crashes_s = [fault.at_s for fault in season.faults if fault.kind == "crash"]
 
@@ -40,7 +40,7 @@ def in_simulator(
     flown: list[Table] = []
     simulator = MonitoredSimulator(replace(season, flights=[]), folder / "run", protocol, mote_factory)
 
-    def fly(table: Table, flight: Flight) -> None:
+    def fly(table: Table, flight: FlightPlan) -> None:
         flown.append(table)
         simulator.fly(replace(flight, number=len(flown) - 1))
 
@@ -56,7 +56,9 @@ def in_simulator(
             is_fresh = simulator.mesh.ledger.last_seal_s > (hour - _STEP_HOURS) * HOUR_S
             if is_fresh and not is_in_brown_out(hour * HOUR_S):
                 ambushes.pop(0)
-                fly(_survey_flight(hour), Flight(0, hour * HOUR_S, tuple(range(len(season.basin))), False))
+                fly(
+                    _survey_flight(hour), FlightPlan(0, hour * HOUR_S, tuple(range(len(season.basin))), False)
+                )
         simulator.run_until(season.hours)
     finally:
         write_scenario(
@@ -69,7 +71,7 @@ def in_simulator(
 def as_written(drawn: Drawn, folder: Path, protocol: str, mote_factory: MoteFactory | None = None) -> Finding:
     """In the simulator, for a season with no ambushes."""
     write_scenario(folder / "scenario.toml", drawn.table)
-    season = season_from(drawn.table, folder / "scenario.toml")
+    season = resolve_scenario(drawn.table, folder / "scenario.toml")
     simulator = MonitoredSimulator(season, folder / "run", protocol, mote_factory)
     simulator.run()
     return simulator.finding()

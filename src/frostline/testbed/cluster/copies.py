@@ -10,9 +10,9 @@ import random
 from contextlib import suppress
 from pathlib import Path
 
+from frostline.errors import writing
 from frostline.testbed.cluster.journal import PATTERN, sync_folder, whole_lines
 from frostline.testbed.cluster.line import Line, Request, Unreachable
-from frostline.testbed.run_folder import writing
 
 _MOST_BYTES = 1 << 18  # in one request
 _LAZY_COPIES_A_WALL_S = 100  # that one keeper gets from all hosts; what the sensors saw does not wait

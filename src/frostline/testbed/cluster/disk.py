@@ -8,12 +8,11 @@ from pathlib import Path
 
 import msgspec
 
-from frostline.errors import UserError
+from frostline.errors import UserError, writing
 from frostline.formats.survey import FLASH_BYTES
 from frostline.testbed.cluster.journal import PATTERN, read_lives, replace_durably, sync_folder
 from frostline.testbed.cluster.terms import Pact
 from frostline.testbed.process import machine
-from frostline.testbed.run_folder import writing
 
 STAMP_WALL_S = 1.0  # between stamps
 FLIGHTS = "flights"

@@ -24,21 +24,21 @@ from frostline.formats.tagged import add_tag, strip_tag
 from frostline.testbed.cluster.journal import Silence, Traffic
 from frostline.testbed.cluster.terms import Terms
 from frostline.testbed.process import wire
-from frostline.testbed.process.board import Board
-from frostline.testbed.process.child import answer
+from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.wire import Address
+from frostline.testbed.process.worker import answer
 
 _HEAD = struct.Struct("<Id")
 _FRAMES_BYTES = 1_350  # so that a datagram fits an ordinary network's packet, even in a tunnel
 _BEATS_A_LAPSE = 5
-_MOST_DATAGRAMS_A_TURN = 256
+_DATAGRAMS_A_TURN_MAX = 256
 
 
 class Routes(NamedTuple):
     peers: Sequence[int]
     motes: frozenset[Address]  # this host's own
     hosts_of: Mapping[int, Sequence[int]]  # the peers in range of each own mote on the border
-    relay_of: Mapping[int, Address]  # for those motes, and for the peers' motes that can be heard here
+    shard_of: Mapping[int, Address]  # for those motes, and for the peers' motes that can be heard here
 
 
 def key_of(hosts_key: bytes, receiver: int) -> bytes:
@@ -51,9 +51,16 @@ def pack_datagram(key: bytes, host: int, now_s: float, frames: bytes) -> bytes:
 
 class Gateway:
     def __init__(
-        self, board: int, inside: int, outside: int, host: int, terms: Terms, hosts_key: bytes, routes: Routes
+        self,
+        shared: int,
+        inside: int,
+        outside: int,
+        host: int,
+        terms: Terms,
+        hosts_key: bytes,
+        routes: Routes,
     ) -> None:
-        self._board, self._host, self._terms, self._routes = Board(board), host, terms, routes
+        self._shared, self._host, self._terms, self._routes = SharedState(shared), host, terms, routes
         self._inside, self._outside = socket.socket(fileno=inside), socket.socket(fileno=outside)
         self._keys = {one: key_of(hosts_key, one) for one in (host, *routes.peers)}
         self._addresses: dict[int, Address] = {}
@@ -85,7 +92,7 @@ class Gateway:
         self._addresses[peer] = address
 
     def silent(self) -> list[Silence]:
-        silences = (self._silence_of(peer, self._board.now_s()) for peer in self._routes.peers)
+        silences = (self._silence_of(peer, self._shared.now_s()) for peer in self._routes.peers)
         return [silence for silence in silences if silence]
 
     def hand_over(self) -> tuple[Traffic, list[Silence]]:
@@ -104,7 +111,7 @@ class Gateway:
     def _carry_out(self) -> None:
         own = [datagram for datagram, source in _waiting(self._inside) if source in self._routes.motes]
         outbound: defaultdict[int, list[bytes]] = defaultdict(lambda: [b""])
-        for sender, packed in self._relay(own):
+        for sender, packed in self._shard(own):
             for peer in self._routes.hosts_of.get(sender, ()):
                 if len(outbound[peer][-1]) + len(packed) > _FRAMES_BYTES:
                     outbound[peer].append(b"")
@@ -122,17 +129,17 @@ class Gateway:
                 self._refused += 1
                 continue
             peer, sent_s = _HEAD.unpack_from(body)
-            if self._board.paused or sent_s <= self._heard_s.get(peer, 0.0) - self._terms.lapse_s:
+            if self._shared.paused or sent_s <= self._heard_s.get(peer, 0.0) - self._terms.lapse_s:
                 continue  # this host stands still, or that is a replay
             if silence := self._silence_of(peer, sent_s):
                 self._silences.append(silence)
             self._heard_s[peer] = max(sent_s, self._heard_s.get(peer, 0.0))
             self._received += 1
-            self._delay_s += self._board.now_s() - sent_s
+            self._delay_s += self._shared.now_s() - sent_s
             inbound.append(wire.AIR + body[_HEAD.size :])
-        self._relay(inbound)
+        self._shard(inbound)
 
-    def _relay(self, datagrams: list[bytes]) -> list[tuple[int, bytes]]:
+    def _shard(self, datagrams: list[bytes]) -> list[tuple[int, bytes]]:
         """Hand their frames to this host's relays. Returns each, packed, with its sender."""
         frames = [
             (frame[0], wire.pack_frame(*frame))
@@ -141,14 +148,14 @@ class Gateway:
         ]
         by_relay = defaultdict(list)
         for sender, packed in frames:
-            by_relay[self._routes.relay_of[sender]].append(packed)
+            by_relay[self._routes.shard_of[sender]].append(packed)
         for relay, waiting in by_relay.items():
             wire.send_frames(self._inside, waiting, relay)
         return frames
 
     def _send(self, peer: int, frames: bytes) -> None:
-        if peer in self._addresses and not self._board.paused:
-            datagram = pack_datagram(self._keys[peer], self._host, self._board.now_s(), frames)
+        if peer in self._addresses and not self._shared.paused:
+            datagram = pack_datagram(self._keys[peer], self._host, self._shared.now_s(), frames)
             with suppress(OSError):  # no route, or no room: a datagram lost
                 self._outside.sendto(datagram, socket.MSG_DONTWAIT, self._addresses[peer])
                 self._sent += 1
@@ -156,5 +163,5 @@ class Gateway:
 
 def _waiting(link: socket.socket) -> Iterator[tuple[bytes, Address]]:
     with suppress(BlockingIOError):
-        for _ in range(_MOST_DATAGRAMS_A_TURN):
+        for _ in range(_DATAGRAMS_A_TURN_MAX):
             yield link.recvfrom(wire.DATAGRAM_BYTES, socket.MSG_DONTWAIT)

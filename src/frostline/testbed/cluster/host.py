@@ -25,9 +25,9 @@ from frostline.testbed.cluster.pilot import Pass, Pilot
 from frostline.testbed.cluster.steward import Steward
 from frostline.testbed.cluster.terms import Pact
 from frostline.testbed.process import machine
-from frostline.testbed.process.child import Child, RunFailed
-from frostline.testbed.process.fleet import Fleet
+from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.wire import Address
+from frostline.testbed.process.worker import RunFailed, Worker
 
 _LINGER_PATIENCES = 4  # after the end: for a last flight, another keeper's try at it, and the last copies
 _LAST_WORDS_WALL_S = 1.0  # for the keepers to be told of a failure
@@ -50,13 +50,13 @@ class Host:
         pact, disk, share = self._pact, self._disk, self._pact.shares[self._index]
         interface, port = self._directory.interface, self._directory.addresses[self._index][1]
         machine.allow_descriptors(len(share) + (3 * pact.terms.hosts if self._is_keeper else 0))
-        with Fleet(pact.season.basin, disk.flash, pact.terms.rate, None, share) as fleet:
-            outside = fleet.enter_context(machine.open_port(port, interface))
-            listener = fleet.enter_context(_listen(interface, port))
+        with MotePool(pact.season.basin, disk.flash, pact.terms.rate, None, share) as pool:
+            outside = pool.enter_context(machine.open_port(port, interface))
+            listener = pool.enter_context(_listen(interface, port))
             disk.make_folders()
-            journal = fleet.enter_context(closing(Journal(disk.journals, self._index, self._hurry)))
-            gateway = self._start(fleet, outside, factory)
-            steward = Steward(pact, self._index, fleet, gateway, disk, journal)
+            journal = pool.enter_context(closing(Journal(disk.journals, self._index, self._hurry)))
+            gateway = self._start(pool, outside, factory)
+            steward = Steward(pact, self._index, pool, gateway, disk, journal)
             asyncio.run(self._run(steward, gateway, journal, listener, on_progress))
 
     @property
@@ -70,30 +70,30 @@ class Host:
         for mirror in self._mirrors:
             mirror.hurry.set()
 
-    def _start(self, fleet: Fleet, outside: socket.socket, factory: MoteFactory) -> Child:
+    def _start(self, pool: MotePool, outside: socket.socket, factory: MoteFactory) -> Worker:
         pact, index = self._pact, self._index
-        hosts_of = {mote: sorted(hosts) for mote in fleet.addresses if (hosts := pact.hosts_in_range(mote))}
+        hosts_of = {mote: sorted(hosts) for mote in pool.addresses if (hosts := pact.hosts_in_range(mote))}
         hearer_of = {
             sender: receiver
             for sender, links in enumerate(pact.season.basin.links)
             for receiver, _ in links
-            if receiver in fleet.addresses and sender not in fleet.addresses
+            if receiver in pool.addresses and sender not in pool.addresses
         }
-        relay_of = fleet.relay_of | {sender: fleet.relay_of[mote] for sender, mote in hearer_of.items()}
-        routes = Routes(sorted(pact.peers[index]), frozenset(fleet.addresses.values()), hosts_of, relay_of)
-        inside = fleet.enter_context(machine.open_port(0))
+        shard_of = pool.shard_of | {sender: pool.shard_of[mote] for sender, mote in hearer_of.items()}
+        routes = Routes(sorted(pact.peers[index]), frozenset(pool.addresses.values()), hosts_of, shard_of)
+        inside = pool.enter_context(machine.open_port(0))
         links = [inside.fileno(), outside.fileno()]
-        gateway = fleet.spawn("gateway", links)
+        gateway = pool.spawn("gateway", links)
         way_out: Address = inside.getsockname()
         border = dict.fromkeys([*hosts_of, *hearer_of.values()], way_out)
-        fleet.prepare(pact.survey, factory, fleet.relay_of | border)
-        gateway.ask(Gateway, fleet.board.descriptor, *links, index, pact.terms, pact.hosts_key, routes)
+        pool.prepare(pact.survey, factory, pool.shard_of | border)
+        gateway.ask(Gateway, pool.shared.descriptor, *links, index, pact.terms, pact.hosts_key, routes)
         return gateway
 
     async def _run(
         self,
         steward: Steward,
-        gateway: Child,
+        gateway: Worker,
         journal: Journal,
         listener: socket.socket,
         on_progress: Callable[[float], None],
@@ -136,7 +136,7 @@ class Host:
         hangar = Hangar(self._disk.hangar, len(season.basin), is_before_flights, self._patience_wall_s)
         return {Append: Shelf(self._disk.copies).append, Claim: hangar.claim, Store: hangar.store}
 
-    async def _locate_peers(self, gateway: Child) -> None:
+    async def _locate_peers(self, gateway: Worker) -> None:
         """A name may be unknown until its machine is up, and may come back with another address."""
         loop, unknown = asyncio.get_running_loop(), set(self._pact.peers[self._index])
         while True:

@@ -13,12 +13,11 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from frostline.drone.rosters import Rosters
-from frostline.errors import UserError
+from frostline.errors import UserError, writing
 from frostline.mote.ports import Notice
 from frostline.testbed.cluster.terms import Terms
 from frostline.testbed.ledger import Outcome
 from frostline.testbed.meter import KindRow, Tally
-from frostline.testbed.run_folder import writing
 from frostline.testbed.scenario.resolved import Fault, Offer
 
 PATTERN = "life-*.jsonl"

@@ -21,7 +21,7 @@ from frostline.testbed.process.wire import Address
 _NONCE_BYTES = 16
 _LENGTH_BYTES = 4
 _HEAD_BYTES = len(add_tag(b"", b"", bytes(_LENGTH_BYTES)))
-_IDLE_WALL_S = 120  # a caller that died says nothing
+_IDLE_WALL_S = 120  # a rpc that died says nothing
 _BROKEN = OSError, EOFError, Malformed  # a time-out is an OSError
 
 _Reply = TypeVar("_Reply")

@@ -22,19 +22,19 @@ from frostline.testbed.cluster.journal import Life
 from frostline.testbed.cluster.load import HostRow, host_rows
 from frostline.testbed.cluster.outages import Outage, find_outages
 from frostline.testbed.cluster.terms import Pact, digest_of
+from frostline.testbed.event_queue import EventQueue, Priority
 from frostline.testbed.ledger import Ledger
 from frostline.testbed.meter import KindRow, Meter
 from frostline.testbed.process.lag import Lag
 from frostline.testbed.run_folder import RunFolder
-from frostline.testbed.scenario.resolved import Fault, Offer, Season
-from frostline.testbed.sim.event_queue import Agenda, Rank
+from frostline.testbed.scenario.resolved import Fault, Offer, ResolvedScenario
 
 _HOLDS_DOWN = ("destroy", "crash", "freeze", "wipe", "rollback")
 _Kind = TypeVar("_Kind", bound=journal.Entry)
 
 
 class Merge:
-    def __init__(self, season: Season, secret: bytes, folders: Sequence[Path]) -> None:
+    def __init__(self, season: ResolvedScenario, secret: bytes, folders: Sequence[Path]) -> None:
         paths = [path for folder in folders for path in folder.rglob(journal.PATTERN)]
         self._lives = lives = journal.read_lives(paths)
         self._homes = {path.parent.parent for path in paths}
@@ -117,7 +117,7 @@ class Merge:
 
     def _write_radio(self, folder: RunFolder, faults: list[Fault]) -> None:
         """One meter for the whole run, so that the frame budget is watched across a host's lives."""
-        agenda, meter = Agenda(), Meter(self._pact.season.basin.batteries_j)
+        queue, meter = EventQueue(), Meter(self._pact.season.basin.batteries_j)
         holds: Counter[int] = Counter()
         flash_bytes: Counter[int] = Counter()
         looks = defaultdict(list)
@@ -127,7 +127,7 @@ class Merge:
         def hold(motes: Sequence[int], change: int) -> None:
             for mote in motes:
                 holds[mote] += change
-                meter.set_up(mote, not holds[mote], agenda.now_s)
+                meter.set_up(mote, not holds[mote], queue.now_s)
 
         def close_hour() -> None:
             for look in looks[meter.hour]:
@@ -138,17 +138,17 @@ class Merge:
 
         for fault in faults:
             if fault.kind in _HOLDS_DOWN:
-                agenda.add(fault.at_s, Rank.FAULT, hold, fault.motes, 1)
-                agenda.add(
+                queue.add(fault.at_s, Priority.FAULT, hold, fault.motes, 1)
+                queue.add(
                     math.inf if fault.until_s is None else fault.until_s,
-                    Rank.FAULT_END,
+                    Priority.FAULT_END,
                     hold,
                     fault.motes,
                     -1,
                 )
         for hour in range(1, int(self._end_s // HOUR_S) + 1):
-            agenda.add(hour * HOUR_S, Rank.HOUR, close_hour)
-        agenda.run_until(self._end_s)
+            queue.add(hour * HOUR_S, Priority.HOUR, close_hour)
+        queue.run_until(self._end_s)
         folder.add_kinds(self._kinds())
 
     def _kinds(self) -> Iterator[KindRow]:
@@ -197,7 +197,7 @@ class Merge:
         return None
 
 
-def _pact_of(season: Season, secret: bytes, lives: list[Life], folders: Sequence[Path]) -> Pact:
+def _pact_of(season: ResolvedScenario, secret: bytes, lives: list[Life], folders: Sequence[Path]) -> Pact:
     where = ", ".join(map(str, folders[:3]))
     if not lives:
         raise UserError(f"no host's journal is in {where}; give the --out of `frostline host`")

@@ -20,13 +20,13 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from frostline.drone.flight import Drone
+from frostline.errors import writing
 from frostline.formats.answer import parse_answer_file
 from frostline.testbed.cluster.hangar import Ballot, Claim, Council, Memory, Store
 from frostline.testbed.cluster.journal import Flown, Journal, sync_folder
 from frostline.testbed.cluster.line import Line, Request, Unreachable
 from frostline.testbed.cluster.terms import Pact
-from frostline.testbed.run_folder import writing
-from frostline.testbed.scenario.resolved import Flight
+from frostline.testbed.scenario.resolved import FlightPlan
 
 _CLOCKS_AGREE_WALL_S = 0.2
 _MOTES_A_REQUEST = 32
@@ -72,7 +72,7 @@ class Pilot:
                     return
                 await asyncio.sleep(self._patience_wall_s * random.uniform(0.25, 1.25))
 
-    async def _try(self, flight: Flight) -> bool:
+    async def _try(self, flight: FlightPlan) -> bool:
         claim = Claim(Ballot(time.time(), self._keeper))
         memory = await self.council.poll(claim)
         if memory and memory.flights <= flight.number:
@@ -96,7 +96,7 @@ class Pilot:
 class _Sortie:
     """One try at a flight, and the drone's `Link`. The drone has a thread; its calls are made in the loop."""
 
-    def __init__(self, pilot: Pilot, flight: Flight, claim: Claim, memory: Memory) -> None:
+    def __init__(self, pilot: Pilot, flight: FlightPlan, claim: Claim, memory: Memory) -> None:
         self._pilot, self._flight, self._claim, self._memory = pilot, flight, claim, memory
         self._loop = asyncio.get_running_loop()
         self._rosters = deepcopy(memory.rosters)

@@ -15,7 +15,7 @@ import msgspec
 
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, tag
-from frostline.testbed.scenario.resolved import Basin, Season
+from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
 
 _SECRET_BYTES = 32
 _LAPSE_S = 30.0  # motes ride out a shorter silence
@@ -50,7 +50,7 @@ class Terms(msgspec.Struct, frozen=True):
 
 
 class Pact:
-    def __init__(self, terms: Terms, season: Season, secret: bytes) -> None:
+    def __init__(self, terms: Terms, season: ResolvedScenario, secret: bytes) -> None:
         self.terms, self.season = terms, season
         written = msgspec.json.encode(terms)
         self.hosts_key = tag(secret, b"hosts", written, 32)
@@ -76,7 +76,7 @@ class Pact:
         return hosts - {self.host_of[sender]}
 
 
-def digest_of(season: Season) -> str:
+def digest_of(season: ResolvedScenario) -> str:
     return blake2s(msgspec.msgpack.encode(season), digest_size=16).hexdigest()
 
 

@@ -24,7 +24,7 @@ from frostline.testbed.live.status import Injected, Reading, Status, injected
 from frostline.testbed.scenario.resolved import FaultKind
 
 if TYPE_CHECKING:
-    from frostline.testbed.live.airspace import Airspace
+    from frostline.testbed.live.transport import LiveTransport
 
 DEFAULT_SCENARIO = Path(__file__).with_name("default.toml")
 DEFAULT_HOUR_SECONDS = 60.0  # a seal takes about half a minute, and the window lasts 48
@@ -187,23 +187,23 @@ class LiveMesh:
     # The drone
 
     @contextmanager
-    def take_off(self) -> Iterator["Airspace"]:
+    def take_off(self) -> Iterator["LiveTransport"]:
         """The mesh's clock is held, and other orders wait, until this ends. `frostline fly` uses it."""
-        from frostline.testbed.live.airspace import Airspace
+        from frostline.testbed.live.transport import LiveTransport
 
         with self._connect() as link:
-            airspace = Airspace(self.run, link)
+            airspace = LiveTransport(self.run, link)
             yield airspace
             airspace.land()
 
     def _deploy(self, scenario: Path, protocol: str | None) -> None:
         from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
         from frostline.testbed.live.folder import deploy
-        from frostline.testbed.scenario.resolve import load_season
+        from frostline.testbed.scenario.resolve import load_scenario
 
         if protocol not in (None, *PROTOCOLS):
             raise UserError(f"unknown --protocol {protocol!r}; use one of {', '.join(PROTOCOLS)}")
-        deploy(self.run, load_season(scenario), protocol or DEFAULT_PROTOCOL, DEFAULT_HOUR_SECONDS)
+        deploy(self.run, load_scenario(scenario), protocol or DEFAULT_PROTOCOL, DEFAULT_HOUR_SECONDS)
 
     @contextmanager
     def _lock(self) -> Iterator[IO[bytes] | None]:

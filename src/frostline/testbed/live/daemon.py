@@ -17,8 +17,8 @@ from frostline.testbed.live.desk import Desk
 from frostline.testbed.live.folder import LiveFolder
 from frostline.testbed.live.logbook import Logbook, home_of, open_logbook
 from frostline.testbed.live.warden import Warden
-from frostline.testbed.process.fleet import Fleet
-from frostline.testbed.process.pace import Pace
+from frostline.testbed.process.mote_pool import MotePool
+from frostline.testbed.process.time_scale import TimeScale
 
 
 def main() -> None:
@@ -41,9 +41,9 @@ def _keep(run: Path, logbook: Logbook, asked: str) -> None:
     if asked not in ("same", "none"):
         saved.hour_seconds = float(asked)
     logbook.save(saved)
-    folder, pace = LiveFolder(run, saved), Pace(None, saved.hour_seconds)
-    with Fleet(folder.season.basin, run / "flash", pace.top_rate, None) as fleet:
-        warden = Warden(fleet, folder, logbook, saved)
+    folder, pace = LiveFolder(run, saved), TimeScale(None, saved.hour_seconds)
+    with MotePool(folder.season.basin, run / "flash", pace.top_rate, None) as pool:
+        warden = Warden(pool, folder, logbook, saved)
         for number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP:
             signal.signal(number, lambda *_: warden.stop())
         warden.boot(Mote)

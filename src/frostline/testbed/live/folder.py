@@ -10,19 +10,19 @@ import shutil
 from pathlib import Path
 
 from frostline.drone.rosters import Rosters
-from frostline.errors import UserError
+from frostline.errors import UserError, writing
 from frostline.formats.survey import FLASH_BYTES
 from frostline.formats.survey_file import read_survey
 from frostline.testbed.live.logbook import Checkpoint, create_logbook, home_of
 from frostline.testbed.process import machine
-from frostline.testbed.run_folder import RunFolder, writing
+from frostline.testbed.run_folder import RunFolder
 from frostline.testbed.scenario import csv_inputs
-from frostline.testbed.scenario.resolved import Basin, Season
+from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
 
 _OWNER_ONLY = 0o700
 
 
-def deploy(run: Path, season: Season, protocol: str, hour_seconds: float) -> None:
+def deploy(run: Path, season: ResolvedScenario, protocol: str, hour_seconds: float) -> None:
     """Make the folder of a mesh that has yet to boot."""
     if run.is_file():
         raise UserError(f"{run} is a file; name a folder for the mesh, and give a scenario with --scenario")
@@ -54,7 +54,9 @@ class LiveFolder(RunFolder):
             *csv_inputs.read_layout(path / "motes.csv", ""),
             csv_inputs.read_links(path / "links.csv", "", survey.deployed),
         )
-        self._season = self.season = Season(survey.name, checkpoint.seed, 0, survey.readings_per_hour, basin)
+        self._season = self.season = ResolvedScenario(
+            survey.name, checkpoint.seed, 0, survey.readings_per_hour, basin
+        )
 
     def sync(self, sizes: dict[str, int]) -> None:
         """Bring `sizes` up to date, and see that those bytes are on disk."""

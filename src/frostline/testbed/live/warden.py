@@ -18,7 +18,7 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.mote.ports import MoteFactory
-from frostline.testbed.figures import rows_of
+from frostline.record.figures import rows_of
 from frostline.testbed.live import orders
 from frostline.testbed.live.desk import Answer, Desk
 from frostline.testbed.live.folder import LiveFolder
@@ -27,41 +27,41 @@ from frostline.testbed.live.status import injected
 from frostline.testbed.live.weather import Weather
 from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.process import wire
-from frostline.testbed.process.caller import Caller
-from frostline.testbed.process.child import MoteKilled
-from frostline.testbed.process.fleet import Fleet
-from frostline.testbed.process.pace import Pace
+from frostline.testbed.process.mote_pool import MotePool
+from frostline.testbed.process.rpc import RpcClient
 from frostline.testbed.process.stage import LOOK_S, Stage
+from frostline.testbed.process.time_scale import TimeScale
+from frostline.testbed.process.worker import MoteKilled
 from frostline.testbed.scenario import csv_inputs
-from frostline.testbed.scenario.resolved import Fault, Flight, Offer
+from frostline.testbed.scenario.resolved import Fault, FlightPlan, Offer
 
 _LEG_WALL_S = 0.5  # at most, at the quickest pace; an order waits for a leg's end
 _MOST_SUBMISSIONS_A_STEP = 16  # each waits for the disk
 
 
 class Warden(Stage):
-    def __init__(self, fleet: Fleet, folder: LiveFolder, logbook: Logbook, saved: Checkpoint) -> None:
-        caller = Caller(fleet.client_link, fleet.board, fleet.addresses, self._noticed)
-        super().__init__(fleet, folder, _meter_at(saved, folder, logbook), caller, saved.seed)
+    def __init__(self, pool: MotePool, folder: LiveFolder, logbook: Logbook, saved: Checkpoint) -> None:
+        rpc = RpcClient(pool.client_link, pool.shared, pool.addresses, self._noticed)
+        super().__init__(pool, folder, _meter_at(saved, folder, logbook), rpc, saved.seed)
         self._stopping = False
         self.lag.worst_s = saved.lag_s
         self._live_folder, self._logbook, self._saved = folder, logbook, saved
-        self._weather = Weather(fleet, self._faults, folder, saved, self._save)
+        self._weather = Weather(pool, self._faults, folder, saved, self._save)
         self._unsaved: list[tuple[int, Tally]] = []
         self._killed: deque[int] = deque()
 
     def boot(self, factory: MoteFactory) -> None:
-        fleet, survey = self._fleet, self._live_folder.survey
+        pool, survey = self._pool, self._live_folder.survey
         if self._saved.horizon_s:
-            fleet.prepare(survey, factory, fleet.relay_of)
+            pool.prepare(survey, factory, pool.shard_of)
             self._weather.resume(max(self._saved.now_s, self._logbook.last_word_s()))
             self._between_legs()
         else:
-            fleet.start(survey, factory)
+            pool.start(survey, factory)
         self._settle()
         self._save()
 
-    def keep(self, pace: Pace, desk: Desk) -> None:
+    def keep(self, pace: TimeScale, desk: Desk) -> None:
         """Until `stop`."""
         leg_s = min(LOOK_S, _LEG_WALL_S * pace.top_rate)
         while not self._stopping:
@@ -87,7 +87,7 @@ class Warden(Stage):
     def _hour_ends_s(self) -> float:
         return (self._meter.hour + 1.0) * HOUR_S
 
-    def _run_leg(self, horizon_s: float, pace: Pace, desk: Desk) -> None:
+    def _run_leg(self, horizon_s: float, pace: TimeScale, desk: Desk) -> None:
         watched_wall_s = time.monotonic()
         while not self._step(horizon_s, pace):
             for _ in range(min(len(desk.submissions), _MOST_SUBMISSIONS_A_STEP)):
@@ -107,12 +107,12 @@ class Warden(Stage):
 
     def _save(self, horizon_s: float = 0.0) -> None:
         """The clock is held."""
-        saved, board = self._saved, self._board
+        saved, shared = self._saved, self._shared
         saved.now_s = self.now_s()
         saved.horizon_s = max(saved.horizon_s, horizon_s)
-        saved.motes_up = sum(map(board.is_up, self._fleet.addresses))
+        saved.motes_up = sum(map(shared.is_up, self._pool.addresses))
         saved.dead, saved.lag_s = self._faults.dead, self.lag.worst_s
-        saved.skews_s = {mote: skew_s for mote, skew_s in enumerate(board.skew_s) if skew_s}
+        saved.skews_s = {mote: skew_s for mote, skew_s in enumerate(shared.skew_s) if skew_s}
         self._live_folder.sync(saved.sizes)
         self._logbook.save(saved, self._unsaved)
         self._unsaved.clear()
@@ -128,7 +128,7 @@ class Warden(Stage):
             try:
                 return super()._watch()
             except MoteKilled as killed:
-                self._board.switch_off(killed.mote)
+                self._shared.switch_off(killed.mote)
                 self._killed.append(killed.mote)
 
     def _carry_out(self, order: orders.Order, answer: Answer, desk: Desk) -> None:
@@ -177,7 +177,7 @@ class Warden(Stage):
                     return
 
     def _serve(self, mote: int, request: bytes) -> bytes | None:
-        motes = [mote] if mote in self._fleet.addresses else []
+        motes = [mote] if mote in self._pool.addresses else []
         return dict(self.exchange(motes, lambda _: request)).get(mote)
 
     def _keep(self, rosters: Rosters) -> None:
@@ -189,9 +189,9 @@ class Warden(Stage):
     def _record_flight(self, called: Roster | None) -> None:
         """Visit every mote for all that it has, for the checker. No mote hears of `called` from this."""
         saved = self._saved
-        motes = tuple(mote for mote in self._fleet.addresses if called is None or mote in called)
+        motes = tuple(mote for mote in self._pool.addresses if called is None or mote in called)
         retired = tuple(sorted(saved.rosters.retired - saved.retired_on_record))
-        flight = Flight(saved.flights, self.now_s(), motes, called is not None, retired)
+        flight = FlightPlan(saved.flights, self.now_s(), motes, called is not None, retired)
         drone = Drone(self._live_folder.survey, random.SystemRandom(), saved.rosters)
         self._folder.add_flight(flight, saved.rosters, drone.pull(motes, self))
         saved.retired_on_record |= set(retired)
@@ -199,7 +199,7 @@ class Warden(Stage):
 
     def _submit(self, submit: orders.Submit, answer: Answer) -> None:
         try:
-            mote = csv_inputs.mote_id(submit.mote, len(self._fleet.addresses), "")
+            mote = csv_inputs.mote_id(submit.mote, len(self._pool.addresses), "")
             if (size := len(submit.payload)) != PAYLOAD_BYTES:
                 raise UserError(f"the payload has {size} bytes; a reading holds {PAYLOAD_BYTES}")
         except UserError as error:
@@ -207,8 +207,8 @@ class Warden(Stage):
             return
         number = self._logbook.offering(Offer(self.now_s(), mote, submit.payload))
         answered = partial(self._answered, number, answer)
-        if self._board.is_up(mote):
-            self._caller.call(mote, wire.OFFER, submit.payload, answered)
+        if self._shared.is_up(mote):
+            self._rpc.call(mote, wire.OFFER, submit.payload, answered)
         else:
             why = b"it is destroyed" if mote in self._faults.dead else b"it is down or frozen"
             answered(wire.Reply(self.now_s(), False, why))

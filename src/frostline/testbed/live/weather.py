@@ -16,7 +16,7 @@ from frostline.testbed.live.folder import LiveFolder
 from frostline.testbed.live.logbook import Checkpoint
 from frostline.testbed.process.faults import Faults
 from frostline.testbed.process.flash_file import is_image, put_image
-from frostline.testbed.process.fleet import Fleet
+from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.scenario.resolve import lone_fault
 from frostline.testbed.scenario.resolved import Fault, FaultKind
 from frostline.testbed.scenario.schema import KEYS_OF_KIND
@@ -27,23 +27,23 @@ _ROUNDING_S = HOUR_S / 2_000  # a snapshot's hour is printed with three decimals
 
 class Weather:
     def __init__(
-        self, fleet: Fleet, faults: Faults, folder: LiveFolder, saved: Checkpoint, save: Callable[[], None]
+        self, pool: MotePool, faults: Faults, folder: LiveFolder, saved: Checkpoint, save: Callable[[], None]
     ) -> None:
-        self._fleet, self._board, self._faults = fleet, fleet.board, faults
+        self._pool, self._shared, self._faults = pool, pool.shared, faults
         self._folder, self._saved, self._save = folder, saved, save
 
     def resume(self, stopped_s: float) -> None:
         """Go through the past with no mote running, up to the horizon. The next `end_due` boots them."""
-        saved, faults, motes = self._saved, self._faults, self._fleet.addresses
+        saved, faults, motes = self._saved, self._faults, self._pool.addresses
         faults.destroy(saved.dead)
         for mote, skew_s in saved.skews_s.items():
-            self._board.skew_s[mote] = skew_s
+            self._shared.skew_s[mote] = skew_s
         for fault in saved.in_force:
             self._set_clock(fault.at_s)
             self._begin(fault)
         self._set_clock(stopped_s)
         # A battery may have run out since the checkpoint, or somebody may have taken a file or cut it short.
-        flash_of = self._fleet.flash_of
+        flash_of = self._pool.flash_of
         if lost := [mote for mote in motes if mote not in faults.dead and not is_image(flash_of(mote))]:
             self._strike_in_the_past("destroy", lost, None)
         outage = self._strike_in_the_past("crash", sorted(motes.keys() - faults.dead), saved.horizon_s)
@@ -52,7 +52,7 @@ class Weather:
 
     def plan(self, keys: dict[str, Any], for_hours: float | None) -> Fault:
         """The fault that an operator means. Nothing happens until it is given to `strike`."""
-        now_s, kind = self._board.now_s(), keys.get("kind")
+        now_s, kind = self._shared.now_s(), keys.get("kind")
         table = keys | {"at": now_s / HOUR_S}
         lasts = any(kind == one and "until" in needed for one, needed in KEYS_OF_KIND.items())
         if lasts:
@@ -82,8 +82,8 @@ class Weather:
         """Its kill is a crash. If its flash went too, that is a wipe besides."""
         if mote in self._faults.dead:
             return
-        now_s = self._board.now_s()
-        kinds: list[FaultKind] = ["crash"] if is_image(self._fleet.flash_of(mote)) else ["wipe", "crash"]
+        now_s = self._shared.now_s()
+        kinds: list[FaultKind] = ["crash"] if is_image(self._pool.flash_of(mote)) else ["wipe", "crash"]
         for kind in kinds:
             self.strike(Fault(self._saved.faults, kind, now_s, (mote,), until_s=now_s))
 
@@ -92,7 +92,7 @@ class Weather:
 
     def end_due(self) -> None:
         for fault in list(self._saved.in_force):
-            if fault.until_s is not None and fault.until_s <= self._board.now_s():
+            if fault.until_s is not None and fault.until_s <= self._shared.now_s():
                 self._faults.end(fault)
                 self._saved.in_force.remove(fault)
 
@@ -104,8 +104,8 @@ class Weather:
         except OSError as error:
             shutil.rmtree(folder, ignore_errors=True)
             raise UserError(f"cannot write {folder}; make room for a copy of all the flash") from error
-        self._saved.snapshots_s.append(self._board.now_s())
-        return self._board.now_s() / HOUR_S
+        self._saved.snapshots_s.append(self._shared.now_s())
+        return self._shared.now_s() / HOUR_S
 
     def _snapshot_before(self, to_s: float) -> float:
         older_s = [at_s for at_s in self._saved.snapshots_s if at_s <= to_s + _ROUNDING_S]
@@ -117,15 +117,15 @@ class Weather:
         if fault.kind == "rollback":
             folder = self._folder.snapshot(self._saved.snapshots_s.index(fault.to_s))
             for mote in fault.motes:
-                image = (folder / self._fleet.flash_of(mote).name).read_bytes()
+                image = (folder / self._pool.flash_of(mote).name).read_bytes()
                 put_image(self._faults.snapshot_of(mote, fault), image)
         self._faults.begin(fault)
 
     def _strike_in_the_past(self, kind: FaultKind, motes: Iterable[int], until_s: float | None) -> Fault:
-        fault = Fault(self._saved.faults, kind, self._board.now_s(), tuple(motes), until_s)
+        fault = Fault(self._saved.faults, kind, self._shared.now_s(), tuple(motes), until_s)
         self._saved.faults += 1
         self._faults.begin(fault)
         return fault
 
     def _set_clock(self, now_s: float) -> None:
-        self._board.run_from(now_s, now_s, 1.0)
+        self._shared.run_from(now_s, now_s, 1.0)

@@ -1,6 +1,6 @@
-"""Plays a season on a `Fleet` by the wall clock, and writes the run's folder.
+"""Plays a season on a `MotePool` by the wall clock, and writes the run's folder.
 
-The conductor is the sensors' client, the drone and the hand of fate. It keeps the simulator's agenda, so
+The conductor is the sensors' client, the drone and the hand of fate. It keeps the simulator's queue, so
 things happen in the same order however late they are. The clock is held until every mote has booted, at each
 flight, and at the end; everything else happens while it runs.
 """
@@ -12,26 +12,27 @@ from itertools import chain
 from pathlib import Path
 
 from frostline.drone.flight import Drone
+from frostline.errors import writing
 from frostline.formats.survey import FLASH_BYTES, HOUR_S, Survey
 from frostline.mote.ports import MoteFactory
+from frostline.testbed.event_queue import Priority
 from frostline.testbed.fault_plan import plan_faults
 from frostline.testbed.meter import Meter
 from frostline.testbed.pcap import Sniffer
 from frostline.testbed.process import machine
-from frostline.testbed.process.fleet import Fleet
+from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.lag import Lag
+from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.open_ledger import SLOT_BYTES, OpenLedger
-from frostline.testbed.process.pace import Pace
-from frostline.testbed.process.relay import Relay
 from frostline.testbed.process.sensors import Sensors
 from frostline.testbed.process.stage import LOOK_S, Stage
-from frostline.testbed.run_folder import RunFolder, writing
-from frostline.testbed.scenario.resolved import Flight, Season
-from frostline.testbed.sim.event_queue import Rank
+from frostline.testbed.process.time_scale import TimeScale
+from frostline.testbed.run_folder import RunFolder
+from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
 
 
 def conduct(
-    season: Season,
+    season: ResolvedScenario,
     out: Path,
     protocol: str,
     factory: MoteFactory,
@@ -48,15 +49,15 @@ def conduct(
     readings = readings or int(end_s / HOUR_S + 1) * season.readings_per_hour
     ledger_bytes = SLOT_BYTES * (readings + len(season.basin)) + (1 << 16)
     machine.require_disk(out, len(season.basin) * FLASH_BYTES + 2 * ledger_bytes)
-    pace = Pace(hour_seconds)
-    with Fleet(season.basin, out / "flash", pace.top_rate, first_port) as fleet:
+    pace = TimeScale(hour_seconds)
+    with MotePool(season.basin, out / "flash", pace.top_rate, first_port) as pool:
         folder = RunFolder(out, season, survey)
-        conductor = Conductor(season, survey, fleet, folder, end_s, on_progress, sniff)
+        conductor = Conductor(season, survey, pool, folder, end_s, on_progress, sniff)
         reserve = out / "ledger.reserve"  # so that a disk that fills up cannot take the ledger with it
         try:
             with writing(out):
                 reserve.write_bytes(bytes(ledger_bytes))
-                fleet.start(survey, factory)
+                pool.start(survey, factory)
             conductor.play(pace)
         finally:
             reserve.unlink(missing_ok=True)
@@ -67,9 +68,9 @@ def conduct(
 class Conductor(Stage):
     def __init__(
         self,
-        season: Season,
+        season: ResolvedScenario,
         survey: Survey,
-        fleet: Fleet,
+        pool: MotePool,
         folder: RunFolder,
         end_s: float,
         on_progress: Callable[[float], None],
@@ -77,18 +78,18 @@ class Conductor(Stage):
     ) -> None:
         self._season, self._end_s, self._on_progress, self._sniff = season, end_s, on_progress, sniff
         self._ledger = OpenLedger(folder.path / "ledger.csv")
-        self._sensors = Sensors(fleet, self._ledger)
+        self._sensors = Sensors(pool, self._ledger)
         self._drone = Drone(survey, random.SystemRandom())
         self._frail: set[int] = set()
-        super().__init__(fleet, folder, Meter(season.basin.batteries_j), self._sensors.caller, season.seed)
+        super().__init__(pool, folder, Meter(season.basin.batteries_j), self._sensors.rpc, season.seed)
 
-    def play(self, pace: Pace) -> None:
-        agenda, faults = self._agenda, self._faults
-        agenda.add(0.0, Rank.HOUR, self._open_hour)
-        agenda.add(LOOK_S, Rank.MOTE, self._look)
+    def play(self, pace: TimeScale) -> None:
+        queue, faults = self._queue, self._faults
+        queue.add(0.0, Priority.HOUR, self._open_hour)
+        queue.add(LOOK_S, Priority.MOTE, self._look)
         for flight in self._season.flights:
-            agenda.add(flight.at_s, Rank.FLIGHT, self._fly, flight)
-        plan_faults(agenda, self._season, faults.take_snapshots, faults.arm, faults.begin, faults.end)
+            queue.add(flight.at_s, Priority.FLIGHT, self._fly, flight)
+        plan_faults(queue, self._season, faults.take_snapshots, faults.arm, faults.begin, faults.end)
         self._pass_on_frames()
         self._settle()
         stops_s = {0.0, self._end_s, *(flight.at_s for flight in self._season.flights)}
@@ -107,24 +108,24 @@ class Conductor(Stage):
         else:
             self._watch()  # reading the meters holds the clock and every relay up
         self._pass_on_frames()
-        now_s = self._board.now_s()
+        now_s = self._shared.now_s()
         self._on_progress(now_s / HOUR_S)
-        self._agenda.add(now_s + LOOK_S, Rank.MOTE, self._look)
+        self._queue.add(now_s + LOOK_S, Priority.MOTE, self._look)
 
     def _pass_on_frames(self) -> None:
         if self._sniff:
-            for sent in sorted(chain.from_iterable(self._fleet.ask_relays(Relay.overheard))):
+            for sent in sorted(chain.from_iterable(self._pool.ask_shards(ChannelShard.overheard))):
                 self._sniff(*sent)
 
     def _open_hour(self) -> None:
-        hour, self._frail = self._meter.hour, self._meter.frail(self._agenda.now_s)
+        hour, self._frail = self._meter.hour, self._meter.frail(self._queue.now_s)
         for offer in self._season.offers_in(hour, self._faults.dead):
-            self._agenda.add(offer.at_s, Rank.OFFER, self._sensors.offer, offer)
-        self._agenda.add(float((hour + 1) * HOUR_S), Rank.HOUR, self._close_hour)
+            self._queue.add(offer.at_s, Priority.OFFER, self._sensors.offer, offer)
+        self._queue.add(float((hour + 1) * HOUR_S), Priority.HOUR, self._close_hour)
 
     def _close_hour(self) -> None:
         super()._close_hour()
         self._open_hour()
 
-    def _fly(self, flight: Flight) -> None:
+    def _fly(self, flight: FlightPlan) -> None:
         self._folder.fly(flight, self._drone, self)

@@ -13,9 +13,9 @@ from typing import Protocol
 
 from frostline.testbed.channel import RADIO_FAULTS
 from frostline.testbed.meter import Meter
+from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.flash_file import BLANK_IMAGE, flip_bits, put_image
-from frostline.testbed.process.fleet import Fleet
-from frostline.testbed.process.relay import Relay
+from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.scenario.resolved import Fault, stream
 
 
@@ -27,56 +27,56 @@ class FaultBook(Protocol):
 
 
 class Faults:
-    def __init__(self, fleet: Fleet, meter: Meter, folder: FaultBook, seed: int) -> None:
+    def __init__(self, pool: MotePool, meter: Meter, folder: FaultBook, seed: int) -> None:
         self.dead: set[int] = set()
-        self._fleet, self._board, self._meter, self._folder = fleet, fleet.board, meter, folder
+        self._pool, self._shared, self._meter, self._folder = pool, pool.shared, meter, folder
         self._seed = seed
-        self._holds = dict.fromkeys(fleet.addresses, 0)
+        self._holds = dict.fromkeys(pool.addresses, 0)
         self._in_force: dict[int, list[Fault]] = {}  # by number, as they happened
 
     def take_snapshots(self, fault: Fault) -> None:
         for mote in self._living(fault):
-            put_image(self.snapshot_of(mote, fault), self._fleet.flash_of(mote).read_bytes())
+            put_image(self.snapshot_of(mote, fault), self._pool.flash_of(mote).read_bytes())
 
     def arm(self, mote: int, operations: int, _rng: random.Random) -> None:
-        self._board.power_left[mote] = operations
+        self._shared.power_left[mote] = operations
 
     def begin(self, fault: Fault) -> None:
-        board, fleet, motes = self._board, self._fleet, self._living(fault)
-        at_s = board.now_s()
+        shared, pool, motes = self._shared, self._pool, self._living(fault)
+        at_s = shared.now_s()
         if fault.kind in RADIO_FAULTS:
-            fleet.ask_relays(Relay.begin, fault)
+            pool.ask_shards(ChannelShard.begin, fault)
         elif fault.kind == "destroy":
             self.destroy(motes)
         elif fault.kind == "freeze":
             self.hold(motes)
-            fleet.freeze(motes)
+            pool.freeze(motes)
         elif fault.kind == "corrupt":
             rng = stream(self._seed, "damage", fault.number)
             for mote in motes:
-                flip_bits(fleet.flash_of(mote), fault.bits, rng)
-                board.flash_edits[mote] += 1
+                flip_bits(pool.flash_of(mote), fault.bits, rng)
+                shared.flash_edits[mote] += 1
         elif fault.kind == "skew":
             for mote in motes:
-                board.skew_s[mote] += fault.skew_s
-            fleet.nudge(motes)
+                shared.skew_s[mote] += fault.skew_s
+            pool.nudge(motes)
         else:
             self.hold(motes)
-            fleet.kill(motes)
+            pool.kill(motes)
             if fault.kind != "crash":
                 for mote in motes:
                     snapshot = self.snapshot_of(mote, fault)
                     put_image(
-                        fleet.flash_of(mote), snapshot.read_bytes() if snapshot.exists() else BLANK_IMAGE
+                        pool.flash_of(mote), snapshot.read_bytes() if snapshot.exists() else BLANK_IMAGE
                     )
         self._in_force[fault.number] = self._as_it_happened(fault, at_s)
         if fault.until_s is None:
             self._write(fault.number, None)
 
     def end(self, fault: Fault) -> None:
-        until_s = self._board.now_s()
+        until_s = self._shared.now_s()
         if fault.kind in RADIO_FAULTS:
-            self._fleet.ask_relays(Relay.end, fault)
+            self._pool.ask_shards(ChannelShard.end, fault)
         else:
             self.release(self._living(fault))
         if fault.kind == "rollback":
@@ -85,7 +85,7 @@ class Faults:
         self._write(fault.number, until_s)
 
     def drain_batteries(self) -> None:
-        now_s, motes = self._board.now_s(), self._holds
+        now_s, motes = self._shared.now_s(), self._holds
         spent = [mote for mote in motes if mote not in self.dead and self._meter.spent_at_s(mote) <= now_s]
         if spent:
             self.destroy(spent)
@@ -100,7 +100,7 @@ class Faults:
     def hold(self, motes: Collection[int]) -> None:
         for mote in motes:
             self._holds[mote] += 1
-            self._meter.set_up(mote, False, self._board.now_s())
+            self._meter.set_up(mote, False, self._shared.now_s())
 
     def release(self, motes: Collection[int]) -> None:
         """Undo one `hold`, and wake those that have no other."""
@@ -108,19 +108,19 @@ class Faults:
             self._holds[mote] -= 1
         freed = [mote for mote in motes if not self._holds[mote]]
         for mote in freed:
-            self._meter.set_up(mote, True, self._board.now_s())
-        self._fleet.wake(freed)
+            self._meter.set_up(mote, True, self._shared.now_s())
+        self._pool.wake(freed)
 
     def destroy(self, motes: Collection[int]) -> None:
         self.hold(motes)
         self.dead.update(motes)
-        self._fleet.kill(motes)
+        self._pool.kill(motes)
         for mote in motes:
-            self._fleet.flash_of(mote).unlink(missing_ok=True)
+            self._pool.flash_of(mote).unlink(missing_ok=True)
 
     def snapshot_of(self, mote: int, rollback: Fault) -> Path:
         """A file, so that it outlasts a reboot of the machine."""
-        return self._fleet.flash_of(mote).with_suffix(f".before-{rollback.number}")
+        return self._pool.flash_of(mote).with_suffix(f".before-{rollback.number}")
 
     def _living(self, fault: Fault) -> list[int]:
         """Of this machine's motes."""
@@ -128,12 +128,12 @@ class Faults:
 
     def _as_it_happened(self, fault: Fault, at_s: float) -> list[Fault]:
         """One part for each instant at which the fault took motes. It also ends a crash's brown-out."""
-        board = self._board
+        shared = self._shared
         motes_at: dict[float, list[int]] = defaultdict(list)
         for mote in fault.motes:
             cut_at_s = 0.0
             if fault.kind == "crash":
-                cut_at_s, board.cut_at_s[mote], board.power_left[mote] = board.cut_at_s[mote], 0, 0
+                cut_at_s, shared.cut_at_s[mote], shared.power_left[mote] = shared.cut_at_s[mote], 0, 0
             motes_at[cut_at_s or at_s].append(mote)
         return [replace(fault, at_s=at_s, motes=tuple(motes)) for at_s, motes in sorted(motes_at.items())]
 

@@ -1,7 +1,7 @@
 """A mote's flash as a flat file, and what faults do to that file from outside.
 
 Writes stay in the process's memory until `sync`, so SIGKILL drops whatever was not synced. A kill would
-hardly ever meet a write, so tearing one takes a brown-out: told by the board that its power is failing, the
+hardly ever meet a write, so tearing one takes a brown-out: told by the shared that its power is failing, the
 flash tears one of its next operations, leaves the result in the file, and kills its own process.
 """
 
@@ -13,7 +13,7 @@ from pathlib import Path
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.testbed.flash import ERASED, MemoryFlash, PowerCut, deployed, snapshot_of
-from frostline.testbed.process.board import Board
+from frostline.testbed.process.shared_state import SharedState
 
 BLANK_IMAGE = ERASED * FLASH_BYTES
 
@@ -23,9 +23,9 @@ _Operation = Callable[[MemoryFlash], None]
 class FileFlash:
     """Implements `mote.ports.Flash`."""
 
-    def __init__(self, path: Path, board: Board, mote: int) -> None:
+    def __init__(self, path: Path, shared: SharedState, mote: int) -> None:
         self._file = os.open(path, os.O_RDWR)
-        self._board, self._mote = board, mote
+        self._shared, self._mote = shared, mote
         self._unsynced: list[_Operation] = []
         self._dirty: dict[int, None] = {}  # blocks, in the order of their first unsynced write
         self._load()
@@ -53,35 +53,35 @@ class FileFlash:
         self._unsynced.append(operation)
 
     def _operate(self, operation: _Operation) -> None:
-        board, mote, chip = self._board, self._mote, self._fresh_chip()
-        if board.power_left[mote]:
-            chip.arm(int(board.power_left[mote]), random.Random())
-            board.power_left[mote] = 0
+        shared, mote, chip = self._shared, self._mote, self._fresh_chip()
+        if shared.power_left[mote]:
+            chip.arm(int(shared.power_left[mote]), random.Random())
+            shared.power_left[mote] = 0
         try:
             operation(chip)
         except PowerCut:
             self._store()
-            board.cut_at_s[mote] = board.now_s()
-            board.switch_off(mote)
+            shared.cut_at_s[mote] = shared.now_s()
+            shared.switch_off(mote)
             os.kill(os.getpid(), signal.SIGKILL)
 
     def _fresh_chip(self) -> MemoryFlash:
-        if self._board.flash_edits[self._mote] != self._edits:
+        if self._shared.flash_edits[self._mote] != self._edits:
             self._load()
         return self._chip
 
     def _load(self) -> None:
-        self._edits = self._board.flash_edits[self._mote]
+        self._edits = self._shared.flash_edits[self._mote]
         self._chip = MemoryFlash(snapshot_of(os.pread(self._file, FLASH_BYTES, 0)))
         for operation in self._unsynced:
             operation(self._chip)
-        self._board.flash_bytes[self._mote] = self._chip.used_bytes()
+        self._shared.flash_bytes[self._mote] = self._chip.used_bytes()
 
     def _store(self) -> None:
         for block in self._dirty:
             os.pwrite(self._file, self._chip.read(block * BLOCK_BYTES, BLOCK_BYTES), block * BLOCK_BYTES)
         os.fdatasync(self._file)
-        self._board.flash_bytes[self._mote] = self._chip.used_bytes()
+        self._shared.flash_bytes[self._mote] = self._chip.used_bytes()
 
 
 def deployed_image(protocol: str) -> bytes:

@@ -21,7 +21,7 @@ _SO_MEMINFO = 55
 _MEMINFO = struct.Struct("9I")  # the last counts the datagrams dropped
 
 
-def relays_for(motes: int) -> int:
+def shards_for(motes: int) -> int:
     return max(1, min(len(os.sched_getaffinity(0)) // _CORES_A_RELAY, motes // _MOTES_A_RELAY))
 
 

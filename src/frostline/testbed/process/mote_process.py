@@ -16,14 +16,14 @@ from frostline.formats.survey import FRAME_BYTES, HOUR_S, Rom
 from frostline.mote.ports import MoteFactory, Refused
 from frostline.testbed.channel import OversizedFrame
 from frostline.testbed.process import wire
-from frostline.testbed.process.board import Board
 from frostline.testbed.process.flash_file import FileFlash
-from frostline.testbed.process.wire import Address, Call, Piece, Reply
+from frostline.testbed.process.shared_state import SharedState
+from frostline.testbed.process.wire import Address, Call, Reply, ReplyChunk
 
 _LONGEST_SLEEP_WALL_S = 60.0
 
 
-class Berth(NamedTuple):
+class MoteSlot(NamedTuple):
     """Where one mote lives, whichever process it is at the time."""
 
     rom: Rom
@@ -36,28 +36,28 @@ class Berth(NamedTuple):
 
 class MoteProcess:
     def __init__(
-        self, board: Board, berth: Berth, link: socket.socket, sensors: Address, factory: MoteFactory
+        self, shared: SharedState, slot: MoteSlot, link: socket.socket, sensors: Address, factory: MoteFactory
     ) -> None:
-        self._board, self._link, self._relay, self._sensors = board, link, berth.relay, sensors
-        self._mote, self._friends = berth.rom.mote, berth.friends
-        self._boot = board.boot[self._mote]
-        self._booted_s = self._now_s = board.now_s()
+        self._shared, self._link, self._shard, self._sensors = shared, link, slot.relay, sensors
+        self._mote, self._friends = slot.rom.mote, slot.friends
+        self._boot = shared.boot[self._mote]
+        self._booted_s = self._now_s = shared.now_s()
         self._offers: dict[int, Reply] = {}  # by call, so that a repeated call is not a second reading
         self._served = 0, Reply(0.0, False, b"")  # the drone's last call
         self._unreceipted: dict[bytes, None] = {}
         self._remind_wall_s = 0.0
         self._collect_s = self._now_s + self._mote % HOUR_S  # so that not all do it at once
-        flash = FileFlash(berth.flash, board, self._mote)
-        self._core = factory(berth.rom, flash, random.SystemRandom(), self._clock_s(), berth.protocol)
+        flash = FileFlash(slot.flash, shared, self._mote)
+        self._core = factory(slot.rom, flash, random.SystemRandom(), self._clock_s(), slot.protocol)
 
     def run(self) -> NoReturn:
-        board, core, watched = self._board, self._core, [self._link]
+        shared, core, watched = self._shared, self._core, [self._link]
         while True:
             self._pass_on()
-            due_s = max(core.wake_at_s - board.skew_s[self._mote], self._now_s)
-            board.due_s[self._mote] = due_s
+            due_s = max(core.wake_at_s - shared.skew_s[self._mote], self._now_s)
+            shared.due_s[self._mote] = due_s
             longest_wall_s = wire.REPEAT_WALL_S if self._unreceipted else _LONGEST_SLEEP_WALL_S
-            if select.select(watched, (), (), min(board.wall_s_until(due_s), longest_wall_s))[0]:
+            if select.select(watched, (), (), min(shared.wall_s_until(due_s), longest_wall_s))[0]:
                 self._take(*self._link.recvfrom(wire.DATAGRAM_BYTES))
             elif (clock_s := self._clock_s()) >= core.wake_at_s:
                 self._note_lateness(due_s)
@@ -72,16 +72,16 @@ class MoteProcess:
 
     def _clock_s(self) -> float:
         """Notes true time, which never steps back here, and gives the mote's own."""
-        self._now_s = max(self._now_s, self._board.now_s())
-        return self._now_s + self._board.skew_s[self._mote]
+        self._now_s = max(self._now_s, self._shared.now_s())
+        return self._now_s + self._shared.skew_s[self._mote]
 
     def _note_lateness(self, due_s: float, is_frame: bool = False) -> None:
-        board, mote = self._board, self._mote
-        late_s = self._now_s - max(due_s, board.up_since_s[mote])
-        if late_s > board.late_s[mote]:
-            board.late_s[mote] = late_s
-        if is_frame and late_s > board.frame_late_s[mote]:
-            board.frame_late_s[mote] = late_s
+        shared, mote = self._shared, self._mote
+        late_s = self._now_s - max(due_s, shared.up_since_s[mote])
+        if late_s > shared.late_s[mote]:
+            shared.late_s[mote] = late_s
+        if is_frame and late_s > shared.frame_late_s[mote]:
+            shared.frame_late_s[mote] = late_s
 
     def _take(self, datagram: bytes, client: Address) -> None:
         if client not in self._friends:
@@ -112,8 +112,8 @@ class MoteProcess:
             reply = self._served[1]
         else:
             reply = Reply(self._now_s, not self._unreceipted, b"")
-        part = reply._replace(body=reply.body[call.offset : call.offset + wire.PIECE_BYTES])
-        self._link.sendto(Piece(call.number, call.offset, len(reply.body), part).pack(), client)
+        part = reply._replace(body=reply.body[call.offset : call.offset + wire.CHUNK_BYTES])
+        self._link.sendto(ReplyChunk(call.number, call.offset, len(reply.body), part).pack(), client)
 
     def _offer(self, payload: bytes) -> Reply:
         try:
@@ -140,5 +140,5 @@ class MoteProcess:
                 raise OversizedFrame(self._mote, size)
             packed = [wire.pack_frame(self._mote, self._now_s, frame) for frame in core.outbox]
             core.outbox.clear()
-            self._board.sent_s[self._mote] = self._now_s
-            wire.send_frames(self._link, packed, self._relay)
+            self._shared.sent_s[self._mote] = self._now_s
+            wire.send_frames(self._link, packed, self._shard)

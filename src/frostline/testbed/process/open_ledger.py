@@ -8,9 +8,10 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
+from frostline.errors import writing
 from frostline.mote.ports import Notice
 from frostline.testbed.ledger import Ledger, Outcome
-from frostline.testbed.run_folder import LEDGER_HEADER, ledger_row, writing
+from frostline.testbed.run_folder import LEDGER_HEADER, ledger_row
 from frostline.testbed.scenario.resolved import Offer
 
 SLOT_BYTES = 256

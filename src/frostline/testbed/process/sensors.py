@@ -6,8 +6,8 @@ from typing import Protocol
 from frostline.mote.ports import Notice
 from frostline.testbed.ledger import Outcome
 from frostline.testbed.process import wire
-from frostline.testbed.process.caller import Caller
-from frostline.testbed.process.fleet import Fleet
+from frostline.testbed.process.mote_pool import MotePool
+from frostline.testbed.process.rpc import RpcClient
 from frostline.testbed.process.wire import Reply
 from frostline.testbed.scenario.resolved import Offer
 
@@ -20,16 +20,16 @@ class Book(Protocol):
 
 
 class Sensors:
-    """Nothing is heard but during `caller.listen`."""
+    """Nothing is heard but during `rpc.listen`."""
 
-    def __init__(self, fleet: Fleet, book: Book) -> None:
-        self._board, self._book = fleet.board, book
-        self.caller = Caller(fleet.client_link, fleet.board, fleet.addresses, self._noticed)
+    def __init__(self, pool: MotePool, book: Book) -> None:
+        self._shared, self._book = pool.shared, book
+        self.rpc = RpcClient(pool.client_link, pool.shared, pool.addresses, self._noticed)
 
     def offer(self, offer: Offer) -> None:
-        offer = offer._replace(at_s=self._board.now_s())
-        if self._board.is_up(offer.mote):
-            self.caller.call(offer.mote, wire.OFFER, offer.payload, partial(self._offered, offer))
+        offer = offer._replace(at_s=self._shared.now_s())
+        if self._shared.is_up(offer.mote):
+            self.rpc.call(offer.mote, wire.OFFER, offer.payload, partial(self._offered, offer))
         else:
             self._book.offered(offer, "refused")
 

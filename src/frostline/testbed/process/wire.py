@@ -9,7 +9,7 @@ Any datagram may be lost. A call is repeated until it is answered, so it is numb
 that it is meant for: a mote that has rebooted no longer knows which calls it has served.
 
 Any user of the machine can reach these ports, but none can send from one of them. So each process ignores
-what comes from an address that is not of its own fleet.
+what comes from an address that is not of its own pool.
 """
 
 import socket
@@ -24,7 +24,7 @@ Address = tuple[str, int]
 
 LOOPBACK = "127.0.0.1"
 DATAGRAM_BYTES = 65_507
-PIECE_BYTES = 60_000
+CHUNK_BYTES = 60_000
 REPEAT_WALL_S = 0.25  # before an unanswered call or notice is sent again
 AIR, CALL, REPLY, NOTICE, RECEIPT = (bytes([kind]) for kind in range(5))
 OFFER, SERVE, PING = range(3)
@@ -33,7 +33,7 @@ _FRAME = struct.Struct("<IdB")
 _CALL = struct.Struct("<cQIIB")
 _REPLY = struct.Struct("<cQIId?")
 _NOTICE = struct.Struct("<Id?")
-_MOST_FRAMES = PIECE_BYTES // (_FRAME.size + FRAME_BYTES)
+_FRAMES_MAX = CHUNK_BYTES // (_FRAME.size + FRAME_BYTES)
 
 
 def pack_frame(sender: int, sent_s: float, frame: bytes) -> bytes:
@@ -51,8 +51,8 @@ def frames_in(datagram: bytes) -> Iterator[tuple[int, float, bytes]]:
 
 def send_frames(link: socket.socket, packed: list[bytes], to: Address) -> None:
     """Send packed frames in as few datagrams as will hold them."""
-    for start in range(0, len(packed), _MOST_FRAMES):
-        link.sendto(AIR + b"".join(packed[start : start + _MOST_FRAMES]), to)
+    for start in range(0, len(packed), _FRAMES_MAX):
+        link.sendto(AIR + b"".join(packed[start : start + _FRAMES_MAX]), to)
 
 
 class Call(NamedTuple):
@@ -79,7 +79,7 @@ class Reply(NamedTuple):
     body: bytes
 
 
-class Piece(NamedTuple):
+class ReplyChunk(NamedTuple):
     number: int
     offset: int
     total_bytes: int
@@ -90,7 +90,7 @@ class Piece(NamedTuple):
         return _REPLY.pack(REPLY, self.number, self.offset, self.total_bytes, at_s, granted) + body
 
     @classmethod
-    def unpack(cls, datagram: bytes) -> "Piece":
+    def unpack(cls, datagram: bytes) -> "ReplyChunk":
         _, number, offset, total_bytes, at_s, granted = _REPLY.unpack_from(datagram)
         return cls(number, offset, total_bytes, Reply(at_s, granted, datagram[_REPLY.size :]))
 

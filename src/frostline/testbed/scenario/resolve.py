@@ -1,4 +1,4 @@
-"""From a scenario to a `Season`: read the files that it names, place the motes, and pick who is hit.
+"""From a scenario file to a `ResolvedScenario`: read its other files, place the motes, pick who is hit.
 
 All that can be wrong with a scenario is found here or in `scenario`, before anything starts.
 """
@@ -16,11 +16,11 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.testbed.scenario import csv_inputs, placement
-from frostline.testbed.scenario.resolved import Basin, Fault, Flight, Season, stream
+from frostline.testbed.scenario.resolved import Basin, Fault, FlightPlan, ResolvedScenario, stream
 from frostline.testbed.scenario.schema import (
-    Event,
     FaultTable,
     Scenario,
+    Selection,
     fault_from,
     read_scenario,
     scenario_from,
@@ -28,16 +28,18 @@ from frostline.testbed.scenario.schema import (
 from frostline.testbed.scenario.shadowing import shadowed_basin, shadowed_links
 
 
-def load_season(path: Path) -> Season:
+def load_scenario(path: Path) -> ResolvedScenario:
     return _resolve(read_scenario(path), path)
 
 
-def season_from(table: Mapping[str, Any], path: Path = Path("scenario.toml")) -> Season:
+def resolve_scenario(table: Mapping[str, Any], path: Path = Path("scenario.toml")) -> ResolvedScenario:
     """The season of a scenario made in memory, as if it were the file at `path`."""
     return _resolve(scenario_from(table, path), path)
 
 
-def lone_fault(table: Mapping[str, Any], season: Season, number: int, destroyed: Iterable[int]) -> Fault:
+def lone_fault(
+    table: Mapping[str, Any], season: ResolvedScenario, number: int, destroyed: Iterable[int]
+) -> Fault:
     """One more fault for a season that is under way."""
     selector = _Selector(season.basin, Path())
     for mote in destroyed:
@@ -45,7 +47,7 @@ def lone_fault(table: Mapping[str, Any], season: Season, number: int, destroyed:
     return _fault(fault_from(table), number, season.seed, selector, "")
 
 
-def _resolve(scenario: Scenario, path: Path) -> Season:
+def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
     basin = _basin(scenario, path)
     _check_window(scenario, len(basin), path)
     traffic = None
@@ -55,7 +57,7 @@ def _resolve(scenario: Scenario, path: Path) -> Season:
     selector = _Selector(basin, path.parent)
     faults = _faults(scenario, selector, path)
     flights = _flights(scenario, selector, path)
-    return Season(
+    return ResolvedScenario(
         scenario.name,
         scenario.seed,
         scenario.hours,
@@ -128,7 +130,7 @@ class _Selector:
         self._folder = folder
         self.destroyed_at = [math.inf] * len(basin)
 
-    def select(self, event: Event, where: str, rng: random.Random) -> list[int]:
+    def select(self, event: Selection, where: str, rng: random.Random) -> list[int]:
         motes = len(self._positions_m)
         chosen = list(range(motes))
         if event.motes is not None:
@@ -180,13 +182,13 @@ def _fault(table: FaultTable, number: int, seed: int, selector: _Selector, where
     )
 
 
-def _flights(scenario: Scenario, selector: _Selector, path: Path) -> list[Flight]:
-    flights: list[Flight] = []
+def _flights(scenario: Scenario, selector: _Selector, path: Path) -> list[FlightPlan]:
+    flights: list[FlightPlan] = []
     for place, table in sorted(enumerate(scenario.flight), key=lambda entry: entry[1].at):
         where = f"{path}: flight {place + 1}: "
         motes = selector.select(table, where, stream(scenario.seed, "flight", place))
         retire = selector.named(table.retire or [], f"{where}`retire`: ")
         briefs = None if table.briefs is None else selector.named(table.briefs, f"{where}`briefs`: ")
         roll_call = not table.selections
-        flights.append(Flight(len(flights), table.at * HOUR_S, tuple(motes), roll_call, retire, briefs))
+        flights.append(FlightPlan(len(flights), table.at * HOUR_S, tuple(motes), roll_call, retire, briefs))
     return flights

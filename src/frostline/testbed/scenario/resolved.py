@@ -1,6 +1,6 @@
 """A field season with nothing left open: a scenario after its files are read and its dice are thrown.
 
-Both runners play a `Season`; `resolve` makes one. It is plain data that pickles, and needs no heavy library.
+`resolve` makes one. It is plain data that pickles, and needs no heavy library.
 Times are survey seconds. Each purpose draws from a stream of its own, so a run that stops early is a prefix
 of the whole one, and adding a flight moves no mote.
 """
@@ -62,7 +62,7 @@ class Fault:
 
 
 @dataclass(frozen=True, slots=True)
-class Flight:
+class FlightPlan:
     """`number` counts in order of time. `motes` are those flown over, able to answer or not."""
 
     number: int
@@ -74,7 +74,7 @@ class Flight:
 
 
 @dataclass(frozen=True, slots=True)
-class Season:
+class ResolvedScenario:
     """Faults and flights are in order of time. At one instant come faults, then offers, then flights."""
 
     name: str
@@ -83,7 +83,7 @@ class Season:
     readings_per_hour: int
     basin: Basin
     faults: list[Fault] = field(default_factory=list)
-    flights: list[Flight] = field(default_factory=list)
+    flights: list[FlightPlan] = field(default_factory=list)
     traffic: dict[int, list[Offer]] | None = None  # by hour; None draws k offers an hour
     window_hours: int = DEFAULT_WINDOW_HOURS
 

@@ -56,7 +56,7 @@ class Disc(Struct):
     fraction: Share
 
 
-class Event(Struct, kw_only=True):
+class Selection(Struct, kw_only=True):
     """A time and a selection: the start of a flight, and of a fault."""
 
     at: Hour
@@ -70,7 +70,7 @@ class Event(Struct, kw_only=True):
         return _given(self, ("motes", "motes_file", "fraction", "disc"))
 
 
-class FaultTable(Event, kw_only=True):
+class FaultTable(Selection, kw_only=True):
     kind: Kind
     until: Hour | None = None
     to: Hour | None = None
@@ -82,7 +82,7 @@ class FaultTable(Event, kw_only=True):
     minutes: Minutes | None = None
 
 
-class FlightTable(Event, kw_only=True):
+class FlightTable(Selection, kw_only=True):
     retire: Ids | None = None
     briefs: Ids | None = None
 
@@ -173,7 +173,7 @@ def _given(table: Struct, keys: Collection[str] = ()) -> list[str]:
     return [key for key in keys or table.__struct_fields__ if getattr(table, key) is not None]
 
 
-def _check_event(event: Event, hours: float, where: str) -> None:
+def _check_event(event: Selection, hours: float, where: str) -> None:
     if event.at > hours:
         raise UserError(
             f"{where}`at` is {event.at:g}, after the end; make it {hours:g} or less, or raise `hours`"

@@ -10,12 +10,12 @@ from collections.abc import Callable, Iterator, Sequence
 
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, Survey
 from frostline.mote.ports import Core, MoteFactory, Refused
-from frostline.testbed.channel import Air, OversizedFrame
+from frostline.testbed.channel import Channel, OversizedFrame
+from frostline.testbed.event_queue import EventQueue, Priority
 from frostline.testbed.flash import MemoryFlash, PowerCut, deployed
 from frostline.testbed.ledger import Ledger
 from frostline.testbed.meter import Meter
-from frostline.testbed.scenario.resolved import Offer, Season, stream
-from frostline.testbed.sim.event_queue import Agenda, Rank
+from frostline.testbed.scenario.resolved import Offer, ResolvedScenario, stream
 
 Tap = Callable[[float, int, bytes, list[int]], None]  # survey seconds, sender, frame, receivers
 
@@ -28,21 +28,21 @@ class Mesh:
 
     def __init__(
         self,
-        season: Season,
+        season: ResolvedScenario,
         survey: Survey,
-        agenda: Agenda,
+        queue: EventQueue,
         mote_factory: MoteFactory,
         tap: Tap | None,
         on_drained: Callable[[int, float], None],
     ) -> None:
         motes = len(season.basin)
-        self.air = Air(season.basin.links, stream(season.seed, "air"))
+        self.air = Channel(season.basin.links, stream(season.seed, "air"))
         self.meter = Meter(season.basin.batteries_j)
         self.ledger = Ledger()
         self.flashes = [MemoryFlash(deployed(survey.protocol)) for _ in range(motes)]
         self.cores: dict[int, Core] = {}
         self.dead: set[int] = set()
-        self._seed, self._survey, self._agenda = season.seed, survey, agenda
+        self._seed, self._survey, self._queue = season.seed, survey, queue
         self._mote_factory, self._tap, self._on_drained = mote_factory, tap, on_drained
         self._holds = [0] * motes
         self._boots = [0] * motes
@@ -52,10 +52,10 @@ class Mesh:
         self._frail: set[int] = set()  # batteries low enough to be checked at every frame
 
     def now_s(self) -> float:
-        return self._agenda.now_s
+        return self._queue.now_s
 
     def clock_s(self, mote: int) -> float:
-        return self._agenda.now_s + self._skews_s[mote]
+        return self._queue.now_s + self._skews_s[mote]
 
     def is_running(self, mote: int) -> bool:
         return mote in self.cores and not self._holds[mote]
@@ -146,7 +146,7 @@ class Mesh:
             self.kill(mote)
             self._on_drained(mote, self.now_s())
         elif spent_at_s < (self.meter.hour + 1) * HOUR_S:
-            self._agenda.add(spent_at_s, Rank.FAULT, self._check_battery, mote)
+            self._queue.add(spent_at_s, Priority.FAULT, self._check_battery, mote)
 
     def _silence(self, mote: int) -> None:
         self._alarms_s[mote] = math.inf
@@ -154,15 +154,15 @@ class Mesh:
 
     def _settle(self, mote: int, core: Core) -> None:
         """Act on what a call left behind. An alarm that moved later is only put right when it rings."""
-        agenda = self._agenda
-        now_s = agenda.now_s
+        queue = self._queue
+        now_s = queue.now_s
         if core.outbox:
             sent_s = max(now_s, self._radio_free_s[mote])
             for frame in core.outbox:
                 if len(frame) > FRAME_BYTES:
                     raise OversizedFrame(mote, len(frame))
                 sent_s += AIRTIME_S
-                agenda.add(sent_s, Rank.MOTE, self._send, mote, core, frame)
+                queue.add(sent_s, Priority.MOTE, self._send, mote, core, frame)
             self._radio_free_s[mote] = sent_s
             core.outbox.clear()
         if core.notices:
@@ -173,15 +173,15 @@ class Mesh:
         if alarm_s < self._alarms_s[mote]:
             self._alarms_s[mote] = alarm_s
             due_s = alarm_s - self._skews_s[mote]
-            agenda.add(
-                due_s if due_s > now_s else now_s + OVERDUE_WAKE_S, Rank.MOTE, self._ring, mote, alarm_s
+            queue.add(
+                due_s if due_s > now_s else now_s + OVERDUE_WAKE_S, Priority.MOTE, self._ring, mote, alarm_s
             )
 
     def _ring(self, mote: int, alarm_s: float) -> None:
         if self._alarms_s[mote] != alarm_s:
             return
         self._alarms_s[mote] = math.inf
-        core, now_s, skew_s = self.cores[mote], self._agenda.now_s, self._skews_s[mote]
+        core, now_s, skew_s = self.cores[mote], self._queue.now_s, self._skews_s[mote]
         due_s = core.wake_at_s
         if due_s - skew_s <= now_s:
             try:
@@ -194,10 +194,10 @@ class Mesh:
     def _send(self, sender: int, core: Core, frame: bytes) -> None:
         if self._holds[sender] or self.cores.get(sender) is not core:
             return
-        now_s = self._agenda.now_s
+        now_s = self._queue.now_s
         self.meter.tally.sent(sender, frame, now_s)
         for delay_s in self.air.echo_delays_s(sender):
-            self._agenda.add(now_s + delay_s, Rank.MOTE, self._echo, sender, frame)
+            self._queue.add(now_s + delay_s, Priority.MOTE, self._echo, sender, frame)
         receivers = self.air.receivers(sender, now_s)
         if self._tap:
             self._tap(now_s, sender, frame, receivers)
@@ -206,11 +206,11 @@ class Mesh:
             self._check_battery(sender)
 
     def _echo(self, sender: int, frame: bytes) -> None:
-        self._deliver(sender, frame, self.air.receivers(sender, self._agenda.now_s))
+        self._deliver(sender, frame, self.air.receivers(sender, self._queue.now_s))
 
     def _deliver(self, sender: int, frame: bytes, receivers: list[int]) -> None:
         self.meter.tally.received(receivers, frame)
-        cores, skews_s, alarms_s, now_s = self.cores, self._skews_s, self._alarms_s, self._agenda.now_s
+        cores, skews_s, alarms_s, now_s = self.cores, self._skews_s, self._alarms_s, self._queue.now_s
         for receiver in receivers:
             core = cores[receiver]
             try:

@@ -13,11 +13,11 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteFactory
 from frostline.testbed.channel import RADIO_FAULTS
+from frostline.testbed.event_queue import EventQueue, Priority
 from frostline.testbed.fault_plan import plan_faults
 from frostline.testbed.flash import BLANK, Snapshot
 from frostline.testbed.run_folder import RunFolder
-from frostline.testbed.scenario.resolved import Fault, Flight, Season, stream
-from frostline.testbed.sim.event_queue import Agenda, Rank
+from frostline.testbed.scenario.resolved import Fault, FlightPlan, ResolvedScenario, stream
 from frostline.testbed.sim.huge_pages import gather_into_huge_pages
 from frostline.testbed.sim.mesh import Mesh, Tap
 
@@ -30,7 +30,7 @@ class Simulator:
 
     def __init__(
         self,
-        season: Season,
+        season: ResolvedScenario,
         out: Path,
         protocol: str,
         mote_factory: MoteFactory | None = None,
@@ -43,10 +43,10 @@ class Simulator:
         self.survey = season.survey(protocol, master_key)
         self.drone = Drone(self.survey, stream(season.seed, "drone"))
         self._folder = RunFolder(out, season, self.survey)
-        self._agenda = Agenda()
+        self._queue = EventQueue()
         self._snapshots: dict[tuple[int, int], Snapshot] = {}  # by fault and mote
         self.mesh = Mesh(
-            season, self.survey, self._agenda, mote_factory or Mote, tap, self._folder.add_drained
+            season, self.survey, self._queue, mote_factory or Mote, tap, self._folder.add_drained
         )
         for mote in range(len(season.basin)):
             self.mesh.start(mote)
@@ -54,24 +54,24 @@ class Simulator:
 
     @property
     def hour(self) -> float:
-        return self._agenda.now_s / HOUR_S
+        return self._queue.now_s / HOUR_S
 
     def run_until(self, hour: float) -> None:
         """Play all up to and at this hour, or to the season's end if that comes first."""
-        self._agenda.run_until(self.season.last_hour(hour) * HOUR_S)
+        self._queue.run_until(self.season.last_hour(hour) * HOUR_S)
 
-    def fly(self, flight: Flight) -> None:
+    def fly(self, flight: FlightPlan) -> None:
         """Fly now. The season's own flights need no call."""
         self._folder.fly(flight, self.drone, self.mesh)
 
     def finish(self) -> None:
-        self._folder.finish(self.mesh.ledger, self._agenda.now_s, "sim")
+        self._folder.finish(self.mesh.ledger, self._queue.now_s, "sim")
 
     def run(self, hours: float | None = None, on_progress: Callable[[float], None] | None = None) -> None:
         """Play to the end and finish. After Ctrl-C or an error, the folder holds the run so far."""
         end = self.season.last_hour(hours)
         try:
-            while self._agenda.now_s < end * HOUR_S:
+            while self._queue.now_s < end * HOUR_S:
                 self.run_until(min(self.hour + PROGRESS_STEP_HOURS, end))
                 if on_progress:
                     on_progress(self.hour)
@@ -79,11 +79,11 @@ class Simulator:
             self.finish()
 
     def _plan(self) -> None:
-        add, season = self._agenda.add, self.season
-        add(0.0, Rank.HOUR, self._open_hour)
+        add, season = self._queue.add, self.season
+        add(0.0, Priority.HOUR, self._open_hour)
         for flight in season.flights:
-            add(flight.at_s, Rank.FLIGHT, self.fly, flight)
-        plan_faults(self._agenda, season, self._take_snapshots, self._arm, self._begin, self._end)
+            add(flight.at_s, Priority.FLIGHT, self.fly, flight)
+        plan_faults(self._queue, season, self._take_snapshots, self._arm, self._begin, self._end)
 
     def _open_hour(self) -> None:
         hour = self.mesh.meter.hour
@@ -91,8 +91,8 @@ class Simulator:
             gather_into_huge_pages()
         self.mesh.watch_batteries()
         for offer in self.season.offers_in(hour, self.mesh.dead):
-            self._agenda.add(offer.at_s, Rank.OFFER, self.mesh.offer, offer)
-        self._agenda.add(float((hour + 1) * HOUR_S), Rank.HOUR, self._close_hour)
+            self._queue.add(offer.at_s, Priority.OFFER, self.mesh.offer, offer)
+        self._queue.add(float((hour + 1) * HOUR_S), Priority.HOUR, self._close_hour)
 
     def _close_hour(self) -> None:
         self._folder.add_kinds(self.mesh.meter.kinds())

@@ -8,13 +8,13 @@ from frostline.audit.record import Flight, planned_record
 from frostline.audit.torture.storm import Table
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 
 
 def keeps_the_assumptions(table: Table, folder: Path) -> bool:
     """Only dead motes are retired, and none that forgot a roll call can seal as if there had been none."""
     ground = {key: table[key] for key in table if key != "traffic"}
-    season = season_from(ground, folder / "scenario.toml")
+    season = resolve_scenario(ground, folder / "scenario.toml")
     record = planned_record(season, season.survey(DEFAULT_PROTOCOL, bytes(32)))
     unflown, flights = History(record), []
     for flight in season.flights:

@@ -11,7 +11,7 @@ from pathlib import Path
 from frostline.audit.torture.storm import Table
 from frostline.formats import frames
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 
 _STEPS = frames.Invite, frames.Census, frames.Plan, frames.Coded, frames.Pledge, frames.Verdict
@@ -24,7 +24,7 @@ class _Reached(Exception):
 
 def hour_of_a_step(table: Table, folder: Path, protocol: str, after: float, rng: random.Random) -> float:
     """When some frame of a step is sent, early or late in that step; `after` itself if no round comes."""
-    season = season_from(table, folder / "scenario.toml")
+    season = resolve_scenario(table, folder / "scenario.toml")
     step = rng.choice(_STEPS)
     to_come = rng.choice((1, rng.randint(1, len(season.basin) // 2)))
 

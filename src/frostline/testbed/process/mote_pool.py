@@ -1,9 +1,9 @@
 """This machine's motes and relays, as the conductor sees them: things to start, signal, ask and stop.
 
-Making a fleet takes its ports: one a mote in order of id, then one a relay, then the client's. `start` makes
+Making a pool takes its ports: one a mote in order of id, then one a relay, then the client's. `start` makes
 the processes. However the `with` ends, they are all gone and reaped when it does.
 
-A fleet may be only a `share` of the basin. Its relays then also deliver the frames of other machines' motes,
+A pool may be only a `share` of the basin. Its relays then also deliver the frames of other machines' motes,
 if they are sent them.
 """
 
@@ -18,42 +18,42 @@ from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.mote.ports import MoteFactory
 from frostline.testbed.process import machine
-from frostline.testbed.process.board import OFF, Board
-from frostline.testbed.process.child import Child
+from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.flash_file import BLANK_IMAGE, deployed_image, is_image, put_image
-from frostline.testbed.process.mote_process import Berth
-from frostline.testbed.process.nursery import Nursery
-from frostline.testbed.process.relay import Relay
+from frostline.testbed.process.fork_server import ForkServer
+from frostline.testbed.process.mote_process import MoteSlot
+from frostline.testbed.process.shared_state import OFF, SharedState
 from frostline.testbed.process.wire import Address
+from frostline.testbed.process.worker import Worker
 from frostline.testbed.scenario.resolved import Basin
 
 
-class Fleet(ExitStack):
+class MotePool(ExitStack):
     def __init__(
         self, basin: Basin, folder: Path, top_rate: float, first_port: int | None, share: Sequence[int] = ()
     ) -> None:
         super().__init__()
         self._basin, self._folder = basin, folder
         self._boots = 0
-        self._relays: list[Child] = []
+        self._shards: list[Worker] = []
         motes = share or range(len(basin))
-        sockets = len(motes) + machine.relays_for(len(motes)) + 1
+        sockets = len(motes) + machine.shards_for(len(motes)) + 1
         machine.allow_descriptors(sockets)
         with ExitStack() as opened:
             links = [
                 opened.enter_context(machine.open_port(port)) for port in machine.ports(sockets, first_port)
             ]
-            self.board = Board.create(len(basin), top_rate)
-            opened.callback(os.close, self.board.descriptor)
+            self.shared = SharedState.create(len(basin), top_rate)
+            opened.callback(os.close, self.shared.descriptor)
             self.push(opened.pop_all())
         self._mote_links = dict(zip(motes, links, strict=False))
-        self._relay_links, self.client_link = links[len(motes) : -1], links[-1]
+        self._shard_links, self.client_link = links[len(motes) : -1], links[-1]
         self.addresses: dict[int, Address] = {
             mote: link.getsockname() for mote, link in self._mote_links.items()
         }
         # In strips, so that most of what a mote hears comes through one relay and can share a datagram.
-        self.relay_of: dict[int, Address] = {
-            mote: self._relay_links[place * len(self._relay_links) // len(motes)].getsockname()
+        self.shard_of: dict[int, Address] = {
+            mote: self._shard_links[place * len(self._shard_links) // len(motes)].getsockname()
             for place, mote in enumerate(sorted(motes, key=basin.positions_m.__getitem__))
         }
 
@@ -65,77 +65,77 @@ class Fleet(ExitStack):
         self._folder.mkdir(exist_ok=True)
         for mote in self.addresses:
             put_image(self.flash_of(mote), deployed_image(survey.protocol))
-        self.prepare(survey, factory, self.relay_of)
+        self.prepare(survey, factory, self.shard_of)
         self.wake(list(self.addresses))
 
     def prepare(self, survey: Survey, factory: MoteFactory, frames_to: Mapping[int, Address]) -> None:
         """Start the relays, and be ready to `wake` motes on the flash that is there."""
-        board, own = self.board.descriptor, self._mote_links
-        self._nursery = self.spawn("nursery", [link.fileno() for link in own.values()])
-        self._relays = [self.spawn("relay", [link.fileno()]) for link in self._relay_links]
+        shared, own = self.shared.descriptor, self._mote_links
+        self._fork_server = self.spawn("nursery", [link.fileno() for link in own.values()])
+        self._shards = [self.spawn("relay", [link.fileno()]) for link in self._shard_links]
         links = [[link for link in links if link[0] in own] for links in self._basin.links]
         client = self.client_link.getsockname()
-        hubs = frozenset([client, *self.relay_of.values(), *frames_to.values()])
-        for relay, link in zip(self._relays, self._relay_links, strict=True):
-            relay.ask(Relay, board, link.fileno(), links, self.addresses, hubs)
-        berths = {
-            mote: Berth(
+        hubs = frozenset([client, *self.shard_of.values(), *frames_to.values()])
+        for relay, link in zip(self._shards, self._shard_links, strict=True):
+            relay.ask(ChannelShard, shared, link.fileno(), links, self.addresses, hubs)
+        slots = {
+            mote: MoteSlot(
                 survey.rom(mote), survey.protocol, link.fileno(), self.flash_of(mote), frames_to[mote], hubs
             )
             for mote, link in own.items()
         }
-        self._nursery.ask(Nursery, board, berths, client, factory)
+        self._fork_server.ask(ForkServer, shared, slots, client, factory)
 
     def wake(self, motes: Collection[int]) -> None:
         """Thaw those that are frozen, and boot the others."""
-        board = self.board
+        shared = self.shared
         self._boots += 1
-        off = [mote for mote in motes if board.boot[mote] == OFF]
+        off = [mote for mote in motes if shared.boot[mote] == OFF]
         for mote in motes:
-            board.up_since_s[mote] = board.now_s()
-        self._nursery.ask(Nursery.send, motes, signal.SIGCONT)
+            shared.up_since_s[mote] = shared.now_s()
+        self._fork_server.ask(ForkServer.send, motes, signal.SIGCONT)
         for mote in off:
-            board.boot[mote] = self._boots
+            shared.boot[mote] = self._boots
             if not is_image(self.flash_of(mote)):  # somebody took it while the mote was down
                 put_image(self.flash_of(mote), BLANK_IMAGE)
-        if refusal := self._nursery.ask(Nursery.boot, off):
+        if refusal := self._fork_server.ask(ForkServer.boot, off):
             raise UserError(
                 f"cannot start a mote's process: {refusal}; raise `ulimit -u`, or use fewer motes"
             )
 
     def freeze(self, motes: Collection[int]) -> None:
         for mote in motes:
-            self.board.deafen(mote)
-        self._nursery.ask(Nursery.send, motes, signal.SIGSTOP)
+            self.shared.deafen(mote)
+        self._fork_server.ask(ForkServer.send, motes, signal.SIGSTOP)
 
     def kill(self, motes: Collection[int]) -> None:
         """They are gone when this returns."""
         for mote in motes:
-            self.board.switch_off(mote)
-        self._nursery.ask(Nursery.send, motes, signal.SIGKILL)
-        self._nursery.ask(Nursery.reap, motes)
+            self.shared.switch_off(mote)
+        self._fork_server.ask(ForkServer.send, motes, signal.SIGKILL)
+        self._fork_server.ask(ForkServer.reap, motes)
 
     def nudge(self, motes: Collection[int]) -> None:
         """An empty datagram makes a sleeping mote look at its clock."""
         for mote in motes:
             self.client_link.sendto(b"", self.addresses[mote])
 
-    def ask_relays(self, action: Callable[..., object], *arguments: object) -> list[Any]:
-        for relay in self._relays:
+    def ask_shards(self, action: Callable[..., object], *arguments: object) -> list[Any]:
+        for relay in self._shards:
             relay.tell(action, *arguments)
-        return [relay.result() for relay in self._relays]
+        return [relay.result() for relay in self._shards]
 
     def watch(self) -> None:
         """Raise if a mote has died by itself."""
-        if failure := self._nursery.ask(Nursery.failure):
+        if failure := self._fork_server.ask(ForkServer.failure):
             raise failure
 
     def dropped(self) -> int:
         """Datagrams lost to a full socket, on top of the scenario's own loss."""
-        return sum(map(machine.dropped_by, [*self._mote_links.values(), *self._relay_links]))
+        return sum(map(machine.dropped_by, [*self._mote_links.values(), *self._shard_links]))
 
-    def spawn(self, name: str, descriptors: list[int]) -> Child:
-        """A process that is given the board, and ends with the fleet."""
-        child = Child(name, [self.board.descriptor, *descriptors])
+    def spawn(self, name: str, descriptors: list[int]) -> Worker:
+        """A process that is given the shared, and ends with the pool."""
+        child = Worker(name, [self.shared.descriptor, *descriptors])
         self.callback(child.stop)
         return child

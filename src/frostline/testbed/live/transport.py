@@ -18,7 +18,7 @@ from frostline.testbed.live import orders
 from frostline.testbed.scenario.csv_inputs import read_layout
 
 
-class Airspace:
+class LiveTransport:
     """`site` is for a `Sortie`, and `serve` and `now_s` for a `DroneLink`."""
 
     def __init__(self, run: Path, link: socket.socket) -> None:

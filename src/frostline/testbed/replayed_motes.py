@@ -24,8 +24,8 @@ from frostline.formats.survey_file import read_survey
 from frostline.formats.visit import Brief, Line, Report, Standing
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import Serving
+from frostline.record.figures import rows_of
 from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.figures import rows_of
 from frostline.testbed.run_folder import ROSTERS
 from frostline.testbed.scenario.csv_inputs import read_layout
 from frostline.testbed.scenario.resolved import stream
@@ -35,7 +35,7 @@ def fly_again(
     run: Path, flight: int, archive_path: Path, loss: float = 0.0, to_the_end: bool = False
 ) -> Outcome:
     """What `frostline fly RUN --flight N` does, into a scratch archive. That exits 1 if there are `gaps`."""
-    motes = StandIns(run, flight)
+    motes = ReplayedMotes(run, flight)
     deployed = motes.site.survey.deployed
     route = stream(1, "route", motes.now_s()).sample(range(deployed), deployed)
     link = DroneLink(motes.serve, motes.now_s, loss, stream(1, "drone link"))
@@ -52,7 +52,7 @@ def fly_all_again(run: Path, archive_path: Path) -> Iterator[Outcome]:
         yield fly_again(run, flight, archive_path)
 
 
-class StandIns:
+class ReplayedMotes:
     """`site` is for a `Sortie`, and `serve` and `now_s` for a `DroneLink`."""
 
     def __init__(self, run: Path, flight: int | None = None) -> None:

@@ -11,12 +11,12 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from frostline.testbed.process import wire
-from frostline.testbed.process.board import Board
-from frostline.testbed.process.child import RunFailed
-from frostline.testbed.process.wire import Address, Call, Piece, Reply
+from frostline.testbed.process.shared_state import SharedState
+from frostline.testbed.process.wire import Address, Call, Reply, ReplyChunk
+from frostline.testbed.process.worker import RunFailed
 
 _HUNG_WALL_S = 120.0
-_MOST_AT_ONCE = 64
+_CALLS_MAX = 64
 
 
 @dataclass(slots=True)
@@ -28,29 +28,29 @@ class _Open:
     pieces: list[bytes] = field(default_factory=list)
 
 
-class Caller:
+class RpcClient:
     """`noticed` is given each notice, perhaps more than once, before the mote gets its receipt."""
 
     def __init__(
         self,
         link: socket.socket,
-        board: Board,
+        shared: SharedState,
         addresses: Mapping[int, Address],
         noticed: Callable[[bytes], None],
     ) -> None:
-        self._link, self._board, self._addresses, self._noticed = link, board, addresses, noticed
+        self._link, self._shared, self._addresses, self._noticed = link, shared, addresses, noticed
         self._friends = frozenset(addresses.values())
         self._poll = select.poll()
         self._poll.register(link, select.POLLIN)
         self._calls = 0
         self._open: dict[int, _Open] = {}
         room = link.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // (2 * wire.DATAGRAM_BYTES)
-        self._at_once = max(1, min(room, _MOST_AT_ONCE))
+        self._at_once = max(1, min(room, _CALLS_MAX))
 
     def call(self, mote: int, verb: int, body: bytes, done: Callable[[Reply | None], None]) -> None:
         """`done` gets the reply during a later `listen`, or None once there can be none."""
         self._calls += 1
-        call = Call(self._calls, int(self._board.boot[mote]), 0, verb, body)
+        call = Call(self._calls, int(self._shared.boot[mote]), 0, verb, body)
         self._open[call.number] = _Open(mote, call, done)
         self._send(self._open[call.number])
 
@@ -58,20 +58,20 @@ class Caller:
         """Wait this long at most for something to come, and deal with all that has."""
         # Judged before reading, because a mote may reply and then die.
         orphans = [
-            number for number, one in self._open.items() if self._board.boot[one.mote] != one.call.boot
+            number for number, one in self._open.items() if self._shared.boot[one.mote] != one.call.boot
         ]
         self._poll.poll(0 if orphans else 1_000 * min(wall_s, wire.REPEAT_WALL_S))
         self._receive()
         self._give_up(orphans)
         for one in self._open.values():
-            if time.monotonic() - one.sent_wall_s > wire.REPEAT_WALL_S and self._board.is_up(one.mote):
+            if time.monotonic() - one.sent_wall_s > wire.REPEAT_WALL_S and self._shared.is_up(one.mote):
                 self._send(one)
 
     def call_each(
         self, motes: Iterable[int], verb: int, body_for: Callable[[int], bytes], watch: Callable[[], None]
     ) -> Iterator[tuple[int, Reply]]:
         """Call those that are up, many at once, and yield the replies. `watch` runs whenever none comes."""
-        uncalled = filter(self._board.is_up, motes)
+        uncalled = filter(self._shared.is_up, motes)
         called: set[int] = set()
         finished: list[tuple[int, Reply | None]] = []
 
@@ -99,7 +99,7 @@ class Caller:
 
     def awaits_reply(self) -> bool:
         """Whether a mote that is up has yet to answer."""
-        return any(self._board.is_up(one.mote) for one in self._open.values())
+        return any(self._shared.is_up(one.mote) for one in self._open.values())
 
     def hang_up(self) -> None:
         self._receive()
@@ -126,9 +126,9 @@ class Caller:
                 self._noticed(datagram[1:])
                 self._link.sendto(wire.RECEIPT + datagram[1:], source)
             elif datagram[:1] == wire.REPLY:
-                self._take(Piece.unpack(datagram))
+                self._take(ReplyChunk.unpack(datagram))
 
-    def _take(self, piece: Piece) -> None:
+    def _take(self, piece: ReplyChunk) -> None:
         one = self._open.get(piece.number)
         if one is None or piece.offset != one.call.offset:
             return

@@ -11,19 +11,19 @@ import math
 import time
 
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.process.board import SPEED_UP_WALL_S, Board
+from frostline.testbed.process.shared_state import SPEED_UP_WALL_S, SharedState
 
 TICK_WALL_S = 0.01  # the most that usually passes between ticks. A long stall earns no more speed than two
-LOOK_WALL_S = 0.002  # the longest sleep between ticks, so that the leash alone does not slow a quiet mesh
+POLL_WALL_S = 0.002  # the longest sleep between ticks, so that the leash alone does not slow a quiet mesh
 _QUICKEST_HOUR_WALL_S = 8  # any quicker, and a scheduler's hiccup outlasts the motes' patience
 _FIRST_HOUR_WALL_S = 120  # every mote speaks as it boots
 _TOO_LATE_S = 1.0  # about one of the motes' retries
-_LEASH_S = 2.0
-_CONDUCTOR_LEASH_S = 20.0
+_LOOKAHEAD_S = 2.0
+_RUNNER_LOOKAHEAD_S = 20.0
 _LOST_WALL_S = 1.0  # work that waits this long was a datagram that the kernel dropped
 
 
-class Pace:
+class TimeScale:
     def __init__(self, hour_seconds: float | None, quickest_wall_s: float = _QUICKEST_HOUR_WALL_S) -> None:
         """Without `hour_seconds`, an hour takes what it needs, and at least `quickest_wall_s`."""
         self.top_rate = HOUR_S / (hour_seconds or quickest_wall_s)
@@ -32,13 +32,13 @@ class Pace:
         self._slowed_at_s = 0.0
         self._ticked_wall_s = self._free_wall_s = time.monotonic()
 
-    def tick(self, board: Board, late_s: float, stop_s: float) -> None:
+    def tick(self, shared: SharedState, late_s: float, stop_s: float) -> None:
         """`late_s` is the longest wait of a frame since the last tick. The clock will not pass `stop_s`."""
         if self._fixed:
-            if board.held:
-                board.run_to(stop_s, self._rate)
+            if shared.held:
+                shared.run_to(stop_s, self._rate)
             return
-        now_s, wall_s = board.now_s(), time.monotonic()
+        now_s, wall_s = shared.now_s(), time.monotonic()
         # What waited before the last slowing has been answered by it.
         if min(late_s, now_s - self._slowed_at_s) > _TOO_LATE_S:
             self._rate, self._slowed_at_s = max(self._rate / 2, 1.0), now_s
@@ -46,10 +46,10 @@ class Pace:
             growth = math.exp(min(wall_s - self._ticked_wall_s, 2 * TICK_WALL_S) / SPEED_UP_WALL_S)
             self._rate = min(self._rate * growth, self.top_rate)
         self._ticked_wall_s = wall_s
-        leash_s = min(board.oldest_work_s() + _LEASH_S, now_s + _CONDUCTOR_LEASH_S)
-        if leash_s > now_s:
+        lookahead_s = min(shared.oldest_work_s() + _LOOKAHEAD_S, now_s + _RUNNER_LOOKAHEAD_S)
+        if lookahead_s > now_s:
             self._free_wall_s = wall_s
         elif wall_s - self._free_wall_s > _LOST_WALL_S:
-            board.forget_sent()
-            self._free_wall_s, leash_s = wall_s, now_s + _LEASH_S
-        board.run_to(stop_s, self._rate, leash_s)
+            shared.forget_sent()
+            self._free_wall_s, lookahead_s = wall_s, now_s + _LOOKAHEAD_S
+        shared.run_to(stop_s, self._rate, lookahead_s)

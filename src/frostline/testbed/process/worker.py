@@ -34,12 +34,12 @@ class MoteKilled(RunFailed):
         return f"mote {self.mote} {ending(self._exit_code)}"
 
 
-class Servant(Protocol):
+class Service(Protocol):
     def serve(self, parent: Connection) -> None:
         """Call `answer` whenever `parent` is readable, for ever."""
 
 
-class Child:
+class Worker:
     def __init__(self, name: str, descriptors: Collection[int]) -> None:
         """`descriptors` keep their numbers in the child."""
         self._name = name
@@ -54,7 +54,7 @@ class Child:
             )
 
     def tell(self, action: Callable[..., object], *arguments: object) -> None:
-        """The first action makes the servant, and each later one is a method of it. Follow with `result`."""
+        """The first action makes the service, and each later one is a method of it. Follow with `result`."""
         try:
             self._connection.send((action, arguments))
         except ConnectionError as error:
@@ -92,9 +92,9 @@ def die_with(parent: int) -> None:
         os._exit(1)
 
 
-def answer(parent: Connection, servant: Servant) -> None:
+def answer(parent: Connection, service: Service) -> None:
     action, arguments = parent.recv()
-    parent.send(action(servant, *arguments))
+    parent.send(action(service, *arguments))
 
 
 def main() -> None:
@@ -103,8 +103,8 @@ def main() -> None:
     parent = Connection(descriptor)
     try:
         make, arguments = parent.recv()
-        servant: Servant = make(*arguments)
+        service: Service = make(*arguments)
         parent.send(None)
-        servant.serve(parent)
+        service.serve(parent)
     except (EOFError, ConnectionError):
         return  # the parent is going, and has said why

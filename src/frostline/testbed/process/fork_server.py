@@ -16,20 +16,22 @@ from multiprocessing.connection import Connection
 from typing import NoReturn
 
 from frostline.mote.ports import MoteFactory
-from frostline.testbed.process.board import OFF, Board
-from frostline.testbed.process.child import MoteKilled, RunFailed, answer, die_with
-from frostline.testbed.process.mote_process import Berth, MoteProcess
+from frostline.testbed.process.mote_process import MoteProcess, MoteSlot
+from frostline.testbed.process.shared_state import OFF, SharedState
 from frostline.testbed.process.wire import DATAGRAM_BYTES, Address
+from frostline.testbed.process.worker import MoteKilled, RunFailed, answer, die_with
 
 
-class Nursery:
+class ForkServer:
     def __init__(
-        self, board: int, berths: Mapping[int, Berth], sensors: Address, factory: MoteFactory
+        self, shared: int, slots: Mapping[int, MoteSlot], sensors: Address, factory: MoteFactory
     ) -> None:
-        self._board = Board(board)
-        self._berths, self._sensors, self._factory = berths, sensors, factory
+        self._shared = SharedState(shared)
+        self._slots, self._sensors, self._factory = slots, sensors, factory
         self._process_of: dict[int, int] = {}
-        self._last_words, self._deathbed = socket.socketpair(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._crash_reports, self._crash_socket = socket.socketpair(
+            type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK
+        )
 
     def serve(self, parent: Connection) -> None:
         signal.signal(signal.SIGTERM, lambda *_: sys.exit())
@@ -69,32 +71,32 @@ class Nursery:
 
     def failure(self) -> RunFailed | None:
         """What happened, if a mote ended without being told to. Each call tells of one."""
-        if words := self._hear_last_words():
+        if words := self._read_crash_report():
             return words
         with suppress(ChildProcessError):
             while (ended := os.waitpid(-1, os.WNOHANG))[0]:
                 mote = next(mote for mote, process in self._process_of.items() if process == ended[0])
                 del self._process_of[mote]
-                if self._board.boot[mote] != OFF:
-                    return self._hear_last_words() or MoteKilled(mote, os.waitstatus_to_exitcode(ended[1]))
+                if self._shared.boot[mote] != OFF:
+                    return self._read_crash_report() or MoteKilled(mote, os.waitstatus_to_exitcode(ended[1]))
         return None
 
-    def _hear_last_words(self) -> RunFailed | None:
+    def _read_crash_report(self) -> RunFailed | None:
         with suppress(BlockingIOError):
-            return RunFailed(self._last_words.recv(DATAGRAM_BYTES).decode(errors="replace"))
+            return RunFailed(self._crash_reports.recv(DATAGRAM_BYTES).decode(errors="replace"))
         return None
 
     def _become(self, mote: int, nursery: int) -> NoReturn:
-        berth, deathbed = self._berths[mote], self._deathbed
+        slot, crash_socket = self._slots[mote], self._crash_socket
         try:
             die_with(nursery)
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
-            _close_all_but([berth.socket, deathbed.fileno()])
-            link = socket.socket(fileno=os.dup(berth.socket))  # `select` needs a low number
-            MoteProcess(self._board, berth, link, self._sensors, self._factory).run()
+            _close_all_but([slot.socket, crash_socket.fileno()])
+            link = socket.socket(fileno=os.dup(slot.socket))  # `select` needs a low number
+            MoteProcess(self._shared, slot, link, self._sensors, self._factory).run()
         except BaseException:
             words = f"mote {mote} died of an exception\n{traceback.format_exc(limit=-30).rstrip()}"
-            deathbed.send(words.encode()[:DATAGRAM_BYTES])
+            crash_socket.send(words.encode()[:DATAGRAM_BYTES])
         finally:
             os._exit(1)
 

@@ -14,7 +14,7 @@ from frostline.formats.survey import HOUR_S
 _COLLECTOR_THRESHOLDS = 200_000, 20, 100
 
 
-class Rank(IntEnum):
+class Priority(IntEnum):
     """The order of what falls on one instant. Within a rank, first come is first served."""
 
     HOUR = 0
@@ -26,17 +26,17 @@ class Rank(IntEnum):
     MOTE = 6
 
 
-class Agenda:
+class EventQueue:
     def __init__(self) -> None:
         self.now_s = 0.0
-        self._calls: list[tuple[float, Rank, int, Callable[..., None], tuple[Any, ...]]] = []
+        self._calls: list[tuple[float, Priority, int, Callable[..., None], tuple[Any, ...]]] = []
         self._serials = count()
 
     @property
     def next_s(self) -> float:
         return self._calls[0][0] if self._calls else math.inf
 
-    def add(self, at_s: float, rank: Rank, action: Callable[..., None], *arguments: object) -> None:
+    def add(self, at_s: float, rank: Priority, action: Callable[..., None], *arguments: object) -> None:
         heappush(self._calls, (at_s, rank, next(self._serials), action, arguments))
 
     def run_until(self, end_s: float) -> None:

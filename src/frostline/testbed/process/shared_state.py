@@ -22,9 +22,9 @@ OFF = 0
 SPEED_UP_WALL_S = 0.7  # the rate takes at least this long to grow e-fold, so a sleeper knows when to look
 
 _CELL_BYTES = 8
-_LEG_CELLS = 4  # the wall clock at its start, survey time then, the rate, the stop
-_CLOCK_CELLS = 3 + 2 * _LEG_CELLS
-_PAUSE, _LEGS, _TOP_RATE = range(_CLOCK_CELLS - 3, _CLOCK_CELLS)
+_SEGMENT_CELLS = 4  # the wall clock at its start, survey time then, the rate, the stop
+_CLOCK_CELLS = 3 + 2 * _SEGMENT_CELLS
+_PAUSE, _SEGMENTS, _TOP_RATE = range(_CLOCK_CELLS - 3, _CLOCK_CELLS)
 _COLUMNS = 11
 _HELD_POLL_WALL_S = 0.01  # a timer that is nearly due must not spin while the clock is held
 
@@ -43,7 +43,7 @@ def _take_largest(column: "memoryview[float]") -> float:
     return largest
 
 
-class Board:
+class SharedState:
     def __init__(self, descriptor: int) -> None:
         self.descriptor = descriptor
         cells = memoryview(mmap.mmap(descriptor, 0)).cast("d")
@@ -63,16 +63,16 @@ class Board:
         self.frame_late_s = columns[10]  # as `late_s`, of frames alone
 
     @classmethod
-    def create(cls, motes: int, top_rate: float) -> "Board":
+    def create(cls, motes: int, top_rate: float) -> "SharedState":
         """The clock starts held at 0. A rate is survey seconds a real second."""
-        descriptor = os.memfd_create("frostline-board")
+        descriptor = os.memfd_create("frostline-shared")
         os.ftruncate(descriptor, _CELL_BYTES * (_CLOCK_CELLS + _COLUMNS * motes))
-        board = cls(descriptor)
-        board._clock[_TOP_RATE] = top_rate
+        shared = cls(descriptor)
+        shared._clock[_TOP_RATE] = top_rate
         for mote in range(motes):
-            board.due_s[mote] = math.inf
-        board.run_to(0.0, top_rate)
-        return board
+            shared.due_s[mote] = math.inf
+        shared.run_to(0.0, top_rate)
+        return shared
 
     def is_up(self, mote: int) -> bool:
         return self.up_since_s[mote] != DOWN
@@ -121,28 +121,28 @@ class Board:
         least_wall_s = 0.0 if running else _HELD_POLL_WALL_S / (1 if self.paused else 5)
         return max(growing_wall_s, (at_s - now_s) / self._clock[_TOP_RATE], least_wall_s)
 
-    def run_to(self, stop_s: float, rate: float, leash_s: float = math.inf) -> None:
-        """Go on from the present instant, to pause at `stop_s`, but for now no further than `leash_s`."""
-        self.run_from(self.now_s(), stop_s, rate, leash_s)
+    def run_to(self, stop_s: float, rate: float, lookahead_s: float = math.inf) -> None:
+        """Go on from the present instant, to pause at `stop_s`, but for now no further than `lookahead_s`."""
+        self.run_from(self.now_s(), stop_s, rate, lookahead_s)
 
-    def run_from(self, now_s: float, stop_s: float, rate: float, leash_s: float = math.inf) -> None:
+    def run_from(self, now_s: float, stop_s: float, rate: float, lookahead_s: float = math.inf) -> None:
         """As `run_to`, but set the clock first."""
         clock = self._clock
-        start = _LEG_CELLS * int((clock[_LEGS] + 1) % 2)
+        start = _SEGMENT_CELLS * int((clock[_SEGMENTS] + 1) % 2)
         clock[_PAUSE] = stop_s
         for cell, number in enumerate(
-            (time.monotonic(), now_s, rate, min(stop_s, max(leash_s, now_s))), start
+            (time.monotonic(), now_s, rate, min(stop_s, max(lookahead_s, now_s))), start
         ):
             clock[cell] = number
-        clock[_LEGS] += 1
+        clock[_SEGMENTS] += 1
 
     def _read(self) -> tuple[float, bool, float]:
         """The time, whether it is running, and its rate."""
         clock = self._clock
         while True:
-            legs = clock[_LEGS]
-            at = _LEG_CELLS if legs % 2 else 0
+            legs = clock[_SEGMENTS]
+            at = _SEGMENT_CELLS if legs % 2 else 0
             rate, stop_s = clock[at + 2], clock[at + 3]
             now_s = clock[at + 1] + (time.monotonic() - clock[at]) * rate
-            if clock[_LEGS] == legs:
+            if clock[_SEGMENTS] == legs:
                 return (now_s, True, rate) if now_s < stop_s else (stop_s, False, rate)

@@ -14,25 +14,25 @@ from collections import defaultdict
 from collections.abc import Mapping
 from multiprocessing.connection import Connection
 
-from frostline.testbed.channel import Air
+from frostline.testbed.channel import Channel
 from frostline.testbed.meter import Tally
 from frostline.testbed.process import wire
-from frostline.testbed.process.board import Board
-from frostline.testbed.process.child import answer
+from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.wire import Address
+from frostline.testbed.process.worker import answer
 from frostline.testbed.scenario.resolved import Fault, Links
 
-_MOST_DATAGRAMS_A_TURN = 512
+_DATAGRAMS_A_TURN_MAX = 512
 _HELD_POLL_WALL_S = 0.002
 
 
-class Relay:
+class ChannelShard:
     def __init__(
-        self, board: int, link: int, links: Links, addresses: Mapping[int, Address], hubs: frozenset[Address]
+        self, shared: int, link: int, links: Links, addresses: Mapping[int, Address], hubs: frozenset[Address]
     ) -> None:
-        self._board = Board(board)
+        self._shared = SharedState(shared)
         self._link = socket.socket(fileno=link)
-        self._air = Air(links, random.Random())
+        self._air = Channel(links, random.Random())
         self._addresses, self._friends = addresses, hubs.union(addresses.values())
         self._motes = len(links)
         self._tally = Tally(self._motes)
@@ -47,10 +47,10 @@ class Relay:
         while True:
             ready = poll.poll(self._patience_ms())
             self._receive()
-            while self._echoes and self._echoes[0][0] <= self._board.now_s():
+            while self._echoes and self._echoes[0][0] <= self._shared.now_s():
                 self._broadcast(*heapq.heappop(self._echoes))
-            if self._waiting and not self._board.paused:
-                now_s, due_s = self._board.now_s(), self._board.due_s
+            if self._waiting and not self._shared.paused:
+                now_s, due_s = self._shared.now_s(), self._shared.due_s
                 for receiver, packed in self._waiting.items():
                     due_s[receiver] = min(due_s[receiver], now_s)
                     wire.send_frames(self._link, packed, self._addresses[receiver])
@@ -78,11 +78,11 @@ class Relay:
         if self._waiting:
             return math.ceil(1_000 * _HELD_POLL_WALL_S)
         if self._echoes:
-            return math.ceil(1_000 * min(self._board.wall_s_until(self._echoes[0][0]), 60))
+            return math.ceil(1_000 * min(self._shared.wall_s_until(self._echoes[0][0]), 60))
         return None
 
     def _receive(self) -> None:
-        for _ in range(_MOST_DATAGRAMS_A_TURN):
+        for _ in range(_DATAGRAMS_A_TURN_MAX):
             try:
                 datagram, source = self._link.recvfrom(wire.DATAGRAM_BYTES, socket.MSG_DONTWAIT)
             except BlockingIOError:
@@ -90,9 +90,9 @@ class Relay:
             if datagram[:1] != wire.AIR or source not in self._friends:
                 continue
             for sender, sent_s, frame in wire.frames_in(datagram):
-                self._board.sent_s[sender] = 0
-                if self._board.is_up(sender):  # it may have been frozen with this frame in its hand
-                    sent_s = max(sent_s, self._board.up_since_s[sender])
+                self._shared.sent_s[sender] = 0
+                if self._shared.is_up(sender):  # it may have been frozen with this frame in its hand
+                    sent_s = max(sent_s, self._shared.up_since_s[sender])
                 if sender in self._addresses:  # any other is metered on its own machine
                     self._tally.sent(sender, frame, sent_s)
                 if self._overheard is not None:
@@ -103,7 +103,7 @@ class Relay:
 
     def _broadcast(self, sent_s: float, sender: int, frame: bytes) -> None:
         """Only to those who have been up since it was sent, however late this relay is."""
-        up_since_s = self._board.up_since_s
+        up_since_s = self._shared.up_since_s
         reached = self._air.receivers(sender, sent_s)
         receivers = [receiver for receiver in reached if up_since_s[receiver] <= sent_s]
         self._tally.received(receivers, frame)
