@@ -1,0 +1,167 @@
+"""What a mote did and why, as typed events.
+
+A part reports an event to the mote's `Telemetry`, which counts it and queues it. The host takes events from
+the queue after each call, adds the time and the mote's id, and logs or records them. Nothing in the mote
+reads them. Fields are numbers and words, so `_asdict()` is ready for JSON. A `round` is that round's nonce.
+"""
+
+from collections import deque
+from enum import StrEnum, auto
+from typing import NamedTuple
+
+QUEUED_MAX = 16  # events; if the host leaves them, the oldest go
+
+
+class StartReason(StrEnum):
+    """Why a mote made itself the root of a new round."""
+
+    ITS_TURN = auto()  # the last decision named it
+    ELECTED = auto()  # no round came when one was due, and its random back-off ran out first
+    READINGS_OVERDUE = auto()
+
+
+class DeferReason(StrEnum):
+    """Why a mote that was about to start a round did not."""
+
+    RATE_LIMIT = auto()  # it has been in too many rounds lately
+    ROUND_IS_COMING = auto()  # a neighbour said so
+
+
+class LeaveReason(StrEnum):
+    """Why a mote left a round without its decision."""
+
+    NO_PARENT = auto()  # nobody accepted it as a child
+    PARENT_LOST = auto()
+    TIMED_OUT = auto()  # the round made no progress for an hour
+    OTHER_ROUND = auto()  # it went over to another round
+
+
+class Obstacle(StrEnum):
+    """What kept a round from sealing every batch that was closed in it."""
+
+    NONE = auto()
+    TOO_FEW_MOTES = auto()  # joined the tree
+    TOO_FEW_VOTES = auto()
+    RELAY_BUDGET = auto()  # some relay had too few frames left for all the batches
+    FLASH_FULL = auto()
+    ROUND_FULL = auto()  # there were more batches than one round can number
+
+
+class DropReason(StrEnum):
+    """Why a mote gave up its parent or a child."""
+
+    SILENT = auto()
+    REJECTED = auto()  # the peer said that it has no such link
+    INVALID_MESSAGE = auto()
+
+
+class RoundStarted(NamedTuple):
+    """This mote is the root of a new round."""
+
+    round: int
+    reason: StartReason
+
+
+class RoundDeferred(NamedTuple):
+    """This mote put off starting a round."""
+
+    reason: DeferReason
+    wait_s: int
+
+
+class RoundJoined(NamedTuple):
+    """A parent accepted this mote into the round's tree."""
+
+    round: int
+    parent: int
+
+
+class RoundLeft(NamedTuple):
+    """This mote will hear no decision, so its readings wait for another round. `state` is its last."""
+
+    round: int
+    state: str
+    reason: LeaveReason
+
+
+class RoundDecided(NamedTuple):
+    """At the root: of the `batches` that were closed, so many were `sealed`.
+
+    `members` joined the tree. `votes` is the count of the weakest batch, and a seal took `votes_needed`.
+    Both are 0 if the round counted no votes.
+    """
+
+    round: int
+    outcome: str
+    obstacle: Obstacle
+    batches: int
+    sealed: int
+    members: int
+    votes: int
+    votes_needed: int
+
+
+class RoundEnded(NamedTuple):
+    """This mote heard the decision. Of its own readings, so many were `sent` in the round and `sealed`.
+
+    It kept `held_back` out of the round: old readings that go only as rounds have room for them.
+    """
+
+    round: int
+    outcome: str
+    sent: int
+    sealed: int
+    held_back: int
+
+
+class LinkDropped(NamedTuple):
+    """This mote gave up a link of the round's tree."""
+
+    peer: int
+    is_parent: bool
+    reason: DropReason
+
+
+class BudgetExhausted(NamedTuple):
+    """The transmit budget has begun to drop frames: those with readings and codewords, or else all."""
+
+    is_bulk_only: bool
+
+
+class FlashFailed(NamedTuple):
+    """The flash raised an error, and the mote carried on without what it was doing."""
+
+    during: str
+
+
+class ClockGap(NamedTuple):
+    """The clock jumped, or the mote was paused. It cannot tell which."""
+
+    gap_s: int
+
+
+MoteEvent = (
+    RoundStarted
+    | RoundDeferred
+    | RoundJoined
+    | RoundLeft
+    | RoundDecided
+    | RoundEnded
+    | LinkDropped
+    | BudgetExhausted
+    | FlashFailed
+    | ClockGap
+)
+
+
+class Telemetry:
+    """The events that the host has not yet taken, and how many of each type there were since the boot."""
+
+    def __init__(self) -> None:
+        self.events: deque[MoteEvent] = deque(maxlen=QUEUED_MAX)
+        self.counters: dict[str, int] = {}
+
+    def report(self, event: MoteEvent) -> None:
+        name = type(event).__name__
+        self.counters[name] = self.counters.get(name, 0) + 1
+        self.events.append(event)
