@@ -20,13 +20,13 @@ class Flood(Peer):
         super().__init__(oracle, rom, rng)
         self._heard_s: dict[bytes, float] = {}  # when each reading was last heard
 
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         if frame in self._heard_s:
             self._heard_s[frame] = clock_s
         else:
             self._spread(frame, clock_s)
 
-    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+    def handle_request(self, request: bytes, clock_s: float) -> list[bytes]:
         return [b"".join(self._heard_s)]
 
     def _spread(self, reading: bytes, clock_s: float) -> None:

@@ -1,4 +1,4 @@
-"""What the peers have in common: they are `ports.Core`s that keep their records in RAM and never seal.
+"""What the peers have in common: they are motes that keep their records in RAM and never seal.
 
 A plain reading is its name and its payload, with no tag. A peer's answer to the drone is its records, so the
 answer's length is the flash that it would need. `Courier` adds routing, with retries at every hop.
@@ -7,6 +7,7 @@ answer's length is the flash that it would need. `Courier` adds routing, with re
 import math
 import random
 from abc import ABC, abstractmethod
+from collections import deque
 from collections.abc import Callable
 from heapq import heappop, heappush
 from itertools import count
@@ -14,7 +15,8 @@ from typing import Any
 
 from benchmarks.peers.oracle import NAME, Oracle, Route
 from frostline.formats.survey import PAYLOAD_BYTES, Rom
-from frostline.mote.ports import Notice
+from frostline.mote.events import MoteEvent
+from frostline.mote.ports import ReadingEvent
 
 PLAIN_BYTES = NAME.size + PAYLOAD_BYTES
 _RETRY_S = 1.0  # longer than any queue at a radio, so that no frame is repeated before it was sent
@@ -23,28 +25,29 @@ _RETRY_S = 1.0  # longer than any queue at a radio, so that no frame is repeated
 class Peer(ABC):
     def __init__(self, oracle: Oracle, rom: Rom, rng: random.Random) -> None:
         self.outbox: list[bytes] = []
-        self.notices: list[Notice] = []
+        self.notices: list[ReadingEvent] = []
+        self.events: deque[MoteEvent] = deque()
         self.wake_at_s = math.inf
         self._oracle, self._rom, self._rng = oracle, rom, rng
         self._timers: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
         self._serials = count()
 
     @abstractmethod
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None: ...
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None: ...
 
     @abstractmethod
-    def serve(self, request: bytes, clock_s: float) -> list[bytes]: ...
+    def handle_request(self, request: bytes, clock_s: float) -> list[bytes]: ...
 
     @abstractmethod
     def _spread(self, reading: bytes, clock_s: float) -> None:
         """Take a plain reading from this mote's own sensor."""
 
-    def offer(self, payload: bytes, clock_s: float) -> str:
+    def submit_reading(self, payload: bytes, clock_s: float) -> str:
         name = self._oracle.name_reading(clock_s)
         self._spread(name + payload, clock_s)
         return name.hex()
 
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         timers = self._timers
         while timers and timers[0][0] <= clock_s:
             _, _, action, arguments = heappop(timers)
@@ -64,7 +67,7 @@ class Courier(Peer):
     def _keep(self, frame: bytes) -> None:
         """Take a frame that was routed to this mote."""
 
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         route, mote = self._oracle.routes.get(frame), self._rom.mote
         if route is None or mote not in route.unheard:
             return

@@ -34,7 +34,7 @@ class Copies(_Scatter):
         super().__init__(oracle, rom, rng, copies)
         self._readings = bytearray()
 
-    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+    def handle_request(self, request: bytes, clock_s: float) -> list[bytes]:
         return [bytes(self._readings)]
 
     def _keep(self, frame: bytes) -> None:
@@ -46,7 +46,7 @@ class ErasureCode(_Scatter):
         super().__init__(oracle, rom, rng, copies)
         self._codewords = Codewords(rom.readings_per_hour, rng)
 
-    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+    def handle_request(self, request: bytes, clock_s: float) -> list[bytes]:
         return [self._codewords.pack_all()]
 
     def _keep(self, frame: bytes) -> None:

@@ -43,7 +43,7 @@ class SpatialGossip(Courier):
         self._chances_so_far = chances.cumsum()
         self._at(HOUR_S, self._plan_rounds, 0)
 
-    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+    def handle_request(self, request: bytes, clock_s: float) -> list[bytes]:
         return [self._codewords.pack_all()]
 
     def _spread(self, reading: bytes, clock_s: float) -> None:

@@ -60,7 +60,7 @@ def run_trial(size: Size, out: Path) -> Row:
     # The runs are shorter than the window, so flash is scaled up to a full one at the survey's rate.
     windows = len(sealed_s) / (size.k * keep_s(DEFAULT_WINDOW_HOURS * HOUR_S) / HOUR_S)
     motes = [core for core in simulator.mesh.cores.values() if isinstance(core, Mote)]
-    held_bytes = (sum(shelf.firm_bytes for shelf in mote.parts.store.shelves.values()) for mote in motes)
+    held_bytes = (sum(shelf.firm_bytes for shelf in mote.store.shelves.values()) for mote in motes)
     return Row(
         stripes=simulator.survey.stripes,
         flash_kib=_spread(held / windows / 1024 for held in held_bytes),

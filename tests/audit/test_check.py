@@ -21,7 +21,7 @@ from frostline.formats.answer import Answer, Body, pack_answer_file, pack_body, 
 from frostline.formats.survey import Rom, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.mote.mote import Mote
-from frostline.mote.ports import Flash, Notice
+from frostline.mote.ports import Flash, ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.scenario.resolve import season_from
 from frostline.testbed.sim.simulator import Simulator
@@ -103,8 +103,8 @@ def test_a_damaged_or_unfinished_run_is_explained(run: Path) -> None:
 
 def test_a_source_that_seals_on_no_evidence(tmp_path: Path) -> None:
     class Hasty(Mote):
-        def offer(self, payload: bytes, clock_s: float) -> str:
-            self.notices.append(Notice(reading := super().offer(payload, clock_s), "sealed"))
+        def submit_reading(self, payload: bytes, clock_s: float) -> str:
+            self.notices.append(ReadingEvent(reading := super().submit_reading(payload, clock_s), "sealed"))
             return reading
 
     findings = check_run(simulate(tmp_path, Hasty, hours=2, flight=[{"at": 1.99}]))
@@ -230,8 +230,8 @@ def test_a_burst_across_the_turn_of_an_hour(tmp_path: Path) -> None:
     class Chatty(Mote):
         bursts = 0
 
-        def wake(self, clock_s: float) -> None:
-            super().wake(clock_s)
+        def handle_timer(self, clock_s: float) -> None:
+            super().handle_timer(clock_s)
             if clock_s > (3_300, 3_600, 1e9)[self.bursts]:
                 self.bursts += 1
                 self.outbox += [b"noise"] * 800

@@ -14,7 +14,7 @@ from frostline.audit.record import read_record
 from frostline.cli.main import frostline
 from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.repair.freshness import Standing
 from frostline.mote.storage.store import Store
@@ -77,9 +77,9 @@ def test_it_foretells_the_drones_judgement(tmp_path: Path) -> None:
 
 def test_a_seal_before_its_time_that_the_next_round_makes_good(tmp_path: Path) -> None:
     class Hasty(Mote):
-        def offer(self, payload: bytes, clock_s: float) -> str:
-            reading = super().offer(payload, clock_s)
-            self.notices += [Notice(reading, "sealed")] * (clock_s < HOUR_S)
+        def submit_reading(self, payload: bytes, clock_s: float) -> str:
+            reading = super().submit_reading(payload, clock_s)
+            self.notices += [ReadingEvent(reading, "sealed")] * (clock_s < HOUR_S)
             return reading
 
     found = monitored(tmp_path, Hasty, flight=[{"at": 2.9}])
@@ -106,9 +106,9 @@ def letting_go(age_hours: float, pick: Callable[..., Any] = min) -> type[Mote]:
     """Motes that drop a round from their tables, though its codewords stay on flash."""
 
     class Forgetful(Mote):
-        def wake(self, clock_s: float) -> None:
-            super().wake(clock_s)
-            shelves, clock = self.parts.store.shelves, self.parts.clock
+        def handle_timer(self, clock_s: float) -> None:
+            super().handle_timer(clock_s)
+            shelves, clock = self.store.shelves, self.clock
             old = [name for name, shelf in shelves.items() if clock.age_s(shelf.born) > age_hours * HOUR_S]
             if len(old) > 2 * (pick is max):
                 del shelves[pick(old)]

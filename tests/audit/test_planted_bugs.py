@@ -16,11 +16,11 @@ from frostline.formats import reading
 from frostline.formats.frames import WantRoster
 from frostline.formats.records import Fate
 from frostline.formats.survey import Rom
-from frostline.mote.link.budget import Radio
+from frostline.mote import seal_bound
+from frostline.mote.link.budget import Transceiver
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.repair.freshness import Standing
-from frostline.mote.round import seal_bound
 from frostline.mote.source import Source
 from frostline.mote.storage.log import Log
 from frostline.mote.storage.store import Store
@@ -48,10 +48,10 @@ def flipped(raw: bytes) -> bytes:
 class Babbler(Mote):
     """Mote 0 always has something to say."""
 
-    def wake(self, clock_s: float) -> None:
-        for _ in range(60 * (self.parts.rom.mote == 0)):
-            self.parts.radio.send(WantRoster(0))
-        super().wake(clock_s)
+    def handle_timer(self, clock_s: float) -> None:
+        for _ in range(60 * (self.rom.mote == 0)):
+            self.radio.send(WantRoster(0))
+        super().handle_timer(clock_s)
 
 
 ROTTEN = [3, 4, 5]
@@ -93,7 +93,7 @@ def pledge_without_storing(patch: Patch) -> None:
 
 
 def seal_at_forty_holders(patch: Patch) -> None:
-    replace_everywhere(patch, seal_bound.backed_needed, lambda *arguments: seal_bound.FEWEST_HOLDERS + 1)
+    replace_everywhere(patch, seal_bound.backed_needed, lambda *arguments: seal_bound.HOLDERS_MIN + 1)
 
 
 def count_each_mote_twice(patch: Patch) -> None:
@@ -128,7 +128,7 @@ def trust_the_first_codewords(patch: Patch) -> None:
 
 
 def keep_no_frame_budget(patch: Patch) -> None:
-    patch.setattr(Radio, "spent", lambda radio: 0)
+    patch.setattr(Transceiver, "spent", lambda radio: 0)
 
 
 def never_seal(patch: Patch) -> None:

@@ -59,7 +59,7 @@ def test_a_storm_has_every_fault_and_kills_no_more_than_is_promised(
 
 def test_a_mote_that_raises_is_a_failure_with_its_scenario_kept(tmp_path: Path) -> None:
     class Broken(Beacon):
-        def offer(self, payload: bytes, clock_s: float) -> str:
+        def submit_reading(self, payload: bytes, clock_s: float) -> str:
             raise KeyError("planted")
 
     outcome = try_seed(Method(partial(PLAY, mote_factory=Broken)), tmp_path, False, 1)

@@ -28,7 +28,7 @@ FOR_EVER = 1_000  # hours
 
 
 class Doomed(Beacon):
-    def offer(self, payload: bytes, clock_s: float) -> str:
+    def submit_reading(self, payload: bytes, clock_s: float) -> str:
         raise ArithmeticError("a bug in the mote")
 
 

@@ -29,7 +29,7 @@ class Basin:
         return {pulled.mote: pulled.current for pulled in self.drone.fly(motes, self, roll_call, briefs)}
 
     def versions(self) -> list[int]:
-        return [desk.mote.parts.standing.roster.version for desk in self.desks]
+        return [desk.mote.standing.roster.version for desk in self.desks]
 
     def now_s(self) -> float:
         return self.clock_s
@@ -39,7 +39,7 @@ class Basin:
             request = request_for(mote)
             self.clock_s += self.step_s
             self.desks[mote].clock_s = self.clock_s
-            if burst := self.desks[mote].call("serve", request):
+            if burst := self.desks[mote].call("handle_request", request):
                 yield mote, self.meddle(mote, burst)
 
     def _keep(self) -> None:
@@ -55,7 +55,7 @@ def test_files_bear_the_flights_start_and_a_slow_flight_sets_no_clock_wrong(basi
     basin.step_s = 2
     files = [parse_answer_file(SURVEY, pulled.file) for pulled in basin.drone.fly(EVERYONE, basin, False)]
     assert [(file.body.mote, file.flight.at_s) for file in files] == [(mote, 100.0) for mote in EVERYONE]
-    assert {desk.mote.parts.clock.correction_s for desk in basin.desks} == {0}
+    assert {desk.mote.clock.correction_s for desk in basin.desks} == {0}
 
 
 def test_a_roll_call_writes_off_the_silent_who_rejoin_at_the_next(basin):
@@ -64,7 +64,7 @@ def test_a_roll_call_writes_off_the_silent_who_rejoin_at_the_next(basin):
     assert basin.fly([0, 60], roll_call=False) == {0: True, 60: False}
     basin.clock_s = HOUR_S
     assert basin.fly([60, *MOST])[60] is False
-    assert basin.desks[60].mote.parts.standing._is_admitted
+    assert basin.desks[60].mote.standing._is_admitted
     basin.clock_s = HOUR_S + SURVEY.window_s - 1
     assert basin.fly([0, 60], roll_call=False) == {0: True, 60: False}
     basin.clock_s += 1

@@ -7,7 +7,7 @@ import pytest
 
 from frostline.drone.pulling import OUTRIGHT, THRIFTY
 from frostline.formats.answer import BatchState, Held
-from frostline.formats.frames import MOST_BATCHES
+from frostline.formats.frames import BATCHES_MAX
 from frostline.formats.reading import reading_id
 from frostline.formats.visit import REQUESTS, Fetch
 from frostline.mote.disseminate.guided import Guided
@@ -141,7 +141,7 @@ def test_every_check_of_a_round_of_many_narrow_batches_is_heeded(
     first = draw_batch(rng, 2.2, 2).name
     batches = [
         close_batch(first._replace(number=number), [take_reading(rng, number, 2.2)], 2)
-        for number in range(MOST_BATCHES)
+        for number in range(BATCHES_MAX)
     ]
     rows = b"\1\0", b"\2\0", b"\0\1"  # the second adds nothing, so the third is asked for with checks
     holdings = {mote: [batch.codeword(row) for batch in batches] for mote, row in enumerate(rows)}

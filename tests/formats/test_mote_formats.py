@@ -8,12 +8,12 @@ import pytest
 from frostline.errors import Malformed
 from frostline.formats.frames import (
     CODED_BYTES,
+    FRAGMENT_BYTES,
     KINDS,
-    PIECE_BYTES,
     Coded,
+    Decision,
+    Fragment,
     Hello,
-    Piece,
-    Verdict,
     kind_of,
     open_frame,
     pack_frame,
@@ -43,19 +43,19 @@ def test_a_frame_comes_back_as_it_went_unless_it_is_too_long(kind: type) -> None
 
 
 def test_full_codewords_and_pieces_fill_a_frame_exactly() -> None:
-    for message in Coded(41, bytes(CODED_BYTES)), Piece(41, bytes(PIECE_BYTES)):
+    for message in Coded(41, bytes(CODED_BYTES)), Fragment(41, bytes(FRAGMENT_BYTES)):
         assert len(pack_frame(KEY, ROUND, 7, 0, message)) == FRAME_BYTES
 
 
 def test_a_frame_with_any_bit_flipped_or_any_end_cut_is_not_opened() -> None:
-    frame = pack_frame(KEY, ROUND, 7, 0, blank(Verdict, passed=5, children=(1, 2)))
+    frame = pack_frame(KEY, ROUND, 7, 0, blank(Decision, passed=5, children=(1, 2)))
     flips = [(int.from_bytes(frame) ^ 1 << bit).to_bytes(len(frame)) for bit in range(8 * len(frame))]
     cuts = [frame[:size] for size in range(len(frame))]
     assert not any(open_frame(KEY, ROUND, 7, damaged) for damaged in flips + cuts)
 
 
 def test_a_frame_belongs_to_its_key_its_sender_and_its_round() -> None:
-    verdict, hello = (pack_frame(KEY, ROUND, 7, 0, blank(kind)) for kind in (Verdict, Hello))
+    verdict, hello = (pack_frame(KEY, ROUND, 7, 0, blank(kind)) for kind in (Decision, Hello))
     assert not open_frame(b"another key", ROUND, 7, verdict)
     assert not open_frame(KEY, ROUND, 8, verdict)
     assert not open_frame(KEY, b"round 2", 7, verdict)

@@ -55,7 +55,7 @@ def _try_image(rng: random.Random) -> list[str]:
     assert_no_wrong_value(desk, recorded, 0, rng)
     if rng.random() < _LIVES_ON:
         reached.append("lived on")
-        heard = [event for event in recorded.tapes[mote].events if event.method == "hear"]
+        heard = [event for event in recorded.tapes[mote].events if event.method == "receive_frame"]
         booted_s = desk.clock_s
         desk.play(event._replace(clock_s=event.clock_s + booted_s) for event in heard)
         desk = desk.reboot()

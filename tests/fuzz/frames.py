@@ -42,7 +42,7 @@ class _Siege:
         tape = rng.choice(self._recorded.tapes)
         self._desk: Desk = tape.boot()
         self._events = deque(tape.events)
-        self._heard = [event.arguments for event in tape.events if event.method == "hear"]
+        self._heard = [event.arguments for event in tape.events if event.method == "receive_frame"]
         self._kinds = rng.sample(_KINDS, rng.choice([1, 2, 4, len(_KINDS)]))
         self._repeats = rng.choice([0, 0, 0.95])  # the chance of the last message again, from a crowd
         self._last: Message | None = None
@@ -56,9 +56,9 @@ class _Siege:
         self._go_on(self._recent.maxlen)
         real_per_hostile = rng.choice([0.1, 1, 4])
         for _ in range(cases):
-            running = desk.mote.schedule.running
+            running = desk.mote.election.running
             self._reached[f"at {running.stage.name}" if running else "between rounds"] += 1
-            self._play(Event("hear", self._hostile_frame(), desk.clock_s))
+            self._play(Event("receive_frame", self._hostile_frame(), desk.clock_s))
             assert_within_caps(desk.mote)
             self._go_on(int(rng.random() + real_per_hostile))
         assert_small_tables_are_small(desk.mote)
@@ -70,7 +70,7 @@ class _Siege:
         """Just before a real frame of a random kind, so that rare stages get their turn."""
         by_kind: dict[type, list[int]] = {}
         for place, event in enumerate(self._events):
-            if event.method == "hear":
+            if event.method == "receive_frame":
                 by_kind.setdefault(frames.kind_of(event.arguments[1]), []).append(place)
         return self._rng.choice(self._rng.choice(list(by_kind.values())))
 
@@ -87,7 +87,7 @@ class _Siege:
         desk.sent.clear()
         with suppress(Refused):
             desk.play([event])
-        heard = [event.arguments] if event.method == "hear" else []
+        heard = [event.arguments] if event.method == "receive_frame" else []
         for sender, frame in heard + [(desk.rom.mote, frame) for frame in desk.sent]:
             if opened := open_frame(desk.rom.mesh_key, desk.round_name, sender, frame):
                 self._recent.append((sender, opened[0]))
@@ -123,7 +123,7 @@ class _Siege:
             message = bend(rng, message, likely)
         else:
             sender, message = rng.choice(self._heard)[0], invent(rng, kind, likely)
-        current = desk.mote.schedule.round
+        current = desk.mote.election.round
         peers = list(current.tree.heard_s) if current else []
         sender = rng.choice([sender, sender, rng.choice(peers or [sender]), rng.randrange(MOST_MOTES)])
         self._last = _fit(message)

@@ -52,7 +52,9 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
     lines = list(desk.mote._stock.catalogue())
     likely = [0, 1, 255, *(field for line in lines for field in line)]
     for _ in range(cases):
-        assert desk.call("serve", visit.Exchange(key, b"", visit.Hail(rng.randbytes(8))).request_frame(0))
+        assert desk.call(
+            "handle_request", visit.Exchange(key, b"", visit.Hail(rng.randbytes(8))).request_frame(0)
+        )
         challenge = desk.mote._serving._challenge
         request = invent(rng, rng.choice(get_args(visit.Request)), likely)
         if isinstance(request, visit.Fetch | visit.Sweep) and lines and rng.random() < 0.7:
@@ -60,7 +62,7 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
             request = request._replace(start_tick=line.start_tick, nonce=line.nonce)
         frame = visit.Exchange(key, challenge, request).request_frame(rng.getrandbits(rng.choice([0, 0, 64])))
         frame = rng.choices([frame, mutate(rng, frame), rng.randbytes(len(frame))], [8, 1, 1])[0]
-        if burst := desk.call("serve", frame):
+        if burst := desk.call("handle_request", frame):
             assert len(frame) <= FRAME_BYTES and len(burst) <= 64 * FRAME_BYTES
             reached[type(request).__name__] += 1
         assert_within_caps(desk.mote)

@@ -22,7 +22,7 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, Rom, Survey
 from frostline.formats.visit import in_pieces
 from frostline.mote.mote import Mote
-from frostline.mote.ports import Flash, MoteFactory, Notice
+from frostline.mote.ports import Flash, MoteFactory, ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash, deployed
@@ -103,7 +103,7 @@ def call_on(
 
 def pull(mote: Mote, rom: Rom, clock_s: float) -> Answer:
     """Like any visit it tells the time, which is taken to be the mote's own."""
-    file = call_on(lambda frame: list(mote.serve(frame, clock_s)), rom, max(clock_s, 0))
+    file = call_on(lambda frame: list(mote.handle_request(frame, clock_s)), rom, max(clock_s, 0))
     assert file, "the mote did not answer the drone"
     return file.body.unpack()
 
@@ -122,7 +122,7 @@ class Desk:
         self.flash, self.clock_s, self.rom = flash or MemoryFlash(deployed()), clock_s, rom or SURVEY.rom(0)
         self.mote = Mote(self.rom, self.flash, rng or random.Random(clock_s), clock_s, protocol)
         self.sent: list[bytes] = []
-        self.notices: list[Notice] = []
+        self.notices: list[ReadingEvent] = []
         self._protocol = protocol
         self._collect()
 
@@ -133,7 +133,7 @@ class Desk:
     def call(self, method: str, *arguments: object) -> Any:
         try:
             result = getattr(self.mote, method)(*arguments, self.clock_s)
-            return (b"".join(result) or None) if method == "serve" else result
+            return (b"".join(result) or None) if method == "handle_request" else result
         finally:
             self._collect()
 
@@ -146,7 +146,7 @@ class Desk:
             rings = rings + 1 if alarm_s <= self.clock_s else 0
             assert rings < 5, "the alarm rings again and again at one instant"
             self.clock_s = max(self.clock_s, alarm_s)
-            self.call("wake")
+            self.call("handle_timer")
         self.clock_s = max(self.clock_s, clock_s)
 
     def play(self, events: Iterable["Event"]) -> None:
@@ -157,20 +157,20 @@ class Desk:
     def jump(self, seconds: float) -> None:
         """The clock jumps, or the mote slept: it cannot tell which."""
         self.clock_s += seconds
-        self.call("wake")
+        self.call("handle_timer")
 
     def offer(self, payload: bytes = PAYLOAD) -> str:
-        return self.call("offer", payload)
+        return self.call("submit_reading", payload)
 
     def hear(self, sender: int, message: Message) -> None:
-        self.call("hear", sender, pack_frame(self.rom.mesh_key, self.round_name, sender, 0, message))
+        self.call("receive_frame", sender, pack_frame(self.rom.mesh_key, self.round_name, sender, 0, message))
 
     def said(self, kind: type) -> list[Any]:
         opened = (open_frame(self.rom.mesh_key, self.round_name, self.rom.mote, frame) for frame in self.sent)
         return [message for message, _ in filter(None, opened) if isinstance(message, kind)]
 
     def ask(self, frame: bytes) -> list[bytes]:
-        return in_pieces(self.call("serve", frame) or b"", FRAME_BYTES)
+        return in_pieces(self.call("handle_request", frame) or b"", FRAME_BYTES)
 
     def visit(self, now_s: float | None = None, rosters: Rosters | None = None) -> AnswerFile:
         """All that it has, as the drone judges it. True time is the desk's clock, unless it is given."""
@@ -188,12 +188,12 @@ class Desk:
 
     def tell_time(self, now_s: float) -> None:
         """What a visit does to the clock, without the visit."""
-        self.call("wake")
-        self.mote.parts.standing.hear_time(self.mote.parts.clock.mark(), now_s, now_s)
+        self.call("handle_timer")
+        self.mote.standing.hear_time(self.mote.clock.mark(), now_s, now_s)
 
     @property
     def round_name(self) -> bytes:
-        return self.mote.parts.radio.round_name
+        return self.mote.radio.round_name
 
     def _collect(self) -> None:
         for frame in self.mote.outbox:
@@ -233,7 +233,7 @@ def recorder(tapes: list[Tape]) -> MoteFactory:
 
             return call
 
-        for method in "hear", "wake", "offer", "serve":
+        for method in "receive_frame", "handle_timer", "submit_reading", "handle_request":
             setattr(mote, method, recording(method, getattr(mote, method)))
         return mote
 

@@ -7,21 +7,21 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from frostline.formats.frames import MOST_BATCHES
+from frostline.formats.frames import BATCHES_MAX
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import FLASH_BYTES, Rom
 from frostline.mote.disseminate.base import most_rows
-from frostline.mote.link.neighbours import MOST_NEIGHBOURS
+from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.mote import Mote
 from frostline.mote.parts import BatchShape
 from frostline.mote.round.collect import MOST_COLLECTED
-from frostline.mote.round.tree import MOST_CHILDREN
+from frostline.mote.round.tree import CHILDREN_MAX
 from frostline.mote.storage.index import MOST_READINGS
 from frostline.mote.storage.store import MOST_SHELVES, ROSTER_PART_BYTES
 
 # Timers, minutes of the frame budget, candidate parents, welcomes, halves of copies and the like.
 SMALL_TABLES_BYTES = 3_072
-_MOST_IN_A_SMALL_TABLE = 2 * (MOST_NEIGHBOURS + MOST_CHILDREN)
+_MOST_IN_A_SMALL_TABLE = 2 * (NEIGHBOURS_MAX + CHILDREN_MAX)
 
 
 class Table(NamedTuple):
@@ -31,49 +31,45 @@ class Table(NamedTuple):
 
 
 def tables(rom: Rom, shape: BatchShape) -> dict[str, Table]:
-    peers = MOST_CHILDREN + 1
+    peers = CHILDREN_MAX + 1
     return {
         "open codewords": Table(most_rows(shape), 8 * shape.row_bytes, _open_rows),
         # For each peer: whether it is owed the batch, and the size and age of its last burst.
-        "open batches": Table(MOST_BATCHES, 16 + peers * (1 + 6 + 4), lambda mote: len(_open_batches(mote))),
+        "open batches": Table(BATCHES_MAX, 16 + peers * (1 + 6 + 4), lambda mote: len(_open_batches(mote))),
         "bytes of others' readings": Table(MOST_COLLECTED * READING_BYTES, 8, _gathered_bytes),
         # Moment, address, fate, rounds, and whether it is in this round. Its key is a digest of its record.
-        "own readings": Table(
-            MOST_READINGS, 30 + 18 + 2 + 2 + 1, lambda mote: len(mote.parts.store.readings)
-        ),
+        "own readings": Table(MOST_READINGS, 30 + 18 + 2 + 2 + 1, lambda mote: len(mote.store.readings)),
         # Name, moment, reach, footprint, the batches held and sealed, and the outcome's address.
-        "shelves": Table(
-            MOST_SHELVES, 56 + 30 + 8 + 8 + 42 + 43 + 18, lambda mote: len(mote.parts.store.shelves)
-        ),
+        "shelves": Table(MOST_SHELVES, 56 + 30 + 8 + 8 + 42 + 43 + 18, lambda mote: len(mote.store.shelves)),
         # The flash is the cap: all of a round's batches are full but the last.
         "codeword addresses": Table(FLASH_BYTES // shape.footprint + MOST_SHELVES, 18, _addresses),
         # Id; two sequence numbers; 0 to 2 followers, or no stray number; the streak; four counts; two
         # percentages; frames heard lately, which a budget and an hourly halving keep under 3,000; and load.
         "neighbours": Table(
-            MOST_NEIGHBOURS,
+            NEIGHBOURS_MAX,
             20 + 16 + 2 + 4 + 4 * 8 + 2 * 7 + 12 + 16,
-            lambda mote: len(mote.parts.neighbours.table),
+            lambda mote: len(mote.neighbours.table),
         ),
         # Id, token, census, pledge with 29 shortfalls, seat, and when it was last heard and prodded.
-        "children": Table(MOST_CHILDREN, 54 + 12 * 16 + (90 + 29 * 12) + 48 + 32, _children),
+        "children": Table(CHILDREN_MAX, 54 + 12 * 16 + (90 + 29 * 12) + 48 + 32, _children),
         # Of the standing one and one that is arriving.
         "addresses of roster parts": Table(
             2 * (rom.deployed // (8 * ROSTER_PART_BYTES) + 2),
             18,
-            lambda mote: len(mote.parts.store.roster_parts),
+            lambda mote: len(mote.store.roster_parts),
         ),
-        "sizes of stripes": Table(rom.stripes, 16, lambda mote: len(mote.parts.standing.roster.stripe_sizes)),
+        "sizes of stripes": Table(rom.stripes, 16, lambda mote: len(mote.standing.roster.stripe_sizes)),
     }
 
 
 def assert_within_caps(mote: Mote) -> None:
-    for name, table in tables(mote.parts.rom, mote.parts.shape).items():
+    for name, table in tables(mote.rom, mote.shape).items():
         assert table.entries(mote) <= table.cap, f"{table.entries(mote)} {name}"
 
 
 def assert_small_tables_are_small(mote: Mote) -> None:
     """Finds every container by walking the mote, so a table that is added without a cap is caught too."""
-    store, current = mote.parts.store, mote.schedule.round
+    store, current = mote.store, mote.election.round
     counted = [store.readings, store.pending, store.shelves, mote.outbox, mote.notices]
     counted += [current._gather] if current else []
     for path, container in _containers(mote, "mote", {id(each) for each in counted}):
@@ -94,7 +90,7 @@ def _containers(thing: Any, path: str, seen: set[int]) -> Iterator[tuple[str, An
 
 
 def _open_batches(mote: Mote) -> list[Any]:
-    holding = mote.schedule.round and mote.schedule.round._holding
+    holding = mote.election.round and mote.election.round._holding
     return list(holding.relay._open.values()) if holding else []
 
 
@@ -103,15 +99,15 @@ def _open_rows(mote: Mote) -> int:
 
 
 def _gathered_bytes(mote: Mote) -> int:
-    if not (current := mote.schedule.round):
+    if not (current := mote.election.round):
         return 0
     pieces = [piece for child in current.tree.children.values() for piece in child.pieces.values()]
     return sum(map(len, pieces + current._gather._collected))
 
 
 def _addresses(mote: Mote) -> int:
-    return sum(len(shelf.addresses) for shelf in mote.parts.store.shelves.values())
+    return sum(len(shelf.addresses) for shelf in mote.store.shelves.values())
 
 
 def _children(mote: Mote) -> int:
-    return len(mote.schedule.round.tree.children) if mote.schedule.round else 0
+    return len(mote.election.round.tree.children) if mote.election.round else 0

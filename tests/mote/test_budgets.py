@@ -4,21 +4,21 @@ import pytest
 
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import (
-    MOST_BATCHES,
-    PIECE_BYTES,
+    BATCHES_MAX,
+    FRAGMENT_BYTES,
+    Fragment,
     Hello,
-    Invite,
     Join,
-    Piece,
     RoundName,
     Shelves,
+    TreeBeacon,
     WantRoster,
     WantShelves,
 )
 from frostline.formats.records import Fate
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, MOST_MOTES, Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
-from frostline.mote.round.tree import MOST_CHILDREN
+from frostline.mote.round.tree import CHILDREN_MAX
 from frostline.mote.storage.index import MOST_READINGS
 from frostline.mote.storage.store import CAPACITY_BYTES, MOST_SHELVES, keep_s
 from frostline.mote.time.clock import NEVER
@@ -48,14 +48,14 @@ def test_the_caps_add_up_to_64_kb_in_larger_surveys_too(motes: int, k: int) -> N
 
 def test_a_crowd_of_children_with_readings_fits() -> None:
     desk = Desk(rom=FULL_SIZE)
-    while not desk.said(Invite):
+    while not desk.said(TreeBeacon):
         desk.wait(1)
     for child in range(1, 1_000):
         desk.hear(child, blank(Hello))
         desk.hear(child, blank(Join, token=child))
         for number in range(18):
-            desk.hear(child, Piece(number, bytes(PIECE_BYTES)))
-    assert len(desk.mote.schedule.round.tree.children) == MOST_CHILDREN
+            desk.hear(child, Fragment(number, bytes(FRAGMENT_BYTES)))
+    assert len(desk.mote.election.round.tree.children) == CHILDREN_MAX
     assert_within_caps(desk.mote)
     assert_small_tables_are_small(desk.mote)
 
@@ -63,16 +63,16 @@ def test_a_crowd_of_children_with_readings_fits() -> None:
 def test_huge_numbers_from_neighbours_overfill_no_frame() -> None:
     """The desk fails on a long frame."""
     desk, huge = Desk(rom=FULL_SIZE), (1 << 49) - 1
-    store = desk.mote.parts.store
+    store = desk.mote.store
     for tick in range(1 << 23, (1 << 23) + 4):
-        for number in range(MOST_BATCHES):
-            store.add_codeword(BatchName(tick, 1 << 31, number, 255), desk.mote.parts.clock.moment(), ROW)
+        for number in range(BATCHES_MAX):
+            store.add_codeword(BatchName(tick, 1 << 31, number, 255), desk.mote.clock.moment(), ROW)
         store.set_outcome(RoundName(tick, 1 << 31), huge)
     desk.wait(HOUR_S)
     desk.hear(MOST_MOTES - 1, blank(WantShelves, after_tick=1 << 22))
     assert desk.said(Shelves)
     desk.sent.clear()
-    while not desk.said(Invite):
+    while not desk.said(TreeBeacon):
         desk.wait(1)
     for child in range(1, 30):
         desk.hear(child, blank(Join, token=huge - child))
@@ -81,7 +81,7 @@ def test_huge_numbers_from_neighbours_overfill_no_frame() -> None:
 
 def test_settled_readings_make_way_and_pending_ones_never() -> None:
     desk = Desk()
-    store, source = desk.mote.parts.store, desk.mote.parts.source
+    store, source = desk.mote.store, desk.mote.source
     desk.offer()
     for _ in range(MOST_READINGS + 100):
         desk.offer()
@@ -96,9 +96,7 @@ def test_rounds_long_gone_do_not_crowd_out_new_ones(slept: bool) -> None:
     """A small survey's log holds weeks of rounds. That they are long gone takes the drone's word."""
     desk = Desk()
     for number in range(MOST_SHELVES):
-        assert desk.mote.parts.store.add_codeword(
-            BatchName(number, 0, 0, 0), desk.mote.parts.clock.moment(), ROW
-        )
+        assert desk.mote.store.add_codeword(BatchName(number, 0, 0, 0), desk.mote.clock.moment(), ROW)
     if slept:
         desk.wait(10)
         desk.tell_time(desk.clock_s)
@@ -107,11 +105,11 @@ def test_rounds_long_gone_do_not_crowd_out_new_ones(slept: bool) -> None:
     else:
         desk.wait(KEEP_S + HOUR_S)
     desk.tell_time(desk.clock_s)
-    assert desk.mote.parts.store.add_codeword(BatchName(0, 1, 0, 0), desk.mote.parts.clock.moment(), ROW)
-    desk.mote.parts.store.sync()
+    assert desk.mote.store.add_codeword(BatchName(0, 1, 0, 0), desk.mote.clock.moment(), ROW)
+    desk.mote.store.sync()
     desk = desk.reboot()
     assert_within_caps(desk.mote)
-    assert desk.mote.parts.store.add_codeword(BatchName(0, 2, 0, 0), NEVER, ROW)
+    assert desk.mote.store.add_codeword(BatchName(0, 2, 0, 0), NEVER, ROW)
 
 
 @pytest.mark.parametrize("rom", [None, FULL_SIZE], ids=["small", "full size"])

@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from frostline.formats.batch import BatchName
-from frostline.formats.frames import Invite
+from frostline.formats.frames import TreeBeacon
 from frostline.formats.reading import describe_reading, tick_of
 from frostline.formats.survey import HOUR_S
 from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, LAST_S, MOST_SPANS, Clock
@@ -20,8 +20,8 @@ NAME = BatchName(0, 0, 0, 0)
 def desk_with_data() -> Desk:
     desk = Desk()
     desk.offer()
-    assert desk.mote.parts.store.add_codeword(NAME, desk.mote.parts.clock.moment(), bytes(99))
-    desk.mote.parts.store.sync()
+    assert desk.mote.store.add_codeword(NAME, desk.mote.clock.moment(), bytes(99))
+    desk.mote.store.sync()
     return desk
 
 
@@ -32,7 +32,7 @@ def has_its_data(desk: Desk) -> bool:
 
 def stamp_of_a_new_reading(desk: Desk) -> float:
     desk.offer()
-    store = desk.mote.parts.store
+    store = desk.mote.store
     return describe_reading(store.raw_of(list(store.pending.values())[-1]))[2]
 
 
@@ -109,8 +109,8 @@ def test_reboots_put_off_an_expiry_by_little_more_than_they_last(up_s: int) -> N
 def test_no_neighbour_moves_a_stamp(lie_s: float, rebooted: bool) -> None:
     desk = Desk(clock_s=10 * HOUR_S)
     desk = desk.reboot() if rebooted else desk
-    desk.hear(1, Invite(tick_of(desk.clock_s + lie_s), 7, 0, 8))
-    clock = desk.mote.parts.clock
+    desk.hear(1, TreeBeacon(tick_of(desk.clock_s + lie_s), 7, 0, 8))
+    clock = desk.mote.clock
     clock.note_root_stamp(desk.clock_s + lie_s, clock.lived_s)
     assert desk.clock_s - 20 < stamp_of_a_new_reading(desk) <= desk.clock_s
 

@@ -1,6 +1,6 @@
 """A roster of many parts, which is never whole in RAM."""
 
-from frostline.formats.frames import Invite, RosterPart, WantRoster
+from frostline.formats.frames import RosterPart, TreeBeacon, WantRoster
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.storage.roster import parts_of
@@ -20,7 +20,7 @@ def test_a_roster_heard_in_any_order_stands_only_once_whole_and_is_passed_on_aft
     assert desk.pull().roster_version == 0
     desk.hear(1, last)
     desk = desk.reboot()
-    roster = desk.mote.parts.standing.roster
+    roster = desk.mote.standing.roster
     assert (roster.version, roster.is_member, roster.stripe_sizes) == (2, True, (MOTES // 2,))
     desk.hear(1, WantRoster(0))
     desk.wait(5)
@@ -32,7 +32,7 @@ def test_parts_that_only_add_up_on_flash_do_not_stand_after_a_boot() -> None:
     desk, (one, *others) = Desk(rom=ROM), parts_of(FIRST)
     for part in [one, parts_of(SECOND)[0], *others]:
         desk.hear(1, part)
-    desk.mote.parts.store.sync()
+    desk.mote.store.sync()
     assert desk.reboot().pull().roster_version == 0
 
 
@@ -40,7 +40,7 @@ def test_the_drones_roster_overrides_a_neighbours_part() -> None:
     desk = Desk(rom=ROM)
     desk.hear(1, parts_of(SECOND)[0]._replace(version=1))
     desk.brief(0, FIRST)
-    assert desk.reboot().mote.parts.standing.roster.parts() == parts_of(FIRST)
+    assert desk.reboot().mote.standing.roster.parts() == parts_of(FIRST)
 
 
 def test_a_roster_that_leaves_a_stripe_empty_only_stops_its_rounds() -> None:
@@ -50,4 +50,4 @@ def test_a_roster_that_leaves_a_stripe_empty_only_stops_its_rounds() -> None:
     desk.hear(1, *parts_of(Roster.of(1, others, 64)))
     desk.offer()
     desk.wait(HOUR_S)
-    assert desk.said(Invite) and not desk.notices
+    assert desk.said(TreeBeacon) and not desk.notices

@@ -4,7 +4,7 @@ import random
 from pathlib import Path
 from typing import Any
 
-from frostline.formats.frames import Disown, Invite, Join
+from frostline.formats.frames import Join, Reject, TreeBeacon
 from frostline.formats.survey import FRAMES_PER_HOUR, Rom
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
@@ -21,23 +21,23 @@ def test_two_parents_never_know_a_mote_by_one_token() -> None:
     """Or both would take its census and its pledge, and its whole subtree would be counted twice."""
     desk = Desk(rng=Stuck(1))
     for parent in 1, 2:
-        desk.hear(parent, Invite(0, 1, 0, 8))
+        desk.hear(parent, TreeBeacon(0, 1, 0, 8))
         desk.wait(65)
-        desk.hear(parent, Disown(0))
+        desk.hear(parent, Reject(0))
     tokens = {join.to: join.token for join in desk.said(Join)}
     assert tokens[1] != tokens[2]
 
 
 def test_joins_that_nobody_answers_leave_most_of_the_budget_and_never_stop_for_long() -> None:
     desk = Desk()
-    radio, join = desk.mote.parts.radio, Join(1, 0, 0, 8, 0, 90, 90)
+    radio, join = desk.mote.radio, Join(1, 0, 0, 8, 0, 90, 90)
     for _ in range(20):
         before = len(desk.said(Join))
         desk.wait(60)
-        desk.call("wake")
+        desk.call("handle_timer")
         for _ in range(100):
             radio.send(join)
-        desk.call("wake")
+        desk.call("handle_timer")
         assert len(desk.said(Join)) > before
     assert radio.spent() < FRAMES_PER_HOUR / 4
 

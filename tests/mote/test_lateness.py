@@ -40,7 +40,11 @@ class Tardy:
         self, longest_s: float, rom: Rom, flash: Flash, rng: random.Random, clock_s: float, protocol: str
     ) -> None:
         self._mote = mote = Mote(rom, flash, rng, clock_s, protocol)
-        self.outbox, self.notices, self.offer, self.serve = mote.outbox, mote.notices, mote.offer, mote.serve
+        self.outbox = mote.outbox
+        self.notices = mote.notices
+        self.events = mote.events
+        self.submit_reading = mote.submit_reading
+        self.handle_request = mote.handle_request
         self._longest_s, self._rng = longest_s, random.Random(rng.random())
         self._take_turn()
 
@@ -48,15 +52,15 @@ class Tardy:
     def wake_at_s(self) -> float:
         return min(self._first_heard_s, self._mote.wake_at_s) + self._wait_s
 
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         self._frames.append((sender, frame))
         self._first_heard_s = min(self._first_heard_s, clock_s)
 
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         for sender, frame in self._frames:
-            self._mote.hear(sender, frame, clock_s)
+            self._mote.receive_frame(sender, frame, clock_s)
         if self._mote.wake_at_s <= clock_s:
-            self._mote.wake(clock_s)
+            self._mote.handle_timer(clock_s)
         self._take_turn()
 
     def _take_turn(self) -> None:

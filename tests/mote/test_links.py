@@ -4,40 +4,40 @@ import random
 
 import pytest
 
-from frostline.formats.frames import HELLO_ALL, Ack, Disown, Hello, Invite, Join, Stage
+from frostline.formats.frames import HELLO_ALL, Ack, Hello, Join, Phase, Reject, TreeBeacon
 from frostline.mote.link.estimator import LinkEstimator
-from frostline.mote.link.neighbours import Neighbours
+from frostline.mote.link.neighbours import NeighbourTable
 from tests.mote.camp import Desk, blank
 
 
-def known(neighbours: Neighbours, mote: int, inward: float, outward: float) -> None:
+def known(neighbours: NeighbourTable, mote: int, prr_in: float, prr_out: float) -> None:
     for frame in range(1, 41):
-        neighbours.heard(mote, round(frame / inward) % 256)
-    neighbours[mote].take_report(outward)
+        neighbours.heard(mote, round(frame / prr_in) % 256)
+    neighbours[mote].take_report(prr_out)
 
 
 def test_the_frames_missed_before_the_first_count() -> None:
-    neighbours = Neighbours(0)
+    neighbours = NeighbourTable(0)
     known(neighbours, 1, 1, 1)
     neighbours.heard(2, 1)
     neighbours.heard(3, 12)
-    assert neighbours[3].inward < 0.1 < 0.3 < neighbours[2].inward
+    assert neighbours[3].prr_in < 0.1 < 0.3 < neighbours[2].prr_in
 
 
 def test_a_mote_that_has_just_booted_missed_nothing() -> None:
-    neighbours = Neighbours(0)
+    neighbours = NeighbourTable(0)
     for sequence in range(100, 108):
         neighbours.heard(1, sequence)
-    assert neighbours[1].inward > 0.8
+    assert neighbours[1].prr_in > 0.8
 
 
 def test_a_report_is_believed_and_a_replayed_one_is_not() -> None:
-    neighbours = Neighbours(0)
+    neighbours = NeighbourTable(0)
     known(neighbours, 1, 0.5, 0.5)
     for sequence, percent in (81, 30), (20, 90):
         neighbours.heard(1, sequence)
         neighbours.hear_hello(1, blank(Hello, flags=HELLO_ALL, links=(0, percent)))
-    assert neighbours[1].outward == pytest.approx(0.3)
+    assert neighbours[1].prr_out == pytest.approx(0.3)
 
 
 def test_replays_of_any_age_do_not_make_a_good_link_look_grey() -> None:
@@ -47,7 +47,7 @@ def test_replays_of_any_age_do_not_make_a_good_link_look_grey() -> None:
         link.hear(sequence % 256)
         if rng.random() < 0.1:
             link.hear(rng.randrange(256))
-        estimates.append(link.inward)
+        estimates.append(link.prr_in)
     assert min(estimates[50:]) > 0.55
 
 
@@ -57,26 +57,26 @@ def test_the_count_is_taken_up_again_and_little_is_held_against_the_link(resumes
     for sequence in *range(1, 100), *range(resumes_at, resumes_at + 3):
         link.hear(sequence)
     assert link.is_in_step
-    assert link.inward > 0.85
+    assert link.prr_in > 0.85
 
 
 def test_unanswered_tries_count_against_a_report_until_they_are_old() -> None:
     link = LinkEstimator(0)
     link.take_report(0.9)
     link.note_tries(8, was_answered=False)
-    assert link.outward < 0.5
+    assert link.prr_out < 0.5
     for _ in range(5):
         link.age()
-    assert link.outward > 0.85
+    assert link.prr_out > 0.85
 
 
 def test_a_parent_that_hears_the_child_is_chosen_over_an_earlier_one_that_is_only_heard() -> None:
     desk, deaf, sound = Desk(), 1, 2
-    known(desk.mote.parts.neighbours, deaf, 1, 0.2)
-    known(desk.mote.parts.neighbours, sound, 0.8, 0.8)
-    desk.hear(deaf, Invite(0, 1, 0, 8))
+    known(desk.mote.neighbours, deaf, 1, 0.2)
+    known(desk.mote.neighbours, sound, 0.8, 0.8)
+    desk.hear(deaf, TreeBeacon(0, 1, 0, 8))
     desk.wait(30)
-    desk.hear(sound, Invite(0, 1, 0, 8))
+    desk.hear(sound, TreeBeacon(0, 1, 0, 8))
     desk.wait(5)
     assert {join.to for join in desk.said(Join)} == {sound}
 
@@ -84,9 +84,9 @@ def test_a_parent_that_hears_the_child_is_chosen_over_an_earlier_one_that_is_onl
 def test_a_grey_link_is_taken_when_no_other_invites() -> None:
     """A good link can look grey after a fog, and it may be the only way."""
     desk, good, grey = Desk(), 1, 2
-    known(desk.mote.parts.neighbours, good, 1, 1)
-    known(desk.mote.parts.neighbours, grey, 1 / 6, 1 / 6)
-    desk.hear(grey, Invite(0, 1, 0, 8))
+    known(desk.mote.neighbours, good, 1, 1)
+    known(desk.mote.neighbours, grey, 1 / 6, 1 / 6)
+    desk.hear(grey, TreeBeacon(0, 1, 0, 8))
     desk.wait(55)
     assert not desk.said(Join)
     desk.wait(10)
@@ -95,26 +95,26 @@ def test_a_grey_link_is_taken_when_no_other_invites() -> None:
 
 def test_a_parent_corrects_a_child_that_overrates_the_link_and_then_takes_it() -> None:
     desk = Desk()
-    known(desk.mote.parts.neighbours, 1, 0.25, 0.9)
-    known(desk.mote.parts.neighbours, 2, 1, 1)
-    while not desk.said(Invite):
+    known(desk.mote.neighbours, 1, 0.25, 0.9)
+    known(desk.mote.neighbours, 2, 1, 1)
+    while not desk.said(TreeBeacon):
         desk.wait(1)
     desk.hear(1, blank(Join, token=7, hears=90, heard=80))
     desk.wait(1)
-    (correction,) = desk.said(Disown)
+    (correction,) = desk.said(Reject)
     assert correction.hears == pytest.approx(25, abs=5)
     assert not desk.said(Ack)
     desk.hear(1, blank(Join, token=7, hears=90, heard=correction.hears))
     desk.wait(1)
-    assert desk.said(Ack) == [Ack(Stage.JOIN, 0, (7,))]
+    assert desk.said(Ack) == [Ack(Phase.JOIN, 0, (7,))]
 
 
 def test_a_corrected_child_turns_to_a_better_parent() -> None:
     desk = Desk()
     for parent in 1, 2:
-        known(desk.mote.parts.neighbours, parent, 1, 1.1 - parent / 10)
-        desk.hear(parent, Invite(0, 1, 0, 8))
+        known(desk.mote.neighbours, parent, 1, 1.1 - parent / 10)
+        desk.hear(parent, TreeBeacon(0, 1, 0, 8))
     desk.wait(1)
-    desk.hear(1, Disown(0, 20))
+    desk.hear(1, Reject(0, 20))
     desk.wait(1)
     assert [join.to for join in desk.said(Join)] == [1, 2]

@@ -13,7 +13,7 @@ from frostline.formats.survey import Survey, quorum_of
 from frostline.mote.disseminate.guided import FULL_RANK, Guided
 from frostline.mote.parts import BatchShape
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.round.seal_bound import backed_needed, blind_at_full_rank, fewest_holders
+from frostline.mote.seal_bound import backed_needed, blind_at_full_rank, fewest_holders
 
 
 def largest_blind_set(vectors: list[bytes]) -> int:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from frostline.formats.frames import Census, Ending, Verdict
+from frostline.formats.frames import Decision, Outcome, SubtreeReport
 from frostline.formats.survey import Survey
 from frostline.mote.disseminate.guided import Guided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -46,13 +46,13 @@ def test_a_backlog_gets_the_room_at_a_neck_that_new_readings_leave(
     new_batches: int, least: float, most: float
 ) -> None:
     parts = Desk(rom=Survey("neck", 1_200, 800, DEFAULT_PROTOCOL, bytes(32)).rom(0)).mote.parts
-    census = blank(Census, motes=1_200, members=1_200, batches=new_batches, can_carry=7, backlog=1_000)
+    census = blank(SubtreeReport, motes=1_200, members=1_200, batches=new_batches, can_carry=7, backlog=1_000)
     root = Root(
         parts,
         Guided,
         census,
         Electorate(1_200, 1_200),
-        blank(Verdict, ending=Ending.SEALED, passed=2**7 - 1),
+        blank(Decision, ending=Outcome.SEALED, passed=2**7 - 1),
         100,
     )
     plan = root.plan(0)

@@ -3,9 +3,9 @@
 from collections import Counter
 from pathlib import Path
 
-from frostline.formats.frames import Coded, Prod, Status, kind_of
+from frostline.formats.frames import Coded, Probe, RankReport, kind_of
 from frostline.formats.survey import HOUR_S
-from frostline.mote.link.neighbours import Neighbours
+from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.scenario.resolve import season_from
 from frostline.testbed.sim.simulator import Simulator
@@ -33,11 +33,11 @@ def test_with_half_of_all_frames_lost_asking_again_costs_less_than_the_codewords
     )
     simulator.run()
     assert sum(entry.sealed_at_s is not None for entry in simulator.mesh.ledger) > 300
-    assert sent[Prod] + sent[Status] < sent[Coded]
+    assert sent[Probe] + sent[RankReport] < sent[Coded]
 
 
 def test_spares_are_sent_in_a_fog_and_stop_soon_after_it() -> None:
-    neighbours = Neighbours(0)
+    neighbours = NeighbourTable(0)
     for sequence in range(0, 100, 2):
         neighbours.heard(1, sequence)
     neighbours.take_stock()

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from frostline.formats.batch import BatchName
-from frostline.formats.frames import Pledge, open_frame
+from frostline.formats.frames import Vote, open_frame
 from frostline.formats.reading import reading_id
 from frostline.formats.records import RECORDS, CodewordRecord
 from frostline.formats.survey import HOUR_S, Rom
@@ -82,27 +82,27 @@ class WatchedMote(Mote):
         super().__init__(rom, flash, *arguments)
         self._promised = flash.promised
 
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
-        super().hear(sender, frame, clock_s)
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
+        super().receive_frame(sender, frame, clock_s)
         self._look(clock_s)
 
-    def wake(self, clock_s: float) -> None:
-        super().wake(clock_s)
+    def handle_timer(self, clock_s: float) -> None:
+        super().handle_timer(clock_s)
         self._look(clock_s)
 
-    def offer(self, payload: bytes, clock_s: float) -> str:
-        reading = super().offer(payload, clock_s)
+    def submit_reading(self, payload: bytes, clock_s: float) -> str:
+        reading = super().submit_reading(payload, clock_s)
         self._promised.accepted.add(reading)
         return reading
 
     def _look(self, clock_s: float) -> None:
-        promised, parts = self._promised, self.parts
+        promised = self._promised
         promised.sealed.update(notice.reading for notice in self.notices if notice.state == "sealed")
-        promised.roster_version = parts.standing.roster.version
+        promised.roster_version = self.standing.roster.version
         for frame in self.outbox:
-            opened = open_frame(parts.rom.mesh_key, parts.radio.round_name, WATCHED, frame)
-            if opened and isinstance(opened[0], Pledge) and opened[0].backed:
-                codewords = pull(self, parts.rom, clock_s).codewords
+            opened = open_frame(self.rom.mesh_key, self.radio.round_name, WATCHED, frame)
+            if opened and isinstance(opened[0], Vote) and opened[0].backed:
+                codewords = pull(self, self.rom, clock_s).codewords
                 promised.pledged.update((held.name, held.row) for held in codewords)
 
 
@@ -168,7 +168,7 @@ def test_no_power_cut_takes_back_a_promise(tmp_path: Path, protocol: str, flakin
     latest = dict(flash.cuts)  # which has promised the most
     for snapshot, promised in latest.items():
         desk = Desk(MemoryFlash(snapshot), 8 * HOUR_S, rom, protocol)
-        assert not desk.mote.parts.store.damaged, "a power cut is not damage"
+        assert not desk.mote.store.damaged, "a power cut is not damage"
         assert_kept(desk, promised)
         reading = desk.offer()
         assert_kept(desk.reboot(), replace(promised, accepted={reading, *promised.accepted}))

@@ -6,7 +6,7 @@ from collections import Counter, deque
 from functools import partial
 from pathlib import Path
 
-from frostline.formats.frames import Coded, Stage, kind_of
+from frostline.formats.frames import Coded, Phase, kind_of
 from frostline.formats.survey import Rom
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
@@ -31,7 +31,11 @@ class Queued:
         self, delay_s: float, rom: Rom, flash: Flash, rng: random.Random, clock_s: float, protocol: str
     ) -> None:
         self._mote = mote = Mote(rom, flash, rng, clock_s, protocol)
-        self.outbox, self.notices, self.offer, self.serve = mote.outbox, mote.notices, mote.offer, mote.serve
+        self.outbox = mote.outbox
+        self.notices = mote.notices
+        self.events = mote.events
+        self.submit_reading = mote.submit_reading
+        self.handle_request = mote.handle_request
         self._delay_s = delay_s
         self._queue: deque[tuple[float, int, bytes]] = deque()
 
@@ -39,16 +43,16 @@ class Queued:
     def wake_at_s(self) -> float:
         return min(self._queue[0][0] if self._queue else math.inf, self._mote.wake_at_s)
 
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
-        running = self._mote.schedule.running
-        is_spreading = running is not None and running.stage == Stage.PLAN
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
+        running = self._mote.election.running
+        is_spreading = running is not None and running.stage == Phase.PLAN
         self._queue.append((clock_s + self._delay_s * is_spreading, sender, frame))
 
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         while self._queue and self._queue[0][0] <= clock_s:
-            self._mote.hear(*self._queue.popleft()[1:], clock_s)
+            self._mote.receive_frame(*self._queue.popleft()[1:], clock_s)
         if self._mote.wake_at_s <= clock_s:
-            self._mote.wake(clock_s)
+            self._mote.handle_timer(clock_s)
 
 
 def busiest_codewords(out: Path, delay_s: float) -> int:

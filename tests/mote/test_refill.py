@@ -46,13 +46,13 @@ def test_a_mote_that_was_cut_off_through_its_first_passes_refills_once_it_is_not
     ]
     simulator = camp(tmp_path, DEFAULT_PROTOCOL, hours=6.5, fault=faults)
     simulator.run_until(1.4)
-    sealed = {name for name, shelf in simulator.mesh.cores[0].parts.store.shelves.items() if shelf.sealed}
+    sealed = {name for name, shelf in simulator.mesh.cores[0].store.shelves.items() if shelf.sealed}
     simulator.run()
-    assert sealed and sealed <= simulator.mesh.cores[0].parts.store.shelves.keys()
+    assert sealed and sealed <= simulator.mesh.cores[0].store.shelves.keys()
 
 
 def spreading_root(simulator: Simulator) -> int | None:
     for mote, core in simulator.mesh.cores.items():
-        if (running := core.schedule.running) and running.seating and running.tree.parent is None:
+        if (running := core.election.running) and running.seating and running.tree.parent is None:
             return mote
     return None

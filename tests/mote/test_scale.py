@@ -7,7 +7,7 @@ import pytest
 
 from frostline.audit.check import check_run
 from frostline.drone.decode import decode
-from frostline.formats.frames import Census, Ending, Verdict
+from frostline.formats.frames import Decision, Outcome, SubtreeReport
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.disseminate.guided import Guided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -95,7 +95,7 @@ def test_the_larger_field_keeps_every_promise_through_a_storm(tmp_path: Path) ->
     storm = [fault | {"fraction": 0.01} for fault in STORM]
     simulator = camp(tmp_path, DEFAULT_PROTOCOL, **sparse, hours=4.5, fault=storm, flight=[{"at": 4.5}])
     simulator.run()
-    assert simulator.mesh.cores[0].parts.shape.degree == 2
+    assert simulator.mesh.cores[0].shape.degree == 2
     findings = check_run(tmp_path)
     assert {finding.verdict for finding in findings.values()} == {"kept"}
     assert findings["+"].figures["refills"]
@@ -115,8 +115,8 @@ def test_a_flight_in_frames_goes_on_until_it_has_enough_of_every_stripe(tmp_path
 @pytest.mark.parametrize(("can_carry", "backs_off"), [(0, True), (14, False)])
 def test_rounds_that_a_spent_neck_starves_come_further_apart(can_carry: int, backs_off: bool) -> None:
     parts = Desk(rom=Survey("neck", 300, 135, DEFAULT_PROTOCOL, bytes(32)).rom(0)).mote.parts
-    census = blank(Census, motes=300, bystanders=200, members=100, batches=40, can_carry=can_carry)
-    last = blank(Verdict, ending=Ending.SEALED, passed=1, due_ticks=35)
+    census = blank(SubtreeReport, motes=300, bystanders=200, members=100, batches=40, can_carry=can_carry)
+    last = blank(Decision, ending=Outcome.SEALED, passed=1, due_ticks=35)
     root = Root(parts, Guided, census, Electorate(100, 100), last, 100)
     plan = root.plan(0)
     assert (root.verdict(plan, [100] * plan.batches, 0, 0, 100).due_ticks > last.due_ticks) == backs_off

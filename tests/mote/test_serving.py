@@ -9,7 +9,7 @@ import pytest
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
 from frostline.formats.batch import BatchName
-from frostline.formats.frames import MOST_BATCHES, RoundName
+from frostline.formats.frames import BATCHES_MAX, RoundName
 from frostline.formats.reading import sign_reading
 from frostline.formats.records import Fate, ReadingRecord
 from frostline.formats.roster import Roster
@@ -22,7 +22,7 @@ from frostline.testbed.drone_link import DroneLink
 from tests.mote.camp import PAYLOAD, SURVEY, Desk, Failing, call_on
 
 ROW = bytes(range(1, 100))
-Ask = Callable[[bytes], list[bytes]]
+RoundQuery = Callable[[bytes], list[bytes]]
 
 
 def kind_of(frame: bytes) -> type:
@@ -32,7 +32,7 @@ def kind_of(frame: bytes) -> type:
 def stocked(rounds: int, numbers: range = range(1), row: bytes = ROW) -> Desk:
     """The rounds' names are as long as names can be."""
     desk = Desk()
-    store = desk.mote.parts.store
+    store = desk.mote.store
     for nonce in range((1 << 32) - rounds, 1 << 32):
         for number in numbers:
             assert store.add_codeword(BatchName(1 << 23, nonce, number, 255), store.clock.moment(), row)
@@ -42,7 +42,7 @@ def stocked(rounds: int, numbers: range = range(1), row: bytes = ROW) -> Desk:
     return desk
 
 
-def taped(ask: Ask, tape: list[bytes]) -> Ask:
+def taped(ask: RoundQuery, tape: list[bytes]) -> RoundQuery:
     return lambda frame: tape.append(frame) or ask(frame)
 
 
@@ -52,7 +52,7 @@ def test_a_lost_frame_costs_only_itself_again() -> None:
         desk.offer(bytes([number]) * 64)
     received = []
     for loss in 0, 0.4:
-        link = DroneLink(lambda _, frame: desk.call("serve", frame), float, loss, random.Random(1))
+        link = DroneLink(lambda _, frame: desk.call("handle_request", frame), float, loss, random.Random(1))
         file = call_on(partial(link.ask, 0), desk.rom, desk.clock_s, tries=99)
         received.append((file.body.raw, link.total().received_bytes))
     assert received[0] == received[1] and len(received[0][0]) > 24 * FRAME_BYTES
@@ -73,8 +73,8 @@ def test_every_byte_of_a_request_and_of_a_reply_is_guarded() -> None:
 
 
 def test_full_tables_overflow_no_burst() -> None:
-    desk, tape = stocked(MOST_SHELVES, range(MOST_BATCHES - 2, MOST_BATCHES)), []
-    store = desk.mote.parts.store
+    desk, tape = stocked(MOST_SHELVES, range(BATCHES_MAX - 2, BATCHES_MAX)), []
+    store = desk.mote.store
     raws = [sign_reading(desk.rom.own_key, 0, salt, 0, PAYLOAD) for salt in range(MOST_READINGS)]
     for raw in raws:
         store.write(ReadingRecord(store.clock.moment(), Fate.PENDING, raw))
@@ -87,11 +87,11 @@ def test_full_tables_overflow_no_burst() -> None:
 def test_a_reply_is_read_from_flash_as_its_frames_leave() -> None:
     desk = stocked(100)
     desk.visit()
-    store, reads = desk.mote.parts.store, []
+    store, reads = desk.mote.store, []
     row_of = store.row_of
     store.row_of = lambda *which: reads.append(which) or row_of(*which)
     request = Exchange(desk.rom.own_key, desk.mote._serving._challenge, Sweep(0, 0, 0)).request_frame(0)
-    read_by_frame = [len(reads) for _ in desk.mote.serve(request, desk.clock_s)]
+    read_by_frame = [len(reads) for _ in desk.mote.handle_request(request, desk.clock_s)]
     assert len(read_by_frame) > 50 and all(read <= sent + 3 for sent, read in enumerate(read_by_frame))
 
 
@@ -142,18 +142,18 @@ def test_a_replayed_visit_cannot_turn_the_clock_back() -> None:
         desk = desk.reboot() if hours == 4 else desk
         for frame in tape:
             desk.ask(frame)
-        assert desk.mote.parts.clock.stamp_s == pytest.approx(hours * HOUR_S, abs=1)
+        assert desk.mote.clock.stamp_s == pytest.approx(hours * HOUR_S, abs=1)
 
 
 @pytest.mark.parametrize("is_asleep", [False, True])
 def test_a_time_that_was_held_back_cannot_turn_the_clock_back_or_date_anything_early(is_asleep: bool) -> None:
     desk = Desk(clock_s=9 * HOUR_S)
-    clock, moments = desk.mote.parts.clock, []
+    clock, moments = desk.mote.clock, []
 
     def ask(frame: bytes) -> list[bytes]:
         if kind_of(frame) is Brief:
             (desk.jump if is_asleep else desk.wait)(10 * HOUR_S)
-            desk.call("wake")
+            desk.call("handle_timer")
             moments.append(clock.moment())
         return desk.ask(frame)
 
@@ -167,7 +167,7 @@ def test_a_time_that_was_held_back_cannot_turn_the_clock_back_or_date_anything_e
 @pytest.mark.parametrize("lost_hours", [0, 4, 9])
 def test_a_sleep_counts_as_time_in_a_round_though_the_clock_lost_some_of_it(lost_hours: int) -> None:
     desk = Desk()
-    while not desk.mote.schedule.running:
+    while not desk.mote.election.running:
         desk.wait(1)
     true_s = desk.clock_s + 8 * HOUR_S
     desk.jump((8 - lost_hours) * HOUR_S)

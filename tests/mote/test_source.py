@@ -7,7 +7,7 @@ import pytest
 from frostline.formats.reading import reading_id
 from frostline.formats.records import Fate
 from frostline.formats.survey import HOUR_S, WINDOW_S
-from frostline.mote.ports import Notice, Refused
+from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.testbed.flash import MemoryFlash
 from tests.mote.camp import Desk, Failing, fail
@@ -60,7 +60,7 @@ def test_a_lone_reading_is_pending_for_48_hours_and_then_reported() -> None:
     desk.wait(WINDOW_S)
     assert held(desk) == {reading: False} and not desk.notices
     desk.wait(HOUR_S / 4)
-    assert desk.notices == [Notice(reading, "expired")]
+    assert desk.notices == [ReadingEvent(reading, "expired")]
     assert not held(desk)
 
 
@@ -85,25 +85,25 @@ def test_a_reading_that_the_flash_did_not_take_is_refused_and_not_spread(operati
 def test_a_seal_that_the_flash_did_not_take_leaves_the_reading_pending() -> None:
     flash = Failing(MemoryFlash(), "erase")
     desk = Desk(flash)
-    reading, parts = desk.offer(), desk.mote.parts
+    reading = desk.offer()
     sync, flash.sync = flash.sync, fail
     with pytest.raises(OSError):
-        parts.source.settle(list(parts.store.pending.values()), Fate.SEALED)
+        desk.mote.source.settle(list(desk.mote.store.pending.values()), Fate.SEALED)
     assert held(desk) == {reading: False} and not desk.notices
     flash.sync = sync
-    parts.source.settle(list(parts.store.pending.values()), Fate.SEALED)
-    assert held(desk) == {reading: True} and desk.notices == [Notice(reading, "sealed")]
+    desk.mote.source.settle(list(desk.mote.store.pending.values()), Fate.SEALED)
+    assert held(desk) == {reading: True} and desk.notices == [ReadingEvent(reading, "sealed")]
 
 
 def test_a_mote_boots_on_a_failing_flash_with_an_expiry_due() -> None:
     desk = Desk()
     reading = desk.offer()
     desk.wait(WINDOW_S)
-    desk.mote.parts.store.save_state()
+    desk.mote.store.save_state()
     snapshot, due_s = desk.flash.snapshot(), desk.clock_s + 8 * 60
     sound = Desk(MemoryFlash(snapshot), due_s)
     sound.wait(HEARTBEAT_S)
-    assert sound.notices == [Notice(reading, "expired")]
+    assert sound.notices == [ReadingEvent(reading, "expired")]
     desk = Desk(Failing(MemoryFlash(snapshot), "program"), due_s)
     desk.wait(HOUR_S)
     assert held(desk) == {reading: False} and not desk.notices

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from frostline.formats.frames import STARVED_AT_A_NECK, Census, Ending, Invite, Verdict
+from frostline.formats.frames import STARVED_AT_A_NECK, Decision, Outcome, SubtreeReport, TreeBeacon
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.disseminate.guided import Guided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -16,19 +16,19 @@ from tests.mote.camp import Desk, blank, breaches, camp
 FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32)).rom(0)
 
 
-def root_of(missing: int, last: Verdict, **census: int) -> Root:
-    attend = blank(Census, motes=3_000 - missing, members=3_000 - missing, **census)
+def root_of(missing: int, last: Decision, **census: int) -> Root:
+    attend = blank(SubtreeReport, motes=3_000 - missing, members=3_000 - missing, **census)
     return Root(Desk(rom=FULL_SIZE).mote.parts, Guided, attend, Electorate(3_000, 3_000), last, 100)
 
 
 def test_a_failure_does_not_send_the_next_round_to_full_rank() -> None:
-    plan = root_of(300, blank(Verdict, ending=Ending.SEALED, passed=0)).plan(0)
+    plan = root_of(300, blank(Decision, ending=Outcome.SEALED, passed=0)).plan(0)
     assert plan.can_seal
     assert plan.share
 
 
 def test_a_sudden_need_of_full_rank_is_counted_twice_before_it_is_paid_for() -> None:
-    sealed = blank(Verdict, ending=Ending.SEALED, passed=1, shared=1)
+    sealed = blank(Decision, ending=Outcome.SEALED, passed=1, shared=1)
     root = root_of(500, sealed)
     assert root.plan(0) is None
     for last in root.call_off(), sealed._replace(shared=0):
@@ -39,7 +39,7 @@ def test_a_sudden_need_of_full_rank_is_counted_twice_before_it_is_paid_for() -> 
 
 @pytest.mark.parametrize(("can_carry", "starved"), [(5, STARVED_AT_A_NECK), (9, 0)])
 def test_a_second_starved_round_in_a_row_says_that_calling_is_useless(can_carry: int, starved: int) -> None:
-    last = blank(Verdict, ending=Ending.SEALED, passed=1, starved=1)
+    last = blank(Decision, ending=Outcome.SEALED, passed=1, starved=1)
     root = root_of(0, last, batches=9, can_carry=can_carry)
     plan = root.plan(0)
     assert root.verdict(plan, [3_000] * plan.batches, 3_000, 0, 100).starved == starved
@@ -49,18 +49,18 @@ def test_a_mote_calls_no_round_while_its_ration_is_spent() -> None:
     desk = Desk()
     desk.wait(24 * 60)
     for _ in range(9):
-        desk.mote.schedule._ration.draw()
+        desk.mote.election._ration.draw()
     desk.wait(14 * 60)
-    assert not desk.said(Invite)
+    assert not desk.said(TreeBeacon)
     desk.wait(10 * 60)
-    assert desk.said(Invite)
+    assert desk.said(TreeBeacon)
 
 
 def test_harsh_ground_takes_about_one_round_an_hour(tmp_path: Path) -> None:
     ground = {"basin": {"motes": 600}, "radio": {"shadowing": "harsh"}, "readings_per_hour": 160}
     simulator = camp(tmp_path, DEFAULT_PROTOCOL, **ground, hours=4)
     simulator.run()
-    rounds = Counter(len(core.parts.store.shelves) for core in simulator.mesh.cores.values())
+    rounds = Counter(len(core.store.shelves) for core in simulator.mesh.cores.values())
     assert rounds.most_common(1)[0][0] <= 5
     assert all(entry.sealed_at_s for entry in simulator.mesh.ledger if entry.offer.at_s < 2.5 * HOUR_S)
 

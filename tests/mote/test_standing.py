@@ -3,7 +3,7 @@
 import pytest
 
 from frostline.formats.batch import BatchName
-from frostline.formats.frames import Invite
+from frostline.formats.frames import TreeBeacon
 from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
@@ -21,30 +21,29 @@ WITHOUT_ANOTHER = Roster.of(1, range(MOTES - 1), MOTES)
 def pledge_in(desk: Desk, nonce: int) -> bool:
     """Round n follows round n - 1. True if the mote is a witness to that."""
     desk.wait(60)
-    desk.call("wake")
-    parts = desk.mote.parts
-    attendance = parts.standing.attend(nonce, parts.standing.roster.version)
-    assert parts.store.add_codeword(BatchName(0, nonce, 0, 0), parts.clock.moment(), ROW)
-    is_witness = parts.standing.pledge(attendance, nonce - 1)
-    assert parts.standing.make_durable()
+    desk.call("handle_timer")
+    attendance = desk.mote.standing.attend(nonce, desk.mote.standing.roster.version)
+    assert desk.mote.store.add_codeword(BatchName(0, nonce, 0, 0), desk.mote.clock.moment(), ROW)
+    is_witness = desk.mote.standing.pledge(attendance, nonce - 1)
+    assert desk.mote.standing.make_durable()
     return is_witness
 
 
 def go_through_round(desk: Desk, nonce: int, holds_all: bool = True) -> bool:
     is_witness = pledge_in(desk, nonce)
-    desk.mote.parts.standing.vouch(nonce, holds_all)
+    desk.mote.standing.vouch(nonce, holds_all)
     return is_witness
 
 
 def lost_s(desk: Desk) -> int:
     desk.wait(2)
     desk.tell_time(desk.clock_s)
-    return desk.mote.parts.standing.lost_s()
+    return desk.mote.standing.lost_s()
 
 
 def missed_s(desk: Desk) -> int:
     lost_s(desk)
-    return desk.mote.parts.standing.missed_s()
+    return desk.mote.standing.missed_s()
 
 
 def rot(flash: MemoryFlash) -> None:
@@ -61,7 +60,7 @@ def test_a_boot_is_behind_until_a_round_shows_that_nothing_was_missed() -> None:
     assert not desk.visit().current
     pledge_in(desk, 2)
     assert not desk.visit().current
-    desk.mote.parts.standing.vouch(2, holds_all=True)
+    desk.mote.standing.vouch(2, holds_all=True)
     assert desk.visit().current
 
 
@@ -103,8 +102,8 @@ def test_a_verdict_does_not_undo_a_loss_that_came_after_the_pledge() -> None:
     desk = desk.reboot()
     pledge_in(desk, 2)
     rot(desk.flash)
-    desk.mote.parts.store.scrub()
-    desk.mote.parts.standing.vouch(2, holds_all=True)
+    desk.mote.store.scrub()
+    desk.mote.standing.vouch(2, holds_all=True)
     assert lost_s(desk) >= 60
 
 
@@ -116,26 +115,26 @@ def test_a_round_of_an_old_roster_cannot_vouch_for_a_rollback_from_a_newer(
     desk = Desk(clock_s=HOUR_S).reboot()
     go_through_round(desk, 1)
     if was_the_newest:
-        desk.mote.parts.standing.admit(0)
+        desk.mote.standing.admit(0)
     for nonce in range(2, 2 + boots):
-        desk.mote.parts.store.save_state()
+        desk.mote.store.save_state()
         desk = desk.reboot()
-        desk.mote.parts.standing.adopt(WITHOUT_ANOTHER)
+        desk.mote.standing.adopt(WITHOUT_ANOTHER)
         go_through_round(desk, nonce)
     if not boots:
-        desk.mote.parts.standing.adopt(WITHOUT_ANOTHER)
-        assert desk.mote.parts.standing.is_witness == was_the_newest
+        desk.mote.standing.adopt(WITHOUT_ANOTHER)
+        assert desk.mote.standing.is_witness == was_the_newest
     assert (lost_s(desk) == 0) == was_the_newest
 
 
 def test_a_mote_joins_no_round_of_an_older_roster_and_none_twice() -> None:
     desk = Desk()
-    desk.mote.parts.standing.adopt(WITHOUT_ANOTHER)
+    desk.mote.standing.adopt(WITHOUT_ANOTHER)
     joined = []
     for nonce, version in (1, 0), (2, 1), (3, 1), (2, 1):
-        desk.hear(1, Invite(0, nonce, version, 8))
-        joined.append(desk.mote.schedule.round and desk.mote.schedule.round.name.nonce)
-        while desk.mote.schedule.running:
+        desk.hear(1, TreeBeacon(0, nonce, version, 8))
+        joined.append(desk.mote.election.round and desk.mote.election.round.name.nonce)
+        while desk.mote.election.running:
             desk.wait(10)
     assert joined == [None, 2, 3, 3]
 
@@ -187,7 +186,7 @@ def test_erasing_a_rotten_block_does_not_erase_the_doubt() -> None:
     go_through_round(desk, 1)
     rot(desk.flash)
     while ROW[8:] in desk.flash.snapshot()[0]:
-        desk.mote.parts.store.write(CodewordRecord(NEVER, BatchName(0, 0, 0, 0).pack() + bytes(180)))
+        desk.mote.store.write(CodewordRecord(NEVER, BatchName(0, 0, 0, 0).pack() + bytes(180)))
     desk = desk.reboot()
     go_through_round(desk, 2)
     assert not desk.visit().current
@@ -204,7 +203,7 @@ def test_only_a_mote_that_pledged_in_both_rounds_in_one_life_is_a_witness() -> N
 
 def test_the_drone_makes_a_witness_only_from_the_next_round_on() -> None:
     desk = Desk().reboot()
-    standing = desk.mote.parts.standing
+    standing = desk.mote.standing
     attendance = standing.attend(1, 0)
     standing.admit(0)
     standing.pledge(attendance, 0)
@@ -212,7 +211,7 @@ def test_the_drone_makes_a_witness_only_from_the_next_round_on() -> None:
 
 
 def test_a_mote_that_has_moved_to_a_newer_roster_is_not_counted_under_the_old() -> None:
-    standing = Desk().mote.parts.standing
+    standing = Desk().mote.standing
     attendance = standing.attend(1, 0)
     assert standing.is_counted(attendance)
     standing.adopt(WITHOUT_ANOTHER)
@@ -221,9 +220,9 @@ def test_a_mote_that_has_moved_to_a_newer_roster_is_not_counted_under_the_old() 
 
 def test_a_mote_that_rejoins_has_missed_nothing_once_a_round_shows_it() -> None:
     desk = Desk()
-    desk.mote.parts.standing.adopt(WRITTEN_OFF)
+    desk.mote.standing.adopt(WRITTEN_OFF)
     go_through_round(desk, 1)
-    desk.mote.parts.standing.adopt(REJOINED)
+    desk.mote.standing.adopt(REJOINED)
     assert missed_s(desk) == LAST_S
     go_through_round(desk, 2)
     assert missed_s(desk) == 0
@@ -234,7 +233,7 @@ def test_a_mote_that_rejoins_has_missed_nothing_once_a_round_shows_it() -> None:
 def test_a_mote_that_missed_a_round_while_off_the_roster_says_so(missed: int, how: str) -> None:
     """That round's seal took no account of it."""
     desk = Desk()
-    desk.mote.parts.standing.adopt(WRITTEN_OFF)
+    desk.mote.standing.adopt(WRITTEN_OFF)
     for nonce in 1, 2:
         if nonce != missed:
             go_through_round(desk, nonce)
@@ -244,12 +243,12 @@ def test_a_mote_that_missed_a_round_while_off_the_roster_says_so(missed: int, ho
             pledge_in(desk, nonce)
         else:
             go_through_round(desk, nonce, holds_all=False)
-    desk.mote.parts.standing.adopt(REJOINED)
+    desk.mote.standing.adopt(REJOINED)
     go_through_round(desk, 3)
     assert 60 * missed <= missed_s(desk) <= 60 * (missed + 1) + 2
 
 
 def test_a_mote_that_skipped_a_roster_may_have_been_off_it() -> None:
     desk = Desk()
-    desk.mote.parts.standing.adopt(REJOINED)
+    desk.mote.standing.adopt(REJOINED)
     assert missed_s(desk) == LAST_S

@@ -6,7 +6,7 @@ import pytest
 
 from frostline.drone.rosters import Rosters
 from frostline.formats.batch import BatchName
-from frostline.formats.frames import MOST_BATCHES, RoundName
+from frostline.formats.frames import BATCHES_MAX, RoundName
 from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FLASH_BYTES, Survey
@@ -21,7 +21,7 @@ LAP = FLASH_BYTES // codeword_footprint(ROW_BYTES)
 
 
 def shelve(store: Store, tick: int, sealed: int | None) -> set[bytes]:
-    rows = [random.Random(f"{tick}/{number}").randbytes(ROW_BYTES) for number in range(MOST_BATCHES)]
+    rows = [random.Random(f"{tick}/{number}").randbytes(ROW_BYTES) for number in range(BATCHES_MAX)]
     for number, row in enumerate(rows):
         assert store.add_codeword(BatchName(tick, 0, number, 0), store.clock.moment(), row)
     if sealed is not None:
@@ -31,12 +31,12 @@ def shelve(store: Store, tick: int, sealed: int | None) -> set[bytes]:
 
 def test_a_crowded_flash_gives_up_only_what_did_not_seal() -> None:
     desk = Desk()
-    store, firm, tick = desk.mote.parts.store, set(), 1
+    store, firm, tick = desk.mote.store, set(), 1
     desk.offer()
     rosters = Rosters(Roster.of(1, range(MOTES - 1), MOTES))
     desk.visit(0, rosters)
-    while store.room_bytes() > MOST_BATCHES * codeword_footprint(ROW_BYTES):
-        firm |= shelve(store, tick, None if tick % 2 else (1 << MOST_BATCHES) - 1)
+    while store.room_bytes() > BATCHES_MAX * codeword_footprint(ROW_BYTES):
+        firm |= shelve(store, tick, None if tick % 2 else (1 << BATCHES_MAX) - 1)
         tick += 1
     for unsealed in range(tick, tick + 40):
         shelve(store, unsealed, 0)
@@ -50,7 +50,7 @@ def test_a_crowded_flash_gives_up_only_what_did_not_seal() -> None:
 def test_a_verdict_for_a_round_that_is_evicted_as_it_is_written_is_harmless() -> None:
     desk = Desk()
     desk.tell_time(2 * SURVEY.window_s)
-    store = desk.mote.parts.store
+    store = desk.mote.store
     for tick in range(2 * LAP):
         store.write(CodewordRecord(NEVER, BatchName(tick, 0, 0, 0).pack() + bytes(ROW_BYTES)))
         store.set_outcome(RoundName(tick, 0), 1)
@@ -60,7 +60,7 @@ def test_a_verdict_for_a_round_that_is_evicted_as_it_is_written_is_harmless() ->
 @pytest.mark.parametrize("hours_a_round", [1, 30], ids=["a sound clock", "a clock thirty times fast"])
 def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(hours_a_round: int) -> None:
     desk = Desk(rom=Survey("full", 3_000, 800, "", bytes(32)).rom(0))
-    store, born = desk.mote.parts.store, []
+    store, born = desk.mote.store, []
     for tick in range(200):
         for _ in range(30 * hours_a_round):
             store.clock.advance(store.clock.hardware_s + 120)
@@ -83,7 +83,7 @@ def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(h
 def test_a_fast_clock_and_light_rounds_evict_nothing_until_the_drone_has_dated_it() -> None:
     """By the mote's clock each round takes an hour, and by the drone's six minutes."""
     desk = Desk(rom=Survey("full", 3_000, 800, "", bytes(32)).rom(0))
-    store = desk.mote.parts.store
+    store = desk.mote.store
 
     def takes(tick: int) -> bool:
         for _ in range(30):
@@ -105,17 +105,17 @@ def test_a_fast_clock_and_light_rounds_evict_nothing_until_the_drone_has_dated_i
 @pytest.mark.parametrize("reach_hours", [0, 255])
 def test_a_backlog_is_no_evidence_that_the_rounds_before_it_are_old(reach_hours: int) -> None:
     desk = Desk()
-    store = desk.mote.parts.store
+    store = desk.mote.store
     shelve(store, 1, 1)
     desk.wait(store.window.keep_s + 600)
     for tick in range(2, 12):
         assert store.add_codeword(BatchName(tick, 0, 0, reach_hours), store.clock.moment(), bytes(50))
-        store.set_outcome(RoundName(tick, 0), (1 << MOST_BATCHES) - 1)
+        store.set_outcome(RoundName(tick, 0), (1 << BATCHES_MAX) - 1)
     assert (store.shelves[RoundName(1, 0)] in store.owed()) == bool(reach_hours)
 
 
 def test_a_full_index_of_the_window_takes_no_more_and_gives_up_nothing() -> None:
-    store = Desk().mote.parts.store
+    store = Desk().mote.store
     taken = [
         store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.moment(), bytes(50)) for tick in range(400)
     ]
@@ -133,7 +133,7 @@ def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time() -> Non
             return super().read(address, size)
 
     flash = Hiccup()
-    store = Desk(flash).mote.parts.store
+    store = Desk(flash).mote.store
     shelve(store, 1, None)
     store.sync()
     addresses = store.shelves[RoundName(1, 0)].addresses

@@ -6,10 +6,10 @@ from pathlib import Path
 
 import pytest
 
-from frostline.formats.frames import Ask, RosterPart, Welcome, pack_frame
+from frostline.formats.frames import RosterPart, RoundQuery, RoundReply, pack_frame
 from frostline.formats.roster import Roster
 from frostline.formats.visit import Brief, Exchange, Hail
-from frostline.mote.link.neighbours import Neighbours
+from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.storage.roster import parts_of
 from tests.fuzz.hostile import recording
@@ -19,17 +19,17 @@ WITHOUT_MOTE_0 = Roster.of(1, range(1, MOTES), MOTES)
 
 
 def test_only_a_frame_under_the_mesh_key_from_its_own_sender_is_answered() -> None:
-    desk, ask = Desk(), blank(Ask, nonce=7)
-    while not desk.mote.schedule.due_in_s():  # or it would have nothing to answer
+    desk, ask = Desk(), blank(RoundQuery, nonce=7)
+    while not desk.mote.election.due_in_s():  # or it would have nothing to answer
         desk.wait(1)
     real = pack_frame(SURVEY.mesh_key, b"", 1, 0, ask)
-    desk.call("hear", 1, pack_frame(bytes(32), b"", 1, 0, ask))
-    desk.call("hear", 2, real)
+    desk.call("receive_frame", 1, pack_frame(bytes(32), b"", 1, 0, ask))
+    desk.call("receive_frame", 2, real)
     desk.wait(10)
-    assert not desk.said(Welcome)
-    desk.call("hear", 1, real)
+    assert not desk.said(RoundReply)
+    desk.call("receive_frame", 1, real)
     desk.wait(10)
-    assert [welcome.nonce for welcome in desk.said(Welcome)] == [7]
+    assert [welcome.nonce for welcome in desk.said(RoundReply)] == [7]
 
 
 @pytest.mark.parametrize("protocol", PROTOCOLS)
@@ -39,7 +39,7 @@ def test_all_that_was_ever_heard_played_again_seals_nothing(protocol: str) -> No
     for mote, tape in enumerate(recorded.tapes[:MOTES]):
         desk = Desk(rom=recorded.survey.rom(mote), protocol=protocol, rng=random.Random(mote))
         desk.offer()
-        desk.play(event for event in tape.events if event.method == "hear")
+        desk.play(event for event in tape.events if event.method == "receive_frame")
         assert not desk.notices
 
 
@@ -52,11 +52,11 @@ def test_echoes_of_every_frame_break_no_promise(tmp_path: Path, protocol: str, d
 
 
 def test_replays_do_not_make_a_good_link_look_bad() -> None:
-    neighbours = Neighbours(0)
+    neighbours = NeighbourTable(0)
     for sequence in range(20, 200):
         neighbours.heard(1, sequence)
         neighbours.heard(1, sequence - 10)
-    assert neighbours[1].inward > 0.9
+    assert neighbours[1].prr_in > 0.9
 
 
 def test_a_roster_of_nobody_is_not_adopted() -> None:
@@ -71,7 +71,7 @@ def test_a_request_under_another_key_gets_no_answer() -> None:
     for key in SURVEY.key_of(1), SURVEY.mesh_key, replace(SURVEY, master_key=b"other").key_of(0):
         for request in Hail(bytes(8)), Brief(9_000, 9_000, 0, b""), *parts_of(WITHOUT_MOTE_0):
             assert not desk.ask(Exchange(key, desk.mote._serving._challenge, request).request_frame(0))
-    assert desk.mote.parts.clock.correction_s == 0
+    assert desk.mote.clock.correction_s == 0
     assert desk.pull().roster_version == 0
 
 

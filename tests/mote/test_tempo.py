@@ -2,19 +2,19 @@
 
 import pytest
 
-from frostline.mote.link.rtt import Tempo, stretch_of
+from frostline.mote.link.rtt import RttEstimator, stretch_of
 from frostline.mote.time.timers import STEP_S
 
 BRISKEST = stretch_of(0)
 
 
 def test_a_mote_that_has_just_booted_calls_a_brisk_round() -> None:
-    assert stretch_of(Tempo().eighths) == BRISKEST
+    assert stretch_of(RttEstimator().eighths) == BRISKEST
 
 
 def test_a_few_slow_answers_and_a_late_waking_do_not_slow_a_round() -> None:
     """As on a busy machine."""
-    tempo = Tempo()
+    tempo = RttEstimator()
     tempo.note_lateness(2.0)
     for seconds in [0.02, 0.1, 1.2, 0.1, 0.1, 0.1, 0.5, 0.1, 0.1, 0.5]:
         tempo.note_round_trip(seconds)
@@ -23,7 +23,7 @@ def test_a_few_slow_answers_and_a_late_waking_do_not_slow_a_round() -> None:
 
 @pytest.mark.parametrize("seconds", [1.0, 1.5, 3.0])
 def test_a_step_grows_to_outlast_the_usual_answer(seconds: float) -> None:
-    tempo, neighbour = Tempo(), Tempo()
+    tempo, neighbour = RttEstimator(), RttEstimator()
     for _ in range(16):
         tempo.note_round_trip(seconds)
         neighbour.hear_of(tempo.measured)
@@ -31,7 +31,7 @@ def test_a_step_grows_to_outlast_the_usual_answer(seconds: float) -> None:
 
 
 def test_a_stall_slows_rounds_for_a_while_and_a_freeze_not_at_all() -> None:
-    tempo = Tempo()
+    tempo = RttEstimator()
     tempo.note_lateness(180)
     assert stretch_of(tempo.eighths) == BRISKEST
     tempo.note_lateness(20)

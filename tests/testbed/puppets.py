@@ -4,13 +4,15 @@ import os
 import pickle
 import random
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 from frostline.formats.survey import Rom, Survey
-from frostline.mote.ports import Flash, Notice
+from frostline.mote.events import MoteEvent
+from frostline.mote.ports import Flash, ReadingEvent
 from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.process import wire
 from frostline.testbed.process.caller import Caller
@@ -31,24 +33,25 @@ class Puppet:
 
     def __init__(self, rom: Rom, flash: Flash, rng: random.Random, clock_s: float, protocol: str) -> None:
         self.outbox: list[bytes] = []
-        self.notices: list[Notice] = []
+        self.notices: list[ReadingEvent] = []
+        self.events: deque[MoteEvent] = deque()
         self.wake_at_s = float("inf")
         self._flash, self._booted_s, self._clock_s = flash, clock_s, clock_s
         self._diary: list[bytes] = []
 
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         self._diary.append(frame)
 
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         self._diary.append(b"woke")
         self.wake_at_s = float("inf")
 
-    def offer(self, payload: bytes, clock_s: float) -> str:
+    def submit_reading(self, payload: bytes, clock_s: float) -> str:
         self._diary.append(payload)
-        self.notices.append(Notice(payload.hex(), "sealed"))
+        self.notices.append(ReadingEvent(payload.hex(), "sealed"))
         return payload.hex()
 
-    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+    def handle_request(self, request: bytes, clock_s: float) -> list[bytes]:
         self._clock_s = clock_s
         name, arguments = pickle.loads(request)
         return [pickle.dumps(getattr(self, name)(*arguments))]

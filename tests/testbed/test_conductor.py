@@ -18,7 +18,7 @@ READING = b"r" * 64
 
 
 class Doomed(Beacon):
-    def offer(self, payload: bytes, clock_s: float) -> str:
+    def submit_reading(self, payload: bytes, clock_s: float) -> str:
         raise ArithmeticError("a bug in the mote")
 
 

@@ -72,7 +72,7 @@ def test_each_boot_has_fresh_randomness(tmp_path: Path) -> None:
 
 
 class Scribbler(Beacon):
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         self.append(bytes(RECORD_BYTES))
 
 

@@ -42,7 +42,7 @@ def test_a_capture_holds_every_metered_frame_and_its_dissector_names_them(
     # A process may send as the last hour closes, too late for the meter.
     assert captured == metered if runner == "sim" else captured >= metered
     kinds = {kind for _, kind in packets}
-    assert kinds >= {"Hello", "Census", "Coded", "Verdict"}
+    assert kinds >= {"Hello", "SubtreeReport", "Coded", "Decision"}
     assert not kinds & {"", "Unknown"}
 
 

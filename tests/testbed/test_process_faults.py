@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from frostline.formats.survey import FLASH_BYTES, HOUR_S
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
 from frostline.testbed.process import wire
 from frostline.testbed.process.child import RunFailed
 from frostline.testbed.process.relay import Relay
@@ -237,7 +237,7 @@ def test_a_mote_killed_from_outside_fails_the_run(rig: Rig) -> None:
 def test_a_stranger_on_the_same_machine_is_not_heard(rig: Rig) -> None:
     offer = wire.Call(1, int(rig.board.boot[0]), 0, wire.OFFER, b"forged").pack()
     air = wire.AIR + wire.pack_frame(1, rig.board.now_s(), b"forged")
-    notice = wire.NOTICE + wire.pack_notice(0, 0.0, Notice("forged", "sealed"))
+    notice = wire.NOTICE + wire.pack_notice(0, 0.0, ReadingEvent("forged", "sealed"))
     with socket.socket(type=socket.SOCK_DGRAM) as stranger:
         for address in rig.fleet.addresses[0], rig.fleet.relay_of[1], rig.fleet.client_link.getsockname():
             for datagram in offer, air, notice, air[:3]:

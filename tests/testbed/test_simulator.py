@@ -15,7 +15,7 @@ from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, Survey
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
 from frostline.testbed.channel import OversizedFrame
 from frostline.testbed.figures import figures_of
 from frostline.testbed.meter import Meter, Tally
@@ -102,7 +102,7 @@ def test_a_battery_is_spent_by_frames_and_idling_together(tmp_path: Path) -> Non
 class Burst(Beacon):
     size = FRAME_BYTES
 
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         self.wake_at_s = float("inf")
         self.outbox += [bytes([place]) * self.size for place in range(3)]
 
@@ -122,10 +122,10 @@ def test_an_oversized_frame_stops_the_run_and_leaves_its_record(tmp_path: Path) 
 
 
 class Fickle(Beacon):
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         self.told = getattr(self, "told", []) + self._pending
-        super().wake(clock_s)
-        self.notices += [Notice(reading, "expired") for reading in self.told]
+        super().handle_timer(clock_s)
+        self.notices += [ReadingEvent(reading, "expired") for reading in self.told]
 
 
 def test_the_ledger_keeps_refusals_and_the_first_notice(tmp_path: Path) -> None:
@@ -182,7 +182,7 @@ def test_stopping_early_gives_a_prefix_of_the_same_run(tmp_path: Path) -> None:
 class Asked(Beacon):
     asked = 0
 
-    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+    def handle_request(self, request: bytes, clock_s: float) -> list[bytes]:
         self.asked += 1
         return []
 

@@ -2,11 +2,13 @@
 
 import csv
 import random
+from collections import deque
 from pathlib import Path
 from typing import Any
 
 from frostline.formats.survey import Rom
-from frostline.mote.ports import Flash, Notice, Refused
+from frostline.mote.events import MoteEvent
+from frostline.mote.ports import Flash, ReadingEvent, Refused
 from frostline.testbed.scenario.resolve import season_from
 from frostline.testbed.sim.simulator import Simulator
 
@@ -23,7 +25,8 @@ class Beacon:
 
     def __init__(self, rom: Rom, flash: Flash, rng: random.Random, clock_s: float, protocol: str) -> None:
         self.outbox: list[bytes] = []
-        self.notices: list[Notice] = []
+        self.notices: list[ReadingEvent] = []
+        self.events: deque[MoteEvent] = deque()
         self.wake_at_s = clock_s + BEACON_S / 2
         self.booted_at_s = clock_s
         self.heard: list[tuple[int, bytes, float]] = []
@@ -34,25 +37,25 @@ class Beacon:
         while flash.read(self._end, RECORD_BYTES) != b"\xff" * RECORD_BYTES:
             self._end += RECORD_BYTES
 
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         self.heard.append((sender, frame, clock_s))
 
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         assert clock_s >= self.wake_at_s
         self.woke_at_s.append(clock_s)
         self.wake_at_s = clock_s + BEACON_S
         self.outbox.append(self._rng.randbytes(BEACON_BYTES))
-        self.notices += [Notice(reading, "sealed") for reading in self._pending]
+        self.notices += [ReadingEvent(reading, "sealed") for reading in self._pending]
         self._pending.clear()
 
-    def offer(self, payload: bytes, clock_s: float) -> str:
+    def submit_reading(self, payload: bytes, clock_s: float) -> str:
         if not any(payload):
             raise Refused("all zero")
         self.append(payload)
         self._pending.append(self._rng.randbytes(8).hex())
         return self._pending[-1]
 
-    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+    def handle_request(self, request: bytes, clock_s: float) -> list[bytes]:
         return []
 
     def append(self, record: bytes) -> None:

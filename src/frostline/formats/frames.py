@@ -17,8 +17,8 @@ TAG_BYTES = 4
 CODED = 0x80  # with a batch number, the first byte of a codeword
 REPEATED = 0x40  # set in the first byte by a helper that repeats the frame of another (mote/round/detour.py)
 CODED_BYTES = FRAME_BYTES - TAG_BYTES - 1  # the room in a Coded frame
-PIECE_BYTES = FRAME_BYTES - TAG_BYTES - 3  # the room in a Piece
-MOST_BATCHES = 42  # in one round; a bitmap of them takes six bytes
+FRAGMENT_BYTES = FRAME_BYTES - TAG_BYTES - 3  # the room in a Fragment
+BATCHES_MAX = 42  # in one round; a bitmap of them takes six bytes
 
 
 class RoundName(NamedTuple):
@@ -48,14 +48,14 @@ HELLO_REFILLED = 2  # I have just fetched codewords that you may lack too
 HELLO_ALL = 4  # `links` leaves out nobody whom I hear
 
 
-class Ask(NamedTuple):
+class RoundQuery(NamedTuple):
     """I am about to call a round. Is one due soon?"""
 
     nonce: int
 
 
-class Welcome(NamedTuple):
-    """The answer to an Ask."""
+class RoundReply(NamedTuple):
+    """The answer to an RoundQuery."""
 
     nonce: int
     due_in_s: int
@@ -124,7 +124,7 @@ class Copy(NamedTuple):
     data: bytes
 
 
-class Invite(NamedTuple):
+class TreeBeacon(NamedTuple):
     """A round has begun, and you may join it through me. Its waits are `tempo` eighths of the usual."""
 
     start_tick: int
@@ -151,7 +151,7 @@ class Join(NamedTuple):
     heard: int
 
 
-class Stage(IntEnum):
+class Phase(IntEnum):
     JOIN = 0
     CENSUS = 1
     PLAN = 2
@@ -170,7 +170,7 @@ class Ack(NamedTuple):
     tokens: tuple[int, ...]
 
 
-class Disown(NamedTuple):
+class Reject(NamedTuple):
     """You are neither my parent nor my child.
 
     If `hears` is not 0, that is only because I get just so many percent of your frames. You may ask again.
@@ -180,14 +180,14 @@ class Disown(NamedTuple):
     hears: int = 0
 
 
-class Piece(NamedTuple):
+class Fragment(NamedTuple):
     """That row of the outer code over the readings that I hand to my parent."""
 
     number: int
     data: bytes
 
 
-class Census(NamedTuple):
+class SubtreeReport(NamedTuple):
     """My subtree: its motes, its closed batches, and the readings left over, whose checksum is `handed`.
 
     `can_carry` is how many batches its relays have the frames for. The levels are those of round/effort.py.
@@ -215,14 +215,14 @@ class Census(NamedTuple):
         return self.motes - self.bystanders
 
 
-class WantPieces(NamedTuple):
+class FragmentRequest(NamedTuple):
     """I need so many more."""
 
     token: int
     pieces: int
 
 
-class Plan(NamedTuple):
+class Assignment(NamedTuple):
     """The round's terms. `children` holds (ticket, position, first batch) triples, relative to my own.
 
     `previous` is the nonce of the last round that could seal.
@@ -250,20 +250,20 @@ class Coded(NamedTuple):
     body: bytes
 
 
-class Prod(NamedTuple):
+class Probe(NamedTuple):
     """Are you there, and what do you lack?"""
 
     motes: tuple[int, ...]
 
 
-class Status(NamedTuple):
+class RankReport(NamedTuple):
     """The batches of which I have all I need, and (batch, codewords missing) pairs for those begun."""
 
     done: int
     missing: tuple[int, ...]
 
 
-class Pledge(NamedTuple):
+class Vote(NamedTuple):
     """Members below me with a backed codeword on flash: `backed`, less a shortfall for each `short` batch.
 
     `witnesses` are those whose pledge before this one was in the plan's `previous` round
@@ -279,7 +279,7 @@ class Pledge(NamedTuple):
     shortfalls: tuple[int, ...]
 
 
-class Ending(IntEnum):
+class Outcome(IntEnum):
     ORPHANED = 0  # this branch lost its root; the round may go on elsewhere
     CALLED_OFF = 1
     SPREAD = 2  # `passed` batches are spread but not sealed
@@ -289,7 +289,7 @@ class Ending(IntEnum):
 STARVED_AT_A_NECK = 2  # a second tree found no way round the spent relays either
 
 
-class Verdict(NamedTuple):
+class Decision(NamedTuple):
     """How the round ended and who opens the next.
 
     `children` holds twice each token, plus one if all that child's readings are in `passed` batches.
@@ -322,8 +322,32 @@ class Detour(NamedTuple):
     helper: int
 
 
-_BETWEEN = (Hello, Ask, Welcome, WantRoster, RosterPart, WantShelves, Shelves, WantCopies, Copy, Invite)
-_WITHIN = (Join, Ack, Disown, Piece, Census, WantPieces, Plan, Prod, Status, Pledge, Verdict, Detour)
+_BETWEEN = (
+    Hello,
+    RoundQuery,
+    RoundReply,
+    WantRoster,
+    RosterPart,
+    WantShelves,
+    Shelves,
+    WantCopies,
+    Copy,
+    TreeBeacon,
+)
+_WITHIN = (
+    Join,
+    Ack,
+    Reject,
+    Fragment,
+    SubtreeReport,
+    FragmentRequest,
+    Assignment,
+    Probe,
+    RankReport,
+    Vote,
+    Decision,
+    Detour,
+)
 KINDS = _BETWEEN + _WITHIN
 
 Message = tuple[object, ...]
@@ -336,7 +360,7 @@ def kind_of(frame: bytes) -> type:
 
 
 def pack_frame(mesh_key: bytes, round_name: bytes, sender: int, sequence: int, message: Message) -> bytes:
-    """`sequence` counts the sender's frames, Coded and Piece aside, for listeners to measure the link by."""
+    """`sequence` counts the sender's frames, Coded and Fragment aside. Listeners measure links by it."""
     if isinstance(message, Coded):
         body = bytes((CODED | message.number,)) + message.body
     else:
@@ -371,7 +395,7 @@ def toggle_repeated(frame: bytes) -> bytes:
 
 
 def batches_in(bitmap: int) -> list[int]:
-    return [number for number in range(MOST_BATCHES) if bitmap >> number & 1]
+    return [number for number in range(BATCHES_MAX) if bitmap >> number & 1]
 
 
 def in_groups(values: tuple[int, ...], size: int) -> list[tuple[int, ...]]:

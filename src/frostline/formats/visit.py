@@ -22,7 +22,7 @@ from typing import NamedTuple
 from frostline.errors import Malformed
 from frostline.formats.answer import BatchState, Own
 from frostline.formats.batch import BatchName
-from frostline.formats.frames import MOST_BATCHES, RosterPart, in_groups
+from frostline.formats.frames import BATCHES_MAX, RosterPart, in_groups
 from frostline.formats.packing import Codec, pack_integers, unpack_integers
 from frostline.formats.reading import READING_BYTES, TICK_S
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, tag
@@ -204,7 +204,7 @@ class Line(NamedTuple):
 def parse_lines(goods: Goods) -> list[Line]:
     lines = [Line(*fields) for fields in in_groups(unpack_integers(goods.raw), len(Line._fields))]
     for line in lines:
-        if line.start_tick >> 24 or line.nonce >> 32 or line.reach_hours >> 8 or line.held >> MOST_BATCHES:
+        if line.start_tick >> 24 or line.nonce >> 32 or line.reach_hours >> 8 or line.held >> BATCHES_MAX:
             raise Malformed("a line of a catalogue names no round")
     return lines
 

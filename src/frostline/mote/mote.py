@@ -6,18 +6,19 @@ from typing import Any
 
 from frostline.errors import Malformed
 from frostline.formats import frames
-from frostline.formats.frames import CODED, REPEATED, Stage, open_frame, toggle_repeated
+from frostline.formats.frames import CODED, REPEATED, Phase, open_frame, toggle_repeated
 from frostline.formats.survey import HOUR_S, Rom
-from frostline.mote.link.budget import AIR_BYTES, Radio
-from frostline.mote.link.discovery import Greeting
-from frostline.mote.link.neighbours import Neighbours
-from frostline.mote.link.rtt import Tempo
+from frostline.mote.events import Telemetry
+from frostline.mote.link.budget import AIR_BYTES, Transceiver
+from frostline.mote.link.discovery import Discovery
+from frostline.mote.link.neighbours import NeighbourTable
+from frostline.mote.link.rtt import RttEstimator
 from frostline.mote.parts import Parts
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.repair.anti_entropy import Refill
 from frostline.mote.repair.freshness import Standing
-from frostline.mote.round.election import Schedule
+from frostline.mote.round.election import RootElection
 from frostline.mote.round.round import Round
 from frostline.mote.source import Source
 from frostline.mote.storage.store import Store
@@ -34,31 +35,33 @@ _LOAD_KEPT = 0.985  # from hour to hour, so that load is a matter of the last th
 _ROUND_EARS: dict[type, Callable[[Round, int, Any], None]] = {
     frames.Join: Round.hear_join,
     frames.Ack: Round.hear_ack,
-    frames.Disown: Round.hear_disown,
-    frames.Piece: Round.hear_piece,
-    frames.Census: Round.hear_census,
-    frames.WantPieces: Round.hear_want_pieces,
-    frames.Plan: Round.hear_plan,
+    frames.Reject: Round.hear_disown,
+    frames.Fragment: Round.hear_piece,
+    frames.SubtreeReport: Round.hear_census,
+    frames.FragmentRequest: Round.hear_want_pieces,
+    frames.Assignment: Round.hear_plan,
     frames.Coded: Round.hear_coded,
-    frames.Prod: Round.hear_prod,
-    frames.Status: Round.hear_status,
-    frames.Pledge: Round.hear_pledge,
-    frames.Verdict: Round.hear_verdict,
+    frames.Probe: Round.hear_prod,
+    frames.RankReport: Round.hear_status,
+    frames.Vote: Round.hear_pledge,
+    frames.Decision: Round.hear_verdict,
     frames.Detour: Round.hear_detour,
 }
 
 
 class Mote:
-    """Implements `ports.Core`. A failing flash costs it its part in a seal, never more."""
+    """Implements `ports.MoteProtocol`. A failing flash costs it its part in a seal, never more."""
 
     def __init__(
         self, rom: Rom, flash: Flash, rng: Random, clock_s: float, protocol: str = DEFAULT_PROTOCOL
     ) -> None:
+        self.telemetry = Telemetry()
+        self.events = self.telemetry.events
         spread = PROTOCOLS[protocol]
         shape = spread.shape(rom)
         store = Store(flash, clock_s, shape.window(rom))
         clock = store.clock
-        radio = Radio(rom, clock, store, shape.trunk_frames(rom.stripe_readings_per_hour))
+        radio = Transceiver(rom, clock, store, shape.trunk_frames(rom.stripe_readings_per_hour))
         source = Source(rom, clock, store, rng)
         standing = Standing(rom, clock, store)
         self.parts = parts = Parts(
@@ -67,33 +70,42 @@ class Mote:
             rng,
             clock,
             Timers(clock),
-            Tempo(),
+            RttEstimator(),
             radio,
-            Neighbours(rom.mote),
+            NeighbourTable(rom.mote),
             store,
             standing,
             source,
         )
-        self.outbox, self.notices = radio.outbox, source.notices
-        self.schedule = Schedule(parts, spread, self._ask_if_round_is_due, self._round_ended)
-        self._greeting = greeting = Greeting(parts, self.schedule)
-        self._refill = refill = Refill(parts, lambda: greeting.say_hello(2, frames.HELLO_REFILLED))
+        self.rom = rom
+        self.shape = shape
+        self.clock = clock
+        self.store = store
+        self.radio = radio
+        self.source = source
+        self.standing = standing
+        self.neighbours = parts.neighbours
+        self.outbox = radio.outbox
+        self.notices = source.notices
+        self.election = RootElection(parts, spread, self._ask_if_round_is_due, self._round_ended)
+        self._discovery = discovery = Discovery(parts, self.election)
+        self._refill = refill = Refill(parts, lambda: discovery.say_hello(2, frames.HELLO_REFILLED))
         self._ears: dict[type, Callable[[int, Any], None]] = {
             frames.Hello: self._hear_hello,
-            frames.Ask: greeting.hear_ask,
-            frames.Welcome: greeting.hear_welcome,
-            frames.WantRoster: greeting.hear_want_roster,
-            frames.RosterPart: greeting.hear_roster_part,
+            frames.RoundQuery: discovery.hear_ask,
+            frames.RoundReply: discovery.hear_welcome,
+            frames.WantRoster: discovery.hear_want_roster,
+            frames.RosterPart: discovery.hear_roster_part,
             frames.WantShelves: refill.hear_want_shelves,
             frames.Shelves: refill.hear_shelves,
             frames.WantCopies: refill.hear_want_copies,
             frames.Copy: refill.hear_copy,
-            frames.Invite: self._hear_invite,
+            frames.TreeBeacon: self._hear_invite,
         }
-        self._stock = MoteStock(parts, greeting, self._in_round_s)
+        self._stock = MoteStock(parts, discovery, self._in_round_s)
         self._serving = Serving(rom.own_key, self._stock, rng)
-        greeting.introduce()
-        self.schedule.await_first_round()
+        discovery.introduce()
+        self.election.await_first_round()
         self._chores_done = rng.randrange(_CHORES_PER_SCRUB)
         self._boot()
 
@@ -105,12 +117,12 @@ class Mote:
         parts.timers.after(parts.rng.uniform(0.5, 1) * _CHORES_S, self._chores)
         self._settle()
 
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         parts = self.parts
         if not parts.clock.advance(clock_s):
             self._slept()
             self._settle()
-        radio, current = parts.radio, self.schedule.round
+        radio, current = parts.radio, self.election.round
         radio.air_bytes += len(frame) + AIR_BYTES
         first = frame[0] if frame else 0
         if first & REPEATED:
@@ -119,14 +131,14 @@ class Mote:
             parts.neighbours.heard(sender, -1)  # most frames: another's codeword, not worth opening
         elif opened := open_frame(parts.rom.mesh_key, radio.round_name, sender, frame):
             message, sequence = opened
-            parts.neighbours.heard(sender, -1 if type(message) is frames.Piece else sequence)
+            parts.neighbours.heard(sender, -1 if type(message) is frames.Fragment else sequence)
             if current and sender in current.helper.ends and type(message) in _ROUND_EARS:
                 current.helper.overhear(sender, message, frame)
             self._take(sender, message)
 
     def _hear_repeated(self, helper: int, frame: bytes) -> None:
         """It says nothing of the link to the mote that first sent it."""
-        parts, current = self.parts, self.schedule.round
+        parts, current = self.parts, self.election.round
         origin = current.tree.detours.origins.get(helper) if current else None
         if origin is not None:
             opened = open_frame(parts.rom.mesh_key, parts.radio.round_name, origin, frame)
@@ -136,7 +148,7 @@ class Mote:
     def _take(self, sender: int, message: frames.Message) -> None:
         try:
             if ear := _ROUND_EARS.get(type(message)):
-                if current := self.schedule.round:
+                if current := self.election.round:
                     current.notice(sender)
                     ear(current, sender, message)
             else:
@@ -145,21 +157,21 @@ class Mote:
             pass  # a failing flash loses this frame, and no more
         self._settle()
 
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         self._look_at_clock(clock_s)
         parts = self.parts
         parts.tempo.note_lateness(parts.clock.lived_s - parts.timers.next_s)
         parts.timers.fire()
         self._settle()
 
-    def offer(self, payload: bytes, clock_s: float) -> str:
+    def submit_reading(self, payload: bytes, clock_s: float) -> str:
         self._look_at_clock(clock_s)
         try:
             return self.parts.source.accept(payload)
         finally:
             self._settle()
 
-    def serve(self, request: bytes, clock_s: float) -> Iterator[bytes]:
+    def handle_request(self, request: bytes, clock_s: float) -> Iterator[bytes]:
         self._look_at_clock(clock_s)
         try:
             yield from self._serving.serve(request)
@@ -169,8 +181,8 @@ class Mote:
             self._settle()
 
     def _in_round_s(self) -> int:
-        current = self.schedule.round
-        if not current or current.stage >= Stage.PLEDGE:
+        current = self.election.round
+        if not current or current.stage >= Phase.PLEDGE:
             return 0
         clock = self.parts.clock
         slept_s = clock.gap_s - current.joined_gap_s
@@ -197,17 +209,17 @@ class Mote:
             self._slept()
 
     def _slept(self) -> None:
-        self.schedule.slept()
+        self.election.slept()
         self._catch_up()
 
     def _catch_up(self) -> None:
-        self._greeting.ask()
+        self._discovery.ask()
         self._refill.start(_REFILL_AFTER_S)
 
     def _heartbeat(self) -> None:
         self.parts.timers.after(HEARTBEAT_S, self._heartbeat)
         if self.parts.store.pending:
-            self.schedule.mind_deadlines()
+            self.election.mind_deadlines()
             self.parts.source.expire()
 
     def _chores(self) -> None:
@@ -220,21 +232,21 @@ class Mote:
             parts.neighbours.take_stock()
             parts.radio.air_bytes *= _LOAD_KEPT
             if parts.neighbours.has_news():
-                self._greeting.say_hello()
+                self._discovery.say_hello()
         if self._chores_done % _CHORES_PER_SCRUB == 0:
             parts.store.scrub()
 
     def _hear_hello(self, sender: int, hello: frames.Hello) -> None:
-        self._greeting.hear_hello(sender, hello)
+        self._discovery.hear_hello(sender, hello)
         if hello.flags & frames.HELLO_REFILLED:
             self._refill.hear_neighbour_gained()
 
-    def _hear_invite(self, sender: int, invite: frames.Invite) -> None:
-        self._greeting.hear_of_roster(sender, invite.roster_version)
-        self.schedule.hear_invite(sender, invite)
+    def _hear_invite(self, sender: int, invite: frames.TreeBeacon) -> None:
+        self._discovery.hear_of_roster(sender, invite.roster_version)
+        self.election.hear_invite(sender, invite)
 
     def _ask_if_round_is_due(self) -> None:
-        self._greeting.ask()
+        self._discovery.ask()
 
     def _round_ended(self, ended: Round) -> None:
         if ended.missed_something:

@@ -7,11 +7,11 @@ from frostline.coding import gf65536
 from frostline.coding.basis import Basis, whole
 from frostline.formats.batch import batch_capacity
 from frostline.formats.survey import HOUR_S, Rom
-from frostline.mote.link.budget import Radio
-from frostline.mote.link.neighbours import Neighbours
-from frostline.mote.link.rtt import Tempo
+from frostline.mote import seal_bound
+from frostline.mote.link.budget import Transceiver
+from frostline.mote.link.neighbours import NeighbourTable
+from frostline.mote.link.rtt import RttEstimator
 from frostline.mote.repair.freshness import Standing
-from frostline.mote.round import seal_bound
 from frostline.mote.source import LEAST_PENDING, Source
 from frostline.mote.storage.index import codeword_footprint
 from frostline.mote.storage.store import (
@@ -99,9 +99,9 @@ class Parts:
     rng: Random
     clock: Clock
     timers: Timers
-    tempo: Tempo
-    radio: Radio
-    neighbours: Neighbours
+    tempo: RttEstimator
+    radio: Transceiver
+    neighbours: NeighbourTable
     store: Store
     standing: Standing
     source: Source

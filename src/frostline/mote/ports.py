@@ -1,14 +1,17 @@
 """What a mote and its surroundings hand each other.
 
-Whoever hosts a mote calls one of `Core`'s methods with the mote's own clock, then broadcasts and clears
-`outbox`, passes on and clears `notices`, and calls `wake` once that clock reaches `wake_at_s`.
+A host calls one of `MoteProtocol`'s methods with the mote's own clock, then broadcasts and clears
+`outbox`, passes on and clears `notices`, and calls `handle_timer` once that clock reaches `wake_at_s`.
+It may also take `events`, in which the mote says what it did and why.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterable
 from random import Random
 from typing import Literal, NamedTuple, Protocol
 
 from frostline.formats.survey import Rom
+from frostline.mote.events import MoteEvent
 
 
 class Flash(Protocol):
@@ -25,30 +28,34 @@ class Refused(Exception):
     """The mote did not take a reading. The message says why."""
 
 
-class Notice(NamedTuple):
+class ReadingEvent(NamedTuple):
     """A reading's final state, for its sensor. It may be given again after a reboot."""
 
     reading: str
     state: Literal["sealed", "expired"]
 
 
-class Core(Protocol):
+class MoteProtocol(Protocol):
+    """A mote as its host sees it. No call does any I/O but through the `Flash` that the mote was given."""
+
     outbox: list[bytes]
-    notices: list[Notice]
+    notices: list[ReadingEvent]
+    events: deque[MoteEvent]
     wake_at_s: float
 
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         """Take a frame from the radio. Bad bytes are ignored."""
 
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         """Do what is due. Calling early is harmless."""
 
-    def offer(self, payload: bytes, clock_s: float) -> str:
+    def submit_reading(self, payload: bytes, clock_s: float) -> str:
         """Take a reading from the sensor and return its id once it is on flash, or raise `Refused`."""
 
-    def serve(self, request: bytes, clock_s: float) -> Iterable[bytes]:
+    def handle_request(self, request: bytes, clock_s: float) -> Iterable[bytes]:
         """The frames that answer one from the drone (formats/visit.py), and none if it is not authentic.
         Each is made as it is taken, and the host takes them all before it calls anything else."""
 
 
-MoteFactory = Callable[[Rom, Flash, Random, float, str], Core]  # the clock at boot, and the protocol's name
+# The last two arguments are the clock at boot and the protocol's name.
+MoteFactory = Callable[[Rom, Flash, Random, float, str], MoteProtocol]

@@ -1,11 +1,11 @@
 """The ways of spreading that `--protocol` can pick."""
 
 from frostline.mote.disseminate.ablations import Unmixed, Unpriced, Whole
-from frostline.mote.disseminate.base import Relay
+from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.disseminate.gossip import Gossip
 from frostline.mote.disseminate.guided import Guided
 
-PROTOCOLS: dict[str, type[Relay]] = {
+PROTOCOLS: dict[str, type[Disseminator]] = {
     "guided": Guided,
     "gossip": Gossip,
     "whole": Whole,

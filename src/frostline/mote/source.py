@@ -5,7 +5,7 @@ from random import Random
 from frostline.formats.reading import SALT_BITS, reading_id, sign_reading
 from frostline.formats.records import Fate, FateRecord, ReadingRecord
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Rom
-from frostline.mote.ports import Notice, Refused
+from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.index import MOST_READINGS, OwnReading
 from frostline.mote.storage.store import CAPACITY_BYTES, READING_FOOTPRINT, SAVE_EVERY_S, Store
 from frostline.mote.time.clock import GAP_S, Clock
@@ -21,7 +21,7 @@ _EXPIRY_MARGIN_S = GAP_S + 60  # a jump too small to notice must not expire a re
 
 class Source:
     def __init__(self, rom: Rom, clock: Clock, store: Store, rng: Random) -> None:
-        self.notices: list[Notice] = []
+        self.notices: list[ReadingEvent] = []
         self._rom, self._clock, self._store, self._rng = rom, clock, store, rng
         self._asked_s = clock.lived_s
         self._stalled_s = clock.lived_s
@@ -104,5 +104,5 @@ class Source:
     def _notify(self, reading: OwnReading) -> None:
         if reading.fate != Fate.PENDING and (raw := self._store.raw_of(reading)):
             self.notices.append(
-                Notice(reading_id(raw), "sealed" if reading.fate == Fate.SEALED else "expired")
+                ReadingEvent(reading_id(raw), "sealed" if reading.fate == Fate.SEALED else "expired")
             )

@@ -18,7 +18,7 @@ from frostline.formats.frames import RosterPart, RoundName, batches_in
 from frostline.formats.packing import pack_integers
 from frostline.formats.records import Fate
 from frostline.formats.visit import CHALLENGE_BYTES, MARK_BYTES, Brief, Line, Report, Standing
-from frostline.mote.link.discovery import Greeting
+from frostline.mote.link.discovery import Discovery
 from frostline.mote.parts import Parts
 from frostline.mote.time.clock import LAST_S
 
@@ -124,8 +124,8 @@ class Serving:
 class MoteStock:
     """The `Stock` of a real mote. A flash that cannot be written does not stop it giving what it has."""
 
-    def __init__(self, parts: Parts, greeting: Greeting, in_round_s: Callable[[], int]) -> None:
-        self._parts, self._greeting, self._in_round_s = parts, greeting, in_round_s
+    def __init__(self, parts: Parts, discovery: Discovery, in_round_s: Callable[[], int]) -> None:
+        self._parts, self._discovery, self._in_round_s = parts, discovery, in_round_s
         self._hailed = parts.clock.mark()
 
     def begin_visit(self) -> None:
@@ -183,4 +183,4 @@ class MoteStock:
 
     def take_roster_part(self, part: RosterPart) -> None:
         with suppress(OSError):
-            self._greeting.hear_roster_part(self._parts.rom.mote, part)
+            self._discovery.hear_roster_part(self._parts.rom.mote, part)

@@ -25,12 +25,12 @@ Amounts = NDArray[np.float64]
 IDLE_MJ_PER_HOUR = IDLE_MJ_PER_S * HOUR_S
 _PURPOSES = {
     "Spreading codewords": ("Coded",),
-    "Asking for missed ones": ("Prod", "Status", "Detour"),
-    "Growing the tree": ("Invite", "Join", "Disown"),
-    "Gathering readings": ("Piece", "Census", "WantPieces"),
-    "Planning and sealing": ("Plan", "Pledge", "Verdict"),
+    "Asking for missed ones": ("Probe", "RankReport", "Detour"),
+    "Growing the tree": ("TreeBeacon", "Join", "Reject"),
+    "Gathering readings": ("Fragment", "SubtreeReport", "FragmentRequest"),
+    "Planning and sealing": ("Assignment", "Vote", "Decision"),
     "Acknowledging": ("Ack",),
-    "Neighbours and time": ("Hello", "Ask", "Welcome"),
+    "Neighbours and time": ("Hello", "RoundQuery", "RoundReply"),
     "Catching up": ("WantRoster", "RosterPart", "WantShelves", "Shelves", "WantCopies", "Copy"),
 }
 

@@ -17,7 +17,7 @@ from frostline.audit.necks import Neck
 from frostline.audit.obstacles import lasting_split
 from frostline.audit.promises.sealing import FAST_TIER, SLOW_TIER
 from frostline.audit.record import Offered
-from frostline.mote.round.seal_bound import fewest_holders
+from frostline.mote.seal_bound import fewest_holders
 
 
 class Cause(Enum):

@@ -7,7 +7,7 @@ first by then, so the first stands.
 from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
 from frostline.testbed.scenario.resolved import Offer
 
 Outcome = Literal["accepted", "refused", "unknown"]
@@ -30,7 +30,7 @@ class Ledger:
     def offered(self, offer: Offer, outcome: Outcome, reading: str = "") -> None:
         self._offers.append((offer, outcome, reading))
 
-    def noticed(self, mote: int, notice: Notice, now_s: float) -> None:
+    def noticed(self, mote: int, notice: ReadingEvent, now_s: float) -> None:
         """A notice may overtake the reply to its offer."""
         if self._fates.setdefault((mote, notice.reading), (notice.state, now_s)) == ("sealed", now_s):
             self.last_seal_s = now_s

@@ -7,16 +7,16 @@ from frostline.drone.verdicts import window_start_s
 from frostline.formats.survey import FLASH_BYTES
 from frostline.formats.visit import Standing
 from frostline.mote.mote import Mote
-from frostline.mote.ports import Core
+from frostline.mote.ports import MoteProtocol
 from frostline.mote.storage.store import MOST_SHELVES
 from frostline.testbed.sim.simulator import Simulator
 
 _FULL = 0.85  # the log keeps a few blocks spare
 
 
-def rounds_listed(core: Core | None) -> Collection[RoundKey] | None:
+def rounds_listed(core: MoteProtocol | None) -> Collection[RoundKey] | None:
     """The rounds whose codewords the mote would give."""
-    return core.parts.store.shelves.keys() if isinstance(core, Mote) else None
+    return core.store.shelves.keys() if isinstance(core, Mote) else None
 
 
 def is_full(simulator: Simulator, mote: int) -> bool:
@@ -34,6 +34,6 @@ def would_be_current(simulator: Simulator, mote: int) -> bool:
     if not isinstance(core, Mote) or not mesh.is_running(mote):
         return False
     rosters, now_s = simulator.drone.rosters, mesh.now_s()
-    lost_s, missed_s = core.parts.standing.foretell(mesh.clock_s(mote), now_s, rosters.standing)
+    lost_s, missed_s = core.standing.foretell(mesh.clock_s(mote), now_s, rosters.standing)
     told = Standing(rosters.standing.version, lost_s, missed_s, in_round_s=0, pending=0, outline=b"")
     return rosters.horizon_s(mote, told) <= window_start_s(simulator.survey, now_s)

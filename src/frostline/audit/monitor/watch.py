@@ -22,7 +22,7 @@ from frostline.audit.monitor.probe import is_full, rounds_listed, would_be_curre
 from frostline.audit.promises.saved import Quarters, bits_of
 from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Offered, planned_record, read_flights
 from frostline.formats.survey import HOUR_S
-from frostline.mote.ports import MoteFactory, Notice
+from frostline.mote.ports import MoteFactory, ReadingEvent
 from frostline.testbed.ledger import Ledger, Outcome
 from frostline.testbed.scenario.resolved import Flight, Offer, Season
 from frostline.testbed.sim.mesh import Tap
@@ -48,7 +48,7 @@ class _TellingLedger(Ledger):
         super().offered(offer, outcome, reading)
         self._pending[reading] = offer
 
-    def noticed(self, mote: int, notice: Notice, now_s: float) -> None:
+    def noticed(self, mote: int, notice: ReadingEvent, now_s: float) -> None:
         super().noticed(mote, notice, now_s)
         if (offer := self._pending.pop(notice.reading, None)) and notice.state == "sealed":
             what = offer.at_s / HOUR_S, mote, offer.payload, "accepted", notice.reading

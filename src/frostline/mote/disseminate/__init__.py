@@ -1,1 +1,1 @@
-"""Ways of spreading a batch as codewords. All stand behind `relay.Relay`."""
+"""Ways of spreading a batch as codewords. All stand behind `relay.Disseminator`."""

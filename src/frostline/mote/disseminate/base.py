@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import ClassVar, NamedTuple
 
 from frostline.coding.basis import Basis
-from frostline.formats.frames import Coded, Plan, Status, in_groups
+from frostline.formats.frames import Assignment, Coded, RankReport, in_groups
 from frostline.formats.survey import Rom
 from frostline.mote.parts import BatchShape, Parts
 from frostline.mote.round.tree import LAZY_S, Tree
@@ -53,7 +53,7 @@ class OpenBatch:
     bursts: dict[Hashable, tuple[float, int]] = field(default_factory=dict)  # by need: when, and how many
 
 
-class Relay(ABC):
+class Disseminator(ABC):
     sending_means_done: ClassVar[bool]
     minds_load: ClassVar[bool] = True
 
@@ -64,7 +64,7 @@ class Relay(ABC):
     @staticmethod
     @abstractmethod
     def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
-        """The cheapest `Plan.share` that keeps blind sets this small or, failing that, the strongest."""
+        """The cheapest `Assignment.share` that keeps blind sets this small, or else the strongest."""
 
     @staticmethod
     @abstractmethod
@@ -108,7 +108,7 @@ class Relay(ABC):
         parts: Parts,
         timers: Timers,
         tree: Tree,
-        plan: Plan,
+        plan: Assignment,
         sides: dict[int, Side],
         keep: Callable[[int, bytes], None],
     ) -> None:
@@ -179,14 +179,14 @@ class Relay(ABC):
             self._parts.radio.send(self.status())
             self._timers.after(_COMPLAIN_AGAIN_S, self._complain)
 
-    def status(self) -> Status:
+    def status(self) -> RankReport:
         missing: list[int] = []
         for number, batch in self._open.items():
             if not self.done >> number & 1 and len(missing) < 2 * _MOST_MISSING:
                 missing += number, self._lacks(number, batch.basis)
-        return Status(self.done, tuple(missing))
+        return RankReport(self.done, tuple(missing))
 
-    def hear_status(self, sender: int, status: Status) -> None:
+    def hear_status(self, sender: int, status: RankReport) -> None:
         self._confirm(sender, status.done)
         if not self._parts.radio.bulk_left():
             self.release(sender)  # better that the round seals the batches which got through

@@ -10,15 +10,15 @@ from collections.abc import Hashable
 from frostline.coding.basis import Basis
 from frostline.formats.frames import CODED_BYTES, Coded
 from frostline.formats.survey import Rom
-from frostline.mote.disseminate.base import OpenBatch, Relay
+from frostline.mote.disseminate.base import Disseminator, OpenBatch
 from frostline.mote.parts import BatchShape
-from frostline.mote.round.seal_bound import blind_at_full_rank, widest_batch
+from frostline.mote.seal_bound import blind_at_full_rank, widest_batch
 
 _WIDEST = 24  # more coefficients would leave too little of a frame for data
 _VOICES = 1.5  # how many motes of a neighbourhood pass on each piece of news
 
 
-class Gossip(Relay):
+class Gossip(Disseminator):
     sending_means_done = False
 
     @staticmethod

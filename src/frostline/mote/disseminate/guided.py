@@ -18,9 +18,9 @@ from frostline.coding.basis import Basis
 from frostline.coding.outer import WHOLE, Run
 from frostline.formats.frames import CODED_BYTES, Coded
 from frostline.formats.survey import Rom
-from frostline.mote.disseminate.base import OpenBatch, Relay
+from frostline.mote.disseminate.base import Disseminator, OpenBatch
 from frostline.mote.parts import BatchShape
-from frostline.mote.round.seal_bound import (
+from frostline.mote.seal_bound import (
     blind_at_full_rank,
     blind_with_shares,
     usual_slack,
@@ -32,7 +32,7 @@ _NAME_BYTES = 2  # of a mix, after its first row: rows, and seed
 FULL_RANK = 0  # the share that asks every mote to reach full rank: dear, but the strongest
 
 
-class Guided(Relay):
+class Guided(Disseminator):
     sending_means_done = True
 
     @staticmethod

@@ -6,7 +6,7 @@ Frames are *reserved* on flash before they go, a few at a time, so no crash can 
 from collections import deque
 from contextlib import suppress
 
-from frostline.formats.frames import Coded, Join, Message, Piece, kind_of, pack_frame, toggle_repeated
+from frostline.formats.frames import Coded, Fragment, Join, Message, kind_of, pack_frame, toggle_repeated
 from frostline.formats.survey import FRAMES_PER_HOUR, Rom
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import Clock
@@ -25,7 +25,7 @@ _JOIN_EVERY_S = 15
 AIR_BYTES = 17  # MAC and PHY
 
 
-class Radio:
+class Transceiver:
     """Signs and counts the frames that a mote sends."""
 
     def __init__(self, rom: Rom, clock: Clock, store: Store, trunk_frames: float) -> None:
@@ -112,7 +112,7 @@ class Radio:
         kind = type(message)
         if not self._can_afford(kind) or (kind is Join and not self._take_join()):
             return
-        self._sequence += kind is not Coded and kind is not Piece
+        self._sequence += kind is not Coded and kind is not Fragment
         self._emit(pack_frame(self._rom.mesh_key, self.round_name, self._rom.mote, self._sequence, message))
 
     def repeat(self, frame: bytes) -> None:
@@ -121,7 +121,7 @@ class Radio:
             self._emit(toggle_repeated(frame))
 
     def _can_afford(self, kind: type) -> bool:
-        return self.spent() < (BULK_BUDGET if kind is Coded or kind is Piece else _BUDGET)
+        return self.spent() < (BULK_BUDGET if kind is Coded or kind is Fragment else _BUDGET)
 
     def _emit(self, frame: bytes) -> None:
         self._charge(self._slot, 1)

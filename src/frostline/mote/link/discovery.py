@@ -3,14 +3,14 @@
 from frostline.formats.frames import (
     HELLO_ALL,
     HELLO_NEW,
-    Ask,
     Hello,
     RosterPart,
+    RoundQuery,
+    RoundReply,
     WantRoster,
-    Welcome,
 )
 from frostline.mote.parts import Parts
-from frostline.mote.round.election import Schedule
+from frostline.mote.round.election import RootElection
 from frostline.mote.time.timers import STEP_S, Nag, Patience
 
 _FIRST_HELLOS = 24  # enough to tell a good link from a grey one
@@ -24,12 +24,12 @@ _MOST_WELCOMES = 8
 _ROSTER_TRIES = Patience(12)
 
 
-class Greeting:
-    def __init__(self, parts: Parts, schedule: Schedule) -> None:
+class Discovery:
+    def __init__(self, parts: Parts, schedule: RootElection) -> None:
         self._parts, self._schedule = parts, schedule
         self._hellos_left = self._flags = self._nonce = 0
         self._asked_s = parts.clock.lived_s - 2 * _FRESH_S
-        self._welcomes: dict[int, Ask] = {}  # by asker
+        self._welcomes: dict[int, RoundQuery] = {}  # by asker
         self._wanted_version = 0
         self._asking, self._wanting = Nag(parts.timers), Nag(parts.timers)
         self._new_hellos = _NEW_HELLOS
@@ -77,9 +77,9 @@ class Greeting:
         self._asking.start(self._say_ask, Patience(tries, STEP_S * _ASKS / tries), self._asking.stop)
 
     def _say_ask(self) -> None:
-        self._parts.radio.send(Ask(self._nonce))
+        self._parts.radio.send(RoundQuery(self._nonce))
 
-    def hear_ask(self, sender: int, ask: Ask) -> None:
+    def hear_ask(self, sender: int, ask: RoundQuery) -> None:
         self._schedule.expect(sender)
         if len(self._welcomes) < _MOST_WELCOMES:
             self._welcomes[sender] = ask
@@ -88,10 +88,10 @@ class Greeting:
     def _welcome(self) -> None:
         if due_in_s := self._schedule.due_in_s():
             for ask in self._welcomes.values():
-                self._parts.radio.send(Welcome(ask.nonce, due_in_s))
+                self._parts.radio.send(RoundReply(ask.nonce, due_in_s))
         self._welcomes.clear()
 
-    def hear_welcome(self, sender: int, welcome: Welcome) -> None:
+    def hear_welcome(self, sender: int, welcome: RoundReply) -> None:
         if welcome.nonce == self._nonce and self._parts.clock.lived_s - self._asked_s <= _FRESH_S:
             self._asking.stop()
             self._schedule.hear_due(welcome.due_in_s)

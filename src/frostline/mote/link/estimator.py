@@ -60,7 +60,7 @@ class LinkEstimator:
     # From the neighbour
 
     @property
-    def inward(self) -> float:
+    def prr_in(self) -> float:
         """On the low side while there is little to go by."""
         heard = self._heard - _DOUBTED_FRAMES
         return (heard if heard > _DOUBTED_FRAMES else _DOUBTED_FRAMES) / (self.sent + 1)
@@ -88,7 +88,7 @@ class LinkEstimator:
         self._heard += 1
         self.sent += gap
         self._streak = streak = self._streak + 1 if gap == 1 else 0
-        if _SHORTEST_STREAK <= streak <= _LONGEST_STREAK and self.inward**streak < _FLUKE:
+        if _SHORTEST_STREAK <= streak <= _LONGEST_STREAK and self.prr_in**streak < _FLUKE:
             self._heard = self.sent = float(streak)  # the weather has cleared
         if self.sent > _MEMORY_FRAMES:
             self._heard *= _MEMORY_KEPT
@@ -97,8 +97,8 @@ class LinkEstimator:
     # To the neighbour
 
     @property
-    def outward(self) -> float:
-        told = _UNREPORTED * self.inward if self._reported is None else self._reported
+    def prr_out(self) -> float:
+        told = _UNREPORTED * self.prr_in if self._reported is None else self._reported
         return (_REPORT_TRIES * told + self._arrived) / (_REPORT_TRIES + self._tries)
 
     def take_report(self, quality: float) -> None:
@@ -108,8 +108,8 @@ class LinkEstimator:
 
     def note_tries(self, tries: int, was_answered: bool) -> None:
         """Of a question. Some that went unanswered did arrive, and it was the answer that was lost."""
-        outward, inward = self.outward, self.inward
-        answer_lost = outward * (1 - inward) / (1 - outward * inward)
+        prr_out, prr_in = self.prr_out, self.prr_in
+        answer_lost = prr_out * (1 - prr_in) / (1 - prr_out * prr_in)
         self._tries += tries
         self._arrived += 1 + (tries - 1) * answer_lost if was_answered else 0
 
@@ -117,11 +117,11 @@ class LinkEstimator:
 
     @property
     def both_ways(self) -> float:
-        return self.inward * self.outward
+        return self.prr_in * self.prr_out
 
     @property
     def worse_way(self) -> float:
-        return min(self.inward, self.outward)
+        return min(self.prr_in, self.prr_out)
 
     @property
     def is_known(self) -> bool:

@@ -6,7 +6,7 @@ from frostline.formats.frames import HELLO_ALL, Hello, in_groups
 from frostline.mote.link.estimator import DEAF, LinkEstimator
 from frostline.mote.time.timers import STEP_S, Patience
 
-MOST_NEIGHBOURS = 48
+NEIGHBOURS_MAX = 48
 _WORTH_KEEPING = 0.55  # a link better than this keeps its place in a full table
 
 # Reports
@@ -34,7 +34,7 @@ def percent(quality: float) -> int:
     return max(round(100 * quality), 1)
 
 
-class Neighbours:
+class NeighbourTable:
     """A table of links. They are judged against this mote's better ones: where all are poor, none is grey."""
 
     def __init__(self, mote: int) -> None:
@@ -58,9 +58,9 @@ class Neighbours:
             self.table[mote] = LinkEstimator(sequence, min(float(max(sequence - 1, 0)), listened))
 
     def _make_room(self) -> bool:
-        if len(self.table) >= MOST_NEIGHBOURS:
-            worst = min(self.table, key=lambda mote: self.table[mote].inward)
-            if self.table[worst].inward > _WORTH_KEEPING:
+        if len(self.table) >= NEIGHBOURS_MAX:
+            worst = min(self.table, key=lambda mote: self.table[mote].prr_in)
+            if self.table[worst].prr_in > _WORTH_KEEPING:
                 return False
             del self.table[worst]
         return True
@@ -76,26 +76,26 @@ class Neighbours:
 
     def links_to_tell(self) -> tuple[tuple[int, ...], bool]:
         """The links whose news is greatest, for a Hello, and whether that is all that are worth telling."""
-        by_news = sorted(self.table.items(), key=lambda item: -abs(item[1].inward - item[1].told))
-        worthy = [(mote, link) for mote, link in by_news if max(link.inward, link.told) >= _WORTH_TELLING]
+        by_news = sorted(self.table.items(), key=lambda item: -abs(item[1].prr_in - item[1].told))
+        worthy = [(mote, link) for mote, link in by_news if max(link.prr_in, link.told) >= _WORTH_TELLING]
         links: list[int] = []
         for mote, link in worthy[:_LINKS_PER_HELLO]:
-            link.told = link.inward
-            links += mote, percent(link.inward)
+            link.told = link.prr_in
+            links += mote, percent(link.prr_in)
         return tuple(links), len(worthy) <= _LINKS_PER_HELLO
 
     def has_news(self) -> bool:
-        return any(abs(link.inward - link.told) > _NEWS for link in self.table.values())
+        return any(abs(link.prr_in - link.told) > _NEWS for link in self.table.values())
 
     def is_mistaken(self, mote: int) -> bool:
         """Whether that neighbour takes a poor link to this mote for a much better one."""
         link = self[mote]
-        return link.inward < min(link.told - _NEWS, _GOOD * self.usual)
+        return link.prr_in < min(link.told - _NEWS, _GOOD * self.usual)
 
     # Judging
 
     def take_stock(self) -> None:
-        links = sorted((link.inward for link in self.table.values()), reverse=True)
+        links = sorted((link.prr_in for link in self.table.values()), reverse=True)
         links = [
             quality for quality in links if 2 * quality >= links[0]
         ]  # faint ones say nothing of the weather
@@ -127,13 +127,13 @@ class Neighbours:
     def penalty(self, mote: int) -> float:
         """What this link costs beyond a usual one, in hops. A grey link is a last resort."""
         link = self[mote]
-        frames = self.usual * sqrt(self.usual) / (link.inward * sqrt(link.outward))
+        frames = self.usual * sqrt(self.usual) / (link.prr_in * sqrt(link.prr_out))
         wary_grade = (link.worse_way - _WARY * link.doubt) / self.usual
         return max(frames - 1, 0) + max(_GOOD - wary_grade, 0) ** 2 * _GREY_HOPS
 
     def delivery(self, mote: int) -> float:
-        """A fair guess at the link to it, where `outward` is a wary one."""
-        return max(self[mote].outward, self.usual if self.is_good(mote) else _POOREST_USUAL)
+        """A fair guess at the link to it, where `prr_out` is a wary one."""
+        return max(self[mote].prr_out, self.usual if self.is_good(mote) else _POOREST_USUAL)
 
     def with_spares(self, count: int, mote: int) -> int:
         """On a poor link asking again costs several frames, so most of the likely loss is sent unasked."""

@@ -23,7 +23,7 @@ def stretch_of(eighths: int) -> float:
     return min(max(eighths / 8, _STRETCHES[0]), _STRETCHES[1])
 
 
-class Tempo:
+class RttEstimator:
     """In eighths of the usual waits."""
 
     def __init__(self) -> None:

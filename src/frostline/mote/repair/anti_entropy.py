@@ -11,7 +11,7 @@ from zlib import crc32
 
 from frostline.formats.batch import MOST_REACH_HOURS, BatchName
 from frostline.formats.frames import (
-    MOST_BATCHES,
+    BATCHES_MAX,
     Copy,
     RoundName,
     ShelfEntry,
@@ -240,7 +240,7 @@ class Refill:
             may_be_sealed = age_s > _OPEN_S if shelf.sealed is None else shelf.sealed
             if name > (want.after_tick, want.after_nonce) and may_be_sealed and age_s < rom.window_s + HOUR_S:
                 # A false verdict must not overfill a frame.
-                sealed = (shelf.sealed or 0) % (1 << MOST_BATCHES)
+                sealed = (shelf.sealed or 0) % (1 << BATCHES_MAX)
                 entries += ShelfEntry(*name, shelf.reach_hours, int(age_s // TICK_S), sealed, shelf.held)
                 if len(entries) == _ENTRIES_PER_PAGE * len(ShelfEntry._fields):
                     break

@@ -12,7 +12,7 @@ from zlib import crc32
 
 from frostline.coding import outer
 from frostline.coding.basis import combine, solve
-from frostline.formats.frames import PIECE_BYTES, Census, Piece
+from frostline.formats.frames import FRAGMENT_BYTES, Fragment, SubtreeReport
 from frostline.formats.reading import READING_BYTES
 from frostline.mote.parts import Parts
 from frostline.mote.round.tree import Child
@@ -24,7 +24,7 @@ _PIECE_NUMBERS = 128  # as many as one byte of a frame can name
 
 def _cut(readings: int) -> tuple[int, int]:
     """How many symbols so many readings are cut into, and the bytes of each."""
-    symbols = -(-readings * READING_BYTES // PIECE_BYTES)
+    symbols = -(-readings * READING_BYTES // FRAGMENT_BYTES)
     return symbols, -(-readings * READING_BYTES // max(symbols, 1))
 
 
@@ -43,7 +43,7 @@ class Gather:
     def _room_bytes(self) -> int:
         return (MOST_COLLECTED - len(self._collected)) * READING_BYTES
 
-    def hold(self, child: Child, piece: Piece, children: Iterable[Child]) -> None:
+    def hold(self, child: Child, piece: Fragment, children: Iterable[Child]) -> None:
         """Pieces take from the same room as readings. Those dropped for it are asked for again."""
         room_bytes = self._room_bytes - len(piece.data) - sum(map(len, child.pieces.values()))
         if room_bytes < 0 or piece.number >= _PIECE_NUMBERS or not piece.data:
@@ -56,7 +56,7 @@ class Gather:
             else:
                 room_bytes -= held_bytes
 
-    def collect(self, mote: int, child: Child, census: Census) -> int:
+    def collect(self, mote: int, child: Child, census: SubtreeReport) -> int:
         """Take a child's readings, or return how many more pieces that needs."""
         symbols, symbol_bytes = _cut(census.readings)
         if symbols * symbol_bytes > self._room_bytes:
@@ -95,13 +95,13 @@ class Gather:
                 self._unreadable.add(place)
         return readings
 
-    def pieces(self, parent: int, wanted: int) -> Iterator[Piece]:
+    def pieces(self, parent: int, wanted: int) -> Iterator[Fragment]:
         """Fresh pieces of what is handed over, enough for a parent that lacks so many."""
         symbols, symbol_bytes = _cut(len(self.handed) // READING_BYTES)
         content = self.handed.ljust(symbols * symbol_bytes, b"\0")
         for _ in range(self._parts.neighbours.with_spares(min(wanted, symbols), parent)):
             self._number = (self._number + 1) % _PIECE_NUMBERS
-            yield Piece(self._number, combine(outer.row(self._number, symbols), content))
+            yield Fragment(self._number, combine(outer.row(self._number, symbols), content))
 
     def passed(self, passed_here: int, handed_passed: bool) -> tuple[list[OwnReading], set[int]]:
         """The own readings that passed, and the children all of whose readings did."""

@@ -8,14 +8,14 @@ a detour is a slower link, and to a seal's safety it is a replay. One message se
     the other    accepts the first offer that it hears
 """
 
-from frostline.formats.frames import Coded, Detour, Join, Message, Status, in_groups
+from frostline.formats.frames import Coded, Detour, Join, Message, RankReport, in_groups
 from frostline.mote.parts import Parts
 from frostline.mote.time.timers import STEP_S, Timers
 
 _ASK_EVERY = 2  # unanswered questions
 _MOST_HELPERS = 8  # whose offers are remembered
 _OFFER_WITHIN_S = STEP_S / 2
-_REPAIR_S = STEP_S / 2  # codewords that come this soon after a Status answer it
+_REPAIR_S = STEP_S / 2  # codewords that come this soon after a RankReport answer it
 _MANY_ROWS = 12
 
 
@@ -88,7 +88,7 @@ class Helper:
     def _is_wanted(self, sender: int, message: Message) -> bool:
         """A twig needs few of the codewords that a trunk sends, so it gets only those that it asks for."""
         end, now_s = self.ends[sender], self._timers.now_s
-        if isinstance(message, Status):
+        if isinstance(message, RankReport):
             end.done, end.asked_s = message.done, now_s
             end.needs_many |= any(pair[1] >= _MANY_ROWS for pair in in_groups(message.missing, 2))
         elif isinstance(message, Coded):

@@ -10,9 +10,9 @@ mote never joins a round of an older roster than its own.
 from collections.abc import Callable
 from math import inf, log
 
-from frostline.formats.frames import STARVED_AT_A_NECK, Ending, Invite, RoundName, Stage, Verdict
+from frostline.formats.frames import STARVED_AT_A_NECK, Decision, Outcome, Phase, RoundName, TreeBeacon
 from frostline.formats.reading import TICK_S, tick_of
-from frostline.mote.disseminate.base import Relay
+from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.parts import Parts
 from frostline.mote.round.ration import RoundRation
 from frostline.mote.round.round import ROUND_LIMIT_S, Round
@@ -34,16 +34,16 @@ _MOST_EXPECTED = 16
 _MOST_REMEMBERED = 40  # rounds, besides those on flash
 
 
-class Schedule:
+class RootElection:
     def __init__(
-        self, parts: Parts, spread: type[Relay], ask: Action, ended: Callable[[Round], None]
+        self, parts: Parts, spread: type[Disseminator], ask: Action, ended: Callable[[Round], None]
     ) -> None:
         self.round: Round | None = None  # kept after its end, to answer stragglers
         self._parts, self._spread, self._ask, self._tell_ended = parts, spread, ask, ended
-        self._last: Verdict | None = None
+        self._last: Decision | None = None
         self._expected: set[int] | None = None  # the last tree joined everyone, so its links can again
         self._newcomers: set[int] = set()
-        self._declined: tuple[int, Invite] | None = None
+        self._declined: tuple[int, TreeBeacon] | None = None
         self._heard_s: dict[RoundName, float] = {}  # when each was first heard of; -inf once it is left
         self._due_s: float | None = None  # in lived time, if anyone has said
         self._insist = False
@@ -55,7 +55,7 @@ class Schedule:
 
     @property
     def running(self) -> Round | None:
-        return self.round if self.round and self.round.stage < Stage.VERDICT else None
+        return self.round if self.round and self.round.stage < Phase.VERDICT else None
 
     @property
     def _is_busy(self) -> bool:
@@ -94,7 +94,7 @@ class Schedule:
         else:
             self.await_first_round()
 
-    def hear_invite(self, sender: int, invite: Invite) -> None:
+    def hear_invite(self, sender: int, invite: TreeBeacon) -> None:
         name = RoundName(invite.start_tick, invite.nonce)
         if not self.round or name != self.round.name:
             if not self._is_joinable(name, invite):
@@ -112,7 +112,7 @@ class Schedule:
         self.round.notice(sender)
         self.round.joining.hear_invite(sender)
 
-    def _is_joinable(self, name: RoundName, invite: Invite) -> bool:
+    def _is_joinable(self, name: RoundName, invite: TreeBeacon) -> bool:
         parts = self._parts
         is_outdated = invite.roster_version < parts.standing.roster.version
         if not name.is_valid() or is_outdated or name in parts.store.shelves:
@@ -129,7 +129,7 @@ class Schedule:
 
     def _is_stray(self, sender: int) -> bool:
         """An island's round, heard over a grey link, must not draw a mote from rounds that seal on time."""
-        is_sealing = self._last is not None and self._last.ending == Ending.SEALED
+        is_sealing = self._last is not None and self._last.ending == Outcome.SEALED
         is_early = self._due_s is not None and self._parts.clock.lived_s < self._due_s - _RETRY_S
         return is_sealing and (is_early or self._is_busy) and self._parts.neighbours.is_grey(sender)
 
@@ -137,9 +137,9 @@ class Schedule:
         running = self.running
         if not running or not self._is_busy or sender == running.tree.parent:
             return True
-        return running.stage <= Stage.CENSUS and name < running.name
+        return running.stage <= Phase.CENSUS and name < running.name
 
-    def _enter(self, invite: Invite) -> Round:
+    def _enter(self, invite: TreeBeacon) -> Round:
         parts = self._parts
         if self.round:
             self.round.timers.clear()
@@ -170,7 +170,7 @@ class Schedule:
         self._due_s = None
         if ended.has_reported:
             self._ration.draw()
-        if verdict.ending == Ending.ORPHANED:
+        if verdict.ending == Outcome.ORPHANED:
             left_s = max(ended.ends_s - lived_s, 0)
             self._quiet_until_s = max(
                 self._quiet_until_s, lived_s + left_s + _SETTLING_S * ended.timers.stretch
@@ -178,7 +178,7 @@ class Schedule:
             parts.source.note_orphaned()
             self._contest_after(left_s + _ORPHAN_S / parts.rom.stripes)
             parts.timers.after(0, self._reconsider)
-        elif verdict.ending == Ending.CALLED_OFF:
+        elif verdict.ending == Outcome.CALLED_OFF:
             wait_s = min(max(verdict.due_ticks * TICK_S, self._ration.wait_s()), ROUND_LIMIT_S)
             self._contest_after(wait_s + _GRACE_S)
             if ended.tree.parent is None:
@@ -191,9 +191,9 @@ class Schedule:
             self._contest_after(due_in_s + _GRACE_S)
             if ended.seating and ended.seating.is_next_root(verdict):
                 parts.timers.after(due_in_s, self._take_turn)
-        if verdict.ending != Ending.ORPHANED:
+        if verdict.ending != Outcome.ORPHANED:
             self._last = verdict
-        if verdict.ending == Ending.SPREAD:
+        if verdict.ending == Outcome.SPREAD:
             parts.source.note_stall()
         self._tell_ended(ended)
 
@@ -209,7 +209,7 @@ class Schedule:
         if self._is_busy or parts.rom.stripes > 1 or parts.clock.lived_s < self._quiet_until_s:
             return
         overdue = parts.source.newly_overdue(_OVERDUE_S)
-        can_seal = self._last is None or self._last.ending != Ending.SPREAD
+        can_seal = self._last is None or self._last.ending != Outcome.SPREAD
         chance = overdue / (_WORTH_A_ROUND * parts.rom.readings_per_hour)
         if can_seal and overdue and parts.rng.random() < chance:
             self._insist = True
@@ -241,5 +241,5 @@ class Schedule:
         draw = parts.rng.getrandbits(_NONCE_BITS) % ((1 << _NONCE_BITS) // stripes)
         nonce = draw * stripes + stripe  # so that the round's name tells its stripe
         start_tick = tick_of(parts.clock.stamp_s)
-        invite = Invite(start_tick, nonce, parts.standing.roster.version, parts.tempo.eighths)
+        invite = TreeBeacon(start_tick, nonce, parts.standing.roster.version, parts.tempo.eighths)
         self._enter(invite).joining.lead()

@@ -4,8 +4,8 @@ from functools import partial
 from math import sqrt
 
 from frostline.formats.batch import BatchName, pack_batch
-from frostline.formats.frames import Plan, RoundName
-from frostline.mote.disseminate.base import Relay
+from frostline.formats.frames import Assignment, RoundName
+from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.parts import Parts
 from frostline.mote.round.collect import Gather
 from frostline.mote.round.seating import Seating
@@ -22,7 +22,7 @@ class Holding:
     def __init__(
         self,
         parts: Parts,
-        spread: type[Relay],
+        spread: type[Disseminator],
         timers: Timers,
         tree: Tree,
         name: RoundName,
@@ -67,5 +67,5 @@ class Holding:
             self._timers.after(STALLED_S, self._finished)
 
 
-def every_batch(plan: Plan) -> int:
+def every_batch(plan: Assignment) -> int:
     return (1 << plan.batches) - 1

@@ -8,7 +8,7 @@ It invites only once its parent has answered, so every link of the tree has work
 
 from collections.abc import Iterable
 
-from frostline.formats.frames import Disown, Invite, Join, Stage
+from frostline.formats.frames import Join, Phase, Reject, TreeBeacon
 from frostline.mote.link.neighbours import percent
 from frostline.mote.parts import Parts
 from frostline.mote.round.relay_cost import Load
@@ -40,7 +40,7 @@ class Joining:
         parts: Parts,
         timers: Timers,
         tree: Tree,
-        invite: Invite,
+        invite: TreeBeacon,
         load: Load,
         expected: Iterable[int],
         is_cut_off: bool,
@@ -119,7 +119,7 @@ class Joining:
         parts, attempt = self._parts, len(self._asked_s)
         self._asked_s.append(parts.clock.lived_s)
         link = parts.neighbours[self._asking]
-        qualities = percent(link.inward), percent(link.outward)
+        qualities = percent(link.prr_in), percent(link.prr_out)
         parts.radio.send(
             Join(self._asking, self.token, attempt, parts.tempo.measured, self._load.own, *qualities)
         )
@@ -220,8 +220,8 @@ class Joining:
             link.told = min(join.heard / 100, 1.0)
         is_open, is_child = self._placed and not self.closed, sender in self._tree.children
         if link and is_open and not is_child and neighbours.is_mistaken(sender):
-            self._parts.radio.send(Disown(sender, percent(link.inward)))
+            self._parts.radio.send(Reject(sender, percent(link.prr_in)))
         elif (is_open or is_child) and join.token < _TOKENS and self._tree.adopt(sender, join.token):
-            self._tree.ack(Stage.JOIN, join.token, _ANSWER_S, join.attempt & 0x7F)
+            self._tree.ack(Phase.JOIN, join.token, _ANSWER_S, join.attempt & 0x7F)
         else:
-            self._parts.radio.send(Disown(sender))
+            self._parts.radio.send(Reject(sender))

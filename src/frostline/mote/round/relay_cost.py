@@ -8,10 +8,10 @@ keeping the largest load small: each round's tree goes where the earlier ones ha
 from collections.abc import Iterable
 from math import exp, log
 
-from frostline.formats.frames import MOST_BATCHES, Census, Verdict
+from frostline.formats.frames import BATCHES_MAX, Decision, SubtreeReport
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
-from frostline.mote.disseminate.base import Relay
+from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.link.budget import BULK_BUDGET
 from frostline.mote.parts import Parts
 
@@ -35,7 +35,7 @@ _FEW_MOTES = 8  # a subtree this small may go short rather than hold the whole r
 class Load:
     """Loads are in sixteenths of a fold, from the mote's own count of the bytes that it sent and heard."""
 
-    def __init__(self, parts: Parts, last: Verdict | None, minded: bool) -> None:
+    def __init__(self, parts: Parts, last: Decision | None, minded: bool) -> None:
         self._parts = parts
         self._reference: int | None = None  # the level at which a relay costs one hop
         if minded and last and last.mean_level:
@@ -51,7 +51,7 @@ class Load:
     def level(self) -> int:
         """The load that one mote would need to be as dear as this whole neighbourhood."""
         neighbours = self._parts.neighbours.table.values()
-        loads = [(self.own, 1.0), *((n.load or self.own, n.outward) for n in neighbours if n.frames)]
+        loads = [(self.own, 1.0), *((n.load or self.own, n.prr_out) for n in neighbours if n.frames)]
         top = max(load for load, _ in loads)
         weight = sum(share * exp((load - top) / LOAD_PER_FOLD) for load, share in loads)
         return round(top + LOAD_PER_FOLD * log(weight))
@@ -87,10 +87,12 @@ def seconds_to_fill_trunk(parts: Parts) -> float:
     return HOUR_S * batches * parts.shape.readings / parts.rom.readings_per_hour
 
 
-def batches_within_budget(parts: Parts, spread: type[Relay], census: Census, peers: Iterable[int]) -> int:
+def batches_within_budget(
+    parts: Parts, spread: type[Disseminator], census: SubtreeReport, peers: Iterable[int]
+) -> int:
     """How many batches a relay can pass on. Any more would be spread in vain."""
     if census.motes <= _FEW_MOTES:
-        return MOST_BATCHES
+        return BATCHES_MAX
     delivery = min(map(parts.neighbours.delivery, peers), default=parts.neighbours.usual)
     outwards = _frames_to_pass(parts.shape.width, delivery)
     inwards = _frames_to_pass(spread.rows_for(census.seats, parts.rom), delivery)

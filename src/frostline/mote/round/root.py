@@ -2,13 +2,20 @@
 
 from math import log, sqrt
 
-from frostline.formats.frames import MOST_BATCHES, STARVED_AT_A_NECK, Census, Ending, Plan, Verdict
+from frostline.formats.frames import (
+    BATCHES_MAX,
+    STARVED_AT_A_NECK,
+    Assignment,
+    Decision,
+    Outcome,
+    SubtreeReport,
+)
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
-from frostline.mote.disseminate.base import Relay
+from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.parts import Parts
 from frostline.mote.round.relay_cost import LOAD_PER_FOLD, seconds_to_fill_trunk
-from frostline.mote.round.seal_bound import backed_needed, fewest_holders, usual_slack
+from frostline.mote.seal_bound import backed_needed, fewest_holders, usual_slack
 from frostline.mote.storage.roster import Electorate
 
 FULL_SHARE = 127  # of the backlog
@@ -35,16 +42,16 @@ class Root:
     def __init__(
         self,
         parts: Parts,
-        spread: type[Relay],
-        census: Census,
+        spread: type[Disseminator],
+        census: SubtreeReport,
         electorate: Electorate,
-        last: Verdict | None,
+        last: Decision | None,
         grew_s: float,
     ) -> None:
         self._parts, self._spread, self._census = parts, spread, census
         self._roster_size, self._in_service = electorate
-        self._last = last or Verdict(
-            Ending.SEALED, 1, 0, _LONGEST_PERIOD_S // TICK_S, 0, 0, 0, 0, 0, 0, 0, ()
+        self._last = last or Decision(
+            Outcome.SEALED, 1, 0, _LONGEST_PERIOD_S // TICK_S, 0, 0, 0, 0, 0, 0, 0, ()
         )
         self._flash_batches = self._flash_room()
         # Prices are paid in time. Where they make the tree slow to grow, all are lowered alike.
@@ -54,7 +61,7 @@ class Root:
         most = min(census.top_level - mean_level - _DEAREST, _MOST_DISCOUNT)
         self._prices = mean_level, max(min(discount, most), 0)
 
-    def plan(self, stripe: int) -> Plan | None:
+    def plan(self, stripe: int) -> Assignment | None:
         """None to call the round off: one relay that dies during the census can hide half the basin.
 
         A second census costs far less than a round that cannot seal, or than one at full rank.
@@ -63,7 +70,7 @@ class Root:
         seats = max(census.seats, 1)
         allowed = rom.quorum - 1 - (self._roster_size - census.members)
         share = self._share_for(seats, allowed)
-        if not share and last.shared and last.ending == Ending.SEALED:
+        if not share and last.shared and last.ending == Outcome.SEALED:
             return None
         can_seal = True
         guests = census.seats - census.members
@@ -71,12 +78,12 @@ class Root:
             self._in_service, self._roster_size, shape.spare_holders, guests
         )
         if too_few or self._spread.most_blind(seats, shape, share) > allowed:
-            if last.ending == Ending.SEALED:
+            if last.ending == Outcome.SEALED:
                 return None
             can_seal, share = False, self._spread.share_for(seats, shape, min(rom.quorum, seats // 2))
-        batches = min(census.batches, census.can_carry, self._flash_batches, MOST_BATCHES)
+        batches = min(census.batches, census.can_carry, self._flash_batches, BATCHES_MAX)
         slot_steps = round(_SLOT_STEPS / self._parts.neighbours.usual**2)
-        return Plan(
+        return Assignment(
             can_seal,
             self._parts.standing.last_round_of(stripe),
             seats,
@@ -92,7 +99,9 @@ class Root:
     def _share_for(self, seats: int, allowed: int) -> int:
         """After a failure more motes may fail unnoticed, but only as many as do not take full rank."""
         quorum, last = self._parts.rom.quorum, self._last
-        after_failure = last.ending == Ending.CALLED_OFF or (last.ending == Ending.SEALED and not last.passed)
+        after_failure = last.ending == Outcome.CALLED_OFF or (
+            last.ending == Outcome.SEALED and not last.passed
+        )
         extra = after_failure * int(quorum * _SLACK_AFTER_FAILURE)
         while True:
             share = self._spread.share_for(seats, self._parts.shape, allowed - usual_slack(quorum) - extra)
@@ -100,12 +109,12 @@ class Root:
                 return share
             extra //= 2
 
-    def call_off(self) -> Verdict:
+    def call_off(self) -> Decision:
         """Of two rounds that split the mesh between them, the larger should try again first."""
         absent = max(1 - self._census.members / max(self._roster_size, 1), 0)
         wait_s = _REST_S + absent * self._parts.rng.uniform(0, _YIELD_S)
-        return Verdict(
-            Ending.CALLED_OFF, 0, 0, int(wait_s // TICK_S), 0, 0, 0, *self._prices, self._last.starved, 0, ()
+        return Decision(
+            Outcome.CALLED_OFF, 0, 0, int(wait_s // TICK_S), 0, 0, 0, *self._prices, self._last.starved, 0, ()
         )
 
     def _flash_room(self) -> int:
@@ -128,7 +137,9 @@ class Root:
         usual = min(int(HOUR_S * bytes_per_s), store.room_bytes())
         return max(least, usual, 0) // shape.footprint
 
-    def verdict(self, plan: Plan, counts: list[int], witnesses: int, guests: int, took_s: float) -> Verdict:
+    def verdict(
+        self, plan: Assignment, counts: list[int], witnesses: int, guests: int, took_s: float
+    ) -> Decision:
         rom, rng, census = self._parts.rom, self._parts.rng, self._census
         everything = (1 << plan.batches) - 1
         rest_s = _REST_S + took_s / _REST_SHARE
@@ -136,21 +147,21 @@ class Root:
             blind = self._spread.most_blind(plan.seats, self._parts.shape, plan.share)
             spare = self._parts.shape.spare_holders
             needed = backed_needed(self._in_service, self._roster_size, rom.quorum, blind, spare, guests)
-            ending, passed = Ending.SEALED, sum((count >= needed) << n for n, count in enumerate(counts))
+            ending, passed = Outcome.SEALED, sum((count >= needed) << n for n, count in enumerate(counts))
             period_s = min(
                 _SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s,
                 self._longest_period_s(counts) / rom.stripes,
                 max(seconds_to_fill_trunk(self._parts), _SHORTEST_PERIOD_S / rom.stripes),
             )
-            if passed != everything or (census.backlog and self._last.ending == Ending.SPREAD):
+            if passed != everything or (census.backlog and self._last.ending == Outcome.SPREAD):
                 period_s = 0.0
             elif census.backlog > self._parts.shape.readings or census.batches > plan.batches:
                 period_s = max(min(period_s, _WARY_PERIOD_S / rom.stripes), self._back_off_s())
         else:
             # The trouble may be brief, so the first rounds that cannot seal come soon after one another.
-            before_s = self._last.due_ticks * TICK_S if self._last.ending == Ending.SPREAD else 0
+            before_s = self._last.due_ticks * TICK_S if self._last.ending == Outcome.SPREAD else 0
             soon_s = max(2 * before_s, took_s + rest_s) + rng.uniform(0, _YIELD_S / 2)
-            ending, passed = Ending.SPREAD, everything
+            ending, passed = Outcome.SPREAD, everything
             period_s = min(soon_s, rng.uniform(*_RELIEF_PERIOD_S) / rom.stripes)
         period_s = max(period_s, took_s + rest_s)
         share = self._backlog_share(period_s) if plan.can_seal and passed == everything else 0
@@ -158,7 +169,7 @@ class Root:
         ticks = int(period_s // TICK_S), round(took_s / TICK_S)
         starved = min(self._last.starved + 1, STARVED_AT_A_NECK) if census.can_carry < census.batches else 0
         load = *self._prices, starved, plan.share > 0
-        return Verdict(ending, passed, witnesses >= rom.quorum, *ticks, successor, share, *load, ())
+        return Decision(ending, passed, witnesses >= rom.quorum, *ticks, successor, share, *load, ())
 
     def _back_off_s(self) -> float:
         """With stripes, rounds come so close that their trees alone would use up a spent neck's frames."""
@@ -170,7 +181,7 @@ class Root:
         """For one stripe. Trouble seldom comes alone: after any, rounds come closer, so that two may fail."""
         census, last = self._census, self._last
         shaken = max(census.unvouched, census.members - min(counts, default=census.members))
-        if last.ending != Ending.SEALED or 2 * shaken > usual_slack(self._parts.rom.quorum):
+        if last.ending != Outcome.SEALED or 2 * shaken > usual_slack(self._parts.rom.quorum):
             return _WARY_PERIOD_S
         last_s = last.due_ticks * TICK_S * self._parts.rom.stripes
         return min(max(_EASING * last_s, _WARY_PERIOD_S), _LONGEST_PERIOD_S)
@@ -178,7 +189,7 @@ class Root:
     def _backlog_share(self, period_s: float) -> int:
         """At a neck any two rounds in a row draw on one budget, so each may take half of it."""
         two_rounds = self._census.can_carry + self._last.passed.bit_count()
-        batches = min(two_rounds / 2, self._flash_batches, MOST_BATCHES)
+        batches = min(two_rounds / 2, self._flash_batches, BATCHES_MAX)
         size = self._parts.shape.readings
         # Room is kept for as many new readings as this round met, or a narrow neck would have none to spare.
         met = self._census.batches * size - self._census.backlog * self._last.backlog_share / FULL_SHARE

@@ -1,11 +1,11 @@
 """One mote's part in one round. Messages run up and down the tree in turn:
 
-    Invite, Join   down   the tree grows                                   joining.py
-    Census         up     who attends; readings meet and close as batches  gather.py, tally.py
-    Plan           down   each mote gets a position, each batch a number   root.py, seating.py
+    TreeBeacon, Join   down   the tree grows                                   joining.py
+    SubtreeReport         up     who attends; readings meet and close as batches  gather.py, tally.py
+    Assignment           down   each mote gets a position, each batch a number   root.py, seating.py
     Coded          out    batches spread; each mote stores a mix           holding.py, ../spread/
-    Pledge         up     backed codewords are on flash, and counted       tally.py
-    Verdict        down   sources seal; the next root is named             root.py, closing.py
+    Vote         up     backed codewords are on flash, and counted       tally.py
+    Decision        down   sources seal; the next root is named             root.py, closing.py
 
 This module is only the order of those stages. reporting.py sees messages up the tree, and telling.py down.
 detour.py carries them round a link that has faded.
@@ -15,11 +15,21 @@ A mote pledges to one parent, once, under a token that a reboot forgets, so no c
 from collections.abc import Callable, Iterable
 
 from frostline.formats import frames
-from frostline.formats.frames import Ack, Census, Disown, Ending, Plan, Pledge, Stage, Status, Verdict
+from frostline.formats.frames import (
+    Ack,
+    Assignment,
+    Decision,
+    Outcome,
+    Phase,
+    RankReport,
+    Reject,
+    SubtreeReport,
+    Vote,
+)
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
-from frostline.mote.disseminate.base import Relay
-from frostline.mote.link.neighbours import MOST_NEIGHBOURS
+from frostline.mote.disseminate.base import Disseminator
+from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.link.rtt import stretch_of
 from frostline.mote.parts import Parts
 from frostline.mote.round.closing import Closing, passed_for
@@ -38,26 +48,26 @@ from frostline.mote.time.timers import STEP_S, Timers
 
 ROUND_LIMIT_S = HOUR_S  # with no progress
 _BRANCH_MOTES = 12  # a subtree this large and its parent watch over each other
-_ORPHANED = Verdict(Ending.ORPHANED, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ())
-_NO_PLEDGE = Pledge(0, 0, 0, 0, 0, ())
-_NOTHING_YET = Status(0, ())
+_ORPHANED = Decision(Outcome.ORPHANED, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ())
+_NO_PLEDGE = Vote(0, 0, 0, 0, 0, ())
+_NOTHING_YET = RankReport(0, ())
 
 
 class Round:
     def __init__(
         self,
         parts: Parts,
-        spread: type[Relay],
-        invite: frames.Invite,
-        last: Verdict | None,
+        spread: type[Disseminator],
+        invite: frames.TreeBeacon,
+        last: Decision | None,
         expected: Iterable[int],
         ended: Callable[["Round"], None],
     ) -> None:
         self.name = frames.RoundName(invite.start_tick, invite.nonce)
         self.stripe = invite.nonce % parts.rom.stripes
-        self.stage = Stage.JOIN  # the last message that this mote has sent or passed on
+        self.stage = Phase.JOIN  # the last message that this mote has sent or passed on
         self.seating: Seating | None = None
-        self.verdict: Verdict | None = None
+        self.verdict: Decision | None = None
         self.stale = False  # the rest of the mesh has probably finished
         self.missed_something = False
         self.joined_s = self.progress_s = self.ends_s = parts.clock.lived_s
@@ -67,7 +77,7 @@ class Round:
         self.tree = Tree(parts, self.timers, self._awaited, self._lost)
         self.helper = Helper(parts, self.timers)
         self._load = Load(parts, last, spread.minds_load)
-        is_cut_off = last is not None and last.ending == Ending.SPREAD
+        is_cut_off = last is not None and last.ending == Outcome.SPREAD
         self.joining = Joining(
             parts,
             self.timers,
@@ -85,7 +95,7 @@ class Round:
         self._role = Role.BYSTANDER  # until the census
         self._root: Root | None = None
         self._gather = Gather(parts)
-        self._census: Census | None = None
+        self._census: SubtreeReport | None = None
         self._holding: Holding | None = None
         self._finished = self._agrees_with_root = False
         self._pledge = _NO_PLEDGE
@@ -96,7 +106,7 @@ class Round:
     @property
     def is_idle(self) -> bool:
         """Whether this mote has nothing left to give to the round or to get from it."""
-        return self.stage == Stage.PLEDGE and self._census is not None and not has_stake(self._census)
+        return self.stage == Phase.PLEDGE and self._census is not None and not has_stake(self._census)
 
     @property
     def has_reported(self) -> bool:
@@ -126,13 +136,13 @@ class Round:
         if sender in self.tree.heard_s:
             self.tree.heard_s[sender] = self.timers.now_s
             self.tree.detours.unanswered.pop(sender, None)
-        if self.stage == Stage.JOIN and sender in self._parts.neighbours.table:
-            if len(self.joining.heard) >= 2 * MOST_NEIGHBOURS:  # in a crowd that table turns over
+        if self.stage == Phase.JOIN and sender in self._parts.neighbours.table:
+            if len(self.joining.heard) >= 2 * NEIGHBOURS_MAX:  # in a crowd that table turns over
                 self.joining.heard.intersection_update(self._parts.neighbours.table)
             self.joining.heard.add(sender)
 
     def _awaited(self) -> list[int]:
-        if self.stage == Stage.JOIN:
+        if self.stage == Phase.JOIN:
             return self.tree.unreported()
         if self.verdict or not self._census:
             return []
@@ -158,7 +168,7 @@ class Round:
         if not self.verdict:
             self._conclude(_ORPHANED)
 
-    def hear_disown(self, sender: int, disown: Disown) -> None:
+    def hear_disown(self, sender: int, disown: Reject) -> None:
         if disown.to == self._parts.rom.mote:
             self.joining.refused_by(sender, disown.hears)
             if not disown.hears:
@@ -177,30 +187,30 @@ class Round:
 
     def hear_ack(self, sender: int, ack: Ack) -> None:
         if not ack.tokens:
-            if ack.stage >= (Stage.VERDICT if self.verdict else Stage.PLAN):
+            if ack.stage >= (Phase.VERDICT if self.verdict else Phase.PLAN):
                 self._downwards.heard_by(sender)
             return
-        if ack.stage == Stage.JOIN:
+        if ack.stage == Phase.JOIN:
             self.joining.time_answer(ack.tokens[-1], ack.attempt)
         if self.joining.token in ack.tokens:
             self.joining.accepted_by(sender)
             if sender == self.tree.parent and ack.stage == self.stage:
                 self._upwards.stop()
 
-    def hear_prod(self, sender: int, prod: frames.Prod) -> None:
+    def hear_prod(self, sender: int, prod: frames.Probe) -> None:
         if self._parts.rom.mote not in prod.motes:
             return
         radio = self._parts.radio
         if sender not in self.tree.heard_s or (self.verdict and sender == self.tree.parent):
-            radio.send(Disown(sender))
+            radio.send(Reject(sender))
         elif self.verdict:
             self._downwards.tell([sender])
-        elif self.stage == Stage.PLEDGE and sender == self.tree.parent:
+        elif self.stage == Phase.PLEDGE and sender == self.tree.parent:
             radio.send(self._pledge)
         else:
             radio.send(self._holding.relay.status() if self._holding else _NOTHING_YET)
 
-    def hear_status(self, sender: int, status: Status) -> None:
+    def hear_status(self, sender: int, status: RankReport) -> None:
         self.tree.answered(sender)
         if self._holding and self.seating:
             if sender in self.seating.children and status == _NOTHING_YET:
@@ -212,13 +222,13 @@ class Round:
     def hear_join(self, sender: int, join: frames.Join) -> None:
         self.joining.hear_join(sender, join)
 
-    def hear_piece(self, sender: int, piece: frames.Piece) -> None:
+    def hear_piece(self, sender: int, piece: frames.Fragment) -> None:
         child = self.tree.children.get(sender)
         if child and not child.census:
             self._gather.hold(child, piece, self.tree.children.values())
 
-    def hear_census(self, sender: int, census: Census) -> None:
-        if sender == self.tree.parent and self.stage == Stage.CENSUS:
+    def hear_census(self, sender: int, census: SubtreeReport) -> None:
+        if sender == self.tree.parent and self.stage == Phase.CENSUS:
             self._upwards.stop()
         child = self.tree.children.get(sender)
         if not child or sender not in self.tree.heard_s or self.verdict:
@@ -231,21 +241,21 @@ class Round:
             self._downwards.tell([sender])
             return
         self.tree.answered(sender)
-        self.tree.ack(Stage.CENSUS, child.token, 0 if census.motes > 1 else LAZY_S)
+        self.tree.ack(Phase.CENSUS, child.token, 0 if census.motes > 1 else LAZY_S)
         self._report()
 
-    def hear_want_pieces(self, sender: int, want: frames.WantPieces) -> None:
-        if sender == self.tree.parent and want.token == self.joining.token and self.stage == Stage.CENSUS:
+    def hear_want_pieces(self, sender: int, want: frames.FragmentRequest) -> None:
+        if sender == self.tree.parent and want.token == self.joining.token and self.stage == Phase.CENSUS:
             assert self._census
             self._upwards.send_census(self._census, self._gather, want.pieces)
 
     def _report(self) -> None:
         """Once no more children can join and all have reported."""
-        if self.stage != Stage.JOIN or not self.joining.closed or self._awaited():
+        if self.stage != Phase.JOIN or not self.joining.closed or self._awaited():
             return
-        self.stage = Stage.CENSUS
+        self.stage = Phase.CENSUS
         parts, last = self._parts, self._last
-        can_seal = last is None or last.ending == Ending.SEALED
+        can_seal = last is None or last.ending == Outcome.SEALED
         own, backlog = parts.source.choose(can_seal, last.backlog_share / FULL_SHARE if last else 0)
         self._gather.close(own, is_root=self.tree.parent is None)
         self._attendance = parts.standing.attend(self.name.nonce, self._attendance.roster_version)
@@ -259,7 +269,7 @@ class Round:
 
     # The plan, and the spreading
 
-    def _decide_plan(self, census: Census) -> None:
+    def _decide_plan(self, census: SubtreeReport) -> None:
         grew_s = self.timers.now_s - self._began_s
         self._root = Root(self._parts, self._spread, census, self._electorate, self._last, grew_s)
         if plan := self._root.plan(self.stripe):
@@ -267,22 +277,22 @@ class Round:
         else:
             self._conclude(self._root.call_off())
 
-    def hear_plan(self, sender: int, plan: Plan) -> None:
+    def hear_plan(self, sender: int, plan: Assignment) -> None:
         if sender != self.tree.parent:
             if not self.verdict:
                 self._downwards.heard_by(sender)
         elif self._census and (seat := seat_in(plan, self._census, self._parts.rom)):
-            is_first = self.stage == Stage.CENSUS
+            is_first = self.stage == Phase.CENSUS
             if is_first:
                 self._begin(seat)
             # Passing the plan on says that it came. A leaf with no batch of its own holds nobody up.
             must_ack = not is_first if self._census.motes > 1 else self._census.batches > 0
             if must_ack:
-                self._parts.radio.send(Ack(Stage.PLAN, 0, ()))
+                self._parts.radio.send(Ack(Phase.PLAN, 0, ()))
 
-    def _begin(self, plan: Plan) -> None:
+    def _begin(self, plan: Assignment) -> None:
         parts, tree = self._parts, self.tree
-        self.stage = Stage.PLAN
+        self.stage = Phase.PLAN
         self._note_progress()
         self._upwards.stop()
         is_seated = self._role != Role.BYSTANDER
@@ -300,7 +310,7 @@ class Round:
         if seated := list(seating.children):
             self._downwards.start(seating.plan_for, seated, list(filter(seating.passes_on, seated)))
 
-    def _note_succession(self, plan: Plan) -> None:
+    def _note_succession(self, plan: Assignment) -> None:
         standing, store = self._parts.standing, self._parts.store
         if self._role == Role.BYSTANDER:
             standing.note_relayed(self.name.nonce)
@@ -311,22 +321,22 @@ class Round:
             self.missed_something = all(name.nonce != plan.previous for name in store.shelves)
         self._agrees_with_root = plan.previous == store.last_pledge != 0
 
-    def _may_have_missed_a_round(self, verdict: Verdict) -> bool:
+    def _may_have_missed_a_round(self, verdict: Decision) -> bool:
         """One that its root missed too. Where rounds stay unvouched, only the first of them is a sign."""
         was_unvouched = (
-            self._last is not None and self._last.ending == Ending.SEALED and not self._last.vouches
+            self._last is not None and self._last.ending == Outcome.SEALED and not self._last.vouches
         )
-        is_unvouched = verdict.ending == Ending.SEALED and not verdict.vouches
+        is_unvouched = verdict.ending == Outcome.SEALED and not verdict.vouches
         return self._agrees_with_root and is_unvouched and not was_unvouched
 
     def hear_coded(self, sender: int, coded: frames.Coded) -> None:
         if self._holding:
             self._holding.relay.hear_coded(sender, coded)
-        elif self.stage == Stage.CENSUS and sender == self.tree.parent:
+        elif self.stage == Phase.CENSUS and sender == self.tree.parent:
             self.timers.within(STEP_S / 4, self._ask_for_plan)
 
     def _ask_for_plan(self) -> None:
-        if self.stage == Stage.CENSUS:
+        if self.stage == Phase.CENSUS:
             self._parts.radio.send(_NOTHING_YET)
 
     # The count
@@ -338,7 +348,7 @@ class Round:
                 self.tree.prod(mote, LAZY_S)  # a leaf pledges just once unless it is asked again
         self._pledge_if_ready()
 
-    def hear_pledge(self, sender: int, pledge: Pledge) -> None:
+    def hear_pledge(self, sender: int, pledge: Vote) -> None:
         if not self._holding or sender not in self.tree.heard_s:
             return
         self._holding.relay.release(sender)
@@ -349,14 +359,14 @@ class Round:
             self._pledge_if_ready()
 
     def _pledge_if_ready(self) -> None:
-        if self.stage != Stage.PLAN:
+        if self.stage != Phase.PLAN:
             return
         assert self._holding and self.seating and self._census
         is_ready = self._finished and not self.tree.unpledged()
         plan = self.seating.plan
         if not is_ready and not is_doomed(self._parts, self._spread, plan, self.tree, self._electorate):
             return
-        self.stage = Stage.PLEDGE
+        self.stage = Phase.PLEDGE
         self._note_progress()
         pledges = [child.pledge for child in self.tree.children.values() if child.pledge]
         pledges.append(self._own_pledge(plan, self._holding.stored))
@@ -370,7 +380,7 @@ class Round:
         else:
             self._upwards.send_pledge(self._pledge, is_leaf=self._census.motes == 1)
 
-    def _own_pledge(self, plan: Plan, stored: int) -> Pledge:
+    def _own_pledge(self, plan: Assignment, stored: int) -> Vote:
         """What this mote alone may be counted for."""
         standing = self._parts.standing
         if not plan.can_seal or self._role == Role.BYSTANDER:
@@ -385,25 +395,25 @@ class Round:
 
     # The verdict
 
-    def hear_verdict(self, sender: int, verdict: Verdict) -> None:
-        if verdict.ending > Ending.SEALED:
+    def hear_verdict(self, sender: int, verdict: Decision) -> None:
+        if verdict.ending > Outcome.SEALED:
             return
         if self.verdict:
             self._downwards.heard_by(sender)
         handed_passed = passed_for(self.joining.token, verdict)
         if sender == self.tree.parent and handed_passed is not None:
             if self.verdict or not self.tree.living_children():
-                self._parts.radio.send(Ack(Stage.VERDICT, 0, ()))
+                self._parts.radio.send(Ack(Phase.VERDICT, 0, ()))
             if not self.verdict:
                 self._conclude(verdict, handed_passed)
-        elif not self.verdict and verdict.ending != Ending.ORPHANED:
+        elif not self.verdict and verdict.ending != Outcome.ORPHANED:
             self.stale = True
             if self.is_idle and self.seating and not self.seating.is_next_root(verdict):
                 self._conclude(verdict)
             elif self.tree.parent is not None:
                 self.tree.prod(self.tree.parent, STALLED_S)
 
-    def _conclude(self, verdict: Verdict, handed_passed: bool = False) -> None:
+    def _conclude(self, verdict: Decision, handed_passed: bool = False) -> None:
         if self.seating:
             verdict = self.seating.with_sound_successor(
                 verdict, self._parts.neighbours, self._parts.radio.is_weary
@@ -412,7 +422,7 @@ class Round:
         holding, gather = self._holding, self._gather
         if holding:
             holding.relay.close()
-        self.stage, self._holding, self._gather = Stage.VERDICT, None, Gather(self._parts)
+        self.stage, self._holding, self._gather = Phase.VERDICT, None, Gather(self._parts)
         self._upwards.stop()
         self.joining.stop()
         self.tree.stop_prodding()

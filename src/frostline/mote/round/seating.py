@@ -1,19 +1,19 @@
 """Positions and batch numbers, handed down the tree so that every subtree has a run of each."""
 
 from frostline.formats.batch import MOST_REACH_HOURS
-from frostline.formats.frames import MOST_BATCHES, Census, Plan, RoundName, Verdict, in_groups
+from frostline.formats.frames import BATCHES_MAX, Assignment, Decision, RoundName, SubtreeReport, in_groups
 from frostline.formats.survey import Rom
 from frostline.mote.disseminate.base import Side
-from frostline.mote.link.neighbours import Neighbours
+from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.round.tree import Tree, ticket_of
 
 
 class Seating:
     """`plan` holds this mote's own position and first batch. Its children follow it."""
 
-    def __init__(self, plan: Plan, tree: Tree, own_batches: int, is_seated: bool, stripes: int) -> None:
+    def __init__(self, plan: Assignment, tree: Tree, own_batches: int, is_seated: bool, stripes: int) -> None:
         self.sides: dict[int, Side] = {}
-        self.children: dict[int, tuple[int, int, int]] = {}  # by child, as a Plan lists them
+        self.children: dict[int, tuple[int, int, int]] = {}  # by child, as a Assignment lists them
         self.plan, self._tree = plan, tree
         self.own_batches = self._numbers(0, own_batches)
         self.is_seated, self._takes_turn = is_seated, False
@@ -22,7 +22,7 @@ class Seating:
             if census := child.census:
                 below = self._numbers(batches, census.batches)
                 self.sides[mote] = Side(plan.position + seats, census.seats, census.motes, _bitmap(below))
-                self.children[mote] = ticket_of(mote, child.token), seats, min(batches, MOST_BATCHES)
+                self.children[mote] = ticket_of(mote, child.token), seats, min(batches, BATCHES_MAX)
                 seats += census.seats
                 batches += census.batches
         if tree.parent is not None:
@@ -34,15 +34,15 @@ class Seating:
         first = self.plan.first_batch + offset
         return range(min(first, self.plan.batches), min(first + count, self.plan.batches))
 
-    def plan_for(self, children: list[int]) -> Plan:
+    def plan_for(self, children: list[int]) -> Assignment:
         return self.plan._replace(
             children=tuple(value for mote in children for value in self.children.get(mote, ()))
         )
 
-    def is_next_root(self, verdict: Verdict) -> bool:
+    def is_next_root(self, verdict: Decision) -> bool:
         return self._takes_turn or (self.is_seated and verdict.next_position == self.plan.position + 1)
 
-    def with_sound_successor(self, verdict: Verdict, neighbours: Neighbours, is_weary: bool) -> Verdict:
+    def with_sound_successor(self, verdict: Decision, neighbours: NeighbourTable, is_weary: bool) -> Decision:
         """A round must not hang on a poor link, so a mote takes the turn of anyone beyond one.
 
         Nor on a root that is short of frames: that one leaves its turn to its least burdened child.
@@ -63,26 +63,26 @@ class Seating:
         """Whether others wait on this child, so that it must be seen to have the plan."""
         return self.sides[child].motes > 1 or self.sides[child].batches != 0
 
-    def concerns(self, child: int, verdict: Verdict) -> bool:
+    def concerns(self, child: int, verdict: Decision) -> bool:
         """Whether this child must have the verdict from its parent. Any other can overhear it."""
         census = self._tree.children[child].census
         return census is None or has_stake(census) or verdict.next_position == self.sides[child].position + 1
 
 
-def seat_in(plan: Plan, census: Census, rom: Rom) -> Plan | None:
+def seat_in(plan: Assignment, census: SubtreeReport, rom: Rom) -> Assignment | None:
     """The parent's plan as it applies to the mote that sent this census, if it lists that mote."""
     for ticket, offset, batch_offset in in_groups(plan.children, 3):
         position = plan.position + offset
         fits = max(position + census.seats, 1) <= plan.seats <= 2 * rom.deployed
-        is_sane = plan.batches <= MOST_BATCHES and plan.reach_hours <= MOST_REACH_HOURS
+        is_sane = plan.batches <= BATCHES_MAX and plan.reach_hours <= MOST_REACH_HOURS
         is_sane &= RoundName(0, plan.previous).is_valid()
         if ticket == ticket_of(rom.mote, census.token) and fits and is_sane:
-            first_batch = min(plan.first_batch + batch_offset, MOST_BATCHES)
+            first_batch = min(plan.first_batch + batch_offset, BATCHES_MAX)
             return plan._replace(position=position, first_batch=first_batch, children=())
     return None
 
 
-def has_stake(census: Census) -> bool:
+def has_stake(census: SubtreeReport) -> bool:
     """A guest, which has a seat but is no member, needs every verdict to know that it has missed nothing."""
     has_readings = census.readings + census.batches > 0
     return census.motes > 1 or has_readings or census.unvouched > 0 or census.seats > census.members

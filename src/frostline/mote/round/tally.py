@@ -6,16 +6,16 @@ from math import ceil
 from zlib import crc32
 
 from frostline.formats.batch import MOST_REACH_HOURS
-from frostline.formats.frames import Census, Plan, Pledge, batches_in
+from frostline.formats.frames import Assignment, SubtreeReport, Vote, batches_in
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import HOUR_S
-from frostline.mote.disseminate.base import Relay
+from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.parts import Parts
 from frostline.mote.repair.freshness import Attendance
 from frostline.mote.round.collect import Gather
 from frostline.mote.round.relay_cost import Load, batches_within_budget
-from frostline.mote.round.seal_bound import backed_needed
 from frostline.mote.round.tree import Tree
+from frostline.mote.seal_bound import backed_needed
 from frostline.mote.storage.roster import Electorate
 
 _MOST_SHORTFALLS = 29  # what fits a frame; further batches are counted as held by nobody
@@ -35,13 +35,13 @@ def role_in(parts: Parts, stripe: int, attendance: Attendance) -> Role:
 
 
 def take_census(
-    parts: Parts, spread: type[Relay], tree: Tree, gather: Gather, role: Role, backlog: int, load: Load
-) -> Census:
+    parts: Parts, spread: type[Disseminator], tree: Tree, gather: Gather, role: Role, backlog: int, load: Load
+) -> SubtreeReport:
     below = [child.census for child in tree.children.values() if child.census]
     level, is_member = load.level(), role == Role.MEMBER
     oldest_s = max((parts.clock.age_s(reading.born) for reading in gather.own), default=0)
     reach_hours = max(0, ceil(oldest_s / HOUR_S), *(census.reach_hours for census in below))
-    census = Census(
+    census = SubtreeReport(
         token=0,
         motes=1 + sum(census.motes for census in below),
         bystanders=(role == Role.BYSTANDER) + sum(census.bystanders for census in below),
@@ -65,7 +65,7 @@ def take_census(
     return census._replace(can_carry=min([can_carry, *(census.can_carry for census in below)]))
 
 
-def is_sane(census: Census, parts: Parts) -> bool:
+def is_sane(census: SubtreeReport, parts: Parts) -> bool:
     """A mote that changed parent can be in the census twice, which wastes a position and no more."""
     return (
         census.unvouched <= census.members <= census.seats
@@ -75,11 +75,13 @@ def is_sane(census: Census, parts: Parts) -> bool:
     )
 
 
-def is_within(pledge: Pledge, census: Census) -> bool:
+def is_within(pledge: Vote, census: SubtreeReport) -> bool:
     return max(pledge.backed, pledge.witnesses) <= census.members and pledge.guests <= census.seats
 
 
-def is_doomed(parts: Parts, spread: type[Relay], plan: Plan, tree: Tree, electorate: Electorate) -> bool:
+def is_doomed(
+    parts: Parts, spread: type[Disseminator], plan: Assignment, tree: Tree, electorate: Electorate
+) -> bool:
     """Whether this subtree alone has lost so many that nothing can seal, and the round had better end."""
     lost = sum(
         child.census.members - (child.pledge.backed if child.pledge else 0)
@@ -93,7 +95,7 @@ def is_doomed(parts: Parts, spread: type[Relay], plan: Plan, tree: Tree, elector
     return plan.seats - lost < needed
 
 
-def count_backed(batches: int, pledges: Iterable[Pledge]) -> list[int]:
+def count_backed(batches: int, pledges: Iterable[Vote]) -> list[int]:
     """For each batch, the members at or below this mote that have pledged it."""
     counts = [0] * batches
     for pledge in pledges:
@@ -104,8 +106,8 @@ def count_backed(batches: int, pledges: Iterable[Pledge]) -> list[int]:
     return counts
 
 
-def pledge_of(token: int, counts: list[int], witnesses: int, guests: int) -> Pledge:
+def pledge_of(token: int, counts: list[int], witnesses: int, guests: int) -> Vote:
     best = max(counts, default=0)
     short = [number for number, count in enumerate(counts) if count < best]
     shortfalls = tuple(best - counts[number] for number in short[:_MOST_SHORTFALLS])
-    return Pledge(token, best, witnesses, guests, sum(1 << number for number in short), shortfalls)
+    return Vote(token, best, witnesses, guests, sum(1 << number for number in short), shortfalls)

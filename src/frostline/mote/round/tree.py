@@ -7,12 +7,12 @@ prods a peer that it has awaited for a while, and gives it up only when many pro
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
-from frostline.formats.frames import Ack, Census, Pledge, Prod, Stage
+from frostline.formats.frames import Ack, Phase, Probe, SubtreeReport, Vote
 from frostline.mote.parts import Parts
 from frostline.mote.round.detour import Detours
 from frostline.mote.time.timers import STEP_S, Patience, Timers
 
-MOST_CHILDREN = 48
+CHILDREN_MAX = 48
 LAZY_S = 3 * STEP_S  # answers to leaves wait this long to share a frame
 _QUIET_S = 48 * STEP_S
 _NAMES_PER_FRAME = 20
@@ -30,9 +30,9 @@ def ticket_of(mote: int, token: int) -> int:
 @dataclass(slots=True)
 class Child:
     token: int
-    census: Census | None = None
+    census: SubtreeReport | None = None
     censuses: int = 0  # heard while pieces were missing
-    pledge: Pledge | None = None
+    pledge: Vote | None = None
     pieces: dict[int, bytes] = field(default_factory=dict)
 
 
@@ -46,7 +46,7 @@ class Tree:
         self.detours = Detours(parts, timers)
         self._parts, self._timers, self._awaited, self._lost = parts, timers, awaited, lost
         self._prods: dict[int, tuple[int, float]] = {}  # by peer: tries so far, and when the next is due
-        self._acks: dict[Stage, list[int]] = {}
+        self._acks: dict[Phase, list[int]] = {}
         self._hasty = False
         self._attempt = 0
         timers.after(_QUIET_S, self._watch)
@@ -72,31 +72,31 @@ class Tree:
             child.token == token or ticket_of(other, child.token) == ticket_of(mote, token)
             for other, child in self.children.items()
         )
-        if taken or mote == self.parent or len(self.children) >= MOST_CHILDREN:
+        if taken or mote == self.parent or len(self.children) >= CHILDREN_MAX:
             return False
         self.children[mote] = Child(token)
         self.heard_s[mote] = self._timers.now_s
         return True
 
-    def ack(self, stage: Stage, token: int, delay_s: float, attempt: int = 0) -> None:
+    def ack(self, stage: Phase, token: int, delay_s: float, attempt: int = 0) -> None:
         tokens = self._acks.setdefault(stage, [])
         if token not in tokens:
             tokens.append(token)
-            self._attempt = attempt if stage == Stage.JOIN else self._attempt
+            self._attempt = attempt if stage == Phase.JOIN else self._attempt
         self._timers.within(delay_s, self._send_acks)
 
-    def forget_acks(self, stage: Stage) -> None:
+    def forget_acks(self, stage: Phase) -> None:
         self._acks.pop(stage, None)
 
     def _send_acks(self) -> None:
         for stage, tokens in self._acks.items():
-            attempt = self._attempt if stage == Stage.JOIN else 0
+            attempt = self._attempt if stage == Phase.JOIN else 0
             for at in range(0, len(tokens), _NAMES_PER_FRAME):
                 self._parts.radio.send(Ack(stage, attempt, tuple(tokens[at : at + _NAMES_PER_FRAME])))
         self._acks.clear()
 
     def prod(self, peer: int, delay_s: float = 0.0) -> None:
-        """Keep asking for this peer's Status until it is `answered` or lost."""
+        """Keep asking for this peer's RankReport until it is `answered` or lost."""
         if peer in self.heard_s and peer not in self._prods:
             self._prods[peer] = 0, self._timers.now_s + delay_s
             self._timers.within(delay_s, self._send_prods)
@@ -129,7 +129,7 @@ class Tree:
         due = [peer for peer, (_, due_s) in self._prods.items() if due_s < now_s + STEP_S / 8]
         gone = [peer for peer in due if self._prods[peer][0] >= self._patience(peer).tries]
         if asked := tuple(peer for peer in due if peer not in gone)[:_NAMES_PER_FRAME]:
-            self._parts.radio.send(Prod(asked))
+            self._parts.radio.send(Probe(asked))
         for peer in asked:
             self.detours.note_question(peer)
             tries = self._prods[peer][0]

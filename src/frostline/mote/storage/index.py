@@ -8,7 +8,7 @@ from hashlib import blake2s
 
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
-from frostline.formats.frames import MOST_BATCHES, RosterPart, RoundName
+from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.records import (
     KEY_BYTES,
@@ -78,7 +78,7 @@ class Inventory:
         match record:
             case CodewordRecord(born, body):
                 name = BatchName.unpack(body[:NAME_BYTES])
-                if name.number >= MOST_BATCHES:
+                if name.number >= BATCHES_MAX:
                     raise Malformed("no round has so many batches")
                 round_name = RoundName(name.start_tick, name.nonce)
                 if (shelf := self.shelves.get(round_name)) is None:

@@ -14,7 +14,7 @@ import msgspec
 
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
 from frostline.testbed.cluster.terms import Terms
 from frostline.testbed.ledger import Outcome
 from frostline.testbed.meter import KindRow, Tally
@@ -163,7 +163,7 @@ class Journal:
     def offered(self, offer: Offer, outcome: Outcome, reading: str = "") -> None:
         self.add(Offered(*offer, outcome, reading))
 
-    def noticed(self, mote: int, notice: Notice, now_s: float) -> None:
+    def noticed(self, mote: int, notice: ReadingEvent, now_s: float) -> None:
         self.add(Noticed(now_s, mote, *notice))
 
     def add_drained(self, mote: int, at_s: float) -> None:

@@ -15,7 +15,7 @@ from frostline.drone.flight import Pulled
 from frostline.errors import UserError
 from frostline.formats.answer import parse_answer_file
 from frostline.formats.survey import HOUR_S
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
 from frostline.testbed.cluster import journal
 from frostline.testbed.cluster.disk import FLIGHTS
 from frostline.testbed.cluster.journal import Life
@@ -112,7 +112,7 @@ class Merge:
             for at_s in due_s:
                 ledger.offered(Offer(at_s, mote, payload), "unknown")
         for notice in self._all(journal.Noticed):
-            ledger.noticed(notice.mote, Notice(notice.reading, notice.state), notice.at_s)
+            ledger.noticed(notice.mote, ReadingEvent(notice.reading, notice.state), notice.at_s)
         return ledger
 
     def _write_radio(self, folder: RunFolder, faults: list[Fault]) -> None:

@@ -16,7 +16,7 @@ from msgspec import Struct
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
 from frostline.testbed.ledger import Entry, Outcome
 from frostline.testbed.live.status import State
 from frostline.testbed.meter import Tally
@@ -122,7 +122,7 @@ class Logbook:
         query = "UPDATE offers SET at_s = ?, outcome = ?, reading = ? WHERE number = ?"
         self._run(query, (at_s, outcome, reading, number))
 
-    def noticed(self, notice: Notice, at_s: float) -> None:
+    def noticed(self, notice: ReadingEvent, at_s: float) -> None:
         """The first word stands, as in `testbed.ledger`."""
         self._run("INSERT OR IGNORE INTO fates VALUES (?, ?, ?)", (*notice, at_s))
 

@@ -1,4 +1,4 @@
-"""One boot of one mote: the thin adapter between a `Core` and its socket, its flash file and the clock.
+"""One boot of one mote: the thin adapter between a mote and its socket, its flash file and the clock.
 
 Whatever waits in the socket is taken before any timer, so that a mote which was kept waiting for a processor
 does not give up on a neighbour whose answer has already come.
@@ -61,7 +61,7 @@ class MoteProcess:
                 self._take(*self._link.recvfrom(wire.DATAGRAM_BYTES))
             elif (clock_s := self._clock_s()) >= core.wake_at_s:
                 self._note_lateness(due_s)
-                core.wake(clock_s)
+                core.handle_timer(clock_s)
                 self._collect_hourly()
 
     def _collect_hourly(self) -> None:
@@ -92,7 +92,7 @@ class MoteProcess:
             for sender, sent_s, frame in wire.frames_in(datagram):
                 if sent_s >= self._booted_s:  # the socket outlives a crash, but a radio's buffer does not
                     self._note_lateness(sent_s, is_frame=True)
-                    self._core.hear(sender, frame, clock_s)
+                    self._core.receive_frame(sender, frame, clock_s)
         elif kind == wire.CALL:
             self._answer(Call.unpack(datagram), client)
         elif kind == wire.RECEIPT:
@@ -107,7 +107,7 @@ class MoteProcess:
             reply = self._offers[call.number]
         elif call.verb == wire.SERVE:
             if call.number != self._served[0]:
-                burst = b"".join(self._core.serve(call.body, self._clock_s()))
+                burst = b"".join(self._core.handle_request(call.body, self._clock_s()))
                 self._served = call.number, Reply(self._now_s, bool(burst), burst)
             reply = self._served[1]
         else:
@@ -117,7 +117,7 @@ class MoteProcess:
 
     def _offer(self, payload: bytes) -> Reply:
         try:
-            reading = self._core.offer(payload, self._clock_s())
+            reading = self._core.submit_reading(payload, self._clock_s())
         except Refused as refusal:
             return Reply(self._now_s, False, str(refusal).encode())
         return Reply(self._now_s, True, reading.encode())

@@ -8,7 +8,7 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
 from frostline.testbed.ledger import Ledger, Outcome
 from frostline.testbed.run_folder import LEDGER_HEADER, ledger_row, writing
 from frostline.testbed.scenario.resolved import Offer
@@ -28,7 +28,7 @@ class OpenLedger(Ledger):
         super().offered(offer, outcome, reading)
         self._write_entry(len(self._offers) - 1)
 
-    def noticed(self, mote: int, notice: Notice, now_s: float) -> None:
+    def noticed(self, mote: int, notice: ReadingEvent, now_s: float) -> None:
         super().noticed(mote, notice, now_s)
         if (mote, notice.reading) in self._places:
             self._write_entry(self._places[mote, notice.reading])

@@ -3,7 +3,7 @@
 from functools import partial
 from typing import Protocol
 
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
 from frostline.testbed.ledger import Outcome
 from frostline.testbed.process import wire
 from frostline.testbed.process.caller import Caller
@@ -16,7 +16,7 @@ class Book(Protocol):
     """Where the client writes, such as a `Ledger`."""
 
     def offered(self, offer: Offer, outcome: Outcome, reading: str = "") -> None: ...
-    def noticed(self, mote: int, notice: Notice, now_s: float) -> None: ...
+    def noticed(self, mote: int, notice: ReadingEvent, now_s: float) -> None: ...
 
 
 class Sensors:

@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from frostline.formats.survey import FRAME_BYTES
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
 
 Address = tuple[str, int]
 
@@ -95,11 +95,11 @@ class Piece(NamedTuple):
         return cls(number, offset, total_bytes, Reply(at_s, granted, datagram[_REPLY.size :]))
 
 
-def pack_notice(mote: int, at_s: float, notice: Notice) -> bytes:
+def pack_notice(mote: int, at_s: float, notice: ReadingEvent) -> bytes:
     """Without the first byte, so that the same bytes can come back as a receipt."""
     return _NOTICE.pack(mote, at_s, notice.state == "sealed") + notice.reading.encode()
 
 
-def unpack_notice(packed: bytes) -> tuple[int, float, Notice]:
+def unpack_notice(packed: bytes) -> tuple[int, float, ReadingEvent]:
     mote, at_s, sealed = _NOTICE.unpack_from(packed)
-    return mote, at_s, Notice(packed[_NOTICE.size :].decode(), "sealed" if sealed else "expired")
+    return mote, at_s, ReadingEvent(packed[_NOTICE.size :].decode(), "sealed" if sealed else "expired")

@@ -9,7 +9,7 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, Survey
-from frostline.mote.ports import Core, MoteFactory, Refused
+from frostline.mote.ports import MoteFactory, MoteProtocol, Refused
 from frostline.testbed.channel import Air, OversizedFrame
 from frostline.testbed.flash import MemoryFlash, PowerCut, deployed
 from frostline.testbed.ledger import Ledger
@@ -40,7 +40,7 @@ class Mesh:
         self.meter = Meter(season.basin.batteries_j)
         self.ledger = Ledger()
         self.flashes = [MemoryFlash(deployed(survey.protocol)) for _ in range(motes)]
-        self.cores: dict[int, Core] = {}
+        self.cores: dict[int, MoteProtocol] = {}
         self.dead: set[int] = set()
         self._seed, self._survey, self._agenda = season.seed, survey, agenda
         self._mote_factory, self._tap, self._on_drained = mote_factory, tap, on_drained
@@ -109,7 +109,7 @@ class Mesh:
             return
         core = self.cores[mote]
         try:
-            self.ledger.offered(offer, "accepted", core.offer(offer.payload, self.clock_s(mote)))
+            self.ledger.offered(offer, "accepted", core.submit_reading(offer.payload, self.clock_s(mote)))
         except Refused:
             self.ledger.offered(offer, "refused")
         except PowerCut:
@@ -124,7 +124,7 @@ class Mesh:
         for mote in filter(self.is_running, motes):
             core = self.cores[mote]
             try:
-                reply = b"".join(core.serve(request_for(mote), self.clock_s(mote)))
+                reply = b"".join(core.handle_request(request_for(mote), self.clock_s(mote)))
             except PowerCut:
                 self.lose_core(mote)
                 continue
@@ -152,7 +152,7 @@ class Mesh:
         self._alarms_s[mote] = math.inf
         self.air.set_listening(mote, False)
 
-    def _settle(self, mote: int, core: Core) -> None:
+    def _settle(self, mote: int, core: MoteProtocol) -> None:
         """Act on what a call left behind. An alarm that moved later is only put right when it rings."""
         agenda = self._agenda
         now_s = agenda.now_s
@@ -185,13 +185,13 @@ class Mesh:
         due_s = core.wake_at_s
         if due_s - skew_s <= now_s:
             try:
-                core.wake(max(now_s + skew_s, due_s))  # rounding must not leave the clock just short
+                core.handle_timer(max(now_s + skew_s, due_s))  # rounding must not leave the clock just short
             except PowerCut:
                 self.lose_core(mote)
                 return
         self._settle(mote, core)
 
-    def _send(self, sender: int, core: Core, frame: bytes) -> None:
+    def _send(self, sender: int, core: MoteProtocol, frame: bytes) -> None:
         if self._holds[sender] or self.cores.get(sender) is not core:
             return
         now_s = self._agenda.now_s
@@ -214,7 +214,7 @@ class Mesh:
         for receiver in receivers:
             core = cores[receiver]
             try:
-                core.hear(sender, frame, now_s + skews_s[receiver])
+                core.receive_frame(sender, frame, now_s + skews_s[receiver])
             except PowerCut:
                 self.lose_core(receiver)
                 continue

@@ -14,7 +14,14 @@ from frostline.formats.survey import HOUR_S
 from frostline.testbed.scenario.resolve import season_from
 from frostline.testbed.sim.simulator import Simulator
 
-_STEPS = frames.Invite, frames.Census, frames.Plan, frames.Coded, frames.Pledge, frames.Verdict
+_STEPS = (
+    frames.TreeBeacon,
+    frames.SubtreeReport,
+    frames.Assignment,
+    frames.Coded,
+    frames.Vote,
+    frames.Decision,
+)
 _PATIENCE_HOURS = 2
 
 

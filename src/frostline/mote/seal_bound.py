@@ -14,7 +14,7 @@ from math import lgamma, log
 
 from frostline.formats.survey import quorum_of
 
-FEWEST_HOLDERS = 40
+HOLDERS_MIN = 40
 _RISK = -32 * log(2)  # the chance, for one batch, that a larger blind set exists at all
 _FIELD = log(256)
 _WIDEST_DENSE = 20  # over GF(256). Wider batches go with quorums, and so majorities, far above 41
@@ -95,7 +95,7 @@ def fewest_holders(in_service: int, roster: int, spare: int = 0, guests: int = 0
 
     That asks for forty others, twenty of them outside any quarter of the basin. Guests will do for those.
     """
-    spread = max(FEWEST_HOLDERS + 1, in_service // 4 + FEWEST_HOLDERS // 2 + 1 + spare)
+    spread = max(HOLDERS_MIN + 1, in_service // 4 + HOLDERS_MIN // 2 + 1 + spare)
     return max(roster // 2 + 1, spread - guests)
 
 
