@@ -1,4 +1,4 @@
-"""The simulator's clock: calls waiting for their time, in an order that depends on the run alone."""
+"""The runner's queue: calls waiting for their time, in an order that depends on the run alone."""
 
 import gc
 import math
@@ -15,7 +15,7 @@ _COLLECTOR_THRESHOLDS = 200_000, 20, 100
 
 
 class Priority(IntEnum):
-    """The order of what falls on one instant. Within a rank, first come is first served."""
+    """The order of what falls on one instant. Within a priority, first come is first served."""
 
     HOUR = 0
     SNAPSHOT = 1
@@ -27,6 +27,8 @@ class Priority(IntEnum):
 
 
 class EventQueue:
+    """`now_s` is the time of the call being made. In the simulator it is the clock."""
+
     def __init__(self) -> None:
         self.now_s = 0.0
         self._calls: list[tuple[float, Priority, int, Callable[..., None], tuple[Any, ...]]] = []
@@ -36,8 +38,8 @@ class EventQueue:
     def next_s(self) -> float:
         return self._calls[0][0] if self._calls else math.inf
 
-    def add(self, at_s: float, rank: Priority, action: Callable[..., None], *arguments: object) -> None:
-        heappush(self._calls, (at_s, rank, next(self._serials), action, arguments))
+    def add(self, at_s: float, priority: Priority, action: Callable[..., None], *arguments: object) -> None:
+        heappush(self._calls, (at_s, priority, next(self._serials), action, arguments))
 
     def run_until(self, end_s: float) -> None:
         """Make every call up to and at `end_s`."""

@@ -8,7 +8,8 @@ import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from frostline.testbed.scenario.resolved import stream
+from frostline.testbed.channel import OutLinks
+from frostline.testbed.random_streams import stream
 
 Spell = tuple[float, float]  # its start and end, in survey seconds
 
@@ -44,10 +45,14 @@ class FadingLinks:
     """One fault's links as time goes on. It never goes back."""
 
     def __init__(self, fading: Fading, motes: frozenset[int]) -> None:
-        self._fading, self._motes = fading, motes
+        self._fading = fading
+        self._motes = motes
         self._links: dict[tuple[int, int], tuple[Spell, Iterator[Spell]]] = {}
 
-    def is_dead(self, one: int, other: int, now_s: float) -> bool:
+    def alive(self, sender: int, links: OutLinks, now_s: float) -> OutLinks:
+        return [link for link in links if not self._is_dead(sender, link[0], now_s)]
+
+    def _is_dead(self, one: int, other: int, now_s: float) -> bool:
         if one not in self._motes and other not in self._motes:
             return False
         link = (one, other) if one < other else (other, one)

@@ -1,6 +1,6 @@
 """What each mote's radio did and what it cost, counted from outside the mote.
 
-A `Tally` only counts, and tallies add up, so each relay can keep its own. The one `Meter` holds the open
+A `Tally` only counts, and tallies add up, so each channel shard can keep its own. The one `Meter` holds the open
 hour's tally, knows who is up, closes hours into rows of radio.csv, and tells how much battery is left.
 """
 
@@ -8,8 +8,8 @@ import math
 from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
 
+from frostline.record.events import KindRow, RadioRow
 from frostline.formats.frames import kind_of
 from frostline.formats.survey import HOUR_S
 
@@ -17,32 +17,12 @@ OVERHEAD_BYTES = 17  # MAC and PHY, paid on every frame
 SEND_MJ_PER_BYTE = 1.67e-3
 RECEIVE_MJ_PER_BYTE = 1.80e-3
 IDLE_MJ_PER_S = 400 / HOUR_S
-FRAIL_MJ = 100_000  # over twenty times what an hour within the frame budget costs at ten neighbours
-
-
-class RadioRow(NamedTuple):
-    hour: int
-    mote: int
-    tx_frames: int
-    tx_bytes: int
-    rx_frames: int
-    rx_bytes: int
-    energy_mj: float
-    flash_bytes: int
-    peak_frames: int  # the most sent in any 60 minutes that end in this hour
-
-
-class KindRow(NamedTuple):
-    """One kind of frame in one hour, over the whole basin."""
-
-    hour: int
-    kind: str
-    tx_frames: int
-    tx_mj: float
-    rx_mj: float
+LOW_BATTERY_MJ = 100_000  # over twenty times what an hour within the frame budget costs at ten neighbours
 
 
 class Tally:
+    """Counts of frames, by mote and by kind."""
+
     def __init__(self, motes: int) -> None:
         self.sent_at_s: list[list[float]] = [[] for _ in range(motes)]
         self.tx_bytes = [0] * motes
@@ -101,9 +81,9 @@ class Meter:
         """When idling alone ends this battery. It is spent once that time is no longer ahead."""
         return (self._budgets_mj[mote] - self.tally.energy_mj(mote)) / IDLE_MJ_PER_S
 
-    def frail(self, now_s: float) -> set[int]:
+    def low_batteries(self, now_s: float) -> set[int]:
         """The motes whose battery may end within an hour. No other need be watched until then."""
-        horizon_s = now_s + FRAIL_MJ / IDLE_MJ_PER_S
+        horizon_s = now_s + LOW_BATTERY_MJ / IDLE_MJ_PER_S
         return {mote for mote in range(len(self._budgets_mj)) if self.spent_at_s(mote) < horizon_s}
 
     def kinds(self) -> list[KindRow]:

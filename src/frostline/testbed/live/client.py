@@ -2,26 +2,28 @@
 
 import fcntl
 import math
+import secrets
 import socket
 import subprocess
 import sys
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from os import PathLike
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Any
+from typing import IO, TYPE_CHECKING, Any, cast
 
-import msgspec
-
-from frostline.errors import UserError
-from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.errors import UserError, writing
+from frostline.formats.survey import FLASH_BYTES, HOUR_S, PAYLOAD_BYTES
 from frostline.formats.survey_file import read_survey
-from frostline.testbed.live import orders
-from frostline.testbed.live.logbook import Checkpoint, home_of, is_live, open_logbook
-from frostline.testbed.live.status import Injected, Reading, Status, injected
-from frostline.testbed.scenario.resolved import FaultKind
+from frostline.record.events import RunEvent
+from frostline.record.log import EVENTS, read_events
+from frostline.record.state import RunState
+from frostline.testbed.live import control
+from frostline.testbed.live.folder import Checkpoint, home_of, is_live, read_checkpoint, save_checkpoint
+from frostline.testbed.live.status import Injected, Reading, State, Status, injected
 
 if TYPE_CHECKING:
     from frostline.testbed.live.transport import LiveTransport
@@ -30,6 +32,7 @@ DEFAULT_SCENARIO = Path(__file__).with_name("default.toml")
 DEFAULT_HOUR_SECONDS = 60.0  # a seal takes about half a minute, and the window lasts 48
 
 _POLL_WALL_S = 0.05
+_OWNER_ONLY = 0o700
 
 
 class NotAccepted(Exception):
@@ -49,6 +52,8 @@ class LiveMesh:
 
     def __init__(self, run: str | PathLike[str]) -> None:
         self.run = Path(run)
+        self._read = RunState(), 0  # the log so far, and where it goes on
+        self._reading_log = threading.Lock()
 
     # The operator
 
@@ -72,7 +77,7 @@ class LiveMesh:
         while not self._is_running():
             with self._lock() as lock:
                 if lock:
-                    self._start_warden(lock, "same" if hour_seconds is None else str(hour_seconds))
+                    self._start_daemon(lock, "same" if hour_seconds is None else str(hour_seconds))
                     break
             time.sleep(_POLL_WALL_S)
         status = self.status()
@@ -84,22 +89,25 @@ class LiveMesh:
 
     def down(self) -> Status:
         """Stop every process and finish the run's folder, also after they were killed."""
-        self._checkpoint()
+        read_checkpoint(self.run)
         while True:
-            if link := orders.connect(home_of(self.run)):
+            if link := control.connect(home_of(self.run)):
                 with link, suppress(ConnectionError):
-                    orders.send(link, orders.Stop())
+                    control.call(link, "stop")
             with self._lock() as lock:
                 if lock:
-                    if self._checkpoint().process is not None:
-                        self._start_warden(lock, "none")
+                    if read_checkpoint(self.run).process is not None:
+                        self._start_daemon(lock, "none")
                     return self.status()
             time.sleep(_POLL_WALL_S)
 
     def status(self) -> Status:
-        with open_logbook(self.run) as logbook:
-            saved, readings = logbook.checkpoint(), logbook.counts()
-        survey, running = read_survey(self.run / "survey.toml"), self._is_running()
+        running = self._is_running()
+        saved = read_checkpoint(self.run)
+        survey = read_survey(self.run / "survey.toml")
+        with self._state() as state:
+            counts = Counter(entry.state for entry in state.ledger)
+            faults = [injected(fault) for fault in state.faults_unended if fault.until_s is not None]
         was_killed = saved.process is not None and not running
         return Status(
             name=survey.name,
@@ -110,20 +118,20 @@ class LiveMesh:
             motes=survey.deployed,
             motes_up=saved.motes_up if running else 0,
             motes_destroyed=len(saved.dead),
-            roster=saved.rosters.standing.size,
-            retired=len(saved.rosters.retired),
+            roster=state.rosters.standing.size if state.rosters else survey.deployed,
+            retired=len(state.rosters.retired) if state.rosters else 0,
             quorum=survey.quorum,
-            readings=readings,
-            faults=[injected(fault) for fault in saved.in_force],
-            snapshots=[at_s / HOUR_S for at_s in saved.snapshots_s],
-            flights=saved.flights,
+            readings={word: counts[word] for word in ("sealed", "pending", "expired", "refused", "unknown")},
+            faults=faults,
+            snapshots=[at_s / HOUR_S for at_s in state.snapshots_s],
+            flights=len(state.flights),
             failure=saved.failure
             or ("it was killed, or is still starting or stopping" if was_killed else ""),
         )
 
     def inject(
         self,
-        kind: FaultKind,
+        kind: str,
         *,
         motes: Iterable[int] | None = None,
         fraction: float | None = None,
@@ -131,26 +139,26 @@ class LiveMesh:
         for_hours: float | None = None,
         **keys: float,
     ) -> Injected:
-        """Strike now. `disc` is x, y and a fraction; with no selection, every mote is hit. `keys` are the
-        kind's own, as in a scenario: `to`, `bits`, `loss`, `chance`, `minutes`, `delay` or `hours`."""
+        """Begin a fault now. `disc` is x, y and a fraction; with no selection, every mote is hit. `keys` are the
+        kind's own, as in a scenario."""
         selection = {
             "motes": None if motes is None else list(motes),
             "fraction": fraction,
             "disc": disc and dict(zip(("x", "y", "fraction"), disc, strict=True)),
         }
         table = {"kind": kind, **keys} | {key: given for key, given in selection.items() if given is not None}
-        return msgspec.convert(self._operate(orders.Inject(table, for_hours)), Injected)
+        return injected(self._operate("inject", table, for_hours))
 
     def snapshot(self) -> float:
         """Keep a copy of all flash, and return the hour `to` which a rollback can then go."""
-        return float(self._operate(orders.Snapshot()))
+        return float(self._operate("snapshot"))
 
     def retire(self, motes: Iterable[int]) -> None:
         """Give your word that these will never speak again. Roll calls then do not count them."""
-        self._operate(orders.Retire(list(motes)))
+        self._operate("retire", list(map(int, motes)))
 
     def wait_until(self, hour: float) -> None:
-        while self._checkpoint().now_s < hour * HOUR_S:
+        while read_checkpoint(self.run).now_s < hour * HOUR_S:
             self._pause()
 
     # A sensor
@@ -158,22 +166,23 @@ class LiveMesh:
     def submit(self, mote: int, payload: bytes) -> Reading:
         """Returns once the reading is on the mote's flash, or raises `NotAccepted`. Zeros pad it."""
         try:
-            result = self._order(orders.Submit(mote, payload.ljust(PAYLOAD_BYTES, b"\0")))
+            receipt = self._call("submit", int(mote), bytes(payload).ljust(PAYLOAD_BYTES, b"\0"))
         except ConnectionError as error:
             raise NotAccepted(mote, "") from error
-        receipt = msgspec.convert(result, orders.Receipt)
         if not receipt.reading:
             raise NotAccepted(mote, receipt.refusal)
         return self.reading(receipt.reading)
 
     def reading(self, reading_id: str) -> Reading:
-        with open_logbook(self.run) as logbook:
-            found, dead = logbook.find(reading_id), logbook.checkpoint().dead
+        dead = read_checkpoint(self.run).dead
+        with self._state() as state:
+            found = state.ledger.find(reading_id)
         if found is None:
             raise UserError(f"no mote of {self.run} accepted {reading_id!r}; give an id that `submit` gave")
-        mote, at_s, state, settled_s = found
+        at_s, mote, _ = found.offer
+        settled_s = found.expired_at_s if found.sealed_at_s is None else found.sealed_at_s
         settled_at = None if settled_s is None else settled_s / HOUR_S
-        return Reading(reading_id, mote, at_s / HOUR_S, state, settled_at, mote in dead)
+        return Reading(reading_id, mote, at_s / HOUR_S, cast(State, found.state), settled_at, mote in dead)
 
     def wait(self, reading_id: str, timeout_s: float = math.inf) -> Reading:
         """Until it seals or expires, its source is destroyed, or that many real seconds have passed."""
@@ -188,26 +197,52 @@ class LiveMesh:
 
     @contextmanager
     def take_off(self) -> Iterator["LiveTransport"]:
-        """The mesh's clock is held, and other orders wait, until this ends. `frostline fly` uses it."""
+        """The mesh's clock is held, and other commands wait, until this ends. `frostline fly` uses it."""
         from frostline.testbed.live.transport import LiveTransport
 
         with self._connect() as link:
-            airspace = LiveTransport(self.run, link)
-            yield airspace
-            airspace.land()
+            transport = LiveTransport(self.run, link)
+            yield transport
+            transport.land()
 
-    def _deploy(self, scenario: Path, protocol: str | None) -> None:
+    def _deploy(self, scenario_path: Path, protocol: str | None) -> None:
+        """Make the folder of a mesh that has yet to boot."""
         from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
-        from frostline.testbed.live.folder import deploy
+        from frostline.testbed.process.machine import require_disk
         from frostline.testbed.scenario.resolve import load_scenario
+        from frostline.testbed.script import new_run_folder
 
+        run = self.run
         if protocol not in (None, *PROTOCOLS):
             raise UserError(f"unknown --protocol {protocol!r}; use one of {', '.join(PROTOCOLS)}")
-        deploy(self.run, load_scenario(scenario), protocol or DEFAULT_PROTOCOL, DEFAULT_HOUR_SECONDS)
+        scenario = load_scenario(scenario_path)
+        if run.is_file():
+            raise UserError(f"{run} is a file; name a folder for the mesh, and give a scenario with --scenario")
+        if run.exists() and any(run.iterdir()):
+            raise UserError(f"{run} is neither empty nor a live mesh; choose another folder")
+        require_disk(run, len(scenario.basin) * FLASH_BYTES)
+        with writing(run):
+            home_of(run).mkdir(_OWNER_ONLY, parents=True)
+            run.chmod(_OWNER_ONLY)  # for the keys in survey.toml
+        survey = scenario.survey(protocol or DEFAULT_PROTOCOL, secrets.token_bytes(32))
+        new_run_folder(run, scenario, survey, "live", durable=True)
+        save_checkpoint(run, Checkpoint(DEFAULT_HOUR_SECONDS))
+        self._read = RunState(), 0
+
+    @contextmanager
+    def _state(self) -> Iterator[RunState]:
+        """What the log says by now. Only its new events are read."""
+        with self._reading_log:
+            state, offset = self._read
+            events, offset = read_events(self.run / EVENTS, RunEvent, offset)
+            for event in events:
+                state.apply(event)
+            self._read = state, offset
+            yield state
 
     @contextmanager
     def _lock(self) -> Iterator[IO[bytes] | None]:
-        """None if a warden has it."""
+        """None if a daemon has it."""
         with (home_of(self.run) / "lock").open("ab") as lock:
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -216,26 +251,22 @@ class LiveMesh:
             else:
                 yield lock
 
-    def _start_warden(self, lock: IO[bytes], pace: str) -> None:
+    def _start_daemon(self, lock: IO[bytes], pace: str) -> None:
         """Returns once it listens, or has done its work."""
-        log = home_of(self.run) / "warden.log"
+        log = home_of(self.run) / "daemon.log"
         command = [sys.executable, "-m", "frostline.testbed.live.daemon", str(self.run.absolute()), pace]
         with log.open("ab") as output:
-            warden = subprocess.Popen(
+            daemon = subprocess.Popen(
                 command, stdin=lock, stdout=output, stderr=output, start_new_session=True
             )
-        threading.Thread(target=warden.wait, daemon=True).start()  # so that it leaves no zombie
-        while warden.returncode is None and not self._is_running():
+        threading.Thread(target=daemon.wait, daemon=True).start()  # so that it leaves no zombie
+        while daemon.returncode is None and not self._is_running():
             time.sleep(_POLL_WALL_S)
-        if warden.returncode:
-            raise UserError(f"the mesh did not start: {self._checkpoint().failure or f'see {log}'}")
-
-    def _checkpoint(self) -> Checkpoint:
-        with open_logbook(self.run) as logbook:
-            return logbook.checkpoint()
+        if daemon.returncode:
+            raise UserError(f"the mesh did not start: {read_checkpoint(self.run).failure or f'see {log}'}")
 
     def _is_running(self) -> bool:
-        return orders.is_attended(home_of(self.run))
+        return control.is_attended(home_of(self.run))
 
     def _pause(self) -> None:
         if not self._is_running():
@@ -243,19 +274,19 @@ class LiveMesh:
         time.sleep(_POLL_WALL_S)
 
     def _connect(self) -> socket.socket:
-        link = orders.connect(home_of(self.run))
+        link = control.connect(home_of(self.run))
         if link is None:
-            self._checkpoint()
+            read_checkpoint(self.run)
             raise self._is_down()
         return link
 
-    def _order(self, order: orders.Order) -> Any:
+    def _call(self, name: str, *arguments: object) -> Any:
         with self._connect() as link:
-            return orders.send(link, order)
+            return control.call(link, name, *arguments)
 
-    def _operate(self, order: orders.Order) -> Any:
+    def _operate(self, name: str, *arguments: object) -> Any:
         try:
-            return self._order(order)
+            return self._call(name, *arguments)
         except ConnectionError as error:
             raise UserError(
                 f"the mesh stopped before it answered; see `frostline status {self.run}`"

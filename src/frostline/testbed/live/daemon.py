@@ -1,5 +1,4 @@
-"""The warden's process: `python -m frostline.testbed.live.daemon RUN PACE`, in the background and with no
-terminal.
+"""A live mesh's daemon: `python -m frostline.testbed.live.daemon RUN PACE`, with no terminal.
 
 PACE is real seconds to a survey hour, `same` for those of last time, or `none` to finish the folder and go.
 Whoever starts it hands it the mesh's lock, as its standard input, so that it holds the lock while it lives.
@@ -12,45 +11,52 @@ import traceback
 from pathlib import Path
 
 from frostline.errors import UserError
+from frostline.formats.survey_file import read_survey
+from frostline.logs import start_logging
 from frostline.mote.mote import Mote
-from frostline.testbed.live.desk import Desk
-from frostline.testbed.live.folder import LiveFolder
-from frostline.testbed.live.logbook import Logbook, home_of, open_logbook
-from frostline.testbed.live.warden import Warden
+from frostline.record.run_folder import RunFolder
+from frostline.testbed.live.control import ControlServer
+from frostline.testbed.live.folder import home_of, read_checkpoint, save_checkpoint
+from frostline.testbed.live.session import LiveSession
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.time_scale import TimeScale
+from frostline.testbed.scenario.csv_inputs import read_layout, read_links
+from frostline.testbed.scenario.resolved import Basin
 
 
 def main() -> None:
-    run, pace = Path(sys.argv[1]), sys.argv[2]
-    with open_logbook(run) as logbook:
-        try:
-            _keep(run, logbook, pace)
-        except Exception as error:
-            if not isinstance(error, UserError):
-                traceback.print_exc()
-            saved = logbook.checkpoint()
-            saved.failure = str(error).partition("\n")[0] or repr(error)
-            logbook.save(saved)
-            sys.exit(1)
+    run = Path(sys.argv[1])
+    start_logging()
+    try:
+        _keep(run, sys.argv[2])
+    except Exception as error:
+        if not isinstance(error, UserError):
+            traceback.print_exc()
+        saved = read_checkpoint(run)
+        saved.failure = str(error).partition("\n")[0] or repr(error)
+        save_checkpoint(run, saved)
+        sys.exit(1)
 
 
-def _keep(run: Path, logbook: Logbook, asked: str) -> None:
-    saved = logbook.checkpoint()
-    saved.process, saved.failure = os.getpid(), ""
-    if asked not in ("same", "none"):
-        saved.hour_seconds = float(asked)
-    logbook.save(saved)
-    folder, pace = LiveFolder(run, saved), TimeScale(None, saved.hour_seconds)
-    with MotePool(folder.season.basin, run / "flash", pace.top_rate, None) as pool:
-        warden = Warden(pool, folder, logbook, saved)
+def _keep(run: Path, pace: str) -> None:
+    saved = read_checkpoint(run)
+    saved.process = os.getpid()
+    saved.failure = ""
+    if pace not in ("same", "none"):
+        saved.hour_seconds = float(pace)
+    save_checkpoint(run, saved)
+    (run / "run.json").unlink(missing_ok=True)
+    survey = read_survey(run / "survey.toml")
+    basin = Basin(*read_layout(run / "motes.csv", ""), read_links(run / "links.csv", "", survey.deployed))
+    time_scale = TimeScale(None, saved.hour_seconds)
+    with MotePool(basin, run / "flash", time_scale.top_rate, None) as pool:
+        session = LiveSession(RunFolder(run, durable=True), survey, basin, saved, pool, time_scale)
         for number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP:
-            signal.signal(number, lambda *_: warden.stop())
-        warden.boot(Mote)
-        if asked != "none":
-            with Desk(home_of(run)) as desk:
-                warden.keep(pace, desk)
-        warden.finish()
+            signal.signal(number, lambda *_: session.stop())
+        session.boot(Mote)
+        if pace != "none":
+            session.serve(lambda: ControlServer(home_of(run)))
+        session.finish()
 
 
 if __name__ == "__main__":

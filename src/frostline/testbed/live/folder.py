@@ -1,70 +1,49 @@
-"""A live mesh's folder: a run's folder that can be finished and then reopened.
+"""A live mesh's folder: a run's folder whose log is durable, and a checkpoint in its part `live`.
 
-Its CSV files only grow, and each checkpoint notes their sizes. Reopening cuts them back to those, which drops
-both the half-written rows of a killed warden and what finishing added. The ledger is copied from the logbook.
+The log has the history. The checkpoint has only what is replaced as time goes on, and is no history.
 """
 
-import os
-import secrets
-import shutil
 from pathlib import Path
 
-from frostline.drone.rosters import Rosters
-from frostline.errors import UserError, writing
-from frostline.formats.survey import FLASH_BYTES
-from frostline.formats.survey_file import read_survey
-from frostline.testbed.live.logbook import Checkpoint, create_logbook, home_of
-from frostline.testbed.process import machine
-from frostline.testbed.run_folder import RunFolder
-from frostline.testbed.scenario import csv_inputs
-from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
+import msgspec
+from msgspec import Struct
 
-_OWNER_ONLY = 0o700
+from frostline.errors import UserError
+from frostline.record.log import replace_durably
 
 
-def deploy(run: Path, season: ResolvedScenario, protocol: str, hour_seconds: float) -> None:
-    """Make the folder of a mesh that has yet to boot."""
-    if run.is_file():
-        raise UserError(f"{run} is a file; name a folder for the mesh, and give a scenario with --scenario")
-    if run.exists() and any(run.iterdir()):
-        raise UserError(f"{run} is neither empty nor a live mesh; choose another folder")
-    machine.require_disk(run, len(season.basin) * FLASH_BYTES)
-    survey = season.survey(protocol, secrets.token_bytes(32))
-    with writing(run):
-        home_of(run).mkdir(_OWNER_ONLY, parents=True)
-        run.chmod(_OWNER_ONLY)  # for the keys in survey.toml
-    RunFolder(run, season, survey)
-    sizes = {path.name: path.stat().st_size for path in run.glob("*.csv") if path.name != "ledger.csv"}
-    create_logbook(run, Checkpoint(season.seed, hour_seconds, Rosters.at_deployment(survey.deployed), sizes))
+class Checkpoint(Struct):
+    """It is saved whenever the clock is let run a little further."""
+
+    hour_seconds: float
+    now_s: float = 0.0
+    horizon_s: float = 0.0  # no mote has seen a later time
+    process: int | None = None  # the daemon, until it has finished the run's folder
+    motes_up: int = 0
+    dead: set[int] = set()
+    lag_s: float = 0.0
+    failure: str = ""
+    meter: bytes = b""  # pickled, with its open hour and its batteries
 
 
-class LiveFolder(RunFolder):
-    def __init__(self, path: Path, checkpoint: Checkpoint) -> None:
-        """Reopen the folder as it was at the checkpoint."""
-        self.path = path
-        self._survey = self.survey = survey = read_survey(path / "survey.toml")
-        for name, size in checkpoint.sizes.items():
-            if (path / name).stat().st_size < size:
-                raise UserError(f"{path / name} has been cut short; restore it, or start a new mesh")
-        (path / "run.json").unlink(missing_ok=True)
-        for name, size in checkpoint.sizes.items():
-            os.truncate(path / name, size)
-        shutil.rmtree(path / "flights" / str(checkpoint.flights), ignore_errors=True)
-        basin = Basin(
-            *csv_inputs.read_layout(path / "motes.csv", ""),
-            csv_inputs.read_links(path / "links.csv", "", survey.deployed),
-        )
-        self._season = self.season = ResolvedScenario(
-            survey.name, checkpoint.seed, 0, survey.readings_per_hour, basin
-        )
+def home_of(run: Path) -> Path:
+    """The part of a run's folder that makes it a live mesh."""
+    return run / "live"
 
-    def sync(self, sizes: dict[str, int]) -> None:
-        """Bring `sizes` up to date, and see that those bytes are on disk."""
-        for name, size in sizes.items():
-            sizes[name] = (self.path / name).stat().st_size
-            if sizes[name] != size:
-                with (self.path / name).open("rb") as file:
-                    os.fsync(file)
 
-    def snapshot(self, number: int) -> Path:
-        return home_of(self.path) / "snapshots" / str(number)
+def is_live(run: Path) -> bool:
+    return (home_of(run) / "checkpoint").exists()
+
+
+def save_checkpoint(run: Path, checkpoint: Checkpoint) -> None:
+    replace_durably(home_of(run) / "checkpoint", msgspec.msgpack.encode(checkpoint))
+
+
+def read_checkpoint(run: Path) -> Checkpoint:
+    if not is_live(run):
+        raise UserError(f"{run} holds no live mesh; `frostline up` starts one in a new folder")
+    path = home_of(run) / "checkpoint"
+    try:
+        return msgspec.msgpack.decode(path.read_bytes(), type=Checkpoint)
+    except msgspec.DecodeError as error:
+        raise UserError(f"{path} is damaged ({error}); restore it, or start a new mesh") from error

@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.scenario.resolved import Fault, FaultKind
+from frostline.record.events import FaultBegan
 
 State = Literal["pending", "sealed", "expired"]
 
@@ -22,18 +22,22 @@ class Reading(Struct, frozen=True):
 
 
 class Injected(Struct, frozen=True):
-    kind: FaultKind
+    """A fault."""
+
+    kind: str
     at: float
     until: float | None
     motes: list[int]
 
 
-def injected(fault: Fault) -> Injected:
+def injected(fault: FaultBegan) -> Injected:
     until = None if fault.until_s is None else fault.until_s / HOUR_S
     return Injected(fault.kind, fault.at_s / HOUR_S, until, list(fault.motes))
 
 
 class Status(Struct, frozen=True):
+    """The mesh as of its last checkpoint."""
+
     name: str
     running: bool
     process: int | None  # the parent of all the others, while they run

@@ -1,6 +1,6 @@
 """The motes of a live mesh as a drone meets them. Each request reaches the mote's own process.
 
-The warden holds the record of rosters, whichever archive the drone carries, so two drones cannot give
+The daemon holds the record of rosters, whichever archive the drone carries, so two drones cannot give
 one version two meanings.
 """
 
@@ -9,12 +9,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from frostline.drone.sortie import Site
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
-from frostline.testbed.live import orders
+from frostline.testbed.live import control
 from frostline.testbed.scenario.csv_inputs import read_layout
 
 
@@ -22,19 +20,20 @@ class LiveTransport:
     """`site` is for a `Sortie`, and `serve` and `now_s` for a `DroneLink`."""
 
     def __init__(self, run: Path, link: socket.socket) -> None:
-        self._run, self._link = run, link
-        survey, (positions_m, _) = read_survey(run / "survey.toml"), read_layout(run / "motes.csv", "")
-        self._clearance = msgspec.convert(self._send(orders.TakeOff()), orders.Clearance, str_keys=True)
-        self.site = Site(
-            survey, positions_m, self._clearance.rosters, lambda kept: self._send(orders.KeepRosters(kept))
-        )
+        self._run = run
+        self._link = link
+        self._now_s: float
+        self._now_s, rosters = self._call("take_off")
+        survey = read_survey(run / "survey.toml")
+        positions_m, _ = read_layout(run / "motes.csv", "")
+        self.site = Site(survey, positions_m, rosters, lambda kept: self._call("keep_rosters", kept))
 
     def now_s(self) -> float:
-        return self._clearance.now_s
+        return self._now_s
 
     def serve(self, mote: int, frame: bytes) -> bytes | None:
-        burst = self._send(orders.Serve(mote, frame))
-        return None if burst is None else msgspec.convert(burst, bytes)
+        reply: bytes | None = self._call("exchange", mote, frame)
+        return reply
 
     def land(self) -> None:
         """Returns once the flight is on the mesh's record."""
@@ -42,9 +41,9 @@ class LiveTransport:
             self._link.shutdown(socket.SHUT_WR)
             self._link.recv(1)
 
-    def _send(self, order: orders.TakeOff | orders.FlightOrder) -> Any:
+    def _call(self, name: str, *arguments: object) -> Any:
         try:
-            return orders.send(self._link, order)
+            return control.call(self._link, name, *arguments)
         except ConnectionError as error:
             raise UserError(
                 f"the mesh broke the flight off, and the archive has all that was pulled;"

@@ -11,33 +11,34 @@ import random
 import select
 import socket
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from multiprocessing.connection import Connection
 
-from frostline.testbed.channel import Channel
+from frostline.testbed.channel import Channel, OutLinks
 from frostline.testbed.meter import Tally
 from frostline.testbed.process import wire
 from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.wire import Address
 from frostline.testbed.process.worker import answer
-from frostline.testbed.scenario.resolved import Fault, Links
 
 _DATAGRAMS_A_TURN_MAX = 512
 _HELD_POLL_WALL_S = 0.002
 
 
 class ChannelShard:
+    """A `Service`. It listens only to its motes and to `hubs`, the testbed's own addresses."""
+
     def __init__(
-        self, shared: int, link: int, links: Links, addresses: Mapping[int, Address], hubs: frozenset[Address]
+        self, shared: int, link: int, links: list[OutLinks], addresses: Mapping[int, Address], hubs: frozenset[Address]
     ) -> None:
         self._shared = SharedState(shared)
         self._link = socket.socket(fileno=link)
-        self._air = Channel(links, random.Random())
+        self._channel = Channel(links, random.Random())
         self._addresses, self._friends = addresses, hubs.union(addresses.values())
         self._motes = len(links)
         self._tally = Tally(self._motes)
         self._waiting: defaultdict[int, list[bytes]] = defaultdict(list)
-        self._echoes: list[tuple[float, int, bytes]] = []
+        self._duplicates: list[tuple[float, int, bytes]] = []
         self._overheard: list[tuple[float, int, bytes]] | None = None
 
     def serve(self, parent: Connection) -> None:
@@ -47,8 +48,8 @@ class ChannelShard:
         while True:
             ready = poll.poll(self._patience_ms())
             self._receive()
-            while self._echoes and self._echoes[0][0] <= self._shared.now_s():
-                self._broadcast(*heapq.heappop(self._echoes))
+            while self._duplicates and self._duplicates[0][0] <= self._shared.now_s():
+                self._broadcast(*heapq.heappop(self._duplicates))
             if self._waiting and not self._shared.paused:
                 now_s, due_s = self._shared.now_s(), self._shared.due_s
                 for receiver, packed in self._waiting.items():
@@ -58,18 +59,15 @@ class ChannelShard:
             if any(descriptor == parent.fileno() for descriptor, _ in ready):
                 answer(parent, self)
 
-    def begin(self, fault: Fault) -> None:
-        self._air.begin(fault)
+    def change_channel(self, change: Callable[[Channel], None]) -> None:
+        change(self._channel)
 
-    def end(self, fault: Fault) -> None:
-        self._air.end(fault)
-
-    def hand_over(self) -> Tally:
+    def take_tally(self) -> Tally:
         """All that was counted since the last time."""
         tally, self._tally = self._tally, Tally(self._motes)
         return tally
 
-    def overheard(self) -> list[tuple[float, int, bytes]]:
+    def take_frames(self) -> list[tuple[float, int, bytes]]:
         """The time, sender and bytes of each frame since the last call. None is kept before the first."""
         frames, self._overheard = self._overheard or [], []
         return frames
@@ -77,8 +75,8 @@ class ChannelShard:
     def _patience_ms(self) -> int | None:
         if self._waiting:
             return math.ceil(1_000 * _HELD_POLL_WALL_S)
-        if self._echoes:
-            return math.ceil(1_000 * min(self._shared.wall_s_until(self._echoes[0][0]), 60))
+        if self._duplicates:
+            return math.ceil(1_000 * min(self._shared.wall_s_until(self._duplicates[0][0]), 60))
         return None
 
     def _receive(self) -> None:
@@ -98,13 +96,13 @@ class ChannelShard:
                 if self._overheard is not None:
                     self._overheard.append((sent_s, sender, frame))
                 self._broadcast(sent_s, sender, frame)
-                for delay_s in self._air.echo_delays_s(sender):
-                    heapq.heappush(self._echoes, (sent_s + delay_s, sender, frame))
+                for delay_s in self._channel.duplicate_delays_s(sender):
+                    heapq.heappush(self._duplicates, (sent_s + delay_s, sender, frame))
 
     def _broadcast(self, sent_s: float, sender: int, frame: bytes) -> None:
-        """Only to those who have been up since it was sent, however late this relay is."""
+        """Only to those who have been up since it was sent, however late this shard is."""
         up_since_s = self._shared.up_since_s
-        reached = self._air.receivers(sender, sent_s)
+        reached = self._channel.receivers(sender, sent_s)
         receivers = [receiver for receiver in reached if up_since_s[receiver] <= sent_s]
         self._tally.received(receivers, frame)
         packed = wire.pack_frame(sender, sent_s, frame)

@@ -92,6 +92,11 @@ def is_image(path: Path) -> bool:
     return path.exists() and path.stat().st_size >= FLASH_BYTES
 
 
+def image_in(path: Path) -> bytes:
+    """A file that is missing, or was cut short, counts as blank flash."""
+    return path.read_bytes() if is_image(path) else BLANK_IMAGE
+
+
 def put_image(path: Path, image: bytes) -> None:
     """Written in full and in place, so that the mote's own writes never need more of the disk."""
     with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:  # noqa: PTH123

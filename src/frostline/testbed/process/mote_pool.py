@@ -14,6 +14,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
+from frostline.record.mote_events import MOTE_EVENTS
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.mote.ports import MoteFactory
@@ -24,7 +25,7 @@ from frostline.testbed.process.fork_server import ForkServer
 from frostline.testbed.process.mote_process import MoteSlot
 from frostline.testbed.process.shared_state import OFF, SharedState
 from frostline.testbed.process.wire import Address
-from frostline.testbed.process.worker import Worker
+from frostline.testbed.process.worker import MoteKilled, Worker
 from frostline.testbed.scenario.resolved import Basin
 
 
@@ -34,6 +35,7 @@ class MotePool(ExitStack):
     ) -> None:
         super().__init__()
         self._basin, self._folder = basin, folder
+        self.on_killed: Callable[[int], None] | None = None  # for a mote that is killed from outside
         self._boots = 0
         self._shards: list[Worker] = []
         motes = share or range(len(basin))
@@ -78,9 +80,10 @@ class MotePool(ExitStack):
         hubs = frozenset([client, *self.shard_of.values(), *frames_to.values()])
         for relay, link in zip(self._shards, self._shard_links, strict=True):
             relay.ask(ChannelShard, shared, link.fileno(), links, self.addresses, hubs)
+        events = self._folder.with_name(MOTE_EVENTS)
         slots = {
             mote: MoteSlot(
-                survey.rom(mote), survey.protocol, link.fileno(), self.flash_of(mote), frames_to[mote], hubs
+                survey.rom(mote), survey.protocol, link.fileno(), self.flash_of(mote), events, frames_to[mote], hubs
             )
             for mote, link in own.items()
         }
@@ -126,9 +129,12 @@ class MotePool(ExitStack):
         return [relay.result() for relay in self._shards]
 
     def watch(self) -> None:
-        """Raise if a mote has died by itself."""
-        if failure := self._fork_server.ask(ForkServer.failure):
-            raise failure
+        """Raise if a mote has died by itself, unless it was killed and `on_killed` takes care of that."""
+        while failure := self._fork_server.ask(ForkServer.failure):
+            if not (self.on_killed and isinstance(failure, MoteKilled)):
+                raise failure
+            self.shared.switch_off(failure.mote)
+            self.on_killed(failure.mote)
 
     def dropped(self) -> int:
         """Datagrams lost to a full socket, on top of the scenario's own loss."""

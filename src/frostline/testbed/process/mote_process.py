@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
+from frostline.record.mote_events import take_events
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, Rom
 from frostline.mote.ports import MoteFactory, Refused
 from frostline.testbed.channel import OversizedFrame
@@ -30,6 +31,7 @@ class MoteSlot(NamedTuple):
     protocol: str
     socket: int
     flash: Path
+    events: Path  # to which all motes of the machine add theirs
     relay: Address
     friends: frozenset[Address]  # all that it listens to
 
@@ -40,6 +42,7 @@ class MoteProcess:
     ) -> None:
         self._shared, self._link, self._shard, self._sensors = shared, link, slot.relay, sensors
         self._mote, self._friends = slot.rom.mote, slot.friends
+        self._events = slot.events
         self._boot = shared.boot[self._mote]
         self._booted_s = self._now_s = shared.now_s()
         self._offers: dict[int, Reply] = {}  # by call, so that a repeated call is not a second reading
@@ -124,6 +127,8 @@ class MoteProcess:
 
     def _pass_on(self) -> None:
         core = self._core
+        if core.events:
+            take_events(self._events, self._mote, self._now_s, core.events)
         if core.notices:
             self._clock_s()
             self._unreceipted |= {

@@ -125,6 +125,10 @@ class SharedState:
         """Go on from the present instant, to pause at `stop_s`, but for now no further than `lookahead_s`."""
         self.run_from(self.now_s(), stop_s, rate, lookahead_s)
 
+    def set_clock(self, now_s: float) -> None:
+        """It stands still there."""
+        self.run_from(now_s, now_s, 1.0)
+
     def run_from(self, now_s: float, stop_s: float, rate: float, lookahead_s: float = math.inf) -> None:
         """As `run_to`, but set the clock first."""
         clock = self._clock

@@ -5,6 +5,7 @@ parent goes, however that happens, and SIGKILL ends a frozen process too. It has
 Ctrl-C reaches the conductor alone.
 """
 
+from frostline.logs import start_logging
 import ctypes
 import os
 import signal
@@ -100,6 +101,7 @@ def answer(parent: Connection, service: Service) -> None:
 def main() -> None:
     descriptor, parent_id = map(int, sys.argv[1:])
     die_with(parent_id)
+    start_logging()
     parent = Connection(descriptor)
     try:
         make, arguments = parent.recv()

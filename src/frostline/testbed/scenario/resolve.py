@@ -1,6 +1,6 @@
 """From a scenario file to a `ResolvedScenario`: read its other files, place the motes, pick who is hit.
 
-All that can be wrong with a scenario is found here or in `scenario`, before anything starts.
+All that can be wrong with a scenario is found here or in `schema`, before anything starts.
 """
 
 import math
@@ -12,11 +12,13 @@ from typing import Any
 import numpy as np
 import shapely
 
+from frostline.testbed.faults import KINDS, Fault
+from frostline.testbed.random_streams import stream
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.testbed.scenario import csv_inputs, placement
-from frostline.testbed.scenario.resolved import Basin, Fault, FlightPlan, ResolvedScenario, stream
+from frostline.testbed.scenario.resolved import Basin, FlightPlan, ResolvedScenario
 from frostline.testbed.scenario.schema import (
     FaultTable,
     Scenario,
@@ -33,18 +35,18 @@ def load_scenario(path: Path) -> ResolvedScenario:
 
 
 def resolve_scenario(table: Mapping[str, Any], path: Path = Path("scenario.toml")) -> ResolvedScenario:
-    """The season of a scenario made in memory, as if it were the file at `path`."""
+    """Resolve a scenario made in memory, as if it were the file at `path`."""
     return _resolve(scenario_from(table, path), path)
 
 
 def lone_fault(
-    table: Mapping[str, Any], season: ResolvedScenario, number: int, destroyed: Iterable[int]
+    table: Mapping[str, Any], basin: Basin, seed: int, number: int, destroyed: Iterable[int]
 ) -> Fault:
-    """One more fault for a season that is under way."""
-    selector = _Selector(season.basin, Path())
+    """One more fault for a run that is under way."""
+    selector = _Selector(basin, Path())
     for mote in destroyed:
         selector.destroyed_at[mote] = 0.0
-    return _fault(fault_from(table), number, season.seed, selector, "")
+    return _fault(fault_from(table), number, seed, selector, "")
 
 
 def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
@@ -162,24 +164,15 @@ def _faults(scenario: Scenario, selector: _Selector, path: Path) -> list[Fault]:
 
 def _fault(table: FaultTable, number: int, seed: int, selector: _Selector, where: str) -> Fault:
     motes = selector.standing(selector.select(table, where, stream(seed, "fault", number)), table.at)
-    if table.kind == "destroy":
+    kind = KINDS[table.kind]
+    if kind.is_fatal:
         for mote in motes:
             selector.destroyed_at[mote] = table.at
-    return Fault(
-        number,
-        table.kind,
-        table.at * HOUR_S,
-        tuple(motes),
-        until_s=None if table.until is None else table.until * HOUR_S,
-        to_s=(table.to or 0.0) * HOUR_S,
-        bits=table.bits or 0,
-        loss=table.loss or 0.0,
-        chance=table.chance or 0.0,
-        delay_s=(table.delay or 0.0) * HOUR_S,
-        skew_s=(table.hours or 0.0) * HOUR_S,
-        spell_s=(table.minutes or 0.0) * 60,
-        seed=stream(seed, "fade", number).getrandbits(48) if table.kind == "fade" else 0,
-    )
+    keys: dict[str, Any] = table.keys
+    if "seed" in kind.columns():
+        keys["seed"] = stream(seed, table.kind, number).getrandbits(48)
+    until_s = None if table.until is None else table.until * HOUR_S
+    return kind(number=number, at_s=table.at * HOUR_S, motes=tuple(motes), until_s=until_s, **keys)
 
 
 def _flights(scenario: Scenario, selector: _Selector, path: Path) -> list[FlightPlan]:

@@ -1,27 +1,21 @@
-"""A field season with nothing left open: a scenario after its files are read and its dice are thrown.
+"""A scenario with nothing left open: its files have been read, and its random choices made.
 
 `resolve` makes one. It is plain data that pickles, and needs no heavy library.
 Times are survey seconds. Each purpose draws from a stream of its own, so a run that stops early is a prefix
 of the whole one, and adding a flight moves no mote.
 """
 
-import random
 from collections.abc import Container
 from dataclasses import dataclass, field
-from typing import Literal, NamedTuple
+from typing import Literal
 
+from frostline.record.ledger import Offer
+from frostline.testbed.faults import Fault
+from frostline.testbed.random_streams import stream
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S, PAYLOAD_BYTES, Survey
 
-FaultKind = Literal[
-    "destroy", "crash", "freeze", "wipe", "rollback", "corrupt", "partition", "loss", "fade", "echo", "skew"
-]
 GradeName = Literal["rough", "harsh"]  # of shadowed links
 Links = list[list[tuple[int, float]]]  # by sender: (receiver, chance of delivery)
-
-
-def stream(seed: int, *purpose: object) -> random.Random:
-    """Randomness for one purpose. A text seed goes through SHA-512, so PYTHONHASHSEED has no say."""
-    return random.Random("/".join(map(str, (seed, *purpose))))
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,31 +28,6 @@ class Basin:
 
     def __len__(self) -> int:
         return len(self.positions_m)
-
-
-class Offer(NamedTuple):
-    at_s: float
-    mote: int
-    payload: bytes
-
-
-@dataclass(frozen=True, slots=True)
-class Fault:
-    """`number` is its place in the scenario file. `motes` leaves out those already destroyed."""
-
-    number: int
-    kind: FaultKind
-    at_s: float
-    motes: tuple[int, ...]
-    until_s: float | None = None
-    to_s: float = 0.0
-    bits: int = 0
-    loss: float = 0.0
-    chance: float = 0.0
-    delay_s: float = 0.0
-    skew_s: float = 0.0
-    spell_s: float = 0.0
-    seed: int = 0  # of a fade's spells
 
 
 @dataclass(frozen=True, slots=True)
@@ -103,7 +72,7 @@ class ResolvedScenario:
         destroyed = {
             mote
             for fault in self.faults
-            if fault.kind == "destroy" and fault.at_s <= start_s
+            if fault.is_fatal and fault.at_s <= start_s
             for mote in fault.motes
         }
         living = [mote for mote in range(len(self.basin)) if mote not in destroyed and mote not in drained]

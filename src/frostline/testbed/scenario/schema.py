@@ -13,33 +13,27 @@ from typing import Annotated, Any, TypeVar, get_args
 import msgspec
 from msgspec import Meta, Struct
 
+from frostline.testbed.faults import KEYS, KINDS
+from frostline.testbed.scenario.values import VAST, Count, Degree, Hour, Ids, Positive, Seed, Share, Signed, Text
 from frostline.errors import UserError
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS, MOST_MOTES
-from frostline.testbed.scenario.resolved import FaultKind, GradeName
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS
+from frostline.testbed.scenario.resolved import GradeName
 
-_VAST = 1e9  # an upper bound is what keeps out TOML's inf and nan
-
-Text = Annotated[str, Meta(min_length=1, description="text in quotes")]
-Seed = Annotated[int, Meta(description="a whole number")]
-Count = Annotated[int, Meta(ge=1, le=MOST_MOTES, description=f"a whole number from 1 to {MOST_MOTES}")]
-Hour = Annotated[float, Meta(ge=0, le=_VAST, description="a number of hours, 0 or more")]
-Positive = Annotated[float, Meta(gt=0, le=_VAST, description="a number above 0")]
-Degree = Annotated[float, Meta(ge=1, le=_VAST, description="a number, 1 or more")]
-Signed = Annotated[float, Meta(ge=-_VAST, le=_VAST, description="a number")]
-Share = Annotated[float, Meta(ge=0, le=1, description="a number from 0 to 1")]
-Ids = Annotated[list[int], Meta(description="a list of mote ids, such as [3, 17]")]
-Kind = Annotated[FaultKind, Meta(description="one of " + ", ".join(get_args(FaultKind)))]
+Kind = Annotated[str, Meta(pattern=rf"\A({'|'.join(KINDS)})\Z", description="one of " + ", ".join(KINDS))]
 Grade = Annotated[GradeName, Meta(description="one of " + ", ".join(get_args(GradeName)))]
-Minutes = Annotated[float, Meta(ge=0.01, le=_VAST, description="a number of minutes, 0.01 or more")]
 
 
 class BasinTable(Struct):
+    """A scenario's [basin]."""
+
     layout: Text | None = None
     motes: Count | None = None
     outline: Text | None = None
 
 
 class RadioTable(Struct):
+    """A scenario's [radio]."""
+
     links: Text | None = None
     neighbours: Degree | None = None
     loss: Share | None = None
@@ -47,10 +41,14 @@ class RadioTable(Struct):
 
 
 class TrafficTable(Struct):
+    """A scenario's [traffic]."""
+
     readings: Text | None = None
 
 
 class Disc(Struct):
+    """The share of all motes that is nearest to a point."""
+
     x: Signed
     y: Signed
     fraction: Share
@@ -71,23 +69,37 @@ class Selection(Struct, kw_only=True):
 
 
 class FaultTable(Selection, kw_only=True):
+    """One [[fault]]."""
+
     kind: Kind
     until: Hour | None = None
-    to: Hour | None = None
-    bits: Count | None = None
-    loss: Share | None = None
-    chance: Share | None = None
-    delay: Hour | None = None
-    hours: Signed | None = None
-    minutes: Minutes | None = None
+
+    @property
+    def keys(self) -> dict[str, float]:
+        """Those of `faults.KEYS` that were given."""
+        return {key: getattr(self, key) for key in _given(self, KEYS)}
+
+
+# What is really read: a `FaultTable` with one more field for each key that any kind of fault has.
+_AnyFaultTable: Any = msgspec.defstruct(
+    "_AnyFaultTable",
+    [(key, annotation | None, None) for key, annotation in KEYS.items()],
+    bases=(FaultTable,),
+    module=__name__,
+    kw_only=True,
+)
 
 
 class FlightTable(Selection, kw_only=True):
+    """One [[flight]]."""
+
     retire: Ids | None = None
     briefs: Ids | None = None
 
 
 class Scenario(Struct):
+    """A whole file."""
+
     name: Text
     seed: Seed
     hours: Positive
@@ -100,20 +112,6 @@ class Scenario(Struct):
     flight: list[FlightTable] = []
 
 
-KEYS_OF_KIND: dict[FaultKind, tuple[str, ...]] = {
-    "destroy": (),
-    "crash": ("until",),
-    "freeze": ("until",),
-    "wipe": ("until",),
-    "rollback": ("until", "to"),
-    "corrupt": ("bits",),
-    "partition": ("until",),
-    "loss": ("until", "loss"),
-    "fade": ("until", "chance", "minutes"),
-    "echo": ("until", "chance", "delay"),
-    "skew": ("hours",),
-}
-_FAULT_KEYS = sorted({key for keys in KEYS_OF_KIND.values() for key in keys})
 _Table = TypeVar("_Table", bound=Struct)
 
 
@@ -164,7 +162,7 @@ def scenario_from(table: Mapping[str, Any], path: Path) -> Scenario:
 def fault_from(table: Mapping[str, Any]) -> FaultTable:
     """Check one fault that is in no file."""
     fault = _convert(table, FaultTable, "")
-    _check_event(fault, _VAST, "")
+    _check_event(fault, VAST, "")
     _check_fault(fault, "")
     return fault
 
@@ -183,20 +181,23 @@ def _check_event(event: Selection, hours: float, where: str) -> None:
 
 
 def _check_fault(fault: FaultTable, where: str) -> None:
-    needed, given = KEYS_OF_KIND[fault.kind], _given(fault, _FAULT_KEYS)
-    for key in _FAULT_KEYS:
+    kind = KINDS[fault.kind]
+    needed = [*kind.keys(), "until"] if kind.lasts else kind.keys()
+    given = _given(fault, ["until", *KEYS])
+    for key in sorted(["until", *KEYS]):
         if key in needed and key not in given:
             raise UserError(f"{where}kind {fault.kind} needs `{key}`; add it")
         if key in given and key not in needed:
             raise UserError(f"{where}kind {fault.kind} takes no `{key}`; remove it")
     if fault.until is not None and fault.until < fault.at:
         raise UserError(f"{where}`until` is before `at`; make it {fault.at:g} or more")
-    if fault.to is not None and fault.to > fault.at:
+    if fault.keys.get("to", 0) > fault.at:
         raise UserError(f"{where}`to` is after `at`; make it {fault.at:g} or less")
 
 
 def _convert(table: object, schema: type[_Table], where: str) -> _Table:
     """Key by key, because msgspec's own message for a whole table would name no mend."""
+    schema = _AnyFaultTable if schema is FaultTable else schema
     fields = {field.name: field for field in msgspec.structs.fields(schema)}
     if not isinstance(table, Mapping):
         raise UserError(f"{where}not a table; make it one, with keys among {', '.join(fields)}")

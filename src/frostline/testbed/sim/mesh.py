@@ -1,55 +1,68 @@
-"""The simulator's motes, hosted as `mote.ports` asks: their power, clocks, alarms and frames.
+"""The simulator's `Backend`: motes hosted as `mote.ports` asks, with their power, clocks, alarms and frames.
 
-A mote runs when it has a core (its RAM) and nothing holds it down. A freeze is a hold alone; a crash is a
-hold and the loss of the core. A call into a core takes no survey time. `_deliver` runs for every reception
-of the project's every experiment, so it does the least that it can.
+A mote runs when it has a core (its RAM) and is not stopped. A call into a core takes no survey time. A mote
+whose power fails in a write has no core and is not yet stopped, so an offer to it gets no reply.
+`_deliver` runs for every reception of the project's every experiment, so it does the least that it can.
 """
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+import random
+from collections.abc import Callable, Collection, Iterator, Sequence
 
-from frostline.formats.survey import FRAME_BYTES, HOUR_S, Survey
+from frostline.formats.survey import FRAME_BYTES, Survey
 from frostline.mote.ports import MoteFactory, MoteProtocol, Refused
+from frostline.record.events import Finalised
+from frostline.record.mote_events import MOTE_EVENTS, take_events
+from frostline.record.run_folder import RunFolder
+from frostline.testbed.backend import Receipt
 from frostline.testbed.channel import Channel, OversizedFrame
 from frostline.testbed.event_queue import EventQueue, Priority
-from frostline.testbed.flash import MemoryFlash, PowerCut, deployed
-from frostline.testbed.ledger import Ledger
+from frostline.testbed.flash import BLANK, MemoryFlash, PowerCut, Snapshot, deployed
 from frostline.testbed.meter import Meter
-from frostline.testbed.scenario.resolved import Offer, ResolvedScenario, stream
+from frostline.testbed.random_streams import stream
+from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.testbed.sim.huge_pages import gather_into_huge_pages
 
 Tap = Callable[[float, int, bytes, list[int]], None]  # survey seconds, sender, frame, receivers
 
 AIRTIME_S = 0.005  # a full frame at 250 kbit/s, and the gap after it
 OVERDUE_WAKE_S = 0.001  # so that time passes even if a mote's alarm stays in the past
+_HUGE_PAGES_MOTES_MIN = 1_000  # fewer stay within the processor's reach anyway
 
 
 class Mesh:
-    """Also the drone's `Link`."""
+    """Implements `Backend`. Its alarms and frames wait in the runner's own queue, which is also its clock."""
 
     def __init__(
         self,
-        season: ResolvedScenario,
+        scenario: ResolvedScenario,
         survey: Survey,
         queue: EventQueue,
+        meter: Meter,
+        folder: RunFolder,
         mote_factory: MoteFactory,
         tap: Tap | None,
-        on_drained: Callable[[int, float], None],
     ) -> None:
-        motes = len(season.basin)
-        self.air = Channel(season.basin.links, stream(season.seed, "air"))
-        self.meter = Meter(season.basin.batteries_j)
-        self.ledger = Ledger()
+        motes = len(scenario.basin)
         self.flashes = [MemoryFlash(deployed(survey.protocol)) for _ in range(motes)]
         self.cores: dict[int, MoteProtocol] = {}
-        self.dead: set[int] = set()
-        self._seed, self._survey, self._queue = season.seed, survey, queue
-        self._mote_factory, self._tap, self._on_drained = mote_factory, tap, on_drained
-        self._holds = [0] * motes
+        self._channel = Channel(scenario.basin.links, stream(scenario.seed, "air"))
+        self._seed = scenario.seed
+        self._survey = survey
+        self._queue = queue
+        self._meter = meter
+        self._folder = folder
+        self._mote_events = folder.path / MOTE_EVENTS
+        self._mote_factory = mote_factory
+        self._tap = tap
+        self._is_stopped = [False] * motes
         self._boots = [0] * motes
         self._skews_s = [0.0] * motes
         self._alarms_s = [math.inf] * motes  # by each mote's own clock
         self._radio_free_s = [0.0] * motes
-        self._frail: set[int] = set()  # batteries low enough to be checked at every frame
+        self._snapshots: dict[tuple[int, str | None], Snapshot] = {}  # by mote and label
+        self._low_motes: set[int] = set()  # whose batteries are checked at every frame
+        self._check_battery: Callable[[int], None] = lambda mote: None
 
     def now_s(self) -> float:
         return self._queue.now_s
@@ -58,63 +71,25 @@ class Mesh:
         return self._queue.now_s + self._skews_s[mote]
 
     def is_running(self, mote: int) -> bool:
-        return mote in self.cores and not self._holds[mote]
+        return mote in self.cores and not self._is_stopped[mote]
 
-    def hold(self, mote: int) -> None:
-        self._holds[mote] += 1
-        self.meter.set_up(mote, False, self.now_s())
-        self._silence(mote)
+    def advance(self, stop_s: float, next_s: float) -> float:
+        """Nothing happens but what is in the queue, so there is nothing to wait for."""
+        return stop_s
 
-    def release(self, mote: int) -> None:
-        self._holds[mote] -= 1
-        if not self._holds[mote]:
-            self.start(mote)
-
-    def start(self, mote: int) -> None:
-        """Let a mote run on, booting it if it has no core."""
-        self.meter.set_up(mote, True, self.now_s())
-        if mote not in self.cores:
-            self._boots[mote] += 1
-            rng = stream(self._seed, "boot", mote, self._boots[mote])
-            try:
-                self.cores[mote] = self._mote_factory(
-                    self._survey.rom(mote), self.flashes[mote], rng, self.clock_s(mote), self._survey.protocol
-                )
-            except PowerCut:
-                return
-        self.air.set_listening(mote, True)
-        self._settle(mote, self.cores[mote])
-
-    def lose_core(self, mote: int) -> None:
-        self.cores.pop(mote, None)
-        self._silence(mote)
-
-    def kill(self, mote: int) -> None:
-        """Hold a mote down for good."""
-        self.dead.add(mote)
-        self.hold(mote)
-        self.lose_core(mote)
-
-    def skew(self, mote: int, jump_s: float) -> None:
-        self._skews_s[mote] += jump_s
-        if self.is_running(mote):
-            self._alarms_s[mote] = math.inf
-            self._settle(mote, self.cores[mote])
-
-    def offer(self, offer: Offer) -> None:
-        mote = offer.mote
+    def submit(self, mote: int, payload: bytes, done: Callable[[Receipt], None]) -> None:
+        now_s = self.now_s()
         if not self.is_running(mote):
-            # With no hold, it is stuck in the write that a crash is about to end.
-            self.ledger.offered(offer, "refused" if self._holds[mote] else "unknown")
+            done(Receipt(now_s, "refused" if self._is_stopped[mote] else "unknown"))
             return
         core = self.cores[mote]
         try:
-            self.ledger.offered(offer, "accepted", core.submit_reading(offer.payload, self.clock_s(mote)))
-        except Refused:
-            self.ledger.offered(offer, "refused")
+            done(Receipt(now_s, "accepted", core.submit_reading(payload, self.clock_s(mote))))
+        except Refused as refusal:
+            done(Receipt(now_s, "refused", refusal=str(refusal)))
         except PowerCut:
-            self.ledger.offered(offer, "unknown")
-            self.lose_core(mote)
+            done(Receipt(now_s, "unknown"))
+            self._lose_core(mote)
             return
         self._settle(mote, core)
 
@@ -126,31 +101,88 @@ class Mesh:
             try:
                 reply = b"".join(core.handle_request(request_for(mote), self.clock_s(mote)))
             except PowerCut:
-                self.lose_core(mote)
+                self._lose_core(mote)
                 continue
             self._settle(mote, core)
             if reply:
                 yield mote, reply
 
-    def watch_batteries(self) -> None:
-        """Call as each hour opens."""
-        self._frail = self.meter.frail(self.now_s()) - self.dead
-        for mote in sorted(self._frail):
-            self._check_battery(mote)
+    def read_meters(self) -> None:
+        """Each frame is counted in the meter as it goes."""
 
-    def _check_battery(self, mote: int) -> None:
-        if mote in self.dead:
-            return
-        spent_at_s = self.meter.spent_at_s(mote)
-        if spent_at_s <= self.now_s():
-            self.kill(mote)
-            self._on_drained(mote, self.now_s())
-        elif spent_at_s < (self.meter.hour + 1) * HOUR_S:
-            self._queue.add(spent_at_s, Priority.FAULT, self._check_battery, mote)
+    def flash_bytes(self, mote: int) -> int:
+        return self.flashes[mote].used_bytes()
+
+    def open_hour(self, low_motes: set[int], check_battery: Callable[[int], None]) -> None:
+        self._low_motes = low_motes
+        self._check_battery = check_battery
+        if len(self.flashes) >= _HUGE_PAGES_MOTES_MIN:
+            gather_into_huge_pages()
+
+    def stop(self, motes: Collection[int]) -> None:
+        for mote in motes:
+            self._is_stopped[mote] = True
+            self._silence(mote)
+
+    def start(self, motes: Collection[int]) -> None:
+        for mote in motes:
+            self._is_stopped[mote] = False
+            try:
+                if mote not in self.cores:
+                    self._boot(mote)
+            except PowerCut:
+                continue
+            self._channel.set_listening(mote, True)
+            self._settle(mote, self.cores[mote])
+
+    def power_off(self, motes: Collection[int], rng: random.Random) -> None:
+        for mote in motes:
+            self._lose_core(mote)
+            self.flashes[mote].cut_power(rng)
+
+    def destroy(self, motes: Collection[int]) -> None:
+        for mote in motes:
+            self._lose_core(mote)
+
+    def arm_power_cut(self, mote: int, operations: int, rng: random.Random) -> None:
+        self.flashes[mote].arm(operations, rng)
+
+    def save_flash(self, motes: Collection[int], label: str) -> None:
+        for mote in motes:
+            self._snapshots[mote, label] = self.flashes[mote].snapshot()
+
+    def restore_flash(self, motes: Collection[int], label: str | None) -> None:
+        for mote in motes:
+            self.flashes[mote].restore(self._snapshots.get((mote, label), BLANK))
+
+    def flip_bits(self, motes: Collection[int], bits: int, rng: random.Random) -> None:
+        for mote in motes:
+            self.flashes[mote].flip_bits(bits, rng)
+
+    def skew(self, motes: Collection[int], jump_s: float) -> None:
+        for mote in motes:
+            self._skews_s[mote] += jump_s
+            if self.is_running(mote):
+                self._alarms_s[mote] = math.inf
+                self._settle(mote, self.cores[mote])
+
+    def change_channel(self, change: Callable[[Channel], None]) -> None:
+        change(self._channel)
+
+    def _boot(self, mote: int) -> None:
+        self._boots[mote] += 1
+        rng = stream(self._seed, "boot", mote, self._boots[mote])
+        self.cores[mote] = self._mote_factory(
+            self._survey.rom(mote), self.flashes[mote], rng, self.clock_s(mote), self._survey.protocol
+        )
+
+    def _lose_core(self, mote: int) -> None:
+        self.cores.pop(mote, None)
+        self._silence(mote)
 
     def _silence(self, mote: int) -> None:
         self._alarms_s[mote] = math.inf
-        self.air.set_listening(mote, False)
+        self._channel.set_listening(mote, False)
 
     def _settle(self, mote: int, core: MoteProtocol) -> None:
         """Act on what a call left behind. An alarm that moved later is only put right when it rings."""
@@ -167,8 +199,10 @@ class Mesh:
             core.outbox.clear()
         if core.notices:
             for notice in core.notices:
-                self.ledger.noticed(mote, notice, now_s)
+                self._folder.add(Finalised(now_s, mote, notice.reading, notice.state))
             core.notices.clear()
+        if core.events:
+            take_events(self._mote_events, mote, now_s, core.events)
         alarm_s = core.wake_at_s
         if alarm_s < self._alarms_s[mote]:
             self._alarms_s[mote] = alarm_s
@@ -181,45 +215,50 @@ class Mesh:
         if self._alarms_s[mote] != alarm_s:
             return
         self._alarms_s[mote] = math.inf
-        core, now_s, skew_s = self.cores[mote], self._queue.now_s, self._skews_s[mote]
+        core = self.cores[mote]
+        now_s = self._queue.now_s
+        skew_s = self._skews_s[mote]
         due_s = core.wake_at_s
         if due_s - skew_s <= now_s:
             try:
                 core.handle_timer(max(now_s + skew_s, due_s))  # rounding must not leave the clock just short
             except PowerCut:
-                self.lose_core(mote)
+                self._lose_core(mote)
                 return
         self._settle(mote, core)
 
     def _send(self, sender: int, core: MoteProtocol, frame: bytes) -> None:
-        if self._holds[sender] or self.cores.get(sender) is not core:
+        if self._is_stopped[sender] or self.cores.get(sender) is not core:
             return
         now_s = self._queue.now_s
-        self.meter.tally.sent(sender, frame, now_s)
-        for delay_s in self.air.echo_delays_s(sender):
-            self._queue.add(now_s + delay_s, Priority.MOTE, self._echo, sender, frame)
-        receivers = self.air.receivers(sender, now_s)
+        self._meter.tally.sent(sender, frame, now_s)
+        for delay_s in self._channel.duplicate_delays_s(sender):
+            self._queue.add(now_s + delay_s, Priority.MOTE, self._send_duplicate, sender, frame)
+        receivers = self._channel.receivers(sender, now_s)
         if self._tap:
             self._tap(now_s, sender, frame, receivers)
         self._deliver(sender, frame, receivers)
-        if sender in self._frail:
+        if sender in self._low_motes:
             self._check_battery(sender)
 
-    def _echo(self, sender: int, frame: bytes) -> None:
-        self._deliver(sender, frame, self.air.receivers(sender, self._queue.now_s))
+    def _send_duplicate(self, sender: int, frame: bytes) -> None:
+        self._deliver(sender, frame, self._channel.receivers(sender, self._queue.now_s))
 
     def _deliver(self, sender: int, frame: bytes, receivers: list[int]) -> None:
-        self.meter.tally.received(receivers, frame)
-        cores, skews_s, alarms_s, now_s = self.cores, self._skews_s, self._alarms_s, self._queue.now_s
+        self._meter.tally.received(receivers, frame)
+        cores = self.cores
+        skews_s = self._skews_s
+        alarms_s = self._alarms_s
+        now_s = self._queue.now_s
         for receiver in receivers:
             core = cores[receiver]
             try:
                 core.receive_frame(sender, frame, now_s + skews_s[receiver])
             except PowerCut:
-                self.lose_core(receiver)
+                self._lose_core(receiver)
                 continue
-            if core.outbox or core.notices or core.wake_at_s < alarms_s[receiver]:
+            if core.outbox or core.notices or core.events or core.wake_at_s < alarms_s[receiver]:
                 self._settle(receiver, core)
-        if self._frail:
-            for receiver in filter(self._frail.__contains__, receivers):
+        if self._low_motes:
+            for receiver in filter(self._low_motes.__contains__, receivers):
                 self._check_battery(receiver)

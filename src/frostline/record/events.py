@@ -1,0 +1,144 @@
+"""What can happen in a run, as seen from outside the motes (docs/record.md). Times are survey seconds."""
+
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+
+from frostline.drone.rosters import Rosters
+
+OfferOutcome = Literal["accepted", "refused", "unknown"]
+
+
+class RadioRow(NamedTuple):
+    """One mote's radio in one hour."""
+
+    hour: int
+    mote: int
+    tx_frames: int
+    tx_bytes: int
+    rx_frames: int
+    rx_bytes: int
+    energy_mj: float
+    flash_bytes: int
+    peak_frames: int  # the most sent in any 60 minutes that end in this hour
+
+
+class KindRow(NamedTuple):
+    """One kind of frame in one hour, over the whole basin."""
+
+    hour: int
+    kind: str
+    tx_frames: int
+    tx_mj: float
+    rx_mj: float
+
+
+class Event(Struct, array_like=True, tag=True):
+    """In a log it is a JSON array: the name of its class, and then its fields."""
+
+    at_s: float
+
+
+class Started(Event):
+    """A log's first event. `fault_keys` are the columns that faults.csv has for the kinds' own keys."""
+
+    name: str
+    seed: int
+    protocol: str
+    runner: str
+    fault_keys: list[str]
+
+
+class OfferMade(Event):
+    """A sensor is about to hand a reading to its mote. Offers are numbered from 0."""
+
+    number: int
+    mote: int
+    payload: bytes
+
+
+class OfferAnswered(Event):
+    """Without this, an offer's outcome stays unknown. `reading` is the id that the mote gave."""
+
+    number: int
+    outcome: OfferOutcome
+    reading: str
+
+
+class Finalised(Event):
+    """A mote told its sensor that a reading is sealed or expired."""
+
+    mote: int
+    reading: str
+    state: Literal["sealed", "expired"]
+
+
+class FaultBegan(Event):
+    """A fault is about to be applied. `until_s` is when it is meant to end."""
+
+    number: int
+    kind: str
+    motes: tuple[int, ...]
+    until_s: float | None
+    keys: dict[str, int | float]
+
+
+class BrownedOut(Event):
+    """The fault that began last found that this mote had lost its power already, at this earlier time."""
+
+    mote: int
+
+
+class FaultEnded(Event):
+    """A fault is about to be lifted."""
+
+    number: int
+
+
+class Drained(Event):
+    """A mote's battery is spent."""
+
+    mote: int
+
+
+class HourClosed(Event):
+    """What the meter counted in one whole hour."""
+
+    hour: int
+    radio: list[RadioRow]
+    kinds: list[KindRow]
+
+
+class Flown(Event):
+    """A flight's answers are all in its folder. `retire` and `briefs` are as in a scenario."""
+
+    number: int
+    roll_call: bool
+    retire: tuple[int, ...] = ()
+    briefs: tuple[int, ...] | None = None
+
+
+class RostersKept(Event):
+    """The drone's record of rosters changed. Only a run that can be resumed needs to say so."""
+
+    rosters: Rosters
+
+
+class SnapshotTaken(Event):
+    """An operator had every mote's flash copied."""
+
+
+RunEvent = (
+    Started
+    | OfferMade
+    | OfferAnswered
+    | Finalised
+    | FaultBegan
+    | BrownedOut
+    | FaultEnded
+    | Drained
+    | HourClosed
+    | Flown
+    | RostersKept
+    | SnapshotTaken
+)

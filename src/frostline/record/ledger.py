@@ -1,0 +1,79 @@
+"""The ledger: every reading offered, as the sensor's client saw it. It is what the vault owes.
+
+A mote may repeat a reading's final state after a reboot, or contradict it after a rollback. The client has
+acted on the first by then, so the first stands.
+"""
+
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from frostline.record.events import Finalised, OfferAnswered, OfferMade, OfferOutcome
+
+
+class Offer(NamedTuple):
+    """A sensor hands a payload to its mote."""
+
+    at_s: float
+    mote: int
+    payload: bytes
+
+
+class LedgerEntry(NamedTuple):
+    """One offer, and all that came of it so far."""
+
+    offer: Offer
+    outcome: OfferOutcome = "unknown"
+    reading: str = ""
+    sealed_at_s: float | None = None
+    expired_at_s: float | None = None
+
+    @property
+    def state(self) -> str:
+        """Sealed, expired or pending. If it was not accepted, its outcome."""
+        if self.sealed_at_s is not None:
+            return "sealed"
+        if self.expired_at_s is not None:
+            return "expired"
+        return "pending" if self.outcome == "accepted" else self.outcome
+
+
+class Ledger:
+    """Yields its entries in order of time. `on_seal` is given each entry as it seals."""
+
+    def __init__(self) -> None:
+        self.last_seal_s = 0.0
+        self.on_seal: Callable[[LedgerEntry], None] = lambda entry: None
+        self._entries: dict[int, LedgerEntry] = {}  # by the offer's number, without their final states
+        self._numbers: dict[str, int] = {}  # by reading
+        self._finals: dict[tuple[int, str], Finalised] = {}  # which may overtake the answers
+
+    def __len__(self) -> int:
+        return len(self._entries)
+
+    def __iter__(self) -> Iterator[LedgerEntry]:
+        return map(self._with_state, sorted(self._entries.values(), key=lambda entry: entry.offer.at_s))
+
+    def find(self, reading: str) -> LedgerEntry | None:
+        number = self._numbers.get(reading)
+        return None if number is None else self._with_state(self._entries[number])
+
+    def apply(self, event: OfferMade | OfferAnswered | Finalised) -> None:
+        if isinstance(event, OfferMade):
+            self._entries[event.number] = LedgerEntry(Offer(event.at_s, event.mote, event.payload))
+        elif isinstance(event, OfferAnswered):
+            offer = self._entries[event.number].offer._replace(at_s=event.at_s)
+            self._entries[event.number] = LedgerEntry(offer, event.outcome, event.reading)
+            if event.outcome == "accepted":
+                self._numbers[event.reading] = event.number
+        elif self._finals.setdefault((event.mote, event.reading), event) is event and event.state == "sealed":
+            self.last_seal_s = event.at_s
+            if entry := self.find(event.reading):
+                self.on_seal(entry)
+
+    def _with_state(self, entry: LedgerEntry) -> LedgerEntry:
+        final = self._finals.get((entry.offer.mote, entry.reading))
+        if final is None:
+            return entry
+        if final.state == "sealed":
+            return entry._replace(sealed_at_s=final.at_s)
+        return entry._replace(expired_at_s=final.at_s)

@@ -1,0 +1,163 @@
+"""A run's folder (docs/record.md): its log of events, and the CSV files that are views of that log.
+
+Events speak survey seconds, and the views survey hours. radio.csv, kinds.csv and flights.csv grow with the
+log. A row of ledger.csv or faults.csv may change later, so those two are written anew from time to time.
+run.json comes last, so a folder without it is a run that did not finish.
+"""
+
+import csv
+import json
+import shutil
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from math import isfinite
+from pathlib import Path
+
+import msgspec
+
+from frostline.drone.flight import Pulled
+from frostline.drone.rosters import Rosters
+from frostline.errors import UserError, writing
+from frostline.formats.survey import HOUR_S
+from frostline.record.events import Drained, Event, Flown, HourClosed, KindRow, RadioRow, RunEvent, Started
+from frostline.record.log import EVENTS, EventLog, read_events
+from frostline.record.state import RunState
+
+ROSTERS = "rosters.json"  # in a flight's folder
+_LEDGER_HEADER = "at", "mote", "payload", "outcome", "reading", "sealed_at", "expired_at"
+_FAULTS_HEADER = "at", "until", "kind", "mote", "fault"
+_ANSWERS_HEADER = "mote", "bytes", "state", "horizon", "in_round_s"
+_GROWING_VIEWS = {
+    "radio.csv": RadioRow._fields,
+    "kinds.csv": KindRow._fields,
+    "flights.csv": ("flight", "at", "roll_call", "retire", "cut_short", "briefs"),
+}
+_OTHER_FILES = "survey.toml", "motes.csv", "links.csv", "faults.csv", "ledger.csv", "run.json", "flights"
+_REFRESH_SHARE_MAX = 0.01  # of the wall time, for writing views anew while the run goes on
+_DECIMALS = 9  # of an hour, so 4 µs: events keep their order, and 20.4 comes back as 20.4
+
+Row = Sequence[object]
+
+
+class RunFolder:
+    """The one writer of a folder. With `durable`, each event is on the disk when `add` returns."""
+
+    def __init__(self, path: Path, durable: bool = False) -> None:
+        """Open a folder that has a log, and write the views anew from it."""
+        self.path = path
+        self.state = RunState()
+        past, _ = read_events(path / EVENTS, RunEvent)
+        if not past or not isinstance(past[0], Started):
+            raise UserError(f"{path / EVENTS} has lost its beginning; restore it, or start a new run")
+        self.started = past[0]
+        self._log = EventLog(path / EVENTS, durable)
+        self._next_hour = 0
+        for name, header in _GROWING_VIEWS.items():
+            self.write_table(name, header, [])
+        for event in past:
+            self._apply(event)
+        self.refresh()
+
+    @classmethod
+    def create(cls, path: Path, started: Started, durable: bool = False) -> "RunFolder":
+        for name in (*_OTHER_FILES, *_GROWING_VIEWS, EVENTS):
+            if (path / name).exists():
+                raise UserError(f"{path} already holds a run ({name} is there); choose another --out")
+        with writing(path):
+            path.mkdir(parents=True, exist_ok=True)
+            (path / EVENTS).touch(exist_ok=False)  # of two runs that race for a folder, one fails here
+        EventLog(path / EVENTS, durable).append(started)
+        return cls(path, durable)
+
+    def add(self, event: Event) -> None:
+        self._log.append(event)
+        self._apply(event)
+        if isinstance(event, HourClosed) and time.monotonic() >= self._refresh_wall_s:
+            self.refresh()
+
+    def add_flight(self, flight: Flown, rosters: Rosters, pulled: Iterable[Pulled]) -> None:
+        """Exhaust `pulled`. `rosters` are as the drone had them at take-off, and are written first."""
+        folder = self.path / "flights" / str(flight.number)
+        shutil.rmtree(folder, ignore_errors=True)  # of a flight that was broken off
+        with writing(folder):
+            folder.mkdir(parents=True)
+            (folder / ROSTERS).write_bytes(msgspec.json.encode(rosters))
+        answers = []
+        for mote, file, current, horizon_s, in_round_s in pulled:
+            with writing(folder / f"{mote}.bin"):
+                (folder / f"{mote}.bin").write_bytes(file)
+            horizon = _hours(horizon_s) if isfinite(horizon_s) else ""
+            answers.append((mote, len(file), "current" if current else "behind", horizon, in_round_s))
+        self.write_table(f"flights/{flight.number}/answers.csv", _ANSWERS_HEADER, sorted(answers))
+        self.add(flight)
+
+    def refresh(self) -> None:
+        """Bring ledger.csv and faults.csv up to date."""
+        began_wall_s = time.monotonic()
+        self.write_table("ledger.csv", _LEDGER_HEADER, self._ledger_rows())
+        self.write_table("faults.csv", (*_FAULTS_HEADER, *self.started.fault_keys), self._fault_rows())
+        self._refresh_wall_s = began_wall_s + (time.monotonic() - began_wall_s) / _REFRESH_SHARE_MAX
+
+    def finish(self, end_s: float, lag_s: float = 0.0, **more: object) -> None:
+        """`lag_s` is the furthest that the runner fell behind, in survey seconds. `more` goes in run.json."""
+        self.refresh()
+        facts = {
+            "name": self.started.name,
+            "seed": self.started.seed,
+            "protocol": self.started.protocol,
+            "runner": self.started.runner,
+            "hours": _hours(end_s),
+            "lag_s": lag_s,
+        }
+        with writing(self.path / "run.json"):
+            (self.path / "run.json").write_text(json.dumps(facts | more, indent=2) + "\n")
+
+    def write_table(self, name: str, header: Row, rows: Iterable[Row]) -> None:
+        """A reader finds the old file or the new one, and never a part."""
+        path = self.path / name
+        draft = path.with_suffix(".new")
+        with writing(path):
+            with draft.open("w", newline="") as file:
+                csv.writer(file, lineterminator="\n").writerows([header, *rows])
+            draft.replace(path)
+
+    def _apply(self, event: Event) -> None:
+        self.state.apply(event)
+        # A live mesh that was killed just after it closed an hour closes that hour again when it resumes.
+        if isinstance(event, HourClosed) and event.hour >= self._next_hour:
+            self._next_hour = event.hour + 1
+            self._append_rows("kinds.csv", event.kinds)
+            self._append_rows("radio.csv", event.radio)
+        elif isinstance(event, Flown):
+            when = event.number, _hours(event.at_s), int(event.roll_call)
+            outcome = _ids(event.retire), int(event.briefs is not None), _ids(event.briefs or ())
+            self._append_rows("flights.csv", [(*when, *outcome)])
+
+    def _append_rows(self, name: str, rows: Iterable[Row]) -> None:
+        with writing(self.path / name), (self.path / name).open("a", newline="") as file:
+            csv.writer(file, lineterminator="\n").writerows(rows)
+
+    def _ledger_rows(self) -> Iterator[Row]:
+        for (at_s, mote, payload), outcome, reading, sealed_s, expired_s in self.state.ledger:
+            yield _hours(at_s), mote, payload.hex(), outcome, reading, _hours(sealed_s), _hours(expired_s)
+
+    def _fault_rows(self) -> Iterator[Row]:
+        """Times are the real ones. A fault that is still in force has the end that was meant for it."""
+        state, keys = self.state, self.started.fault_keys
+        for fault in state.faults:
+            if isinstance(fault, Drained):
+                yield _hours(fault.at_s), "", "drained", fault.mote, "", *[""] * len(keys)
+                continue
+            until = _hours(state.ended_s.get(fault.number, fault.until_s))
+            cells = [round(fault.keys[key], _DECIMALS) if key in fault.keys else "" for key in keys]
+            for mote in fault.motes:
+                at_s = state.browned_out_s.get((fault.number, mote), fault.at_s)
+                yield _hours(at_s), until, fault.kind, mote, fault.number, *cells
+
+
+def _ids(motes: Iterable[int]) -> str:
+    return " ".join(map(str, motes))
+
+
+def _hours(time_s: float | None) -> float | None:
+    return None if time_s is None else round(time_s / HOUR_S, _DECIMALS)

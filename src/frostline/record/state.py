@@ -1,0 +1,62 @@
+"""What the events of a run add up to. A run that resumes, and a client of a live mesh, learn it from here."""
+
+from typing import Protocol
+
+from frostline.drone.rosters import Rosters
+from frostline.record import events
+from frostline.record.events import BrownedOut, Drained, Event, FaultBegan, Flown
+from frostline.record.ledger import Ledger
+
+
+class RunState:
+    """Give it each event in the order of the log. It ignores those that it does not know."""
+
+    def __init__(self) -> None:
+        self.last_s = 0.0
+        self.ledger = Ledger()
+        self.faults: list[FaultBegan | Drained] = []
+        self.browned_out_s: dict[tuple[int, int], float] = {}  # by the fault's number and the mote
+        self.ended_s: dict[int, float] = {}  # by the fault's number
+        self.flights: list[Flown] = []
+        self.rosters: Rosters | None = None
+        self.snapshots_s: list[float] = []
+
+    @property
+    def faults_begun(self) -> list[FaultBegan]:
+        return [fault for fault in self.faults if isinstance(fault, FaultBegan)]
+
+    @property
+    def faults_unended(self) -> list[FaultBegan]:
+        """Those in force, and those of the kinds that have no end."""
+        return [fault for fault in self.faults_begun if fault.number not in self.ended_s]
+
+    @property
+    def drained(self) -> list[int]:
+        return [fault.mote for fault in self.faults if isinstance(fault, Drained)]
+
+    def apply(self, event: Event) -> None:
+        self.last_s = max(self.last_s, event.at_s)
+        match event:
+            case events.OfferMade() | events.OfferAnswered() | events.Finalised():
+                self.ledger.apply(event)
+            case FaultBegan() | Drained():
+                self.faults.append(event)
+            case BrownedOut():
+                self.browned_out_s[self.faults_begun[-1].number, event.mote] = event.at_s
+            case events.FaultEnded():
+                self.ended_s[event.number] = event.at_s
+            case Flown():
+                self.flights.append(event)
+            case events.RostersKept():
+                self.rosters = event.rosters
+            case events.SnapshotTaken():
+                self.snapshots_s.append(event.at_s)
+
+
+class Recorder(Protocol):
+    """Where a run's events go, such as a `RunFolder`."""
+
+    state: RunState
+
+    def add(self, event: Event) -> None:
+        """Keep the event, and apply it to `state`."""

@@ -1,0 +1,271 @@
+"""The interactive source of commands: it keeps a `Runner` going, in segments of at most a survey minute.
+
+Between two segments the clock stands still. Then one command is carried out, and a checkpoint is saved that
+names the next segment's end, the horizon. So however the daemon dies, the next one knows a time that no mote
+has passed, and goes on from there. To the motes, and in faults.csv, the gap is a crash of them all.
+
+Readings are submitted while the clock runs. A flight is one command, and so one instant.
+"""
+
+import math
+import pickle
+import random
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any
+
+from msgspec.structs import replace
+
+from frostline.drone.flight import Drone
+from frostline.drone.rosters import Rosters
+from frostline.errors import UserError, writing
+from frostline.formats.roster import Roster
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
+from frostline.mote.ports import MoteFactory
+from frostline.record.events import FaultBegan, Flown, RostersKept, SnapshotTaken
+from frostline.record.run_folder import RunFolder
+from frostline.testbed.event_queue import EventQueue
+from frostline.testbed.faults import KINDS, Crash, Destroy, Fault, Wipe
+from frostline.testbed.live.control import Command, ControlServer, receive
+from frostline.testbed.live.folder import Checkpoint, save_checkpoint
+from frostline.testbed.meter import Meter
+from frostline.testbed.process.backend import POLL_S, ProcessBackend
+from frostline.testbed.process.flash_file import is_image
+from frostline.testbed.process.mote_pool import MotePool
+from frostline.testbed.process.time_scale import TimeScale
+from frostline.testbed.runner import Runner
+from frostline.testbed.scenario import csv_inputs
+from frostline.testbed.scenario.resolve import lone_fault
+from frostline.testbed.scenario.resolved import Basin
+
+_SEGMENT_WALL_S_MAX = 0.5  # at the quickest pace; a command waits for a segment's end
+_SUBMISSIONS_A_STEP_MAX = 16  # each waits for the disk
+_FAULT_HOURS_MAX = 1e6
+_ROUNDING_S = HOUR_S / 2_000  # a snapshot's hour is printed with three decimals
+
+
+class LiveSession:
+    """A live mesh from one start of its daemon to the next stop: `boot`, `serve`, then `finish`."""
+
+    def __init__(
+        self,
+        folder: RunFolder,
+        survey: Survey,
+        basin: Basin,
+        saved: Checkpoint,
+        pool: MotePool,
+        time_scale: TimeScale,
+    ) -> None:
+        self._folder = folder
+        self._state = folder.state
+        self._survey = survey
+        self._basin = basin
+        self._saved = saved
+        self._pool = pool
+        self._rosters = folder.state.rosters or Rosters.at_deployment(survey.deployed)
+        self._meter: Meter = pickle.loads(saved.meter) if saved.meter else Meter(basin.batteries_j)
+        self._backend = ProcessBackend(pool, self._meter, folder, time_scale)
+        self._backend.lag.worst_s = saved.lag_s
+        self._runner = Runner(self._backend, EventQueue(), self._meter, folder, folder.started.seed)
+        self._faults = self._runner.faults
+        self._segment_s = min(POLL_S, _SEGMENT_WALL_S_MAX * time_scale.top_rate)
+        self._is_stopping = False
+        self._killed: list[int] = []
+        pool.on_killed = self._killed.append
+
+    def boot(self, factory: MoteFactory) -> None:
+        if self._saved.horizon_s:
+            self._pool.prepare(self._survey, factory, self._pool.shard_of)
+            self._resume()
+        else:
+            self._pool.start(self._survey, factory)
+        self._backend.settle()
+
+    def serve(self, listen: Callable[[], ControlServer]) -> None:
+        """Until `stop`. Clients are let in once there is a checkpoint for them to read."""
+        self._begin_segment()
+        server = listen()
+        try:
+            self._runner.run_until(math.inf, lambda: self._poll(server))
+        finally:
+            server.close()
+
+    def stop(self) -> None:
+        self._is_stopping = True
+
+    def finish(self) -> None:
+        self._backend.settle()
+        self._save()
+        self._folder.finish(self._saved.now_s, hour_seconds=self._saved.hour_seconds, **self._backend.finish())
+        self._saved.process = None
+        save_checkpoint(self._folder.path, self._saved)
+
+    def _resume(self) -> None:
+        """Put back the faults in force, with no mote running, and boot the motes at the horizon."""
+        self._pool.shared.set_clock(max(self._saved.now_s, self._state.last_s))
+        self._faults.flash_as_of_s = self._saved.now_s
+        self._faults.destroy(self._state.drained)
+        for began in self._state.faults_unended:
+            self._faults.replay(Fault.of(began))
+        # Somebody may have taken a file, or cut it short.
+        if lost := [mote for mote in self._living() if not is_image(self._pool.flash_of(mote))]:
+            self._faults.inject(self._new_fault(Destroy, lost, None))
+        self._faults.inject(self._new_fault(Crash, self._living(), self._saved.horizon_s))
+        self._pool.shared.set_clock(self._saved.horizon_s)
+        self._runner.queue.run_until(self._saved.horizon_s)
+
+    def _poll(self, server: ControlServer) -> bool:
+        """False once the mesh is to stop."""
+        if self._runner.queue.now_s < self._saved.horizon_s:
+            for _ in range(min(len(server.submissions), _SUBMISSIONS_A_STEP_MAX)):
+                self._submit(server.submissions.popleft())
+            return True
+        self._backend.watch()
+        while self._killed:
+            self._reboot(self._killed.pop(0))
+        # One command at an instant, because the run's files do not tell the order of things within one.
+        command = server.commands.popleft() if server.commands else None
+        result = self._carry_out(command) if command else None
+        is_going_on = not self._is_stopping
+        if is_going_on:
+            self._begin_segment()
+        if command:
+            command.reply(result)
+        return is_going_on
+
+    def _begin_segment(self) -> None:
+        self._saved.horizon_s = self._backend.now_s() + self._segment_s
+        self._runner.pause_at(self._saved.horizon_s)
+        self._save()
+
+    def _save(self) -> None:
+        self._backend.read_meters()
+        saved = self._saved
+        saved.now_s = self._backend.now_s()
+        saved.motes_up = sum(map(self._pool.shared.is_up, self._pool.addresses))
+        saved.dead = self._faults.dead
+        saved.lag_s = self._backend.lag.worst_s
+        saved.meter = pickle.dumps(self._meter)
+        save_checkpoint(self._folder.path, saved)
+
+    def _submit(self, command: Command) -> None:
+        mote, payload = command.arguments
+        try:
+            csv_inputs.mote_id(mote, self._survey.deployed, "")
+            if len(payload) != PAYLOAD_BYTES:
+                raise UserError(f"the payload has {len(payload)} bytes; a reading holds {PAYLOAD_BYTES}")
+        except UserError as error:
+            command.reply(error)
+        else:
+            self._runner.offer(int(mote), payload, command.reply)
+
+    def _carry_out(self, command: Command) -> object:
+        self._backend.settle()
+        try:
+            match command.name, command.arguments:
+                case "inject", (table, for_hours):
+                    fault = self._plan_fault(table, for_hours)
+                case "snapshot", ():
+                    return self._take_snapshot()
+                case "retire", (motes,):
+                    self._rosters.retire(self._survey, motes, self._backend.now_s())
+                    return self._keep_rosters(self._rosters)
+                case "take_off", ():
+                    return self._attend_flight(command)
+                case "stop", ():
+                    return self.stop()
+                case _:
+                    raise UserError(f"the mesh does not understand the command {command.name!r}")
+        except UserError as error:
+            return error
+        return self._inject(fault)  # a failure from here on leaves a fault half done, so it stops the mesh
+
+    # Faults
+
+    def _plan_fault(self, table: dict[str, Any], for_hours: float | None) -> Fault:
+        """`table` is a scenario's [[fault]] without its times."""
+        now_s = self._backend.now_s()
+        kind = KINDS.get(table["kind"], Destroy)  # `lone_fault` refuses one that is unknown
+        table["at"] = now_s / HOUR_S
+        if kind.lasts:
+            if for_hours is None or not 0 <= for_hours <= _FAULT_HOURS_MAX:
+                raise UserError(f"say how long the {table['kind']} lasts: give --for with 0 or more survey hours")
+            table["until"] = table["at"] + for_hours
+        if "to" in kind.columns():
+            table["to"] = self._snapshot_by(table.get("to", table["at"]))
+        fault = lone_fault(table, self._basin, self._folder.started.seed, self._next_number(), self._faults.dead)
+        if for_hours is not None and not kind.lasts:
+            raise UserError(f"a fault of kind {fault.kind} has no end; remove --for")
+        if not fault.motes:
+            raise UserError("that selects no living mote; widen the selection")
+        return replace(fault, at_s=now_s, until_s=None if for_hours is None else now_s + for_hours * HOUR_S)
+
+    def _inject(self, fault: Fault) -> FaultBegan:
+        self._faults.inject(fault)
+        self._runner.queue.run_until(fault.at_s)  # it may end at once
+        return fault.began(fault.at_s)
+
+    def _reboot(self, mote: int) -> None:
+        """Its process was killed from outside, which is a crash. If its flash went too, it is a wipe besides."""
+        if mote not in self._faults.dead:
+            for kind in [Crash] if is_image(self._pool.flash_of(mote)) else [Wipe, Crash]:
+                self._inject(self._new_fault(kind, [mote], self._backend.now_s()))
+
+    def _new_fault(self, kind: type[Fault], motes: Iterable[int], until_s: float | None) -> Fault:
+        return kind(number=self._next_number(), at_s=self._backend.now_s(), motes=tuple(motes), until_s=until_s)
+
+    def _next_number(self) -> int:
+        return len(self._state.faults_begun)
+
+    def _living(self) -> list[int]:
+        return [mote for mote in self._pool.addresses if mote not in self._faults.dead]
+
+    def _take_snapshot(self) -> float:
+        """Keep every mote's flash, for rollbacks to this hour."""
+        now_s = self._backend.now_s()
+        with writing(self._folder.path / "flash"):
+            self._backend.save_flash(self._living(), str(now_s / HOUR_S))
+        self._folder.add(SnapshotTaken(now_s))
+        return now_s / HOUR_S
+
+    def _snapshot_by(self, hour: float) -> float:
+        older_s = [at_s for at_s in self._state.snapshots_s if at_s <= hour * HOUR_S + _ROUNDING_S]
+        if not older_s:
+            raise UserError("no snapshot is that old; take one with `frostline snapshot`, then roll back")
+        return older_s[-1] / HOUR_S
+
+    # Flights
+
+    def _attend_flight(self, take_off: Command) -> None:
+        """Carry the drone's frames. The flight is recorded as it lands, or with the roster that it makes."""
+        flights = len(self._state.flights)
+        has_met_motes = False
+        take_off.reply((self._backend.now_s(), self._rosters), last=False)
+        while command := receive(take_off.link):
+            if command.name == "exchange":
+                has_met_motes = True
+                command.reply(self._exchange(*command.arguments), last=False)
+            else:
+                [rosters] = command.arguments
+                if rosters.standing != self._rosters.standing:
+                    self._record_flight(rosters.standing)
+                self._keep_rosters(rosters)
+                command.reply(None, last=False)
+        if has_met_motes and len(self._state.flights) == flights:
+            self._record_flight(None)
+
+    def _exchange(self, mote: int, request: bytes) -> bytes | None:
+        return dict(self._backend.exchange([mote], lambda _: request)).get(mote)
+
+    def _keep_rosters(self, rosters: Rosters) -> None:
+        self._folder.add(RostersKept(self._backend.now_s(), rosters))
+        self._rosters = rosters
+
+    def _record_flight(self, called: Roster | None) -> None:
+        """Visit every mote for all that it has, for the checker. No mote hears of `called` from this."""
+        motes = [mote for mote in self._pool.addresses if called is None or mote in called]
+        flights = self._state.flights
+        retired = self._rosters.retired.difference(*(flight.retire for flight in flights))
+        flown = Flown(self._backend.now_s(), len(flights), called is not None, tuple(sorted(retired)))
+        drone = Drone(self._survey, random.SystemRandom(), self._rosters)
+        self._folder.add_flight(flown, self._rosters, drone.pull(motes, self._backend))
+        self._keep_rosters(self._rosters)  # the visits may have shown that an older roster is closed

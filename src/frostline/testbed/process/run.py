@@ -1,0 +1,74 @@
+"""Plays a scenario with one process a mote.
+
+The clock stands still until every mote has booted, during each flight, and at the end. Everything else
+happens while it runs.
+"""
+
+import random
+import secrets
+from collections.abc import Callable
+from pathlib import Path
+
+from frostline.drone.flight import Drone
+from frostline.errors import writing
+from frostline.formats.survey import FLASH_BYTES, HOUR_S
+from frostline.mote.ports import MoteFactory
+from frostline.testbed.event_queue import EventQueue
+from frostline.testbed.meter import Meter
+from frostline.testbed.pcap import Sniffer
+from frostline.testbed.process import machine
+from frostline.testbed.process.backend import ProcessBackend
+from frostline.testbed.process.lag import Lag
+from frostline.testbed.process.mote_pool import MotePool
+from frostline.testbed.process.time_scale import TimeScale
+from frostline.testbed.runner import Runner
+from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.testbed.script import Script, fly_planned, new_run_folder
+
+_ROW_BYTES_MAX = 256  # in ledger.csv; a reading's events take as much again
+
+
+def run_on_processes(
+    scenario: ResolvedScenario,
+    out: Path,
+    protocol: str,
+    factory: MoteFactory,
+    hour_seconds: float | None = None,
+    hours: float | None = None,
+    first_port: int | None = None,
+    on_progress: Callable[[float], None] = lambda hour: None,
+    sniff: Sniffer | None = None,
+) -> Lag:
+    """Run to the end. After Ctrl-C or an error, the folder holds the run so far."""
+    end_s = scenario.last_hour(hours) * HOUR_S
+    survey = scenario.survey(protocol, secrets.token_bytes(32))
+    drone = Drone(survey, random.SystemRandom())
+    meter = Meter(scenario.basin.batteries_j)
+    time_scale = TimeScale(hour_seconds)
+    ledger_bytes = _ledger_bytes(scenario, end_s)
+    machine.require_disk(out, len(scenario.basin) * FLASH_BYTES + 3 * ledger_bytes)
+    with MotePool(scenario.basin, out / "flash", time_scale.top_rate, first_port) as pool:
+        folder = new_run_folder(out, scenario, survey, "processes")
+        backend = ProcessBackend(pool, meter, folder, time_scale, sniff)
+        runner = Runner(backend, EventQueue(), meter, folder, scenario.seed)
+        script = Script(scenario, runner)
+        script.schedule(lambda flight: fly_planned(flight, survey, drone, backend, folder))
+        script.report_progress(on_progress)
+        reserve = out / "ledger.reserve"  # so that ledger.csv can be written even if the disk fills up
+        try:
+            with writing(out):
+                reserve.write_bytes(bytes(ledger_bytes))
+                pool.start(survey, factory)
+            backend.settle()
+            runner.run_until(end_s)
+            backend.settle()
+        finally:
+            reserve.unlink(missing_ok=True)
+            folder.finish(backend.now_s(), hour_seconds=hour_seconds, **backend.finish())
+    return backend.lag
+
+
+def _ledger_bytes(scenario: ResolvedScenario, end_s: float) -> int:
+    listed = sum(map(len, scenario.traffic.values())) if scenario.traffic else 0
+    readings = listed or int(end_s / HOUR_S + 1) * scenario.readings_per_hour
+    return _ROW_BYTES_MAX * (readings + len(scenario.basin)) + (1 << 16)

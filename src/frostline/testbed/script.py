@@ -1,0 +1,76 @@
+"""Playing a scenario: its folder, and its offers, faults and flights as commands to a `Runner`."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from frostline.drone.flight import Drone
+from frostline.errors import writing
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey_file import write_survey
+from frostline.record.events import Flown, Started
+from frostline.record.ledger import Offer
+from frostline.record.run_folder import RunFolder
+from frostline.testbed import faults
+from frostline.testbed.backend import Backend
+from frostline.testbed.event_queue import Priority
+from frostline.testbed.runner import Runner
+from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
+
+_PROGRESS_S = 60.0
+
+
+class Script:
+    """The scripted source of commands. It pauses the clock at hour 0, and for each flight."""
+
+    def __init__(self, scenario: ResolvedScenario, runner: Runner) -> None:
+        self._scenario = scenario
+        self._runner = runner
+
+    def schedule(self, fly: Callable[[FlightPlan], None]) -> None:
+        """All of the scenario, from its start."""
+        self._runner.pause_at(0.0)
+        self.schedule_offers(0, lambda offer: self._runner.offer(offer.mote, offer.payload))
+        for flight in self._scenario.flights:
+            self._runner.pause_at(flight.at_s)
+            self._runner.queue.add(flight.at_s, Priority.FLIGHT, fly, flight)
+        self._runner.faults.schedule(self._scenario)
+
+    def schedule_offers(self, hour: int, make: Callable[[Offer], None]) -> None:
+        """From this hour on. An hour's offers are drawn as it opens, among the motes that are then alive."""
+        queue = self._runner.queue
+
+        def open_hour() -> None:
+            for offer in self._scenario.offers_in(hour, self._runner.faults.dead):
+                queue.add(offer.at_s, Priority.OFFER, make, offer)
+            self.schedule_offers(hour + 1, make)
+
+        queue.add(float(hour * HOUR_S), Priority.HOUR, open_hour)
+
+    def report_progress(self, show_hour: Callable[[float], None]) -> None:
+        """Now, and then every survey minute."""
+        now_s = self._runner.backend.now_s()
+        show_hour(now_s / HOUR_S)
+        self._runner.queue.add(now_s + _PROGRESS_S, Priority.MOTE, self.report_progress, show_hour)
+
+
+def new_run_folder(
+    path: Path, scenario: ResolvedScenario, survey: Survey, runner: str, durable: bool = False
+) -> RunFolder:
+    """Claim the folder, and write what is known before the start. `runner` is a word for run.json."""
+    started = Started(0.0, scenario.name, scenario.seed, survey.protocol, runner, faults.COLUMNS)
+    folder = RunFolder.create(path, started, durable)
+    with writing(path / "survey.toml"):
+        write_survey(path / "survey.toml", survey)
+    basin = scenario.basin
+    motes = ((mote, *position, basin.batteries_j[mote]) for mote, position in enumerate(basin.positions_m))
+    folder.write_table("motes.csv", ("id", "x", "y", "battery_j"), motes)
+    links = ((sender, *link) for sender, links in enumerate(basin.links) for link in links)
+    folder.write_table("links.csv", ("src", "dst", "delivery"), links)
+    return folder
+
+
+def fly_planned(flight: FlightPlan, survey: Survey, drone: Drone, backend: Backend, folder: RunFolder) -> None:
+    """Make a scenario's flight while the clock stands still, and record it."""
+    drone.rosters.retire(survey, flight.retire, backend.now_s())
+    flown = Flown(flight.at_s, flight.number, flight.roll_call, flight.retire, flight.briefs)
+    folder.add_flight(flown, drone.rosters, drone.fly(flight.motes, backend, flight.roll_call, flight.briefs))
