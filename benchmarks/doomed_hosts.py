@@ -2,7 +2,7 @@
 
     python -m benchmarks.doomed_hosts SCENARIO HOSTS
 
-It prints their indices, one a line. The keepers are spared, as the record and the drone's roster are theirs.
+It prints their indices, one a line.
 """
 
 import random
@@ -11,10 +11,9 @@ from pathlib import Path
 
 import numpy as np
 
-from frostline.testbed.cluster.terms import share_out
+from frostline.testbed.cluster.config import share_out
 from frostline.testbed.scenario.resolve import load_season
 
-_KEEPERS = 3
 _MIDDLE = 0.26, 0.33  # of the basin's width and height, as in scenarios/landslide-hosts.toml
 
 
@@ -24,7 +23,7 @@ def main(scenario: Path, hosts: int) -> None:
     middle_m = positions_m.min(axis=0) + np.ptp(positions_m, axis=0) * _MIDDLE
     shares = share_out(season.basin, list(range(len(season.basin))), hosts)
     distances_m = [np.linalg.norm(positions_m[share].mean(axis=0) - middle_m) for share in shares]
-    nearest = sorted(range(_KEEPERS, hosts), key=distances_m.__getitem__)
+    nearest = sorted(range(hosts), key=distances_m.__getitem__)
     scattered = random.Random(season.seed).sample(nearest[hosts // 4 :], round(0.15 * hosts))
     print(*sorted(nearest[: hosts // 4] + scattered), sep="\n")
 

@@ -11,7 +11,7 @@ from datetime import UTC, datetime
 
 from basins import lay_out, traffic, write_scenario
 from drone import Drone
-from program import PATIENCE_S, call, family, mote_processes, read_table, signal_all, start
+from program import PATIENCE_S, call, family, mote_processes, signal_all, start
 from record import Fault, read_run
 
 HOST_HOUR_S = 20
@@ -109,31 +109,8 @@ def free_port():
             return address[1]
 
 
-def merge(folder, scenario):
-    """Answers have no second copy (docs/hosts.md). The lost disk must cost its own, aloud, and nothing else.
-
-    They are then copied back for a second merge, so that they are judged too.
-    """
-    words = "merge", scenario, *(folder / f"host{index}" for index in range(4))
-    words += "--key", folder / "survey.key", "--out"
-    bare, whole, lost = folder / "bare", folder / "run", list(folder.glob("lost-disk/host-0/flights/*"))
-    warnings = call(*words, bare).stderr
-    for flown in lost:
-        shutil.copytree(flown, folder / "host0" / flown.relative_to(folder / "lost-disk"), dirs_exist_ok=True)
-    call(*words, whole)
-    troubles = [
-        f"{name} depends on the lost disk"
-        for name in ("ledger.csv", "faults.csv", "radio.csv")
-        if read_table(bare / name) != read_table(whole / name)
-    ]
-    missing = len(read_table(whole / "flights.csv")) - len(read_table(bare / "flights.csv"))
-    if not missing == warnings.count("left out") == len(lost):
-        troubles.append(f"{len(lost)} flights were on the lost disk and {missing} are missing: {warnings}")
-    return troubles
-
-
 def hosts(folder):
-    """Four hosts. One is killed, one paused, and a keeper of the records returns with an empty disk."""
+    """Four hosts: one is killed, one paused, and one returns with an empty disk. The observer dies too."""
     motes, hours = len(lay_out(folder, "wedge")), 9
     offers = traffic(motes, 50, hours, "hosts")
     flights = [{"at": at, "motes": list(range(motes))} for at in (1.4, 1.9, 3.6, 4.9, 6.1, 7.5)] + [
@@ -150,34 +127,41 @@ def hosts(folder):
         out = folder / f"host{index}"
         return start(out.with_suffix(".log"), "host", scenario, *shared, "--index", index, "--out", out)
 
+    def observe():
+        return start(folder / "observer.log", "observe", scenario, *shared, "--out", folder / "observer")
+
     def wait_until(hour):
         time.sleep(max(0, begins + hour * HOST_HOUR_S - time.time()))
 
-    running, faults = [boot(index) for index in range(4)], []
+    running, faults = [boot(index) for index in range(4)] + [observe()], []
     try:
         for at, until, kind, index in ((1.6, 2.2, "crash", 3), (3.2, 4, "freeze", 1), (5.2, 5.6, "wipe", 0)):
             wait_until(at - 0.1)
             struck, processes = mote_processes(running[index].pid), family(running[index].pid)
             faults += [Fault(at, until, kind, mote) for mote in struck]
+            if kind == "crash":  # so that a host dies with events that the observer has yet to fetch
+                running[-1].kill()
             wait_until(at)
             signal_all(processes, signal.SIGSTOP if kind == "freeze" else signal.SIGKILL)
+            if kind == "crash":
+                running[-1].wait()
+                running[-1] = observe()
             wait_until(until)
             if kind == "freeze":
                 signal_all(processes, signal.SIGCONT)
                 continue
             running[index].wait()
             if kind == "wipe":
-                shutil.move(folder / f"host{index}", folder / "lost-disk")
+                shutil.rmtree(folder / f"host{index}")
             running[index] = boot(index)
         exits = [process.wait(PATIENCE_S) for process in running]
     finally:
         for process in running:
             if process.poll() is None:
                 signal_all(family(process.pid), signal.SIGKILL)
-    troubles = merge(folder, scenario)
+    call("merge", scenario, folder / "observer", "--key", folder / "survey.key", "--out", folder / "run")
     record = gather(folder / "run", offers, [])
     record.faults += faults
-    record.troubles += troubles
     record.troubles += [f"host {index} exited {code}" for index, code in enumerate(exits) if code]
     if len(record.flights) != len(flights):
         record.troubles.append(f"{len(record.flights)} of {len(flights)} flights were flown")

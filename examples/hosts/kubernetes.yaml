@@ -1,5 +1,5 @@
-# Runs a scenario with one host in each pod of an indexed job. It needs an image with frostline installed, and
-# a volume claim `frostline-runs` that all pods can write.
+# Runs a scenario with one host in each pod of an indexed job, and the observer in a job of its own. It needs an
+# image with frostline installed, and a volume claim `frostline-runs` for the observer.
 #
 #     frostline key survey.key
 #     seq -f 'frostline-%g.frostline' 0 99 > hosts.txt
@@ -35,14 +35,13 @@ spec:
       containers:
         - name: host
           image: frostline
-          command: [frostline, host, /run/terms/scenario.toml]
+          command: [frostline, host, /run/config/scenario.toml]
           args:
-            - --hosts=/run/terms/hosts.txt
+            - --hosts=/run/config/hosts.txt
             - --key=/run/key/survey.key
             - --start=$(START)
             - --hour-seconds=180
-            - --out=/runs/$(START)
-            - --flash=/flash
+            - --out=/disk
           env:
             - name: START
               valueFrom:
@@ -50,12 +49,45 @@ spec:
           resources:
             requests: { cpu: "1", memory: 512Mi }
           volumeMounts:
-            - { name: terms, mountPath: /run/terms }
+            - { name: config, mountPath: /run/config }
+            - { name: key, mountPath: /run/key }
+            - { name: disk, mountPath: /disk }
+      volumes:
+        - { name: config, configMap: { name: frostline } }
+        - { name: key, secret: { secretName: frostline } }
+        - { name: disk, emptyDir: {} } # a container that restarts keeps its motes' flash; a new pod's is blank
+---
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: frostline-observer
+spec:
+  backoffLimit: 1000 # it goes on from its log
+  podReplacementPolicy: Failed # never two at once
+  template:
+    spec:
+      restartPolicy: OnFailure
+      containers:
+        - name: observer
+          image: frostline
+          command: [frostline, observe, /run/config/scenario.toml]
+          args:
+            - --hosts=/run/config/hosts.txt
+            - --key=/run/key/survey.key
+            - --start=$(START)
+            - --hour-seconds=180
+            - --out=/runs/$(START)
+          env:
+            - name: START
+              valueFrom:
+                configMapKeyRef: { name: frostline, key: start }
+          resources:
+            requests: { cpu: "2", memory: 2Gi }
+          volumeMounts:
+            - { name: config, mountPath: /run/config }
             - { name: key, mountPath: /run/key }
             - { name: runs, mountPath: /runs }
-            - { name: flash, mountPath: /flash }
       volumes:
-        - { name: terms, configMap: { name: frostline } }
+        - { name: config, configMap: { name: frostline } }
         - { name: key, secret: { secretName: frostline } }
         - { name: runs, persistentVolumeClaim: { claimName: frostline-runs } }
-        - { name: flash, emptyDir: {} } # a container that restarts keeps its flash; a new pod's is blank

@@ -14,12 +14,17 @@ mkdir -p "$run"
 frostline key "$run/survey.key"
 scontrol show hostnames "$SLURM_JOB_NODELIST" > "$run/hosts.txt"
 start=$(($(date +%s) + ${LEAD_SECONDS:-60}))
+set -- "$scenario" --hosts "$run/hosts.txt" --key "$run/survey.key" --out "$run" \
+    --start "$start" --hour-seconds "${HOUR_SECONDS:-180}" "$@"
+
+# The observer stays on the node that runs this script. It ends by itself, soon after the last hour.
+frostline observe "$@" &
+observer=$!
 
 # Flash is synced often, so it goes on each node's own disk. A host that dies is part of the run.
 srun --no-kill --kill-on-bad-exit=0 --wait=0 \
-    frostline host "$scenario" --hosts "$run/hosts.txt" --key "$run/survey.key" --out "$run" \
-    --flash "${TMPDIR:-/tmp}/frostline-$SLURM_JOB_ID" \
-    --start "$start" --hour-seconds "${HOUR_SECONDS:-180}" "$@" || true
+    frostline host "$@" --flash "${TMPDIR:-/tmp}/frostline-$SLURM_JOB_ID" || true
+wait "$observer"
 
 frostline merge "$scenario" "$run" --key "$run/survey.key" --out "$run/merged"
 frostline check "$run/merged"

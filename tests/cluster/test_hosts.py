@@ -15,16 +15,18 @@ import pytest
 from frostline.audit.check import check_run
 from frostline.audit.history import History
 from frostline.audit.record import read_record
+from frostline.formats.roster import Roster
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.mote import Mote
-from frostline.testbed.cluster import journal
-from frostline.testbed.cluster.terms import make_secret
+from frostline.testbed.cluster.config import make_secret
+from frostline.testbed.cluster.events import AnswersStored, Drained, Incarnation, Landed, Noticed, Reported
+from frostline.testbed.cluster.log import read_log
 from frostline.testbed.scenario.schema import write_scenario
-from tests.cluster.crew import Crew
+from tests.cluster.local_cluster import OBSERVER, LocalCluster
 from tests.testbed.puppets import GIVE_UP_S, wait_until
 from tests.testbed.toys import RECORD_BYTES, Beacon, rows, scenario
 
-FOR_EVER = 1_000  # hours
+FLIGHTS = "frostline.testbed.cluster.flights"
 
 
 class Doomed(Beacon):
@@ -37,34 +39,37 @@ def appended_to(flash: Path) -> bytes:
     return flash.read_bytes()[RECORD_BYTES : BLOCK_BYTES - RECORD_BYTES].rstrip(b"\xff")
 
 
-def test_one_keeper_has_the_whole_record_whatever_befell_the_hosts(tmp_path: Path) -> None:
+def senders(incarnation: Incarnation) -> set[int]:
+    return {row.mote for look in incarnation.looks for row in look.radio if row.tx_bytes}
+
+
+def test_the_observer_has_the_whole_record_whatever_befell_the_hosts(tmp_path: Path) -> None:
     """Four motes that all hear each other, one on each host."""
-    with Crew(tmp_path, 4, 2, Beacon, hours=FOR_EVER) as crew:
-        crew.start(0, 1, 2, 3)
-        wait_until(lambda: all(crew.entries(host, journal.Noticed, keeper=1) for host in (0, 2, 3)))
-        crew.wait_for_hours(2, 0, 1, 2, 3)
-        crew.kill(0, 2, 3)
-        sealed = {one.reading for host in (0, 2, 3) for one in crew.entries(host, journal.Noticed, keeper=1)}
+    with LocalCluster(tmp_path, 4, 2, Beacon) as cluster:
+        cluster.start(OBSERVER, 0, 1, 2, 3)
+        wait_until(lambda: all(cluster.events(host, Noticed) for host in (0, 2, 3)))
+        cluster.wait_for_hours(2, 0, 1, 2, 3)
+        cluster.kill(0, 2, 3)
+        sealed = {one.reading for host in (0, 2, 3) for one in cluster.events(host, Noticed)}
         [flash] = (tmp_path / "hosts/host-2/flash").glob("*.bin")
         written = appended_to(flash)
         for host in 0, 3:
             shutil.rmtree(tmp_path / f"hosts/host-{host}")
-        crew.start(2, 3)
-        crew.wait_for_hours(0.1, 2, 3)
-        crew.signal(2, signal.SIGSTOP)
-        crew.wait_for_hours(1, 1)
-        paused_s = crew.last_look_s(1) - 1_200
-        crew.signal(2, signal.SIGCONT)
-        crew.wait_for_hours(1, 1, 2, 3)
-        back_s = crew.last_look_s(1)
-        wait_until(lambda: min(crew.last_look_s(host, keeper=1) for host in (2, 3)) > back_s)
+        cluster.start(2, 3)
+        cluster.wait_for_hours(0.1, 2, 3)
+        cluster.running[2].send_signal(signal.SIGSTOP)
+        cluster.wait_for_hours(1, 1)
+        paused_s = cluster.last_look_s(1) - 1_200
+        cluster.running[2].send_signal(signal.SIGCONT)
+        cluster.wait_for_hours(1, 1, 2, 3)
+        back_s = cluster.last_look_s(1)
+        wait_until(lambda: min(map(cluster.last_look_s, (2, 3))) > back_s)
     assert appended_to(flash).startswith(written) and written
-    merged = crew.merge(1)
+    merged = cluster.merge()
     befell = defaultdict(list)
     for outage in merged.outages:
-        if (
-            outage.kind != "freeze" and 0 < outage.at_s < back_s
-        ):  # a busy machine adds stalls, and late starts
+        # A busy machine adds stalls, and late starts.
+        if outage.kind != "freeze" and 0 < outage.at_s < back_s:
             befell[outage.kind] += outage.hosts
     assert (befell["destroy"], befell["crash"], befell["wipe"]) == ([0], [2], [3])
     history = History(read_record(tmp_path / "run"))
@@ -81,83 +86,130 @@ def test_a_host_that_comes_back_has_had_each_fault_once(tmp_path: Path) -> None:
     faults = [
         {"at": 0.01, "kind": "wipe", "motes": [0], "until": 0.02},
         {"at": 0.01, "kind": "destroy", "motes": [1]},
-        {"at": 0.01, "kind": "freeze", "motes": [2], "until": FOR_EVER},
+        {"at": 0.01, "kind": "freeze", "motes": [2], "until": 1_000},
     ]
-    with Crew(tmp_path, 1, 1, Beacon, hours=FOR_EVER, fault=faults) as crew:
-        crew.start(0)
-        wait_until(lambda: any(one.mote == 0 for one in crew.entries(0, journal.Noticed)))
-        crew.kill(0)
+    with LocalCluster(tmp_path, 1, 1, Beacon, fault=faults) as cluster:
+        cluster.start(OBSERVER, 0)
+        wait_until(lambda: any(one.mote == 0 for one in cluster.events(0, Noticed)))
+        cluster.kill(0)
         written = (tmp_path / "hosts/host-0/flash/0.bin").read_bytes().rstrip(b"\xff")
-        crew.start(0)
-        crew.wait_for_hours(0.1, 0)
-        crew.wait_for_hours(1, 0)
+        cluster.start(0)
+        cluster.wait_for_hours(0.1, 0)
+        cluster.wait_for_hours(1, 0)
     assert (tmp_path / "hosts/host-0/flash/0.bin").read_bytes().startswith(written) and written
     assert not (tmp_path / "hosts/host-0/flash/1.bin").exists()
-    assert {row.mote for look in crew.lives(0)[1].looks for row in look.radio if row.tx_bytes} == {0, 3}
+    assert senders(cluster.incarnations(0)[1]) == {0, 3}
 
 
-def test_the_drone_flies_on_when_its_keeper_dies_and_each_keeper_can_check_its_own(tmp_path: Path) -> None:
+def test_a_drained_mote_stays_dead_when_its_host_comes_back(tmp_path: Path) -> None:
+    (tmp_path / "motes.csv").write_text("id,x,y,battery_j\n0,0,0,0.5\n1,0,1,\n2,1,0,\n3,1,1,\n")
+    with LocalCluster(tmp_path, 1, 1, Beacon, basin={"layout": "motes.csv"}) as cluster:
+        cluster.start(OBSERVER, 0)
+        wait_until(lambda: cluster.events(0, Drained))
+        cluster.wait_for_hours(0.1, 0)
+        cluster.kill(0)
+        cluster.start(0)
+        cluster.wait_for_hours(0.1, 0)
+        cluster.wait_for_hours(1, 0)
+    assert len(cluster.events(0, Drained)) == 1
+    assert senders(cluster.incarnations(0)[1]) == {1, 2, 3}
+
+
+def test_no_event_is_lost_when_the_observer_loses_power_and_a_host_dies_meanwhile(tmp_path: Path) -> None:
+    def waiting(host: int) -> list[Reported]:
+        [outbox] = (tmp_path / f"hosts/host-{host}").glob("outbox-*")
+        return read_log(outbox, Reported)
+
+    with LocalCluster(tmp_path, 2, 2, Beacon) as cluster:
+        cluster.start(OBSERVER, 0, 1)
+        cluster.wait_for_hours(1, 0, 1)
+        cluster.kill(OBSERVER)
+        cluster.observe_until_power_cut("frostline.testbed.cluster.rpc:RpcChannel.ask", 40)
+        cluster.observe_until_power_cut("frostline.testbed.cluster.log:EventLog.sync", 40)
+        wait_until(lambda: sum(isinstance(one.event, Noticed) for one in waiting(1)) >= 3)
+        cluster.kill(1)
+        unfetched = waiting(1)
+        cluster.merge(".", out="from-outboxes")
+        cluster.start(OBSERVER, 1)
+        cluster.wait_for_hours(1, 0, 1)
+        wait_until(lambda: unfetched[-1] not in waiting(1))
+    numbers = defaultdict(set)
+    for one in cluster.logged(Reported):
+        numbers[one.host, one.incarnation].add(one.number)
+    assert [max(some) + 1 - len(some) for some in numbers.values()] == [0, 0, 0]
+    assert all(one in cluster.logged(Reported) for one in unfetched)
+    cluster.merge()
+    for ledger in "ledger.csv", "../from-outboxes/ledger.csv":
+        sealed = [row["reading"] for row in rows(tmp_path, ledger) if row["sealed_at"]]
+        assert len(sealed) == len(set(sealed))
+        assert {one.event.reading for one in unfetched if isinstance(one.event, Noticed)} <= set(sealed)
+
+
+def test_a_roll_is_called_once_wherever_in_a_flight_the_observer_loses_power(tmp_path: Path) -> None:
     mesh = {"basin": {"motes": 60}, "radio": {"neighbours": 10, "loss": 0.1}, "readings_per_hour": 16}
-    flights = [{"at": 1}, {"at": 2.5}]
-    with Crew(tmp_path, 3, 6, Mote, hours=FOR_EVER, flight=flights, **mesh) as crew:
-        gate = crew.hold_later_flights()
-        crew.start(0, 1, 2)
-        wait_until(lambda: any(crew.entries(host, journal.Flown, (host + 1) % 3) for host in range(3)))
-        [first] = [
-            host for host in range(3) if any(one.flight == 0 for one in crew.entries(host, journal.Flown))
-        ]
-        others = [host for host in range(3) if host != first]
-        wait_until(lambda: all(crew.entries(first, journal.Flown, keeper) for keeper in others))
-        crew.kill(first)
-        gate.touch()
-        wait_until(lambda: any(crew.entries(host, journal.Flown) for host in others))
-        crew.wait_for_hours(0.1, *others)
-    crew.merge(0, 1, 2)
+    loss = [{"at": 0.5, "kind": "destroy", "motes": [0, 1]}]
+    with LocalCluster(tmp_path, 3, 6, Mote, fault=loss, flight=[{"at": 1}, {"at": 2.5}], **mesh) as cluster:
+        for host in range(3):
+            cluster.launch(host)
+        cluster.observe_until_power_cut(f"{FLIGHTS}:ClusterTransport.exchange", 3)  # while it takes answers
+        cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator._record", 1)  # when they are written
+        assert not cluster.logged(AnswersStored)
+        cluster.observe_until_power_cut(f"{FLIGHTS}:Drone.call_roll", 1)
+        cluster.observe_until_power_cut(f"{FLIGHTS}:ClusterTransport.exchange", 2)  # as it briefs motes
+        assert "never landed" in " ".join(cluster.merge(out="cut-short").warnings)
+        cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator.fly", 2)  # between the flights
+        cluster.kill(2)
+        cluster.start(OBSERVER)
+        wait_until(lambda: len(cluster.logged(Landed)) == 2)
+        cluster.wait_for_hours(0.1, 0, 1)
+    first, second = cluster.logged(AnswersStored)
+    assert second.at_take_off.standing == Roster.of(1, first.answered, 60)
+    assert not second.at_take_off.open  # so most motes have said that they hold it
+    cluster.merge()
     assert len(rows(tmp_path, "flights.csv")) == 2
     assert 0 < len(rows(tmp_path, "flights/1/answers.csv")) <= 40
-    assert "is left out" in " ".join(crew.merge(*others, out="part").warnings)
-    for run in "run", "part":
+    for run in "run", "cut-short":
         findings = check_run(tmp_path / run)
         assert [findings[promise].breaches for promise in "12356"] == [[]] * 5
         assert findings["4"].figures["values"]
-    whole, part = (History(read_record(tmp_path / run)) for run in ("run", "part"))
-    assert whole.roster[-1].tolist() == part.roster[-1].tolist()
 
 
-def test_a_keeper_with_an_old_disk_does_not_call_the_roll_again(tmp_path: Path) -> None:
+def test_an_observer_with_an_old_disk_does_not_call_the_roll_again(tmp_path: Path) -> None:
     loss = [{"at": 0.1, "kind": "destroy", "motes": [0]}]
-    with Crew(
-        tmp_path, 1, 1, Mote, hours=FOR_EVER, basin={"motes": 8}, fault=loss, flight=[{"at": 3}]
-    ) as crew:
-        hangar = tmp_path / "hosts/host-0/hangar.json"
-        crew.start(0)
-        wait_until(hangar.exists)
-        old = hangar.read_bytes()
-        wait_until(lambda: crew.entries(0, journal.Flown))
-        crew.wait_for_hours(2, 0)
-        crew.kill(0)
-        hangar.write_bytes(old)
-        crew.start(0)
-        wait_until(lambda: hangar.read_bytes() != old)
-        crew.wait_for_hours(0.1, 0)
-        crew.wait_for_hours(2, 0)
-    assert len(crew.entries(0, journal.Flown)) == 1
+    with LocalCluster(
+        tmp_path, 1, 1, Mote, basin={"motes": 8}, fault=loss, flight=[{"at": 3}, {"at": 5}]
+    ) as cluster:
+        cluster.launch(0)
+        cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator.fly", 1)
+        old = cluster.log_path.read_bytes()
+        cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator.fly", 2)
+        assert cluster.logged(Landed)
+        cluster.log_path.write_bytes(old)
+        cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator.fly", 2)
+    assert not cluster.logged(AnswersStored | Landed)
+
+
+def test_a_second_observer_is_refused(tmp_path: Path) -> None:
+    with LocalCluster(tmp_path, 1, 1, Beacon) as cluster:
+        cluster.start(OBSERVER, 0)
+        cluster.launch(OBSERVER)
+        assert cluster.running[OBSERVER].wait(GIVE_UP_S) == 2
 
 
 def test_a_bug_in_the_mote_does_not_pass_for_a_dead_machine(tmp_path: Path) -> None:
-    with Crew(tmp_path, 1, 1, Doomed, hours=FOR_EVER) as crew:
-        crew.start(0)
-        assert crew.running[0].wait(GIVE_UP_S) == 1
-    assert "a bug in the mote" in crew.merge(0).warnings[0]
+    with LocalCluster(tmp_path, 1, 1, Doomed) as cluster:
+        cluster.start(OBSERVER, 0)
+        assert cluster.running[0].wait(GIVE_UP_S) == 1
+    assert "a bug in the mote" in cluster.merge().warnings[0]
 
 
 def test_hosts_of_one_machine_listen_on_loopback_only(tmp_path: Path) -> None:
-    with Crew(tmp_path, 2, 1, Beacon, hours=FOR_EVER) as crew:
-        crew.start(0)
+    with LocalCluster(tmp_path, 2, 1, Beacon) as cluster:
+        cluster.start(OBSERVER, 0)
         for protocol in "tcp", "udp":
             bound = {line.split()[1] for line in Path(f"/proc/net/{protocol}").read_text().splitlines()}
-            assert {one for one in bound if one.endswith(f":{crew.ports[0]:04X}")} == {
-                f"0100007F:{crew.ports[0]:04X}"
+            assert {one for one in bound if one.endswith(f":{cluster.ports[0]:04X}")} == {
+                f"0100007F:{cluster.ports[0]:04X}"
             }
 
 
@@ -171,7 +223,7 @@ def test_the_example_for_mpi(tmp_path: Path) -> None:
     command = ["env", *settings, *as_root, example, "toy.toml", "hosts.txt", "run", "--patience", "1"]
     subprocess.run(command, cwd=tmp_path, check=True)
     assert json.loads((tmp_path / "run/merged/run.json").read_text())["hosts"] == 2
-    assert [row["lives"] for row in rows(tmp_path, "merged/hosts.csv")] == ["1", "1"]
+    assert [row["incarnations"] for row in rows(tmp_path, "merged/hosts.csv")] == ["1", "1"]
 
 
 @pytest.mark.parametrize(

@@ -1,21 +1,21 @@
-"""What the journals are taken to say of the hosts. Four hosts stand in a row, and the run lasts 10,000 s."""
+"""What hosts' events are taken to say of them. Four hosts stand in a row, and the run lasts 10,000 s."""
 
 import math
 
-from frostline.testbed.cluster.journal import Booted, Entry, Life, Look, Silence, Stalled, Traffic
+from frostline.testbed.cluster.config import ClusterConfig
+from frostline.testbed.cluster.events import Booted, HostEvent, Incarnation, Look, Silence, Stalled, Traffic
 from frostline.testbed.cluster.outages import Outage, find_outages
-from frostline.testbed.cluster.terms import Terms
 
 END_S = 10_000.0
-TERMS = Terms("", "toy", 4, 1, 0.0, 360.0, END_S)
+CONFIG = ClusterConfig("", "toy", 4, 0.0, 360.0, END_S)
 PEERS = [{1}, {0, 2}, {1, 3}, {2}]
 
 
-def life(
-    host: int, *more: Entry, at_s: float = 0, as_of_s: float | None = None, until_s: float = END_S
-) -> Life:
-    booted = Booted(at_s, host, TERMS, "", as_of_s)
-    return Life(booted, [booted, *more, look(until_s)])
+def incarnation(
+    host: int, *more: HostEvent, at_s: float = 0, as_of_s: float | None = None, until_s: float = END_S
+) -> Incarnation:
+    booted = Booted(at_s, as_of_s)
+    return Incarnation(host, booted, [booted, *more, look(until_s)])
 
 
 def look(at_s: float, *silences: Silence) -> Look:
@@ -26,10 +26,10 @@ def missed(peer: int, since_s: float, until_s: float) -> Look:
     return look(until_s, Silence(peer, since_s, until_s, True))
 
 
-def outages(*lives: Life) -> list[Outage]:
+def outages(*incarnations: Incarnation) -> list[Outage]:
     """The hosts not given lived through it all."""
-    others = set(range(4)) - {one.booted.host for one in lives}
-    return find_outages(TERMS, PEERS, [*lives, *map(life, others)], END_S)
+    others = set(range(4)) - {one.host for one in incarnations}
+    return find_outages(CONFIG, PEERS, [*incarnations, *map(incarnation, others)], END_S)
 
 
 def test_a_calm_run_has_none() -> None:
@@ -37,28 +37,30 @@ def test_a_calm_run_has_none() -> None:
 
 
 def test_a_host_lived_until_a_peer_last_heard_it() -> None:
-    found = outages(life(3, until_s=1_000), life(2, missed(3, 1_400, 2_000), missed(3, 1_400, END_S)))
+    found = outages(
+        incarnation(3, until_s=1_000), incarnation(2, missed(3, 1_400, 2_000), missed(3, 1_400, END_S))
+    )
     assert found == [Outage(1_400, math.inf, "destroy", (3,))]
 
 
 def test_the_disk_that_a_host_comes_back_with_names_its_outage() -> None:
     for as_of_s, kind, to_s in (995, "crash", 0), (None, "wipe", 0), (400, "rollback", 400):
-        found = outages(life(3, until_s=1_000), life(3, at_s=2_000, as_of_s=as_of_s))
+        found = outages(incarnation(3, until_s=1_000), incarnation(3, at_s=2_000, as_of_s=as_of_s))
         assert found == [Outage(1_000, 2_000, kind, (3,), to_s)]
 
 
 def test_a_host_that_starts_late_is_blank_and_one_that_never_does_is_gone() -> None:
-    found = find_outages(TERMS, PEERS, [life(0), life(1), life(2, at_s=500)], END_S)
+    found = find_outages(CONFIG, PEERS, [incarnation(0), incarnation(1), incarnation(2, at_s=500)], END_S)
     assert found == [Outage(0, 500, "wipe", (2,)), Outage(0, math.inf, "destroy", (3,))]
 
 
 def test_a_stall_explains_its_silences_even_where_it_parts_the_others() -> None:
-    stalled = life(1, Stalled(3_000, 2_000), missed(0, 1_995, 3_005), missed(2, 1_995, 3_005))
-    found = outages(stalled, life(0, missed(1, 1_998, 3_002)), life(2, missed(1, 1_998, 3_002)))
+    stalled = incarnation(1, Stalled(3_000, 2_000), missed(0, 1_995, 3_005), missed(2, 1_995, 3_005))
+    found = outages(stalled, incarnation(0, missed(1, 1_998, 3_002)), incarnation(2, missed(1, 1_998, 3_002)))
     assert found == [Outage(2_000, 3_000, "freeze", (1,))]
 
 
 def test_hosts_that_live_but_are_not_heard_are_in_a_partition() -> None:
-    assert outages(life(2, missed(3, 2_000, 3_000))) == [Outage(2_000, 3_000, "partition", (3,))]
-    found = outages(life(1, missed(2, 2_000, 3_000)), life(2, missed(1, 2_001, 3_001)))
+    assert outages(incarnation(2, missed(3, 2_000, 3_000))) == [Outage(2_000, 3_000, "partition", (3,))]
+    found = outages(incarnation(1, missed(2, 2_000, 3_000)), incarnation(2, missed(1, 2_001, 3_001)))
     assert found == [Outage(2_000, 3_001, "partition", (2, 3))]

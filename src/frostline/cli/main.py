@@ -15,7 +15,7 @@ _SECTIONS = {
     "Keep a mesh live": ("up", "status", "submit", "reading", "fault", "snapshot", "down"),
     "Bring the readings home": ("fly", "export", "decode", "inspect"),
     "See whether the promises held": ("check", "report", "torture"),
-    "Use many machines": ("key", "host", "merge"),
+    "Use many machines": ("key", "host", "observe", "merge"),
 }
 _COMMANDS = [name for names in _SECTIONS.values() for name in names]
 _WHOLE_SENTENCE = 200
@@ -41,7 +41,8 @@ class _LazyGroup(click.Group):
 
 
 def _load(name: str) -> click.Command:
-    command: click.Command = getattr(import_module(f"frostline.cli.{name}"), name)
+    module = "cluster" if name in _SECTIONS["Use many machines"] else name
+    command: click.Command = getattr(import_module(f"frostline.cli.{module}"), name)
     return command
 
 

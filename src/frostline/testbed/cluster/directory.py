@@ -19,6 +19,8 @@ _LAST_PORT = 65_535
 
 
 class Directory(NamedTuple):
+    """The list of hosts."""
+
     addresses: list[Address]  # by host; a name is looked up when it is needed, as its machine may be new
     interface: str  # to listen on
 
@@ -34,7 +36,7 @@ def read_directory(path: Path, first_port: int) -> Directory:
             raise UserError(f"{path}: line {number}: {line!r:.40} is no host; write NAME or NAME:PORT")
         name = parts[1]
         port = int(parts[2] or first_port + seen[name])
-        seen[name] += not parts[2]
+        seen[name] += 0 if parts[2] else 1
         if not 1 <= port <= _LAST_PORT or (name, port) in addresses:
             raise UserError(f"{path}: line {number}: port {port} is taken or out of range; give another")
         addresses.append((name, port))

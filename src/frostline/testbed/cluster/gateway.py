@@ -1,11 +1,11 @@
 """The process that carries radio frames between a host and its peers: the hosts within radio range.
 
-A mote on the border sends here, and its frames go on to its own relay and once to each peer in range. That
-peer's relay draws who hears them, so the radio is the same as on one machine. The network's loss comes on
-top.
+A mote on the border sends its frames here. They go on to its own shard of the channel, and once to each peer
+in range. That peer draws who hears them, so the radio is the same as on one machine. The network's loss comes
+on top.
 
-A datagram is the sender's index and clock, any number of frames, and a tag under the receiver's key. One
-without frames is a *beat*. Beats decide nothing: they let the record say who was silent, and when.
+A datagram is the sender's index and clock, any number of frames, and a MAC under the receiver's key. One
+without frames is a *heartbeat*. Heartbeats decide nothing: they only let the record say who was silent.
 """
 
 import select
@@ -16,26 +16,30 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from multiprocessing.connection import Connection
+from threading import Thread
 from typing import NamedTuple
 
 from frostline.errors import Malformed
 from frostline.formats.survey import tag
 from frostline.formats.tagged import add_tag, strip_tag
-from frostline.testbed.cluster.journal import Silence, Traffic
-from frostline.testbed.cluster.terms import Terms
+from frostline.testbed.cluster.config import ClusterConfig
+from frostline.testbed.cluster.events import Silence, Traffic
 from frostline.testbed.process import wire
 from frostline.testbed.process.board import Board
 from frostline.testbed.process.child import answer
 from frostline.testbed.process.wire import Address
 
 _HEAD = struct.Struct("<Id")
-_FRAMES_BYTES = 1_350  # so that a datagram fits an ordinary network's packet, even in a tunnel
-_BEATS_A_LAPSE = 5
-_MOST_DATAGRAMS_A_TURN = 256
+_LOAD_BYTES_MAX = 1_350  # so that a datagram fits an ordinary network's packet, even in a tunnel
+_LOOK_UP_WALL_S = 1.0
+_HEARTBEATS_A_SILENCE = 5
+_DATAGRAMS_A_TURN_MAX = 256
 
 
 class Routes(NamedTuple):
-    peers: Sequence[int]
+    """Where a gateway takes frames from, and where it sends them."""
+
+    peers: Mapping[int, Address]  # by name
     motes: frozenset[Address]  # this host's own
     hosts_of: Mapping[int, Sequence[int]]  # the peers in range of each own mote on the border
     relay_of: Mapping[int, Address]  # for those motes, and for the peers' motes that can be heard here
@@ -50,54 +54,72 @@ def pack_datagram(key: bytes, host: int, now_s: float, frames: bytes) -> bytes:
 
 
 class Gateway:
+    """`inside` is its socket towards this host's motes and relays, and `outside` that towards its peers."""
+
     def __init__(
-        self, board: int, inside: int, outside: int, host: int, terms: Terms, hosts_key: bytes, routes: Routes
+        self,
+        board: int,
+        inside: int,
+        outside: int,
+        host: int,
+        config: ClusterConfig,
+        hosts_key: bytes,
+        routes: Routes,
     ) -> None:
-        self._board, self._host, self._terms, self._routes = Board(board), host, terms, routes
-        self._inside, self._outside = socket.socket(fileno=inside), socket.socket(fileno=outside)
+        self._board = Board(board)
+        self._host = host
+        self._config = config
+        self._routes = routes
+        self._inside = socket.socket(fileno=inside)
+        self._outside = socket.socket(fileno=outside)
         self._keys = {one: key_of(hosts_key, one) for one in (host, *routes.peers)}
         self._addresses: dict[int, Address] = {}
         self._heard_s: dict[int, float] = {}  # by the peer's clock
-        self._born_s = terms.now_s()
+        self._born_s = config.now_s()
         self._silences: list[Silence] = []
-        self._sent = self._received = self._refused = 0
-        self._delay_s = 0.0
+        self._traffic = Traffic()
 
     def serve(self, parent: Connection) -> None:
+        Thread(target=self._locate_peers, daemon=True).start()
         poll = select.poll()
         for watched in self._inside, self._outside, parent:
             poll.register(watched, select.POLLIN)
-        beat_wall_s, between_wall_s = 0.0, self._terms.lapse_s / self._terms.rate / _BEATS_A_LAPSE
+        between_wall_s = self._config.silence_s / self._config.rate / _HEARTBEATS_A_SILENCE
+        heartbeat_wall_s = 0.0
         while True:
-            ready = dict(poll.poll(max(1_000 * (beat_wall_s - time.monotonic()), 0)))
+            ready = dict(poll.poll(max(1_000 * (heartbeat_wall_s - time.monotonic()), 0)))
             if self._inside.fileno() in ready:
                 self._carry_out()
             if self._outside.fileno() in ready:
                 self._carry_in()
-            if time.monotonic() >= beat_wall_s:
-                beat_wall_s = time.monotonic() + between_wall_s
+            if time.monotonic() >= heartbeat_wall_s:
+                heartbeat_wall_s = time.monotonic() + between_wall_s
                 for peer in self._routes.peers:
                     self._send(peer, b"")
             if parent.fileno() in ready:
                 answer(parent, self)
 
-    def locate(self, peer: int, address: Address) -> None:
-        self._addresses[peer] = address
-
-    def silent(self) -> list[Silence]:
-        silences = (self._silence_of(peer, self._board.now_s()) for peer in self._routes.peers)
-        return [silence for silence in silences if silence]
-
     def hand_over(self) -> tuple[Traffic, list[Silence]]:
         """All since the last time."""
-        traffic = Traffic(self._sent, self._received, round(self._delay_s, 3), self._refused)
-        silences, self._silences = self._silences + self.silent(), []
-        self._sent, self._received, self._delay_s, self._refused = 0, 0, 0.0, 0
-        return traffic, silences
+        now_s = self._board.now_s()
+        ongoing = filter(None, (self._silence_of(peer, now_s) for peer in self._routes.peers))
+        handed = self._traffic, [*self._silences, *ongoing]
+        self._traffic = Traffic()
+        self._silences = []
+        return handed
+
+    def _locate_peers(self) -> None:
+        """A name may be unknown until its machine is up, and may come back with another address."""
+        while True:
+            for peer, (name, port) in self._routes.peers.items():
+                if peer not in self._addresses or self._silence_of(peer, self._board.now_s()):
+                    with suppress(OSError):
+                        self._addresses[peer] = socket.gethostbyname(name), port
+            time.sleep(_LOOK_UP_WALL_S)
 
     def _silence_of(self, peer: int, until_s: float) -> Silence | None:
         since_s = self._heard_s.get(peer, self._born_s)
-        if until_s - since_s < self._terms.lapse_s:
+        if until_s - since_s < self._config.silence_s:
             return None
         return Silence(peer, round(since_s, 1), round(until_s, 1), peer in self._heard_s)
 
@@ -106,7 +128,7 @@ class Gateway:
         outbound: defaultdict[int, list[bytes]] = defaultdict(lambda: [b""])
         for sender, packed in self._relay(own):
             for peer in self._routes.hosts_of.get(sender, ()):
-                if len(outbound[peer][-1]) + len(packed) > _FRAMES_BYTES:
+                if len(outbound[peer][-1]) + len(packed) > _LOAD_BYTES_MAX:
                     outbound[peer].append(b"")
                 outbound[peer][-1] += packed
         for peer, loads in outbound.items():
@@ -119,16 +141,16 @@ class Gateway:
             try:
                 body = strip_tag(self._keys[self._host], b"frames", datagram)
             except Malformed:
-                self._refused += 1
+                self._traffic.refused += 1
                 continue
             peer, sent_s = _HEAD.unpack_from(body)
-            if self._board.paused or sent_s <= self._heard_s.get(peer, 0.0) - self._terms.lapse_s:
+            if self._board.paused or sent_s <= self._heard_s.get(peer, 0.0) - self._config.silence_s:
                 continue  # this host stands still, or that is a replay
             if silence := self._silence_of(peer, sent_s):
                 self._silences.append(silence)
             self._heard_s[peer] = max(sent_s, self._heard_s.get(peer, 0.0))
-            self._received += 1
-            self._delay_s += self._board.now_s() - sent_s
+            self._traffic.received += 1
+            self._traffic.delay_s += self._board.now_s() - sent_s
             inbound.append(wire.AIR + body[_HEAD.size :])
         self._relay(inbound)
 
@@ -151,10 +173,10 @@ class Gateway:
             datagram = pack_datagram(self._keys[peer], self._host, self._board.now_s(), frames)
             with suppress(OSError):  # no route, or no room: a datagram lost
                 self._outside.sendto(datagram, socket.MSG_DONTWAIT, self._addresses[peer])
-                self._sent += 1
+                self._traffic.sent += 1
 
 
 def _waiting(link: socket.socket) -> Iterator[tuple[bytes, Address]]:
     with suppress(BlockingIOError):
-        for _ in range(_MOST_DATAGRAMS_A_TURN):
+        for _ in range(_DATAGRAMS_A_TURN_MAX):
             yield link.recvfrom(wire.DATAGRAM_BYTES, socket.MSG_DONTWAIT)

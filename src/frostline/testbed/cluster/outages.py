@@ -1,8 +1,9 @@
-"""When each host was down or cut off, worked out from the journals alone.
+"""When each host was down or cut off, worked out from the hosts' own events.
 
-A life is taken to have lasted until the last sign of it: its own last entry, or the last beat that a peer
-heard. What follows is named by how the host came back, in the words of a scenario's faults. A silence between
-two hosts that were both up is a cut, and hosts that such cuts part from the rest are in a partition.
+An incarnation is taken to have lasted until the last sign of it: its own last event, or the last heartbeat
+that a peer heard. The outage that follows is named by how the host came back, in the words of a scenario's
+faults. A silence between two hosts that were both up is a *cut*, and hosts that cuts part from the rest are
+in a partition.
 """
 
 import math
@@ -15,14 +16,16 @@ import numpy as np
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
+from frostline.testbed.cluster.config import ClusterConfig
 from frostline.testbed.cluster.disk import STAMP_WALL_S
-from frostline.testbed.cluster.journal import Life, Stalled
-from frostline.testbed.cluster.terms import Terms
+from frostline.testbed.cluster.events import Incarnation, Stalled
 from frostline.testbed.process.stage import LOOK_S
 from frostline.testbed.scenario.resolved import FaultKind
 
 
 class Outage(NamedTuple):
+    """A time in which some hosts were down, stood still or were cut off."""
+
     at_s: float
     until_s: float  # infinite if the host never came back
     kind: FaultKind
@@ -31,51 +34,52 @@ class Outage(NamedTuple):
 
 
 def find_outages(
-    terms: Terms, peers: Sequence[set[int]], lives: Sequence[Life], end_s: float
+    config: ClusterConfig, peers: Sequence[set[int]], incarnations: Sequence[Incarnation], end_s: float
 ) -> list[Outage]:
-    """`lives` are in order of birth."""
-    lives_of, heard_s = defaultdict(list), defaultdict(set)
+    """`incarnations` are in order of birth."""
+    heard_s = defaultdict(set)
     silences: dict[tuple[int, int, float], float] = {}  # the end, by the two hosts and the start
-    for life in lives:
-        lives_of[life.booted.host].append(life)
-        for look in life.looks:
+    for incarnation in incarnations:
+        for look in incarnation.looks:
             for peer, since_s, until_s, was_heard in look.silences:
-                silences[life.booted.host, peer, since_s] = until_s
+                silences[incarnation.host, peer, since_s] = until_s
                 if was_heard:
                     heard_s[peer].add(since_s)
-    downs = [
-        outage
-        for host in range(terms.hosts)
-        for outage in _downs(terms, host, lives_of[host], heard_s[host], end_s)
-    ]
-    return sorted([*downs, *_partitions(terms, peers, silences, downs)])
+    downs: list[Outage] = []
+    for host in range(config.hosts):
+        own = [one for one in incarnations if one.host == host]
+        downs += _downs(config, host, own, heard_s[host], end_s)
+    return sorted([*downs, *_partitions(config, peers, silences, downs)])
 
 
-def _downs(terms: Terms, host: int, lives: list[Life], heard_s: set[float], end_s: float) -> Iterator[Outage]:
-    def last_sign_s(life: Life | None, before_s: float) -> float:
-        own_s = max(entry.at_s for entry in life.entries) if life else 0.0
+def _downs(
+    config: ClusterConfig, host: int, incarnations: list[Incarnation], heard_s: set[float], end_s: float
+) -> Iterator[Outage]:
+    def last_sign_s(incarnation: Incarnation | None, before_s: float) -> float:
+        own_s = max(event.at_s for event in incarnation.events) if incarnation else 0.0
         return min(max([own_s, *(at_s for at_s in heard_s if at_s < before_s)]), before_s)
 
-    for earlier, life in zip([None, *lives], lives, strict=False):
-        booted_s, as_of_s = life.booted.at_s, life.booted.flash_as_of_s
+    for earlier, incarnation in zip([None, *incarnations], incarnations, strict=False):
+        booted_s = incarnation.booted.at_s
+        as_of_s = incarnation.booted.flash_as_of_s
         since_s = last_sign_s(earlier, booted_s)
         if as_of_s is None:
             if booted_s:
                 yield Outage(since_s, booted_s, "wipe", (host,))
-        elif since_s - as_of_s > STAMP_WALL_S * terms.rate + 2 * terms.lapse_s:
+        elif since_s - as_of_s > STAMP_WALL_S * config.rate + 2 * config.silence_s:
             yield Outage(since_s, booted_s, "rollback", (host,), as_of_s)
         else:
             yield Outage(max(since_s, as_of_s), booted_s, "crash", (host,))
-        for entry in life.entries:
-            if isinstance(entry, Stalled):
-                yield Outage(entry.since_s, entry.at_s, "freeze", (host,))
-    since_s = last_sign_s(lives[-1] if lives else None, end_s)
-    if not lives or since_s < end_s - LOOK_S - terms.lapse_s:
+        for event in incarnation.events:
+            if isinstance(event, Stalled):
+                yield Outage(event.since_s, event.at_s, "freeze", (host,))
+    since_s = last_sign_s(incarnations[-1] if incarnations else None, end_s)
+    if not incarnations or since_s < end_s - LOOK_S - config.silence_s:
         yield Outage(since_s, math.inf, "destroy", (host,))
 
 
 def _partitions(
-    terms: Terms,
+    config: ClusterConfig,
     peers: Sequence[set[int]],
     silences: dict[tuple[int, int, float], float],
     downs: list[Outage],
@@ -87,16 +91,16 @@ def _partitions(
         (*span, host, peer)
         for (host, peer, since_s), until_s in silences.items()
         for span in _while_up(since_s, until_s, downs_of[host] + downs_of[peer])
-        if span[1] - span[0] >= terms.lapse_s
+        if span[1] - span[0] >= config.silence_s
     ]
     links = {(host, peer) for host, theirs in enumerate(peers) for peer in theirs if host < peer}
     apart_since_s: dict[tuple[int, ...], float] = {}
     for at_s in sorted({at_s for cut in cuts for at_s in cut[:2]}):
         cut = {(min(ends), max(ends)) for since_s, until_s, *ends in cuts if since_s <= at_s < until_s}
         away = {down.hosts[0] for down in downs if down.at_s <= at_s < down.until_s}
-        sides = _sides(terms.hosts, [link for link in links - cut if away.isdisjoint(link)], cut)
+        sides = _sides(config.hosts, [link for link in links - cut if away.isdisjoint(link)], cut)
         for side in apart_since_s.keys() - sides:
-            if at_s - (since_s := apart_since_s.pop(side)) >= terms.lapse_s:
+            if at_s - (since_s := apart_since_s.pop(side)) >= config.silence_s:
                 yield Outage(since_s, at_s, "partition", side)
         apart_since_s = dict.fromkeys(sides, at_s) | apart_since_s
 

@@ -5,23 +5,23 @@ it does, and the stall in the journal is the stall that the motes had. After a s
 motes are held down until every fault that fell due meanwhile has been done to them.
 """
 
-import asyncio
 import math
 import os
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
 from frostline.formats.survey import HOUR_S
-from frostline.testbed.cluster.disk import STAMP_WALL_S, Disk
+from frostline.mote.ports import Notice
+from frostline.testbed.cluster.config import Cluster
+from frostline.testbed.cluster.disk import STAMP_WALL_S, Disk, Stamp
+from frostline.testbed.cluster.events import Booted, Drained, Kinds, Look, Noticed, Offered, Stalled, metered
 from frostline.testbed.cluster.gateway import Gateway
-from frostline.testbed.cluster.journal import Booted, Drained, Journal, Kinds, Look, Stalled, metered
-from frostline.testbed.cluster.pilot import Pass
-from frostline.testbed.cluster.terms import Pact
+from frostline.testbed.cluster.outbox import Outbox
 from frostline.testbed.fault_plan import plan_faults
-from frostline.testbed.meter import Meter, Tally
+from frostline.testbed.ledger import Outcome
+from frostline.testbed.meter import Meter
 from frostline.testbed.process import wire
 from frostline.testbed.process.child import Child
 from frostline.testbed.process.faults import Faults
@@ -35,83 +35,74 @@ from frostline.testbed.scenario.resolved import Fault, Offer
 from frostline.testbed.sim.event_queue import Agenda, Rank
 
 _TICK_WALL_S = 0.05
-_ANSWER_WALL_S = 2.0  # for a mote to answer the drone
 
 
 class Steward:
     def __init__(
-        self, pact: Pact, host: int, fleet: Fleet, gateway: Child, disk: Disk, journal: Journal
+        self, cluster: Cluster, host: int, fleet: Fleet, gateway: Child, disk: Disk, outbox: Outbox
     ) -> None:
-        self._pact, self._terms, self._host, self._share = pact, pact.terms, host, pact.shares[host]
+        self._cluster, self._config, self._host, self._share = (
+            cluster,
+            cluster.config,
+            host,
+            cluster.shares[host],
+        )
         self._fleet, self._board, self._gateway = fleet, fleet.board, gateway
-        self._disk, self._journal = disk, journal
-        self._agenda, self._meter = Agenda(), Meter(self._batteries_left_j())
-        self._faults = Faults(fleet, self._meter, journal, pact.season.seed)
-        self._sensors = Sensors(fleet, journal)
+        self._disk, self._outbox = disk, outbox
+        stamp = disk.last_stamp
+        self._spent_mj = dict.fromkeys(self._share, 0.0) | (stamp.spent_mj if stamp else {})
+        self._drained = stamp.drained if stamp else []
+        batteries_j = enumerate(cluster.season.basin.batteries_j)
+        self._meter = Meter([joules - self._spent_mj.get(mote, 0) / 1_000 for mote, joules in batteries_j])
+        self._agenda = Agenda()
+        self._faults = Faults(fleet, self._meter, self, cluster.season.seed)
+        self._sensors = Sensors(fleet, self)
         self._ticked_s = self._woken_s = self._lag_s = self._stamped_wall_s = 0.0
         self._cpu_s, self._dropped = _cpu_s(os.getpid()), 0
         self._flash_bytes: dict[int, int] = {}
 
     def boot(self) -> None:
         """Before the start the motes are deployed. Later they boot on what is there, or on blank flash."""
-        disk, faults, now_s = self._disk, self._faults, self._terms.now_s()
-        as_of_s = disk.flash_as_of_s if now_s else None
+        disk, faults, now_s = self._disk, self._faults, self._config.now_s()
+        as_of_s = disk.last_stamp.as_of_s if disk.last_stamp and now_s else None
         for path in map(self._fleet.flash_of, self._share):
             if as_of_s is None or not is_image(path):
                 with writing(path):
-                    put_image(path, BLANK_IMAGE if now_s else deployed_image(self._terms.protocol))
-        self._journal.add(Booted(now_s, self._host, self._terms, self._pact.fingerprint, as_of_s))
+                    put_image(path, BLANK_IMAGE if now_s else deployed_image(self._config.protocol))
+        self._outbox.append(Booted(now_s, as_of_s))
         faults.hold(self._share)
-        faults.destroy([one.mote for life in disk.lives for one in life.entries if isinstance(one, Drained)])
+        faults.destroy(self._drained)
         self._plan(now_s, -math.inf if as_of_s is None else as_of_s)
         self._wake_at(now_s)
         # The first boot uses up the record of deployment, and no snapshot may be taken before it has.
         list(self._sensors.caller.call_each(self._share, wire.PING, lambda _: b"", self._fleet.watch))
 
-    async def run(self, on_progress: Callable[[float], None]) -> None:
+    def run(self, on_progress: Callable[[float], None]) -> None:
         """Until the run's end."""
-        terms, caller = self._terms, self._sensors.caller
-        asyncio.get_running_loop().add_reader(self._fleet.client_link, caller.listen, 0)
-        await asyncio.sleep(terms.wall_s_until(0))
-        while self._ticked_s < terms.end_s:
+        config = self._config
+        time.sleep(max(config.wall_s_until(0), 0))
+        while self._ticked_s < config.end_s:
             self._tick()
             on_progress(self._ticked_s / HOUR_S)
-            await asyncio.sleep(min(terms.wall_s_until(self._agenda.next_s), _TICK_WALL_S))
+            self.listen(min(max(config.wall_s_until(self._agenda.next_s), 0), _TICK_WALL_S))
         self._read_meters()
 
-    async def linger(self) -> None:
-        """The clock has stopped for good, but a last flight may still call."""
-        while True:
-            self._sensors.caller.listen(0)
-            await asyncio.sleep(_TICK_WALL_S)
+    def listen(self, wall_s: float) -> None:
+        self._sensors.caller.listen(wall_s)
 
-    async def pass_on(self, request: Pass) -> dict[int, bytes]:
-        """The drone's requests."""
-        replies: asyncio.Queue[tuple[int, wire.Reply | None]] = asyncio.Queue()
-        called = [mote for mote in request.requests if self._board.is_up(mote)]
+    def offered(self, offer: Offer, outcome: Outcome, reading: str = "") -> None:
+        self._outbox.append(Offered(*offer, outcome, reading))
 
-        def call(mote: int) -> None:
-            body = request.requests[mote]
-            self._sensors.caller.call(mote, wire.SERVE, body, lambda reply: replies.put_nowait((mote, reply)))
+    def noticed(self, mote: int, notice: Notice, now_s: float) -> None:
+        self._outbox.append(Noticed(now_s, mote, *notice))
 
-        for mote in called:
-            call(mote)
-        answers = {}
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_ANSWER_WALL_S):
-                for _ in called:
-                    mote, reply = await replies.get()
-                    if reply and reply.granted:
-                        answers[mote] = reply.body
-        return answers
+    def add_drained(self, mote: int, at_s: float) -> None:
+        self._drained.append(mote)
+        self._outbox.append(Drained(at_s, mote))
+        self._stamp(at_s)
 
-    def _batteries_left_j(self) -> list[float]:
-        batteries_j = self._pact.season.basin.batteries_j
-        spent = Tally(len(batteries_j))
-        for life in self._disk.lives:
-            for look in life.looks:
-                look.add_to(spent)
-        return [joules - spent.energy_mj(mote) / 1_000 for mote, joules in enumerate(batteries_j)]
+    def add_fault(self, fault: Fault) -> None:
+        """The scenario has it already, also for the hosts that never live to tell."""
 
     def _plan(self, now_s: float, done_s: float) -> None:
         """Every fault is played from the season's start, but what was done to flash by `done_s` only once."""
@@ -129,22 +120,22 @@ class Steward:
         self._meter.hour = int(now_s // HOUR_S)
         self._agenda.add(now_s, Rank.HOUR, self._open_hour)
         self._agenda.add(now_s + LOOK_S, Rank.MOTE, self._look)
-        plan_faults(self._agenda, self._pact.season, take_snapshots, faults.arm, begin, faults.end)
-        for fault in self._pact.season.faults:
+        plan_faults(self._agenda, self._cluster.season, take_snapshots, faults.arm, begin, faults.end)
+        for fault in self._cluster.season.faults:
             for at_s in {fault.to_s, fault.at_s}:
                 if fault.kind in ("wipe", "rollback", "corrupt") and at_s > done_s:
                     self._agenda.add(at_s, Rank.FAULT, self._stamp, at_s)  # before a mote can write again
 
     def _tick(self) -> None:
-        terms, now_s = self._terms, self._terms.now_s()
-        if now_s > self._ticked_s + terms.lapse_s:
+        config, now_s = self._config, self._config.now_s()
+        if now_s > self._ticked_s + config.silence_s:
             self._faults.hold(self._share)
             self._fleet.freeze(self._share)
-            self._journal.add(Stalled(now_s, self._ticked_s))
+            self._outbox.append(Stalled(now_s, self._ticked_s))
             self._wake_at(now_s)
-            now_s = terms.now_s()
+            now_s = config.now_s()
         self._ticked_s = now_s
-        self._board.run_from(now_s, min(now_s + terms.lapse_s, terms.end_s), terms.rate)
+        self._board.run_from(now_s, min(now_s + config.silence_s, config.end_s), config.rate)
         self._lag_s = max(self._lag_s, now_s - self._agenda.next_s)
         self._agenda.run_until(now_s)
         self._sensors.caller.listen(0)
@@ -153,31 +144,31 @@ class Steward:
 
     def _wake_at(self, now_s: float) -> None:
         self._ticked_s = self._woken_s = now_s
-        self._board.run_from(now_s, now_s, self._terms.rate)
+        self._board.run_from(now_s, now_s, self._config.rate)
         self._agenda.run_until(now_s)
         self._stamp(now_s)
         self._faults.release(self._share)
 
     def _stamp(self, now_s: float) -> None:
         self._stamped_wall_s = time.monotonic()
-        self._journal.sync()
-        self._disk.stamp(now_s)
+        self._outbox.sync()
+        self._disk.stamp(Stamp(self._cluster.fingerprint, now_s, self._spent_mj, self._drained))
 
     def _open_hour(self) -> None:
         hour = self._meter.hour
-        for offer in self._pact.season.offers_in(hour):
-            if self._pact.host_of[offer.mote] == self._host:
+        for offer in self._cluster.season.offers_in(hour):
+            if self._cluster.host_of[offer.mote] == self._host:
                 self._agenda.add(offer.at_s, Rank.OFFER, self._offer, offer)
         self._agenda.add(float((hour + 1) * HOUR_S), Rank.HOUR, self._close_hour)
 
     def _offer(self, offer: Offer) -> None:
-        """One that fell due while the host was away gets no reply, and so no entry."""
+        """One that fell due while the host was away gets no reply, and so no event."""
         if offer.at_s >= self._woken_s:
             self._sensors.offer(offer)
 
     def _close_hour(self) -> None:
         self._read_meters()
-        self._journal.add(Kinds(self._ticked_s, self._meter.kinds()))
+        self._outbox.append(Kinds(self._ticked_s, self._meter.kinds()))
         self._meter.close_hour(lambda _: 0)  # for the batteries' sake; the merge makes the rows
         self._open_hour()
 
@@ -194,6 +185,7 @@ class Steward:
         self._meter.tally.add(tally)
         now_s, radio = round(self._ticked_s, 6), []
         for mote in self._share:
+            self._spent_mj[mote] += tally.energy_mj(mote)
             flash_bytes = int(self._board.flash_bytes[mote])
             if tally.sent_at_s[mote] or tally.rx_frames[mote] or flash_bytes != self._flash_bytes.get(mote):
                 radio.append(metered(tally, mote, now_s, flash_bytes))
@@ -202,7 +194,7 @@ class Steward:
         cpu_s, dropped = _cpu_s(os.getpid()), self._fleet.dropped()
         load = round(lag_s, 2), round(cpu_s - self._cpu_s, 2), dropped - self._dropped
         traffic, silences = self._gateway.ask(Gateway.hand_over)
-        self._journal.add(Look(now_s, self._meter.hour, *load, traffic, silences, radio))
+        self._outbox.append(Look(now_s, self._meter.hour, *load, traffic, silences, radio))
         self._lag_s, self._cpu_s, self._dropped = 0.0, cpu_s, dropped
 
 

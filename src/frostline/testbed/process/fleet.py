@@ -68,14 +68,20 @@ class Fleet(ExitStack):
         self.prepare(survey, factory, self.relay_of)
         self.wake(list(self.addresses))
 
-    def prepare(self, survey: Survey, factory: MoteFactory, frames_to: Mapping[int, Address]) -> None:
-        """Start the relays, and be ready to `wake` motes on the flash that is there."""
+    def prepare(
+        self,
+        survey: Survey,
+        factory: MoteFactory,
+        frames_to: Mapping[int, Address],
+        clients: Sequence[Address] = (),
+    ) -> None:
+        """Start the relays, and be ready to `wake` motes on their flash. `clients` may call them too."""
         board, own = self.board.descriptor, self._mote_links
         self._nursery = self.spawn("nursery", [link.fileno() for link in own.values()])
         self._relays = [self.spawn("relay", [link.fileno()]) for link in self._relay_links]
         links = [[link for link in links if link[0] in own] for links in self._basin.links]
         client = self.client_link.getsockname()
-        hubs = frozenset([client, *self.relay_of.values(), *frames_to.values()])
+        hubs = frozenset([client, *clients, *self.relay_of.values(), *frames_to.values()])
         for relay, link in zip(self._relays, self._relay_links, strict=True):
             relay.ask(Relay, board, link.fileno(), links, self.addresses, hubs)
         berths = {

@@ -1,7 +1,7 @@
-"""What the hosts of one run agree on without ever talking: its terms, its keys, and who has which motes.
+"""What the hosts and the observer of one run agree on without talking: options, keys and shares.
 
-All of it follows from the command's arguments, the scenario and the secret. Every key is bound to the terms,
-so a host that was given other terms is a stranger to the rest, and a secret may serve many runs.
+All of it follows from the command's arguments, the scenario and the secret. Every key is bound to the
+options, so a host that was given other options is ignored by the rest, and a secret may serve many runs.
 """
 
 import os
@@ -18,15 +18,16 @@ from frostline.formats.survey import HOUR_S, tag
 from frostline.testbed.scenario.resolved import Basin, Season
 
 _SECRET_BYTES = 32
-_LAPSE_S = 30.0  # motes ride out a shorter silence
-_LEAST_LAPSE_WALL_S = 0.25  # a busy machine's scheduler makes shorter ones
+_SILENCE_S = 30.0  # motes ride out a shorter silence
+_SILENCE_WALL_S_MIN = 0.25  # a busy machine's scheduler makes shorter ones
 
 
-class Terms(msgspec.Struct, frozen=True):
+class ClusterConfig(msgspec.Struct, frozen=True):
+    """The options that all must share. They fix how the wall clock maps to survey time."""
+
     season: str  # a digest
     protocol: str
     hosts: int
-    keepers: int  # the first so many hosts
     start_unix_s: float
     hour_seconds: float
     end_s: float
@@ -37,9 +38,9 @@ class Terms(msgspec.Struct, frozen=True):
         return HOUR_S / self.hour_seconds
 
     @property
-    def lapse_s(self) -> float:
+    def silence_s(self) -> float:
         """A host that stands still this long has stalled, and one unheard this long is silent."""
-        return max(_LAPSE_S, _LEAST_LAPSE_WALL_S * self.rate)
+        return max(_SILENCE_S, _SILENCE_WALL_S_MIN * self.rate)
 
     def wall_s_until(self, at_s: float) -> float:
         return self.start_unix_s + at_s / self.rate - time.time()
@@ -49,15 +50,18 @@ class Terms(msgspec.Struct, frozen=True):
         return min(max(-self.wall_s_until(0) * self.rate, 0.0), self.end_s)
 
 
-class Pact:
-    def __init__(self, terms: Terms, season: Season, secret: bytes) -> None:
-        self.terms, self.season = terms, season
-        written = msgspec.json.encode(terms)
+class Cluster:
+    """All that follows from the options. A *share* is the motes of one host."""
+
+    def __init__(self, config: ClusterConfig, season: Season, secret: bytes) -> None:
+        self.config = config
+        self.season = season
+        written = msgspec.json.encode(config)
         self.hosts_key = tag(secret, b"hosts", written, 32)
         self.fingerprint = tag(secret, b"run", written, 8).hex()
         master_key = tag(secret, b"survey", written, 32)
-        self.survey = season.survey(terms.protocol, master_key)
-        self.shares = share_out(season.basin, list(range(len(season.basin))), terms.hosts)
+        self.survey = season.survey(config.protocol, master_key)
+        self.shares = share_out(season.basin, list(range(len(season.basin))), config.hosts)
         self.host_of = {mote: host for host, share in enumerate(self.shares) for mote in share}
 
     @cached_property
@@ -70,8 +74,14 @@ class Pact:
                 peers[other].add(host)
         return peers
 
+    def require_this_run(self, folder: Path, fingerprint: str) -> None:
+        if fingerprint != self.fingerprint:
+            raise UserError(
+                f"{folder} belongs to another run; give a new folder, or that run's scenario, key and options"
+            )
+
     def hosts_in_range(self, sender: int) -> set[int]:
-        """But for its own."""
+        """The other hosts that have a mote which can hear this one."""
         hosts = {self.host_of[receiver] for receiver, _ in self.season.basin.links[sender]}
         return hosts - {self.host_of[sender]}
 

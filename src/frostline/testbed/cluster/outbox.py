@@ -1,0 +1,56 @@
+"""A host's events, from when they happen until the observer has them on its disk.
+
+The outbox is nearly always empty. It is on disk so that nothing is lost if the host dies while it is cut off
+or the observer is down. An event is dropped only when the observer names it as stored.
+"""
+
+import time
+from collections.abc import Iterable
+from itertools import count, islice
+from pathlib import Path
+from threading import Condition
+
+from frostline.testbed.cluster.events import HostEvent, Reported
+from frostline.testbed.cluster.log import EventLog, read_log
+
+_EVENTS_A_FETCH_MAX = 1_000  # so that a reply after a long absence is soon written
+
+
+class Outbox:
+    """One thread appends, and any thread may fetch."""
+
+    def __init__(self, path: Path, host: int) -> None:
+        self._host = host
+        self._incarnation = time.time_ns()
+        self._numbers = count()
+        self._file = EventLog(path)
+        self._waiting: dict[tuple[int, int], Reported] = {one.id: one for one in read_log(path, Reported)}
+        self._changed = Condition()
+
+    def append(self, event: HostEvent) -> None:
+        reported = Reported(self._host, self._incarnation, next(self._numbers), event)
+        if not self._waiting:
+            self._file.clear()
+        self._file.extend([reported])
+        with self._changed:
+            self._waiting[reported.id] = reported
+            self._changed.notify_all()
+
+    def fetch(self, stored: Iterable[tuple[int, int]], wait_wall_s: float) -> list[Reported]:
+        """Drop the events that are stored, and return the oldest of the rest."""
+        with self._changed:
+            for event_id in stored:
+                self._waiting.pop(event_id, None)
+            self._changed.notify_all()
+            self._changed.wait_for(lambda: self._waiting, wait_wall_s)
+            return list(islice(self._waiting.values(), _EVENTS_A_FETCH_MAX))
+
+    def wait_until_empty(self, wall_s: float) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: not self._waiting, wall_s)
+
+    def sync(self) -> None:
+        self._file.sync()
+
+    def close(self) -> None:
+        self._file.close()
