@@ -1,17 +1,35 @@
 PYTHON ?= python3
 BIN := .venv/bin
+PIP := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
+PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 
-.PHONY: setup demo test independent outsider torture torture-aimed model fuzz peers scale lint clean
+.PHONY: setup compiled demo lint test independent outsider torture torture-aimed model fuzz peers scale clean
 
-setup: .venv/ready
-	$(BIN)/python -m frostline.compiled
+setup: .venv/ready compiled
 
-.venv/ready: pyproject.toml constraints.txt $(wildcard setup.py src/frostline/coding/*.c)
+# The program and what it needs to run.
+.venv/program: pyproject.toml constraints.txt setup.py src/frostline/coding/native.c
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt --editable '.[dev]'
+	$(PIP) --editable .
 	touch $@
 
-demo: .venv/ready
+# The tools for working on it, too.
+.venv/ready: .venv/program
+	$(PIP) --editable '.[dev]'
+	touch $@
+
+# The faster simulator. It is moved into place only when whole, and without it the source runs.
+compiled: .venv/ready
+ifneq ($(FROSTLINE_PLAIN),1)
+	@$(BIN)/python -m frostline.compiled || { \
+		echo "Compiling the simulator, which takes a minute or two."; \
+		rm -rf .venv/compiled .venv/compiling; \
+		FROSTLINE_COMPILE=1 $(PIP) --no-build-isolation --no-deps --target .venv/compiling . \
+			&& mv .venv/compiling .venv/compiled \
+			|| echo "It did not compile, so simulations will be slower."; }
+endif
+
+demo: .venv/program
 	$(BIN)/frostline demo
 
 lint: .venv/ready
@@ -21,7 +39,7 @@ lint: .venv/ready
 	$(BIN)/lint-imports
 
 test: lint setup
-	$(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
+	$(PYTEST)
 
 torture: setup
 	$(BIN)/frostline torture --seeds 1..1000

@@ -1,15 +1,59 @@
-"""Builds the native row kernels if it can. Without them, or with FROSTLINE_PLAIN=1, their plain twin runs."""
+"""Builds the optional native code. Two switches in the environment choose what is built.
+
+By default only the row kernels are, from C, and a failure to compile them is no error.
+
+FROSTLINE_COMPILE=1 also compiles the mote and the simulator's loop with mypyc, which must be installed:
+
+    FROSTLINE_COMPILE=1 pip install --no-build-isolation .
+
+FROSTLINE_PLAIN=1 builds nothing, so that only Python runs.
+"""
 
 import os
+import sys
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from setuptools import Extension, setup
 
-CODING = Path("src/frostline/coding")
+PACKAGE = Path("src/frostline")
+HOT_MODULES = (
+    "formats/packing.py",
+    "mote/**/*.py",
+    "testbed/channel.py",
+    "testbed/flash.py",
+    "testbed/meter.py",
+    "testbed/sim/event_queue.py",
+    "testbed/sim/mesh.py",
+)
+LEFT_PLAIN = "__init__.py", "ports.py"  # compiled, a protocol would admit only its own subclasses
 
-# One left by an earlier editable build would still be imported, whatever became of this one.
-for stale in CODING.glob("native.*.so"):
-    stale.unlink()
 
-native = Extension("frostline.coding.native", [str(CODING / "native.c")], optional=True)
-setup(ext_modules=[] if os.environ.get("FROSTLINE_PLAIN") == "1" else [native])
+def hot_modules(scratch: str) -> list[Extension]:
+    from mypyc.build import mypycify
+
+    paths = [path for pattern in HOT_MODULES for path in PACKAGE.glob(pattern)]
+    names = sorted(str(path) for path in paths if path.name not in LEFT_PLAIN)
+    options = ["--config-file=", "--ignore-missing-imports", f"--cache-dir={scratch}/cache"]
+    return mypycify([*options, *names], opt_level="1", debug_level="0", target_dir=f"{scratch}/c")
+
+
+def extensions(scratch: str) -> list[Extension]:
+    is_editable = "editable_wheel" in sys.argv
+    if is_editable:
+        # One left by an earlier editable build would still be imported, whatever became of this one.
+        for stale in PACKAGE.glob("coding/native.*.so"):
+            stale.unlink()
+    if os.environ.get("FROSTLINE_PLAIN") == "1":
+        return []
+    kernels = Extension("frostline.coding.native", [str(PACKAGE / "coding/native.c")], optional=True)
+    if os.environ.get("FROSTLINE_COMPILE") != "1":
+        return [kernels]
+    if is_editable:
+        sys.exit("FROSTLINE_COMPILE=1 is not for an editable install, where it would hide every later edit")
+    return [kernels, *hot_modules(scratch)]
+
+
+# Each build has a folder of its own, or it would pick up the compiled modules of the one before.
+with TemporaryDirectory() as folder:
+    setup(ext_modules=extensions(folder), options={"build": {"build_base": folder}})

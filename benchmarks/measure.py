@@ -14,14 +14,10 @@ from pathlib import Path
 
 import click
 
-from frostline.compiled import prefer_compiled
-
-if __name__ == "__main__":
-    prefer_compiled()  # before the imports that it bears on
-
 from frostline.cli.main import main
 from frostline.cli.progress import progress_bar
 from frostline.cli.running import hours_option, protocol_option
+from frostline.compiled import restart_compiled
 from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.testbed.figures import figures_of
@@ -73,4 +69,5 @@ def _time_decode(survey: Survey, flight: Path) -> str:
 
 
 if __name__ == "__main__":
+    restart_compiled()
     main(measure)

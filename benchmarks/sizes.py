@@ -16,15 +16,11 @@ from pathlib import Path
 
 import click
 
-from frostline.compiled import prefer_compiled
-
-if __name__ == "__main__":
-    prefer_compiled()  # before the imports that it bears on
-
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
 from frostline.cli.running import hours_option, protocol_option
 from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
+from frostline.compiled import restart_compiled
 from frostline.testbed.figures import Figures, figures_of
 from frostline.testbed.scenario.resolve import load_season, season_from
 from frostline.testbed.scenario.resolved import Season
@@ -75,4 +71,5 @@ def _row_of(protocol: str, hours: float | None, season: Season) -> tuple[float, 
 
 
 if __name__ == "__main__":
+    restart_compiled()
     main(sizes)

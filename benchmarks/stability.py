@@ -23,15 +23,11 @@ from typing import Any, NamedTuple
 
 import click
 
-from frostline.compiled import prefer_compiled
-
-if __name__ == "__main__":
-    prefer_compiled()  # before the imports that it bears on
-
 from frostline.audit.check import check_run
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
 from frostline.cli.sweeping import jobs_option, seeds_option
+from frostline.compiled import restart_compiled
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.figures import Figures, figures_of, rows_of
@@ -281,4 +277,5 @@ def neck(seeds: range, jobs: int | None) -> None:
 
 
 if __name__ == "__main__":
+    restart_compiled()
     main(stability)

@@ -41,6 +41,19 @@ The risk is a compiled copy that is stale, or that behaves otherwise: it checks 
 So it is filed under a digest of the source, only `frostline sim` and two benchmarks ask for it, and a test plays a storm both ways.
 Torture seeds 1 to 16 and 21 to 50, over all five protocols, gave the same bytes both ways, and 64 more ran compiled without an error.
 
+## From a trick of import order to a build option
+At first the compiled copy was put at the front of `frostline.__path__`. That worked only if nothing had imported the mote yet, so two
+commands and five benchmarks had to ask for it between their imports, and asking too late silently gave the slow simulator.
+
+| option | verdict |
+| --- | --- |
+| compile in place, beside the source, as most mypyc projects do | no. A compiled module hides its source, so an edit would do nothing, and tests could not plant bugs |
+| a second virtual environment | no. `.venv/bin/frostline sim`, which every document names, would be the slow one |
+| **an ordinary compiled installation in `.venv/compiled`, on which a simulation starts itself again** | yes. It can be asked for at any point, and a process never mixes the two |
+
+The installation carries its own source, so it is compared with the checkout file by file and needs no digest. setuptools reuses `build/`, and
+would have copied one build's compiled modules into the next, so each build gets a temporary folder.
+
 ## A decode that took 2 s, or 0.2
 `benchmarks/measure.py` decodes in the process that holds the simulator. A decode makes many objects, which sometimes sets off a full garbage
 collection, and that walks all 3,000 motes. Of twelve decodes in a row after 8 hours, the first took 1.32 s, 1.11 of it in that collection, and the

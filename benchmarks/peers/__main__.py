@@ -12,11 +12,6 @@ from statistics import median
 
 import click
 
-from frostline.compiled import prefer_compiled
-
-if __name__ == "__main__":
-    prefer_compiled()  # before the imports that it bears on
-
 from benchmarks.peers.chart import draw_chart
 from benchmarks.peers.entrants import ENTRANTS
 from benchmarks.peers.floor import floor_frames
@@ -25,6 +20,7 @@ from benchmarks.peers.trial import Row, run_trial
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
 from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
+from frostline.compiled import restart_compiled
 from frostline.testbed.scenario.resolve import season_from
 from frostline.testbed.scenario.resolved import Season
 
@@ -78,4 +74,5 @@ def _cached(name: str, seed: int) -> Row | None:
 
 
 if __name__ == "__main__":
+    restart_compiled()
     main(peers)

@@ -10,17 +10,13 @@ from pathlib import Path
 
 import click
 
-from frostline.compiled import prefer_compiled
-
-if __name__ == "__main__":
-    prefer_compiled()  # before the imports that it bears on
-
 from benchmarks.peers.table import rewrite
 from benchmarks.scale.chart import draw_chart, rim_frames
 from benchmarks.scale.trial import Row, Size, run_trial
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
 from frostline.cli.sweeping import jobs_option
+from frostline.compiled import restart_compiled
 
 _ROOT = Path(__file__).parents[2]
 _CACHE = _ROOT / "runs" / "scale"
@@ -77,4 +73,5 @@ def _cells(size: Size, row: Row) -> tuple[str, ...]:
 
 
 if __name__ == "__main__":
+    restart_compiled()
     main(scale)

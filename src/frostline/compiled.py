@@ -1,37 +1,21 @@
-"""A compiled copy of the mote and of the simulator's loop, with which a simulation takes about half as long.
+"""Hands a simulation over to the compiled build of this package, in which it takes about half as long.
 
-mypyc makes it from the Python source as it stands, so that source is its plain twin, and the two give the
-same bytes. Only a simulation that asks for it uses it: motes on processes and the tests run the
-source. The copy is filed under a digest of the source, so after any edit it is simply not found.
+That build is a second, ordinary installation, which `make compiled` puts beside the editable one (see
+setup.py). It carries the source that it was made from, and is used only while that equals the source here.
+A process runs either the one installation or the other, and never a mixture.
 
-    python -m frostline.compiled    # `make setup` does this
+    python -m frostline.compiled    # exits 0 if the compiled build is up to date
 """
 
+import filecmp
 import os
-import shutil
-import subprocess
 import sys
-import tempfile
 from functools import cache
 from hashlib import blake2s
 from pathlib import Path
 
-import frostline
-
 _SOURCE = Path(__file__).parent
-_COPIES = Path(sys.prefix) / "frostline-compiled"
-_REPLACED = "frostline.formats", "frostline.mote", "frostline.testbed"
-_HOT = (
-    "formats/packing.py",
-    "mote/**/*.py",
-    *(f"testbed/{name}.py" for name in ("sim/event_queue", "flash", "sim/mesh", "meter", "channel")),
-)
-_LEFT_PLAIN = "__init__.py", "ports.py"  # compiled, a protocol would admit only its own subclasses
-_SETUP = """
-import sys, mypyc.build, setuptools
-modules = mypyc.build.mypycify(["--ignore-missing-imports", *sys.argv[1:]], opt_level="1", debug_level="0")
-setuptools.setup(packages=[], ext_modules=modules, script_args=["--quiet", "build_ext", "--inplace"])
-"""
+_BUILD = Path(sys.prefix) / "compiled" / "frostline"
 
 
 @cache
@@ -39,42 +23,21 @@ def source_digest() -> str:
     return blake2s(b"".join(path.read_bytes() for path in sorted(_SOURCE.rglob("*.py")))).hexdigest()
 
 
-def prefer_compiled() -> bool:
-    """Have later imports take the compiled copy, if there is one and it is not too late for that."""
-    copy = _COPIES / source_digest()
-    if _wants_plain() or not copy.is_dir() or any(package in sys.modules for package in _REPLACED):
-        return False
-    frostline.__path__.insert(0, str(copy / "frostline"))
-    sys.path.append(str(copy))  # the library that the compiled modules share
-    return True
+def is_up_to_date() -> bool:
+    files = [path for path in _BUILD.rglob("*.*") if path.suffix not in (".so", ".pyc")]
+    names = [path.relative_to(_BUILD) for path in files]
+    same, _, _ = filecmp.cmpfiles(_BUILD, _SOURCE, names, shallow=False)
+    return 0 < len(same) == len(names)
 
 
-def _wants_plain() -> bool:
-    return os.environ.get("FROSTLINE_PLAIN") == "1"
-
-
-def _build() -> None:
-    """A failure is told and is no error, since the source runs without it."""
-    copy = _COPIES / source_digest()
-    if _wants_plain() or copy.is_dir():
+def restart_compiled() -> None:
+    """Start this program again on the compiled build. Returns if it is absent, stale, unwanted or in use."""
+    search_path = os.environ.get("PYTHONPATH", "").split(os.pathsep)
+    if os.environ.get("FROSTLINE_PLAIN") == "1" or str(_BUILD.parent) in search_path or not is_up_to_date():
         return
-    print("compiling the simulator, which takes about a minute", file=sys.stderr)
-    shutil.rmtree(_COPIES, ignore_errors=True)
-    _COPIES.mkdir()
-    with tempfile.TemporaryDirectory(dir=_COPIES) as folder:
-        draft = Path(folder) / "draft"
-        package = shutil.copytree(_SOURCE, draft / "frostline", ignore=shutil.ignore_patterns("__pycache__"))
-        hot = [path for pattern in _HOT for path in package.glob(pattern) if path.name not in _LEFT_PLAIN]
-        command = [sys.executable, "-c", _SETUP, *sorted(str(path.relative_to(draft)) for path in hot)]
-        done = subprocess.run(command, cwd=draft, capture_output=True, text=True, check=False)
-        if done.returncode:
-            said = [line for line in (done.stdout + done.stderr).splitlines() if ": warning: " not in line]
-            print(*said[-10:], "it did not compile, so simulations will be slower", sep="\n", file=sys.stderr)
-            return
-        for scrap in "build", ".mypy_cache":
-            shutil.rmtree(draft / scrap, ignore_errors=True)
-        draft.rename(copy)
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [str(_BUILD.parent), *search_path]))
+    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
 if __name__ == "__main__":
-    _build()
+    sys.exit(not is_up_to_date())

@@ -40,13 +40,13 @@ def storm(tmp_path: Path) -> Path:
 
 def test_a_storm_gives_the_same_bytes_compiled_and_plain(storm: Path, tmp_path: Path) -> None:
     if simulate(storm, tmp_path / "compiled") == ".py":
-        pytest.skip("this source has not been compiled; `make setup` does that")
+        pytest.skip("this source has not been compiled; `make compiled` does that")
     assert simulate(storm, tmp_path / "plain", FROSTLINE_PLAIN="1") == ".py"
     assert files_in(tmp_path / "compiled") == files_in(tmp_path / "plain")
 
 
 def test_after_an_edit_the_source_runs(storm: Path, tmp_path: Path) -> None:
     edited = shutil.copytree(Path(frostline.__file__).parent, tmp_path / "src" / "frostline")
-    with (edited / "mote" / "timers.py").open("a") as file:
+    with (edited / "mote" / "mote.py").open("a") as file:
         file.write("\n")
     assert simulate(storm, tmp_path / "run", "--hours=0.01", PYTHONPATH=str(edited.parent)) == ".py"

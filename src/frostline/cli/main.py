@@ -47,19 +47,23 @@ def _load(name: str) -> click.Command:
 
 @click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
 @click.version_option(package_name="frostline")
-@click.pass_context
-def frostline(context: click.Context) -> None:
+def frostline() -> None:
     """A coded vault for sensor readings on a mesh of weak radio motes.
 
     Start with `frostline demo`. Every command's --help has an example.
     """
-    if context.invoked_subcommand == "sim":
-        from frostline.compiled import prefer_compiled
 
-        prefer_compiled()  # here, because reading the command's options already imports the mote
+
+def _only_simulates(words: list[str]) -> bool:
+    """Motes on real processes run the source, and coverage.py sees nothing else."""
+    return words[:1] in (["sim"], ["torture"]) and not {"--processes", "--branches"}.intersection(words)
 
 
 def main(command: click.Command = frostline) -> None:
+    if _only_simulates(sys.argv[1:]):
+        from frostline.compiled import restart_compiled
+
+        restart_compiled()
     try:
         command()
     except UserError as error:

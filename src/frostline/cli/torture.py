@@ -14,20 +14,12 @@ from frostline.cli.run import hour_seconds_option
 from frostline.cli.running import protocol_option
 from frostline.cli.scripting import print_json
 from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
-from frostline.compiled import prefer_compiled
 
 if TYPE_CHECKING:
     from frostline.audit.torture.campaign import Outcome
 
 _FAILURES_FOLDER = Path("runs/torture")
 _MOST_FAILURES_SHOWN = 4  # of one seed; `frostline check` on its folder shows all
-
-
-def _pick_simulator(_context: click.Context, _option: click.Parameter, branches: bool) -> bool:
-    """Before any other option is read, since that imports the mote."""
-    if not branches:
-        prefer_compiled()
-    return branches
 
 
 @click.command()
@@ -38,11 +30,7 @@ def _pick_simulator(_context: click.Context, _option: click.Parameter, branches:
 )
 @click.option("--shrink/--no-shrink", default=True, help="With --aimed: find a failure's fewest faults.")
 @click.option(
-    "--branches",
-    is_flag=True,
-    is_eager=True,
-    callback=_pick_simulator,
-    help="List the mote's branches that no seed took. Several times slower.",
+    "--branches", is_flag=True, help="List the mote's branches that no seed took. Several times slower."
 )
 @click.option(
     "--motes", type=click.IntRange(300), default=300, help="At least so many; 3000 makes the budgets bind."
