@@ -10,7 +10,6 @@ permissions:
 
 jobs:
   test:
-    # Its Chromium is a snap, so the tests of the pages use the runner's own Chrome and chromedriver.
     runs-on: ubuntu-24.04
     timeout-minutes: 90
     steps:
