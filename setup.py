@@ -23,7 +23,7 @@ HOT_MODULES = (
     "testbed/channel.py",
     "testbed/flash.py",
     "testbed/meter.py",
-    "testbed/sim/event_queue.py",
+    "testbed/**/event_queue.py",
     "testbed/sim/mesh.py",
 )
 LEFT_PLAIN = "__init__.py", "ports.py"  # compiled, a protocol would admit only its own subclasses
