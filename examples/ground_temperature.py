@@ -13,7 +13,7 @@ import sys
 from datetime import UTC, datetime
 from pathlib import Path
 
-from frostline.formats.probe import Probe
+from frostline.formats.probe import ProbeLayout
 from frostline.testbed.live import LiveMesh
 
 MOTES_A_BOREHOLE = 6
@@ -24,7 +24,7 @@ def read_profiles(path: Path) -> tuple[list[str], list[bytes]]:
     """The depths as written, and a payload for each row."""
     with path.open(newline="") as file:
         (_, *depths), *rows = csv.reader(file)
-    probe = Probe([float(depth) for depth in depths])
+    probe = ProbeLayout([float(depth) for depth in depths])
     return depths, [
         probe.pack([float(cell) for cell in cells], datetime.fromisoformat(time).replace(tzinfo=UTC))
         for time, *cells in rows

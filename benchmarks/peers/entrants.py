@@ -15,7 +15,7 @@ from benchmarks.peers.peer import Peer
 from benchmarks.peers.routed import Copies, ErasureCode
 from benchmarks.peers.spatial import SpatialGossip
 from frostline.audit.record import Record
-from frostline.formats.survey import Rom
+from frostline.formats.survey import MoteConfig
 
 _COPIES = 40
 _ROUNDS = 16  # at 14 an adversary finds a quorum that fails
@@ -26,7 +26,7 @@ _PATHS = "positions, load-balanced routes and acknowledgements from an oracle; r
 
 
 class Design(NamedTuple):
-    boot: Callable[[Oracle, Rom, random.Random], Peer]
+    boot: Callable[[Oracle, MoteConfig, random.Random], Peer]
     holdings: Callable[[Record, Mapping[int, bytes]], Holdings]
 
 

@@ -20,7 +20,7 @@ from frostline.audit.haul import Batch, Haul
 from frostline.audit.history import History
 from frostline.audit.record import Motes, Record
 from frostline.coding.basis import combine
-from frostline.coding.field import PRODUCTS, inverse
+from frostline.coding.gf256 import PRODUCTS, inverse
 
 _PRODUCTS = np.frombuffer(b"".join(PRODUCTS), np.uint8).reshape(256, 256)
 

@@ -14,7 +14,7 @@ from itertools import count
 from typing import Any
 
 from benchmarks.peers.oracle import NAME, Oracle, Route
-from frostline.formats.survey import PAYLOAD_BYTES, Rom
+from frostline.formats.survey import PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import MoteEvent
 from frostline.mote.ports import ReadingEvent
 
@@ -23,12 +23,12 @@ _RETRY_S = 1.0  # longer than any queue at a radio, so that no frame is repeated
 
 
 class Peer(ABC):
-    def __init__(self, oracle: Oracle, rom: Rom, rng: random.Random) -> None:
+    def __init__(self, oracle: Oracle, config: MoteConfig, rng: random.Random) -> None:
         self.outbox: list[bytes] = []
         self.notices: list[ReadingEvent] = []
         self.events: deque[MoteEvent] = deque()
         self.wake_at_s = math.inf
-        self._oracle, self._rom, self._rng = oracle, rom, rng
+        self._oracle, self._config, self._rng = oracle, config, rng
         self._timers: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
         self._serials = count()
 
@@ -68,7 +68,7 @@ class Courier(Peer):
         """Take a frame that was routed to this mote."""
 
     def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
-        route, mote = self._oracle.routes.get(frame), self._rom.mote
+        route, mote = self._oracle.routes.get(frame), self._config.mote
         if route is None or mote not in route.unheard:
             return
         route.unheard.remove(mote)
@@ -81,12 +81,12 @@ class Courier(Peer):
 
     def _post(self, frames: list[bytes], keepers: list[int], clock_s: float) -> None:
         """Send frames, each unlike any other under way, to these other motes."""
-        children = self._oracle.tree(self._rom.mote, keepers, len(frames), clock_s)
+        children = self._oracle.tree(self._config.mote, keepers, len(frames), clock_s)
         for frame in frames:
             route = self._oracle.routes[frame] = Route(children, keepers, set().union(*children.values()))
             self._pass_on(frame, route, clock_s)
 
     def _pass_on(self, frame: bytes, route: Route, clock_s: float) -> None:
-        if not route.unheard.isdisjoint(route.children[self._rom.mote]):
+        if not route.unheard.isdisjoint(route.children[self._config.mote]):
             self.outbox.append(frame)
             self._at(clock_s + _RETRY_S, self._pass_on, frame, route)

@@ -10,7 +10,7 @@ import random
 from benchmarks.peers.codeword import Codewords
 from benchmarks.peers.oracle import Oracle
 from benchmarks.peers.peer import Courier
-from frostline.formats.survey import Rom
+from frostline.formats.survey import MoteConfig
 
 
 def proven_copies(motes: int, readings_per_hour: int) -> int:
@@ -19,19 +19,19 @@ def proven_copies(motes: int, readings_per_hour: int) -> int:
 
 
 class _Scatter(Courier):
-    def __init__(self, oracle: Oracle, rom: Rom, rng: random.Random, copies: int | None) -> None:
-        super().__init__(oracle, rom, rng)
-        self._copies = copies or proven_copies(rom.deployed, rom.readings_per_hour)
+    def __init__(self, oracle: Oracle, config: MoteConfig, rng: random.Random, copies: int | None) -> None:
+        super().__init__(oracle, config, rng)
+        self._copies = copies or proven_copies(config.deployed, config.readings_per_hour)
 
     def _spread(self, reading: bytes, clock_s: float) -> None:
         self._keep(reading)
-        others = self._rng.sample(range(self._rom.deployed - 1), self._copies)
-        self._post([reading], [other + (other >= self._rom.mote) for other in others], clock_s)
+        others = self._rng.sample(range(self._config.deployed - 1), self._copies)
+        self._post([reading], [other + (other >= self._config.mote) for other in others], clock_s)
 
 
 class Copies(_Scatter):
-    def __init__(self, oracle: Oracle, rom: Rom, rng: random.Random, copies: int) -> None:
-        super().__init__(oracle, rom, rng, copies)
+    def __init__(self, oracle: Oracle, config: MoteConfig, rng: random.Random, copies: int) -> None:
+        super().__init__(oracle, config, rng, copies)
         self._readings = bytearray()
 
     def handle_request(self, request: bytes, clock_s: float) -> list[bytes]:
@@ -42,9 +42,11 @@ class Copies(_Scatter):
 
 
 class ErasureCode(_Scatter):
-    def __init__(self, oracle: Oracle, rom: Rom, rng: random.Random, copies: int | None = None) -> None:
-        super().__init__(oracle, rom, rng, copies)
-        self._codewords = Codewords(rom.readings_per_hour, rng)
+    def __init__(
+        self, oracle: Oracle, config: MoteConfig, rng: random.Random, copies: int | None = None
+    ) -> None:
+        super().__init__(oracle, config, rng, copies)
+        self._codewords = Codewords(config.readings_per_hour, rng)
 
     def handle_request(self, request: bytes, clock_s: float) -> list[bytes]:
         return [self._codewords.pack_all()]

@@ -18,7 +18,7 @@ import numpy as np
 from benchmarks.peers.codeword import Codewords, unpack
 from benchmarks.peers.oracle import Oracle
 from benchmarks.peers.peer import Courier
-from frostline.formats.survey import FRAME_BYTES, HOUR_S, PAYLOAD_BYTES, Rom
+from frostline.formats.survey import FRAME_BYTES, HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.testbed.scenario.placement import AREA_PER_MOTE_M2
 
 _GOSSIP_S = 50 * 60  # all rounds of an epoch, and their retries, end within the next
@@ -30,16 +30,21 @@ _PIECE = struct.Struct(">HBBB")  # the gossiper, its count of messages, this pie
 
 class SpatialGossip(Courier):
     def __init__(
-        self, oracle: Oracle, rom: Rom, rng: random.Random, rounds: int, free_coefficients: bool = False
+        self,
+        oracle: Oracle,
+        config: MoteConfig,
+        rng: random.Random,
+        rounds: int,
+        free_coefficients: bool = False,
     ) -> None:
-        super().__init__(oracle, rom, rng)
+        super().__init__(oracle, config, rng)
         self._rounds, self._free_coefficients = rounds, free_coefficients
-        self._codewords = Codewords(rom.readings_per_hour, rng)
+        self._codewords = Codewords(config.readings_per_hour, rng)
         self._pieces: dict[tuple[int, int], dict[int, bytes]] = defaultdict(dict)
         self._sent = 0
-        distances_m = np.hypot(*(oracle.positions_m - oracle.positions_m[rom.mote]).T)
+        distances_m = np.hypot(*(oracle.positions_m - oracle.positions_m[config.mote]).T)
         chances = (1 + distances_m / _SPACING_M) ** -3
-        chances[rom.mote] = 0
+        chances[config.mote] = 0
         self._chances_so_far = chances.cumsum()
         self._at(HOUR_S, self._plan_rounds, 0)
 
@@ -62,7 +67,7 @@ class SpatialGossip(Courier):
         aired = packed[-PAYLOAD_BYTES:] if self._free_coefficients else packed
         starts = range(0, len(aired), size)
         frames = [
-            _PIECE.pack(self._rom.mote, self._sent, place, len(starts)) + aired[start : start + size]
+            _PIECE.pack(self._config.mote, self._sent, place, len(starts)) + aired[start : start + size]
             for place, start in enumerate(starts)
         ]
         if self._free_coefficients:
@@ -77,4 +82,4 @@ class SpatialGossip(Courier):
         if len(pieces) == count:
             del self._pieces[gossiper, message]
             packed = b"".join(pieces[place] for place in range(count))
-            self._codewords.mix_in(*next(unpack(packed, self._rom.readings_per_hour)))
+            self._codewords.mix_in(*next(unpack(packed, self._config.readings_per_hour)))

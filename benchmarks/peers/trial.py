@@ -100,7 +100,9 @@ def play(
         record = read_record(folder)
         return record, Vault(record), fmean(map(_written_bytes, simulator.mesh.flashes))
     oracle = Oracle(season.basin)
-    simulator = Simulator(season, folder, name, lambda rom, _flash, rng, *_: peer.boot(oracle, rom, rng))
+    simulator = Simulator(
+        season, folder, name, lambda config, _flash, rng, *_: peer.boot(oracle, config, rng)
+    )
     simulator.run()
     answers = dict(simulator.mesh.exchange(everyone, lambda _: b""))
     record = read_record(folder)

@@ -34,7 +34,7 @@ def planted(rng: random.Random, families: list[tuple[int, int]], scattered: bool
 
 def attack(batch: Batch, swaps: int) -> int:
     blind = blind_set(batch, EVERYONE, POSITIONS_M, random.Random(1), swaps)
-    assert Basis(WIDTH).lacks(batch.vectors[blind[batch.holders]].tobytes()) < WIDTH
+    assert Basis(WIDTH).rank_deficit(batch.vectors[blind[batch.holders]].tobytes()) < WIDTH
     return int(blind.sum())
 
 

@@ -15,7 +15,7 @@ from frostline.audit.torture.draw import Drawn
 from frostline.audit.torture.play import as_written
 from frostline.audit.torture.shrink import fewest_faults
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.repair.freshness import Standing
+from frostline.mote.repair.freshness import Freshness
 from frostline.mote.time.clock import Clock
 from frostline.testbed.scenario.resolve import load_scenario
 
@@ -75,7 +75,7 @@ def test_a_long_run_of_like_faults_shrinks_to_the_one_that_matters() -> None:
 
 
 def test_a_failing_seed_leaves_its_fewest_faults(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Standing, "lost_s", lambda standing: 0)
+    monkeypatch.setattr(Freshness, "lost_s", lambda freshness: 0)
     wipe = {"at": 1.27, "kind": "wipe", "until": 1.28, "fraction": 0.5}
     others = [
         {"at": 1.1, "kind": "skew", "hours": 2, "motes": [1]},

@@ -11,7 +11,7 @@ from frostline.audit.promises.catching_up import CatchingUp
 from frostline.audit.record import read_record
 from frostline.formats.answer import BatchState
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.repair.anti_entropy import Refill
+from frostline.mote.repair.anti_entropy import AntiEntropy
 from tests.mote.camp import camp
 from tests.mote.test_scale import CORNER, STRIPED
 
@@ -79,7 +79,7 @@ def test_a_seal_that_too_few_motes_hold_excuses_nobody(sound_run: Path) -> None:
 
 
 def test_a_mote_that_does_not_refill_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Refill, "_lacking", lambda refill, entry: [])
+    monkeypatch.setattr(AntiEntropy, "_lacking", lambda refill, entry: [])
     camp(tmp_path, DEFAULT_PROTOCOL, **SEASON).run()
     haul = last_haul(tmp_path)
     assert is_unfilled(haul)

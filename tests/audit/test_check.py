@@ -17,8 +17,8 @@ from frostline.cli.main import frostline
 from frostline.coding.basis import combine
 from frostline.drone.decode import Decoded, decode
 from frostline.errors import UserError
-from frostline.formats.answer import Answer, Body, pack_answer_file, pack_body, parse_answer_file
-from frostline.formats.survey import Rom, Survey
+from frostline.formats.answer import Answer, AnswerBody, pack_answer_file, pack_body, parse_answer_file
+from frostline.formats.survey import MoteConfig, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, ReadingEvent
@@ -63,7 +63,7 @@ def rewrite_answers(run: Path, motes: Iterable[int], change: Callable[[Answer], 
     for mote in motes:
         path = run / "flights" / "0" / f"{mote}.bin"
         file = parse_answer_file(survey, path.read_bytes())
-        body = Body(pack_body(change(file.body.unpack())))
+        body = AnswerBody(pack_body(change(file.body.unpack())))
         path.write_bytes(pack_answer_file(survey, file._replace(body=body)))
 
 
@@ -168,8 +168,8 @@ def test_a_mote_that_skips_the_sync(tmp_path: Path) -> None:
         def sync(self) -> None:
             pass
 
-    def careless(rom: Rom, flash: Flash, *rest: Any) -> Mote:
-        return Mote(rom, Unsynced(flash), *rest)
+    def careless(config: MoteConfig, flash: Flash, *rest: Any) -> Mote:
+        return Mote(config, Unsynced(flash), *rest)
 
     crash = {"at": 0.2, "kind": "crash", "until": 0.21}
     assert "not returned" in breaches(

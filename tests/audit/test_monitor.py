@@ -16,7 +16,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.repair.freshness import Standing
+from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.store import Store
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.schema import write_scenario
@@ -90,13 +90,13 @@ def test_a_seal_before_its_time_that_the_next_round_makes_good(tmp_path: Path) -
 
 
 def test_a_pledge_before_the_sync(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Standing, "make_durable", lambda standing: True)
+    monkeypatch.setattr(Freshness, "make_durable", lambda freshness: True)
     assert "fewer than 40" in monitored(tmp_path, hours=1)
 
 
 def test_wiped_motes_that_would_pass_for_current(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     assert not monitored(tmp_path / "sound", **WIPE)
-    monkeypatch.setattr(Standing, "foretell", lambda *arguments: (0, 0))
+    monkeypatch.setattr(Freshness, "preview", lambda *arguments: (0, 0))
     found = monitored(tmp_path / "buggy", **WIPE)
     assert "could not decode: at hour 2.0100" in found
     assert "current motes lacks" in found
@@ -108,10 +108,10 @@ def letting_go(age_hours: float, pick: Callable[..., Any] = min) -> type[Mote]:
     class Forgetful(Mote):
         def handle_timer(self, clock_s: float) -> None:
             super().handle_timer(clock_s)
-            shelves, clock = self.store.shelves, self.clock
-            old = [name for name, shelf in shelves.items() if clock.age_s(shelf.born) > age_hours * HOUR_S]
+            rounds, clock = self.store.rounds, self.clock
+            old = [name for name, index in rounds.items() if clock.age_s(index.created) > age_hours * HOUR_S]
             if len(old) > 2 * (pick is max):
-                del shelves[pick(old)]
+                del rounds[pick(old)]
 
     return Forgetful
 

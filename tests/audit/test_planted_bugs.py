@@ -13,16 +13,16 @@ from click.testing import CliRunner
 from frostline.cli.main import frostline
 from frostline.drone import search, verdicts
 from frostline.formats import reading
-from frostline.formats.frames import WantRoster
-from frostline.formats.records import Fate
-from frostline.formats.survey import Rom
+from frostline.formats.frames import RosterRequest
+from frostline.formats.records import ReadingState
+from frostline.formats.survey import MoteConfig
 from frostline.mote import seal_bound
 from frostline.mote.link.budget import Transceiver
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.repair.freshness import Standing
+from frostline.mote.repair.freshness import Freshness
 from frostline.mote.source import Source
-from frostline.mote.storage.log import Log
+from frostline.mote.storage.log import FlashLog
 from frostline.mote.storage.store import Store
 from tests.mote.camp import SURVEY, camp, with_dead_flash
 
@@ -33,9 +33,9 @@ Season = dict[str, Any]
 class Rotten(Mote):
     """A few motes give the drone a flipped bit in each codeword and reading, under a sound tag."""
 
-    def __init__(self, rom: Rom, *rest: Any) -> None:
-        super().__init__(rom, *rest)
-        if rom.mote in ROTTEN:
+    def __init__(self, config: MoteConfig, *rest: Any) -> None:
+        super().__init__(config, *rest)
+        if config.mote in ROTTEN:
             stock, rows, readings = self._stock, self._stock.rows, self._stock.readings
             stock.rows = lambda *which: tuple(map(flipped, rows(*which)))
             stock.readings = lambda which: (own._replace(raw=flipped(own.raw)) for own in readings(which))
@@ -49,8 +49,8 @@ class Babbler(Mote):
     """Mote 0 always has something to say."""
 
     def handle_timer(self, clock_s: float) -> None:
-        for _ in range(60 * (self.rom.mote == 0)):
-            self.radio.send(WantRoster(0))
+        for _ in range(60 * (self.config.mote == 0)):
+            self.radio.send(RosterRequest(0))
         super().handle_timer(clock_s)
 
 
@@ -82,7 +82,7 @@ def seal_on_accepting(patch: Patch) -> None:
 
     def hasty(source: Source, payload: bytes) -> str:
         accepted = accept(source, payload)
-        source.settle(source.choose(True, 1.0)[0], Fate.SEALED)
+        source.finalise(source.choose(True, 1.0)[0], ReadingState.SEALED)
         return accepted
 
     patch.setattr(Source, "accept", hasty)
@@ -103,11 +103,11 @@ def count_each_mote_twice(patch: Patch) -> None:
 
 
 def call_a_wiped_mote_current(patch: Patch) -> None:
-    patch.setattr(Standing, "lost_s", lambda standing: 0)
+    patch.setattr(Freshness, "lost_s", lambda freshness: 0)
 
 
 def skip_the_sync(patch: Patch) -> None:
-    patch.setattr(Log, "sync", lambda log: None)
+    patch.setattr(FlashLog, "sync", lambda log: None)
 
 
 def expire_after_a_minute(patch: Patch) -> None:
@@ -132,7 +132,7 @@ def keep_no_frame_budget(patch: Patch) -> None:
 
 
 def never_seal(patch: Patch) -> None:
-    patch.setattr(Source, "settle", lambda *arguments: None)
+    patch.setattr(Source, "finalise", lambda *arguments: None)
 
 
 class Case(NamedTuple):

@@ -10,8 +10,8 @@ from hypothesis import strategies as st
 
 from frostline.coding import basis as basis_module
 from frostline.coding import reference
-from frostline.coding.basis import Basis, whole
-from frostline.coding.field import inverse, multiply
+from frostline.coding.basis import Basis, full_rank
+from frostline.coding.gf256 import inverse, multiply
 
 
 @cache
@@ -66,7 +66,7 @@ def native_kernels():
 def kernels(request):
     chosen = reference if request.param == "plain" else native_kernels()
     with pytest.MonkeyPatch.context() as patch:
-        for name in ("absorb", "combine", "lacks"):
+        for name in ("absorb", "combine", "rank_deficit"):
             patch.setattr(basis_module, name, getattr(chosen, name))
         yield chosen
 
@@ -91,12 +91,12 @@ def test_a_basis_agrees_with_textbook_elimination(kernels, width, size, count, s
         before, echelon = len(echelon), eliminate([*echelon, row], width)
         assert basis.absorb(row) == (len(echelon) > before)
     assert basis.rank == len(echelon)
-    assert basis.lacks(b"".join(probes)) == len(eliminate(vectors, width)) - basis.rank
+    assert basis.rank_deficit(b"".join(probes)) == len(eliminate(vectors, width)) - basis.rank
     for probe in probes:
         inside = len(eliminate([*heard, probe], width)) == basis.rank
         assert basis.express(probe) == (weighted_sum(probe, symbols, size) if inside else None)
     weights = rng.randbytes(basis.rank)
-    assert basis.mix(weights) == weighted_sum(weights, echelon, width + size)
+    assert basis.recode(weights) == weighted_sum(weights, echelon, width + size)
     assert basis.solve() == (b"".join(symbols) if basis.rank == width else None)
 
 
@@ -104,11 +104,11 @@ def test_a_basis_agrees_with_textbook_elimination(kernels, width, size, count, s
 def test_content_survives_remixing_by_a_chain_of_relays(kernels, width):
     rng = random.Random(width)
     content = rng.randbytes(width * 77)
-    sender = whole(width, content)
+    sender = full_rank(width, content)
     for _ in range(3):
         listener = Basis(width)
         for _ in range(width + 4):
-            listener.absorb(sender.mix(rng.randbytes(width)))
+            listener.absorb(sender.recode(rng.randbytes(width)))
         sender = listener
     assert sender.solve() == content
 
@@ -125,28 +125,28 @@ def test_many_codewords_are_solved_and_checked_at_every_symbol_length(kernels):
         spoilt = [place for place in range(len(rows)) if size and rng.random() < 0.3]
         for place in spoilt:
             rows[place][width + rng.choice([0, rng.randrange(size), size - 1])] ^= 1 << rng.randrange(8)
-        assert kernels.misfits(b"".join(rows), width, content) == spoilt
+        assert kernels.inconsistent_rows(b"".join(rows), width, content) == spoilt
 
 
 def test_misuse_raises(kernels):
-    basis = whole(2, b"abcd")
+    basis = full_rank(2, b"abcd")
     for misuse in (
         lambda: Basis(0),
         lambda: Basis(2).absorb(b""),
         lambda: Basis(2).absorb(b"a"),
         lambda: basis.absorb(b"abcde"),
-        lambda: basis.mix(b"a"),
+        lambda: basis.recode(b"a"),
         lambda: basis.express(b"abc"),
-        lambda: basis.lacks(b"abc"),
-        lambda: whole(2, b"abc"),
+        lambda: basis.rank_deficit(b"abc"),
+        lambda: full_rank(2, b"abc"),
         lambda: kernels.combine(b"ab", b"abc"),
         lambda: kernels.solve(b"abc", 1, 2),
         lambda: kernels.solve(b"abcd", 3, 2),
         lambda: kernels.solve(b"", 0, 0),
         lambda: kernels.solve(bytes(256 * 256), 256, 256),
-        lambda: kernels.misfits(b"abc", 1, b"a"),
-        lambda: kernels.misfits(b"abc", 2, b"abc"),
-        lambda: kernels.misfits(b"", 0, b""),
+        lambda: kernels.inconsistent_rows(b"abc", 1, b"a"),
+        lambda: kernels.inconsistent_rows(b"abc", 2, b"abc"),
+        lambda: kernels.inconsistent_rows(b"", 0, b""),
     ):
         with pytest.raises(ValueError):
             misuse()
@@ -159,7 +159,7 @@ def test_the_twins_give_the_same_bytes_at_every_row_length():
         ours, theirs = (bytearray(), bytearray()), (bytearray(), bytearray())
         for vector in draw_vectors(rng, width, min(width + 2, 20)):
             row, probes = vector + rng.randbytes(length - width), vector + rng.randbytes(2 * width)
-            assert native.lacks(*ours, width, probes) == reference.lacks(*theirs, width, probes)
+            assert native.rank_deficit(*ours, width, probes) == reference.rank_deficit(*theirs, width, probes)
             assert native.absorb(*ours, width, row) == reference.absorb(*theirs, width, row)
             assert ours == theirs
         weights = rng.randbytes(len(ours[1]))
@@ -172,7 +172,7 @@ def test_the_native_kernels_survive_arguments_that_are_no_echelon():
         rows = bytearray(rng.randbytes(rng.randrange(70)))
         pivots = bytearray(rng.choices([0, 1, 2, 3, 200], k=rng.randrange(4)))
         width = rng.choice([-1, 0, 1, 2, 4, 20, 255, 256])
-        for kernel in (native.lacks, native.absorb):
+        for kernel in (native.rank_deficit, native.absorb):
             with suppress(ValueError):
                 kernel(rows, pivots, width, rng.randbytes(rng.randrange(40)))
 
@@ -182,10 +182,10 @@ def test_an_orthogonal_vector_passes_the_span_and_little_else(rank: int) -> None
     rng, basis = random.Random(rank), Basis(6)
     while basis.rank < rank:
         basis.absorb(bytes(rng.choice([0, rng.randrange(256)]) for _ in range(9)))
-    inside = [basis.mix(rng.randbytes(rank))[:6].ljust(6, b"\0") for _ in range(100)]
-    outside = [vector for _ in range(100) if basis.lacks(vector := rng.randbytes(6))]
+    inside = [basis.recode(rng.randbytes(rank))[:6].ljust(6, b"\0") for _ in range(100)]
+    outside = [vector for _ in range(100) if basis.rank_deficit(vector := rng.randbytes(6))]
 
     def caught(vectors: list[bytes]) -> int:
-        return sum(any(reference.combine(basis.orthogonal(rng.randbytes(6)), vector)) for vector in vectors)
+        return sum(any(reference.combine(basis.null_vector(rng.randbytes(6)), vector)) for vector in vectors)
 
     assert caught(inside) == 0 and caught(outside) >= len(outside) - 3

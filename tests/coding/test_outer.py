@@ -24,17 +24,19 @@ def test_every_two_rows_of_width_two_are_independent() -> None:
 @pytest.mark.parametrize("width", [1, 3, 8, 24, 32])
 def test_any_width_rows_are_independent(width: int) -> None:
     rng = random.Random(width)
-    runs = [outer.members(outer.Run(first, width), outer.rows_in(1)) for first in range(outer.rows_in(1))]
+    runs = [
+        outer.members(outer.RowRange(first, width), outer.rows_in(1)) for first in range(outer.rows_in(1))
+    ]
     for rows in runs + [rng.sample(range(outer.rows_in(1)), width) for _ in range(1_000)]:
         assert span(rows, width).rank == width
 
 
 def test_mixes_of_a_run_that_wraps_span_that_run_and_no_more() -> None:
-    run, mixes = outer.Run(first=38, rows=5), Basis(32)
+    run, mixes = outer.RowRange(first=38, rows=5), Basis(32)
     for seed in range(256):
-        mixes.absorb(outer.mix(run, seed, 40, 32))
+        mixes.absorb(outer.combination(run, seed, 40, 32))
     assert mixes.rank == 5
-    assert not any(mixes.lacks(outer.row(row, 32)) for row in (38, 39, 0, 1, 2))
+    assert not any(mixes.rank_deficit(outer.row(row, 32)) for row in (38, 39, 0, 1, 2))
 
 
 def test_every_row_has_weight_on_every_symbol() -> None:

@@ -11,17 +11,17 @@ from frostline.drone.decode import Recovered
 from frostline.drone.rosters import Rosters
 from frostline.drone.sortie import Outcome, Site, Sortie
 from frostline.errors import Malformed
-from frostline.formats.answer import Answer, Held
+from frostline.formats.answer import Answer, StoredCodeword
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
-from frostline.mote.visit import Serving
+from frostline.mote.visit import VisitServer
 from frostline.testbed.drone_link import DroneLink, Serve
 from frostline.testbed.replayed_motes import AnswerStock
 from frostline.testbed.sim.simulator import Simulator
 from tests.drone import synthetic
 
 SURVEY = replace(synthetic.SURVEY, protocol=DEFAULT_PROTOCOL, readings_per_hour=200)
-WIDTH = PROTOCOLS[SURVEY.protocol].shape(SURVEY.rom(0)).coefficient_bytes
+WIDTH = PROTOCOLS[SURVEY.protocol].shape(SURVEY.config_of(0)).coefficient_bytes
 
 
 class Basin(NamedTuple):
@@ -43,13 +43,16 @@ def real(simulator: Simulator) -> Basin:
 
 
 def made_up(
-    holdings: Mapping[int, Iterable[Held]], hour: float = 3.0, horizon_hour: float = 0.0, **more: Any
+    holdings: Mapping[int, Iterable[StoredCodeword]],
+    hour: float = 3.0,
+    horizon_hour: float = 0.0,
+    **more: Any,
 ) -> Basin:
     """Motes that hold these codewords, with `more` of an `Answer`. All others are silent."""
     servings = {}
     for mote, held in holdings.items():
         stock = AnswerStock(Answer(mote, 0, list(held), [], **more), horizon_hour * HOUR_S)
-        servings[mote] = Serving(SURVEY.key_of(mote), stock, random.Random(mote))
+        servings[mote] = VisitServer(SURVEY.key_of(mote), stock, random.Random(mote))
 
     def serve(mote: int, frame: bytes) -> bytes | None:
         try:

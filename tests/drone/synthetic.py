@@ -9,12 +9,12 @@ from frostline.coding.basis import combine
 from frostline.formats.answer import (
     NONCE_BYTES,
     Answer,
+    AnswerBody,
     AnswerFile,
     BatchState,
-    Body,
-    Flight,
-    Held,
-    Own,
+    FlightId,
+    SourceReading,
+    StoredCodeword,
     pack_answer_file,
     pack_body,
 )
@@ -30,15 +30,17 @@ SURVEY = Survey(
 @dataclass
 class Batch:
     name: BatchName
-    width: int
+    generation_size: int
     readings: list[bytes]
     content: bytes
 
-    def codeword(self, coefficients: bytes, state: BatchState = BatchState.SEALED) -> Held:
-        return Held(self.name, self.width, coefficients + combine(coefficients, self.content), state)
+    def codeword(self, coefficients: bytes, state: BatchState = BatchState.SEALED) -> StoredCodeword:
+        return StoredCodeword(
+            self.name, self.generation_size, coefficients + combine(coefficients, self.content), state
+        )
 
-    def mix(self, rng: random.Random, state: BatchState = BatchState.SEALED) -> Held:
-        return self.codeword(rng.randbytes(self.width), state)
+    def mix(self, rng: random.Random, state: BatchState = BatchState.SEALED) -> StoredCodeword:
+        return self.codeword(rng.randbytes(self.generation_size), state)
 
 
 def take_reading(rng: random.Random, source: int, hour: float) -> bytes:
@@ -46,39 +48,41 @@ def take_reading(rng: random.Random, source: int, hour: float) -> bytes:
     return sign_reading(SURVEY.key_of(source), source, salt, hour * HOUR_S, payload)
 
 
-def close_batch(name: BatchName, readings: list[bytes], width: int) -> Batch:
-    return Batch(name, width, readings, pack_batch(SURVEY.mesh_key, name, readings, width))
+def close_batch(name: BatchName, readings: list[bytes], generation_size: int) -> Batch:
+    return Batch(
+        name, generation_size, readings, pack_batch(SURVEY.mesh_key, name, readings, generation_size)
+    )
 
 
-def draw_batch(rng: random.Random, hour: float, width: int = 8, reach_hours: int = 0) -> Batch:
+def draw_batch(rng: random.Random, hour: float, generation_size: int = 8, reach_hours: int = 0) -> Batch:
     name = BatchName(tick_of(hour * HOUR_S), rng.getrandbits(32), 0, reach_hours)
-    readings = [take_reading(rng, rng.randrange(SURVEY.deployed), hour) for _ in range(width)]
-    return close_batch(name, readings, width)
+    readings = [take_reading(rng, rng.randrange(SURVEY.deployed), hour) for _ in range(generation_size)]
+    return close_batch(name, readings, generation_size)
 
 
-def pollute(held: Held, error: bytes) -> Held:
+def pollute(held: StoredCodeword, error: bytes) -> StoredCodeword:
     """Add `error` to the end of the codeword's data."""
     row = (int.from_bytes(held.row) ^ int.from_bytes(error)).to_bytes(len(held.row))
     return held._replace(row=row)
 
 
-def scramble(held: Held, rng: random.Random) -> Held:
-    return pollute(held, rng.randbytes(len(held.row) - held.width))
+def scramble(held: StoredCodeword, rng: random.Random) -> StoredCodeword:
+    return pollute(held, rng.randbytes(len(held.row) - held.generation_size))
 
 
 def answer_file(
     mote: int,
     hour: float,
-    codewords: Iterable[Held] = (),
-    own: Iterable[Own] = (),
+    codewords: Iterable[StoredCodeword] = (),
+    own: Iterable[SourceReading] = (),
     current: bool = True,
     horizon_hour: float = 0.0,
 ) -> bytes:
     answer = Answer(mote, 0, list(codewords), list(own))
-    flight = Flight(hour * HOUR_S, bytes(NONCE_BYTES))
+    flight = FlightId(hour * HOUR_S, bytes(NONCE_BYTES))
     return pack_answer_file(
         SURVEY,
-        AnswerFile(flight, current, Body(pack_body(answer)), horizon_hour * HOUR_S if current else inf),
+        AnswerFile(flight, current, AnswerBody(pack_body(answer)), horizon_hour * HOUR_S if current else inf),
     )
 
 

@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from frostline.drone.decode import Decoded, decode
-from frostline.formats.answer import BatchState, Own
+from frostline.formats.answer import BatchState, SourceReading
 from frostline.formats.reading import describe_reading, reading_id
 from tests.drone.synthetic import (
     SURVEY,
@@ -32,7 +32,9 @@ def hours_called(decoded: Decoded, verdict: str) -> list[int]:
 
 
 def test_a_quorum_gives_back_every_reading_exactly(rng):
-    batches = [draw_batch(rng, hour + 0.25, width) for hour, width in enumerate([1, 8, 15])]
+    batches = [
+        draw_batch(rng, hour + 0.25, generation_size) for hour, generation_size in enumerate([1, 8, 15])
+    ]
     decoded = decode(SURVEY, honest_files(rng, QUORUM, 3.5, batches))
     expected = {
         (reading_id(raw), source, at_s, payload, "sealed", str(batch.name))
@@ -138,7 +140,18 @@ def test_a_reading_in_several_batches_comes_once_with_the_sealed_ones_name(rng):
 def test_a_source_gives_its_own_readings_and_their_states_whatever_its_clock_said(rng):
     pending, sealed, misdated = (take_reading(rng, 7, hour) for hour in (0.5, 0.6, 30_000))
     decoded = decode(
-        SURVEY, [answer_file(7, 1.5, own=[Own(pending, False), Own(sealed, True), Own(misdated, True)])]
+        SURVEY,
+        [
+            answer_file(
+                7,
+                1.5,
+                own=[
+                    SourceReading(pending, False),
+                    SourceReading(sealed, True),
+                    SourceReading(misdated, True),
+                ],
+            )
+        ],
     )
     assert [(reading.reading, reading.state) for reading in decoded.readings] == [
         (reading_id(pending), "pending"),

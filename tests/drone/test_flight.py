@@ -21,7 +21,7 @@ class Basin:
     def __init__(self) -> None:
         self.kept: list[tuple[Roster, int]] = []  # and the newest version that any mote had by then
         self.drone = Drone(SURVEY, random.Random(1), keep=self._keep)
-        self.desks = [Desk(rom=SURVEY.rom(mote)) for mote in EVERYONE]
+        self.desks = [Desk(config=SURVEY.config_of(mote)) for mote in EVERYONE]
         self.clock_s, self.step_s = 100.0, 0.0
         self.meddle: Callable[[int, bytes], bytes] = lambda mote, burst: burst
 
@@ -29,7 +29,7 @@ class Basin:
         return {pulled.mote: pulled.current for pulled in self.drone.fly(motes, self, roll_call, briefs)}
 
     def versions(self) -> list[int]:
-        return [desk.mote.standing.roster.version for desk in self.desks]
+        return [desk.mote.freshness.roster.version for desk in self.desks]
 
     def now_s(self) -> float:
         return self.clock_s
@@ -64,7 +64,7 @@ def test_a_roll_call_writes_off_the_silent_who_rejoin_at_the_next(basin):
     assert basin.fly([0, 60], roll_call=False) == {0: True, 60: False}
     basin.clock_s = HOUR_S
     assert basin.fly([60, *MOST])[60] is False
-    assert basin.desks[60].mote.standing._is_admitted
+    assert basin.desks[60].mote.freshness._is_admitted
     basin.clock_s = HOUR_S + SURVEY.window_s - 1
     assert basin.fly([0, 60], roll_call=False) == {0: True, 60: False}
     basin.clock_s += 1

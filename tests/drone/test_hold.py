@@ -6,10 +6,10 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.pulling import OUTRIGHT, THRIFTY
-from frostline.formats.answer import BatchState, Held
+from frostline.formats.answer import BatchState, StoredCodeword
 from frostline.formats.frames import BATCHES_MAX
 from frostline.formats.reading import reading_id
-from frostline.formats.visit import REQUESTS, Fetch
+from frostline.formats.visit import REQUESTS, FetchRequest
 from frostline.mote.disseminate.guided import Guided
 from frostline.mote.parts import BatchShape
 from tests.drone.sorties import SURVEY, WIDTH, Flown, fly, made_up
@@ -32,7 +32,9 @@ def found(flown: Flown) -> set[str]:
     return {reading.reading for reading in flown.readings}
 
 
-def blind(batch: Batch, rng: random.Random, state: BatchState = BatchState.SEALED, lacking: int = 1) -> Held:
+def blind(
+    batch: Batch, rng: random.Random, state: BatchState = BatchState.SEALED, lacking: int = 1
+) -> StoredCodeword:
     return batch.codeword(rng.randbytes(WIDTH - lacking) + bytes(lacking), state)
 
 
@@ -79,7 +81,7 @@ def test_a_mote_whose_codeword_never_came_does_not_count(rng: random.Random, tmp
     assert fly(basin, tmp_path / "all", QUORUM).verdicts == {"complete"}
 
     def serve(mote: int, frame: bytes) -> bytes | None:
-        is_fetch = isinstance(REQUESTS.unpack(frame[1 + frame[0] : -8]), Fetch)
+        is_fetch = isinstance(REQUESTS.unpack(frame[1 + frame[0] : -8]), FetchRequest)
         return None if mote == 30 and is_fetch else basin.serve(mote, frame)
 
     assert "complete" not in fly(basin._replace(serve=serve), tmp_path / "cut", QUORUM).verdicts
@@ -137,7 +139,7 @@ def test_a_round_that_straddled_a_flight_is_owed_by_the_next(tmp_path: Path, in_
 def test_every_check_of_a_round_of_many_narrow_batches_is_heeded(
     rng: random.Random, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(Guided, "shape", lambda rom: BatchShape(2, 108))
+    monkeypatch.setattr(Guided, "shape", lambda config: BatchShape(2, 108))
     first = draw_batch(rng, 2.2, 2).name
     batches = [
         close_batch(first._replace(number=number), [take_reading(rng, number, 2.2)], 2)
@@ -151,7 +153,7 @@ def test_every_check_of_a_round_of_many_narrow_batches_is_heeded(
 def test_the_readings_of_a_batch_that_only_two_motes_hold_are_kept(
     rng: random.Random, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(Guided, "shape", lambda rom: BatchShape(2, 108))
+    monkeypatch.setattr(Guided, "shape", lambda config: BatchShape(2, 108))
     batch = draw_batch(rng, 2.2, 2)
     flown = fly(made_up({0: [batch.codeword(b"\1\0")], 1: [batch.codeword(b"\0\1")]}), tmp_path, range(2))
     assert found(flown) == ids(batch) and "complete" not in flown.verdicts
@@ -177,7 +179,7 @@ def test_thrift_spares_the_codewords_that_would_add_nothing(rng: random.Random, 
 def test_liars_change_no_value_and_spoil_nothing(
     rng: random.Random, tmp_path: Path, lie: str, liars: list[int]
 ):
-    def falsify(held: Held) -> list[Held]:
+    def falsify(held: StoredCodeword) -> list[StoredCodeword]:
         return {
             "data": [scramble(held, rng)],
             "coefficients": [held._replace(row=rng.randbytes(WIDTH) + held.row[WIDTH:])],

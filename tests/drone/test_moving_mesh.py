@@ -6,7 +6,7 @@ import pytest
 
 from frostline.drone import crowd
 from frostline.drone.decode import Decoded, decode
-from frostline.formats.visit import REQUESTS, Hail
+from frostline.formats.visit import REQUESTS, OpenRequest
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.mote.camp import MOTES, camp
 
@@ -31,7 +31,7 @@ class Slow:
     def exchange(self, motes, request_for):
         def counted(mote: int) -> bytes:
             frame = request_for(mote)
-            self.hails += isinstance(REQUESTS.unpack(frame[1 + frame[0] : -8]), Hail)
+            self.hails += isinstance(REQUESTS.unpack(frame[1 + frame[0] : -8]), OpenRequest)
             return frame
 
         return self.simulator.mesh.exchange(self._after_any_delay(motes), counted)

@@ -6,7 +6,7 @@ import pytest
 
 from frostline.coding.basis import combine
 from frostline.drone.decode import Decoded, decode
-from frostline.formats.answer import Own
+from frostline.formats.answer import SourceReading
 from frostline.formats.reading import reading_id, sign_reading
 from tests.drone.synthetic import (
     SURVEY,
@@ -80,7 +80,11 @@ def test_liars_caught_in_one_batch_are_distrusted_in_an_earlier_one(rng):
 def test_rows_of_a_wrong_length_or_width_are_kept_apart(rng):
     batch = draw_batch(rng, 0.25)
     held = batch.mix(rng)
-    lies = [held._replace(row=held.row[:-1]), held._replace(row=held.row + b"\0"), held._replace(width=7)]
+    lies = [
+        held._replace(row=held.row[:-1]),
+        held._replace(row=held.row + b"\0"),
+        held._replace(generation_size=7),
+    ]
     files = [answer_file(mote, HOUR, [lie]) for mote, lie in enumerate(lies)]
     assert_survived(decode(SURVEY, files + honest_files(rng, range(3, 30), HOUR, [batch])), [batch], range(3))
 
@@ -105,7 +109,9 @@ def test_readings_forged_for_others_are_never_returned(rng):
     forged = sign_reading(SURVEY.key_of(LIAR), 5, 0, 60.0, bytes(64))
     overheard = take_reading(rng, 6, 0.1)
     invented = close_batch(draw_batch(rng, 0.5).name, [forged], 1)
-    lie = answer_file(LIAR, HOUR, [invented.codeword(b"\1")], [Own(forged, True), Own(overheard, True)])
+    lie = answer_file(
+        LIAR, HOUR, [invented.codeword(b"\1")], [SourceReading(forged, True), SourceReading(overheard, True)]
+    )
     decoded = decode(SURVEY, [lie])
     assert decoded.readings == []
     assert decoded.suspects == [(LIAR, 0, 3)]

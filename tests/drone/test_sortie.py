@@ -66,7 +66,7 @@ def test_it_flies_over_every_protocol(tmp_path: Path, protocol: str) -> None:
 
 @pytest.mark.parametrize("shape", [BatchShape(1, 108), BatchShape(2, 108), BatchShape(5, 106, degree=2)])
 def test_it_flies_over_narrow_batches_and_the_larger_field(tmp_path: Path, monkeypatch, shape: BatchShape):
-    monkeypatch.setattr(Guided, "shape", lambda rom: shape)
+    monkeypatch.setattr(Guided, "shape", lambda config: shape)
     simulator = play(tmp_path, 2.5, window_hours=24)
     assert_true_to_ledger(fly(real(simulator), tmp_path, EVERYONE), simulator)
 
@@ -161,7 +161,7 @@ def test_a_roll_call_writes_off_the_dead_and_sealing_resumes(tmp_path: Path) -> 
     fly(real(simulator), tmp_path, range(120), roll_call=True)
     called = Roster.of(1, simulator.mesh.cores, 120)
     assert simulator.drone.rosters.standing == called
-    assert all(core.standing.roster.parts() == parts_of(called) for core in simulator.mesh.cores.values())
+    assert all(core.freshness.roster.parts() == parts_of(called) for core in simulator.mesh.cores.values())
     simulator.run_until(6.0)
     assert_true_to_ledger(fly(real(simulator), tmp_path, range(120)), simulator)
     forgetful = real(simulator)

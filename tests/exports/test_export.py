@@ -22,11 +22,11 @@ from frostline.drone.decode import Recovered
 from frostline.exports.folder import write_exports
 from frostline.exports.site import Site
 from frostline.formats.origin import Origin
-from frostline.formats.probe import Probe
+from frostline.formats.probe import ProbeLayout
 from frostline.testbed.scenario.placement import read_outline
 from tests.drone.synthetic import SURVEY
 
-PROBE = Probe([-0.5, 0, 0.0625, 12])
+PROBE = ProbeLayout([-0.5, 0, 0.0625, 12])
 START = datetime(2024, 2, 28, 22, tzinfo=UTC)
 PLACES_M = [(0.0, 0.0), (1000.0, 0.0), (0.0, 1000.0)]
 DECLARED = ["--start", "2024-02-28T13:00-09:00", "--depths", "-0.5,0,0.0625,12", "--origin", "-145.5,65"]

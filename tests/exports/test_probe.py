@@ -8,9 +8,9 @@ from zlib import crc32
 import pytest
 
 from frostline.errors import Malformed
-from frostline.formats.probe import MOST_DEPTHS, Probe
+from frostline.formats.probe import DEPTHS_MAX, ProbeLayout
 
-PROBE = Probe([0, 0.25, 1.5])
+PROBE = ProbeLayout([0, 0.25, 1.5])
 TIME = datetime(2024, 2, 29, 23, 59, 1, tzinfo=UTC)
 
 
@@ -22,8 +22,8 @@ def test_the_bytes_are_as_documented():
 
 def test_four_decimals_come_back_exactly_at_every_number_of_depths():
     rng = random.Random(1)
-    for count in range(1, MOST_DEPTHS + 1):
-        probe = Probe(range(count))
+    for count in range(1, DEPTHS_MAX + 1):
+        probe = ProbeLayout(range(count))
         temperatures_c = tuple(float(f"{rng.uniform(-800, 800):.4f}") for _ in range(count))
         assert probe.unpack(probe.pack(temperatures_c, TIME)) == (temperatures_c, TIME)
 
@@ -36,15 +36,15 @@ def test_missing_values_and_times_stay_missing_and_zones_are_honoured():
 def test_no_other_bytes_are_read_as_temperatures():
     payload = PROBE.pack([1, 2, 3])
     flipped = [payload[:at] + bytes([payload[at] ^ 1]) + payload[at + 1 :] for at in range(len(payload))]
-    for other in [b"", bytes(64), payload[:-1], Probe([0, 0.25, 1.6]).pack([1, 2, 3]), *flipped]:
+    for other in [b"", bytes(64), payload[:-1], ProbeLayout([0, 0.25, 1.6]).pack([1, 2, 3]), *flipped]:
         with pytest.raises(Malformed):
             PROBE.unpack(other)
 
 
 def test_misuse_raises():
-    for depths_m in [[], range(MOST_DEPTHS + 1), [1, 1], [2, 1], [math.nan], [math.inf]]:
+    for depths_m in [[], range(DEPTHS_MAX + 1), [1, 1], [2, 1], [math.nan], [math.inf]]:
         with pytest.raises(ValueError):
-            Probe(depths_m)
+            ProbeLayout(depths_m)
     for temperatures_c, time in [
         ([1, 2], None),
         ([1, 2, -9999], None),

@@ -9,10 +9,10 @@ import pytest
 from frostline.errors import Malformed, UserError
 from frostline.formats.answer import (
     Answer,
+    AnswerBody,
     BatchState,
-    Body,
-    Held,
-    Own,
+    SourceReading,
+    StoredCodeword,
     pack_body,
     parse_answer_file,
 )
@@ -27,7 +27,7 @@ from frostline.formats.reading import (
 )
 from frostline.formats.roster import Roster
 from frostline.formats.survey_file import read_survey, write_survey
-from frostline.formats.visit import Brief, Exchange, Hail, parse_request_frame
+from frostline.formats.visit import Exchange, OpenRequest, TimeSync, parse_request_frame
 from tests.drone.synthetic import SURVEY, answer_file
 
 KEY = SURVEY.key_of(2999)
@@ -35,7 +35,9 @@ NAME = BatchName(0x010203, 0x04050607, 8, 9)
 PAYLOAD = bytes(range(64))
 READING = sign_reading(KEY, 2999, 0xABC, 3619.9, PAYLOAD)
 HALF_ALIKE = [sign_reading(KEY, 2999, 0, 0, PAYLOAD[:23] + bytes([n]) * 40 + PAYLOAD[63:]) for n in range(3)]
-ANSWER = Answer(2999, 513, [Held(NAME, 2, b"abcde", BatchState.UNSEALED)], [Own(READING, True)], 700)
+ANSWER = Answer(
+    2999, 513, [StoredCodeword(NAME, 2, b"abcde", BatchState.UNSEALED)], [SourceReading(READING, True)], 700
+)
 
 
 def damaged(raw: bytes) -> list[bytes]:
@@ -61,9 +63,9 @@ def test_a_reading_has_the_documented_bytes():
     assert reading_id(READING) == f"2999-0000b4-abc{READING[74:].hex()}"
 
 
-@pytest.mark.parametrize(("at_s", "stamp_s"), [(-1e9, 0), (1e12, LAST_TICK * TICK_S)])
-def test_a_wild_clock_is_clamped(at_s, stamp_s):
-    assert describe_reading(sign_reading(KEY, 1, 0, at_s, PAYLOAD))[2] == stamp_s
+@pytest.mark.parametrize(("at_s", "wall_s"), [(-1e9, 0), (1e12, LAST_TICK * TICK_S)])
+def test_a_wild_clock_is_clamped(at_s, wall_s):
+    assert describe_reading(sign_reading(KEY, 1, 0, at_s, PAYLOAD))[2] == wall_s
 
 
 def test_only_its_source_can_sign_a_reading():
@@ -72,15 +74,15 @@ def test_only_its_source_can_sign_a_reading():
     assert not any(is_authentic(SURVEY, wrong) for wrong in [b"", *damaged(READING)])
 
 
-@pytest.mark.parametrize(("width", "symbol_bytes"), [(1, 94), (8, 75), (28, 76), (64, 40)])
-def test_a_batch_holds_its_capacity_and_no_more(width, symbol_bytes):
-    *readings, extra = map(unlike_any_other, range(batch_capacity(width, symbol_bytes) + 1))
-    content = pack_batch(SURVEY.mesh_key, NAME, readings, width)
-    assert len(content) % width == 0
+@pytest.mark.parametrize(("generation_size", "symbol_bytes"), [(1, 94), (8, 75), (28, 76), (64, 40)])
+def test_a_batch_holds_its_capacity_and_no_more(generation_size, symbol_bytes):
+    *readings, extra = map(unlike_any_other, range(batch_capacity(generation_size, symbol_bytes) + 1))
+    content = pack_batch(SURVEY.mesh_key, NAME, readings, generation_size)
+    assert len(content) % generation_size == 0
     assert (
         len(content)
-        <= width * symbol_bytes
-        < len(pack_batch(SURVEY.mesh_key, NAME, [*readings, extra], width))
+        <= generation_size * symbol_bytes
+        < len(pack_batch(SURVEY.mesh_key, NAME, [*readings, extra], generation_size))
     )
     assert unpack_batch(SURVEY, NAME, content) == readings
 
@@ -137,10 +139,10 @@ def test_a_roster_knows_its_members(deployed):
 
 def test_an_answer_comes_back_whole_or_not_at_all():
     raw = pack_body(ANSWER)
-    assert Body(raw).unpack() == ANSWER
+    assert AnswerBody(raw).unpack() == ANSWER
     for wrong in [raw + b"\0", *(raw[:size] for size in range(len(raw)))]:
         with pytest.raises(Malformed):
-            Body(wrong)
+            AnswerBody(wrong)
 
 
 def test_an_answer_file_is_bound_to_its_survey():
@@ -153,7 +155,7 @@ def test_an_answer_file_is_bound_to_its_survey():
         parse_answer_file(replace(SURVEY, master_key=bytes(32)), raw)
 
 
-@pytest.mark.parametrize("sent", [Hail(b"nonce"), Brief(12, 13, 8, b"12345678")])
+@pytest.mark.parametrize("sent", [OpenRequest(b"nonce"), TimeSync(12, 13, 8, b"12345678")])
 def test_a_request_is_for_one_mote(sent):
     raw = Exchange(KEY, b"challenge", sent).request_frame(5)
     exchange, had = parse_request_frame(KEY, b"challenge", raw)

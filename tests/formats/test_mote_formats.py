@@ -18,7 +18,7 @@ from frostline.formats.frames import (
     open_frame,
     pack_frame,
 )
-from frostline.formats.records import RECORDS, OutcomeRecord, Record
+from frostline.formats.records import RECORDS, FlashRecord, OutcomeRecord
 from frostline.formats.survey import FRAME_BYTES
 from tests.fuzz.hostile import invent
 from tests.mote.camp import blank
@@ -62,7 +62,7 @@ def test_a_frame_belongs_to_its_key_its_sender_and_its_round() -> None:
     assert open_frame(KEY, b"round 2", 7, hello)
 
 
-@pytest.mark.parametrize("kind", get_args(Record), ids=lambda kind: kind.__name__)
+@pytest.mark.parametrize("kind", get_args(FlashRecord), ids=lambda kind: kind.__name__)
 def test_a_record_comes_back_as_it_went(kind: type) -> None:
     rng = random.Random(1)
     for record in (invent(rng, kind, [0]) for _ in range(300)):

@@ -8,10 +8,16 @@ import random
 from collections import Counter
 
 from frostline.drone.decode import decode
-from frostline.formats.answer import MOST_WIDTH, BatchState, Held, Own, parse_answer_file
+from frostline.formats.answer import (
+    GENERATION_SIZE_MAX,
+    BatchState,
+    SourceReading,
+    StoredCodeword,
+    parse_answer_file,
+)
 from frostline.formats.batch import NAME_BYTES, BatchName
+from frostline.formats.envelope import add_mac, strip_mac
 from frostline.formats.reading import READING_BYTES
-from frostline.formats.tagged import add_tag, strip_tag
 from tests.drone.synthetic import SURVEY, Batch, answer_file, close_batch, draw_batch, honest_files, scramble
 from tests.fuzz.hostile import mutate
 
@@ -45,7 +51,8 @@ def _hostile_file(rng: random.Random, batches: list[Batch]) -> bytes:
         held for _ in range(rng.randrange(5)) for held in _hostile_codewords(rng, rng.choice(batches))
     ]
     own = [
-        Own(_forged_reading(rng, rng.choice(batches)), rng.random() < 0.5) for _ in range(rng.randrange(2))
+        SourceReading(_forged_reading(rng, rng.choice(batches)), rng.random() < 0.5)
+        for _ in range(rng.randrange(2))
     ]
     raw = answer_file(_LIAR, _HOUR, codewords, own, current=rng.random() < 0.8)
     kind = rng.random()
@@ -55,8 +62,8 @@ def _hostile_file(rng: random.Random, batches: list[Batch]) -> bytes:
         file = parse_answer_file(SURVEY, raw)
         # The drone files an answer only under the id whose key tagged it, so that field stays.
         body = file.body.raw[:4] + mutate(rng, file.body.raw[4:])
-        head = strip_tag(SURVEY.master_key, b"file", raw)[: -len(file.body.raw)]
-        return add_tag(SURVEY.master_key, b"file", head + body)
+        head = strip_mac(SURVEY.master_key, b"file", raw)[: -len(file.body.raw)]
+        return add_mac(SURVEY.master_key, b"file", head + body)
     return raw
 
 
@@ -65,24 +72,25 @@ def _forged_reading(rng: random.Random, batch: Batch) -> bytes:
     return real[:at] + bytes([real[at] ^ rng.randint(1, 255)]) + real[at + 1 :]
 
 
-def _hostile_codewords(rng: random.Random, batch: Batch) -> list[Held]:
+def _hostile_codewords(rng: random.Random, batch: Batch) -> list[StoredCodeword]:
     state = rng.choice(list(BatchState))
     name = rng.choice(
         [batch.name, batch.name._replace(number=1), BatchName.unpack(rng.randbytes(NAME_BYTES))]
     )
-    count = rng.choice([1, 1, batch.width + 1])
+    count = rng.choice([1, 1, batch.generation_size + 1])
     match rng.randrange(4):
         case 0:
             return [scramble(batch.mix(rng, state), rng)._replace(name=name) for _ in range(count)]
         case 1:
-            width = rng.choice([1, batch.width, MOST_WIDTH])
-            length = rng.choice([width + 1, width + 75, 255])
+            generation_size = rng.choice([1, batch.generation_size, GENERATION_SIZE_MAX])
+            length = rng.choice([generation_size + 1, generation_size + 75, 255])
             return [
-                Held(name, width, rng.choice([rng.randbytes, bytes])(length), state) for _ in range(count)
+                StoredCodeword(name, generation_size, rng.choice([rng.randbytes, bytes])(length), state)
+                for _ in range(count)
             ]
         case 2:
             readings = [rng.choice([real, _forged_reading(rng, batch)]) for real in batch.readings]
-            forged = close_batch(name, readings[rng.randrange(2) :], batch.width)
+            forged = close_batch(name, readings[rng.randrange(2) :], batch.generation_size)
             return [forged.mix(rng, state) for _ in range(count)]
         case _:
             return [batch.mix(rng, state)]

@@ -10,12 +10,12 @@ from contextlib import suppress
 from typing import get_args
 
 from frostline.formats.reading import reading_id
-from frostline.formats.records import RECORDS, Record
+from frostline.formats.records import RECORDS, FlashRecord
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.storage.log import Log
-from frostline.mote.storage.log_entry import MOST_RECORD_BYTES
+from frostline.mote.storage.log import FlashLog
+from frostline.mote.storage.log_entry import RECORD_BYTES_MAX
 from frostline.testbed.flash import BLANK, BLOCKS, MemoryFlash, Snapshot
 from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording
 from tests.mote.camp import Desk
@@ -44,7 +44,7 @@ def _try_image(rng: random.Random) -> list[str]:
     mote = rng.randrange(len(recorded.images))
     way = rng.choice([_random, _truncated, _mutated, _nonsense, _nonsense])
     flash = MemoryFlash(way(rng, recorded.images[mote]))
-    desk = Desk(flash, rng.choice([0.0, 2.6 * HOUR_S, 1e9]), recorded.survey.rom(mote), protocol, rng)
+    desk = Desk(flash, rng.choice([0.0, 2.6 * HOUR_S, 1e9]), recorded.survey.config_of(mote), protocol, rng)
     assert_within_caps(desk.mote)
     reached, accepted = [way.__name__.strip("_")], None
     payload = next((payload for source, payload in recorded.offered if source == mote), None)
@@ -97,8 +97,8 @@ def _mutated(rng: random.Random, real: Snapshot) -> Snapshot:
 def _nonsense(rng: random.Random, real: Snapshot) -> Snapshot:
     """Sound entries of the log that hold unsound records."""
     flash = MemoryFlash(rng.choice([real, BLANK]))
-    records = [raw for _, raw in Log(MemoryFlash(real)).replay()]
-    log = Log(flash)
+    records = [raw for _, raw in FlashLog(MemoryFlash(real)).replay()]
+    log = FlashLog(flash)
     for _ in range(5_000 if rng.random() < _FILLS_THE_CHIP else rng.randint(1, 8)):
         record = RECORDS.unpack(raw := rng.choice(records))
         likely = [0, *integers_in(record)]
@@ -106,10 +106,10 @@ def _nonsense(rng: random.Random, real: Snapshot) -> Snapshot:
             case 0:
                 raw = mutate(rng, raw)
             case 1:
-                raw = RECORDS.pack(invent(rng, rng.choice(get_args(Record)), likely))
+                raw = RECORDS.pack(invent(rng, rng.choice(get_args(FlashRecord)), likely))
             case _:
                 raw = RECORDS.pack(bend(rng, record, likely))
         if log.free_blocks:
-            log.append(raw[:MOST_RECORD_BYTES] or b"\0")
+            log.append(raw[:RECORD_BYTES_MAX] or b"\0")
     log.sync()
     return flash.snapshot()

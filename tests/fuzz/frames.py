@@ -11,7 +11,7 @@ from contextlib import suppress
 
 from frostline.formats import frames
 from frostline.formats.frames import KINDS, Coded, Message, open_frame, pack_frame, sign_frame
-from frostline.formats.survey import FRAME_BYTES, HOUR_S, MOST_MOTES
+from frostline.formats.survey import FRAME_BYTES, HOUR_S, MOTES_MAX
 from frostline.mote.ports import Refused
 from frostline.mote.protocols import PROTOCOLS
 from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording
@@ -47,7 +47,7 @@ class _Siege:
         self._repeats = rng.choice([0, 0, 0.95])  # the chance of the last message again, from a crowd
         self._last: Message | None = None
         self._recent: deque[tuple[int, Message]] = deque(maxlen=40)
-        self._likely = deque([self._desk.rom.mote], maxlen=rng.choice([8, 60]))
+        self._likely = deque([self._desk.config.mote], maxlen=rng.choice([8, 60]))
 
     def lay(self, cases: int) -> None:
         rng, desk, events = self._rng, self._desk, self._events
@@ -88,14 +88,14 @@ class _Siege:
         with suppress(Refused):
             desk.play([event])
         heard = [event.arguments] if event.method == "receive_frame" else []
-        for sender, frame in heard + [(desk.rom.mote, frame) for frame in desk.sent]:
-            if opened := open_frame(desk.rom.mesh_key, desk.round_name, sender, frame):
+        for sender, frame in heard + [(desk.config.mote, frame) for frame in desk.sent]:
+            if opened := open_frame(desk.config.mesh_key, desk.round_name, sender, frame):
                 self._recent.append((sender, opened[0]))
                 self._likely += integers_in(opened[0])
 
     def _hostile_frame(self) -> tuple[int, bytes]:
         rng, desk = self._rng, self._desk
-        key, name = desk.rom.mesh_key, desk.round_name
+        key, name = desk.config.mesh_key, desk.round_name
         sender, frame = rng.choice(self._heard)
         way = rng.choices(["random", "mutated", "replayed", "tagged"], [1, 1, 2, 16])[0]
         self._reached[way] += 1
@@ -106,7 +106,7 @@ class _Siege:
             sender, message = self._hostile_message()
             frame = pack_frame(key, name, sender, rng.randrange(256), message)
             if rng.random() < 0.1:
-                frame = sign_frame(key, name, sender, mutate(rng, frame[: -frames.TAG_BYTES]) or b"\0")
+                frame = sign_frame(key, name, sender, mutate(rng, frame[: -frames.MAC_BYTES]) or b"\0")
             if len(frame) <= FRAME_BYTES:
                 self._reached[type(message).__name__] += 1
                 return sender, frame
@@ -114,9 +114,9 @@ class _Siege:
 
     def _hostile_message(self) -> tuple[int, Message]:
         rng, desk = self._rng, self._desk
-        kind, likely = rng.choice(self._kinds), [*self._likely, desk.rom.mote, desk.rom.mote]
+        kind, likely = rng.choice(self._kinds), [*self._likely, desk.config.mote, desk.config.mote]
         if self._last and rng.random() < self._repeats:
-            return rng.randrange(MOST_MOTES), _fit(bend(rng, self._last, [*integers_in(self._last), 0]))
+            return rng.randrange(MOTES_MAX), _fit(bend(rng, self._last, [*integers_in(self._last), 0]))
         like = [entry for entry in self._recent if type(entry[1]) is kind]
         if like and rng.random() < 0.7:
             sender, message = rng.choice(like)
@@ -125,7 +125,7 @@ class _Siege:
             sender, message = rng.choice(self._heard)[0], invent(rng, kind, likely)
         current = desk.mote.election.round
         peers = list(current.tree.heard_s) if current else []
-        sender = rng.choice([sender, sender, rng.choice(peers or [sender]), rng.randrange(MOST_MOTES)])
+        sender = rng.choice([sender, sender, rng.choice(peers or [sender]), rng.randrange(MOTES_MAX)])
         self._last = _fit(message)
         return sender, self._last
 

@@ -20,7 +20,7 @@ from frostline.formats.answer import parse_answer_file
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.visit import Serving
+from frostline.mote.visit import VisitServer
 from frostline.testbed.replayed_motes import AnswerStock
 from tests.drone.sorties import Basin, fly
 from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording
@@ -48,16 +48,16 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
     tape = rng.choice(recorded.tapes)
     desk = tape.boot()
     desk.play(tape.events[: rng.randrange(len(tape.events))])
-    key = desk.rom.own_key
+    key = desk.config.own_key
     lines = list(desk.mote._stock.catalogue())
     likely = [0, 1, 255, *(field for line in lines for field in line)]
     for _ in range(cases):
         assert desk.call(
-            "handle_request", visit.Exchange(key, b"", visit.Hail(rng.randbytes(8))).request_frame(0)
+            "handle_request", visit.Exchange(key, b"", visit.OpenRequest(rng.randbytes(8))).request_frame(0)
         )
         challenge = desk.mote._serving._challenge
         request = invent(rng, rng.choice(get_args(visit.Request)), likely)
-        if isinstance(request, visit.Fetch | visit.Sweep) and lines and rng.random() < 0.7:
+        if isinstance(request, visit.FetchRequest | visit.DumpRequest) and lines and rng.random() < 0.7:
             line = rng.choice(lines)
             request = request._replace(start_tick=line.start_tick, nonce=line.nonce)
         frame = visit.Exchange(key, challenge, request).request_frame(rng.getrandbits(rng.choice([0, 0, 64])))
@@ -71,7 +71,7 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
     assert_no_wrong_value(desk.reboot(), recorded, 10, rng)
 
 
-class _Captured(Serving):
+class _Captured(VisitServer):
     lies: Counter[str]
 
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
@@ -96,7 +96,7 @@ def _mislead_the_drone(rng: random.Random, recorded: Recording, reached: Counter
     now_s, lies = files[0].flight.at_s, Counter[str]()
     for file in files:
         stock = AnswerStock(file.body.unpack(), file.horizon_s)
-        servings[file.body.mote] = Serving(survey.key_of(file.body.mote), stock, rng)
+        servings[file.body.mote] = VisitServer(survey.key_of(file.body.mote), stock, rng)
     liar = servings[files[rng.randrange(3)].body.mote]
     liar.__class__, liar.lies = _Captured, lies
 

@@ -16,10 +16,10 @@ from frostline.drone.flight import take_all
 from frostline.drone.rosters import Rosters
 from frostline.drone.talk import Errand, hold_dialogue, pay_visit
 from frostline.drone.verdicts import window_start_s
-from frostline.formats.answer import NONCE_BYTES, Answer, AnswerFile, Flight
+from frostline.formats.answer import NONCE_BYTES, Answer, AnswerFile, FlightId
 from frostline.formats.frames import Message, open_frame, pack_frame
 from frostline.formats.roster import Roster
-from frostline.formats.survey import FRAME_BYTES, Rom, Survey
+from frostline.formats.survey import FRAME_BYTES, MoteConfig, Survey
 from frostline.formats.visit import in_pieces
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent
@@ -69,41 +69,41 @@ class Failing:
 
 
 def with_dead_flash(motes: Container[int], operation: str = "program") -> MoteFactory:
-    return lambda rom, flash, *rest: Mote(
-        rom, Failing(flash, operation) if rom.mote in motes else flash, *rest
+    return lambda config, flash, *rest: Mote(
+        config, Failing(flash, operation) if config.mote in motes else flash, *rest
     )
 
 
 class _OneKey(NamedTuple):
     """As much of a survey as a visit needs."""
 
-    rom: Rom
+    config: MoteConfig
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(self.rom, name)
+        return getattr(self.config, name)
 
     def key_of(self, mote: int) -> bytes:
-        return self.rom.own_key
+        return self.config.own_key
 
 
 def call_on(
     ask: Callable[[bytes], list[bytes]],
-    rom: Rom,
+    config: MoteConfig,
     now_s: float,
     rosters: Rosters | None = None,
     tries: int = 1,
 ) -> Any:
     """A visit at that true time. It takes all, and returns the `AnswerFile` if the mote answers."""
-    survey: Any = _OneKey(rom)
-    rosters = rosters or Rosters.at_deployment(rom.deployed)
+    survey: Any = _OneKey(config)
+    rosters = rosters or Rosters.at_deployment(config.deployed)
     errand = Errand(survey, rosters, lambda: now_s, window_start_s(survey, now_s), tries)
-    business = partial(take_all, Flight(now_s, bytes(NONCE_BYTES)), Catalogues())
-    return hold_dialogue(pay_visit(errand, rom.mote, business), ask)
+    business = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), Catalogues())
+    return hold_dialogue(pay_visit(errand, config.mote, business), ask)
 
 
-def pull(mote: Mote, rom: Rom, clock_s: float) -> Answer:
+def pull(mote: Mote, config: MoteConfig, clock_s: float) -> Answer:
     """Like any visit it tells the time, which is taken to be the mote's own."""
-    file = call_on(lambda frame: list(mote.handle_request(frame, clock_s)), rom, max(clock_s, 0))
+    file = call_on(lambda frame: list(mote.handle_request(frame, clock_s)), config, max(clock_s, 0))
     assert file, "the mote did not answer the drone"
     return file.body.unpack()
 
@@ -115,12 +115,16 @@ class Desk:
         self,
         flash: Flash | None = None,
         clock_s: float = 0.0,
-        rom: Rom | None = None,
+        config: MoteConfig | None = None,
         protocol: str = DEFAULT_PROTOCOL,
         rng: random.Random | None = None,
     ) -> None:
-        self.flash, self.clock_s, self.rom = flash or MemoryFlash(deployed()), clock_s, rom or SURVEY.rom(0)
-        self.mote = Mote(self.rom, self.flash, rng or random.Random(clock_s), clock_s, protocol)
+        self.flash, self.clock_s, self.config = (
+            flash or MemoryFlash(deployed()),
+            clock_s,
+            config or SURVEY.config_of(0),
+        )
+        self.mote = Mote(self.config, self.flash, rng or random.Random(clock_s), clock_s, protocol)
         self.sent: list[bytes] = []
         self.notices: list[ReadingEvent] = []
         self._protocol = protocol
@@ -128,7 +132,7 @@ class Desk:
 
     def reboot(self, down_s: float = 1.0) -> "Desk":
         self.flash.cut_power(random.Random(self.clock_s))
-        return Desk(self.flash, self.clock_s + down_s, self.rom, self._protocol)
+        return Desk(self.flash, self.clock_s + down_s, self.config, self._protocol)
 
     def call(self, method: str, *arguments: object) -> Any:
         try:
@@ -163,10 +167,14 @@ class Desk:
         return self.call("submit_reading", payload)
 
     def hear(self, sender: int, message: Message) -> None:
-        self.call("receive_frame", sender, pack_frame(self.rom.mesh_key, self.round_name, sender, 0, message))
+        self.call(
+            "receive_frame", sender, pack_frame(self.config.mesh_key, self.round_name, sender, 0, message)
+        )
 
     def said(self, kind: type) -> list[Any]:
-        opened = (open_frame(self.rom.mesh_key, self.round_name, self.rom.mote, frame) for frame in self.sent)
+        opened = (
+            open_frame(self.config.mesh_key, self.round_name, self.config.mote, frame) for frame in self.sent
+        )
         return [message for message, _ in filter(None, opened) if isinstance(message, kind)]
 
     def ask(self, frame: bytes) -> list[bytes]:
@@ -175,7 +183,7 @@ class Desk:
     def visit(self, now_s: float | None = None, rosters: Rosters | None = None) -> AnswerFile:
         """All that it has, as the drone judges it. True time is the desk's clock, unless it is given."""
         now_s = min(max(self.clock_s, 0), LAST_S - 1) if now_s is None else now_s
-        file = call_on(self.ask, self.rom, now_s, rosters)
+        file = call_on(self.ask, self.config, now_s, rosters)
         assert file, "the mote did not answer the drone"
         return file
 
@@ -189,7 +197,7 @@ class Desk:
     def tell_time(self, now_s: float) -> None:
         """What a visit does to the clock, without the visit."""
         self.call("handle_timer")
-        self.mote.standing.hear_time(self.mote.clock.mark(), now_s, now_s)
+        self.mote.freshness.synchronise(self.mote.clock.sample(), now_s, now_s)
 
     @property
     def round_name(self) -> bytes:
@@ -220,11 +228,13 @@ class Tape(NamedTuple):
 def recorder(tapes: list[Tape]) -> MoteFactory:
     """Makes real motes that each add a tape to the list."""
 
-    def make(rom: Rom, flash: MemoryFlash, rng: random.Random, clock_s: float, protocol: str) -> Mote:
+    def make(
+        config: MoteConfig, flash: MemoryFlash, rng: random.Random, clock_s: float, protocol: str
+    ) -> Mote:
         snapshot, seed = flash.snapshot(), rng.random()
-        tape = Tape(lambda: Desk(MemoryFlash(snapshot), clock_s, rom, protocol, random.Random(seed)), [])
+        tape = Tape(lambda: Desk(MemoryFlash(snapshot), clock_s, config, protocol, random.Random(seed)), [])
         tapes.append(tape)
-        mote = Mote(rom, flash, random.Random(seed), clock_s, protocol)
+        mote = Mote(config, flash, random.Random(seed), clock_s, protocol)
 
         def recording(method: str, real: Callable[..., Any]) -> Callable[..., Any]:
             def call(*arguments: Any) -> Any:

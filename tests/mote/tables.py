@@ -9,15 +9,15 @@ from typing import Any, NamedTuple
 
 from frostline.formats.frames import BATCHES_MAX
 from frostline.formats.reading import READING_BYTES
-from frostline.formats.survey import FLASH_BYTES, Rom
+from frostline.formats.survey import FLASH_BYTES, MoteConfig
 from frostline.mote.disseminate.base import most_rows
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.mote import Mote
 from frostline.mote.parts import BatchShape
 from frostline.mote.round.collect import MOST_COLLECTED
 from frostline.mote.round.tree import CHILDREN_MAX
-from frostline.mote.storage.index import MOST_READINGS
-from frostline.mote.storage.store import MOST_SHELVES, ROSTER_PART_BYTES
+from frostline.mote.storage.index import READINGS_MAX
+from frostline.mote.storage.store import ROSTER_PART_BYTES, ROUNDS_MAX
 
 # Timers, minutes of the frame budget, candidate parents, welcomes, halves of copies and the like.
 SMALL_TABLES_BYTES = 3_072
@@ -30,7 +30,7 @@ class Table(NamedTuple):
     entries: Callable[[Mote], int]
 
 
-def tables(rom: Rom, shape: BatchShape) -> dict[str, Table]:
+def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
     peers = CHILDREN_MAX + 1
     return {
         "open codewords": Table(most_rows(shape), 8 * shape.row_bytes, _open_rows),
@@ -38,11 +38,11 @@ def tables(rom: Rom, shape: BatchShape) -> dict[str, Table]:
         "open batches": Table(BATCHES_MAX, 16 + peers * (1 + 6 + 4), lambda mote: len(_open_batches(mote))),
         "bytes of others' readings": Table(MOST_COLLECTED * READING_BYTES, 8, _gathered_bytes),
         # Moment, address, fate, rounds, and whether it is in this round. Its key is a digest of its record.
-        "own readings": Table(MOST_READINGS, 30 + 18 + 2 + 2 + 1, lambda mote: len(mote.store.readings)),
+        "own readings": Table(READINGS_MAX, 30 + 18 + 2 + 2 + 1, lambda mote: len(mote.store.readings)),
         # Name, moment, reach, footprint, the batches held and sealed, and the outcome's address.
-        "shelves": Table(MOST_SHELVES, 56 + 30 + 8 + 8 + 42 + 43 + 18, lambda mote: len(mote.store.shelves)),
+        "shelves": Table(ROUNDS_MAX, 56 + 30 + 8 + 8 + 42 + 43 + 18, lambda mote: len(mote.store.rounds)),
         # The flash is the cap: all of a round's batches are full but the last.
-        "codeword addresses": Table(FLASH_BYTES // shape.footprint + MOST_SHELVES, 18, _addresses),
+        "codeword addresses": Table(FLASH_BYTES // shape.footprint + ROUNDS_MAX, 18, _addresses),
         # Id; two sequence numbers; 0 to 2 followers, or no stray number; the streak; four counts; two
         # percentages; frames heard lately, which a budget and an hourly halving keep under 3,000; and load.
         "neighbours": Table(
@@ -54,23 +54,23 @@ def tables(rom: Rom, shape: BatchShape) -> dict[str, Table]:
         "children": Table(CHILDREN_MAX, 54 + 12 * 16 + (90 + 29 * 12) + 48 + 32, _children),
         # Of the standing one and one that is arriving.
         "addresses of roster parts": Table(
-            2 * (rom.deployed // (8 * ROSTER_PART_BYTES) + 2),
+            2 * (config.deployed // (8 * ROSTER_PART_BYTES) + 2),
             18,
             lambda mote: len(mote.store.roster_parts),
         ),
-        "sizes of stripes": Table(rom.stripes, 16, lambda mote: len(mote.standing.roster.stripe_sizes)),
+        "sizes of stripes": Table(config.stripes, 16, lambda mote: len(mote.freshness.roster.stripe_sizes)),
     }
 
 
 def assert_within_caps(mote: Mote) -> None:
-    for name, table in tables(mote.rom, mote.shape).items():
+    for name, table in tables(mote.config, mote.shape).items():
         assert table.entries(mote) <= table.cap, f"{table.entries(mote)} {name}"
 
 
 def assert_small_tables_are_small(mote: Mote) -> None:
     """Finds every container by walking the mote, so a table that is added without a cap is caught too."""
     store, current = mote.store, mote.election.round
-    counted = [store.readings, store.pending, store.shelves, mote.outbox, mote.notices]
+    counted = [store.readings, store.pending, store.rounds, mote.outbox, mote.notices]
     counted += [current._gather] if current else []
     for path, container in _containers(mote, "mote", {id(each) for each in counted}):
         assert len(container) <= _MOST_IN_A_SMALL_TABLE, f"{len(container)} entries in {path}"
@@ -106,7 +106,7 @@ def _gathered_bytes(mote: Mote) -> int:
 
 
 def _addresses(mote: Mote) -> int:
-    return sum(len(shelf.addresses) for shelf in mote.store.shelves.values())
+    return sum(len(index.addresses) for index in mote.store.rounds.values())
 
 
 def _children(mote: Mote) -> int:

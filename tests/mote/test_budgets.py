@@ -9,24 +9,24 @@ from frostline.formats.frames import (
     Fragment,
     Hello,
     Join,
+    RosterRequest,
     RoundName,
-    Shelves,
+    Summary,
+    SummaryRequest,
     TreeBeacon,
-    WantRoster,
-    WantShelves,
 )
-from frostline.formats.records import Fate
-from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, MOST_MOTES, Survey
+from frostline.formats.records import ReadingState
+from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, MOTES_MAX, Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.round.tree import CHILDREN_MAX
-from frostline.mote.storage.index import MOST_READINGS
-from frostline.mote.storage.store import CAPACITY_BYTES, MOST_SHELVES, keep_s
+from frostline.mote.storage.index import READINGS_MAX
+from frostline.mote.storage.store import CAPACITY_BYTES, ROUNDS_MAX, retention_s
 from frostline.mote.time.clock import NEVER
 from tests.mote.camp import Desk, blank
 from tests.mote.tables import SMALL_TABLES_BYTES, assert_small_tables_are_small, assert_within_caps, tables
 
-FULL_SIZE = Survey("full", 3_000, 800, "", bytes(32)).rom(0)
-KEEP_S = keep_s(FULL_SIZE.window_s)
+FULL_SIZE = Survey("full", 3_000, 800, "", bytes(32)).config_of(0)
+KEEP_S = retention_s(FULL_SIZE.window_s)
 ROW = bytes(range(1, 100))
 
 
@@ -39,15 +39,15 @@ def test_the_caps_add_up_to_64_kb_at_full_size(protocol: str) -> None:
 
 @pytest.mark.parametrize(("motes", "k"), [(30_000, 800), (12_000, 3_200), (30_000, 8_000), (30_000, 1_199)])
 def test_the_caps_add_up_to_64_kb_in_larger_surveys_too(motes: int, k: int) -> None:
-    rom = Survey("large", motes, k, "", bytes(32)).rom(0)
-    shape = PROTOCOLS[DEFAULT_PROTOCOL].shape(rom)
-    packed = {name: table.cap * table.entry_bits // 8 for name, table in tables(rom, shape).items()}
+    config = Survey("large", motes, k, "", bytes(32)).config_of(0)
+    shape = PROTOCOLS[DEFAULT_PROTOCOL].shape(config)
+    packed = {name: table.cap * table.entry_bits // 8 for name, table in tables(config, shape).items()}
     assert sum(packed.values()) + SMALL_TABLES_BYTES <= 64 * 1024, packed
-    assert shape.window(rom).flash_bytes < CAPACITY_BYTES
+    assert shape.retention(config).flash_bytes < CAPACITY_BYTES
 
 
 def test_a_crowd_of_children_with_readings_fits() -> None:
-    desk = Desk(rom=FULL_SIZE)
+    desk = Desk(config=FULL_SIZE)
     while not desk.said(TreeBeacon):
         desk.wait(1)
     for child in range(1, 1_000):
@@ -62,15 +62,15 @@ def test_a_crowd_of_children_with_readings_fits() -> None:
 
 def test_huge_numbers_from_neighbours_overfill_no_frame() -> None:
     """The desk fails on a long frame."""
-    desk, huge = Desk(rom=FULL_SIZE), (1 << 49) - 1
+    desk, huge = Desk(config=FULL_SIZE), (1 << 49) - 1
     store = desk.mote.store
     for tick in range(1 << 23, (1 << 23) + 4):
         for number in range(BATCHES_MAX):
-            store.add_codeword(BatchName(tick, 1 << 31, number, 255), desk.mote.clock.moment(), ROW)
+            store.add_codeword(BatchName(tick, 1 << 31, number, 255), desk.mote.clock.timestamp(), ROW)
         store.set_outcome(RoundName(tick, 1 << 31), huge)
     desk.wait(HOUR_S)
-    desk.hear(MOST_MOTES - 1, blank(WantShelves, after_tick=1 << 22))
-    assert desk.said(Shelves)
+    desk.hear(MOTES_MAX - 1, blank(SummaryRequest, after_tick=1 << 22))
+    assert desk.said(Summary)
     desk.sent.clear()
     while not desk.said(TreeBeacon):
         desk.wait(1)
@@ -83,9 +83,9 @@ def test_settled_readings_make_way_and_pending_ones_never() -> None:
     desk = Desk()
     store, source = desk.mote.store, desk.mote.source
     desk.offer()
-    for _ in range(MOST_READINGS + 100):
+    for _ in range(READINGS_MAX + 100):
         desk.offer()
-        source.settle(list(store.pending.values())[1:], Fate.SEALED)
+        source.finalise(list(store.pending.values())[1:], ReadingState.SEALED)
     for life in desk, desk.reboot():
         assert_within_caps(life.mote)
         assert [own.sealed for own in life.pull().readings].count(False) == 1
@@ -95,8 +95,8 @@ def test_settled_readings_make_way_and_pending_ones_never() -> None:
 def test_rounds_long_gone_do_not_crowd_out_new_ones(slept: bool) -> None:
     """A small survey's log holds weeks of rounds. That they are long gone takes the drone's word."""
     desk = Desk()
-    for number in range(MOST_SHELVES):
-        assert desk.mote.store.add_codeword(BatchName(number, 0, 0, 0), desk.mote.clock.moment(), ROW)
+    for number in range(ROUNDS_MAX):
+        assert desk.mote.store.add_codeword(BatchName(number, 0, 0, 0), desk.mote.clock.timestamp(), ROW)
     if slept:
         desk.wait(10)
         desk.tell_time(desk.clock_s)
@@ -105,21 +105,21 @@ def test_rounds_long_gone_do_not_crowd_out_new_ones(slept: bool) -> None:
     else:
         desk.wait(KEEP_S + HOUR_S)
     desk.tell_time(desk.clock_s)
-    assert desk.mote.store.add_codeword(BatchName(0, 1, 0, 0), desk.mote.clock.moment(), ROW)
+    assert desk.mote.store.add_codeword(BatchName(0, 1, 0, 0), desk.mote.clock.timestamp(), ROW)
     desk.mote.store.sync()
     desk = desk.reboot()
     assert_within_caps(desk.mote)
     assert desk.mote.store.add_codeword(BatchName(0, 2, 0, 0), NEVER, ROW)
 
 
-@pytest.mark.parametrize("rom", [None, FULL_SIZE], ids=["small", "full size"])
-def test_no_pestering_and_no_reboot_breaks_the_frame_budget(rom) -> None:
-    desk, sent = Desk(rom=rom), 0
+@pytest.mark.parametrize("config", [None, FULL_SIZE], ids=["small", "full size"])
+def test_no_pestering_and_no_reboot_breaks_the_frame_budget(config) -> None:
+    desk, sent = Desk(config=config), 0
     for _ in range(2):
         for _ in range(899):
-            desk.hear(1, WantRoster(0))
+            desk.hear(1, RosterRequest(0))
             desk.wait(1)
-            desk.hear(1, WantRoster(0))
+            desk.hear(1, RosterRequest(0))
             desk.wait(1)
         sent += len(desk.sent)
         desk = desk.reboot()
@@ -131,7 +131,7 @@ def test_a_reboot_loop_keeps_the_frame_budget_in_any_sixty_minutes(up_s: float) 
     desk, sent_s = Desk(), []
     while desk.clock_s < 1.3 * HOUR_S:
         for _ in range(max(int(up_s), 1)):
-            desk.hear(1, WantRoster(0))
+            desk.hear(1, RosterRequest(0))
             desk.wait(min(up_s, 1.4))
             sent_s += [desk.clock_s] * len(desk.sent)
             desk.sent.clear()
@@ -144,7 +144,7 @@ def test_a_reboot_loop_keeps_the_frame_budget_in_any_sixty_minutes(up_s: float) 
 def test_damage_that_takes_the_count_of_frames_does_not_break_the_budget() -> None:
     desk = Desk()
     while len(desk.sent) < 1_400:
-        desk.hear(1, WantRoster(0))
+        desk.hear(1, RosterRequest(0))
         desk.wait(1)
     before = len(desk.sent)
     for offset in range(30, len(desk.flash.snapshot()[0][:4_000].rstrip(b"\xff")), 9):
@@ -152,6 +152,6 @@ def test_damage_that_takes_the_count_of_frames_does_not_break_the_budget() -> No
     desk.flash.sync()
     desk = desk.reboot()
     while desk.clock_s < HOUR_S:
-        desk.hear(1, WantRoster(0))
+        desk.hear(1, RosterRequest(0))
         desk.wait(1)
     assert before + len(desk.sent) <= FRAMES_PER_HOUR

@@ -9,7 +9,7 @@ from frostline.formats.batch import BatchName
 from frostline.formats.frames import TreeBeacon
 from frostline.formats.reading import describe_reading, tick_of
 from frostline.formats.survey import HOUR_S
-from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, LAST_S, MOST_SPANS, Clock
+from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, LAST_S, SYNC_INTERVALS_MAX, Clock
 from tests.mote.camp import SURVEY, Desk
 
 YEAR_S = 365 * 24 * HOUR_S
@@ -20,7 +20,7 @@ NAME = BatchName(0, 0, 0, 0)
 def desk_with_data() -> Desk:
     desk = Desk()
     desk.offer()
-    assert desk.mote.store.add_codeword(NAME, desk.mote.clock.moment(), bytes(99))
+    assert desk.mote.store.add_codeword(NAME, desk.mote.clock.timestamp(), bytes(99))
     desk.mote.store.sync()
     return desk
 
@@ -96,7 +96,7 @@ def test_a_reading_stamped_by_a_slow_clock_does_not_expire_when_the_drone_sets_i
 
 @pytest.mark.parametrize("up_s", [90, 1_200, 7_000])
 def test_reboots_put_off_an_expiry_by_little_more_than_they_last(up_s: int) -> None:
-    desk = Desk(rom=replace(SURVEY, window_hours=8).rom(0))
+    desk = Desk(config=replace(SURVEY, window_hours=8).config_of(0))
     desk.offer()
     while not desk.notices:
         desk = desk.reboot()
@@ -111,7 +111,7 @@ def test_no_neighbour_moves_a_stamp(lie_s: float, rebooted: bool) -> None:
     desk = desk.reboot() if rebooted else desk
     desk.hear(1, TreeBeacon(tick_of(desk.clock_s + lie_s), 7, 0, 8))
     clock = desk.mote.clock
-    clock.note_root_stamp(desk.clock_s + lie_s, clock.lived_s)
+    clock.note_root_time(desk.clock_s + lie_s, clock.monotonic_s)
     assert desk.clock_s - 20 < stamp_of_a_new_reading(desk) <= desk.clock_s
 
 
@@ -124,45 +124,45 @@ def test_the_drones_setting_outlives_the_power() -> None:
 
 def test_a_moment_is_undated_until_a_visit_follows_it() -> None:
     clock = Clock(0, 100)
-    clock.hear_time(clock.mark(), 0, 0)
-    assert clock.latest_s(clock.moment()) == LAST_S
+    clock.synchronise(clock.sample(), 0, 0)
+    assert clock.latest_s(clock.timestamp()) == LAST_S
 
 
 def test_a_visit_in_the_very_second_of_a_boot_dates_that_boot() -> None:
     clock = Clock(HOUR_S, 100)
-    booted = clock.moment()
-    clock.hear_time(clock.mark(), HOUR_S, HOUR_S)
+    booted = clock.timestamp()
+    clock.synchronise(clock.sample(), HOUR_S, HOUR_S)
     clock.advance(9 * HOUR_S)
-    woken = clock.moment()
-    clock.hear_time(clock.mark(), 9 * HOUR_S, 9 * HOUR_S)
+    woken = clock.timestamp()
+    clock.synchronise(clock.sample(), 9 * HOUR_S, 9 * HOUR_S)
     assert HOUR_S <= clock.latest_s(booted) <= HOUR_S + 2 and clock.latest_s(woken) >= 9 * HOUR_S
 
 
 def test_a_sound_clock_dates_the_past_to_the_second_through_any_number_of_visits() -> None:
     clock = Clock(HOUR_S, 100)
-    booted = clock.moment()
-    for _ in range(3 * MOST_SPANS):
+    booted = clock.timestamp()
+    for _ in range(3 * SYNC_INTERVALS_MAX):
         creep(clock, 12 * HOUR_S)
-        clock.hear_time(clock.mark(), clock.hardware_s, clock.hardware_s)
+        clock.synchronise(clock.sample(), clock.hardware_s, clock.hardware_s)
     assert HOUR_S <= clock.latest_s(booted) <= HOUR_S + 2
 
 
 def test_a_clock_that_was_set_back_and_then_crept_dates_nothing_early() -> None:
     """It boots at hour 40 reading 0, and runs 50 hours in 2."""
     clock = Clock(0, 100)
-    booted = clock.moment()
+    booted = clock.timestamp()
     creep(clock, 50 * HOUR_S)
-    clock.hear_time(clock.mark(), 42 * HOUR_S, 42 * HOUR_S)
+    clock.synchronise(clock.sample(), 42 * HOUR_S, 42 * HOUR_S)
     assert 42 * HOUR_S <= clock.latest_s(booted) <= 42 * HOUR_S + 1
 
 
 def test_a_root_whom_the_drone_bears_out_dates_the_boot_of_a_spare() -> None:
     clock = Clock(0, 100)
-    booted = clock.moment()
-    clock.note_root_stamp(7 * HOUR_S, 100)
-    clock.note_root_stamp(40 * HOUR_S - 200, 100)
+    booted = clock.timestamp()
+    clock.note_root_time(7 * HOUR_S, 100)
+    clock.note_root_time(40 * HOUR_S - 200, 100)
     creep(clock, 10 * HOUR_S)
-    clock.hear_time(clock.mark(), 50 * HOUR_S, 50 * HOUR_S)
+    clock.synchronise(clock.sample(), 50 * HOUR_S, 50 * HOUR_S)
     assert 40 * HOUR_S <= clock.latest_s(booted) <= 40 * HOUR_S + 600
 
 
@@ -187,10 +187,10 @@ def test_no_history_of_jumps_sleeps_and_visits_makes_a_moment_older_than_it_is(
         clock.advance(true_s + skew_s)
         match rng.randrange(8):
             case 0:
-                clock.hear_time(clock.mark(), true_s, true_s)
+                clock.synchronise(clock.sample(), true_s, true_s)
             case 1:
                 wrong_s = rng.choice([0, rng.uniform(-YEAR_S, YEAR_S)])
-                clock.note_root_stamp(true_s - rng.uniform(0, 600) + wrong_s, clock.lived_s)
-        moments.append((true_s, clock.moment()))
+                clock.note_root_time(true_s - rng.uniform(0, 600) + wrong_s, clock.monotonic_s)
+        moments.append((true_s, clock.timestamp()))
         assert creeps or all(clock.age_s(moment) <= true_s - at_s + 1e-3 for at_s, moment in moments)
         assert all(clock.latest_s(moment) >= at_s for at_s, moment in moments)

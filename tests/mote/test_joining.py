@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from frostline.formats.frames import Join, Reject, TreeBeacon
-from frostline.formats.survey import FRAMES_PER_HOUR, Rom
+from frostline.formats.survey import FRAMES_PER_HOUR, MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -52,8 +52,8 @@ class FewTokens(random.Random):
 def test_a_mote_that_draws_a_siblings_token_seals_nothing_falsely(tmp_path: Path) -> None:
     """Its parent's answer to the sibling looks like one to it, and the parent may never have heard it."""
 
-    def unlucky(rom: Rom, flash: Flash, rng: random.Random, *rest: Any) -> Mote:
-        return Mote(rom, flash, FewTokens(rng.random()), *rest)
+    def unlucky(config: MoteConfig, flash: Flash, rng: random.Random, *rest: Any) -> Mote:
+        return Mote(config, flash, FewTokens(rng.random()), *rest)
 
     season = {"hours": 12, "radio": {"neighbours": 10, "loss": 0.4}, "flight": [{"at": 12}]}
     simulator = camp(tmp_path, DEFAULT_PROTOCOL, unlucky, **season)

@@ -14,7 +14,7 @@ import pytest
 
 from frostline.audit import history
 from frostline.audit.check import check_run
-from frostline.formats.survey import Rom
+from frostline.formats.survey import MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -37,9 +37,15 @@ class Tardy:
     """A mote whose frames and alarm wait until it gets its turn. It then takes the frames first."""
 
     def __init__(
-        self, longest_s: float, rom: Rom, flash: Flash, rng: random.Random, clock_s: float, protocol: str
+        self,
+        longest_s: float,
+        config: MoteConfig,
+        flash: Flash,
+        rng: random.Random,
+        clock_s: float,
+        protocol: str,
     ) -> None:
-        self._mote = mote = Mote(rom, flash, rng, clock_s, protocol)
+        self._mote = mote = Mote(config, flash, rng, clock_s, protocol)
         self.outbox = mote.outbox
         self.notices = mote.notices
         self.events = mote.events

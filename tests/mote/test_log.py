@@ -6,7 +6,7 @@ from collections.abc import Callable
 import pytest
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
-from frostline.mote.storage.log import BLOCK_ROOM_BYTES, BLOCKS, Log, LogFull, footprint
+from frostline.mote.storage.log import BLOCK_ROOM_BYTES, BLOCKS, FlashLog, LogFull, footprint
 
 Write = tuple[int, bytes | None]  # None erases the block at that offset
 
@@ -68,7 +68,7 @@ class Workload:
 
     def __init__(self, flash: NorFlash, rng: random.Random) -> None:
         self.flash, self.rng = flash, rng
-        self.log = Log(flash)
+        self.log = FlashLog(flash)
         self.records = list(self.log.replay())
         self.synced = 0
         self.dropping = 0
@@ -117,7 +117,7 @@ def test_records_come_back_in_order_from_a_log_that_has_wrapped() -> None:
 
 
 def test_a_full_log_refuses_and_a_drop_makes_room() -> None:
-    log = Log(NorFlash())
+    log = FlashLog(NorFlash())
     for _ in range(BLOCKS * (BLOCK_ROOM_BYTES // footprint(100))):
         log.append(bytes(100))
     with pytest.raises(LogFull):
@@ -175,7 +175,7 @@ def test_any_one_flipped_bit_is_repaired() -> None:
     for offset in [*range(end + 2), *range(BLOCK_BYTES - 10, BLOCK_BYTES)]:
         for bit in range(8):
             work.flash.image[offset] ^= 1 << bit
-            log = Log(work.flash)
+            log = FlashLog(work.flash)
             assert list(log.replay()) == work.records
             assert not log.damaged
             assert all(log.read(address) == record for address, record in work.records)
@@ -191,7 +191,7 @@ def test_worse_damage_costs_that_record_alone_and_is_reported() -> None:
         others = work.records[:victim] + work.records[victim + 1 :]
         for neighbour, _ in others:
             flash.image[neighbour + work.rng.randint(1, 6)] ^= 4
-        log = Log(flash)
+        log = FlashLog(flash)
         assert list(log.replay()) == others
         assert log.damaged
         assert log.read(address) is None
@@ -203,7 +203,7 @@ def test_lost_headers_cost_nothing(place: int, offsets: list[int]) -> None:
     block = work.records[place][0] // BLOCK_BYTES * BLOCK_BYTES
     for offset in offsets:
         work.flash.image[block + offset : block + offset + 10] = work.rng.randbytes(10)
-    assert list(Log(work.flash).replay()) == work.records
+    assert list(FlashLog(work.flash).replay()) == work.records
 
 
 @pytest.mark.parametrize("bits", [30, 300, 3_000, 30_000, 300_000])
@@ -211,7 +211,7 @@ def test_flipped_bits_never_give_a_wrong_record_or_a_silent_loss(bits: int) -> N
     work = wrapped(bits)
     for _ in range(bits):
         work.flash.image[work.rng.randrange(FLASH_BYTES)] ^= 1 << work.rng.randrange(8)
-    log = Log(work.flash)
+    log = FlashLog(work.flash)
     found = list(log.replay())
     kept = set(found)
     assert found == [entry for entry in work.records if entry in kept]
@@ -245,7 +245,7 @@ def test_a_failing_device_loses_nothing_that_was_taken() -> None:
             super().sync()
 
     flash = Failing()
-    log = Log(flash)
+    log = FlashLog(flash)
     taken: dict[int, bytes] = {}
     for _ in range(4_000):
         try:
@@ -257,6 +257,6 @@ def test_a_failing_device_loses_nothing_that_was_taken() -> None:
             log.sync()
         except OSError:
             continue
-    again = Log(flash)
+    again = FlashLog(flash)
     assert [entry for entry in again.replay() if entry[0] in taken] == list(taken.items())
     assert not again.damaged

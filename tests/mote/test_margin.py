@@ -23,7 +23,7 @@ def largest_blind_set(vectors: list[bytes]) -> int:
         basis = Basis(width)
         for vector in spanning:
             basis.absorb(vector)
-        most = max(most, sum(not basis.lacks(vector) for vector in vectors))
+        most = max(most, sum(not basis.rank_deficit(vector) for vector in vectors))
     return most
 
 
@@ -52,7 +52,7 @@ def test_no_hyperplane_holds_more_guided_codewords_than_the_bound(overheard: int
     motes, width, share, rng = 60, 3, 6, random.Random(1)
     vectors = []
     for position in range(motes):
-        rows = outer.vectors(outer.Run(position // share, 1 + overheard), motes // share, width)
+        rows = outer.vectors(outer.RowRange(position // share, 1 + overheard), motes // share, width)
         vectors.append(combine(bytes(rng.randint(1, 255) for _ in range(1 + overheard)), rows))
     found = largest_blind_set(vectors)
     assert found <= Guided.most_blind(motes, BatchShape(width, 1), share)
@@ -63,7 +63,7 @@ def test_no_hyperplane_holds_more_guided_codewords_than_the_bound(overheard: int
 @pytest.mark.parametrize(("motes", "k"), [(64, 40), (300, 80), (3_000, 800)])
 def test_the_chosen_share_seals_with_two_thirds_of_a_quorum_silent(protocol: str, motes: int, k: int) -> None:
     spread, quorum = PROTOCOLS[protocol], quorum_of(k)
-    shape = spread.shape(Survey("", motes, k, protocol, b"").rom(0))
+    shape = spread.shape(Survey("", motes, k, protocol, b"").config_of(0))
     silent = min(2 * quorum // 3, motes - fewest_holders(motes, motes))
     share = spread.share_for(motes - silent, shape, quorum - 1 - silent)
     assert (
@@ -86,7 +86,7 @@ def test_a_sealing_count_leaves_no_blind_quorum_and_has_holders_beyond_any_quart
 
 @pytest.mark.parametrize("motes", [5_000, 30_000, 100_000])
 def test_a_wide_survey_still_seals_on_shares_with_two_thirds_of_a_quorum_silent(motes: int) -> None:
-    shape, silent = Guided.shape(Survey("", motes, 800, "", b"").rom(0)), 613
+    shape, silent = Guided.shape(Survey("", motes, 800, "", b"").config_of(0)), 613
     share = Guided.share_for(motes - silent, shape, 919 - silent)
     assert share != FULL_RANK
     assert Guided.most_blind(motes - silent, shape, share) + silent < 920
@@ -95,10 +95,10 @@ def test_a_wide_survey_still_seals_on_shares_with_two_thirds_of_a_quorum_silent(
 @pytest.mark.parametrize("readings_per_hour", [10, 20, 30, 40, 60, 80, 120, 200, 400, 800])
 def test_at_any_size_a_round_can_seal_with_two_thirds_of_a_quorum_silent(readings_per_hour: int) -> None:
     for deployed in range(max(100, 2 * readings_per_hour), 3_001, 100):
-        rom = Survey("sizes", deployed, readings_per_hour, "guided", bytes(32)).rom(0)
-        shape, heard = Guided.shape(rom), deployed - 2 * rom.quorum // 3
+        config = Survey("sizes", deployed, readings_per_hour, "guided", bytes(32)).config_of(0)
+        shape, heard = Guided.shape(config), deployed - 2 * config.quorum // 3
         blind = Guided.most_blind(heard, shape, FULL_RANK)
-        assert heard >= backed_needed(deployed, deployed, rom.quorum, blind), deployed
+        assert heard >= backed_needed(deployed, deployed, config.quorum, blind), deployed
 
 
 def test_guests_count_towards_forty_holders_but_towards_no_majority_and_no_quorum() -> None:

@@ -45,7 +45,7 @@ def test_lobes_meet_again_across_one_poor_link(tmp_path: Path, seed: int, parts_
 def test_a_backlog_gets_the_room_at_a_neck_that_new_readings_leave(
     new_batches: int, least: float, most: float
 ) -> None:
-    parts = Desk(rom=Survey("neck", 1_200, 800, DEFAULT_PROTOCOL, bytes(32)).rom(0)).mote.parts
+    parts = Desk(config=Survey("neck", 1_200, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)).mote.parts
     census = blank(SubtreeReport, motes=1_200, members=1_200, batches=new_batches, can_carry=7, backlog=1_000)
     root = Root(
         parts,

@@ -17,10 +17,10 @@ from frostline.formats.batch import BatchName
 from frostline.formats.frames import Vote, open_frame
 from frostline.formats.reading import reading_id
 from frostline.formats.records import RECORDS, CodewordRecord
-from frostline.formats.survey import HOUR_S, Rom
+from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.storage.log import Log
+from frostline.mote.storage.log import FlashLog
 from frostline.mote.time.clock import NEVER
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot
 from frostline.testbed.scenario.resolved import Offer
@@ -78,8 +78,8 @@ class WatchedFlash(MemoryFlash):
 class WatchedMote(Mote):
     """Notes each promise as it leaves the mote."""
 
-    def __init__(self, rom, flash, *arguments) -> None:
-        super().__init__(rom, flash, *arguments)
+    def __init__(self, config, flash, *arguments) -> None:
+        super().__init__(config, flash, *arguments)
         self._promised = flash.promised
 
     def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
@@ -98,20 +98,20 @@ class WatchedMote(Mote):
     def _look(self, clock_s: float) -> None:
         promised = self._promised
         promised.sealed.update(notice.reading for notice in self.notices if notice.state == "sealed")
-        promised.roster_version = self.standing.roster.version
+        promised.roster_version = self.freshness.roster.version
         for frame in self.outbox:
-            opened = open_frame(self.rom.mesh_key, self.radio.round_name, WATCHED, frame)
+            opened = open_frame(self.config.mesh_key, self.radio.round_name, WATCHED, frame)
             if opened and isinstance(opened[0], Vote) and opened[0].backed:
-                codewords = pull(self, self.rom, clock_s).codewords
+                codewords = pull(self, self.config, clock_s).codewords
                 promised.pledged.update((held.name, held.row) for held in codewords)
 
 
 def worn(flash: MemoryFlash) -> Snapshot:
     """The same records, then so many dead ones that the log is about to reclaim the block that holds them."""
-    records = [raw for _, raw in Log(flash).replay()]
+    records = [raw for _, raw in FlashLog(flash).replay()]
     dead = RECORDS.pack(CodewordRecord(NEVER, BatchName(0, 0, 0, 0).pack() + bytes(180)))
     old = MemoryFlash()
-    log = Log(old)
+    log = FlashLog(old)
     for _ in range(BLOCKS // 2):
         _fill_block(log, dead)
     for _ in range(BLOCKS // 2):
@@ -126,17 +126,17 @@ def worn(flash: MemoryFlash) -> Snapshot:
     return old.snapshot()
 
 
-def _fill_block(log: Log, record: bytes) -> None:
+def _fill_block(log: FlashLog, record: bytes) -> None:
     free_blocks = log.free_blocks
     while log.free_blocks == free_blocks:
         log.append(record)
 
 
-def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, Rom]:
+def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, MoteConfig]:
     """The watched mote has a past: it boots on a worn log after the first round and the first roll call."""
 
-    def factory(rom: Rom, flash: MemoryFlash, *arguments) -> Mote:
-        return (WatchedMote if isinstance(flash, WatchedFlash) else Mote)(rom, flash, *arguments)
+    def factory(config: MoteConfig, flash: MemoryFlash, *arguments) -> Mote:
+        return (WatchedMote if isinstance(flash, WatchedFlash) else Mote)(config, flash, *arguments)
 
     faults = [
         {"at": 0.1, "kind": "destroy", "motes": [0]},
@@ -155,19 +155,19 @@ def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, Rom
         simulator.run_until(hour)
         mesh.offer(Offer(hour * HOUR_S, WATCHED, rng.randbytes(len(PAYLOAD))))
     simulator.run()
-    return flash, simulator.survey.rom(WATCHED)
+    return flash, simulator.survey.config_of(WATCHED)
 
 
 @pytest.mark.parametrize("flakiness", [0, 0.02, 0.1])
 @pytest.mark.parametrize("protocol", PROTOCOLS)
 def test_no_power_cut_takes_back_a_promise(tmp_path: Path, protocol: str, flakiness: float) -> None:
-    flash, rom = watch(tmp_path, protocol, flakiness)
+    flash, config = watch(tmp_path, protocol, flakiness)
     assert flash.done["erase"] >= 2
     assert flash.promised.sealed and flash.promised.pledged and flash.promised.roster_version == 2
     assert bool(flash.done["failure"]) == bool(flakiness)
     latest = dict(flash.cuts)  # which has promised the most
     for snapshot, promised in latest.items():
-        desk = Desk(MemoryFlash(snapshot), 8 * HOUR_S, rom, protocol)
+        desk = Desk(MemoryFlash(snapshot), 8 * HOUR_S, config, protocol)
         assert not desk.mote.store.damaged, "a power cut is not damage"
         assert_kept(desk, promised)
         reading = desk.offer()

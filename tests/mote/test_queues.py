@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 
 from frostline.formats.frames import Coded, Phase, kind_of
-from frostline.formats.survey import Rom
+from frostline.formats.survey import MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -28,9 +28,15 @@ class Queued:
     """A mote that hears late, but only while batches spread, so that the round's tempo cannot foresee it."""
 
     def __init__(
-        self, delay_s: float, rom: Rom, flash: Flash, rng: random.Random, clock_s: float, protocol: str
+        self,
+        delay_s: float,
+        config: MoteConfig,
+        flash: Flash,
+        rng: random.Random,
+        clock_s: float,
+        protocol: str,
     ) -> None:
-        self._mote = mote = Mote(rom, flash, rng, clock_s, protocol)
+        self._mote = mote = Mote(config, flash, rng, clock_s, protocol)
         self.outbox = mote.outbox
         self.notices = mote.notices
         self.events = mote.events

@@ -3,7 +3,7 @@
 from collections import Counter
 from pathlib import Path
 
-from frostline.formats.frames import WantShelves, kind_of
+from frostline.formats.frames import SummaryRequest, kind_of
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.scenario.resolve import resolve_scenario
@@ -36,7 +36,7 @@ def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilli
         simulator.run_until(simulator.hour + 1 / HOUR_S)
     simulator.mesh.kill(root)
     simulator.run()
-    assert MOTES < sent[WantShelves] < 2 * MOST_ASKS_A_PASS * MOTES
+    assert MOTES < sent[SummaryRequest] < 2 * MOST_ASKS_A_PASS * MOTES
 
 
 def test_a_mote_that_was_cut_off_through_its_first_passes_refills_once_it_is_not(tmp_path: Path) -> None:
@@ -46,9 +46,9 @@ def test_a_mote_that_was_cut_off_through_its_first_passes_refills_once_it_is_not
     ]
     simulator = camp(tmp_path, DEFAULT_PROTOCOL, hours=6.5, fault=faults)
     simulator.run_until(1.4)
-    sealed = {name for name, shelf in simulator.mesh.cores[0].store.shelves.items() if shelf.sealed}
+    sealed = {name for name, index in simulator.mesh.cores[0].store.rounds.items() if index.sealed}
     simulator.run()
-    assert sealed and sealed <= simulator.mesh.cores[0].store.shelves.keys()
+    assert sealed and sealed <= simulator.mesh.cores[0].store.rounds.keys()
 
 
 def spreading_root(simulator: Simulator) -> int | None:

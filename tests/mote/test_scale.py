@@ -39,7 +39,7 @@ def sealed_hours(simulator: Simulator) -> set[int]:
 
 
 def batches_on(simulator: Simulator, mote: int) -> set:
-    answer = pull(simulator.mesh.cores[mote], simulator.survey.rom(mote), simulator.hour * HOUR_S)
+    answer = pull(simulator.mesh.cores[mote], simulator.survey.config_of(mote), simulator.hour * HOUR_S)
     return {held.name for held in answer.codewords}
 
 
@@ -84,8 +84,10 @@ def test_a_wiped_mote_refills_through_neighbours_of_other_stripes(tmp_path: Path
 def test_the_checker_catches_a_stripe_that_seals_against_the_whole_quorum(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    rom = Survey.rom
-    monkeypatch.setattr(Survey, "rom", lambda survey, mote: replace(rom(survey, mote), quorum=survey.quorum))
+    config = Survey.config_of
+    monkeypatch.setattr(
+        Survey, "config_of", lambda survey, mote: replace(config(survey, mote), quorum=survey.quorum)
+    )
     camp(tmp_path, DEFAULT_PROTOCOL, **STRIPED, hours=0.7, flight=[{"at": 0.7}]).run()
     assert any("adversary" in breach for breach in breaches(tmp_path)["2"])
 
@@ -114,7 +116,7 @@ def test_a_flight_in_frames_goes_on_until_it_has_enough_of_every_stripe(tmp_path
 
 @pytest.mark.parametrize(("can_carry", "backs_off"), [(0, True), (14, False)])
 def test_rounds_that_a_spent_neck_starves_come_further_apart(can_carry: int, backs_off: bool) -> None:
-    parts = Desk(rom=Survey("neck", 300, 135, DEFAULT_PROTOCOL, bytes(32)).rom(0)).mote.parts
+    parts = Desk(config=Survey("neck", 300, 135, DEFAULT_PROTOCOL, bytes(32)).config_of(0)).mote.parts
     census = blank(SubtreeReport, motes=300, bystanders=200, members=100, batches=40, can_carry=can_carry)
     last = blank(Decision, ending=Outcome.SEALED, passed=1, due_ticks=35)
     root = Root(parts, Guided, census, Electorate(100, 100), last, 100)

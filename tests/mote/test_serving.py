@@ -11,12 +11,21 @@ from frostline.errors import Malformed
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import BATCHES_MAX, RoundName
 from frostline.formats.reading import sign_reading
-from frostline.formats.records import Fate, ReadingRecord
+from frostline.formats.records import ReadingRecord, ReadingState
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
-from frostline.formats.visit import REQUESTS, Brief, Exchange, Hail, Sweep, WantLines, WantMarks, WantStanding
-from frostline.mote.storage.index import MOST_READINGS
-from frostline.mote.storage.store import MOST_SHELVES
+from frostline.formats.visit import (
+    REQUESTS,
+    DumpRequest,
+    Exchange,
+    FreshnessRequest,
+    IndexRequest,
+    OpenRequest,
+    ShortIdsRequest,
+    TimeSync,
+)
+from frostline.mote.storage.index import READINGS_MAX
+from frostline.mote.storage.store import ROUNDS_MAX
 from frostline.mote.time.clock import GAP_S
 from frostline.testbed.drone_link import DroneLink
 from tests.mote.camp import PAYLOAD, SURVEY, Desk, Failing, call_on
@@ -35,7 +44,7 @@ def stocked(rounds: int, numbers: range = range(1), row: bytes = ROW) -> Desk:
     store = desk.mote.store
     for nonce in range((1 << 32) - rounds, 1 << 32):
         for number in numbers:
-            assert store.add_codeword(BatchName(1 << 23, nonce, number, 255), store.clock.moment(), row)
+            assert store.add_codeword(BatchName(1 << 23, nonce, number, 255), store.clock.timestamp(), row)
         store.set_outcome(RoundName(1 << 23, nonce), sum(1 << number for number in numbers))
     store.sync()
     desk.wait(5)
@@ -53,14 +62,14 @@ def test_a_lost_frame_costs_only_itself_again() -> None:
     received = []
     for loss in 0, 0.4:
         link = DroneLink(lambda _, frame: desk.call("handle_request", frame), float, loss, random.Random(1))
-        file = call_on(partial(link.ask, 0), desk.rom, desk.clock_s, tries=99)
+        file = call_on(partial(link.ask, 0), desk.config, desk.clock_s, tries=99)
         received.append((file.body.raw, link.total().received_bytes))
     assert received[0] == received[1] and len(received[0][0]) > 24 * FRAME_BYTES
 
 
 def test_every_byte_of_a_request_and_of_a_reply_is_guarded() -> None:
     desk = Desk()
-    exchange = Exchange(desk.rom.own_key, b"", Hail(bytes(8)))
+    exchange = Exchange(desk.config.own_key, b"", OpenRequest(bytes(8)))
     frame = exchange.request_frame(had=2)
     (reply,) = desk.ask(frame)
     for at in range(len(frame)):
@@ -68,20 +77,20 @@ def test_every_byte_of_a_request_and_of_a_reply_is_guarded() -> None:
     for at in range(len(reply)):
         with pytest.raises(Malformed):
             exchange.open_frame(reply[:at] + bytes([reply[at] ^ 1]) + reply[at + 1 :])
-    assert not desk.ask(Exchange(SURVEY.key_of(1), b"", Hail(bytes(8))).request_frame(0))
-    assert not desk.ask(Exchange(desk.rom.own_key, b"", WantMarks()).request_frame(0))
+    assert not desk.ask(Exchange(SURVEY.key_of(1), b"", OpenRequest(bytes(8))).request_frame(0))
+    assert not desk.ask(Exchange(desk.config.own_key, b"", ShortIdsRequest()).request_frame(0))
 
 
 def test_full_tables_overflow_no_burst() -> None:
-    desk, tape = stocked(MOST_SHELVES, range(BATCHES_MAX - 2, BATCHES_MAX)), []
+    desk, tape = stocked(ROUNDS_MAX, range(BATCHES_MAX - 2, BATCHES_MAX)), []
     store = desk.mote.store
-    raws = [sign_reading(desk.rom.own_key, 0, salt, 0, PAYLOAD) for salt in range(MOST_READINGS)]
+    raws = [sign_reading(desk.config.own_key, 0, salt, 0, PAYLOAD) for salt in range(READINGS_MAX)]
     for raw in raws:
-        store.write(ReadingRecord(store.clock.moment(), Fate.PENDING, raw))
-    answer = call_on(taped(desk.ask, tape), desk.rom, desk.clock_s).body.unpack()
+        store.write(ReadingRecord(store.clock.timestamp(), ReadingState.PENDING, raw))
+    answer = call_on(taped(desk.ask, tape), desk.config, desk.clock_s).body.unpack()
     assert [own.raw for own in answer.readings] == raws
-    assert len({held.name for held in answer.codewords}) == len(answer.codewords) == 2 * MOST_SHELVES
-    assert [*map(kind_of, tape)].count(WantLines) == 2
+    assert len({held.name for held in answer.codewords}) == len(answer.codewords) == 2 * ROUNDS_MAX
+    assert [*map(kind_of, tape)].count(IndexRequest) == 2
 
 
 def test_a_reply_is_read_from_flash_as_its_frames_leave() -> None:
@@ -90,13 +99,15 @@ def test_a_reply_is_read_from_flash_as_its_frames_leave() -> None:
     store, reads = desk.mote.store, []
     row_of = store.row_of
     store.row_of = lambda *which: reads.append(which) or row_of(*which)
-    request = Exchange(desk.rom.own_key, desk.mote._serving._challenge, Sweep(0, 0, 0)).request_frame(0)
+    request = Exchange(
+        desk.config.own_key, desk.mote._serving._challenge, DumpRequest(0, 0, 0)
+    ).request_frame(0)
     read_by_frame = [len(reads) for _ in desk.mote.handle_request(request, desk.clock_s)]
     assert len(read_by_frame) > 50 and all(read <= sent + 3 for sent, read in enumerate(read_by_frame))
 
 
 @pytest.mark.parametrize("mishap", ["reboot", "rot"])
-@pytest.mark.parametrize("before", [Sweep, WantStanding])
+@pytest.mark.parametrize("before", [DumpRequest, FreshnessRequest])
 def test_a_mote_that_reboots_or_finds_damage_in_mid_visit_is_not_current(mishap: str, before: type) -> None:
     desks, struck = [stocked(2)], []
     assert desks[0].visit().current
@@ -111,9 +122,9 @@ def test_a_mote_that_reboots_or_finds_damage_in_mid_visit_is_not_current(mishap:
                 desk.flash.program(desk.flash.snapshot()[0].index(ROW), bytes(8))
         return desks[-1].ask(frame)
 
-    file = call_on(ask, desks[0].rom, 10)
+    file = call_on(ask, desks[0].config, 10)
     has_all = len(file.body.unpack().codewords) == 2
-    was_unread = (mishap, before) == ("rot", Sweep)
+    was_unread = (mishap, before) == ("rot", DumpRequest)
     assert has_all != was_unread and file.current == (mishap == "rot" and not was_unread)
 
 
@@ -126,7 +137,7 @@ def test_a_mote_that_cannot_write_gives_what_it_has_though_it_cannot_take_a_rost
 
 def test_a_visit_ends_with_the_next_hail() -> None:
     desk, tape = Desk(), []
-    call_on(taped(desk.ask, tape), desk.rom, 0)
+    call_on(taped(desk.ask, tape), desk.config, 0)
     hail, *others = tape
     assert desk.ask(hail) and all(map(desk.ask, others))
     desk.visit()
@@ -136,13 +147,13 @@ def test_a_visit_ends_with_the_next_hail() -> None:
 
 def test_a_replayed_visit_cannot_turn_the_clock_back() -> None:
     desk, tape = Desk(clock_s=9 * HOUR_S), []
-    call_on(taped(desk.ask, tape), desk.rom, HOUR_S)
+    call_on(taped(desk.ask, tape), desk.config, HOUR_S)
     for hours in 2, 3, 4:
         desk.wait(HOUR_S - (hours == 4))
         desk = desk.reboot() if hours == 4 else desk
         for frame in tape:
             desk.ask(frame)
-        assert desk.mote.clock.stamp_s == pytest.approx(hours * HOUR_S, abs=1)
+        assert desk.mote.clock.wall_s == pytest.approx(hours * HOUR_S, abs=1)
 
 
 @pytest.mark.parametrize("is_asleep", [False, True])
@@ -151,14 +162,14 @@ def test_a_time_that_was_held_back_cannot_turn_the_clock_back_or_date_anything_e
     clock, moments = desk.mote.clock, []
 
     def ask(frame: bytes) -> list[bytes]:
-        if kind_of(frame) is Brief:
+        if kind_of(frame) is TimeSync:
             (desk.jump if is_asleep else desk.wait)(10 * HOUR_S)
             desk.call("handle_timer")
-            moments.append(clock.moment())
+            moments.append(clock.timestamp())
         return desk.ask(frame)
 
-    call_on(ask, desk.rom, HOUR_S)
-    assert clock.stamp_s == pytest.approx(11 * HOUR_S, abs=1)
+    call_on(ask, desk.config, HOUR_S)
+    assert clock.wall_s == pytest.approx(11 * HOUR_S, abs=1)
     desk.wait(60)
     desk.visit(11 * HOUR_S + 60)
     assert clock.latest_s(moments[0]) >= 11 * HOUR_S

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from frostline.formats.reading import reading_id
-from frostline.formats.records import Fate
+from frostline.formats.records import ReadingState
 from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.time.clock import HEARTBEAT_S
@@ -88,10 +88,10 @@ def test_a_seal_that_the_flash_did_not_take_leaves_the_reading_pending() -> None
     reading = desk.offer()
     sync, flash.sync = flash.sync, fail
     with pytest.raises(OSError):
-        desk.mote.source.settle(list(desk.mote.store.pending.values()), Fate.SEALED)
+        desk.mote.source.finalise(list(desk.mote.store.pending.values()), ReadingState.SEALED)
     assert held(desk) == {reading: False} and not desk.notices
     flash.sync = sync
-    desk.mote.source.settle(list(desk.mote.store.pending.values()), Fate.SEALED)
+    desk.mote.source.finalise(list(desk.mote.store.pending.values()), ReadingState.SEALED)
     assert held(desk) == {reading: True} and desk.notices == [ReadingEvent(reading, "sealed")]
 
 

@@ -13,12 +13,12 @@ from frostline.mote.round.root import Root
 from frostline.mote.storage.roster import Electorate
 from tests.mote.camp import Desk, blank, breaches, camp
 
-FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32)).rom(0)
+FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)
 
 
 def root_of(missing: int, last: Decision, **census: int) -> Root:
     attend = blank(SubtreeReport, motes=3_000 - missing, members=3_000 - missing, **census)
-    return Root(Desk(rom=FULL_SIZE).mote.parts, Guided, attend, Electorate(3_000, 3_000), last, 100)
+    return Root(Desk(config=FULL_SIZE).mote.parts, Guided, attend, Electorate(3_000, 3_000), last, 100)
 
 
 def test_a_failure_does_not_send_the_next_round_to_full_rank() -> None:
@@ -60,7 +60,7 @@ def test_harsh_ground_takes_about_one_round_an_hour(tmp_path: Path) -> None:
     ground = {"basin": {"motes": 600}, "radio": {"shadowing": "harsh"}, "readings_per_hour": 160}
     simulator = camp(tmp_path, DEFAULT_PROTOCOL, **ground, hours=4)
     simulator.run()
-    rounds = Counter(len(core.store.shelves) for core in simulator.mesh.cores.values())
+    rounds = Counter(len(core.store.rounds) for core in simulator.mesh.cores.values())
     assert rounds.most_common(1)[0][0] <= 5
     assert all(entry.sealed_at_s for entry in simulator.mesh.ledger if entry.offer.at_s < 2.5 * HOUR_S)
 

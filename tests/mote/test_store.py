@@ -11,7 +11,7 @@ from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FLASH_BYTES, Survey
 from frostline.mote.storage.index import codeword_footprint
-from frostline.mote.storage.store import MOST_SHELVES, Store
+from frostline.mote.storage.store import ROUNDS_MAX, Store
 from frostline.mote.time.clock import NEVER
 from frostline.testbed.flash import MemoryFlash
 from tests.mote.camp import MOTES, SURVEY, Desk
@@ -23,7 +23,7 @@ LAP = FLASH_BYTES // codeword_footprint(ROW_BYTES)
 def shelve(store: Store, tick: int, sealed: int | None) -> set[bytes]:
     rows = [random.Random(f"{tick}/{number}").randbytes(ROW_BYTES) for number in range(BATCHES_MAX)]
     for number, row in enumerate(rows):
-        assert store.add_codeword(BatchName(tick, 0, number, 0), store.clock.moment(), row)
+        assert store.add_codeword(BatchName(tick, 0, number, 0), store.clock.timestamp(), row)
     if sealed is not None:
         store.set_outcome(RoundName(tick, 0), sealed)
     return set(rows)
@@ -54,52 +54,50 @@ def test_a_verdict_for_a_round_that_is_evicted_as_it_is_written_is_harmless() ->
     for tick in range(2 * LAP):
         store.write(CodewordRecord(NEVER, BatchName(tick, 0, 0, 0).pack() + bytes(ROW_BYTES)))
         store.set_outcome(RoundName(tick, 0), 1)
-    assert RoundName(0, 0) not in store.shelves and store.shelves[RoundName(2 * LAP - 1, 0)].sealed == 1
+    assert RoundName(0, 0) not in store.rounds and store.rounds[RoundName(2 * LAP - 1, 0)].sealed == 1
 
 
 @pytest.mark.parametrize("hours_a_round", [1, 30], ids=["a sound clock", "a clock thirty times fast"])
 def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(hours_a_round: int) -> None:
-    desk = Desk(rom=Survey("full", 3_000, 800, "", bytes(32)).rom(0))
-    store, born = desk.mote.store, []
+    desk = Desk(config=Survey("full", 3_000, 800, "", bytes(32)).config_of(0))
+    store, created = desk.mote.store, []
     for tick in range(200):
         for _ in range(30 * hours_a_round):
             store.clock.advance(store.clock.hardware_s + 120)
-        born.append(store.clock.moment())
+        created.append(store.clock.timestamp())
         for number in range(16):
-            assert store.add_codeword(BatchName(tick, 0, number, 0), born[-1], bytes(ROW_BYTES))
+            assert store.add_codeword(BatchName(tick, 0, number, 0), created[-1], bytes(ROW_BYTES))
         store.set_outcome(RoundName(tick, 0), (1 << 16) - 1)
         if tick % 10 == 9:
             store.sync()
-            rebooted = Store(MemoryFlash(desk.flash.snapshot()), 0, store.window)
+            rebooted = Store(MemoryFlash(desk.flash.snapshot()), 0, store.retention)
             for life in store, rebooted:
-                whole = {
-                    name.start_tick for name, shelf in life.shelves.items() if len(shelf.addresses) == 16
-                }
-                vouched_for = {one for one in range(tick + 1) if born[one] > life.lost}
+                whole = {name.start_tick for name, index in life.rounds.items() if len(index.addresses) == 16}
+                vouched_for = {one for one in range(tick + 1) if created[one] > life.lost_until}
                 assert vouched_for <= whole and len(vouched_for) >= min(tick + 1, 80)
-    assert store.lost > born[100]
+    assert store.lost_until > created[100]
 
 
 def test_a_fast_clock_and_light_rounds_evict_nothing_until_the_drone_has_dated_it() -> None:
     """By the mote's clock each round takes an hour, and by the drone's six minutes."""
-    desk = Desk(rom=Survey("full", 3_000, 800, "", bytes(32)).rom(0))
+    desk = Desk(config=Survey("full", 3_000, 800, "", bytes(32)).config_of(0))
     store = desk.mote.store
 
     def takes(tick: int) -> bool:
         for _ in range(30):
             store.clock.advance(store.clock.hardware_s + 120)
-        taken = store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.moment(), bytes(50))
+        taken = store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.timestamp(), bytes(50))
         store.set_outcome(RoundName(tick, 0), 1)
         return taken
 
     def visit(hour: float) -> None:
-        store.clock.hear_time(store.clock.mark(), hour * 3_600, hour * 3_600)
+        store.clock.synchronise(store.clock.sample(), hour * 3_600, hour * 3_600)
 
-    assert all(map(takes, range(MOST_SHELVES)))
+    assert all(map(takes, range(ROUNDS_MAX)))
     visit(32)
-    assert not takes(MOST_SHELVES) and not store.has_index_room() and store.lost == NEVER
+    assert not takes(ROUNDS_MAX) and not store.has_index_room() and store.lost_until == NEVER
     visit(82)
-    assert takes(MOST_SHELVES) and store.has_index_room()
+    assert takes(ROUNDS_MAX) and store.has_index_room()
 
 
 @pytest.mark.parametrize("reach_hours", [0, 255])
@@ -107,19 +105,20 @@ def test_a_backlog_is_no_evidence_that_the_rounds_before_it_are_old(reach_hours:
     desk = Desk()
     store = desk.mote.store
     shelve(store, 1, 1)
-    desk.wait(store.window.keep_s + 600)
+    desk.wait(store.retention.retention_s + 600)
     for tick in range(2, 12):
-        assert store.add_codeword(BatchName(tick, 0, 0, reach_hours), store.clock.moment(), bytes(50))
+        assert store.add_codeword(BatchName(tick, 0, 0, reach_hours), store.clock.timestamp(), bytes(50))
         store.set_outcome(RoundName(tick, 0), (1 << BATCHES_MAX) - 1)
-    assert (store.shelves[RoundName(1, 0)] in store.owed()) == bool(reach_hours)
+    assert (store.rounds[RoundName(1, 0)] in store.protected()) == bool(reach_hours)
 
 
 def test_a_full_index_of_the_window_takes_no_more_and_gives_up_nothing() -> None:
     store = Desk().mote.store
     taken = [
-        store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.moment(), bytes(50)) for tick in range(400)
+        store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.timestamp(), bytes(50))
+        for tick in range(400)
     ]
-    assert taken.count(True) == MOST_SHELVES == len(store.shelves) and store.lost == NEVER
+    assert taken.count(True) == ROUNDS_MAX == len(store.rounds) and store.lost_until == NEVER
 
 
 def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time() -> None:
@@ -136,10 +135,10 @@ def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time() -> Non
     store = Desk(flash).mote.store
     shelve(store, 1, None)
     store.sync()
-    addresses = store.shelves[RoundName(1, 0)].addresses
+    addresses = store.rounds[RoundName(1, 0)].addresses
     flash.program(addresses[7] + 20, bytes(20))
     flash.fails_at = addresses[3]
     with pytest.raises(OSError, match="chip"):
         store.scrub()
     store.scrub()
-    assert store.lost == store.clock.moment() and 7 not in addresses
+    assert store.lost_until == store.clock.timestamp() and 7 not in addresses

@@ -8,7 +8,7 @@ import pytest
 
 from frostline.formats.frames import RosterPart, RoundQuery, RoundReply, pack_frame
 from frostline.formats.roster import Roster
-from frostline.formats.visit import Brief, Exchange, Hail
+from frostline.formats.visit import Exchange, OpenRequest, TimeSync
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.storage.roster import parts_of
@@ -37,7 +37,7 @@ def test_all_that_was_ever_heard_played_again_seals_nothing(protocol: str) -> No
     """The mote is rolled back to its birth, clock and all, and has only its fresh randomness."""
     recorded = recording(protocol)
     for mote, tape in enumerate(recorded.tapes[:MOTES]):
-        desk = Desk(rom=recorded.survey.rom(mote), protocol=protocol, rng=random.Random(mote))
+        desk = Desk(config=recorded.survey.config_of(mote), protocol=protocol, rng=random.Random(mote))
         desk.offer()
         desk.play(event for event in tape.events if event.method == "receive_frame")
         assert not desk.notices
@@ -69,7 +69,7 @@ def test_a_request_under_another_key_gets_no_answer() -> None:
     desk = Desk()
     desk.pull()
     for key in SURVEY.key_of(1), SURVEY.mesh_key, replace(SURVEY, master_key=b"other").key_of(0):
-        for request in Hail(bytes(8)), Brief(9_000, 9_000, 0, b""), *parts_of(WITHOUT_MOTE_0):
+        for request in OpenRequest(bytes(8)), TimeSync(9_000, 9_000, 0, b""), *parts_of(WITHOUT_MOTE_0):
             assert not desk.ask(Exchange(key, desk.mote._serving._challenge, request).request_frame(0))
     assert desk.mote.clock.correction_s == 0
     assert desk.pull().roster_version == 0

@@ -3,8 +3,8 @@
 import random
 
 from frostline.formats.records import RECORDS, StateRecord
-from frostline.mote.storage.log import Log
-from frostline.mote.storage.store import Store, Window
+from frostline.mote.storage.log import FlashLog
+from frostline.mote.storage.store import Retention, Store
 from frostline.mote.time.clock import Clock
 from frostline.mote.time.timers import Timers
 from frostline.testbed.flash import MemoryFlash
@@ -22,19 +22,19 @@ class Counted(Timers):
 def test_a_deadline_at_the_edge_of_rounding_does_not_spin() -> None:
     rng = random.Random(1)
     for _ in range(2_000):
-        lived_s, stretch = rng.uniform(0, 1e6), rng.randint(2, 12) / 8
-        clock = Clock(lived_s, lived_s)
+        monotonic_s, timeout_scale = rng.uniform(0, 1e6), rng.randint(2, 12) / 8
+        clock = Clock(monotonic_s, monotonic_s)
         outer = Timers(clock)
-        inner = Counted(clock, outer, stretch)
+        inner = Counted(clock, outer, timeout_scale)
         inner.after(0, lambda: None)
-        inner.after(1e-3 / stretch + rng.uniform(-1e-10, 1e-10), lambda: None)
+        inner.after(1e-3 / timeout_scale + rng.uniform(-1e-10, 1e-10), lambda: None)
         outer.fire()
 
 
 def test_inner_seconds_are_stretched() -> None:
     clock = Clock(0, 0)
     outer, fired = Timers(clock), []
-    Timers(clock, outer, 0.25).after(8, lambda: fired.append(clock.lived_s))
+    Timers(clock, outer, 0.25).after(8, lambda: fired.append(clock.monotonic_s))
     for second in range(5):
         clock.advance(second)
         outer.fire()
@@ -43,10 +43,10 @@ def test_inner_seconds_are_stretched() -> None:
 
 def test_a_state_too_old_for_timers_counts_as_damage() -> None:
     flash = MemoryFlash()
-    log = Log(flash)
+    log = FlashLog(flash)
     list(log.replay())
     log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0, 0, 0, ())))
     log.sync()
-    store = Store(flash, 0.0, Window(3_600, 0, 0, 1))
-    assert store.clock.lived_s == store.window.keep_s
+    store = Store(flash, 0.0, Retention(3_600, 0, 0, 1))
+    assert store.clock.monotonic_s == store.retention.retention_s
     assert store.damaged

@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from frostline.formats.survey import Rom, Survey
+from frostline.formats.survey import MoteConfig, Survey
 from frostline.mote.events import MoteEvent
 from frostline.mote.ports import Flash, ReadingEvent
 from frostline.testbed.meter import Meter, Tally
@@ -31,7 +31,9 @@ GIVE_UP_S = 120  # only so that a broken test ends
 class Puppet:
     """A drone request is the pickled name and arguments of one of its methods."""
 
-    def __init__(self, rom: Rom, flash: Flash, rng: random.Random, clock_s: float, protocol: str) -> None:
+    def __init__(
+        self, config: MoteConfig, flash: Flash, rng: random.Random, clock_s: float, protocol: str
+    ) -> None:
         self.outbox: list[bytes] = []
         self.notices: list[ReadingEvent] = []
         self.events: deque[MoteEvent] = deque()

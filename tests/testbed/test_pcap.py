@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from frostline.errors import UserError
-from frostline.formats.survey import FRAME_BYTES, MOST_MOTES
+from frostline.formats.survey import FRAME_BYTES, MOTES_MAX
 from frostline.testbed.pcap import capture, mac_frame
 from frostline.testbed.scenario.schema import write_scenario
 from tests.testbed.toys import rows, scenario
@@ -50,7 +50,7 @@ def test_a_capture_holds_every_metered_frame_and_its_dissector_names_them(
 def test_no_payload_is_taken_for_another_protocol(tmp_path: Path) -> None:
     rng = random.Random(1)
     sent = [
-        (place / 4, rng.randrange(MOST_MOTES), rng.randbytes(1 + place % FRAME_BYTES))
+        (place / 4, rng.randrange(MOTES_MAX), rng.randbytes(1 + place % FRAME_BYTES))
         for place in range(5_000)
     ]
     with capture(tmp_path / "air.pcap") as sniff:
@@ -64,7 +64,7 @@ def test_no_payload_is_taken_for_another_protocol(tmp_path: Path) -> None:
 
 def test_a_full_frame_is_the_standards_127_bytes_and_no_two_motes_share_an_address() -> None:
     assert len(mac_frame(0, bytes(FRAME_BYTES))) == 127
-    assert len({mac_frame(mote, b"") for mote in (0, 1, 1 << 15, 1 << 16, MOST_MOTES - 1)}) == 5
+    assert len({mac_frame(mote, b"") for mote in (0, 1, 1 << 15, 1 << 16, MOTES_MAX - 1)}) == 5
 
 
 def test_a_capture_overwrites_nothing_and_a_refused_run_leaves_none(tmp_path: Path) -> None:

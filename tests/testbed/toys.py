@@ -6,7 +6,7 @@ from collections import deque
 from pathlib import Path
 from typing import Any
 
-from frostline.formats.survey import Rom
+from frostline.formats.survey import MoteConfig
 from frostline.mote.events import MoteEvent
 from frostline.mote.ports import Flash, ReadingEvent, Refused
 from frostline.testbed.scenario.resolve import resolve_scenario
@@ -23,7 +23,9 @@ class Beacon:
     It appends each reading to flash, refuses an all-zero one, and remembers all that it hears.
     """
 
-    def __init__(self, rom: Rom, flash: Flash, rng: random.Random, clock_s: float, protocol: str) -> None:
+    def __init__(
+        self, config: MoteConfig, flash: Flash, rng: random.Random, clock_s: float, protocol: str
+    ) -> None:
         self.outbox: list[bytes] = []
         self.notices: list[ReadingEvent] = []
         self.events: deque[MoteEvent] = deque()

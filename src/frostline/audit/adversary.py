@@ -19,7 +19,7 @@ from frostline.audit.haul import Batch
 from frostline.audit.record import Mask, Motes, Points
 from frostline.audit.shapes import distances_m
 from frostline.coding.basis import combine
-from frostline.coding.field import PRODUCTS, inverse
+from frostline.coding.gf256 import PRODUCTS, inverse
 
 _PRODUCTS = np.frombuffer(b"".join(PRODUCTS), dtype=np.uint8).reshape(256, 256)
 _INVERSES = np.array([0, *map(inverse, range(1, 256))], dtype=np.uint8)

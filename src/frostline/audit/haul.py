@@ -20,7 +20,7 @@ from frostline.audit.record import Flight, Motes, Offered
 from frostline.coding.basis import Basis
 from frostline.drone.decode import Decoded, decode
 from frostline.errors import Malformed
-from frostline.formats.answer import BatchState, Shape, parse_answer_file
+from frostline.formats.answer import BatchState, CodewordShape, parse_answer_file
 from frostline.formats.batch import BatchName, place_of, unpack_batch
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import HOUR_S, Survey
@@ -45,15 +45,17 @@ class Batch(NamedTuple):
         """When motes are taken by `places`, the place at which each unit of rank is gained."""
         row_places = places[self.holders]
         order = np.argsort(row_places)
-        width = self.vectors.shape[1]
-        basis, rows = Basis(width), self.vectors.take(order, axis=0).tobytes()
+        generation_size = self.vectors.shape[1]
+        basis, rows = Basis(generation_size), self.vectors.take(order, axis=0).tobytes()
         innovative: list[int] = []
         for first in range(0, len(order), _ROWS_AT_A_TIME):
-            some = rows[first * width : (first + _ROWS_AT_A_TIME) * width]
-            if basis.lacks(some):
-                starts = enumerate(range(0, len(some), width), first)
-                innovative += [row for row, start in starts if basis.absorb(some[start : start + width])]
-                if basis.rank == width:
+            some = rows[first * generation_size : (first + _ROWS_AT_A_TIME) * generation_size]
+            if basis.rank_deficit(some):
+                starts = enumerate(range(0, len(some), generation_size), first)
+                innovative += [
+                    row for row, start in starts if basis.absorb(some[start : start + generation_size])
+                ]
+                if basis.rank == generation_size:
                     break
         gains: list[int] = row_places[order[innovative]].tolist()
         return gains
@@ -73,9 +75,11 @@ class Trial(NamedTuple):
     returned: set[str]
 
 
-def symbols_of(survey: Survey, name: BatchName, content: bytes, width: int) -> Iterator[tuple[str, range]]:
+def symbols_of(
+    survey: Survey, name: BatchName, content: bytes, generation_size: int
+) -> Iterator[tuple[str, range]]:
     """Each reading of a batch, and the symbols in which it lies. May raise `Malformed`."""
-    size = len(content) // width
+    size = len(content) // generation_size
     for number, raw in enumerate(unpack_batch(survey, name, content)):
         if raw:
             place = place_of(content, number)
@@ -83,9 +87,9 @@ def symbols_of(survey: Survey, name: BatchName, content: bytes, width: int) -> I
 
 
 class _Pile:
-    def __init__(self, shape: Shape) -> None:
-        self.shape, self.width = shape, shape.width
-        self.basis = Basis(shape.width)
+    def __init__(self, shape: CodewordShape) -> None:
+        self.shape, self.generation_size = shape, shape.generation_size
+        self.basis = Basis(shape.generation_size)
         self.holders = array("q")
         self.vectors = bytearray()
         self.states: set[int] = set()
@@ -142,20 +146,22 @@ class Haul:
             self.drone_at = file.flight.at_s / HOUR_S
             self.own_sealed.update((reading_id(raw), sealed) for raw, sealed in file.body.readings())
             for shape, state, row in file.body.codewords():
-                pile = piles.get(shape) or piles.setdefault(shape, _Pile(Shape.unpack(shape)))
+                pile = piles.get(shape) or piles.setdefault(shape, _Pile(CodewordShape.unpack(shape)))
                 pile.holders.append(mote)
                 pile.states.add(state)
-                pile.vectors += row[: pile.width]
-                if pile.basis.rank < pile.width:
+                pile.vectors += row[: pile.generation_size]
+                if pile.basis.rank < pile.generation_size:
                     pile.basis.absorb(row)
         return piles.values()
 
     def _add_batch(self, pile: _Pile) -> None:
-        name, width, _ = pile.shape
+        name, generation_size, _ = pile.shape
         with suppress(Malformed):
-            for reading, symbols in symbols_of(self.record.survey, name, pile.basis.solve() or b"", width):
+            for reading, symbols in symbols_of(
+                self.record.survey, name, pile.basis.solve() or b"", generation_size
+            ):
                 self.symbols[reading][len(self.batches)] = symbols
-        vectors = np.frombuffer(pile.vectors, dtype=np.uint8).reshape(-1, width)
+        vectors = np.frombuffer(pile.vectors, dtype=np.uint8).reshape(-1, generation_size)
         said = (state for state in (BatchState.SEALED, BatchState.UNSEALED) if state in pile.states)
         holders = np.array(pile.holders, dtype=np.intp)
         self.batches.append(Batch(str(name), holders, vectors, next(said, BatchState.OPEN)))

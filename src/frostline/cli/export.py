@@ -16,7 +16,7 @@ from frostline.errors import UserError
 if TYPE_CHECKING:
     from frostline.exports.folder import Exported
     from frostline.formats.origin import Origin
-    from frostline.formats.probe import Probe
+    from frostline.formats.probe import ProbeLayout
 
 
 @click.command()
@@ -91,11 +91,11 @@ def _origin(text: str | None, outline: Path | None) -> "Origin | None":
     raise UserError(f"--origin is {text!r}; make it longitude then latitude, such as -145.58,65.41")
 
 
-def _probe(text: str | None) -> "Probe | None":
-    from frostline.formats.probe import Probe
+def _probe(text: str | None) -> "ProbeLayout | None":
+    from frostline.formats.probe import ProbeLayout
 
     try:
-        return None if text is None else Probe([float(depth) for depth in text.split(",")])
+        return None if text is None else ProbeLayout([float(depth) for depth in text.split(",")])
     except ValueError as error:
         raise UserError(f"--depths is {text!r}: {error}; write them as in 0,0.2,0.5") from error
 

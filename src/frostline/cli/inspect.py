@@ -21,15 +21,15 @@ def inspect(survey_path: Path, hour: int | None, paths: tuple[Path, ...]) -> Non
     """
     import msgspec
 
-    from frostline.formats.answer import BatchState, Shape, parse_answer_file
+    from frostline.formats.answer import BatchState, CodewordShape, parse_answer_file
     from frostline.formats.survey_file import read_survey
 
     @cache
     def describe(packed: bytes, state: int) -> tuple[int, dict[str, str]] | None:
-        name, width, _ = Shape.unpack(packed)
+        name, generation_size, _ = CodewordShape.unpack(packed)
         if hour is not None and hour not in name.hours():
             return None
-        return width, {"batch": str(name), "state": BatchState(state).name.lower()}
+        return generation_size, {"batch": str(name), "state": BatchState(state).name.lower()}
 
     survey, encoder, answers = read_survey(survey_path), msgspec.json.Encoder(), 0
     for path, raw in read_files(paths):
@@ -42,8 +42,8 @@ def inspect(survey_path: Path, hour: int | None, paths: tuple[Path, ...]) -> Non
         lines = []
         for packed, state, row in body.codewords():
             if described := describe(packed, state):
-                width, batch = described
-                lines.append({"mote": body.mote, **batch, "coefficients": list(row[:width])})
+                generation_size, batch = described
+                lines.append({"mote": body.mote, **batch, "coefficients": list(row[:generation_size])})
         sys.stdout.buffer.write(encoder.encode_lines(lines))
     sys.stdout.buffer.flush()
     if not answers:

@@ -12,7 +12,7 @@ import click
 from frostline.cli.progress import status_line
 from frostline.cli.scripting import json_option
 from frostline.cli.sweeping import jobs_option
-from frostline.formats.survey import MOST_MOTES
+from frostline.formats.survey import MOTES_MAX
 from frostline.testbed.scenario.resolved import GradeName
 
 if TYPE_CHECKING:
@@ -32,7 +32,7 @@ class _Number(click.FloatRange):
         return number
 
 
-_COUNT, _POSITIVE = click.IntRange(1, MOST_MOTES), _Number(0, 1e9, min_open=True)
+_COUNT, _POSITIVE = click.IntRange(1, MOTES_MAX), _Number(0, 1e9, min_open=True)
 
 
 @click.command()

@@ -8,12 +8,12 @@ the first one's coefficients, the first one's data, and then its twin's data.
 """
 
 from frostline.coding.basis import Basis, combine
-from frostline.coding.field import PRODUCTS
+from frostline.coding.gf256 import PRODUCTS
 
 Y_SQUARED_LESS_Y = 32  # y² + y takes this value nowhere in GF(256), which is what makes a field
 
 
-def twin(vector: bytes) -> bytes:
+def times_y(vector: bytes) -> bytes:
     half = len(vector) // 2
     low, high = vector[:half], vector[half:]
     total = int.from_bytes(low) ^ int.from_bytes(high)
@@ -25,55 +25,55 @@ def powers(x: int, count: int) -> bytes:
     factor, power, both = x.to_bytes(2, "little"), b"\1\0", b""
     for _ in range(count):
         both += power
-        power = combine(factor, power + twin(power))
+        power = combine(factor, power + times_y(power))
     return both[::2] + both[1::2]
 
 
-def split(row: bytes, width: int) -> tuple[bytes, bytes]:
+def split(row: bytes, generation_size: int) -> tuple[bytes, bytes]:
     """A codeword of that many symbols, as its two plain ones."""
-    middle, odd = divmod(len(row) + 2 * width, 2)
-    if odd or len(row) < 2 * width:
+    middle, odd = divmod(len(row) + 2 * generation_size, 2)
+    if odd or len(row) < 2 * generation_size:
         raise ValueError(f"a row of {len(row)} bytes is no pair of twins")
-    return row[:middle], twin(row[: 2 * width]) + row[middle:]
+    return row[:middle], times_y(row[: 2 * generation_size]) + row[middle:]
 
 
-class TwinBasis(Basis):
+class Gf65536Basis(Basis):
     """Width and rank count elements of GF(65,536). Each weight and coefficient takes two bytes."""
 
     __slots__ = ("_plain",)
 
-    def __init__(self, width: int) -> None:
-        super().__init__(width)
-        self._plain = Basis(2 * width)
+    def __init__(self, generation_size: int) -> None:
+        super().__init__(generation_size)
+        self._plain = Basis(2 * generation_size)
 
     def absorb(self, row: bytes) -> bool:
-        first, second = split(row, self.width)
+        first, second = split(row, self.generation_size)
         if not self._plain.absorb(first):
             return False
         self._plain.absorb(second)
         self.rank += 1
         return True
 
-    def mix(self, weights: bytes) -> bytes:
-        first = self._plain.mix(weights)
-        return first + (self._plain.express(twin(first[: 2 * self.width])) or b"")
+    def recode(self, weights: bytes) -> bytes:
+        first = self._plain.recode(weights)
+        return first + (self._plain.express(times_y(first[: 2 * self.generation_size])) or b"")
 
     def express(self, coefficients: bytes) -> bytes | None:
         first = self._plain.express(coefficients)
-        return first and first + (self._plain.express(twin(coefficients)) or b"")
+        return first and first + (self._plain.express(times_y(coefficients)) or b"")
 
-    def lacks(self, vectors: bytes) -> int:
+    def rank_deficit(self, vectors: bytes) -> int:
         """`vectors` must hold the twin of each."""
-        return self._plain.lacks(vectors) // 2
+        return self._plain.rank_deficit(vectors) // 2
 
     def solve(self) -> bytes | None:
         return self._plain.solve()
 
 
-def whole(width: int, content: bytes) -> TwinBasis:
-    """The basis of one who has all of `content`, cut into twice `width` plain symbols."""
-    basis = TwinBasis(width)
-    for place in range(width):
-        unit = (bytes(place) + b"\1").ljust(2 * width, b"\0")
-        basis.absorb(unit + combine(unit, content) + combine(twin(unit), content))
+def full_rank(generation_size: int, content: bytes) -> Gf65536Basis:
+    """The basis of one who has all of `content`, cut into twice `generation_size` plain symbols."""
+    basis = Gf65536Basis(generation_size)
+    for place in range(generation_size):
+        unit = (bytes(place) + b"\1").ljust(2 * generation_size, b"\0")
+        basis.absorb(unit + combine(unit, content) + combine(times_y(unit), content))
     return basis

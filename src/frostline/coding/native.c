@@ -10,7 +10,7 @@
 #include <immintrin.h>
 #endif
 
-enum { POLYNOMIAL = 0x11D, MOST_WIDTH = 255, HALVES = 16, LANES = 32 };
+enum { POLYNOMIAL = 0x11D, GENERATION_SIZE_MAX = 255, HALVES = 16, LANES = 32 };
 
 static uint8_t products[256][256];
 static uint8_t high_products[256][HALVES]; /* with 0x00, 0x10, ... 0xF0 */
@@ -80,7 +80,7 @@ typedef struct {
 
 /* Take the echelon's span out of `row`. Return the column of what then leads it, or the width if none does. */
 static size_t reduce(const Echelon *echelon, uint8_t *row) {
-    uint8_t weights[MOST_WIDTH];
+    uint8_t weights[GENERATION_SIZE_MAX];
     for (size_t place = 0; place < echelon->rank; place++) weights[place] = row[echelon->pivots[place]];
     add_rows(row, weights, echelon->rank, echelon->rows, echelon->length);
     size_t pivot = 0;
@@ -110,14 +110,14 @@ static PyObject *refuse(const char *why) {
     return NULL;
 }
 
-/* Read the arguments that `absorb` and `lacks` share, checking all that indexing relies on. */
+/* Read the arguments that `absorb` and `rank_deficit` share, checking all that indexing relies on. */
 static int parse_echelon(PyObject *args, PyObject **rows, PyObject **pivots, Echelon *echelon, Py_buffer *given) {
     Py_ssize_t width;
     if (!PyArg_ParseTuple(args, "YYny*", rows, pivots, &width, given)) return 0;
     size_t rank = PyByteArray_GET_SIZE(*pivots), size = PyByteArray_GET_SIZE(*rows);
     *echelon = (Echelon){(uint8_t *)PyByteArray_AS_STRING(*rows), (uint8_t *)PyByteArray_AS_STRING(*pivots),
                          rank, width, rank ? size / rank : 0};
-    int sound = *rows != *pivots && width >= 1 && width <= MOST_WIDTH && rank <= echelon->width &&
+    int sound = *rows != *pivots && width >= 1 && width <= GENERATION_SIZE_MAX && rank <= echelon->width &&
                 rank * echelon->length == size && (!rank || echelon->length >= echelon->width);
     for (size_t place = 0; sound && place < rank; place++) sound = echelon->pivots[place] < width;
     if (!sound) {
@@ -166,13 +166,13 @@ static PyObject *absorb(PyObject *Py_UNUSED(module), PyObject *args) {
     return innovative;
 }
 
-static PyObject *lacks(PyObject *Py_UNUSED(module), PyObject *args) {
+static PyObject *rank_deficit(PyObject *Py_UNUSED(module), PyObject *args) {
     PyObject *rows, *pivots;
     Echelon known;
     Py_buffer vectors;
     if (!parse_echelon(args, &rows, &pivots, &known, &vectors)) return NULL;
     size_t width = known.width;
-    uint8_t grown_rows[MOST_WIDTH * MOST_WIDTH], grown_pivots[MOST_WIDTH], vector[MOST_WIDTH];
+    uint8_t grown_rows[GENERATION_SIZE_MAX * GENERATION_SIZE_MAX], grown_pivots[GENERATION_SIZE_MAX], vector[GENERATION_SIZE_MAX];
     Echelon grown = {grown_rows, memcpy(grown_pivots, known.pivots, known.rank), known.rank, width, width};
     for (size_t place = 0; place < known.rank; place++)
         memcpy(grown_rows + place * width, known.rows + place * known.length, width);
@@ -185,14 +185,14 @@ static PyObject *lacks(PyObject *Py_UNUSED(module), PyObject *args) {
 }
 
 static int are_codewords(Py_ssize_t size, Py_ssize_t width, Py_ssize_t length) {
-    if (width >= 1 && width <= MOST_WIDTH && width <= length && size % length == 0) return 1;
+    if (width >= 1 && width <= GENERATION_SIZE_MAX && width <= length && size % length == 0) return 1;
     refuse("these are not whole codewords of this width");
     return 0;
 }
 
 static PyObject *solve_rows(const uint8_t *rows, size_t size, size_t width, size_t length) {
     if (size / length < width) Py_RETURN_NONE;
-    uint8_t pivots[MOST_WIDTH], *row = PyMem_Malloc((1 + width) * length);
+    uint8_t pivots[GENERATION_SIZE_MAX], *row = PyMem_Malloc((1 + width) * length);
     if (!row) return PyErr_NoMemory();
     Echelon echelon = {row + length, pivots, 0, width, length};
     for (size_t start = 0; start < size && echelon.rank < width; start += length) {
@@ -230,12 +230,12 @@ static PyObject *list_misfits(const uint8_t *rows, size_t size, size_t width, co
     return places;
 }
 
-static PyObject *misfits(PyObject *Py_UNUSED(module), PyObject *args) {
+static PyObject *inconsistent_rows(PyObject *Py_UNUSED(module), PyObject *args) {
     Py_buffer rows, content;
     Py_ssize_t width;
     if (!PyArg_ParseTuple(args, "y*ny*", &rows, &width, &content)) return NULL;
     PyObject *places = NULL;
-    if (width < 1 || width > MOST_WIDTH || content.len % width)
+    if (width < 1 || width > GENERATION_SIZE_MAX || content.len % width)
         refuse("the content is not whole symbols");
     else if (are_codewords(rows.len, width, width + content.len / width))
         places = list_misfits(rows.buf, rows.len, width, content.buf, content.len / width);
@@ -247,9 +247,9 @@ static PyObject *misfits(PyObject *Py_UNUSED(module), PyObject *args) {
 static PyMethodDef kernels[] = {
     {"combine", combine, METH_VARARGS, NULL},
     {"absorb", absorb, METH_VARARGS, NULL},
-    {"lacks", lacks, METH_VARARGS, NULL},
+    {"rank_deficit", rank_deficit, METH_VARARGS, NULL},
     {"solve", solve, METH_VARARGS, NULL},
-    {"misfits", misfits, METH_VARARGS, NULL},
+    {"inconsistent_rows", inconsistent_rows, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

@@ -2,15 +2,15 @@
 
 A matrix is rows of one length, concatenated. An echelon is a matrix in reduced row echelon form together
 with `pivots`, the ascending columns of its leading ones, a byte for each row. Pivots lie in the first
-`width` columns, which are the coefficients.
+`generation_size` columns, which are the coefficients.
 """
 
 from bisect import bisect
 from collections.abc import Iterator
 
-from frostline.coding.field import PRODUCTS, inverse
+from frostline.coding.gf256 import PRODUCTS, inverse
 
-MOST_WIDTH = 255  # a pivot is kept in a byte
+GENERATION_SIZE_MAX = 255  # a pivot is kept in a byte
 
 
 def combine(weights: bytes, rows: bytes | bytearray, /) -> bytes:
@@ -25,13 +25,13 @@ def combine(weights: bytes, rows: bytes | bytearray, /) -> bytes:
     return total.to_bytes(length)
 
 
-def absorb(rows: bytearray, pivots: bytearray, width: int, row: bytes, /) -> bool:
+def absorb(rows: bytearray, pivots: bytearray, generation_size: int, row: bytes, /) -> bool:
     """Add `row` to the echelon, unless its coefficients are already in the span."""
     length = len(row)
     if pivots:
         row = _add(row, combine(bytes(row[pivot] for pivot in pivots), rows))
     pivot = length - len(row.lstrip(b"\0"))
-    if pivot >= width:
+    if pivot >= generation_size:
         return False
     row = row.translate(PRODUCTS[inverse(row[pivot])])
     rows[:] = _add(rows, b"".join([row.translate(PRODUCTS[factor]) for factor in rows[pivot::length]]))
@@ -41,36 +41,42 @@ def absorb(rows: bytearray, pivots: bytearray, width: int, row: bytes, /) -> boo
     return True
 
 
-def lacks(rows: bytearray, pivots: bytearray, width: int, vectors: bytes, /) -> int:
+def rank_deficit(rows: bytearray, pivots: bytearray, generation_size: int, vectors: bytes, /) -> int:
     """How much the echelon's rank would grow with these coefficient vectors."""
-    length = len(rows) // len(pivots) if pivots else width
-    grown = bytearray().join(rows[start : start + width] for start in range(0, len(rows), length))
+    length = len(rows) // len(pivots) if pivots else generation_size
+    grown = bytearray().join(rows[start : start + generation_size] for start in range(0, len(rows), length))
     grown_pivots = pivots.copy()
     return sum(
-        absorb(grown, grown_pivots, width, vectors[start : start + width])
-        for start in range(0, len(vectors), width)
+        absorb(grown, grown_pivots, generation_size, vectors[start : start + generation_size])
+        for start in range(0, len(vectors), generation_size)
     )
 
 
-def solve(rows: bytes | bytearray, width: int, length: int, /) -> bytes | None:
+def solve(rows: bytes | bytearray, generation_size: int, length: int, /) -> bytes | None:
     """The source symbols that the first codewords to reach full rank give, or None if they never do."""
     echelon, pivots = bytearray(), bytearray()
-    for row in _codewords(rows, width, length):
-        if absorb(echelon, pivots, width, row) and len(pivots) == width:
-            return b"".join(solved[width:] for solved in _codewords(echelon, width, length))
+    for row in _codewords(rows, generation_size, length):
+        if absorb(echelon, pivots, generation_size, row) and len(pivots) == generation_size:
+            return b"".join(
+                solved[generation_size:] for solved in _codewords(echelon, generation_size, length)
+            )
     return None
 
 
-def misfits(rows: bytes | bytearray, width: int, content: bytes, /) -> list[int]:
+def inconsistent_rows(rows: bytes | bytearray, generation_size: int, content: bytes, /) -> list[int]:
     """The places of the codewords that are not mixes of these source symbols."""
-    if width < 1 or len(content) % width:
+    if generation_size < 1 or len(content) % generation_size:
         raise ValueError("the content is not whole symbols")
-    codewords = _codewords(rows, width, width + len(content) // width)
-    return [place for place, row in enumerate(codewords) if combine(row[:width], content) != row[width:]]
+    codewords = _codewords(rows, generation_size, generation_size + len(content) // generation_size)
+    return [
+        place
+        for place, row in enumerate(codewords)
+        if combine(row[:generation_size], content) != row[generation_size:]
+    ]
 
 
-def _codewords(rows: bytes | bytearray, width: int, length: int) -> Iterator[bytes]:
-    if not 1 <= width <= min(length, MOST_WIDTH) or len(rows) % length:
+def _codewords(rows: bytes | bytearray, generation_size: int, length: int) -> Iterator[bytes]:
+    if not 1 <= generation_size <= min(length, GENERATION_SIZE_MAX) or len(rows) % length:
         raise ValueError("these are not whole codewords of this width")
     return (bytes(rows[start : start + length]) for start in range(0, len(rows), length))
 

@@ -19,7 +19,7 @@ from frostline.drone.decode import Hour, Recovered
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
-from frostline.formats.survey import HOUR_S, Survey, tag
+from frostline.formats.survey import HOUR_S, Survey, mac
 
 _APPLICATION_ID = 0x46524F32  # "FRO2"; another layout of the tables takes another number
 _SCHEMA = """
@@ -222,7 +222,7 @@ class Archive:
             yield
 
     def begin_flight(self, survey: Survey, positions_m: Sequence[tuple[float, float]], at_s: float) -> int:
-        fingerprint = tag(survey.master_key, b"archive", b"", 16)
+        fingerprint = mac(survey.master_key, b"archive", b"", 16)
         known = self._run("SELECT name, fingerprint FROM survey").fetchone()
         if known is None:
             self._run("INSERT INTO survey VALUES (?, ?)", (survey.name, fingerprint))

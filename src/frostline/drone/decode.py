@@ -14,7 +14,7 @@ from typing import Literal, NamedTuple
 from frostline.drone.rebuild import Claim, Pile, Version, rebuild
 from frostline.drone.verdicts import Failure, Verdict, judge_hours
 from frostline.errors import Malformed
-from frostline.formats.answer import AnswerFile, BatchState, Shape, parse_answer_file
+from frostline.formats.answer import AnswerFile, BatchState, CodewordShape, parse_answer_file
 from frostline.formats.batch import BatchName
 from frostline.formats.reading import describe_reading, is_authentic, source_of
 from frostline.formats.survey import HOUR_S, Survey
@@ -96,7 +96,7 @@ class _Decoder:
         for shape, state, row in file.body.codewords():
             pile = piles.get(shape)
             if pile is None:
-                pile = piles[shape] = Pile(Shape.unpack(shape))
+                pile = piles[shape] = Pile(CodewordShape.unpack(shape))
             pile.rows.append(row)
             pile.claims.append(claims[state])
         for raw, sealed in file.body.readings():

@@ -18,18 +18,18 @@ from frostline.drone.talk import MOST_PAGES, Dialogue, Errand, Lost, Talk, pay_v
 from frostline.drone.verdicts import window_start_s
 from frostline.formats import visit
 from frostline.formats.answer import (
-    MOST_WIDTH,
+    GENERATION_SIZE_MAX,
     NONCE_BYTES,
     Answer,
+    AnswerBody,
     AnswerFile,
-    Body,
-    Flight,
-    Held,
+    FlightId,
+    StoredCodeword,
     pack_answer_file,
     pack_body,
 )
 from frostline.formats.survey import Survey
-from frostline.formats.visit import PAGE_BYTES, Line, Sweep
+from frostline.formats.visit import PAGE_BYTES, DumpRequest, IndexEntry
 
 _TRIES = 1  # a testbed's link loses nothing
 _MOST_OF_A_KIND = (1 << 16) - 1  # that the head of an answer can count
@@ -107,21 +107,21 @@ class Drone:
             for _ in visit_all(link, motes, lambda mote: pay_visit(errand, mote, Talk.greet)):
                 pass
 
-    def _take_off(self, link: Link) -> Flight:
-        return Flight(link.now_s(), self._rng.randbytes(NONCE_BYTES))
+    def _take_off(self, link: Link) -> FlightId:
+        return FlightId(link.now_s(), self._rng.randbytes(NONCE_BYTES))
 
     def _errand(self, at_s: float, link: Link) -> Errand:
         start_s = window_start_s(self._survey, at_s)
         return Errand(self._survey, self.rosters, link.now_s, start_s, _TRIES)
 
-    def _pull(self, flight: Flight, motes: Sequence[int], link: Link) -> Iterator[Pulled]:
+    def _pull(self, flight: FlightId, motes: Sequence[int], link: Link) -> Iterator[Pulled]:
         errand = self._errand(flight.at_s, link)
         business = partial(take_all, flight, Catalogues())
         for file in visit_all(link, motes, lambda mote: pay_visit(errand, mote, business)):
             yield Pulled.of(file, pack_answer_file(self._survey, file))
 
 
-def take_all(flight: Flight, catalogues: Catalogues, talk: Talk) -> Dialogue[AnswerFile]:
+def take_all(flight: FlightId, catalogues: Catalogues, talk: Talk) -> Dialogue[AnswerFile]:
     """A visit's business, if it is to take all that the mote has to give."""
     catalogue = yield from catalogues.greet(talk)
     codewords = yield from _sweep(talk, catalogue)
@@ -131,20 +131,22 @@ def take_all(flight: Flight, catalogues: Catalogues, talk: Talk) -> Dialogue[Ans
     if max(version, len(codewords), len(readings)) > _MOST_OF_A_KIND:
         raise Lost
     answer = Answer(talk.mote, version, codewords, readings, talk.in_round_s)
-    return AnswerFile(flight, talk.is_current, Body(pack_body(answer)), talk.horizon_s)
+    return AnswerFile(flight, talk.is_current, AnswerBody(pack_body(answer)), talk.horizon_s)
 
 
-def _sweep(talk: Talk, catalogue: list[Line]) -> Dialogue[list[Held]]:
+def _sweep(talk: Talk, catalogue: list[IndexEntry]) -> Dialogue[list[StoredCodeword]]:
     """A codeword that is not in the catalogue came after the flight began, and is left out."""
     lines = {line[:2]: line for line in catalogue}
-    codewords: list[Held] = []
-    first, width = Sweep(0, 0, 0), min(talk.report.width, MOST_WIDTH + 1)
+    codewords: list[StoredCodeword] = []
+    first, generation_size = DumpRequest(0, 0, 0), min(talk.report.generation_size, GENERATION_SIZE_MAX + 1)
     for _ in range(MOST_PAGES):
         page = yield from talk.fetch(first)
-        for start_tick, nonce, number, row in visit.parse_sweep(page):
+        for start_tick, nonce, number, row in visit.parse_dump(page):
             if line := lines.get((start_tick, nonce)):
-                codewords.append(Held(line.name_of(number), width, row, line.state_of(number)))
+                codewords.append(
+                    StoredCodeword(line.name_of(number), generation_size, row, line.state_of(number))
+                )
         if len(page.raw) < PAGE_BYTES:
             return codewords
-        first = Sweep(start_tick, nonce, number + 1)
+        first = DumpRequest(start_tick, nonce, number + 1)
     raise Lost

@@ -27,12 +27,12 @@ from frostline.drone.verdicts import (
     was_sealed,
     window_start_s,
 )
-from frostline.formats.answer import BatchState, Flight, Own
+from frostline.formats.answer import BatchState, FlightId, SourceReading
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import batches_in
 from frostline.formats.reading import describe_reading, is_authentic, source_of
 from frostline.formats.survey import Survey
-from frostline.formats.visit import Line
+from frostline.formats.visit import IndexEntry
 
 _FAILED_SEARCHES_PER_VISIT = 2  # one success names the liar, and so mends the other batches for nothing
 
@@ -65,7 +65,9 @@ class Leave(NamedTuple):
 class Hold:
     """`take_…`, `solve`, `tidy` and `salvage` write to the archive, so call them inside `Archive.saving`."""
 
-    def __init__(self, survey: Survey, width: int, archive: Archive, flight: Flight, rng: random.Random):
+    def __init__(
+        self, survey: Survey, generation_size: int, archive: Archive, flight: FlightId, rng: random.Random
+    ):
         self.unfinished: dict[BatchName, Unfinished] = {}
         self.words: dict[BatchName, Word] = defaultdict(Word)
         self.suspects: set[int] = set()
@@ -73,7 +75,7 @@ class Hold:
         self.window_start_s = window_start_s(survey, flight.at_s)
         self.needed_s = min(self.window_start_s, archive.needed_s())  # how far back it should cover
         self.reaching: set[int] = set()  # the motes whose horizons are that early
-        self.width = width
+        self.generation_size = generation_size
         self._survey, self._archive, self._flight, self._rng = survey, archive, flight, rng
         self._rebuilt = archive.batches()
         self._awaiting_seal: set[BatchName] = set()  # rebuilt, or spoken of, since the last `tidy`
@@ -83,7 +85,7 @@ class Hold:
             self._done[_round_of(name)] |= sealed << name.number
             self._rebuilt_in.update(name.hours())
 
-    def hear(self, talk: Talk, catalogue: Iterable[Line]) -> list[list[Unfinished]]:
+    def hear(self, talk: Talk, catalogue: Iterable[IndexEntry]) -> list[list[Unfinished]]:
         """Take a mote's word. Returns the batches that it could help with, round by round."""
         mote = talk.mote
         self.heard[mote] = None
@@ -105,13 +107,13 @@ class Hold:
 
     def take_codeword(self, batch: Unfinished, mote: int, row: bytes) -> bool:
         """Whether it added rank."""
-        if len(row) <= self.width or batch.name not in self.unfinished:
+        if len(row) <= self.generation_size or batch.name not in self.unfinished:
             return False
         self._archive.add_codeword(batch.name, mote, row)
         self.words[batch.name].owing.discard(mote)
         return batch.add(mote, row)
 
-    def take_own(self, mote: int, readings: Iterable[Own]) -> None:
+    def take_own(self, mote: int, readings: Iterable[SourceReading]) -> None:
         self._archive.add_readings(
             Recovered(*describe_reading(raw), "sealed" if sealed else "pending", "")
             for raw, sealed in readings
@@ -186,7 +188,8 @@ class Hold:
                 known[hour] += 1
                 missing[hour] += batch.missing_rank
         return {
-            hour: (count * self.width - missing[hour], count * self.width) for hour, count in known.items()
+            hour: (count * self.generation_size - missing[hour], count * self.generation_size)
+            for hour, count in known.items()
         }
 
     def _owing(self) -> set[int]:
@@ -214,7 +217,7 @@ class Hold:
         if name in self._rebuilt:
             self._awaiting_seal.add(name)
         elif name not in self.unfinished:
-            batch = Unfinished(name, self.width, self._survey, self.suspects)
+            batch = Unfinished(name, self.generation_size, self._survey, self.suspects)
             self.unfinished[name] = batch
             for mote, row in self._archive.codewords(name):
                 batch.add(mote, row)
@@ -238,5 +241,5 @@ def _recovered(readings: Iterable[bytes], batch: str) -> list[Recovered]:
 
 
 def _round_of(name: BatchName) -> tuple[int, int, int]:
-    """As a `Line` begins."""
+    """As a `IndexEntry` begins."""
     return name.start_tick, name.nonce, name.reach_hours

@@ -15,7 +15,7 @@ from frostline.drone.hold import Hold
 from frostline.drone.talk import Dialogue, Talk
 from frostline.drone.unfinished import Unfinished
 from frostline.formats.answer import BatchState
-from frostline.formats.visit import MOST_FETCHED, TAIL_BYTES, Fetch, parse_fetched
+from frostline.formats.visit import FETCHED_MAX, TAIL_BYTES, FetchRequest, parse_fetched
 
 _TRIES_PER_RANK = 4  # a rest leaves this many tries for each missing rank, among the motes still to come
 _LONGEST_REST = 24  # about as many motes as share a row. A longer one only keeps readings waiting
@@ -62,8 +62,8 @@ class Puller:
                 checked.append(batch)
             else:
                 outright.append(batch)
-        requests = [(outright[at : at + MOST_FETCHED], b"") for at in range(0, len(outright), MOST_FETCHED)]
-        room = min(TAIL_BYTES // hold.width, MOST_FETCHED)
+        requests = [(outright[at : at + FETCHED_MAX], b"") for at in range(0, len(outright), FETCHED_MAX)]
+        room = min(TAIL_BYTES // hold.generation_size, FETCHED_MAX)
         for at in range(0, len(checked), room):
             some = checked[at : at + room]
             requests.append((some, b"".join(batch.check(self._rng) for batch in some)))
@@ -72,7 +72,9 @@ class Puller:
     def fetch(self, batches: Sequence[Unfinished], checks: bytes) -> Dialogue[list[tuple[int, bytes]]]:
         start_tick, nonce, *_ = batches[0].name
         numbers = sum(1 << batch.name.number for batch in batches)
-        return list(parse_fetched((yield from self._talk.fetch(Fetch(start_tick, nonce, numbers, checks)))))
+        return list(
+            parse_fetched((yield from self._talk.fetch(FetchRequest(start_tick, nonce, numbers, checks))))
+        )
 
     def take(
         self, batches: Sequence[Unfinished], checks: bytes, rows: list[tuple[int, bytes]]

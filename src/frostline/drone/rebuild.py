@@ -12,10 +12,10 @@ from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from frostline.coding.basis import misfits, solve
+from frostline.coding.basis import inconsistent_rows, solve
 from frostline.drone.search import find_content
 from frostline.errors import Malformed
-from frostline.formats.answer import BatchState, Flight, Shape
+from frostline.formats.answer import BatchState, CodewordShape, FlightId
 from frostline.formats.batch import unpack_batch
 from frostline.formats.survey import Survey
 
@@ -24,7 +24,7 @@ class Claim(NamedTuple):
     """Who gave a codeword, and what it said of the batch."""
 
     mote: int
-    flight: Flight
+    flight: FlightId
     current: bool
     state: BatchState
     lacks_nothing: bool = False  # its horizon is the survey's start
@@ -34,14 +34,14 @@ class Claim(NamedTuple):
 class Pile:
     """The codewords of one shape, and who gave each."""
 
-    shape: Shape
+    shape: CodewordShape
     rows: list[bytes] = field(default_factory=list)
     claims: list[Claim] = field(default_factory=list)
 
     def is_of_full_rank(self) -> bool:
         """By the rows of current motes alone."""
         rows = (row for row, claim in zip(self.rows, self.claims, strict=True) if claim.current)
-        return solve(b"".join(rows), self.shape.width, self.shape.length) is not None
+        return solve(b"".join(rows), self.shape.generation_size, self.shape.length) is not None
 
     def by_mote(self) -> dict[int, list[bytes]]:
         given = defaultdict(list)
@@ -86,10 +86,10 @@ def rebuild(survey: Survey, piles: list[Pile], suspects: Container[int], rng: ra
 
 def _unanimous(survey: Survey, pile: Pile) -> Version | None:
     """What the search would find when nobody lies, with no work in Python for each row."""
-    name, width, length = pile.shape
+    name, generation_size, length = pile.shape
     rows = b"".join(pile.rows)
-    content = solve(rows, width, length)
-    if content is None or misfits(rows, width, content):
+    content = solve(rows, generation_size, length)
+    if content is None or inconsistent_rows(rows, generation_size, content):
         return None
     try:
         return Version(unpack_batch(survey, name, content), {claim.mote for claim in pile.claims}, set())
@@ -100,7 +100,7 @@ def _unanimous(survey: Survey, pile: Pile) -> Version | None:
 def _versions(
     survey: Survey, pile: Pile, given: dict[int, list[bytes]], suspects: Container[int], rng: random.Random
 ) -> Iterator[Version]:
-    name, width, _ = pile.shape
+    name, generation_size, _ = pile.shape
 
     def verifies(content: bytes) -> bool:
         try:
@@ -112,11 +112,11 @@ def _versions(
     unexplained = sorted(given, key=suspects.__contains__)
     most_holders = 1
     while len(unexplained) >= most_holders:
-        content = find_content(width, [given[mote] for mote in unexplained], verifies, rng)
+        content = find_content(generation_size, [given[mote] for mote in unexplained], verifies, rng)
         if content is None:
             return
         version = Version(unpack_batch(survey, name, content), set(), set())
-        wrong = set(misfits(b"".join(pile.rows), width, content))
+        wrong = set(inconsistent_rows(b"".join(pile.rows), generation_size, content))
         for place, claim in enumerate(pile.claims):
             (version.dissenters if place in wrong else version.holders).add(claim.mote)
         yield version

@@ -17,7 +17,7 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
 from frostline.formats.survey import Survey
-from frostline.formats.visit import Standing
+from frostline.formats.visit import FreshnessReport
 from frostline.mote.time.clock import LAST_S
 
 
@@ -89,7 +89,7 @@ class Rosters:
         is_member = mote in self.standing and mote not in self.retired
         return is_member and all(mote in one.roster for one in self.open)
 
-    def horizon_s(self, mote: int, told: Standing) -> float:
+    def horizon_s(self, mote: int, told: FreshnessReport) -> float:
         """The mote counts towards the quorum for every round that was planned after this."""
         if told.roster_version != self.standing.version or mote not in self.standing or mote in self.retired:
             return inf

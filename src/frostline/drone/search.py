@@ -18,26 +18,26 @@ _MOST_RANDOM_DRAWS = 30_000
 
 
 def find_content(
-    width: int, givers: Sequence[Rows], verifies: Callable[[bytes], bool], rng: random.Random
+    generation_size: int, givers: Sequence[Rows], verifies: Callable[[bytes], bool], rng: random.Random
 ) -> bytes | None:
     """A content that `verifies`, or None. Put the most trusted givers first."""
-    content, used = _guess(width, givers)
+    content, used = _guess(generation_size, givers)
     if content is None or verifies(content):
         return content
     for order in _other_orders(givers, used, rng):
-        content, _ = _guess(width, order)
+        content, _ = _guess(generation_size, order)
         if content is not None and verifies(content):
             return content
     return None
 
 
-def _guess(width: int, givers: Iterable[Rows]) -> tuple[bytes | None, list[Rows]]:
+def _guess(generation_size: int, givers: Iterable[Rows]) -> tuple[bytes | None, list[Rows]]:
     """The solution of the first rows to reach full rank, and the givers that added to that rank."""
-    basis, used = Basis(width), []
+    basis, used = Basis(generation_size), []
     for rows in givers:
         if sum(map(basis.absorb, rows)):
             used.append(rows)
-            if basis.rank == width:
+            if basis.rank == generation_size:
                 break
     return basis.solve(), used
 

@@ -20,9 +20,9 @@ from frostline.drone.talk import Dialogue, Errand, Talk, hold_dialogue, pay_visi
 from frostline.drone.unfinished import Unfinished
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
 from frostline.errors import UserError
-from frostline.formats.answer import Flight
+from frostline.formats.answer import FlightId
 from frostline.formats.survey import Survey
-from frostline.formats.visit import mark_in
+from frostline.formats.visit import short_id_of
 from frostline.mote.protocols import PROTOCOLS
 
 # With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
@@ -88,8 +88,8 @@ class Sortie:
         self._roster_versions: dict[int, int] = {}  # by mote that answered
         with archive.saving():
             self.number = archive.begin_flight(survey, site.positions_m, self.at_s)
-        width = PROTOCOLS[survey.protocol].shape(survey.rom(0)).coefficient_bytes
-        self.hold = Hold(survey, width, archive, Flight(self.at_s, b""), self._rng)
+        generation_size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
+        self.hold = Hold(survey, generation_size, archive, FlightId(self.at_s, b""), self._rng)
         self._errand = Errand(survey, self.rosters, link.now_s, self.hold.window_start_s, FRUITLESS_TRIES)
 
     def retire(self, motes: Iterable[int]) -> None:
@@ -109,7 +109,7 @@ class Sortie:
         yield from self._go_back(CHECKED, lambda batch: batch.rested_past)
         # A check can err. Only a mote that owes nothing counts towards a quorum; short of one, the error
         # matters only to a batch that lacks a single rank.
-        most_missing = hold.width if hold.has_heard_a_quorum() else 1
+        most_missing = hold.generation_size if hold.has_heard_a_quorum() else 1
         yield from self._go_back(OUTRIGHT, partial(hold.owing, most_missing=most_missing))
         with self._archive.saving():
             hold.tidy(at_any_cost=True)
@@ -191,7 +191,7 @@ class Sortie:
 
     def _pull_own(self, talk: Talk, sealed_too: bool) -> Dialogue[None]:
         """The mote's own readings that the archive lacks."""
-        known = {mark_in(found.reading) for found in self._archive.readings_of(talk.mote)}
+        known = {short_id_of(found.reading) for found in self._archive.readings_of(talk.mote)}
         marks = yield from talk.fetch_marks(sealed_too)
         wanted = [mark for mark in marks if mark not in known]
         readings = yield from talk.fetch_readings(wanted)
@@ -202,7 +202,7 @@ class Sortie:
 def _health_of(talk: Talk, hailed_s: float, codewords: int) -> Health:
     report = talk.report
     health = Health(hailed_s, talk.standing.pending, codewords, None, None, None, report.roster_version)
-    if not report.gauged:
+    if not report.has_health:
         return health
-    error_s = report.stamp_s - floor(hailed_s)
+    error_s = report.wall_s - floor(hailed_s)
     return health._replace(room_bytes=report.room_bytes, neighbours=report.neighbours, clock_error_s=error_s)

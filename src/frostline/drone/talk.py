@@ -11,17 +11,17 @@ from typing import TypeVar
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
 from frostline.formats import visit
-from frostline.formats.answer import Own
+from frostline.formats.answer import SourceReading
 from frostline.formats.survey import Survey
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
-    MARK_BYTES,
+    SHORT_ID_BYTES,
     TAIL_BYTES,
+    Data,
     Exchange,
-    Goods,
-    Report,
+    FreshnessReport,
+    OpenReply,
     Request,
-    Standing,
     in_pieces,
 )
 from frostline.mote.storage.roster import parts_of
@@ -32,7 +32,7 @@ MOST_PAGES = 128  # more than a flash can fill, so that a liar cannot keep the d
 _MOST_SPOILT_BURSTS = 3
 
 _Result = TypeVar("_Result")
-_Reply = TypeVar("_Reply", Report, Standing, Goods)
+_Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data)
 
 Dialogue = Generator[bytes, list[bytes], _Result]
 
@@ -55,8 +55,8 @@ class Errand:
 class Talk:
     """One visit to one mote, from `greet` to `take_leave`. Every dialogue may raise `Lost`."""
 
-    report: Report
-    standing: Standing
+    report: OpenReply
+    standing: FreshnessReport
 
     def __init__(self, errand: Errand, mote: int) -> None:
         self.mote = mote
@@ -77,7 +77,7 @@ class Talk:
     def hail(self) -> Dialogue[None]:
         errand = self._errand
         earliest_s = floor(errand.now_s())
-        self.report = yield from self._ask(visit.Hail(secrets.token_bytes(CHALLENGE_BYTES)), Report)
+        self.report = yield from self._ask(visit.OpenRequest(secrets.token_bytes(CHALLENGE_BYTES)), OpenReply)
         self._bracket_s = earliest_s, max(ceil(errand.now_s()), earliest_s)
         self._challenge = self.report.challenge
 
@@ -86,32 +86,32 @@ class Talk:
         errand, rosters = self._errand, self._errand.rosters
         if self.report.roster_version < rosters.standing.version:
             for part in parts_of(rosters.standing):
-                yield from self._ask(part, Goods)
+                yield from self._ask(part, Data)
         admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) else 0
-        brief = visit.Brief(*self._bracket_s, admitted, expected)
-        self.standing = yield from self._ask(brief, Standing)
+        brief = visit.TimeSync(*self._bracket_s, admitted, expected)
+        self.standing = yield from self._ask(brief, FreshnessReport)
         rosters.note_version(errand.survey, self.mote, self.standing.roster_version, errand.now_s())
         self.horizon_s = rosters.horizon_s(self.mote, self.standing)
 
-    def fetch(self, request: Request) -> Dialogue[Goods]:
+    def fetch(self, request: Request) -> Dialogue[Data]:
         self._has_data = True
-        return (yield from self._ask(request, Goods))
+        return (yield from self._ask(request, Data))
 
     def fetch_marks(self, sealed_too: bool) -> Dialogue[list[bytes]]:
-        return in_pieces((yield from self.fetch(visit.WantMarks(sealed_too))).raw, MARK_BYTES)
+        return in_pieces((yield from self.fetch(visit.ShortIdsRequest(sealed_too))).raw, SHORT_ID_BYTES)
 
-    def fetch_readings(self, marks: list[bytes]) -> Dialogue[list[Own]]:
+    def fetch_readings(self, marks: list[bytes]) -> Dialogue[list[SourceReading]]:
         """Raises `Malformed` at nonsense."""
         readings = []
-        for some in in_pieces(b"".join(marks), TAIL_BYTES - TAIL_BYTES % MARK_BYTES):
-            given = visit.parse_own((yield from self.fetch(visit.FetchReadings(some))))
-            readings += given[: len(some) // MARK_BYTES]
+        for some in in_pieces(b"".join(marks), TAIL_BYTES - TAIL_BYTES % SHORT_ID_BYTES):
+            given = visit.parse_readings((yield from self.fetch(visit.ReadingsRequest(some))))
+            readings += given[: len(some) // SHORT_ID_BYTES]
         return readings
 
     def take_leave(self) -> Dialogue[None]:
         """Reading may have come upon damage. A mote that has rebooted since the hail does not answer this."""
         if self._has_data:
-            told = yield from self._ask(visit.WantStanding(), Standing)
+            told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
             self.horizon_s = max(self.horizon_s, self._errand.rosters.horizon_s(self.mote, told))
 
     def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:

@@ -11,11 +11,11 @@ from collections.abc import Container
 from contextlib import suppress
 from typing import NamedTuple
 
-from frostline.coding.basis import Basis, misfits
+from frostline.coding.basis import Basis, inconsistent_rows
 from frostline.drone.search import find_content
 from frostline.errors import Malformed
 from frostline.formats.batch import BatchName, unpack_batch
-from frostline.formats.survey import MOST_MOTES, Survey
+from frostline.formats.survey import MOTES_MAX, Survey
 
 # Every mote has the digest's key, so one that supplied all the rank of a narrow batch could make it up.
 _FEWEST_GIVERS = 3
@@ -27,17 +27,19 @@ class Solved(NamedTuple):
 
 
 class Unfinished:
-    def __init__(self, name: BatchName, width: int, survey: Survey, suspects: Container[int]) -> None:
+    def __init__(
+        self, name: BatchName, generation_size: int, survey: Survey, suspects: Container[int]
+    ) -> None:
         self.name = name
         self.givers: set[int] = set()
         self.has_missed = False  # some mote had nothing new for it
-        self.rests_until = MOST_MOTES  # it is not asked for while more motes than this are to come
+        self.rests_until = MOTES_MAX  # it is not asked for while more motes than this are to come
         self.rested_past: set[int] = set()  # the motes that were not asked
-        self._width, self._survey, self._suspects = width, survey, suspects
+        self._width, self._survey, self._suspects = generation_size, survey, suspects
         # By the length of a row, which differs between batches and is all that a liar may choose of a shape.
         self._rows: dict[int, dict[int, list[bytes]]] = defaultdict(dict)
-        self._bases: dict[int, Basis] = defaultdict(lambda: Basis(width))
-        self._search_at = max(width + 1, _FEWEST_GIVERS)
+        self._bases: dict[int, Basis] = defaultdict(lambda: Basis(generation_size))
+        self._search_at = max(generation_size + 1, _FEWEST_GIVERS)
 
     @property
     def rank(self) -> int:
@@ -59,7 +61,7 @@ class Unfinished:
     def check(self, rng: random.Random) -> bytes:
         """A vector that tells whether a codeword would add rank. It overlooks one in 256 of those that do."""
         basis = max(self._bases.values(), key=lambda basis: basis.rank, default=Basis(self._width))
-        return basis.orthogonal(rng.randbytes(self._width))
+        return basis.null_vector(rng.randbytes(self._width))
 
     def add(self, mote: int, row: bytes) -> bool:
         """Whether it added rank."""
@@ -108,5 +110,9 @@ class Unfinished:
         except Malformed:
             return None
         given = self._rows[self._width + len(content) // self._width]
-        agreeing = {mote for mote, rows in given.items() if not misfits(b"".join(rows), self._width, content)}
+        agreeing = {
+            mote
+            for mote, rows in given.items()
+            if not inconsistent_rows(b"".join(rows), self._width, content)
+        }
         return Solved(readings, self.givers - agreeing) if len(agreeing) >= _FEWEST_GIVERS else None

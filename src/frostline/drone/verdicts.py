@@ -14,7 +14,7 @@ from math import floor
 from typing import Literal, NamedTuple
 
 from frostline.drone.rebuild import Claim
-from frostline.formats.answer import BatchState, Flight
+from frostline.formats.answer import BatchState, FlightId
 from frostline.formats.batch import BatchName
 from frostline.formats.survey import HOUR_S, Survey
 
@@ -35,7 +35,7 @@ def judge_hours(
     survey: Survey, answered: Collection[Claim], failed: Mapping[BatchName, Failure]
 ) -> dict[int, Verdict]:
     """A verdict for each hour of the newest flight's window, or none if nobody answered."""
-    current: dict[Flight, set[int]] = defaultdict(set)
+    current: dict[FlightId, set[int]] = defaultdict(set)
     for claim in answered:
         current[claim.flight].update([claim.mote] if claim.current else [])
     if not current:

@@ -16,7 +16,7 @@ from frostline.drone.decode import Recovered
 from frostline.errors import Malformed, UserError
 from frostline.exports.site import Site, iso
 from frostline.exports.tables import write_table
-from frostline.formats.probe import Probe
+from frostline.formats.probe import ProbeLayout
 
 Series = dict[datetime, tuple[float | None, ...]]
 LeftOut = Counter[Literal["other_payloads", "clashing"]]
@@ -42,7 +42,7 @@ def read_boreholes(
             yield mote, Borehole(f"{survey}-mote-{mote}", place, site.probe.depths_m, series)
 
 
-def _series(readings: Iterable[Recovered], site: Site, probe: Probe, left_out: LeftOut) -> Series:
+def _series(readings: Iterable[Recovered], site: Site, probe: ProbeLayout, left_out: LeftOut) -> Series:
     series: Series = {}
     for reading in readings:
         try:

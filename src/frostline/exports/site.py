@@ -4,13 +4,13 @@ from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 from frostline.formats.origin import Origin
-from frostline.formats.probe import Probe
+from frostline.formats.probe import ProbeLayout
 
 
 class Site(NamedTuple):
     start: datetime | None = None
     origin: Origin | None = None
-    probe: Probe | None = None
+    probe: ProbeLayout | None = None
 
     def time_of(self, at_s: float) -> datetime | None:
         return self.start + timedelta(seconds=at_s) if self.start else None

@@ -15,12 +15,12 @@ from typing import NamedTuple
 
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
+from frostline.formats.envelope import add_mac, strip_mac
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import Survey
-from frostline.formats.tagged import add_tag, strip_tag
 
 NONCE_BYTES = 16
-MOST_WIDTH = 80
+GENERATION_SIZE_MAX = 80
 
 _HEAD = struct.Struct(">IHIHH")
 _ENTRY = struct.Struct(f"{NAME_BYTES + 2}sB")  # a shape, then a state
@@ -35,14 +35,14 @@ class BatchState(IntEnum):
     UNSEALED = 2
 
 
-class Held(NamedTuple):
+class StoredCodeword(NamedTuple):
     name: BatchName
-    width: int
+    generation_size: int
     row: bytes
     state: BatchState
 
 
-class Own(NamedTuple):
+class SourceReading(NamedTuple):
     """One of the mote's own readings that is still on its flash."""
 
     raw: bytes
@@ -52,24 +52,24 @@ class Own(NamedTuple):
 class Answer(NamedTuple):
     mote: int
     roster_version: int
-    codewords: list[Held]
-    readings: list[Own]
+    codewords: list[StoredCodeword]
+    readings: list[SourceReading]
     in_round_s: int = 0  # how long it had been in a round in which it had yet to pledge
 
 
-class Shape(NamedTuple):
+class CodewordShape(NamedTuple):
     """What codewords must share before they may be combined."""
 
     name: BatchName
-    width: int
+    generation_size: int
     length: int  # of a row, coefficients included
 
     @classmethod
-    def unpack(cls, raw: bytes) -> "Shape":
+    def unpack(cls, raw: bytes) -> "CodewordShape":
         return cls(BatchName.unpack(raw[:NAME_BYTES]), raw[NAME_BYTES], raw[NAME_BYTES + 1])
 
 
-class Body:
+class AnswerBody:
     """An answer whose layout has been checked, and which is unpacked only as far as it is read."""
 
     mote: int
@@ -89,44 +89,52 @@ class Body:
             raise Malformed("the answer's size is not what its table says")
         # A table has a thousand entries and only a few values in each column.
         widest, shortest = max(set(widths), default=0), min(set(self._lengths), default=1)
-        if 0 in widths or widest > MOST_WIDTH or (shortest <= widest and any(map(le, self._lengths, widths))):
+        if (
+            0 in widths
+            or widest > GENERATION_SIZE_MAX
+            or (shortest <= widest and any(map(le, self._lengths, widths)))
+        ):
             raise Malformed("a codeword's width is impossible")
         if states.translate(None, bytes(BatchState)):
             raise Malformed("a codeword's state is unknown")
 
     def codewords(self) -> Iterator[tuple[bytes, int, bytes]]:
-        """Each codeword's packed `Shape`, state and row."""
+        """Each codeword's packed `CodewordShape`, state and row."""
         raw, start = self.raw, self._rows_start
         for (shape, state), length in zip(_ENTRY.iter_unpack(self._table), self._lengths, strict=True):
             yield shape, state, raw[start : start + length]
             start += length
 
-    def readings(self) -> list[Own]:
-        return [Own(*fields) for fields in _OWN.iter_unpack(self.raw[self._own_start :])]
+    def readings(self) -> list[SourceReading]:
+        return [SourceReading(*fields) for fields in _OWN.iter_unpack(self.raw[self._own_start :])]
 
     def unpack(self) -> Answer:
         held = [
-            Held(*Shape.unpack(shape)[:2], row, BatchState(state)) for shape, state, row in self.codewords()
+            StoredCodeword(*CodewordShape.unpack(shape)[:2], row, BatchState(state))
+            for shape, state, row in self.codewords()
         ]
         return Answer(self.mote, self.roster_version, held, self.readings(), self.in_round_s)
 
 
-class Flight(NamedTuple):
+class FlightId(NamedTuple):
     at_s: float  # when it began, by true time
     nonce: bytes
 
 
 class AnswerFile(NamedTuple):
-    flight: Flight
+    flight: FlightId
     current: bool  # as the drone judged it
-    body: Body
+    body: AnswerBody
     horizon_s: float  # likewise: it lacks nothing of the rounds planned after this. It may be infinite
 
 
 def pack_body(answer: Answer) -> bytes:
     mote, roster_version, codewords, readings, in_round_s = answer
     parts = [_HEAD.pack(mote, roster_version, in_round_s, len(codewords), len(readings))]
-    parts += [name.pack() + bytes((width, len(row), state)) for name, width, row, state in codewords]
+    parts += [
+        name.pack() + bytes((generation_size, len(row), state))
+        for name, generation_size, row, state in codewords
+    ]
     parts += [held.row for held in codewords]
     parts += [_OWN.pack(*own) for own in readings]
     return b"".join(parts)
@@ -134,15 +142,15 @@ def pack_body(answer: Answer) -> bytes:
 
 def pack_answer_file(survey: Survey, file: AnswerFile) -> bytes:
     head = _FILE_HEAD.pack(_MAGIC, *file.flight, file.current, file.horizon_s)
-    return add_tag(survey.master_key, b"file", head + file.body.raw)
+    return add_mac(survey.master_key, b"file", head + file.body.raw)
 
 
 def parse_answer_file(survey: Survey, raw: bytes) -> AnswerFile:
     if not raw.startswith(_MAGIC):
         raise Malformed("it is not an answer file")
-    signed = strip_tag(survey.master_key, b"file", raw)
-    body = Body(signed[_FILE_HEAD.size :])
+    signed = strip_mac(survey.master_key, b"file", raw)
+    body = AnswerBody(signed[_FILE_HEAD.size :])
     _, at_s, nonce, current, horizon_s = _FILE_HEAD.unpack_from(signed)
     if not isfinite(at_s) or at_s < 0:
         raise Malformed("the flight's time is not a time")
-    return AnswerFile(Flight(at_s, nonce), current, body, horizon_s)
+    return AnswerFile(FlightId(at_s, nonce), current, body, horizon_s)

@@ -14,12 +14,12 @@ from operator import add
 from typing import NamedTuple
 
 from frostline.errors import Malformed
-from frostline.formats.reading import BODY_BYTES, READING_BYTES, TICK_S, true_tag
-from frostline.formats.survey import HOUR_S, Survey, tag
+from frostline.formats.reading import BODY_BYTES, READING_BYTES, TICK_S, true_mac
+from frostline.formats.survey import HOUR_S, Survey, mac
 from frostline.formats.syndromes import false_places, syndrome_bytes, syndromes_of
 
 NAME_BYTES = 9
-MOST_REACH_HOURS = 255  # a byte of the name
+AGE_HOURS_MAX = 255  # a byte of the name
 LATEST_READING_S = 30 * 60  # after its round began
 _MASK_BYTES = -(-BODY_BYTES // 8)  # a bit for each byte of a reading: set if all readings share it
 _HEAD_BYTES = 1 + _MASK_BYTES
@@ -54,14 +54,14 @@ class BatchName(NamedTuple):
 
 
 @lru_cache(maxsize=_MASKS_KEPT)
-def batch_capacity(width: int, symbol_bytes: int) -> int:
-    """How many readings fit in `width` symbols of this size."""
-    room = width * symbol_bytes - _HEAD_BYTES - _DIGEST_BYTES
+def batch_capacity(generation_size: int, symbol_bytes: int) -> int:
+    """How many readings fit in `generation_size` symbols of this size."""
+    room = generation_size * symbol_bytes - _HEAD_BYTES - _DIGEST_BYTES
     counts = range(1, _MOST_READINGS + 1)
     return sum(count * BODY_BYTES + syndrome_bytes(count) <= room for count in counts)
 
 
-def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], width: int) -> bytes:
+def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], generation_size: int) -> bytes:
     if any(len(reading) != READING_BYTES for reading in readings):
         raise ValueError(f"a reading has {READING_BYTES} bytes")
     columns = [bytes(column) for column in zip(*readings, strict=True)][:BODY_BYTES]
@@ -71,21 +71,21 @@ def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], widt
     body = head + bytes(columns[at][0] for at in shared) + b"".join(map(bytes, zip(*own, strict=True)))
     body += syndromes_of([reading[BODY_BYTES:] for reading in readings])
     content = body + _digest(mesh_key, name, body)
-    return content + bytes(-len(content) % width)
+    return content + bytes(-len(content) % generation_size)
 
 
 def unpack_batch(survey: Survey, name: BatchName, content: bytes) -> list[bytes | None]:
     """Its readings, each vouched for by its source's tag, with None in the place of a forgery."""
     count, shared = int.from_bytes(content[:1]), _shared_in(content)
-    tags_start = _HEAD_BYTES + len(shared) + count * (BODY_BYTES - len(shared))
-    end = tags_start + syndrome_bytes(count)
+    macs_start = _HEAD_BYTES + len(shared) + count * (BODY_BYTES - len(shared))
+    end = macs_start + syndrome_bytes(count)
     digest, padding = content[end : end + _DIGEST_BYTES], content[end + _DIGEST_BYTES :]
     if any(padding) or not compare_digest(digest, _digest(survey.mesh_key, name, content[:end])):
         raise Malformed("a batch does not match its digest")
-    bodies = _bodies_in(content, count, shared, tags_start)
-    tags = [true_tag(survey, body) for body in bodies]
-    readings: list[bytes | None] = list(map(add, bodies, tags))
-    for place in false_places(tags, content[tags_start:end]):
+    bodies = _bodies_in(content, count, shared, macs_start)
+    macs = [true_mac(survey, body) for body in bodies]
+    readings: list[bytes | None] = list(map(add, bodies, macs))
+    for place in false_places(macs, content[macs_start:end]):
         readings[place] = None
     return readings
 
@@ -126,4 +126,4 @@ def _stretches(shared: tuple[int, ...]) -> list[tuple[bool, int]]:
 
 
 def _digest(mesh_key: bytes, name: BatchName, body: bytes) -> bytes:
-    return tag(mesh_key, b"batch", name.pack() + body, _DIGEST_BYTES)
+    return mac(mesh_key, b"batch", name.pack() + body, _DIGEST_BYTES)

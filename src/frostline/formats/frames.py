@@ -11,13 +11,13 @@ from typing import NamedTuple
 
 from frostline.errors import Malformed
 from frostline.formats.packing import Codec
-from frostline.formats.survey import FRAME_BYTES, tag
+from frostline.formats.survey import FRAME_BYTES, mac
 
-TAG_BYTES = 4
+MAC_BYTES = 4
 CODED = 0x80  # with a batch number, the first byte of a codeword
 REPEATED = 0x40  # set in the first byte by a helper that repeats the frame of another (mote/round/detour.py)
-CODED_BYTES = FRAME_BYTES - TAG_BYTES - 1  # the room in a Coded frame
-FRAGMENT_BYTES = FRAME_BYTES - TAG_BYTES - 3  # the room in a Fragment
+CODED_BYTES = FRAME_BYTES - MAC_BYTES - 1  # the room in a Coded frame
+FRAGMENT_BYTES = FRAME_BYTES - MAC_BYTES - 3  # the room in a Fragment
 BATCHES_MAX = 42  # in one round; a bitmap of them takes six bytes
 
 
@@ -61,7 +61,7 @@ class RoundReply(NamedTuple):
     due_in_s: int
 
 
-class WantRoster(NamedTuple):
+class RosterRequest(NamedTuple):
     to: int
 
 
@@ -71,7 +71,7 @@ class RosterPart(NamedTuple):
     members: bytes
 
 
-class WantShelves(NamedTuple):
+class SummaryRequest(NamedTuple):
     """Which sealed rounds of that stripe, after this one, do you hold?"""
 
     to: int
@@ -80,8 +80,8 @@ class WantShelves(NamedTuple):
     after_nonce: int
 
 
-class Shelves(NamedTuple):
-    """Some `ShelfEntry`s, flattened; none at the end of the list."""
+class Summary(NamedTuple):
+    """Some `SummaryEntry`s, flattened; none at the end of the list."""
 
     to: int
     stripe: int
@@ -90,13 +90,13 @@ class Shelves(NamedTuple):
     entries: tuple[int, ...]
 
 
-class Stock(IntEnum):
-    WHOLE = 0  # I know of nothing that I lack
-    SHORT = 1
+class PeerState(IntEnum):
+    COMPLETE = 0  # I know of nothing that I lack
+    INCOMPLETE = 1
     BUSY = 2  # I have no frames to spare
 
 
-class ShelfEntry(NamedTuple):
+class SummaryEntry(NamedTuple):
     """`sealed` is 0 if I missed the verdict."""
 
     start_tick: int
@@ -107,7 +107,7 @@ class ShelfEntry(NamedTuple):
     held: int
 
 
-class WantCopies(NamedTuple):
+class CopyRequest(NamedTuple):
     to: int
     start_tick: int
     nonce: int
@@ -192,14 +192,14 @@ class SubtreeReport(NamedTuple):
 
     `can_carry` is how many batches its relays have the frames for. The levels are those of round/effort.py.
     `bystanders` are motes of other stripes than the round's: they relay, but store and count for nothing.
-    `unvouched` are those that have just booted or rejoined, and so must hear the verdict.
+    `unproven` are those that have just booted or rejoined, and so must hear the verdict.
     """
 
     token: int
     motes: int
     bystanders: int
     members: int
-    unvouched: int
+    unproven: int
     batches: int
     can_carry: int
     reach_hours: int
@@ -293,7 +293,7 @@ class Decision(NamedTuple):
     """How the round ended and who opens the next.
 
     `children` holds twice each token, plus one if all that child's readings are in `passed` batches.
-    `vouches` says that no round sealed between the plan's `previous` and this one. The next is due
+    `proves_continuity` says that no round sealed between the plan's `previous` and this one. The next is due
     `due_ticks` after this one began, of which it took `took_ticks`.
 
     `starved` counts the rounds in a row, up to `STARVED_AT_A_NECK`, that turned batches away for want of
@@ -302,7 +302,7 @@ class Decision(NamedTuple):
 
     ending: int
     passed: int
-    vouches: int
+    proves_continuity: int
     due_ticks: int
     took_ticks: int
     next_position: int
@@ -326,11 +326,11 @@ _BETWEEN = (
     Hello,
     RoundQuery,
     RoundReply,
-    WantRoster,
+    RosterRequest,
     RosterPart,
-    WantShelves,
-    Shelves,
-    WantCopies,
+    SummaryRequest,
+    Summary,
+    CopyRequest,
     Copy,
     TreeBeacon,
 )
@@ -372,13 +372,13 @@ def pack_frame(mesh_key: bytes, round_name: bytes, sender: int, sequence: int, m
 def sign_frame(mesh_key: bytes, round_name: bytes, sender: int, body: bytes) -> bytes:
     within = body[0] >= len(_BETWEEN)
     signed = sender.to_bytes(4) + (round_name if within else b"") + body
-    return body + tag(mesh_key, b"within" if within else b"between", signed, TAG_BYTES)
+    return body + mac(mesh_key, b"within" if within else b"between", signed, MAC_BYTES)
 
 
 @lru_cache(maxsize=64)  # simulated neighbours share a process, and so the work
 def open_frame(mesh_key: bytes, round_name: bytes, sender: int, frame: bytes) -> tuple[Message, int] | None:
     """The message and its sequence number (-1 if it has none), or None if the frame is not authentic."""
-    body = frame[:-TAG_BYTES]
+    body = frame[:-MAC_BYTES]
     if not body or len(frame) > FRAME_BYTES or sign_frame(mesh_key, round_name, sender, body) != frame:
         return None
     if body[0] & CODED:

@@ -19,7 +19,7 @@ from frostline.formats.survey import PAYLOAD_BYTES
 _CHECK_BYTES = 4
 _TIME_BYTES = 4
 _VALUE_BYTES = 3
-MOST_DEPTHS = (PAYLOAD_BYTES - _CHECK_BYTES - _TIME_BYTES) // _VALUE_BYTES
+DEPTHS_MAX = (PAYLOAD_BYTES - _CHECK_BYTES - _TIME_BYTES) // _VALUE_BYTES
 _STEPS_PER_DEGREE = 10_000  # finer than any thermistor, so that a logger's decimals come back as they were
 _MISSING = -(1 << 23)
 _MOST_DEGREES = 800  # either side of zero; three bytes hold a little more
@@ -33,13 +33,13 @@ class Profile(NamedTuple):
 
 
 @dataclass(frozen=True, slots=True)
-class Probe:
+class ProbeLayout:
     depths_m: tuple[float, ...]  # below the surface, in increasing order
 
     def __init__(self, depths_m: Sequence[float]) -> None:
         depths = tuple(round(depth, _DEPTH_DECIMALS) + 0.0 for depth in depths_m)  # 0, 0.0 and -0.0 are one
-        if not 1 <= len(depths) <= MOST_DEPTHS:
-            raise ValueError(f"a payload holds from 1 to {MOST_DEPTHS} depths, not {len(depths)}")
+        if not 1 <= len(depths) <= DEPTHS_MAX:
+            raise ValueError(f"a payload holds from 1 to {DEPTHS_MAX} depths, not {len(depths)}")
         if not all(abs(depth) < _MOST_DEPTH_M for depth in depths) or any(
             a >= b for a, b in pairwise(depths)
         ):

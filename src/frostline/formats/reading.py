@@ -7,17 +7,17 @@ forge it. Only the drone checks it.
 import struct
 from hmac import compare_digest
 
-from frostline.formats.survey import MOST_MOTES, PAYLOAD_BYTES, Survey, tag
+from frostline.formats.survey import MOTES_MAX, PAYLOAD_BYTES, Survey, mac
 
 TICK_S = 20  # fine enough for a time good to a minute, and three bytes of it last ten years
 LAST_TICK = (1 << 24) - 1
 SALT_BITS = 36
 _HEAD_BYTES = 7  # source and salt
 _PAYLOAD_START = _HEAD_BYTES + 3
-TAG_BYTES = 4
+MAC_BYTES = 4
 BODY_BYTES = _PAYLOAD_START + PAYLOAD_BYTES
-READING_BYTES = BODY_BYTES + TAG_BYTES
-_FIELDS = struct.Struct(f">{_HEAD_BYTES}s3s{PAYLOAD_BYTES}s{TAG_BYTES}s")
+READING_BYTES = BODY_BYTES + MAC_BYTES
+_FIELDS = struct.Struct(f">{_HEAD_BYTES}s3s{PAYLOAD_BYTES}s{MAC_BYTES}s")
 
 
 def tick_of(at_s: float) -> int:
@@ -26,10 +26,10 @@ def tick_of(at_s: float) -> int:
 
 
 def sign_reading(own_key: bytes, source: int, salt: int, at_s: float, payload: bytes) -> bytes:
-    if len(payload) != PAYLOAD_BYTES or not 0 <= source < MOST_MOTES or not 0 <= salt < 1 << SALT_BITS:
+    if len(payload) != PAYLOAD_BYTES or not 0 <= source < MOTES_MAX or not 0 <= salt < 1 << SALT_BITS:
         raise ValueError("a reading's source, salt or payload does not fit its field")
     body = (source << SALT_BITS | salt).to_bytes(_HEAD_BYTES) + tick_of(at_s).to_bytes(3) + payload
-    return body + _source_tag(own_key, body)
+    return body + _source_mac(own_key, body)
 
 
 def reading_id(raw: bytes) -> str:
@@ -41,9 +41,9 @@ def describe_reading(raw: bytes) -> tuple[str, int, float, bytes]:
 
     The id is the source, then stamp, salt and tag in hex.
     """
-    head, tick, payload, source_tag = _FIELDS.unpack(raw)
+    head, tick, payload, source_mac = _FIELDS.unpack(raw)
     source, salt = divmod(int.from_bytes(head), 1 << SALT_BITS)
-    name = f"{source}-{tick.hex()}-{salt:x}{source_tag.hex()}"
+    name = f"{source}-{tick.hex()}-{salt:x}{source_mac.hex()}"
     return name, source, float(int.from_bytes(tick) * TICK_S), payload
 
 
@@ -56,13 +56,13 @@ def source_of(raw: bytes) -> int:
 
 
 def is_authentic(survey: Survey, raw: bytes) -> bool:
-    return len(raw) == READING_BYTES and compare_digest(raw[BODY_BYTES:], true_tag(survey, raw[:BODY_BYTES]))
+    return len(raw) == READING_BYTES and compare_digest(raw[BODY_BYTES:], true_mac(survey, raw[:BODY_BYTES]))
 
 
-def true_tag(survey: Survey, body: bytes) -> bytes:
+def true_mac(survey: Survey, body: bytes) -> bytes:
     """Nobody has the key of a mote that was never deployed, so such a source fails like any other forgery."""
-    return _source_tag(survey.key_of(source_of(body)), body)
+    return _source_mac(survey.key_of(source_of(body)), body)
 
 
-def _source_tag(own_key: bytes, body: bytes) -> bytes:
-    return tag(own_key, b"reading", body, TAG_BYTES)
+def _source_mac(own_key: bytes, body: bytes) -> bytes:
+    return mac(own_key, b"reading", body, MAC_BYTES)

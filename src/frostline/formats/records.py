@@ -1,4 +1,4 @@
-"""What a mote writes to its log. docs/formats.md has the bytes; a `born` is a moment of
+"""What a mote writes to its log. docs/formats.md has the bytes; a `created` is a moment of
 mote/time/clock.py."""
 
 from enum import IntEnum
@@ -11,14 +11,14 @@ KEY_BYTES = 6  # enough of a reading's digest to tell it from its mote's others
 _MOST_SIGNED = 1 << 47
 
 
-class Fate(IntEnum):
+class ReadingState(IntEnum):
     PENDING = 0
     SEALED = 1
     EXPIRED = 2
 
 
 class CodewordRecord(NamedTuple):
-    born: int
+    created: int
     name_and_row: bytes
 
 
@@ -31,32 +31,32 @@ class OutcomeRecord(NamedTuple):
 
 
 class ReadingRecord(NamedTuple):
-    born: int
-    fate: int
+    created: int
+    state: int
     raw: bytes
 
 
-class FateRecord(NamedTuple):
+class FinalStateRecord(NamedTuple):
     """These readings, named by their keys, are no longer pending."""
 
-    fate: int
+    state: int
     keys: bytes
 
 
 class StateRecord(NamedTuple):
     """What a mote must remember of itself. Only the newest counts."""
 
-    lived_s: int
+    monotonic_s: int
     hardware_s: int  # signed, as by `to_unsigned`
     correction_s: int  # likewise
-    lost: int
-    vouched_boot: int
-    last_pledge: int
+    lost_until: int
+    cleared_boot: int
+    last_vote: int
     known_damage: int  # the log's `damage_sum`, of which `lost` takes account
     frames: tuple[int, ...]  # mote/link/budget.py
 
 
-class SpansRecord(NamedTuple):
+class SyncRecord(NamedTuple):
     """The `Span`s of mote/time/clock.py, flattened. Only the newest counts."""
 
     fields: tuple[int, ...]
@@ -68,17 +68,17 @@ class DeploymentRecord(NamedTuple):
     unused: int = 0
 
 
-Record = (
+FlashRecord = (
     CodewordRecord
     | OutcomeRecord
     | ReadingRecord
-    | FateRecord
+    | FinalStateRecord
     | StateRecord
     | RosterPart
-    | SpansRecord
+    | SyncRecord
     | DeploymentRecord
 )
-RECORDS: Codec[Record] = Codec(get_args(Record))
+RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 
 
 def to_unsigned(value: int) -> int:

@@ -16,7 +16,7 @@ FRAMES_PER_HOUR = 1_500
 HOUR_S = 3_600
 DEFAULT_WINDOW_HOURS = 48
 WINDOW_S = DEFAULT_WINDOW_HOURS * HOUR_S
-MOST_MOTES = 1 << 20  # a mote's id has 20 bits
+MOTES_MAX = 1 << 20  # a mote's id has 20 bits
 
 
 def quorum_of(readings_per_hour: int) -> int:
@@ -24,23 +24,23 @@ def quorum_of(readings_per_hour: int) -> int:
     return -(-115 * readings_per_hour // 100)
 
 
-def tag(key: bytes, purpose: bytes, message: bytes, size: int) -> bytes:
+def mac(key: bytes, purpose: bytes, message: bytes, size: int) -> bytes:
     """A keyed digest. `purpose` (8 bytes at most) keeps a tag made for one use from serving another."""
     return blake2s(message, key=key, person=purpose, digest_size=size).digest()
 
 
 @lru_cache(maxsize=1 << 15)  # a decode needs a source's key for every reading
 def _key_of(master_key: bytes, mote: int) -> bytes:
-    return tag(master_key, b"mote", mote.to_bytes(4), 32)
+    return mac(master_key, b"mote", mote.to_bytes(4), 32)
 
 
 @lru_cache(maxsize=4)  # so that simulated motes share one copy
 def _mesh_key_of(master_key: bytes) -> bytes:
-    return tag(master_key, b"mesh", b"", 32)
+    return mac(master_key, b"mesh", b"", 32)
 
 
 @dataclass(frozen=True, slots=True)
-class Rom:
+class MoteConfig:
     """All that a mote is born with. It holds no other mote's key."""
 
     mote: int
@@ -109,7 +109,7 @@ class Survey:
     def key_of(self, mote: int) -> bytes:
         return _key_of(self.master_key, mote)
 
-    def rom(self, mote: int) -> Rom:
+    def config_of(self, mote: int) -> MoteConfig:
         keys, stripes = (self.mesh_key, self.key_of(mote)), (self.stripes, self.stripe_of(mote))
         sizes = self.deployed, self.readings_per_hour
-        return Rom(mote, *sizes, *keys, *stripes, self.stripe_quorum, self.window_s)
+        return MoteConfig(mote, *sizes, *keys, *stripes, self.stripe_quorum, self.window_s)

@@ -5,10 +5,10 @@ import tomllib
 from pathlib import Path
 from typing import Any, TypeVar
 
-from frostline.coding.field import POLYNOMIAL
+from frostline.coding.gf256 import POLYNOMIAL
 from frostline.errors import UserError
 from frostline.formats.reading import TICK_S
-from frostline.formats.survey import MOST_MOTES, PAYLOAD_BYTES, Survey
+from frostline.formats.survey import MOTES_MAX, PAYLOAD_BYTES, Survey
 
 _MOST_KEY_BYTES = 32  # BLAKE2s takes no more
 # Written for outside readers. A file that disagrees was made for other formats than these.
@@ -56,8 +56,8 @@ def _parse(values: dict[str, Any]) -> Survey:
         master_key=bytes.fromhex(_take(values, "master_key", str)),
         window_hours=_take(values, "window_hours", int),
     )
-    if not 1 <= survey.deployed <= MOST_MOTES or survey.readings_per_hour < 1:
-        raise ValueError(f"deployed must be from 1 to {MOST_MOTES}, and readings_per_hour at least 1")
+    if not 1 <= survey.deployed <= MOTES_MAX or survey.readings_per_hour < 1:
+        raise ValueError(f"deployed must be from 1 to {MOTES_MAX}, and readings_per_hour at least 1")
     if survey.window_hours < 1:
         raise ValueError("window_hours must be at least 1")
     if not 1 <= len(survey.master_key) <= _MOST_KEY_BYTES:

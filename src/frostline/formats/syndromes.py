@@ -13,41 +13,41 @@ from itertools import combinations
 from frostline.coding import outer
 from frostline.coding.basis import Basis, combine
 from frostline.errors import Malformed
-from frostline.formats.reading import TAG_BYTES
+from frostline.formats.reading import MAC_BYTES
 
 _MOST_FALSE = 2
 _WORDS = 2 * _MOST_FALSE + 1
 
 
-def syndrome_bytes(tags: int) -> int:
-    return min(tags, _WORDS) * TAG_BYTES
+def syndrome_bytes(macs: int) -> int:
+    return min(macs, _WORDS) * MAC_BYTES
 
 
-def syndromes_of(tags: Sequence[bytes]) -> bytes:
-    joined = b"".join(tags)
-    return joined if len(tags) <= _WORDS else b"".join(combine(row, joined) for row in _checks(len(tags)))
+def syndromes_of(macs: Sequence[bytes]) -> bytes:
+    joined = b"".join(macs)
+    return joined if len(macs) <= _WORDS else b"".join(combine(row, joined) for row in _checks(len(macs)))
 
 
-def false_places(true_tags: Sequence[bytes], syndromes: bytes) -> Sequence[int]:
+def false_places(true_macs: Sequence[bytes], syndromes: bytes) -> Sequence[int]:
     """Where the tags that gave these syndromes differed from the true ones. Malformed if in too many."""
-    expected = syndromes_of(true_tags)
+    expected = syndromes_of(true_macs)
     if expected == syndromes:
         return ()
     error = bytes(ours ^ theirs for ours, theirs in zip(expected, syndromes, strict=True))
-    places = range(len(true_tags))
-    if len(true_tags) <= _WORDS:
-        return [place for place in places if any(error[place * TAG_BYTES : (place + 1) * TAG_BYTES])]
-    lanes = b"".join(error[lane::TAG_BYTES] for lane in range(TAG_BYTES))
+    places = range(len(true_macs))
+    if len(true_macs) <= _WORDS:
+        return [place for place in places if any(error[place * MAC_BYTES : (place + 1) * MAC_BYTES])]
+    lanes = b"".join(error[lane::MAC_BYTES] for lane in range(MAC_BYTES))
     for count in range(1, _MOST_FALSE + 1):
         for suspects in combinations(places, count):
             span = Basis(_WORDS)
             for place in suspects:
                 span.absorb(outer.row(place, _WORDS))
-            if not span.lacks(lanes):
+            if not span.rank_deficit(lanes):
                 return suspects
     raise Malformed("a batch holds too many forgeries to tell which they are")
 
 
 @lru_cache(maxsize=64)
-def _checks(tags: int) -> list[bytes]:
-    return list(map(bytes, zip(*(outer.row(place, _WORDS) for place in range(tags)), strict=True)))
+def _checks(macs: int) -> list[bytes]:
+    return list(map(bytes, zip(*(outer.row(place, _WORDS) for place in range(macs)), strict=True)))

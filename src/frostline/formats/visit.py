@@ -2,7 +2,8 @@
 
 The drone asks in one frame, and the mote replies with a *burst*: one message, cut into numbered frames. To
 mend a loss the drone asks the same again, with a bitmap of the frames that it has, so the mote keeps nothing
-between requests. A visit opens with a `Hail`, whose reply carries a challenge, and every later tag binds it.
+between requests. A visit opens with a `OpenRequest`, whose reply carries a challenge, and every later tag
+binds it.
 
 What may be too long for a burst comes in *pages*. A page ends with the item that brings it to `PAGE_BYTES`,
 and the drone then asks for what follows that item.
@@ -20,42 +21,42 @@ from itertools import chain
 from typing import NamedTuple
 
 from frostline.errors import Malformed
-from frostline.formats.answer import BatchState, Own
+from frostline.formats.answer import BatchState, SourceReading
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import BATCHES_MAX, RosterPart, in_groups
 from frostline.formats.packing import Codec, pack_integers, unpack_integers
 from frostline.formats.reading import READING_BYTES, TICK_S
-from frostline.formats.survey import FRAME_BYTES, HOUR_S, tag
+from frostline.formats.survey import FRAME_BYTES, HOUR_S, mac
 
 CHALLENGE_BYTES = 8
 DIGEST_BYTES = 8
-SLICES = 8
-MARK_BYTES = 4  # a reading's tag, which tells it from its mote's others
-MOST_FETCHED = 24  # batches in one request, so that their codewords fit a burst
+BUCKETS = 8
+SHORT_ID_BYTES = 4  # a reading's tag, which tells it from its mote's others
+FETCHED_MAX = 24  # batches in one request, so that their codewords fit a burst
 PAGE_BYTES = 6_400  # with the longest item after it, this still fits a burst
 
-_SLICE_TICKS = 7 * HOUR_S // TICK_S  # so that few slices change between two flights
+_BUCKET_TICKS = 7 * HOUR_S // TICK_S  # so that few slices change between two flights
 _MOST_FRAMES = 64
 _MOST_BITMAP_BYTES = _MOST_FRAMES // 8
-_REQUEST_TAG_BYTES = 8
-_BURST_TAG_BYTES = 4  # on each frame, and again on the whole message
-_PART_BYTES = FRAME_BYTES - 1 - _BURST_TAG_BYTES
+_REQUEST_MAC_BYTES = 8
+_REPLY_MAC_BYTES = 4  # on each frame, and again on the whole message
+_PART_BYTES = FRAME_BYTES - 1 - _REPLY_MAC_BYTES
 _LAST = 0x80
 _PLACE = struct.Struct(">QB")  # a codeword's place in a sweep, and the length of its row
-TAIL_BYTES = FRAME_BYTES - 1 - _MOST_BITMAP_BYTES - _REQUEST_TAG_BYTES - 16  # room after a request's numbers
+TAIL_BYTES = FRAME_BYTES - 1 - _MOST_BITMAP_BYTES - _REQUEST_MAC_BYTES - 16  # room after a request's numbers
 
 
 # Requests
 
 
-class Hail(NamedTuple):
-    """The reply is a `Report`."""
+class OpenRequest(NamedTuple):
+    """The reply is a `OpenReply`."""
 
     nonce: bytes
 
 
-class Brief(NamedTuple):
-    """The true time of the hail lay between the first two. The reply is a `Standing`.
+class TimeSync(NamedTuple):
+    """The true time of the hail lay between the first two. The reply is a `FreshnessReport`.
 
     It speaks of the hail and not of now, so it stays true however late or often it arrives.
     """
@@ -63,75 +64,86 @@ class Brief(NamedTuple):
     earliest_s: int
     latest_s: int
     admitted: int  # 0, or 1 more than the roster version for which the drone admits the mote
-    expected: bytes  # the `outline_digest` that the drone expects, if any
+    expected: bytes  # the `root_digest` that the drone expects, if any
 
 
-class WantLines(NamedTuple):
-    """The reply is a page of `Goods`: the lines of these slices, a bitmap, from that round's name on."""
+class IndexRequest(NamedTuple):
+    """The reply is a page of `Data`: the lines of these slices, a bitmap, from that round's name on."""
 
-    slices: int
+    buckets: int
     start_tick: int
     nonce: int
 
 
-class Fetch(NamedTuple):
-    """The reply is `Goods`: the codewords of these batches of a round, a bitmap.
+class FetchRequest(NamedTuple):
+    """The reply is `Data`: the codewords of these batches of a round, a bitmap.
 
-    `checks` is empty, or has a vector for each batch. A codeword whose coefficients are orthogonal to its
+    `null_vectors` is empty, or has a vector for each batch. A codeword whose coefficients are orthogonal to
+    its
     check would add no rank, and is not sent.
     """
 
     start_tick: int
     nonce: int
     numbers: int
-    checks: bytes
+    null_vectors: bytes
 
 
-class Sweep(NamedTuple):
-    """The reply is a page of `Goods`: every codeword, in the order of their names, from this one on."""
+class DumpRequest(NamedTuple):
+    """The reply is a page of `Data`: every codeword, in the order of their names, from this one on."""
 
     start_tick: int
     nonce: int
     number: int
 
 
-class WantMarks(NamedTuple):
-    """The reply is `Goods`: the marks of the mote's own pending readings, and perhaps of the sealed too."""
+class ShortIdsRequest(NamedTuple):
+    """The reply is `Data`: the marks of the mote's own pending readings, and perhaps of the sealed too."""
 
     sealed_too: int = 0
 
 
-class FetchReadings(NamedTuple):
-    """The reply is `Goods`: the mote's own readings with these marks, and whether each is sealed."""
+class ReadingsRequest(NamedTuple):
+    """The reply is `Data`: the mote's own readings with these marks, and whether each is sealed."""
 
     marks: bytes
 
 
-class WantStanding(NamedTuple):
-    """Asked once, after the data, so that no earlier `Standing` can pass for the reply."""
+class FreshnessRequest(NamedTuple):
+    """Asked once, after the data, so that no earlier `FreshnessReport` can pass for the reply."""
 
     unused: int = 0
 
 
-Request = Hail | RosterPart | Brief | WantLines | Fetch | Sweep | WantMarks | FetchReadings | WantStanding
+Request = (
+    OpenRequest
+    | RosterPart
+    | TimeSync
+    | IndexRequest
+    | FetchRequest
+    | DumpRequest
+    | ShortIdsRequest
+    | ReadingsRequest
+    | FreshnessRequest
+)
 
 
 # Replies
 
 
-class Report(NamedTuple):
-    """Stamp, room and neighbours mean nothing unless `gauged`."""
+class OpenReply(NamedTuple):
+    """Stamp, room and neighbours mean nothing unless `has_health`."""
 
     roster_version: int
-    width: int  # of its batches
-    gauged: int
-    stamp_s: int
+    generation_size: int  # of its batches
+    has_health: int
+    wall_s: int
     room_bytes: int
     neighbours: int
     challenge: bytes
 
 
-class Standing(NamedTuple):
+class FreshnessReport(NamedTuple):
     """What the drone needs to judge a mote (drone/rosters.py). An expected outline is left out."""
 
     roster_version: int
@@ -139,28 +151,38 @@ class Standing(NamedTuple):
     missed_s: int  # and what sealed by then without its pledge
     in_round_s: int  # how long it has been in a round in which it has yet to pledge; 0 if in none
     pending: int  # its own readings that await a seal
-    outline: bytes
+    digests: bytes
 
 
-class Goods(NamedTuple):
+class Data(NamedTuple):
     raw: bytes
 
 
-Reply = Report | Standing | Goods
+Reply = OpenReply | FreshnessReport | Data
 
 REQUESTS: Codec[Request] = Codec(
-    (Hail, RosterPart, Brief, WantLines, Fetch, Sweep, WantMarks, FetchReadings, WantStanding)
+    (
+        OpenRequest,
+        RosterPart,
+        TimeSync,
+        IndexRequest,
+        FetchRequest,
+        DumpRequest,
+        ShortIdsRequest,
+        ReadingsRequest,
+        FreshnessRequest,
+    )
 )
-_REPLIES: Codec[Reply] = Codec((Report, Standing, Goods))
+_REPLIES: Codec[Reply] = Codec((OpenReply, FreshnessReport, Data))
 
 
 def pack_reply(reply: Reply) -> Iterator[bytes]:
     yield _REPLIES.pack(reply)
 
 
-def pack_goods(items: Iterable[bytes]) -> Iterator[bytes]:
-    """`Goods` piece by piece, each made only when it is about to be sent."""
-    return chain(pack_reply(Goods(b"")), items)
+def pack_data(items: Iterable[bytes]) -> Iterator[bytes]:
+    """`Data` piece by piece, each made only when it is about to be sent."""
+    return chain(pack_reply(Data(b"")), items)
 
 
 def page_of(items: Iterable[bytes]) -> Iterator[bytes]:
@@ -179,7 +201,7 @@ def in_pieces(raw: bytes, size: int) -> list[bytes]:
 # Goods
 
 
-class Line(NamedTuple):
+class IndexEntry(NamedTuple):
     """What a mote holds of one round."""
 
     start_tick: int
@@ -189,8 +211,8 @@ class Line(NamedTuple):
     outcome: int  # 0 while unknown, then 1 more than the bitmap of those that sealed
 
     @property
-    def slice(self) -> int:
-        return self.start_tick // _SLICE_TICKS % SLICES
+    def bucket(self) -> int:
+        return self.start_tick // _BUCKET_TICKS % BUCKETS
 
     def name_of(self, number: int) -> BatchName:
         return BatchName(self.start_tick, self.nonce, number, self.reach_hours)
@@ -201,32 +223,32 @@ class Line(NamedTuple):
         return BatchState.SEALED if self.outcome - 1 >> number & 1 else BatchState.UNSEALED
 
 
-def parse_lines(goods: Goods) -> list[Line]:
-    lines = [Line(*fields) for fields in in_groups(unpack_integers(goods.raw), len(Line._fields))]
+def parse_index(goods: Data) -> list[IndexEntry]:
+    lines = [IndexEntry(*fields) for fields in in_groups(unpack_integers(goods.raw), len(IndexEntry._fields))]
     for line in lines:
         if line.start_tick >> 24 or line.nonce >> 32 or line.reach_hours >> 8 or line.held >> BATCHES_MAX:
             raise Malformed("a line of a catalogue names no round")
     return lines
 
 
-def outline_of(lines: Iterable[Line]) -> bytes:
+def index_digests(lines: Iterable[IndexEntry]) -> bytes:
     """The digests of all slices. The lines come in the order of their names."""
-    digests = [blake2s(person=b"slice", digest_size=DIGEST_BYTES) for _ in range(SLICES)]
+    digests = [blake2s(person=b"slice", digest_size=DIGEST_BYTES) for _ in range(BUCKETS)]
     for line in lines:
-        digests[line.slice].update(pack_integers(line))
+        digests[line.bucket].update(pack_integers(line))
     return b"".join(digest.digest() for digest in digests)
 
 
-def outline_digest(outline: bytes) -> bytes:
-    return tag(b"", b"outline", outline, DIGEST_BYTES)
+def root_digest(digests: bytes) -> bytes:
+    return mac(b"", b"outline", digests, DIGEST_BYTES)
 
 
 def pack_codeword(start_tick: int, nonce: int, number: int, row: bytes) -> bytes:
-    """For a `Sweep`."""
+    """For a `DumpRequest`."""
     return _PLACE.pack(start_tick << 40 | nonce << 8 | number, len(row)) + row
 
 
-def parse_sweep(goods: Goods) -> Iterator[tuple[int, int, int, bytes]]:
+def parse_dump(goods: Data) -> Iterator[tuple[int, int, int, bytes]]:
     """What `pack_codeword` was given."""
     for head, row in _entries(goods.raw, _PLACE.size):
         place = int.from_bytes(head)
@@ -237,7 +259,7 @@ def pack_fetched(number: int, row: bytes) -> bytes:
     return bytes((number, len(row))) + row
 
 
-def parse_fetched(goods: Goods) -> Iterator[tuple[int, bytes]]:
+def parse_fetched(goods: Data) -> Iterator[tuple[int, bytes]]:
     """Each codeword's batch number and row."""
     return ((head[0], row) for head, row in _entries(goods.raw, 2))
 
@@ -253,18 +275,18 @@ def _entries(raw: bytes, head_bytes: int) -> Iterator[tuple[bytes, bytes]]:
         at = end
 
 
-def pack_own(own: Own) -> bytes:
+def pack_reading(own: SourceReading) -> bytes:
     return own.raw + bytes([own.sealed])
 
 
-def parse_own(goods: Goods) -> list[Own]:
+def parse_readings(goods: Data) -> list[SourceReading]:
     if len(goods.raw) % (READING_BYTES + 1):
         raise Malformed("a reading is cut short")
-    return [Own(piece[:-1], bool(piece[-1])) for piece in in_pieces(goods.raw, READING_BYTES + 1)]
+    return [SourceReading(piece[:-1], bool(piece[-1])) for piece in in_pieces(goods.raw, READING_BYTES + 1)]
 
 
-def mark_in(reading_id: str) -> bytes:
-    return bytes.fromhex(reading_id[-2 * MARK_BYTES :])
+def short_id_of(reading_id: str) -> bytes:
+    return bytes.fromhex(reading_id[-2 * SHORT_ID_BYTES :])
 
 
 # Frames
@@ -275,9 +297,11 @@ def parse_request_frame(own_key: bytes, challenge: bytes, frame: bytes) -> tuple
     if not 0 < len(frame) <= FRAME_BYTES or frame[0] > _MOST_BITMAP_BYTES:
         raise Malformed("it is no frame of a visit")
     had = int.from_bytes(frame[1 : 1 + frame[0]])
-    request = REQUESTS.unpack(frame[1 + frame[0] : -_REQUEST_TAG_BYTES])
+    request = REQUESTS.unpack(frame[1 + frame[0] : -_REQUEST_MAC_BYTES])
     exchange = Exchange(own_key, challenge, request)
-    if not (challenge or isinstance(request, Hail)) or not compare_digest(frame, exchange.request_frame(had)):
+    if not (challenge or isinstance(request, OpenRequest)) or not compare_digest(
+        frame, exchange.request_frame(had)
+    ):
         raise Malformed("a request is forged, damaged or of another visit")
     return exchange, had
 
@@ -288,19 +312,21 @@ class Exchange:
     def __init__(self, own_key: bytes, challenge: bytes, request: Request) -> None:
         self.request = request
         self._packed = REQUESTS.pack(request)
-        self._key = tag(own_key, b"visit", self._packed + (b"" if type(request) is Hail else challenge), 32)
-        self._frame_digest = blake2s(key=self._key, person=b"frame", digest_size=_BURST_TAG_BYTES)
-        self._message_digest = blake2s(key=self._key, person=b"message", digest_size=_BURST_TAG_BYTES)
+        self._key = mac(
+            own_key, b"visit", self._packed + (b"" if type(request) is OpenRequest else challenge), 32
+        )
+        self._frame_digest = blake2s(key=self._key, person=b"frame", digest_size=_REPLY_MAC_BYTES)
+        self._message_digest = blake2s(key=self._key, person=b"message", digest_size=_REPLY_MAC_BYTES)
 
     def request_frame(self, had: int) -> bytes:
         bitmap = had.to_bytes(-(-had.bit_length() // 8))
         signed = bytes((len(bitmap),)) + bitmap + self._packed
-        return signed + tag(self._key, b"request", signed, _REQUEST_TAG_BYTES)
+        return signed + mac(self._key, b"request", signed, _REQUEST_MAC_BYTES)
 
-    def burst(self, message: Iterable[bytes], had: int) -> Iterator[bytes]:
+    def fragments(self, message: Iterable[bytes], had: int) -> Iterator[bytes]:
         """The frames not yet had. It holds one frame and one piece of the message at a time."""
         place, waiting = 0, b""
-        for piece in self._with_tag(message):
+        for piece in self._with_mac(message):
             waiting += piece
             while len(waiting) > _PART_BYTES:
                 if not had >> place & 1:
@@ -325,7 +351,7 @@ class Exchange:
         message = b"".join(parts[place][1:] for place in range(len(parts)))
         return _REPLIES.unpack(self._verify(self._message_digest, message))
 
-    def _with_tag(self, message: Iterable[bytes]) -> Iterator[bytes]:
+    def _with_mac(self, message: Iterable[bytes]) -> Iterator[bytes]:
         digest = self._message_digest.copy()
         for piece in message:
             digest.update(piece)
@@ -338,8 +364,8 @@ class Exchange:
         return body + digest.digest()
 
     def _verify(self, keyed: blake2s, raw: bytes) -> bytes:
-        body, digest = raw[:-_BURST_TAG_BYTES], keyed.copy()
+        body, digest = raw[:-_REPLY_MAC_BYTES], keyed.copy()
         digest.update(body)
-        if not compare_digest(raw[-_BURST_TAG_BYTES:], digest.digest()):
+        if not compare_digest(raw[-_REPLY_MAC_BYTES:], digest.digest()):
             raise Malformed("a reply is forged, damaged or of another request")
         return body

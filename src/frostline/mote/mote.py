@@ -7,7 +7,7 @@ from typing import Any
 from frostline.errors import Malformed
 from frostline.formats import frames
 from frostline.formats.frames import CODED, REPEATED, Phase, open_frame, toggle_repeated
-from frostline.formats.survey import HOUR_S, Rom
+from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.events import Telemetry
 from frostline.mote.link.budget import AIR_BYTES, Transceiver
 from frostline.mote.link.discovery import Discovery
@@ -16,15 +16,15 @@ from frostline.mote.link.rtt import RttEstimator
 from frostline.mote.parts import Parts
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
-from frostline.mote.repair.anti_entropy import Refill
-from frostline.mote.repair.freshness import Standing
+from frostline.mote.repair.anti_entropy import AntiEntropy
+from frostline.mote.repair.freshness import Freshness
 from frostline.mote.round.election import RootElection
 from frostline.mote.round.round import Round
 from frostline.mote.source import Source
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
 from frostline.mote.time.timers import Timers
-from frostline.mote.visit import MoteStock, Serving
+from frostline.mote.visit import MoteView, VisitServer
 
 _CHORES_S = 20 * 60
 _CHORES_PER_SCRUB = 5
@@ -53,57 +53,57 @@ class Mote:
     """Implements `ports.MoteProtocol`. A failing flash costs it its part in a seal, never more."""
 
     def __init__(
-        self, rom: Rom, flash: Flash, rng: Random, clock_s: float, protocol: str = DEFAULT_PROTOCOL
+        self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = DEFAULT_PROTOCOL
     ) -> None:
         self.telemetry = Telemetry()
         self.events = self.telemetry.events
         spread = PROTOCOLS[protocol]
-        shape = spread.shape(rom)
-        store = Store(flash, clock_s, shape.window(rom))
+        shape = spread.shape(config)
+        store = Store(flash, clock_s, shape.retention(config))
         clock = store.clock
-        radio = Transceiver(rom, clock, store, shape.trunk_frames(rom.stripe_readings_per_hour))
-        source = Source(rom, clock, store, rng)
-        standing = Standing(rom, clock, store)
+        radio = Transceiver(config, clock, store, shape.trunk_frames(config.stripe_readings_per_hour))
+        source = Source(config, clock, store, rng)
+        freshness = Freshness(config, clock, store)
         self.parts = parts = Parts(
-            rom,
+            config,
             shape,
             rng,
             clock,
             Timers(clock),
             RttEstimator(),
             radio,
-            NeighbourTable(rom.mote),
+            NeighbourTable(config.mote),
             store,
-            standing,
+            freshness,
             source,
         )
-        self.rom = rom
+        self.config = config
         self.shape = shape
         self.clock = clock
         self.store = store
         self.radio = radio
         self.source = source
-        self.standing = standing
+        self.freshness = freshness
         self.neighbours = parts.neighbours
         self.outbox = radio.outbox
         self.notices = source.notices
         self.election = RootElection(parts, spread, self._ask_if_round_is_due, self._round_ended)
         self._discovery = discovery = Discovery(parts, self.election)
-        self._refill = refill = Refill(parts, lambda: discovery.say_hello(2, frames.HELLO_REFILLED))
+        self._refill = refill = AntiEntropy(parts, lambda: discovery.say_hello(2, frames.HELLO_REFILLED))
         self._ears: dict[type, Callable[[int, Any], None]] = {
             frames.Hello: self._hear_hello,
             frames.RoundQuery: discovery.hear_ask,
             frames.RoundReply: discovery.hear_welcome,
-            frames.WantRoster: discovery.hear_want_roster,
+            frames.RosterRequest: discovery.hear_want_roster,
             frames.RosterPart: discovery.hear_roster_part,
-            frames.WantShelves: refill.hear_want_shelves,
-            frames.Shelves: refill.hear_shelves,
-            frames.WantCopies: refill.hear_want_copies,
+            frames.SummaryRequest: refill.hear_summary_request,
+            frames.Summary: refill.hear_summary,
+            frames.CopyRequest: refill.hear_copy_request,
             frames.Copy: refill.hear_copy,
             frames.TreeBeacon: self._hear_invite,
         }
-        self._stock = MoteStock(parts, discovery, self._in_round_s)
-        self._serving = Serving(rom.own_key, self._stock, rng)
+        self._stock = MoteView(parts, discovery, self._in_round_s)
+        self._serving = VisitServer(config.own_key, self._stock, rng)
         discovery.introduce()
         self.election.await_first_round()
         self._chores_done = rng.randrange(_CHORES_PER_SCRUB)
@@ -129,7 +129,7 @@ class Mote:
             self._hear_repeated(sender, toggle_repeated(frame))
         elif first & CODED and not (current and current.wants(sender, first ^ CODED)):
             parts.neighbours.heard(sender, -1)  # most frames: another's codeword, not worth opening
-        elif opened := open_frame(parts.rom.mesh_key, radio.round_name, sender, frame):
+        elif opened := open_frame(parts.config.mesh_key, radio.round_name, sender, frame):
             message, sequence = opened
             parts.neighbours.heard(sender, -1 if type(message) is frames.Fragment else sequence)
             if current and sender in current.helper.ends and type(message) in _ROUND_EARS:
@@ -141,7 +141,7 @@ class Mote:
         parts, current = self.parts, self.election.round
         origin = current.tree.detours.origins.get(helper) if current else None
         if origin is not None:
-            opened = open_frame(parts.rom.mesh_key, parts.radio.round_name, origin, frame)
+            opened = open_frame(parts.config.mesh_key, parts.radio.round_name, origin, frame)
             if opened and type(opened[0]) in _ROUND_EARS:
                 self._take(origin, opened[0])
 
@@ -160,7 +160,7 @@ class Mote:
     def handle_timer(self, clock_s: float) -> None:
         self._look_at_clock(clock_s)
         parts = self.parts
-        parts.tempo.note_lateness(parts.clock.lived_s - parts.timers.next_s)
+        parts.tempo.note_lateness(parts.clock.monotonic_s - parts.timers.next_s)
         parts.timers.fire()
         self._settle()
 
@@ -188,7 +188,7 @@ class Mote:
         slept_s = clock.gap_s - current.joined_gap_s
         if slept_s:  # its clock may have lost time meanwhile, as far as the drone has since put it forward
             slept_s += max(clock.correction_s - current.joined_correction_s, 0)
-        return int(min(clock.lived_s - current.joined_s + max(slept_s, 0), LAST_S)) + 1
+        return int(min(clock.monotonic_s - current.joined_s + max(slept_s, 0), LAST_S)) + 1
 
     def _settle(self) -> None:
         """After every input: see to what it left undone, and tell the host when to wake the mote."""
@@ -226,7 +226,7 @@ class Mote:
         parts = self.parts
         parts.timers.after(_CHORES_S, self._chores)
         self._chores_done += 1
-        parts.store.forget_settled()
+        parts.store.forget_finalised()
         if self._chores_done % (HOUR_S // _CHORES_S) == 0:
             parts.neighbours.age()
             parts.neighbours.take_stock()

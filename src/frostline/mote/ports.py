@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from random import Random
 from typing import Literal, NamedTuple, Protocol
 
-from frostline.formats.survey import Rom
+from frostline.formats.survey import MoteConfig
 from frostline.mote.events import MoteEvent
 
 
@@ -58,4 +58,4 @@ class MoteProtocol(Protocol):
 
 
 # The last two arguments are the clock at boot and the protocol's name.
-MoteFactory = Callable[[Rom, Flash, Random, float, str], MoteProtocol]
+MoteFactory = Callable[[MoteConfig, Flash, Random, float, str], MoteProtocol]

@@ -26,20 +26,22 @@ def log_choose(total: int, chosen: int) -> float:
     return lgamma(total + 1) - lgamma(chosen + 1) - lgamma(total - chosen + 1)
 
 
-def is_dense(width: int, degree: int) -> bool:
-    return degree > 1 or width <= _WIDEST_DENSE
+def is_dense(generation_size: int, degree: int) -> bool:
+    return degree > 1 or generation_size <= _WIDEST_DENSE
 
 
-def spare_holders(width: int, degree: int) -> int:
-    return 0 if is_dense(width, degree) else _SPARE_HOLDERS
+def spare_holders(generation_size: int, degree: int) -> int:
+    return 0 if is_dense(generation_size, degree) else _SPARE_HOLDERS
 
 
-def most_by_chance(motes: int, log_hyperplanes: float, width: int, degree: int) -> int:
+def most_by_chance(motes: int, log_hyperplanes: float, generation_size: int, degree: int) -> int:
     """How many motes fall in the best of so many hyperplanes, when each does so once in the field's size.
 
     To draw again until a mix is dense makes any hyperplane likelier, by at most the share of draws refused.
     """
-    log_odds = degree * _FIELD + (log(1 - width / 256**degree) if is_dense(width, degree) else 0)
+    log_odds = degree * _FIELD + (
+        log(1 - generation_size / 256**degree) if is_dense(generation_size, degree) else 0
+    )
     for caught in range((motes >> 8 * degree) + 1, motes + 1):
         if log_hyperplanes + log_choose(motes, caught) - caught * log_odds < _RISK:
             return caught - 1
@@ -51,21 +53,28 @@ def log_hyperplanes(dimensions: int, degree: int) -> float:
 
 
 @lru_cache(maxsize=64)
-def blind_at_full_rank(motes: int, width: int, degree: int = 1) -> int:
+def blind_at_full_rank(motes: int, generation_size: int, degree: int = 1) -> int:
     """The largest blind set when each mote stores its own random mix of the whole batch."""
-    return 0 if width == 1 else most_by_chance(motes, log_hyperplanes(width, degree), width, degree)
+    return (
+        0
+        if generation_size == 1
+        else most_by_chance(motes, log_hyperplanes(generation_size, degree), generation_size, degree)
+    )
 
 
 @lru_cache(maxsize=64)
-def blind_with_shares(motes: int, width: int, share: int, degree: int) -> int:
+def blind_with_shares(motes: int, generation_size: int, share: int, degree: int) -> int:
     """The largest blind set when each `share` motes mix one row of an MDS code into what they store."""
     rows = -(-motes // share)
     most = 0
-    for held in range(min(width - 1, rows) + 1):
-        hyperplanes = log_choose(rows, held) + log_hyperplanes(width - held, degree) + log(width)
+    for held in range(min(generation_size - 1, rows) + 1):
+        hyperplanes = (
+            log_choose(rows, held) + log_hyperplanes(generation_size - held, degree) + log(generation_size)
+        )
         most = max(
             most,
-            held * share + most_by_chance(max(motes - (held - 1) * share, 0), hyperplanes, width, degree),
+            held * share
+            + most_by_chance(max(motes - (held - 1) * share, 0), hyperplanes, generation_size, degree),
         )
     return most
 

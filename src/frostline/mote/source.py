@@ -3,16 +3,16 @@
 from random import Random
 
 from frostline.formats.reading import SALT_BITS, reading_id, sign_reading
-from frostline.formats.records import Fate, FateRecord, ReadingRecord
-from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Rom
+from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.ports import ReadingEvent, Refused
-from frostline.mote.storage.index import MOST_READINGS, OwnReading
+from frostline.mote.storage.index import READINGS_MAX, OwnReading
 from frostline.mote.storage.store import CAPACITY_BYTES, READING_FOOTPRINT, SAVE_EVERY_S, Store
 from frostline.mote.time.clock import GAP_S, Clock
 
 _SALTS = 1 << SALT_BITS
 _KEYS_PER_RECORD = 24
-LEAST_PENDING = 64  # that a mote will hold, however full the window
+PENDING_MIN = 64  # that a mote will hold, however full the window
 # A reading this young goes in every round that can seal. The longer holds if it came after the last stall.
 _LEAST_URGENT_S, _MOST_URGENT_S = 1.6 * HOUR_S, 3 * HOUR_S
 _STILL_IN_TIME_S = HOUR_S / 3
@@ -20,17 +20,17 @@ _EXPIRY_MARGIN_S = GAP_S + 60  # a jump too small to notice must not expire a re
 
 
 class Source:
-    def __init__(self, rom: Rom, clock: Clock, store: Store, rng: Random) -> None:
+    def __init__(self, config: MoteConfig, clock: Clock, store: Store, rng: Random) -> None:
         self.notices: list[ReadingEvent] = []
-        self._rom, self._clock, self._store, self._rng = rom, clock, store, rng
-        self._asked_s = clock.lived_s
-        self._stalled_s = clock.lived_s
+        self._config, self._clock, self._store, self._rng = config, clock, store, rng
+        self._asked_s = clock.monotonic_s
+        self._stalled_s = clock.monotonic_s
         # A counter on flash would come back from the past with a rollback, so each later boot starts from a
         # random one. The first starts from 0, since a batch writes its readings' shared bytes only once.
         self._salt = 0 if store.is_first_boot else rng.randrange(_SALTS)
         # Its own readings must leave room for a window of everybody's codewords.
-        fitting = (CAPACITY_BYTES - store.window.flash_bytes) // READING_FOOTPRINT
-        self._most_pending = min(max(fitting, LEAST_PENDING), MOST_READINGS)
+        fitting = (CAPACITY_BYTES - store.retention.flash_bytes) // READING_FOOTPRINT
+        self._most_pending = min(max(fitting, PENDING_MIN), READINGS_MAX)
         for reading in store.readings.values():
             self._notify(reading)  # the power may have gone between a seal and its notice
 
@@ -41,9 +41,9 @@ class Source:
         if len(store.pending) >= self._most_pending or store.room_bytes() < READING_FOOTPRINT:
             raise Refused("the flash has no room until pending readings seal")
         self._salt = (self._salt + 1) % _SALTS
-        raw = sign_reading(self._rom.own_key, self._rom.mote, self._salt, self._clock.stamp_s, payload)
+        raw = sign_reading(self._config.own_key, self._config.mote, self._salt, self._clock.wall_s, payload)
         try:
-            store.write(ReadingRecord(self._clock.moment(), Fate.PENDING, raw), sync=True)
+            store.write(ReadingRecord(self._clock.timestamp(), ReadingState.PENDING, raw), sync=True)
         except OSError as error:
             raise Refused(f"the flash failed: {error}") from error
         return reading_id(raw)
@@ -55,9 +55,9 @@ class Source:
         once it is old, only as the round has room, so that a backlog does not delay new readings.
         """
         chosen, backlog = [], 0
-        urgent_s = min(max(self._clock.lived_s - self._stalled_s, _LEAST_URGENT_S), _MOST_URGENT_S)
+        urgent_s = min(max(self._clock.monotonic_s - self._stalled_s, _LEAST_URGENT_S), _MOST_URGENT_S)
         for reading in self._store.pending.values():
-            if reading.tried and not (can_seal and self._clock.age_s(reading.born) < urgent_s):
+            if reading.tried and not (can_seal and self._clock.age_s(reading.created) < urgent_s):
                 backlog += 1
                 if not can_seal or self._rng.random() >= backlog_share:
                     continue
@@ -67,42 +67,42 @@ class Source:
 
     def note_stall(self) -> None:
         """A round was too small to seal."""
-        self._stalled_s = self._clock.lived_s
+        self._stalled_s = self._clock.monotonic_s
 
     def note_orphaned(self) -> None:
         """The round that overdue readings may have called is lost, so they count as newly overdue again."""
-        self._asked_s = self._clock.lived_s - _STILL_IN_TIME_S
+        self._asked_s = self._clock.monotonic_s - _STILL_IN_TIME_S
 
     def newly_overdue(self, after_s: float) -> int:
         """How many pending readings have reached that age since last asked, and could still be in time."""
-        lived_s = self._clock.lived_s
-        since_s, self._asked_s = min(lived_s - self._asked_s, _STILL_IN_TIME_S), lived_s
+        monotonic_s = self._clock.monotonic_s
+        since_s, self._asked_s = min(monotonic_s - self._asked_s, _STILL_IN_TIME_S), monotonic_s
         return sum(
-            0 <= self._clock.age_s(reading.born) - after_s < since_s
+            0 <= self._clock.age_s(reading.created) - after_s < since_s
             for reading in self._store.pending.values()
         )
 
     def expire(self) -> None:
         """Also keeps the ages of pending readings safe from a crash."""
         store = self._store
-        expiry_s = self._rom.window_s + _EXPIRY_MARGIN_S
-        expired = [one for one in store.pending.values() if self._clock.best_age_s(one.born) >= expiry_s]
-        self.settle(expired, Fate.EXPIRED)
-        is_stale = not store.state or self._clock.lived_s - store.state.lived_s >= SAVE_EVERY_S
+        expiry_s = self._config.window_s + _EXPIRY_MARGIN_S
+        expired = [one for one in store.pending.values() if self._clock.best_age_s(one.created) >= expiry_s]
+        self.finalise(expired, ReadingState.EXPIRED)
+        is_stale = not store.state or self._clock.monotonic_s - store.state.monotonic_s >= SAVE_EVERY_S
         if is_stale and store.pending:
             store.save_state()
 
-    def settle(self, readings: list[OwnReading], fate: Fate) -> None:
+    def finalise(self, readings: list[OwnReading], state: ReadingState) -> None:
         """Write the readings' fate durably, then tell the sensor."""
-        readings = [reading for reading in readings if reading.fate == Fate.PENDING]
+        readings = [reading for reading in readings if reading.state == ReadingState.PENDING]
         for at in range(0, len(readings), _KEYS_PER_RECORD):
             some = readings[at : at + _KEYS_PER_RECORD]
-            self._store.write(FateRecord(fate, b"".join(reading.key for reading in some)), sync=True)
+            self._store.write(FinalStateRecord(state, b"".join(reading.key for reading in some)), sync=True)
             for reading in some:
                 self._notify(reading)
 
     def _notify(self, reading: OwnReading) -> None:
-        if reading.fate != Fate.PENDING and (raw := self._store.raw_of(reading)):
+        if reading.state != ReadingState.PENDING and (raw := self._store.raw_of(reading)):
             self.notices.append(
-                ReadingEvent(reading_id(raw), "sealed" if reading.fate == Fate.SEALED else "expired")
+                ReadingEvent(reading_id(raw), "sealed" if reading.state == ReadingState.SEALED else "expired")
             )

@@ -31,7 +31,7 @@ _PURPOSES = {
     "Planning and sealing": ("Assignment", "Vote", "Decision"),
     "Acknowledging": ("Ack",),
     "Neighbours and time": ("Hello", "RoundQuery", "RoundReply"),
-    "Catching up": ("WantRoster", "RosterPart", "WantShelves", "Shelves", "WantCopies", "Copy"),
+    "Catching up": ("RosterRequest", "RosterPart", "SummaryRequest", "Summary", "CopyRequest", "Copy"),
 }
 
 

@@ -77,6 +77,6 @@ def _dissector() -> str:
         kinds=", ".join(f'"{kind.__name__}"' for kind in frames.KINDS),
         coded=frames.CODED,
         repeated=frames.REPEATED,
-        tag_bytes=frames.TAG_BYTES,
+        tag_bytes=frames.MAC_BYTES,
         dispatch=_NOT_LOWPAN,
     )

@@ -1,7 +1,8 @@
 """The motes of a finished run, as one of its flights found them.
 
 The motes themselves are gone, and one booted from saved flash would rightly be `behind`. So each is played by
-the mote's own `Serving` over all that it gave that flight, and has the horizon that the flight found. Time
+the mote's own `VisitServer` over all that it gave that flight, and has the horizon that the flight found.
+Time
 stands still, a mote that gave no answer is silent, and what the drone tells a stand-in changes nothing.
 """
 
@@ -17,13 +18,13 @@ from frostline.drone.archive import open_archive
 from frostline.drone.rosters import Rosters
 from frostline.drone.sortie import Outcome, Site, Sortie
 from frostline.errors import Malformed, UserError
-from frostline.formats.answer import Answer, BatchState, Own, parse_answer_file
+from frostline.formats.answer import Answer, BatchState, SourceReading, parse_answer_file
 from frostline.formats.frames import RosterPart, RoundName
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
-from frostline.formats.visit import Brief, Line, Report, Standing
+from frostline.formats.visit import FreshnessReport, IndexEntry, OpenReply, TimeSync
 from frostline.mote.time.clock import LAST_S
-from frostline.mote.visit import Serving
+from frostline.mote.visit import VisitServer
 from frostline.record.figures import rows_of
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.run_folder import ROSTERS
@@ -87,13 +88,13 @@ class ReplayedMotes:
         except Malformed:
             return None
 
-    def _load(self, mote: int) -> Serving | None:
+    def _load(self, mote: int) -> VisitServer | None:
         try:
             file = parse_answer_file(self._survey, (self._folder / f"{mote}.bin").read_bytes())
         except (Malformed, FileNotFoundError):
             return None
         stock = AnswerStock(file.body.unpack(), file.horizon_s)
-        return Serving(self._survey.key_of(file.body.mote), stock, random.Random(file.flight.nonce))
+        return VisitServer(self._survey.key_of(file.body.mote), stock, random.Random(file.flight.nonce))
 
 
 class AnswerStock:
@@ -110,30 +111,30 @@ class AnswerStock:
             held[key] |= 1 << number
             if state != BatchState.OPEN:
                 sealed[key] = sealed.get(key, 0) | (state == BatchState.SEALED) << number
-        self._lines = [Line(*key, held[key], sealed.get(key, -1) + 1) for key in sorted(held)]
+        self._lines = [IndexEntry(*key, held[key], sealed.get(key, -1) + 1) for key in sorted(held)]
 
-    def report(self) -> Report:
-        width = self._answer.codewords[0].width if self._answer.codewords else 0
-        return Report(self._answer.roster_version, width, False, 0, 0, 0, b"")
+    def report(self) -> OpenReply:
+        generation_size = self._answer.codewords[0].generation_size if self._answer.codewords else 0
+        return OpenReply(self._answer.roster_version, generation_size, False, 0, 0, 0, b"")
 
-    def standing(self) -> Standing:
+    def freshness(self) -> FreshnessReport:
         answer = self._answer
         pending = sum(not own.sealed for own in answer.readings)
-        return Standing(answer.roster_version, self._lost_s, 0, answer.in_round_s, pending, b"")
+        return FreshnessReport(answer.roster_version, self._lost_s, 0, answer.in_round_s, pending, b"")
 
-    def catalogue(self) -> Iterator[Line]:
+    def index(self) -> Iterator[IndexEntry]:
         return iter(self._lines)
 
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:
         return self._rows.get((*name, number), ())
 
-    def readings(self, sealed_too: bool) -> Iterator[Own]:
+    def readings(self, sealed_too: bool) -> Iterator[SourceReading]:
         return (own for own in self._answer.readings if sealed_too or not own.sealed)
 
     def begin_visit(self) -> None:
         pass
 
-    def take_brief(self, brief: Brief) -> None:
+    def take_time_sync(self, brief: TimeSync) -> None:
         pass
 
     def take_roster_part(self, part: RosterPart) -> None:

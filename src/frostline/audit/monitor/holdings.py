@@ -52,7 +52,7 @@ class Holdings:
         self.symbols: dict[str, dict[Spread, range]] = defaultdict(dict)
         self.weakened: set[Spread] = set()
         self._survey = survey
-        self._shape = PROTOCOLS[survey.protocol].shape(survey.rom(0))
+        self._shape = PROTOCOLS[survey.protocol].shape(survey.config_of(0))
         self._spreads: dict[tuple[bytes, int], Spread] = {}  # by name and length of a row
         self._given_up: list[Spread] = []
         self._chips = [_Chip() for _ in range(survey.deployed)]
@@ -106,12 +106,12 @@ class Holdings:
         ]
         vectors = np.frombuffer(b"".join(vector for _, vector in held), dtype=np.uint8)
         holders = np.array([mote for mote, _ in held], dtype=np.intp)
-        return Batch(str(spread.name), holders, vectors.reshape(-1, spread.basis.width))
+        return Batch(str(spread.name), holders, vectors.reshape(-1, spread.basis.generation_size))
 
     def _count(self, mote: int, codeword: bytes, change: int) -> None:
-        width = self._shape.coefficient_bytes
-        for row in self._shape.plain_rows(codeword[NAME_BYTES:]):
-            spread, vector = self._spread_of(codeword[:NAME_BYTES], row), row[:width]
+        generation_size = self._shape.coefficient_bytes
+        for row in self._shape.gf256_rows(codeword[NAME_BYTES:]):
+            spread, vector = self._spread_of(codeword[:NAME_BYTES], row), row[:generation_size]
             vectors = spread.vectors[mote]
             vectors[vector] += change
             if not vectors[vector]:
@@ -140,7 +140,9 @@ class Holdings:
             spread = self._spreads[name, len(row)] = Spread(BatchName.unpack(name), basis)
         if spread.basis.absorb(row) and (content := spread.basis.solve()):
             with suppress(Malformed):
-                for reading, symbols in symbols_of(self._survey, spread.name, content, spread.basis.width):
+                for reading, symbols in symbols_of(
+                    self._survey, spread.name, content, spread.basis.generation_size
+                ):
                     self.symbols[reading][spread] = symbols
         return spread
 

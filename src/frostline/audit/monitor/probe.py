@@ -5,10 +5,10 @@ from collections.abc import Collection
 from frostline.audit.monitor.holdings import RoundKey
 from frostline.drone.verdicts import window_start_s
 from frostline.formats.survey import FLASH_BYTES
-from frostline.formats.visit import Standing
+from frostline.formats.visit import FreshnessReport
 from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteProtocol
-from frostline.mote.storage.store import MOST_SHELVES
+from frostline.mote.storage.store import ROUNDS_MAX
 from frostline.testbed.sim.simulator import Simulator
 
 _FULL = 0.85  # the log keeps a few blocks spare
@@ -16,15 +16,13 @@ _FULL = 0.85  # the log keeps a few blocks spare
 
 def rounds_listed(core: MoteProtocol | None) -> Collection[RoundKey] | None:
     """The rounds whose codewords the mote would give."""
-    return core.store.shelves.keys() if isinstance(core, Mote) else None
+    return core.store.rounds.keys() if isinstance(core, Mote) else None
 
 
 def is_full(simulator: Simulator, mote: int) -> bool:
     """Whether the mote's flash or its table of rounds has no room to speak of."""
     listed = rounds_listed(simulator.mesh.cores.get(mote)) or ()
-    return (
-        simulator.mesh.flashes[mote].used_bytes() > _FULL * FLASH_BYTES or len(listed) > _FULL * MOST_SHELVES
-    )
+    return simulator.mesh.flashes[mote].used_bytes() > _FULL * FLASH_BYTES or len(listed) > _FULL * ROUNDS_MAX
 
 
 def would_be_current(simulator: Simulator, mote: int) -> bool:
@@ -34,6 +32,6 @@ def would_be_current(simulator: Simulator, mote: int) -> bool:
     if not isinstance(core, Mote) or not mesh.is_running(mote):
         return False
     rosters, now_s = simulator.drone.rosters, mesh.now_s()
-    lost_s, missed_s = core.standing.foretell(mesh.clock_s(mote), now_s, rosters.standing)
-    told = Standing(rosters.standing.version, lost_s, missed_s, in_round_s=0, pending=0, outline=b"")
+    lost_s, missed_s = core.freshness.preview(mesh.clock_s(mote), now_s, rosters.standing)
+    told = FreshnessReport(rosters.standing.version, lost_s, missed_s, in_round_s=0, pending=0, digests=b"")
     return rosters.horizon_s(mote, told) <= window_start_s(simulator.survey, now_s)

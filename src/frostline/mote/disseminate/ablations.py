@@ -3,7 +3,7 @@ their figures."""
 
 from frostline.coding import outer
 from frostline.coding.basis import Basis
-from frostline.formats.survey import Rom
+from frostline.formats.survey import MoteConfig
 from frostline.mote.disseminate.guided import FULL_RANK, Guided
 from frostline.mote.parts import BatchShape
 
@@ -16,8 +16,8 @@ class Whole(Guided):
         return FULL_RANK
 
     @staticmethod
-    def rows_for(motes: int, rom: Rom) -> int:
-        return Guided.shape(rom).width
+    def rows_for(motes: int, config: MoteConfig) -> int:
+        return Guided.shape(config).generation_size
 
 
 class Unmixed(Guided):
@@ -26,12 +26,12 @@ class Unmixed(Guided):
 
     @staticmethod
     def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
-        share = min(most_blind // max(shape.width - 1, 1), motes)
+        share = min(most_blind // max(shape.generation_size - 1, 1), motes)
         return share if share * outer.rows_in(shape.degree) >= motes else FULL_RANK
 
     @staticmethod
     def most_blind(motes: int, shape: BatchShape, share: int) -> int:
-        return (shape.width - 1) * share if share else Guided.most_blind(motes, shape, share)
+        return (shape.generation_size - 1) * share if share else Guided.most_blind(motes, shape, share)
 
     def _to_store(self, basis: Basis) -> bytes:
         own = self._run_of(self._plan.position, 1)

@@ -13,7 +13,7 @@ from typing import ClassVar, NamedTuple
 
 from frostline.coding.basis import Basis
 from frostline.formats.frames import Assignment, Coded, RankReport, in_groups
-from frostline.formats.survey import Rom
+from frostline.formats.survey import MoteConfig
 from frostline.mote.parts import BatchShape, Parts
 from frostline.mote.round.tree import LAZY_S, Tree
 from frostline.mote.time.timers import STEP_S, Timers
@@ -59,7 +59,7 @@ class Disseminator(ABC):
 
     @staticmethod
     @abstractmethod
-    def shape(rom: Rom) -> BatchShape: ...
+    def shape(config: MoteConfig) -> BatchShape: ...
 
     @staticmethod
     @abstractmethod
@@ -73,7 +73,7 @@ class Disseminator(ABC):
 
     @staticmethod
     @abstractmethod
-    def rows_for(motes: int, rom: Rom) -> int:
+    def rows_for(motes: int, config: MoteConfig) -> int:
         """About how many codewords of a batch a relay sends to so many motes below it, before loss."""
 
     @abstractmethod
@@ -114,7 +114,7 @@ class Disseminator(ABC):
     ) -> None:
         self._parts, self._timers, self._tree, self._keep = parts, timers, tree, keep
         self._plan, self._sides = plan, sides
-        self._width, self._degree = parts.shape.width, parts.shape.degree
+        self._width, self._degree = parts.shape.generation_size, parts.shape.degree
         self._most_rows = most_rows(parts.shape)
         self._crowded_rows = round(_CROWDED * self._most_rows)
         self._feeders = [
@@ -138,7 +138,7 @@ class Disseminator(ABC):
         return not self._lacks(number, basis)
 
     def launch(self, number: int, content: bytes) -> None:
-        self._open[number] = batch = OpenBatch(self._parts.shape.whole(content))
+        self._open[number] = batch = OpenBatch(self._parts.shape.full_rank(content))
         self._rows += self._width
         self._finish(number, batch)
 
@@ -258,7 +258,7 @@ class Disseminator(ABC):
     def _fresh_mix(self, basis: Basis) -> bytes:
         while not any(weights := self._parts.rng.randbytes(basis.rank * self._degree)):
             pass
-        return basis.mix(weights)
+        return basis.recode(weights)
 
     def _confirm(self, peer: int, done: int) -> None:
         owes = False

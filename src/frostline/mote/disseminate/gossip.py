@@ -9,7 +9,7 @@ from collections.abc import Hashable
 
 from frostline.coding.basis import Basis
 from frostline.formats.frames import CODED_BYTES, Coded
-from frostline.formats.survey import Rom
+from frostline.formats.survey import MoteConfig
 from frostline.mote.disseminate.base import Disseminator, OpenBatch
 from frostline.mote.parts import BatchShape
 from frostline.mote.seal_bound import blind_at_full_rank, widest_batch
@@ -22,9 +22,11 @@ class Gossip(Disseminator):
     sending_means_done = False
 
     @staticmethod
-    def shape(rom: Rom) -> BatchShape:
-        width = widest_batch(rom.stripe_motes, rom.quorum, rom.stripe_readings_per_hour, _WIDEST)
-        return BatchShape(width, CODED_BYTES - width)
+    def shape(config: MoteConfig) -> BatchShape:
+        generation_size = widest_batch(
+            config.stripe_motes, config.quorum, config.stripe_readings_per_hour, _WIDEST
+        )
+        return BatchShape(generation_size, CODED_BYTES - generation_size)
 
     @staticmethod
     def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
@@ -32,11 +34,11 @@ class Gossip(Disseminator):
 
     @staticmethod
     def most_blind(motes: int, shape: BatchShape, share: int) -> int:
-        return blind_at_full_rank(motes, shape.width)
+        return blind_at_full_rank(motes, shape.generation_size)
 
     @staticmethod
-    def rows_for(motes: int, rom: Rom) -> int:
-        return Gossip.shape(rom).width
+    def rows_for(motes: int, config: MoteConfig) -> int:
+        return Gossip.shape(config).generation_size
 
     def _row(self, body: bytes) -> bytes | None:
         return body if len(body) > self._width else None

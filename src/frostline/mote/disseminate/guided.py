@@ -15,9 +15,9 @@ from itertools import groupby
 
 from frostline.coding import outer
 from frostline.coding.basis import Basis
-from frostline.coding.outer import WHOLE, Run
+from frostline.coding.outer import WHOLE, RowRange
 from frostline.formats.frames import CODED_BYTES, Coded
-from frostline.formats.survey import Rom
+from frostline.formats.survey import MoteConfig
 from frostline.mote.disseminate.base import Disseminator, OpenBatch
 from frostline.mote.parts import BatchShape
 from frostline.mote.seal_bound import (
@@ -36,25 +36,27 @@ class Guided(Disseminator):
     sending_means_done = True
 
     @staticmethod
-    def shape(rom: Rom) -> BatchShape:
-        return _shape(rom.stripe_motes, rom.quorum, rom.stripe_readings_per_hour)
+    def shape(config: MoteConfig) -> BatchShape:
+        return _shape(config.stripe_motes, config.quorum, config.stripe_readings_per_hour)
 
     @staticmethod
     def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
-        largest = min(most_blind // max(shape.width - 1, 1), motes)
+        largest = min(most_blind // max(shape.generation_size - 1, 1), motes)
         shares = range(largest, (motes - 1) // outer.rows_in(shape.degree), -1)
         return next((s for s in shares if Guided.most_blind(motes, shape, s) <= most_blind), FULL_RANK)
 
     @staticmethod
     def most_blind(motes: int, shape: BatchShape, share: int) -> int:
         if share == FULL_RANK:
-            return blind_at_full_rank(motes, shape.width, shape.degree)
-        return blind_with_shares(motes, shape.width, share, shape.degree)
+            return blind_at_full_rank(motes, shape.generation_size, shape.degree)
+        return blind_with_shares(motes, shape.generation_size, share, shape.degree)
 
     @staticmethod
-    def rows_for(motes: int, rom: Rom) -> int:
-        width = Guided.shape(rom).width
-        return min(width, 1 + 5 * motes * width // (4 * rom.quorum))  # with a few motes silent
+    def rows_for(motes: int, config: MoteConfig) -> int:
+        generation_size = Guided.shape(config).generation_size
+        return min(
+            generation_size, 1 + 5 * motes * generation_size // (4 * config.quorum)
+        )  # with a few motes silent
 
     def _prepare(self) -> None:
         plan, rows = self._plan, outer.rows_in(self._degree)
@@ -68,13 +70,13 @@ class Guided(Disseminator):
         }
         self._seed = self._parts.rng.randrange(256)
 
-    def _run_of(self, position: int, seats: int) -> Run:
+    def _run_of(self, position: int, seats: int) -> RowRange:
         share, everyone = self._plan.share, self._plan.seats
         if share == FULL_RANK or everyone > share * self._rows_in_use:
             return WHOLE
         laps, last = divmod(position + max(seats, 1) - 1, everyone)
         rows = min(laps * self._rows_in_use + last // share - position // share + 1, self._rows_in_use)
-        return WHOLE if rows >= self._width else Run(position // share, rows)
+        return WHOLE if rows >= self._width else RowRange(position // share, rows)
 
     def _row(self, body: bytes) -> bytes | None:
         return _spelt_out(body, *self._code)
@@ -82,7 +84,7 @@ class Guided(Disseminator):
     def _is_enough(self, number: int, basis: Basis) -> bool:
         return basis.rank >= (self._need(number).rows or self._width) and not self._lacks(number, basis)
 
-    def _need(self, number: int) -> Run:
+    def _need(self, number: int) -> RowRange:
         feeder = self._feeders[number]
         return WHOLE if feeder is None else self._needs[feeder]
 
@@ -90,7 +92,7 @@ class Guided(Disseminator):
         need = self._need(number)
         if need == WHOLE:
             return self._width - basis.rank
-        return basis.lacks(outer.vectors(need, *self._code))
+        return basis.rank_deficit(outer.vectors(need, *self._code))
 
     def _need_of(self, peer: int) -> tuple[Hashable, int]:
         run = self._runs[peer]
@@ -99,10 +101,10 @@ class Guided(Disseminator):
     def _send(self, number: int, basis: Basis, peer: int, count: int) -> None:
         self._send_mixes(number, basis, self._runs[peer], count)
 
-    def _send_mixes(self, number: int, basis: Basis, run: Run, count: int) -> None:
+    def _send_mixes(self, number: int, basis: Basis, run: RowRange, count: int) -> None:
         for _ in range(count):
             self._seed = (self._seed + 1) & 0xFF
-            if data := basis.express(outer.mix(run, self._seed, *self._code)):
+            if data := basis.express(outer.combination(run, self._seed, *self._code)):
                 self._parts.radio.send(Coded(number, outer.name_of(run, self._seed, self._degree) + data))
 
     def _pass_on(self, number: int, batch: OpenBatch) -> None:
@@ -128,34 +130,36 @@ class Guided(Disseminator):
 
 
 @lru_cache(maxsize=16)  # simulated neighbours share a process, and so the work
-def _spelt_out(body: bytes, rows_in_use: int, width: int, degree: int) -> bytes | None:
+def _spelt_out(body: bytes, rows_in_use: int, generation_size: int, degree: int) -> bytes | None:
     if not (data := body[degree + _NAME_BYTES :]):
         return None
     first, rows, seed = int.from_bytes(body[:degree]), body[degree], body[degree + 1]
-    if rows >= width or (first and not rows):
+    if rows >= generation_size or (first and not rows):
         return None
-    return outer.mix(Run(first, rows), seed, rows_in_use, width, degree) + data
+    return outer.combination(RowRange(first, rows), seed, rows_in_use, generation_size, degree) + data
 
 
 @lru_cache(maxsize=1024)  # most of a round's batches go on to the same peers
-def _burst_for(needs: tuple[Run, ...], rows_in_use: int, width: int) -> tuple[tuple[Run, int, int], ...]:
+def _burst_for(
+    needs: tuple[RowRange, ...], rows_in_use: int, generation_size: int
+) -> tuple[tuple[RowRange, int, int], ...]:
     """One burst for all: a row that two neighbours need goes once, and counts towards a whole batch.
 
     Each part of it is a run, how many mixes of that run, and the place in `needs` of one who takes them.
     """
     takers: dict[int, list[int]] = {}
     whole = []
-    for taker, need in sorted(enumerate(needs), key=lambda item: item[1].rows or width):
+    for taker, need in sorted(enumerate(needs), key=lambda item: item[1].rows or generation_size):
         rows = outer.members(need, rows_in_use)
-        if not rows or len(takers.keys() | rows) > width:
-            whole = [(WHOLE, width - len(takers), taker)]
+        if not rows or len(takers.keys() | rows) > generation_size:
+            whole = [(WHOLE, generation_size - len(takers), taker)]
             break
         for row in rows:
             takers.setdefault(row, []).append(taker)
     burst = []
     for _, group in groupby(enumerate(sorted(takers)), lambda item: (item[1] - item[0], takers[item[1]])):
         rows = [row for _, row in group]
-        burst.append((Run(rows[0], len(rows)), len(rows), takers[rows[0]][0]))
+        burst.append((RowRange(rows[0], len(rows)), len(rows), takers[rows[0]][0]))
     return (*burst, *whole)
 
 
@@ -184,6 +188,7 @@ def _best_shape(deployed: int, widest: int, allowed: int, degree: int) -> BatchS
     """Flow falls as width times share grows. Shares are whole motes, so a little less width may give more."""
     symbol_bytes = (CODED_BYTES - degree - _NAME_BYTES) // degree * degree
     shapes = [
-        BatchShape(width, symbol_bytes, degree) for width in range(widest, widest - 1 - widest // 10, -1)
+        BatchShape(generation_size, symbol_bytes, degree)
+        for generation_size in range(widest, widest - 1 - widest // 10, -1)
     ]
-    return max(shapes, key=lambda shape: shape.width * Guided.share_for(deployed, shape, allowed))
+    return max(shapes, key=lambda shape: shape.generation_size * Guided.share_for(deployed, shape, allowed))

@@ -7,7 +7,7 @@ from collections import deque
 from contextlib import suppress
 
 from frostline.formats.frames import Coded, Fragment, Join, Message, kind_of, pack_frame, toggle_repeated
-from frostline.formats.survey import FRAMES_PER_HOUR, Rom
+from frostline.formats.survey import FRAMES_PER_HOUR, MoteConfig
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import Clock
 
@@ -28,7 +28,7 @@ AIR_BYTES = 17  # MAC and PHY
 class Transceiver:
     """Signs and counts the frames that a mote sends."""
 
-    def __init__(self, rom: Rom, clock: Clock, store: Store, trunk_frames: float) -> None:
+    def __init__(self, config: MoteConfig, clock: Clock, store: Store, trunk_frames: float) -> None:
         self.outbox: list[bytes] = []
         self.round_name = b""
         self.air_bytes = 0.0  # sent and heard: the mote's own estimate of its energy
@@ -36,7 +36,7 @@ class Transceiver:
         self.trunk_frames = trunk_frames  # an hour's frames for a relay that passes on every batch whole
         self.reserved = 0  # `sent` may reach this before flash must be told
         self._store = store
-        self._rom = rom
+        self._config = config
         self._clock = clock
         self._sequence = 0
         self._slots: deque[list[int]] = deque()  # [slot, frames]
@@ -46,7 +46,7 @@ class Transceiver:
 
     def spent(self) -> int:
         """Frames that count against the budget now."""
-        oldest = self._clock.lived_s // _SLOT_S - _SLOTS
+        oldest = self._clock.monotonic_s // _SLOT_S - _SLOTS
         while self._slots and self._slots[0][0] <= oldest:
             self._spent -= self._slots.popleft()[1]
         return self._spent
@@ -90,7 +90,7 @@ class Transceiver:
 
     @property
     def _slot(self) -> int:
-        return int(self._clock.lived_s // _SLOT_S)
+        return int(self._clock.monotonic_s // _SLOT_S)
 
     def _charge(self, slot: int, frames: int) -> None:
         if self._slots and self._slots[-1][0] == slot:
@@ -101,10 +101,10 @@ class Transceiver:
 
     def _take_join(self) -> bool:
         """From a bucket that fills steadily, so that a mote can ask again as soon as the fog lifts."""
-        owed_s = max(self._joins_repaid_s - self._clock.lived_s, 0) + _JOIN_EVERY_S
+        owed_s = max(self._joins_repaid_s - self._clock.monotonic_s, 0) + _JOIN_EVERY_S
         if owed_s > _JOINS_AT_ONCE * _JOIN_EVERY_S:
             return False
-        self._joins_repaid_s = self._clock.lived_s + owed_s
+        self._joins_repaid_s = self._clock.monotonic_s + owed_s
         return True
 
     def send(self, message: Message) -> None:
@@ -113,7 +113,9 @@ class Transceiver:
         if not self._can_afford(kind) or (kind is Join and not self._take_join()):
             return
         self._sequence += kind is not Coded and kind is not Fragment
-        self._emit(pack_frame(self._rom.mesh_key, self.round_name, self._rom.mote, self._sequence, message))
+        self._emit(
+            pack_frame(self._config.mesh_key, self.round_name, self._config.mote, self._sequence, message)
+        )
 
     def repeat(self, frame: bytes) -> None:
         """Send a neighbour's frame again."""

@@ -5,13 +5,13 @@ from frostline.formats.frames import (
     HELLO_NEW,
     Hello,
     RosterPart,
+    RosterRequest,
     RoundQuery,
     RoundReply,
-    WantRoster,
 )
 from frostline.mote.parts import Parts
 from frostline.mote.round.election import RootElection
-from frostline.mote.time.timers import STEP_S, Nag, Patience
+from frostline.mote.time.timers import STEP_S, Retransmitter, RetryPolicy
 
 _FIRST_HELLOS = 24  # enough to tell a good link from a grey one
 _NEW_HELLOS = 5  # the first of them, which ask for an answer
@@ -21,17 +21,17 @@ _HELLO_GAP_S = 30
 _ASKS = 3
 _FRESH_S = 60  # an answer later than this may be a replay
 _MOST_WELCOMES = 8
-_ROSTER_TRIES = Patience(12)
+_ROSTER_TRIES = RetryPolicy(12)
 
 
 class Discovery:
     def __init__(self, parts: Parts, schedule: RootElection) -> None:
         self._parts, self._schedule = parts, schedule
         self._hellos_left = self._flags = self._nonce = 0
-        self._asked_s = parts.clock.lived_s - 2 * _FRESH_S
+        self._asked_s = parts.clock.monotonic_s - 2 * _FRESH_S
         self._welcomes: dict[int, RoundQuery] = {}  # by asker
         self._wanted_version = 0
-        self._asking, self._wanting = Nag(parts.timers), Nag(parts.timers)
+        self._asking, self._wanting = Retransmitter(parts.timers), Retransmitter(parts.timers)
         self._new_hellos = _NEW_HELLOS
 
     def introduce(self) -> None:
@@ -53,7 +53,7 @@ class Discovery:
             parts.neighbours.take_stock()
             links, is_all = parts.neighbours.links_to_tell()
             flags |= HELLO_ALL * is_all
-        parts.radio.send(Hello(flags, parts.standing.roster.version, links))
+        parts.radio.send(Hello(flags, parts.freshness.roster.version, links))
         self._hellos_left -= 1
         if self._hellos_left > 0:
             parts.timers.after(_HELLO_GAP_S, self._hello)
@@ -72,9 +72,9 @@ class Discovery:
 
     def ask(self) -> None:
         parts = self._parts
-        self._nonce, self._asked_s = parts.rng.getrandbits(28), parts.clock.lived_s
+        self._nonce, self._asked_s = parts.rng.getrandbits(28), parts.clock.monotonic_s
         tries = parts.neighbours.tries_to_reach_any()
-        self._asking.start(self._say_ask, Patience(tries, STEP_S * _ASKS / tries), self._asking.stop)
+        self._asking.start(self._say_ask, RetryPolicy(tries, STEP_S * _ASKS / tries), self._asking.stop)
 
     def _say_ask(self) -> None:
         self._parts.radio.send(RoundQuery(self._nonce))
@@ -92,7 +92,7 @@ class Discovery:
         self._welcomes.clear()
 
     def hear_welcome(self, sender: int, welcome: RoundReply) -> None:
-        if welcome.nonce == self._nonce and self._parts.clock.lived_s - self._asked_s <= _FRESH_S:
+        if welcome.nonce == self._nonce and self._parts.clock.monotonic_s - self._asked_s <= _FRESH_S:
             self._asking.stop()
             self._schedule.hear_due(welcome.due_in_s)
 
@@ -100,29 +100,29 @@ class Discovery:
 
     def hear_of_roster(self, sender: int, version: int) -> None:
         parts = self._parts
-        if version < parts.standing.roster.version:
+        if version < parts.freshness.roster.version:
             self.say_hello()
-        elif version > max(parts.standing.roster.version, self._wanted_version):
+        elif version > max(parts.freshness.roster.version, self._wanted_version):
             self._wanted_version = version
             self._wanting.start(
-                lambda: parts.radio.send(WantRoster(sender)), _ROSTER_TRIES, self._stop_wanting
+                lambda: parts.radio.send(RosterRequest(sender)), _ROSTER_TRIES, self._stop_wanting
             )
 
     def _stop_wanting(self) -> None:
         self._wanted_version = 0
         self._wanting.stop()
 
-    def hear_want_roster(self, sender: int, want: WantRoster) -> None:
-        if want.to == self._parts.rom.mote:
+    def hear_want_roster(self, sender: int, want: RosterRequest) -> None:
+        if want.to == self._parts.config.mote:
             self._parts.timers.within(STEP_S / 2, self._send_roster)
 
     def _send_roster(self) -> None:
-        for part in self._parts.standing.roster.parts():
+        for part in self._parts.freshness.roster.parts():
             self._parts.radio.send(part)
 
     def hear_roster_part(self, sender: int, part: RosterPart) -> None:
-        standing = self._parts.standing
-        if roster := standing.roster.take(part):
+        freshness = self._parts.freshness
+        if roster := freshness.roster.take(part):
             self._stop_wanting()
-            standing.adopt(roster)
+            freshness.adopt(roster)
             self.say_hello(2)

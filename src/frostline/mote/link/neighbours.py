@@ -4,7 +4,7 @@ from math import log, sqrt
 
 from frostline.formats.frames import HELLO_ALL, Hello, in_groups
 from frostline.mote.link.estimator import DEAF, LinkEstimator
-from frostline.mote.time.timers import STEP_S, Patience
+from frostline.mote.time.timers import STEP_S, RetryPolicy
 
 NEIGHBOURS_MAX = 48
 _WORTH_KEEPING = 0.55  # a link better than this keeps its place in a full table
@@ -143,13 +143,13 @@ class NeighbourTable:
         for_bad_luck = 4 * loss**2  # which matters most to a short burst
         return count + int(count * spares_each + for_bad_luck) if count else 0
 
-    def patience(self, mote: int) -> Patience:
+    def patience(self, mote: int) -> RetryPolicy:
         """Enough tries to make a death likelier than bad luck. On a poor link they come faster."""
         both_ways = self[mote].both_ways
         most = max(_MOST_TRIES, round(_LEAST_TRIES * self.tries_factor))
         enough = round(_LOG_BAD_LUCK / log(1 - _TRUSTED * both_ways))
         wait_steps = min(max(1.4 * both_ways, 0.3), 1)
-        return Patience(min(max(enough, _LEAST_TRIES), most), STEP_S * wait_steps)
+        return RetryPolicy(min(max(enough, _LEAST_TRIES), most), STEP_S * wait_steps)
 
     def tries_to_reach_any(self) -> int:
         """Enough that a question which any neighbour can answer is all but sure of an answer."""

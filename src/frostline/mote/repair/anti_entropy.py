@@ -2,37 +2,37 @@
 
 It reads the list of sealed rounds a page at a time, from each neighbour in turn, and fetches what it lacks.
 A mote that gained something says so, which sets off any neighbour still short, so a region refills from its
-rim inwards. Copies help the drone, but no count includes them: see standing.py. A neighbour of another
+rim inwards. Copies help the drone, but no count includes them: see freshness.py. A neighbour of another
 stripe serves as a go-between (errands.py).
 """
 
 from collections.abc import Callable
 from zlib import crc32
 
-from frostline.formats.batch import MOST_REACH_HOURS, BatchName
+from frostline.formats.batch import AGE_HOURS_MAX, BatchName
 from frostline.formats.frames import (
     BATCHES_MAX,
     Copy,
+    CopyRequest,
+    PeerState,
     RoundName,
-    ShelfEntry,
-    Shelves,
-    Stock,
-    WantCopies,
-    WantShelves,
+    Summary,
+    SummaryEntry,
+    SummaryRequest,
     batches_in,
     in_groups,
 )
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
 from frostline.mote.parts import Parts
-from frostline.mote.repair.proxy import Errands
-from frostline.mote.time.timers import STEP_S, Nag, Patience
+from frostline.mote.repair.proxy import RepairProxy
+from frostline.mote.time.timers import STEP_S, Retransmitter, RetryPolicy
 
 _ENTRIES_PER_PAGE = 4
 _COPIES_PER_REQUEST = 10
 _REQUEST_GAP_S = 24  # a whole window in about an hour
-_PAGE_PATIENCE = Patience(8)
-_COPY_PATIENCE = Patience(16, 2 * STEP_S)
+_PAGE_PATIENCE = RetryPolicy(8)
+_COPY_PATIENCE = RetryPolicy(16, 2 * STEP_S)
 _RESERVE_FRAMES = 100
 _OPEN_S = 30 * 60  # a round with no verdict is listed only once it must be over
 _DONORS = 6  # that take turns; the other neighbours stand by in case these do not answer
@@ -44,11 +44,11 @@ _IDLE_GAP_S = 40 * 60  # after a pass that brought nothing; news from a neighbou
 _RESERVE_BATCHES = 60  # flash that copies leave to the rounds to come
 
 
-class Refill:
+class AntiEntropy:
     def __init__(self, parts: Parts, gained: Callable[[], None]) -> None:
         self.whole = True  # it knows of no sealed batch that it lacks
         self._parts, self._tell_gained = parts, gained
-        self._nag, self._errands = Nag(parts.timers), Errands(parts)
+        self._nag, self._errands = Retransmitter(parts.timers), RepairProxy(parts)
         self._running = self._again = False
         self._was_asked = False  # while short, by a neighbour who will want to know when that changes
         self._fruitless = self._donor = self._asked = 0
@@ -56,7 +56,7 @@ class Refill:
         self._donors: list[int] = []
         self._short = 0  # donors passed over in this pass
         self._all_there = self._gained = self._was_cut_short = False  # in this pass
-        self._page: list[ShelfEntry] | None = None
+        self._page: list[SummaryEntry] | None = None
         self._halves: dict[int, Copy] = {}
 
     def start(self, delay_s: float) -> None:
@@ -78,12 +78,12 @@ class Refill:
         self._cursor, self._short = RoundName(0, 0), _MOST_SHORT_DONORS if self._fruitless else 0
         is_retry = self._was_cut_short and not self._gained
         self._all_there, self._gained, self._was_cut_short = True, False, False
-        rom, neighbours = self._parts.rom, self._parts.neighbours
+        config, neighbours = self._parts.config, self._parts.neighbours
         self._donors = sorted(
             neighbours.usable() or neighbours.table,
             key=lambda mote: (
                 not neighbours[mote].frames,
-                rom.stripe_of(mote) != rom.stripe,
+                config.stripe_of(mote) != config.stripe,
                 neighbours.penalty(mote) + self._parts.rng.random(),
             ),
         )
@@ -99,58 +99,62 @@ class Refill:
             return
         self._donor, self._page = self._donors.pop(0), None
         self._donors.insert(_DONORS - 1, self._donor)
-        want = WantShelves(self._donor, self._parts.rom.stripe, *self._cursor)
+        want = SummaryRequest(self._donor, self._parts.config.stripe, *self._cursor)
         self._nag.start(lambda: self._parts.radio.send(want), _PAGE_PATIENCE, self._drop_donor)
 
     def _drop_donor(self) -> None:
         self._donors.remove(self._donor)
         self._next_page()
 
-    def hear_shelves(self, sender: int, shelves: Shelves) -> None:
-        if shelves.to != self._parts.rom.mote:
+    def hear_summary(self, sender: int, summary: Summary) -> None:
+        if summary.to != self._parts.config.mote:
             return
-        if shelves.stripe != self._parts.rom.stripe:
-            self._errands.bring_shelves(sender, shelves)
+        if summary.stripe != self._parts.config.stripe:
+            self._errands.bring_shelves(sender, summary)
             return
         if not self._running or sender != self._donor:
             return
-        if shelves.stock == Stock.BUSY:
+        if summary.stock == PeerState.BUSY:
             self._was_cut_short = True
             self._parts.timers.cancel(self._fetch)
             self._drop_donor()
-        elif self._page is None and shelves.after_tick == self._cursor.start_tick:
-            if shelves.stock != Stock.WHOLE and len(self._donors) > 1 and self._short < _MOST_SHORT_DONORS:
+        elif self._page is None and summary.after_tick == self._cursor.start_tick:
+            if (
+                summary.stock != PeerState.COMPLETE
+                and len(self._donors) > 1
+                and self._short < _MOST_SHORT_DONORS
+            ):
                 self._short += 1
                 self._drop_donor()  # another may know more
             else:
-                self._read_page(shelves)
+                self._read_page(summary)
 
-    def _read_page(self, shelves: Shelves) -> None:
+    def _read_page(self, summary: Summary) -> None:
         self._nag.stop()
-        self._all_there &= shelves.stock == Stock.WHOLE
-        entries = (ShelfEntry(*entry) for entry in in_groups(shelves.entries, len(ShelfEntry._fields)))
+        self._all_there &= summary.stock == PeerState.COMPLETE
+        entries = (SummaryEntry(*entry) for entry in in_groups(summary.entries, len(SummaryEntry._fields)))
         self._page = [
             e
             for e in entries
-            if _name(e).is_valid() and _name(e) > self._cursor and e.reach_hours <= MOST_REACH_HOURS
+            if _name(e).is_valid() and _name(e) > self._cursor and e.reach_hours <= AGE_HOURS_MAX
         ]
         if self._page:
             self._fetch()
         else:
             self._end_pass()
 
-    def _lacking(self, entry: ShelfEntry) -> list[int]:
-        shelf = self._parts.store.shelves.get(_name(entry))
+    def _lacking(self, entry: SummaryEntry) -> list[int]:
+        index = self._parts.store.rounds.get(_name(entry))
         wanted = entry.sealed or entry.held
-        if shelf:
-            wanted = (wanted if shelf.sealed is None else shelf.sealed) & ~shelf.held
+        if index:
+            wanted = (wanted if index.sealed is None else index.sealed) & ~index.held
         self._all_there &= not wanted & ~entry.held
         return batches_in(wanted & entry.held)
 
-    def _is_known_sealed(self, entry: ShelfEntry) -> bool:
+    def _is_known_sealed(self, entry: SummaryEntry) -> bool:
         """Only such a gain is news. If a root dies all lack part of its round, and would stir one another."""
-        shelf = self._parts.store.shelves.get(_name(entry))
-        return bool(entry.sealed or (shelf and shelf.sealed))
+        index = self._parts.store.rounds.get(_name(entry))
+        return bool(entry.sealed or (index and index.sealed))
 
     def _fetch(self) -> None:
         parts = self._parts
@@ -171,7 +175,7 @@ class Refill:
 
     def _request(self) -> None:
         assert self._page
-        self._parts.radio.send(WantCopies(self._donor, *_name(self._page[0]), self._asked))
+        self._parts.radio.send(CopyRequest(self._donor, *_name(self._page[0]), self._asked))
 
     def hear_copy(self, sender: int, copy: Copy) -> None:
         if self._can_spare():
@@ -188,9 +192,9 @@ class Refill:
             return
         name = BatchName(*_name(entry), copy.number, entry.reach_hours)
         fits = parts.shape.coefficient_bytes < len(row) <= parts.shape.row_bytes
-        born = parts.clock.moment(entry.age_ticks * TICK_S)
+        created = parts.clock.timestamp(entry.age_ticks * TICK_S)
         # A copy must never take the place of a backed codeword that has arrived meanwhile.
-        if copy.number not in self._lacking(entry) or (fits and parts.store.add_codeword(name, born, row)):
+        if copy.number not in self._lacking(entry) or (fits and parts.store.add_codeword(name, created, row)):
             self._gained |= self._is_known_sealed(entry)
             self._asked ^= 1 << copy.number
             if not self._asked:
@@ -219,48 +223,52 @@ class Refill:
     # As a donor
 
     def _will_serve(self, asker: int, to: int, stripe: int) -> bool:
-        if to != self._parts.rom.mote:
+        if to != self._parts.config.mote:
             return False
         if not self._can_spare():
-            self._parts.radio.send(Shelves(asker, stripe, 0, Stock.BUSY, ()))
+            self._parts.radio.send(Summary(asker, stripe, 0, PeerState.BUSY, ()))
         return self._can_spare()
 
-    def hear_want_shelves(self, sender: int, want: WantShelves) -> None:
-        rom = self._parts.rom
-        is_valid = RoundName(want.after_tick, want.after_nonce).is_valid() and want.stripe < rom.stripes
+    def hear_summary_request(self, sender: int, want: SummaryRequest) -> None:
+        config = self._parts.config
+        is_valid = RoundName(want.after_tick, want.after_nonce).is_valid() and want.stripe < config.stripes
         if not is_valid or not self._will_serve(sender, want.to, want.stripe):
             return
-        if want.stripe != rom.stripe:
+        if want.stripe != config.stripe:
             self._errands.ask_for_shelves(sender, want)
             return
         self._was_asked |= not self.whole
         entries: list[int] = []
-        for name, shelf in sorted(self._parts.store.shelves.items()):
-            age_s = max(self._parts.clock.age_s(shelf.born), 0)
-            may_be_sealed = age_s > _OPEN_S if shelf.sealed is None else shelf.sealed
-            if name > (want.after_tick, want.after_nonce) and may_be_sealed and age_s < rom.window_s + HOUR_S:
+        for name, index in sorted(self._parts.store.rounds.items()):
+            age_s = max(self._parts.clock.age_s(index.created), 0)
+            may_be_sealed = age_s > _OPEN_S if index.sealed is None else index.sealed
+            if (
+                name > (want.after_tick, want.after_nonce)
+                and may_be_sealed
+                and age_s < config.window_s + HOUR_S
+            ):
                 # A false verdict must not overfill a frame.
-                sealed = (shelf.sealed or 0) % (1 << BATCHES_MAX)
-                entries += ShelfEntry(*name, shelf.reach_hours, int(age_s // TICK_S), sealed, shelf.held)
-                if len(entries) == _ENTRIES_PER_PAGE * len(ShelfEntry._fields):
+                sealed = (index.sealed or 0) % (1 << BATCHES_MAX)
+                entries += SummaryEntry(*name, index.reach_hours, int(age_s // TICK_S), sealed, index.held)
+                if len(entries) == _ENTRIES_PER_PAGE * len(SummaryEntry._fields):
                     break
-        stock = Stock.WHOLE if self.whole else Stock.SHORT
-        self._parts.radio.send(Shelves(sender, rom.stripe, want.after_tick, stock, tuple(entries)))
+        stock = PeerState.COMPLETE if self.whole else PeerState.INCOMPLETE
+        self._parts.radio.send(Summary(sender, config.stripe, want.after_tick, stock, tuple(entries)))
 
-    def hear_want_copies(self, sender: int, want: WantCopies) -> None:
-        rom, store = self._parts.rom, self._parts.store
-        if not self._will_serve(sender, want.to, stripe := want.nonce % rom.stripes):
+    def hear_copy_request(self, sender: int, want: CopyRequest) -> None:
+        config, store = self._parts.config, self._parts.store
+        if not self._will_serve(sender, want.to, stripe := want.nonce % config.stripes):
             return
-        if stripe != rom.stripe:
+        if stripe != config.stripe:
             self._errands.ask_for_copies(sender, want)
-        if not (shelf := store.shelves.get(RoundName(want.start_tick, want.nonce))):
+        if not (index := store.rounds.get(RoundName(want.start_tick, want.nonce))):
             return
-        for number in batches_in(want.batches & shelf.held)[:_COPIES_PER_REQUEST]:
-            if row := store.row_of(shelf, number):
+        for number in batches_in(want.batches & index.held)[:_COPIES_PER_REQUEST]:
+            if row := store.row_of(index, number):
                 middle = len(row) // 2
                 for half, data in enumerate((row[:middle], row[middle:])):
                     self._parts.radio.send(Copy(want.nonce, number, crc32(row), half, data))
 
 
-def _name(entry: ShelfEntry) -> RoundName:
+def _name(entry: SummaryEntry) -> RoundName:
     return RoundName(entry.start_tick, entry.nonce)

@@ -4,7 +4,7 @@ A child is told whether *all* the readings that it handed over passed, so no rea
 """
 
 from frostline.formats.frames import Decision, Outcome, RoundName
-from frostline.formats.records import Fate
+from frostline.formats.records import ReadingState
 from frostline.mote.parts import Parts
 from frostline.mote.round.collect import Gather
 from frostline.mote.round.seating import Seating
@@ -49,6 +49,6 @@ class Closing:
         for reading in self._sent if self._verdict.ending == Outcome.SEALED else self._passed:
             reading.tried = True
         parts.store.set_outcome(name, self._sealed)
-        parts.source.settle(self._passed if self._sealed else [], Fate.SEALED)
-        if self._verdict.vouches:
-            parts.standing.vouch(name.nonce, holds_all=not self.missed_any(stored))
+        parts.source.finalise(self._passed if self._sealed else [], ReadingState.SEALED)
+        if self._verdict.proves_continuity:
+            parts.freshness.confirm_continuity(name.nonce, holds_all=not self.missed_any(stored))

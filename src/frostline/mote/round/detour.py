@@ -30,9 +30,9 @@ class Detours:
 
     def note_question(self, peer: int) -> None:
         asked = self.unanswered[peer] = self.unanswered.get(peer, 0) + 1
-        beyond = asked - self._parts.neighbours.patience(peer).hasty().tries
+        beyond = asked - self._parts.neighbours.patience(peer).short().tries
         if beyond >= 0 and beyond % _ASK_EVERY == 0:
-            mote = self._parts.rom.mote
+            mote = self._parts.config.mote
             self._parts.radio.send(Detour(mote, peer, mote))
 
     def hear_offer(self, offer: Detour, peer: int) -> None:
@@ -67,7 +67,7 @@ class Helper:
         if sender == detour.other and detour == self._offer:
             self.ends = {end: self.ends.get(end) or _End() for end in pair}
         elif sender == detour.one and self._can_help(pair):
-            self._offer = detour._replace(helper=parts.rom.mote)
+            self._offer = detour._replace(helper=parts.config.mote)
             quality = min(parts.neighbours[end].worse_way for end in pair)
             self._timers.after((1 - quality) * _OFFER_WITHIN_S, self._say_offer)  # the best is first
 

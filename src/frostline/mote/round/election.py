@@ -3,7 +3,7 @@
 Each verdict names the next root and its time. If that fails, all motes fall due and a contest of random
 delays lets very few of them speak; of rounds that meet while still growing, the earlier name wins. Motes
 share no clock, so every wait is relative, and a replayed invitation is known by its name. Rounds may overlap
-or be missed, and each seals on its own count or not at all. One rule here bears on safety (standing.py): a
+or be missed, and each seals on its own count or not at all. One rule here bears on safety (freshness.py): a
 mote never joins a round of an older roster than its own.
 """
 
@@ -48,7 +48,7 @@ class RootElection:
         self._due_s: float | None = None  # in lived time, if anyone has said
         self._insist = False
         self._quiet_until_s = 0.0  # overdue readings call no round before this
-        self._ration = RoundRation(parts.clock, parts.rom.stripes)
+        self._ration = RoundRation(parts.clock, parts.config.stripes)
 
     def await_first_round(self) -> None:
         self._contest_after(_FIRST_ROUND_S)
@@ -63,13 +63,13 @@ class RootElection:
         running = self.running
         if not running or running.stale or running.is_idle or not running.joining.has_prospects:
             return False
-        return self._parts.clock.lived_s - running.joined_s < _BUSY_S * running.timers.stretch
+        return self._parts.clock.monotonic_s - running.joined_s < _BUSY_S * running.timers.timeout_scale
 
     def due_in_s(self) -> int:
         """For a neighbour that is about to call a round: how long to wait, or 0 if unknown."""
         if self._is_busy:
             return _RETRY_S
-        due_in_s = self._due_s - self._parts.clock.lived_s if self._due_s else 0.0
+        due_in_s = self._due_s - self._parts.clock.monotonic_s if self._due_s else 0.0
         return int(max(due_in_s, self._ration.wait_s()))
 
     def hear_due(self, due_in_s: int) -> None:
@@ -114,12 +114,12 @@ class RootElection:
 
     def _is_joinable(self, name: RoundName, invite: TreeBeacon) -> bool:
         parts = self._parts
-        is_outdated = invite.roster_version < parts.standing.roster.version
-        if not name.is_valid() or is_outdated or name in parts.store.shelves:
+        is_outdated = invite.roster_version < parts.freshness.roster.version
+        if not name.is_valid() or is_outdated or name in parts.store.rounds:
             return False
         if name not in self._heard_s:
-            self._remember(name, parts.clock.lived_s)
-        return parts.clock.lived_s - self._heard_s[name] < _JOINABLE_S
+            self._remember(name, parts.clock.monotonic_s)
+        return parts.clock.monotonic_s - self._heard_s[name] < _JOINABLE_S
 
     def _remember(self, name: RoundName, heard_s: float) -> None:
         self._heard_s.pop(name, None)
@@ -130,7 +130,7 @@ class RootElection:
     def _is_stray(self, sender: int) -> bool:
         """An island's round, heard over a grey link, must not draw a mote from rounds that seal on time."""
         is_sealing = self._last is not None and self._last.ending == Outcome.SEALED
-        is_early = self._due_s is not None and self._parts.clock.lived_s < self._due_s - _RETRY_S
+        is_early = self._due_s is not None and self._parts.clock.monotonic_s < self._due_s - _RETRY_S
         return is_sealing and (is_early or self._is_busy) and self._parts.neighbours.is_grey(sender)
 
     def _prefers(self, name: RoundName, sender: int) -> bool:
@@ -166,17 +166,17 @@ class RootElection:
     def _ended(self, ended: Round) -> None:
         parts, verdict = self._parts, ended.verdict
         assert verdict
-        lived_s = parts.clock.lived_s
+        monotonic_s = parts.clock.monotonic_s
         self._due_s = None
         if ended.has_reported:
             self._ration.draw()
         if verdict.ending == Outcome.ORPHANED:
-            left_s = max(ended.ends_s - lived_s, 0)
+            left_s = max(ended.ends_s - monotonic_s, 0)
             self._quiet_until_s = max(
-                self._quiet_until_s, lived_s + left_s + _SETTLING_S * ended.timers.stretch
+                self._quiet_until_s, monotonic_s + left_s + _SETTLING_S * ended.timers.timeout_scale
             )
             parts.source.note_orphaned()
-            self._contest_after(left_s + _ORPHAN_S / parts.rom.stripes)
+            self._contest_after(left_s + _ORPHAN_S / parts.config.stripes)
             parts.timers.after(0, self._reconsider)
         elif verdict.ending == Outcome.CALLED_OFF:
             wait_s = min(max(verdict.due_ticks * TICK_S, self._ration.wait_s()), ROUND_LIMIT_S)
@@ -186,7 +186,7 @@ class RootElection:
         else:
             left_ticks = verdict.due_ticks - verdict.took_ticks
             due_in_s = min(max(left_ticks * TICK_S, 60, self._ration.wait_s()), ROUND_LIMIT_S)
-            self._due_s = lived_s + due_in_s
+            self._due_s = monotonic_s + due_in_s
             self._quiet_until_s = self._due_s if verdict.starved >= STARVED_AT_A_NECK else 0.0
             self._contest_after(due_in_s + _GRACE_S)
             if ended.seating and ended.seating.is_next_root(verdict):
@@ -206,11 +206,11 @@ class RootElection:
         it is at a neck.
         """
         parts = self._parts
-        if self._is_busy or parts.rom.stripes > 1 or parts.clock.lived_s < self._quiet_until_s:
+        if self._is_busy or parts.config.stripes > 1 or parts.clock.monotonic_s < self._quiet_until_s:
             return
         overdue = parts.source.newly_overdue(_OVERDUE_S)
         can_seal = self._last is None or self._last.ending != Outcome.SPREAD
-        chance = overdue / (_WORTH_A_ROUND * parts.rom.readings_per_hour)
+        chance = overdue / (_WORTH_A_ROUND * parts.config.readings_per_hour)
         if can_seal and overdue and parts.rng.random() < chance:
             self._insist = True
             self._ask_first()
@@ -218,7 +218,7 @@ class RootElection:
     def _contest_after(self, delay_s: float) -> None:
         """However many motes contend, the first is soon and the crowd late."""
         parts = self._parts
-        early = -log(1 - parts.rng.random()) / log(parts.rom.deployed + 1)
+        early = -log(1 - parts.rng.random()) / log(parts.config.deployed + 1)
         parts.timers.cancel(self._call)
         parts.timers.after(delay_s + _CONTEST_S * max(1 - early, 0), self._ask_first)
 
@@ -236,10 +236,10 @@ class RootElection:
 
     def _call(self) -> None:
         parts = self._parts
-        stripes = parts.rom.stripes
-        stripe = (self.round.stripe + 1) % stripes if self.round else parts.rom.stripe  # they take turns
+        stripes = parts.config.stripes
+        stripe = (self.round.stripe + 1) % stripes if self.round else parts.config.stripe  # they take turns
         draw = parts.rng.getrandbits(_NONCE_BITS) % ((1 << _NONCE_BITS) // stripes)
         nonce = draw * stripes + stripe  # so that the round's name tells its stripe
-        start_tick = tick_of(parts.clock.stamp_s)
-        invite = TreeBeacon(start_tick, nonce, parts.standing.roster.version, parts.tempo.eighths)
+        start_tick = tick_of(parts.clock.wall_s)
+        invite = TreeBeacon(start_tick, nonce, parts.freshness.roster.version, parts.tempo.eighths)
         self._enter(invite).joining.lead()

@@ -36,12 +36,12 @@ class Holding:
         self.relay = spread(parts, timers, tree, plan, seating.sides, self._keep)
         self._parts, self._timers, self._finished = parts, timers, finished
         self._name, self._plan, self._gather = name, plan, gather
-        self._born = parts.clock.moment()
+        self._born = parts.clock.timestamp()
         self._is_seated = seating.is_seated
         self._room = parts.store.room_bytes() // parts.shape.footprint if seating.is_seated else 0
         for number in seating.own_batches:
             timers.after((number + 1) * plan.slot_steps * STEP_S, partial(self._launch, number))
-        crossing_s = max(crossing_s, _CROSSING_S * sqrt(parts.rom.deployed))
+        crossing_s = max(crossing_s, _CROSSING_S * sqrt(parts.config.deployed))
         wait_s = plan.batches * plan.slot_steps * STEP_S + max(STALLED_S, crossing_s)
         self.ends_s = timers.now_s + wait_s
         timers.after(0 if self.relay.done == every_batch(plan) else wait_s, finished)
@@ -54,7 +54,7 @@ class Holding:
         readings = self._gather.readings_of(number - self._plan.first_batch)
         name = self._batch_name(number)
         self.relay.launch(
-            number, pack_batch(parts.rom.mesh_key, name, readings, parts.shape.coefficient_bytes)
+            number, pack_batch(parts.config.mesh_key, name, readings, parts.shape.coefficient_bytes)
         )
 
     def _keep(self, number: int, row: bytes) -> None:

@@ -13,7 +13,7 @@ from frostline.mote.link.neighbours import percent
 from frostline.mote.parts import Parts
 from frostline.mote.round.relay_cost import Load
 from frostline.mote.round.tree import Tree
-from frostline.mote.time.timers import STEP_S, Action, Nag, Timers
+from frostline.mote.time.timers import STEP_S, Action, Retransmitter, Timers
 
 _HOP_S = 0.4 * STEP_S
 _ANSWER_S = _HOP_S / 4  # so that one answer serves all who ask at once
@@ -59,7 +59,7 @@ class Joining:
         self._candidates: dict[int, float] = {}  # when each one's path would arrive, in the round's time
         self._tokens: dict[int, int] = {}
         self._asked_s: list[float] = []  # in lived time
-        self._nag = Nag(timers)
+        self._nag = Retransmitter(timers)
         self._turns = self._repeats = self._tries = 0
         self._placed = False
         self._placed_s = self._price_s = self._surcharge_s = self._debt_s = 0.0
@@ -102,7 +102,7 @@ class Joining:
             self.token = self._tokens.setdefault(self._asking, self._fresh_token())
             self._tries = 0
             patience = self._parts.neighbours.patience(self._asking)
-            self._nag.start(self._ask, patience.hasty(), self._try_another)
+            self._nag.start(self._ask, patience.short(), self._try_another)
         else:
             self._timers.after(_OPEN_S, self._choose)  # unless another invites first
 
@@ -117,7 +117,7 @@ class Joining:
         assert self._asking is not None
         self._tries += 1
         parts, attempt = self._parts, len(self._asked_s)
-        self._asked_s.append(parts.clock.lived_s)
+        self._asked_s.append(parts.clock.monotonic_s)
         link = parts.neighbours[self._asking]
         qualities = percent(link.prr_in), percent(link.prr_out)
         parts.radio.send(
@@ -127,9 +127,9 @@ class Joining:
     def time_answer(self, token: int, attempt: int) -> None:
         """Also one that came too late to be of use: those tell the most."""
         if token in self._tokens.values() and attempt < len(self._asked_s):
-            waited_s = self._parts.clock.lived_s - self._asked_s[attempt]
+            waited_s = self._parts.clock.monotonic_s - self._asked_s[attempt]
             if waited_s < _LONGEST_ANSWER_S:  # else a replay
-                self._parts.tempo.note_round_trip(waited_s - _ANSWER_S * self._timers.stretch)
+                self._parts.tempo.note_round_trip(waited_s - _ANSWER_S * self._timers.timeout_scale)
 
     def _try_another(self) -> None:
         assert self._asking is not None
@@ -167,7 +167,7 @@ class Joining:
         self._tree.attach(mote)
         self._price_s, self._surcharge_s = (
             self._load.price() * _HOP_S,
-            self._load.surcharge(self._timers.stretch) * _HOP_S,
+            self._load.surcharge(self._timers.timeout_scale) * _HOP_S,
         )
         self._placed_s = self._timers.now_s
         self._weigh_inviting()
@@ -213,7 +213,7 @@ class Joining:
         if link := neighbours.table.get(sender):
             link.load = join.load
             self._parts.tempo.hear_of(join.tempo)
-        if join.to != self._parts.rom.mote:
+        if join.to != self._parts.config.mote:
             return
         if link:
             link.take_report(join.hears / 100)

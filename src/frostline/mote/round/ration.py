@@ -15,9 +15,9 @@ class RoundRation:
 
     def draw(self) -> None:
         """An empty bucket runs up no debt, so a wait is never longer than one round's share."""
-        now_s = self._clock.lived_s
+        now_s = self._clock.monotonic_s
         self._full_s = min(max(self._full_s, now_s) + self._each_s, now_s + _ROUNDS_AT_ONCE * self._each_s)
 
     def wait_s(self) -> float:
         """Until there is a round in it."""
-        return max(self._full_s - self._clock.lived_s - (_ROUNDS_AT_ONCE - 1) * self._each_s, 0)
+        return max(self._full_s - self._clock.monotonic_s - (_ROUNDS_AT_ONCE - 1) * self._each_s, 0)

@@ -83,8 +83,8 @@ def _frames_to_pass(rows: int, delivery: float) -> float:
 
 def seconds_to_fill_trunk(parts: Parts) -> float:
     """How long readings may pile up before one round of them costs the trunk half its budget."""
-    batches = BULK_BUDGET / 2 / _frames_to_pass(parts.shape.width, parts.neighbours.usual)
-    return HOUR_S * batches * parts.shape.readings / parts.rom.readings_per_hour
+    batches = BULK_BUDGET / 2 / _frames_to_pass(parts.shape.generation_size, parts.neighbours.usual)
+    return HOUR_S * batches * parts.shape.readings / parts.config.readings_per_hour
 
 
 def batches_within_budget(
@@ -94,8 +94,8 @@ def batches_within_budget(
     if census.motes <= _FEW_MOTES:
         return BATCHES_MAX
     delivery = min(map(parts.neighbours.delivery, peers), default=parts.neighbours.usual)
-    outwards = _frames_to_pass(parts.shape.width, delivery)
-    inwards = _frames_to_pass(spread.rows_for(census.seats, parts.rom), delivery)
+    outwards = _frames_to_pass(parts.shape.generation_size, delivery)
+    inwards = _frames_to_pass(spread.rows_for(census.seats, parts.config), delivery)
     left = parts.radio.bulk_left() - census.readings
     from_below = min(census.batches, left / outwards)
     return max(int(from_below + (left - from_below * outwards) / inwards), 0)

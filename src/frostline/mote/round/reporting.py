@@ -10,7 +10,7 @@ from frostline.mote.parts import Parts
 from frostline.mote.round.collect import Gather
 from frostline.mote.round.tally import is_sane, is_within
 from frostline.mote.round.tree import LAZY_S, Tree
-from frostline.mote.time.timers import Action, Nag, Patience, Timers
+from frostline.mote.time.timers import Action, Retransmitter, RetryPolicy, Timers
 
 
 class Reporting:
@@ -18,7 +18,7 @@ class Reporting:
 
     def __init__(self, parts: Parts, timers: Timers, tree: Tree, unanswered: Action) -> None:
         self._parts, self._tree, self._unanswered = parts, tree, unanswered
-        self._nag = Nag(timers)
+        self._nag = Retransmitter(timers)
 
     # As a child
 
@@ -43,7 +43,7 @@ class Reporting:
         self._tree.forget_acks(stage)  # the children will overhear this, which says as much
         tries, wait_s = self._parts.neighbours.patience(self._tree.parent)
         say = partial(self._say, message, self._tree.parent)
-        self._nag.start(say, Patience(tries, wait_s + slack_s), self._unanswered)
+        self._nag.start(say, RetryPolicy(tries, wait_s + slack_s), self._unanswered)
 
     def _say(self, message: SubtreeReport | Vote, parent: int) -> None:
         self._parts.radio.send(message)

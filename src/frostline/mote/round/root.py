@@ -55,7 +55,7 @@ class Root:
         )
         self._flash_batches = self._flash_room()
         # Prices are paid in time. Where they make the tree slow to grow, all are lowered alike.
-        target_s = _LEAST_GROWTH_S + _GROWTH_PER_MOTE_S * sqrt(parts.rom.deployed)
+        target_s = _LEAST_GROWTH_S + _GROWTH_PER_MOTE_S * sqrt(parts.config.deployed)
         discount = self._last.discount + round(LOAD_PER_FOLD * log(max(grew_s, 1) / target_s))
         mean_level = census.levels // census.motes
         most = min(census.top_level - mean_level - _DEAREST, _MOST_DISCOUNT)
@@ -66,9 +66,9 @@ class Root:
 
         A second census costs far less than a round that cannot seal, or than one at full rank.
         """
-        rom, census, shape, last = self._parts.rom, self._census, self._parts.shape, self._last
+        config, census, shape, last = self._parts.config, self._census, self._parts.shape, self._last
         seats = max(census.seats, 1)
-        allowed = rom.quorum - 1 - (self._roster_size - census.members)
+        allowed = config.quorum - 1 - (self._roster_size - census.members)
         share = self._share_for(seats, allowed)
         if not share and last.shared and last.ending == Outcome.SEALED:
             return None
@@ -80,12 +80,12 @@ class Root:
         if too_few or self._spread.most_blind(seats, shape, share) > allowed:
             if last.ending == Outcome.SEALED:
                 return None
-            can_seal, share = False, self._spread.share_for(seats, shape, min(rom.quorum, seats // 2))
+            can_seal, share = False, self._spread.share_for(seats, shape, min(config.quorum, seats // 2))
         batches = min(census.batches, census.can_carry, self._flash_batches, BATCHES_MAX)
         slot_steps = round(_SLOT_STEPS / self._parts.neighbours.usual**2)
         return Assignment(
             can_seal,
-            self._parts.standing.last_round_of(stripe),
+            self._parts.freshness.last_round_of(stripe),
             seats,
             batches,
             share,
@@ -98,7 +98,7 @@ class Root:
 
     def _share_for(self, seats: int, allowed: int) -> int:
         """After a failure more motes may fail unnoticed, but only as many as do not take full rank."""
-        quorum, last = self._parts.rom.quorum, self._last
+        quorum, last = self._parts.config.quorum, self._last
         after_failure = last.ending == Outcome.CALLED_OFF or (
             last.ending == Outcome.SEALED and not last.passed
         )
@@ -125,65 +125,67 @@ class Root:
         store, shape = self._parts.store, self._parts.shape
         if not store.has_index_room():
             return 0
-        keep_s = store.window.keep_s
-        bytes_per_s = store.window.flash_bytes / keep_s
+        retention_s = store.retention.retention_s
+        bytes_per_s = store.retention.flash_bytes / retention_s
         room = least = store.room_bytes()
         age_s = self._parts.clock.age_s
-        expiries = sorted((max(keep_s - age_s(shelf.born), 0), shelf.firm_bytes) for shelf in store.owed())
+        expiries = sorted(
+            (max(retention_s - age_s(index.created), 0), index.pinned_bytes) for index in store.protected()
+        )
         for left_s, freed in expiries:
             least = min(least, int(room - left_s * bytes_per_s))
             room += freed
-        least = min(least, int(room - keep_s * bytes_per_s))
+        least = min(least, int(room - retention_s * bytes_per_s))
         usual = min(int(HOUR_S * bytes_per_s), store.room_bytes())
         return max(least, usual, 0) // shape.footprint
 
     def verdict(
         self, plan: Assignment, counts: list[int], witnesses: int, guests: int, took_s: float
     ) -> Decision:
-        rom, rng, census = self._parts.rom, self._parts.rng, self._census
+        config, rng, census = self._parts.config, self._parts.rng, self._census
         everything = (1 << plan.batches) - 1
         rest_s = _REST_S + took_s / _REST_SHARE
         if plan.can_seal:
             blind = self._spread.most_blind(plan.seats, self._parts.shape, plan.share)
             spare = self._parts.shape.spare_holders
-            needed = backed_needed(self._in_service, self._roster_size, rom.quorum, blind, spare, guests)
+            needed = backed_needed(self._in_service, self._roster_size, config.quorum, blind, spare, guests)
             ending, passed = Outcome.SEALED, sum((count >= needed) << n for n, count in enumerate(counts))
             period_s = min(
                 _SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s,
-                self._longest_period_s(counts) / rom.stripes,
-                max(seconds_to_fill_trunk(self._parts), _SHORTEST_PERIOD_S / rom.stripes),
+                self._longest_period_s(counts) / config.stripes,
+                max(seconds_to_fill_trunk(self._parts), _SHORTEST_PERIOD_S / config.stripes),
             )
             if passed != everything or (census.backlog and self._last.ending == Outcome.SPREAD):
                 period_s = 0.0
             elif census.backlog > self._parts.shape.readings or census.batches > plan.batches:
-                period_s = max(min(period_s, _WARY_PERIOD_S / rom.stripes), self._back_off_s())
+                period_s = max(min(period_s, _WARY_PERIOD_S / config.stripes), self._back_off_s())
         else:
             # The trouble may be brief, so the first rounds that cannot seal come soon after one another.
             before_s = self._last.due_ticks * TICK_S if self._last.ending == Outcome.SPREAD else 0
             soon_s = max(2 * before_s, took_s + rest_s) + rng.uniform(0, _YIELD_S / 2)
             ending, passed = Outcome.SPREAD, everything
-            period_s = min(soon_s, rng.uniform(*_RELIEF_PERIOD_S) / rom.stripes)
+            period_s = min(soon_s, rng.uniform(*_RELIEF_PERIOD_S) / config.stripes)
         period_s = max(period_s, took_s + rest_s)
         share = self._backlog_share(period_s) if plan.can_seal and passed == everything else 0
         successor = 1 + rng.randrange(plan.seats)
         ticks = int(period_s // TICK_S), round(took_s / TICK_S)
         starved = min(self._last.starved + 1, STARVED_AT_A_NECK) if census.can_carry < census.batches else 0
         load = *self._prices, starved, plan.share > 0
-        return Decision(ending, passed, witnesses >= rom.quorum, *ticks, successor, share, *load, ())
+        return Decision(ending, passed, witnesses >= config.quorum, *ticks, successor, share, *load, ())
 
     def _back_off_s(self) -> float:
         """With stripes, rounds come so close that their trees alone would use up a spent neck's frames."""
-        usual = self._parts.rom.stripe_readings_per_hour / self._parts.shape.readings
+        usual = self._parts.config.stripe_readings_per_hour / self._parts.shape.readings
         is_starved = 2 * self._census.can_carry < min(self._census.batches, usual)
         return min(2 * self._last.due_ticks * TICK_S, _SHORTEST_PERIOD_S) if is_starved else 0
 
     def _longest_period_s(self, counts: list[int]) -> float:
         """For one stripe. Trouble seldom comes alone: after any, rounds come closer, so that two may fail."""
         census, last = self._census, self._last
-        shaken = max(census.unvouched, census.members - min(counts, default=census.members))
-        if last.ending != Outcome.SEALED or 2 * shaken > usual_slack(self._parts.rom.quorum):
+        shaken = max(census.unproven, census.members - min(counts, default=census.members))
+        if last.ending != Outcome.SEALED or 2 * shaken > usual_slack(self._parts.config.quorum):
             return _WARY_PERIOD_S
-        last_s = last.due_ticks * TICK_S * self._parts.rom.stripes
+        last_s = last.due_ticks * TICK_S * self._parts.config.stripes
         return min(max(_EASING * last_s, _WARY_PERIOD_S), _LONGEST_PERIOD_S)
 
     def _backlog_share(self, period_s: float) -> int:
@@ -193,7 +195,7 @@ class Root:
         size = self._parts.shape.readings
         # Room is kept for as many new readings as this round met, or a narrow neck would have none to spare.
         met = self._census.batches * size - self._census.backlog * self._last.backlog_share / FULL_SHARE
-        fresh = min(self._parts.rom.readings_per_hour * period_s / HOUR_S, max(met, 0))
+        fresh = min(self._parts.config.readings_per_hour * period_s / HOUR_S, max(met, 0))
         # Some always goes, or the last few readings, too few to hurry for, could wait for ever.
         spare = max(batches * size - fresh, size)
         return min(max(int(FULL_SHARE * spare / max(self._census.backlog, 1)), 0), FULL_SHARE)

@@ -64,13 +64,13 @@ class Round:
         ended: Callable[["Round"], None],
     ) -> None:
         self.name = frames.RoundName(invite.start_tick, invite.nonce)
-        self.stripe = invite.nonce % parts.rom.stripes
+        self.stripe = invite.nonce % parts.config.stripes
         self.stage = Phase.JOIN  # the last message that this mote has sent or passed on
         self.seating: Seating | None = None
         self.verdict: Decision | None = None
         self.stale = False  # the rest of the mesh has probably finished
         self.missed_something = False
-        self.joined_s = self.progress_s = self.ends_s = parts.clock.lived_s
+        self.joined_s = self.progress_s = self.ends_s = parts.clock.monotonic_s
         self.joined_gap_s, self.joined_correction_s = parts.clock.gap_s, parts.clock.correction_s
         self.timers = Timers(parts.clock, parts.timers, stretch_of(invite.tempo))
         self._began_s = self.timers.now_s
@@ -90,8 +90,10 @@ class Round:
             self._orphan,
         )
         self._parts, self._spread, self._last, self._ended = parts, spread, last, ended
-        self._electorate = parts.standing.roster.electorate(self.stripe)
-        self._attendance = parts.standing.attend(invite.nonce, invite.roster_version)  # again at the census
+        self._electorate = parts.freshness.roster.electorate(self.stripe)
+        self._membership = parts.freshness.membership_in(
+            invite.nonce, invite.roster_version
+        )  # again at the census
         self._role = Role.BYSTANDER  # until the census
         self._root: Root | None = None
         self._gather = Gather(parts)
@@ -115,11 +117,11 @@ class Round:
     # Keeping in touch
 
     def _note_progress(self) -> None:
-        self.progress_s = self._parts.clock.lived_s
+        self.progress_s = self._parts.clock.monotonic_s
 
     def _give_up_if_stuck(self) -> None:
         """A limit on the whole round would let one mote with a fast clock end it for all below."""
-        left_s = ROUND_LIMIT_S - (self._parts.clock.lived_s - self.progress_s) / self.timers.stretch
+        left_s = ROUND_LIMIT_S - (self._parts.clock.monotonic_s - self.progress_s) / self.timers.timeout_scale
         if left_s > STEP_S and not self.verdict and not self.is_idle:
             self.timers.after(left_s, self._give_up_if_stuck)
         else:
@@ -169,13 +171,13 @@ class Round:
             self._conclude(_ORPHANED)
 
     def hear_disown(self, sender: int, disown: Reject) -> None:
-        if disown.to == self._parts.rom.mote:
+        if disown.to == self._parts.config.mote:
             self.joining.refused_by(sender, disown.hears)
             if not disown.hears:
                 self.tree.lose(sender)
 
     def hear_detour(self, sender: int, detour: frames.Detour) -> None:
-        mote = self._parts.rom.mote
+        mote = self._parts.config.mote
         if detour.one == detour.other:
             return
         if mote not in (detour.one, detour.other):
@@ -198,7 +200,7 @@ class Round:
                 self._upwards.stop()
 
     def hear_prod(self, sender: int, prod: frames.Probe) -> None:
-        if self._parts.rom.mote not in prod.motes:
+        if self._parts.config.mote not in prod.motes:
             return
         radio = self._parts.radio
         if sender not in self.tree.heard_s or (self.verdict and sender == self.tree.parent):
@@ -258,8 +260,8 @@ class Round:
         can_seal = last is None or last.ending == Outcome.SEALED
         own, backlog = parts.source.choose(can_seal, last.backlog_share / FULL_SHARE if last else 0)
         self._gather.close(own, is_root=self.tree.parent is None)
-        self._attendance = parts.standing.attend(self.name.nonce, self._attendance.roster_version)
-        self._role = role_in(parts, self.stripe, self._attendance)
+        self._membership = parts.freshness.membership_in(self.name.nonce, self._membership.roster_version)
+        self._role = role_in(parts, self.stripe, self._membership)
         census = take_census(parts, self._spread, self.tree, self._gather, self._role, backlog, self._load)
         self._census = census._replace(token=self.joining.token)
         if self.tree.parent is None:
@@ -281,7 +283,7 @@ class Round:
         if sender != self.tree.parent:
             if not self.verdict:
                 self._downwards.heard_by(sender)
-        elif self._census and (seat := seat_in(plan, self._census, self._parts.rom)):
+        elif self._census and (seat := seat_in(plan, self._census, self._parts.config)):
             is_first = self.stage == Phase.CENSUS
             if is_first:
                 self._begin(seat)
@@ -296,37 +298,39 @@ class Round:
         self._note_progress()
         self._upwards.stop()
         is_seated = self._role != Role.BYSTANDER
-        self.seating = seating = Seating(plan, tree, self._gather.batches, is_seated, parts.rom.stripes)
-        parts.clock.note_root_stamp(self.name.start_tick * TICK_S, self.joined_s)
+        self.seating = seating = Seating(plan, tree, self._gather.batches, is_seated, parts.config.stripes)
+        parts.clock.note_root_time(self.name.start_tick * TICK_S, self.joined_s)
         if plan.can_seal:
             self._note_succession(plan)
         crossing_s = self.timers.now_s - self._began_s
         self._holding = Holding(
             parts, self._spread, self.timers, tree, self.name, seating, self._gather, crossing_s, self._finish
         )
-        self.ends_s = self._holding.ends_s * self.timers.stretch
+        self.ends_s = self._holding.ends_s * self.timers.timeout_scale
         for mote in tree.children.keys() - tree.heard_s.keys():
             self._holding.relay.release(mote)
         if seated := list(seating.children):
             self._downwards.start(seating.plan_for, seated, list(filter(seating.passes_on, seated)))
 
     def _note_succession(self, plan: Assignment) -> None:
-        standing, store = self._parts.standing, self._parts.store
+        freshness, store = self._parts.freshness, self._parts.store
         if self._role == Role.BYSTANDER:
-            standing.note_relayed(self.name.nonce)
+            freshness.note_relayed(self.name.nonce)
             return
-        if not standing.is_counted(self._attendance):
+        if not freshness.is_counted(self._membership):
             self._role = Role.GUEST
-        if plan.previous not in (0, store.last_pledge):
-            self.missed_something = all(name.nonce != plan.previous for name in store.shelves)
-        self._agrees_with_root = plan.previous == store.last_pledge != 0
+        if plan.previous not in (0, store.last_vote):
+            self.missed_something = all(name.nonce != plan.previous for name in store.rounds)
+        self._agrees_with_root = plan.previous == store.last_vote != 0
 
     def _may_have_missed_a_round(self, verdict: Decision) -> bool:
-        """One that its root missed too. Where rounds stay unvouched, only the first of them is a sign."""
+        """One that its root missed too. Where rounds stay unproven, only the first of them is a sign."""
         was_unvouched = (
-            self._last is not None and self._last.ending == Outcome.SEALED and not self._last.vouches
+            self._last is not None
+            and self._last.ending == Outcome.SEALED
+            and not self._last.proves_continuity
         )
-        is_unvouched = verdict.ending == Outcome.SEALED and not verdict.vouches
+        is_unvouched = verdict.ending == Outcome.SEALED and not verdict.proves_continuity
         return self._agrees_with_root and is_unvouched and not was_unvouched
 
     def hear_coded(self, sender: int, coded: frames.Coded) -> None:
@@ -375,19 +379,19 @@ class Round:
         guests = sum(pledge.guests for pledge in pledges)
         self._pledge = pledge_of(self.joining.token, counts, witnesses, guests)
         if self._root:
-            took_s = self._parts.clock.lived_s - self.joined_s
+            took_s = self._parts.clock.monotonic_s - self.joined_s
             self._conclude(self._root.verdict(plan, counts, witnesses, guests, took_s), handed_passed=True)
         else:
             self._upwards.send_pledge(self._pledge, is_leaf=self._census.motes == 1)
 
     def _own_pledge(self, plan: Assignment, stored: int) -> Vote:
         """What this mote alone may be counted for."""
-        standing = self._parts.standing
+        freshness = self._parts.freshness
         if not plan.can_seal or self._role == Role.BYSTANDER:
             return _NO_PLEDGE
-        is_witness = standing.pledge(self._attendance, plan.previous)
+        is_witness = freshness.note_vote(self._membership, plan.previous)
         lacking = every_batch(plan) & ~stored
-        if not standing.make_durable():
+        if not freshness.make_durable():
             return _NO_PLEDGE
         if self._role == Role.GUEST:
             return _NO_PLEDGE._replace(guests=not lacking)

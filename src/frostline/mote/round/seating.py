@@ -1,8 +1,8 @@
 """Positions and batch numbers, handed down the tree so that every subtree has a run of each."""
 
-from frostline.formats.batch import MOST_REACH_HOURS
+from frostline.formats.batch import AGE_HOURS_MAX
 from frostline.formats.frames import BATCHES_MAX, Assignment, Decision, RoundName, SubtreeReport, in_groups
-from frostline.formats.survey import Rom
+from frostline.formats.survey import MoteConfig
 from frostline.mote.disseminate.base import Side
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.round.tree import Tree, ticket_of
@@ -69,14 +69,14 @@ class Seating:
         return census is None or has_stake(census) or verdict.next_position == self.sides[child].position + 1
 
 
-def seat_in(plan: Assignment, census: SubtreeReport, rom: Rom) -> Assignment | None:
+def seat_in(plan: Assignment, census: SubtreeReport, config: MoteConfig) -> Assignment | None:
     """The parent's plan as it applies to the mote that sent this census, if it lists that mote."""
     for ticket, offset, batch_offset in in_groups(plan.children, 3):
         position = plan.position + offset
-        fits = max(position + census.seats, 1) <= plan.seats <= 2 * rom.deployed
-        is_sane = plan.batches <= BATCHES_MAX and plan.reach_hours <= MOST_REACH_HOURS
+        fits = max(position + census.seats, 1) <= plan.seats <= 2 * config.deployed
+        is_sane = plan.batches <= BATCHES_MAX and plan.reach_hours <= AGE_HOURS_MAX
         is_sane &= RoundName(0, plan.previous).is_valid()
-        if ticket == ticket_of(rom.mote, census.token) and fits and is_sane:
+        if ticket == ticket_of(config.mote, census.token) and fits and is_sane:
             first_batch = min(plan.first_batch + batch_offset, BATCHES_MAX)
             return plan._replace(position=position, first_batch=first_batch, children=())
     return None
@@ -85,7 +85,7 @@ def seat_in(plan: Assignment, census: SubtreeReport, rom: Rom) -> Assignment | N
 def has_stake(census: SubtreeReport) -> bool:
     """A guest, which has a seat but is no member, needs every verdict to know that it has missed nothing."""
     has_readings = census.readings + census.batches > 0
-    return census.motes > 1 or has_readings or census.unvouched > 0 or census.seats > census.members
+    return census.motes > 1 or has_readings or census.unproven > 0 or census.seats > census.members
 
 
 def _bitmap(numbers: range) -> int:

@@ -5,13 +5,13 @@ from enum import Enum, auto
 from math import ceil
 from zlib import crc32
 
-from frostline.formats.batch import MOST_REACH_HOURS
+from frostline.formats.batch import AGE_HOURS_MAX
 from frostline.formats.frames import Assignment, SubtreeReport, Vote, batches_in
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import HOUR_S
 from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.parts import Parts
-from frostline.mote.repair.freshness import Attendance
+from frostline.mote.repair.freshness import Membership
 from frostline.mote.round.collect import Gather
 from frostline.mote.round.relay_cost import Load, batches_within_budget
 from frostline.mote.round.tree import Tree
@@ -28,10 +28,10 @@ class Role(Enum):
     MEMBER = auto()
 
 
-def role_in(parts: Parts, stripe: int, attendance: Attendance) -> Role:
-    if stripe != parts.rom.stripe:
+def role_in(parts: Parts, stripe: int, membership: Membership) -> Role:
+    if stripe != parts.config.stripe:
         return Role.BYSTANDER
-    return Role.MEMBER if attendance.is_member else Role.GUEST
+    return Role.MEMBER if membership.is_member else Role.GUEST
 
 
 def take_census(
@@ -39,17 +39,17 @@ def take_census(
 ) -> SubtreeReport:
     below = [child.census for child in tree.children.values() if child.census]
     level, is_member = load.level(), role == Role.MEMBER
-    oldest_s = max((parts.clock.age_s(reading.born) for reading in gather.own), default=0)
+    oldest_s = max((parts.clock.age_s(reading.created) for reading in gather.own), default=0)
     reach_hours = max(0, ceil(oldest_s / HOUR_S), *(census.reach_hours for census in below))
     census = SubtreeReport(
         token=0,
         motes=1 + sum(census.motes for census in below),
         bystanders=(role == Role.BYSTANDER) + sum(census.bystanders for census in below),
         members=is_member + sum(census.members for census in below),
-        unvouched=(is_member and parts.standing.awaits_vouching) + sum(census.unvouched for census in below),
+        unproven=(is_member and parts.freshness.awaits_continuity) + sum(census.unproven for census in below),
         batches=gather.batches + sum(census.batches for census in below),
         can_carry=0,
-        reach_hours=min(reach_hours, MOST_REACH_HOURS),
+        reach_hours=min(reach_hours, AGE_HOURS_MAX),
         backlog=backlog + sum(census.backlog for census in below),
         levels=level + sum(census.levels for census in below),
         top_level=max([level, *(census.top_level for census in below)]),
@@ -68,8 +68,8 @@ def take_census(
 def is_sane(census: SubtreeReport, parts: Parts) -> bool:
     """A mote that changed parent can be in the census twice, which wastes a position and no more."""
     return (
-        census.unvouched <= census.members <= census.seats
-        and 0 < census.motes <= 2 * parts.rom.deployed
+        census.unproven <= census.members <= census.seats
+        and 0 < census.motes <= 2 * parts.config.deployed
         and census.readings < parts.shape.readings
         and max(census.batches, census.backlog, census.levels, census.top_level) < _MOST_SUM
     )
@@ -91,7 +91,7 @@ def is_doomed(
     if not lost or not plan.can_seal or not plan.batches:
         return False
     blind = spread.most_blind(plan.seats, parts.shape, plan.share)
-    needed = backed_needed(electorate.in_service, electorate.members, parts.rom.quorum, blind)
+    needed = backed_needed(electorate.in_service, electorate.members, parts.config.quorum, blind)
     return plan.seats - lost < needed
 
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from frostline.formats.frames import Message
 from frostline.mote.parts import Parts
 from frostline.mote.round.tree import Tree
-from frostline.mote.time.timers import Nag, Patience, Timers
+from frostline.mote.time.timers import Retransmitter, RetryPolicy, Timers
 
 _CHILDREN_PER_FRAME = 8
 
@@ -13,7 +13,7 @@ _CHILDREN_PER_FRAME = 8
 class Telling:
     def __init__(self, parts: Parts, timers: Timers, tree: Tree) -> None:
         self._parts, self._tree = parts, tree
-        self._nag = Nag(timers)
+        self._nag = Retransmitter(timers)
         self._untold: list[int] = []
         self._next: list[int] | None = None
 
@@ -21,7 +21,7 @@ class Telling:
         self, message_for: Callable[[list[int]], Message], children: list[int], must_hear: list[int]
     ) -> None:
         self._message_for, self._next, self._untold = message_for, children, list(must_hear)
-        patience = max(map(self._parts.neighbours.patience, must_hear), default=Patience(1))
+        patience = max(map(self._parts.neighbours.patience, must_hear), default=RetryPolicy(1))
         self._nag.start(self._say, patience, self._give_up)
 
     def _say(self) -> None:

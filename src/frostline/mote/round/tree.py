@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from frostline.formats.frames import Ack, Phase, Probe, SubtreeReport, Vote
 from frostline.mote.parts import Parts
 from frostline.mote.round.detour import Detours
-from frostline.mote.time.timers import STEP_S, Patience, Timers
+from frostline.mote.time.timers import STEP_S, RetryPolicy, Timers
 
 CHILDREN_MAX = 48
 LAZY_S = 3 * STEP_S  # answers to leaves wait this long to share a frame
@@ -111,9 +111,9 @@ class Tree:
         self._prods.pop(peer, None)
         self._hasty &= peer != self.parent
 
-    def _patience(self, peer: int) -> Patience:
+    def _patience(self, peer: int) -> RetryPolicy:
         patience = self._parts.neighbours.patience(peer)
-        return patience.hasty() if self._hasty and peer == self.parent else patience
+        return patience.short() if self._hasty and peer == self.parent else patience
 
     def stop_prodding(self) -> None:
         self._prods.clear()

@@ -13,7 +13,7 @@ from zlib import crc32
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.ports import Flash
 from frostline.mote.storage import log_entry
-from frostline.mote.storage.log_entry import MARK, MOST_RECORD_BYTES, OVERHEAD_BYTES
+from frostline.mote.storage.log_entry import MARK, OVERHEAD_BYTES, RECORD_BYTES_MAX
 
 BLOCKS = FLASH_BYTES // BLOCK_BYTES
 _LAP_BYTES = 4
@@ -96,7 +96,7 @@ def _address_of(number: int) -> int:
     return number % BLOCKS * BLOCK_BYTES
 
 
-class Log:
+class FlashLog:
     """If flash raises `OSError` the log stays usable. The record of a failed `append` is like any unsynced
     one: the next boot may or may not find it."""
 
@@ -154,8 +154,8 @@ class Log:
 
     def append(self, record: bytes) -> int:
         """Returns the record's address. It is durable after `sync`."""
-        if not 1 <= len(record) <= MOST_RECORD_BYTES:
-            raise ValueError(f"a record has 1 to {MOST_RECORD_BYTES} bytes, not {len(record)}")
+        if not 1 <= len(record) <= RECORD_BYTES_MAX:
+            raise ValueError(f"a record has 1 to {RECORD_BYTES_MAX} bytes, not {len(record)}")
         if not self._make_room(footprint(len(record))):
             self._open_block()
         return self._write(record, self._head)
@@ -166,7 +166,7 @@ class Log:
         number = self._number_of(index)
         if number < self._oldest:
             return None
-        entry = self._flash.read(address, min(footprint(MOST_RECORD_BYTES), BLOCK_BYTES - offset))
+        entry = self._flash.read(address, min(footprint(RECORD_BYTES_MAX), BLOCK_BYTES - offset))
         return log_entry.unpack(entry, 0, number * BLOCK_BYTES + offset) or None
 
     def sync(self) -> None:

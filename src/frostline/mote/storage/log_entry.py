@@ -6,7 +6,7 @@ bytes left from an earlier lap of the ring, or quoted inside another record, are
 
 from zlib import crc32
 
-MOST_RECORD_BYTES = 200
+RECORD_BYTES_MAX = 200
 OVERHEAD_BYTES = 6
 MARK = b"\x00"
 
@@ -18,7 +18,7 @@ def _bit_by_syndrome() -> dict[int, tuple[int, int]]:
     """A CRC is linear, so one flipped bit changes it by an amount that depends only on its distance from
     the end. Maps that amount to (bytes from the end, bit mask)."""
     table = {}
-    for distance in range(1, MOST_RECORD_BYTES + _CHECK_BYTES + 1):
+    for distance in range(1, RECORD_BYTES_MAX + _CHECK_BYTES + 1):
         clean = crc32(bytes(distance))
         for bit in range(8):
             table[crc32(bytes([1 << bit]) + bytes(distance - 1)) ^ clean] = (distance, 1 << bit)
@@ -45,7 +45,7 @@ def unpack(data: bytes, start: int, position: int, repair: bool = True) -> bytes
     seed = crc32(position.to_bytes(8))
     length = data[start + 1]
     end = start + length + OVERHEAD_BYTES
-    if length <= MOST_RECORD_BYTES and end <= len(data):
+    if length <= RECORD_BYTES_MAX and end <= len(data):
         syndrome = crc32(data[start + 1 : end], seed) ^ _RESIDUE
         if not syndrome:
             return data[start + 2 : end - _CHECK_BYTES]
@@ -62,7 +62,7 @@ def _unpack_with_other_length(data: bytes, start: int, seed: int) -> bytes | Non
     for bit in range(8):
         length = data[start + 1] ^ (1 << bit)
         end = start + length + OVERHEAD_BYTES
-        if length > MOST_RECORD_BYTES or end > len(data):
+        if length > RECORD_BYTES_MAX or end > len(data):
             continue
         if crc32(bytes([length]) + data[start + 2 : end], seed) == _RESIDUE:
             return data[start + 2 : end - _CHECK_BYTES]

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from frostline.formats.frames import RosterPart
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
-from frostline.formats.survey import Rom
+from frostline.formats.survey import MoteConfig
 from frostline.mote.storage.store import ROSTER_PART_BYTES, Store
 
 _VERSIONS = 1 << 16
@@ -32,21 +32,21 @@ class Electorate(NamedTuple):
     in_service: int  # deployed, and not retired
 
 
-class Enrolment:
+class RosterStore:
     """The standing roster, and a newer one that may be arriving."""
 
-    def __init__(self, rom: Rom, store: Store) -> None:
-        self._rom, self._store = rom, store
-        self._bytes = -(-rom.deployed // 8) + _RETIRED_BYTES
+    def __init__(self, config: MoteConfig, store: Store) -> None:
+        self._config, self._store = config, store
+        self._bytes = -(-config.deployed // 8) + _RETIRED_BYTES
         self._end = -(-self._bytes // ROSTER_PART_BYTES)  # the number of the empty part
         stood = [version for version, part in store.roster_parts if part == self._end and version < _VERSIONS]
         stored = next(filter(None, map(self._read, sorted(stood, reverse=True))), None)
-        self._stand(stored or Roster.everyone(rom.deployed))
+        self._stand(stored or Roster.everyone(config.deployed))
 
     def parts(self) -> list[RosterPart]:
         """Those of the standing roster that can be read."""
         if not self.version:
-            return parts_of(Roster.everyone(self._rom.deployed))
+            return parts_of(Roster.everyone(self._config.deployed))
         return [
             part for number in range(self._end) if (part := self._store.roster_part(self.version, number))
         ]
@@ -81,10 +81,10 @@ class Enrolment:
         return roster if len(raw) == self._bytes and roster.size else None
 
     def _stand(self, roster: Roster) -> None:
-        rom = self._rom
-        self.version, self.is_member = roster.version, rom.mote in roster
-        self.stripe_sizes = stripe_sizes(rom.mesh_key, rom.stripes, roster.members)
-        self._in_service = -(-max(rom.deployed - roster.retired, 0) // rom.stripes)
+        config = self._config
+        self.version, self.is_member = roster.version, config.mote in roster
+        self.stripe_sizes = stripe_sizes(config.mesh_key, config.stripes, roster.members)
+        self._in_service = -(-max(config.deployed - roster.retired, 0) // config.stripes)
         self._keep_only(roster.version)
 
     def electorate(self, stripe: int) -> Electorate:

@@ -18,13 +18,13 @@ class Timers:
     """At most one deadline an action.
 
     Timers within a `parent` can be dropped all at once, and keep a time of their own, in which a second lasts
-    `stretch` lived seconds.
+    `timeout_scale` lived seconds.
     """
 
-    __slots__ = ("_clock", "_deadlines", "_parent", "next_s", "stretch")
+    __slots__ = ("_clock", "_deadlines", "_parent", "next_s", "timeout_scale")
 
-    def __init__(self, clock: Clock, parent: "Timers | None" = None, stretch: float = 1.0) -> None:
-        self.stretch = stretch
+    def __init__(self, clock: Clock, parent: "Timers | None" = None, timeout_scale: float = 1.0) -> None:
+        self.timeout_scale = timeout_scale
         self.next_s = inf  # never later than the first deadline
         self._clock = clock
         self._parent = parent
@@ -32,14 +32,14 @@ class Timers:
 
     @property
     def now_s(self) -> float:
-        return self._clock.lived_s / self.stretch
+        return self._clock.monotonic_s / self.timeout_scale
 
     def after(self, delay_s: float, action: Action) -> None:
-        at_s = self._deadlines[action] = self._clock.lived_s / self.stretch + delay_s
+        at_s = self._deadlines[action] = self._clock.monotonic_s / self.timeout_scale + delay_s
         if at_s < self.next_s:
             self.next_s = at_s
             if self._parent:
-                self._parent.after(delay_s * self.stretch, self.fire)
+                self._parent.after(delay_s * self.timeout_scale, self.fire)
 
     def within(self, delay_s: float, action: Action) -> None:
         """As `after`, but an earlier deadline stands."""
@@ -53,7 +53,7 @@ class Timers:
         self._deadlines.clear()
 
     def fire(self) -> None:
-        limit_s = self.now_s + _EARLY_S / self.stretch
+        limit_s = self.now_s + _EARLY_S / self.timeout_scale
         deadlines = self._deadlines
         while True:
             first_s = inf
@@ -70,14 +70,16 @@ class Timers:
         self.next_s = first_s
         if self._parent and deadlines:
             # Beyond the parent's reach too, or rounding could have it call here again and again.
-            self._parent.after(max((self.next_s - self.now_s) * self.stretch, 1.01 * _EARLY_S), self.fire)
+            self._parent.after(
+                max((self.next_s - self.now_s) * self.timeout_scale, 1.01 * _EARLY_S), self.fire
+            )
 
 
-class Patience(NamedTuple):
+class RetryPolicy(NamedTuple):
     tries: int
     first_wait_s: float = STEP_S
 
-    def hasty(self) -> "Patience":
+    def short(self) -> "RetryPolicy":
         """For when there is somewhere else to turn."""
         return self._replace(tries=self.tries * 2 // 5)
 
@@ -86,18 +88,18 @@ class Patience(NamedTuple):
         return self.first_wait_s + STEP_S * tries * 3 / max(self.tries, 18)
 
 
-_NO_PATIENCE = Patience(0)
+_NO_RETRIES = RetryPolicy(0)
 
 
-class Nag:
+class Retransmitter:
     """Says something again and again, until it is stopped or gives up."""
 
     def __init__(self, timers: Timers) -> None:
         self._timers = timers
         self._say: Action | None = None
-        self._patience, self._tries = _NO_PATIENCE, 0
+        self._patience, self._tries = _NO_RETRIES, 0
 
-    def start(self, say: Action, patience: Patience, give_up: Action) -> None:
+    def start(self, say: Action, patience: RetryPolicy, give_up: Action) -> None:
         self._say, self._patience, self._give_up = say, patience, give_up
         self._tries = 0
         self._again()

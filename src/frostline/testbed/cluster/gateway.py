@@ -19,8 +19,8 @@ from multiprocessing.connection import Connection
 from typing import NamedTuple
 
 from frostline.errors import Malformed
-from frostline.formats.survey import tag
-from frostline.formats.tagged import add_tag, strip_tag
+from frostline.formats.envelope import add_mac, strip_mac
+from frostline.formats.survey import mac
 from frostline.testbed.cluster.journal import Silence, Traffic
 from frostline.testbed.cluster.terms import Terms
 from frostline.testbed.process import wire
@@ -42,11 +42,11 @@ class Routes(NamedTuple):
 
 
 def key_of(hosts_key: bytes, receiver: int) -> bytes:
-    return tag(hosts_key, b"gateway", receiver.to_bytes(4), 32)
+    return mac(hosts_key, b"gateway", receiver.to_bytes(4), 32)
 
 
 def pack_datagram(key: bytes, host: int, now_s: float, frames: bytes) -> bytes:
-    return add_tag(key, b"frames", _HEAD.pack(host, now_s) + frames)
+    return add_mac(key, b"frames", _HEAD.pack(host, now_s) + frames)
 
 
 class Gateway:
@@ -124,7 +124,7 @@ class Gateway:
         inbound = []
         for datagram, _ in _waiting(self._outside):
             try:
-                body = strip_tag(self._keys[self._host], b"frames", datagram)
+                body = strip_mac(self._keys[self._host], b"frames", datagram)
             except Malformed:
                 self._refused += 1
                 continue

@@ -14,13 +14,13 @@ from typing import Any, TypeVar
 import msgspec
 
 from frostline.errors import Malformed
-from frostline.formats.survey import tag
-from frostline.formats.tagged import add_tag, strip_tag
+from frostline.formats.envelope import add_mac, strip_mac
+from frostline.formats.survey import mac
 from frostline.testbed.process.wire import Address
 
 _NONCE_BYTES = 16
 _LENGTH_BYTES = 4
-_HEAD_BYTES = len(add_tag(b"", b"", bytes(_LENGTH_BYTES)))
+_HEAD_BYTES = len(add_mac(b"", b"", bytes(_LENGTH_BYTES)))
 _IDLE_WALL_S = 120  # a rpc that died says nothing
 _BROKEN = OSError, EOFError, Malformed  # a time-out is an OSError
 
@@ -45,24 +45,24 @@ class _End:
         self._writer.write(own)
         theirs = await self._reader.readexactly(_NONCE_BYTES)
         nonces = own + theirs if self._calling else theirs + own
-        self._key = tag(hosts_key, b"line", called.to_bytes(4) + nonces, 32)
+        self._key = mac(hosts_key, b"line", called.to_bytes(4) + nonces, 32)
 
     async def send(self, message: object) -> None:
         key = self._next_key(self._calling)
-        body = add_tag(key, b"body", msgspec.msgpack.encode(message))
-        self._writer.write(add_tag(key, b"length", len(body).to_bytes(_LENGTH_BYTES)) + body)
+        body = add_mac(key, b"body", msgspec.msgpack.encode(message))
+        self._writer.write(add_mac(key, b"length", len(body).to_bytes(_LENGTH_BYTES)) + body)
         await self._writer.drain()
 
     async def receive(self) -> bytes:
         key = self._next_key(not self._calling)
-        length = int.from_bytes(strip_tag(key, b"length", await self._reader.readexactly(_HEAD_BYTES)))
-        return strip_tag(key, b"body", await self._reader.readexactly(length))
+        length = int.from_bytes(strip_mac(key, b"length", await self._reader.readexactly(_HEAD_BYTES)))
+        return strip_mac(key, b"body", await self._reader.readexactly(length))
 
     def close(self) -> None:
         self._writer.transport.abort()
 
     def _next_key(self, from_caller: bool) -> bytes:
-        self._key = tag(self._key, b"next", bytes([from_caller]), 32)
+        self._key = mac(self._key, b"next", bytes([from_caller]), 32)
         return self._key
 
 

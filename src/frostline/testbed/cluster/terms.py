@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from frostline.errors import UserError
-from frostline.formats.survey import HOUR_S, tag
+from frostline.formats.survey import HOUR_S, mac
 from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
 
 _SECRET_BYTES = 32
@@ -53,9 +53,9 @@ class Pact:
     def __init__(self, terms: Terms, season: ResolvedScenario, secret: bytes) -> None:
         self.terms, self.season = terms, season
         written = msgspec.json.encode(terms)
-        self.hosts_key = tag(secret, b"hosts", written, 32)
-        self.fingerprint = tag(secret, b"run", written, 8).hex()
-        master_key = tag(secret, b"survey", written, 32)
+        self.hosts_key = mac(secret, b"hosts", written, 32)
+        self.fingerprint = mac(secret, b"run", written, 8).hex()
+        master_key = mac(secret, b"survey", written, 32)
         self.survey = season.survey(terms.protocol, master_key)
         self.shares = share_out(season.basin, list(range(len(season.basin))), terms.hosts)
         self.host_of = {mote: host for host, share in enumerate(self.shares) for mote in share}

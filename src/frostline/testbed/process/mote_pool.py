@@ -80,7 +80,12 @@ class MotePool(ExitStack):
             relay.ask(ChannelShard, shared, link.fileno(), links, self.addresses, hubs)
         slots = {
             mote: MoteSlot(
-                survey.rom(mote), survey.protocol, link.fileno(), self.flash_of(mote), frames_to[mote], hubs
+                survey.config_of(mote),
+                survey.protocol,
+                link.fileno(),
+                self.flash_of(mote),
+                frames_to[mote],
+                hubs,
             )
             for mote, link in own.items()
         }

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
-from frostline.formats.survey import FRAME_BYTES, HOUR_S, Rom
+from frostline.formats.survey import FRAME_BYTES, HOUR_S, MoteConfig
 from frostline.mote.ports import MoteFactory, Refused
 from frostline.testbed.channel import OversizedFrame
 from frostline.testbed.process import wire
@@ -26,7 +26,7 @@ _LONGEST_SLEEP_WALL_S = 60.0
 class MoteSlot(NamedTuple):
     """Where one mote lives, whichever process it is at the time."""
 
-    rom: Rom
+    config: MoteConfig
     protocol: str
     socket: int
     flash: Path
@@ -39,7 +39,7 @@ class MoteProcess:
         self, shared: SharedState, slot: MoteSlot, link: socket.socket, sensors: Address, factory: MoteFactory
     ) -> None:
         self._shared, self._link, self._shard, self._sensors = shared, link, slot.relay, sensors
-        self._mote, self._friends = slot.rom.mote, slot.friends
+        self._mote, self._friends = slot.config.mote, slot.friends
         self._boot = shared.boot[self._mote]
         self._booted_s = self._now_s = shared.now_s()
         self._offers: dict[int, Reply] = {}  # by call, so that a repeated call is not a second reading
@@ -48,7 +48,7 @@ class MoteProcess:
         self._remind_wall_s = 0.0
         self._collect_s = self._now_s + self._mote % HOUR_S  # so that not all do it at once
         flash = FileFlash(slot.flash, shared, self._mote)
-        self._core = factory(slot.rom, flash, random.SystemRandom(), self._clock_s(), slot.protocol)
+        self._core = factory(slot.config, flash, random.SystemRandom(), self._clock_s(), slot.protocol)
 
     def run(self) -> NoReturn:
         shared, core, watched = self._shared, self._core, [self._link]

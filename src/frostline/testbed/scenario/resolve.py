@@ -72,8 +72,8 @@ def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
 
 def _check_window(scenario: Scenario, motes: int, path: Path) -> None:
     k, hours = scenario.readings_per_hour, scenario.window_hours
-    rom = Survey(scenario.name, motes, k, DEFAULT_PROTOCOL, b"").rom(0)
-    longest = PROTOCOLS[DEFAULT_PROTOCOL].shape(rom).longest_window_hours(rom)
+    config = Survey(scenario.name, motes, k, DEFAULT_PROTOCOL, b"").config_of(0)
+    longest = PROTOCOLS[DEFAULT_PROTOCOL].shape(config).longest_window_hours(config)
     if hours > longest:
         raise UserError(
             f"{path}: `window_hours` is {hours}, but at {k:,} readings an hour a mote has room for {longest};"

@@ -14,14 +14,14 @@ import msgspec
 from msgspec import Meta, Struct
 
 from frostline.errors import UserError
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS, MOST_MOTES
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, MOTES_MAX
 from frostline.testbed.scenario.resolved import FaultKind, GradeName
 
 _VAST = 1e9  # an upper bound is what keeps out TOML's inf and nan
 
 Text = Annotated[str, Meta(min_length=1, description="text in quotes")]
 Seed = Annotated[int, Meta(description="a whole number")]
-Count = Annotated[int, Meta(ge=1, le=MOST_MOTES, description=f"a whole number from 1 to {MOST_MOTES}")]
+Count = Annotated[int, Meta(ge=1, le=MOTES_MAX, description=f"a whole number from 1 to {MOTES_MAX}")]
 Hour = Annotated[float, Meta(ge=0, le=_VAST, description="a number of hours, 0 or more")]
 Positive = Annotated[float, Meta(gt=0, le=_VAST, description="a number above 0")]
 Degree = Annotated[float, Meta(ge=1, le=_VAST, description="a number, 1 or more")]

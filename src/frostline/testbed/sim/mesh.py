@@ -78,7 +78,11 @@ class Mesh:
             rng = stream(self._seed, "boot", mote, self._boots[mote])
             try:
                 self.cores[mote] = self._mote_factory(
-                    self._survey.rom(mote), self.flashes[mote], rng, self.clock_s(mote), self._survey.protocol
+                    self._survey.config_of(mote),
+                    self.flashes[mote],
+                    rng,
+                    self.clock_s(mote),
+                    self._survey.protocol,
                 )
             except PowerCut:
                 return

@@ -22,28 +22,28 @@ def pledge_in(desk: Desk, nonce: int) -> bool:
     """Round n follows round n - 1. True if the mote is a witness to that."""
     desk.wait(60)
     desk.call("handle_timer")
-    attendance = desk.mote.standing.attend(nonce, desk.mote.standing.roster.version)
-    assert desk.mote.store.add_codeword(BatchName(0, nonce, 0, 0), desk.mote.clock.moment(), ROW)
-    is_witness = desk.mote.standing.pledge(attendance, nonce - 1)
-    assert desk.mote.standing.make_durable()
+    membership = desk.mote.freshness.membership_in(nonce, desk.mote.freshness.roster.version)
+    assert desk.mote.store.add_codeword(BatchName(0, nonce, 0, 0), desk.mote.clock.timestamp(), ROW)
+    is_witness = desk.mote.freshness.note_vote(membership, nonce - 1)
+    assert desk.mote.freshness.make_durable()
     return is_witness
 
 
 def go_through_round(desk: Desk, nonce: int, holds_all: bool = True) -> bool:
     is_witness = pledge_in(desk, nonce)
-    desk.mote.standing.vouch(nonce, holds_all)
+    desk.mote.freshness.confirm_continuity(nonce, holds_all)
     return is_witness
 
 
 def lost_s(desk: Desk) -> int:
     desk.wait(2)
     desk.tell_time(desk.clock_s)
-    return desk.mote.standing.lost_s()
+    return desk.mote.freshness.lost_s()
 
 
 def missed_s(desk: Desk) -> int:
     lost_s(desk)
-    return desk.mote.standing.missed_s()
+    return desk.mote.freshness.missed_s()
 
 
 def rot(flash: MemoryFlash) -> None:
@@ -60,7 +60,7 @@ def test_a_boot_is_behind_until_a_round_shows_that_nothing_was_missed() -> None:
     assert not desk.visit().current
     pledge_in(desk, 2)
     assert not desk.visit().current
-    desk.mote.standing.vouch(2, holds_all=True)
+    desk.mote.freshness.confirm_continuity(2, holds_all=True)
     assert desk.visit().current
 
 
@@ -103,7 +103,7 @@ def test_a_verdict_does_not_undo_a_loss_that_came_after_the_pledge() -> None:
     pledge_in(desk, 2)
     rot(desk.flash)
     desk.mote.store.scrub()
-    desk.mote.standing.vouch(2, holds_all=True)
+    desk.mote.freshness.confirm_continuity(2, holds_all=True)
     assert lost_s(desk) >= 60
 
 
@@ -115,21 +115,21 @@ def test_a_round_of_an_old_roster_cannot_vouch_for_a_rollback_from_a_newer(
     desk = Desk(clock_s=HOUR_S).reboot()
     go_through_round(desk, 1)
     if was_the_newest:
-        desk.mote.standing.admit(0)
+        desk.mote.freshness.admit(0)
     for nonce in range(2, 2 + boots):
         desk.mote.store.save_state()
         desk = desk.reboot()
-        desk.mote.standing.adopt(WITHOUT_ANOTHER)
+        desk.mote.freshness.adopt(WITHOUT_ANOTHER)
         go_through_round(desk, nonce)
     if not boots:
-        desk.mote.standing.adopt(WITHOUT_ANOTHER)
-        assert desk.mote.standing.is_witness == was_the_newest
+        desk.mote.freshness.adopt(WITHOUT_ANOTHER)
+        assert desk.mote.freshness.is_on_every_roster == was_the_newest
     assert (lost_s(desk) == 0) == was_the_newest
 
 
 def test_a_mote_joins_no_round_of_an_older_roster_and_none_twice() -> None:
     desk = Desk()
-    desk.mote.standing.adopt(WITHOUT_ANOTHER)
+    desk.mote.freshness.adopt(WITHOUT_ANOTHER)
     joined = []
     for nonce, version in (1, 0), (2, 1), (3, 1), (2, 1):
         desk.hear(1, TreeBeacon(0, nonce, version, 8))
@@ -203,26 +203,26 @@ def test_only_a_mote_that_pledged_in_both_rounds_in_one_life_is_a_witness() -> N
 
 def test_the_drone_makes_a_witness_only_from_the_next_round_on() -> None:
     desk = Desk().reboot()
-    standing = desk.mote.standing
-    attendance = standing.attend(1, 0)
-    standing.admit(0)
-    standing.pledge(attendance, 0)
+    freshness = desk.mote.freshness
+    membership = freshness.membership_in(1, 0)
+    freshness.admit(0)
+    freshness.note_vote(membership, 0)
     assert [pledge_in(desk, nonce) for nonce in (2, 3)] == [False, True]
 
 
 def test_a_mote_that_has_moved_to_a_newer_roster_is_not_counted_under_the_old() -> None:
-    standing = Desk().mote.standing
-    attendance = standing.attend(1, 0)
-    assert standing.is_counted(attendance)
-    standing.adopt(WITHOUT_ANOTHER)
-    assert not standing.is_counted(attendance) and standing.is_witness
+    freshness = Desk().mote.freshness
+    membership = freshness.membership_in(1, 0)
+    assert freshness.is_counted(membership)
+    freshness.adopt(WITHOUT_ANOTHER)
+    assert not freshness.is_counted(membership) and freshness.is_on_every_roster
 
 
 def test_a_mote_that_rejoins_has_missed_nothing_once_a_round_shows_it() -> None:
     desk = Desk()
-    desk.mote.standing.adopt(WRITTEN_OFF)
+    desk.mote.freshness.adopt(WRITTEN_OFF)
     go_through_round(desk, 1)
-    desk.mote.standing.adopt(REJOINED)
+    desk.mote.freshness.adopt(REJOINED)
     assert missed_s(desk) == LAST_S
     go_through_round(desk, 2)
     assert missed_s(desk) == 0
@@ -233,7 +233,7 @@ def test_a_mote_that_rejoins_has_missed_nothing_once_a_round_shows_it() -> None:
 def test_a_mote_that_missed_a_round_while_off_the_roster_says_so(missed: int, how: str) -> None:
     """That round's seal took no account of it."""
     desk = Desk()
-    desk.mote.standing.adopt(WRITTEN_OFF)
+    desk.mote.freshness.adopt(WRITTEN_OFF)
     for nonce in 1, 2:
         if nonce != missed:
             go_through_round(desk, nonce)
@@ -243,12 +243,12 @@ def test_a_mote_that_missed_a_round_while_off_the_roster_says_so(missed: int, ho
             pledge_in(desk, nonce)
         else:
             go_through_round(desk, nonce, holds_all=False)
-    desk.mote.standing.adopt(REJOINED)
+    desk.mote.freshness.adopt(REJOINED)
     go_through_round(desk, 3)
     assert 60 * missed <= missed_s(desk) <= 60 * (missed + 1) + 2
 
 
 def test_a_mote_that_skipped_a_roster_may_have_been_off_it() -> None:
     desk = Desk()
-    desk.mote.standing.adopt(REJOINED)
+    desk.mote.freshness.adopt(REJOINED)
     assert missed_s(desk) == LAST_S

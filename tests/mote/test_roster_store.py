@@ -1,6 +1,6 @@
 """A roster of many parts, which is never whole in RAM."""
 
-from frostline.formats.frames import RosterPart, TreeBeacon, WantRoster
+from frostline.formats.frames import RosterPart, RosterRequest, TreeBeacon
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.storage.roster import parts_of
@@ -8,28 +8,28 @@ from tests.mote.camp import Desk
 from tests.mote.tables import assert_within_caps
 
 MOTES = 30_000
-ROM = Survey("wide", MOTES, 800, "", bytes(32)).rom(0)
+ROM = Survey("wide", MOTES, 800, "", bytes(32)).config_of(0)
 FIRST, SECOND = Roster.of(1, range(1, MOTES), MOTES), Roster.of(2, range(0, MOTES, 2), MOTES)
 
 
 def test_a_roster_heard_in_any_order_stands_only_once_whole_and_is_passed_on_after_a_boot() -> None:
-    desk, (last, *others) = Desk(rom=ROM), parts_of(SECOND)
+    desk, (last, *others) = Desk(config=ROM), parts_of(SECOND)
     for part in [*parts_of(FIRST)[:-1], *reversed(others), *others]:
         desk.hear(1, part)
         assert_within_caps(desk.mote)
     assert desk.pull().roster_version == 0
     desk.hear(1, last)
     desk = desk.reboot()
-    roster = desk.mote.standing.roster
+    roster = desk.mote.freshness.roster
     assert (roster.version, roster.is_member, roster.stripe_sizes) == (2, True, (MOTES // 2,))
-    desk.hear(1, WantRoster(0))
+    desk.hear(1, RosterRequest(0))
     desk.wait(5)
     assert desk.said(RosterPart) == parts_of(SECOND)
 
 
 def test_parts_that_only_add_up_on_flash_do_not_stand_after_a_boot() -> None:
     """Or a mote could move to a roster without noting what it missed."""
-    desk, (one, *others) = Desk(rom=ROM), parts_of(FIRST)
+    desk, (one, *others) = Desk(config=ROM), parts_of(FIRST)
     for part in [one, parts_of(SECOND)[0], *others]:
         desk.hear(1, part)
     desk.mote.store.sync()
@@ -37,16 +37,16 @@ def test_parts_that_only_add_up_on_flash_do_not_stand_after_a_boot() -> None:
 
 
 def test_the_drones_roster_overrides_a_neighbours_part() -> None:
-    desk = Desk(rom=ROM)
+    desk = Desk(config=ROM)
     desk.hear(1, parts_of(SECOND)[0]._replace(version=1))
     desk.brief(0, FIRST)
-    assert desk.reboot().mote.standing.roster.parts() == parts_of(FIRST)
+    assert desk.reboot().mote.freshness.roster.parts() == parts_of(FIRST)
 
 
 def test_a_roster_that_leaves_a_stripe_empty_only_stops_its_rounds() -> None:
     survey = Survey("striped", 64, 1_600, "", bytes(32))
-    desk = Desk(rom=survey.rom(0))
-    others = [mote for mote in range(64) if survey.stripe_of(mote) != desk.rom.stripe]
+    desk = Desk(config=survey.config_of(0))
+    others = [mote for mote in range(64) if survey.stripe_of(mote) != desk.config.stripe]
     desk.hear(1, *parts_of(Roster.of(1, others, 64)))
     desk.offer()
     desk.wait(HOUR_S)

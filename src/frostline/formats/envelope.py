@@ -1,0 +1,19 @@
+"""The envelope of all that passes to or from the drone: a body, then a 16-byte tag."""
+
+from hmac import compare_digest
+
+from frostline.errors import Malformed
+from frostline.formats.survey import mac
+
+_MAC_BYTES = 16
+
+
+def add_mac(key: bytes, purpose: bytes, body: bytes) -> bytes:
+    return body + mac(key, purpose, body, _MAC_BYTES)
+
+
+def strip_mac(key: bytes, purpose: bytes, raw: bytes) -> bytes:
+    body = raw[:-_MAC_BYTES]
+    if not compare_digest(raw[-_MAC_BYTES:], mac(key, purpose, body, _MAC_BYTES)):
+        raise Malformed("it is cut short, damaged or from another survey")
+    return body
