@@ -1,4 +1,4 @@
-"""What the peers have in common: they are `ports.Core`s that keep their records in RAM and never seal.
+"""What the peers have in common: they are motes that keep their records in RAM and never seal.
 
 A plain reading is its name and its payload, with no tag. A peer's answer to the drone is its records, so the
 answer's length is the flash that it would need. `Courier` adds routing, with retries at every hop.
@@ -7,44 +7,47 @@ answer's length is the flash that it would need. `Courier` adds routing, with re
 import math
 import random
 from abc import ABC, abstractmethod
+from collections import deque
 from collections.abc import Callable
 from heapq import heappop, heappush
 from itertools import count
 from typing import Any
 
 from benchmarks.peers.oracle import NAME, Oracle, Route
-from frostline.formats.survey import PAYLOAD_BYTES, Rom
-from frostline.mote.ports import Notice
+from frostline.formats.survey import PAYLOAD_BYTES, MoteConfig
+from frostline.mote.events import MoteEvent
+from frostline.mote.ports import ReadingEvent
 
 PLAIN_BYTES = NAME.size + PAYLOAD_BYTES
 _RETRY_S = 1.0  # longer than any queue at a radio, so that no frame is repeated before it was sent
 
 
 class Peer(ABC):
-    def __init__(self, oracle: Oracle, rom: Rom, rng: random.Random) -> None:
+    def __init__(self, oracle: Oracle, config: MoteConfig, rng: random.Random) -> None:
         self.outbox: list[bytes] = []
-        self.notices: list[Notice] = []
+        self.notices: list[ReadingEvent] = []
+        self.events: deque[MoteEvent] = deque()
         self.wake_at_s = math.inf
-        self._oracle, self._rom, self._rng = oracle, rom, rng
+        self._oracle, self._config, self._rng = oracle, config, rng
         self._timers: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
         self._serials = count()
 
     @abstractmethod
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None: ...
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None: ...
 
     @abstractmethod
-    def serve(self, request: bytes, clock_s: float) -> list[bytes]: ...
+    def handle_request(self, request: bytes, clock_s: float) -> list[bytes]: ...
 
     @abstractmethod
     def _spread(self, reading: bytes, clock_s: float) -> None:
         """Take a plain reading from this mote's own sensor."""
 
-    def offer(self, payload: bytes, clock_s: float) -> str:
+    def submit_reading(self, payload: bytes, clock_s: float) -> str:
         name = self._oracle.name_reading(clock_s)
         self._spread(name + payload, clock_s)
         return name.hex()
 
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         timers = self._timers
         while timers and timers[0][0] <= clock_s:
             _, _, action, arguments = heappop(timers)
@@ -64,8 +67,8 @@ class Courier(Peer):
     def _keep(self, frame: bytes) -> None:
         """Take a frame that was routed to this mote."""
 
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
-        route, mote = self._oracle.routes.get(frame), self._rom.mote
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
+        route, mote = self._oracle.routes.get(frame), self._config.mote
         if route is None or mote not in route.unheard:
             return
         route.unheard.remove(mote)
@@ -78,12 +81,12 @@ class Courier(Peer):
 
     def _post(self, frames: list[bytes], keepers: list[int], clock_s: float) -> None:
         """Send frames, each unlike any other under way, to these other motes."""
-        children = self._oracle.tree(self._rom.mote, keepers, len(frames), clock_s)
+        children = self._oracle.tree(self._config.mote, keepers, len(frames), clock_s)
         for frame in frames:
             route = self._oracle.routes[frame] = Route(children, keepers, set().union(*children.values()))
             self._pass_on(frame, route, clock_s)
 
     def _pass_on(self, frame: bytes, route: Route, clock_s: float) -> None:
-        if not route.unheard.isdisjoint(route.children[self._rom.mote]):
+        if not route.unheard.isdisjoint(route.children[self._config.mote]):
             self.outbox.append(frame)
             self._at(clock_s + _RETRY_S, self._pass_on, frame, route)

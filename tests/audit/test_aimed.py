@@ -15,9 +15,9 @@ from frostline.audit.torture.draw import Drawn
 from frostline.audit.torture.play import as_written
 from frostline.audit.torture.shrink import fewest_faults
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.repair.freshness import Standing
+from frostline.mote.repair.freshness import Freshness
 from frostline.mote.time.clock import Clock
-from frostline.testbed.scenario.resolve import load_season
+from frostline.testbed.scenario.resolve import load_scenario
 
 PLAY = partial(as_written, protocol=DEFAULT_PROTOCOL)
 SMALL: dict[str, Any] = {
@@ -48,6 +48,16 @@ def test_the_seeds_have_every_ingredient(tmp_path: Path, monkeypatch: pytest.Mon
     assert 48 in {table["window_hours"] for table in tables}
 
 
+def test_only_shadowed_ground_has_uneven_links_that_fade(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(aimed, "hour_of_a_step", lambda table, folder, protocol, after, rng: after)
+    for shadowed in False, True:
+        tables = [aimed.draw(seed, tmp_path, shadowed=shadowed).table for seed in range(2, 10)]
+        assert any(fault["kind"] == "fade" for table in tables for fault in table["fault"]) == shadowed
+        assert all(("rough" in table["name"] or "harsh" in table["name"]) == shadowed for table in tables)
+
+
 def test_seasons_that_break_an_assumption_are_known(tmp_path: Path) -> None:
     asleep = {"at": 0.4, "kind": "freeze", "until": 0.6, "motes": [0]}
     table = SMALL | {"fault": [asleep], "flight": [{"at": 0.5}]}
@@ -65,7 +75,7 @@ def test_a_long_run_of_like_faults_shrinks_to_the_one_that_matters() -> None:
 
 
 def test_a_failing_seed_leaves_its_fewest_faults(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Standing, "lost_s", lambda standing: 0)
+    monkeypatch.setattr(Freshness, "lost_s", lambda freshness: 0)
     wipe = {"at": 1.27, "kind": "wipe", "until": 1.28, "fraction": 0.5}
     others = [
         {"at": 1.1, "kind": "skew", "hours": 2, "motes": [1]},
@@ -75,7 +85,7 @@ def test_a_failing_seed_leaves_its_fewest_faults(tmp_path: Path, monkeypatch: py
     outcome = try_seed(Method(PLAY, lambda seed, folder: drawn, shrinks=True), tmp_path, False, 1)
     assert outcome.fewest_faults == 1
     assert tomllib.loads((outcome.folder / "shrunk.toml").read_text())["fault"] == [wipe]
-    assert load_season(outcome.folder / "shrunk.toml").faults
+    assert load_scenario(outcome.folder / "shrunk.toml").faults
 
 
 def test_a_branch_is_listed_until_some_seed_goes_its_other_way() -> None:

@@ -17,13 +17,13 @@ from frostline.cli.main import frostline
 from frostline.coding.basis import combine
 from frostline.drone.decode import Decoded, decode
 from frostline.errors import UserError
-from frostline.formats.answer import Answer, Body, pack_answer_file, pack_body, parse_answer_file
-from frostline.formats.survey import Rom, Survey
+from frostline.formats.answer import Answer, AnswerBody, pack_answer_file, pack_body, parse_answer_file
+from frostline.formats.survey import MoteConfig, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.mote.mote import Mote
-from frostline.mote.ports import Flash, Notice
+from frostline.mote.ports import Flash, ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 
 MOTES, QUORUM, WIPED = 200, 63, 7
@@ -40,7 +40,7 @@ SCENARIO = {
 
 
 def simulate(folder: Path, mote: Any = None, **changes: Any) -> Path:
-    Simulator(season_from(SCENARIO | changes), folder / "run", DEFAULT_PROTOCOL, mote).run()
+    Simulator(resolve_scenario(SCENARIO | changes), folder / "run", DEFAULT_PROTOCOL, mote).run()
     return folder / "run"
 
 
@@ -63,7 +63,7 @@ def rewrite_answers(run: Path, motes: Iterable[int], change: Callable[[Answer], 
     for mote in motes:
         path = run / "flights" / "0" / f"{mote}.bin"
         file = parse_answer_file(survey, path.read_bytes())
-        body = Body(pack_body(change(file.body.unpack())))
+        body = AnswerBody(pack_body(change(file.body.unpack())))
         path.write_bytes(pack_answer_file(survey, file._replace(body=body)))
 
 
@@ -103,8 +103,8 @@ def test_a_damaged_or_unfinished_run_is_explained(run: Path) -> None:
 
 def test_a_source_that_seals_on_no_evidence(tmp_path: Path) -> None:
     class Hasty(Mote):
-        def offer(self, payload: bytes, clock_s: float) -> str:
-            self.notices.append(Notice(reading := super().offer(payload, clock_s), "sealed"))
+        def submit_reading(self, payload: bytes, clock_s: float) -> str:
+            self.notices.append(ReadingEvent(reading := super().submit_reading(payload, clock_s), "sealed"))
             return reading
 
     findings = check_run(simulate(tmp_path, Hasty, hours=2, flight=[{"at": 1.99}]))
@@ -168,8 +168,8 @@ def test_a_mote_that_skips_the_sync(tmp_path: Path) -> None:
         def sync(self) -> None:
             pass
 
-    def careless(rom: Rom, flash: Flash, *rest: Any) -> Mote:
-        return Mote(rom, Unsynced(flash), *rest)
+    def careless(config: MoteConfig, flash: Flash, *rest: Any) -> Mote:
+        return Mote(config, Unsynced(flash), *rest)
 
     crash = {"at": 0.2, "kind": "crash", "until": 0.21}
     assert "not returned" in breaches(
@@ -230,8 +230,8 @@ def test_a_burst_across_the_turn_of_an_hour(tmp_path: Path) -> None:
     class Chatty(Mote):
         bursts = 0
 
-        def wake(self, clock_s: float) -> None:
-            super().wake(clock_s)
+        def handle_timer(self, clock_s: float) -> None:
+            super().handle_timer(clock_s)
             if clock_s > (3_300, 3_600, 1e9)[self.bursts]:
                 self.bursts += 1
                 self.outbox += [b"noise"] * 800

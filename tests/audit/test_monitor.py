@@ -14,11 +14,11 @@ from frostline.audit.record import read_record
 from frostline.cli.main import frostline
 from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.repair.freshness import Standing
+from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.store import Store
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.schema import write_scenario
 from frostline.testbed.sim.simulator import Simulator
 
@@ -36,7 +36,7 @@ WIPE = {"fault": [{"at": 2, "kind": "wipe", "until": 2.01, **HALF}]}
 
 
 def monitored(out: Path, mote: Any = None, **changes: Any) -> str:
-    simulator = MonitoredSimulator(season_from(SEASON | changes), out, DEFAULT_PROTOCOL, mote)
+    simulator = MonitoredSimulator(resolve_scenario(SEASON | changes), out, DEFAULT_PROTOCOL, mote)
     simulator.run()
     assert simulator.finding().figures["seals"]
     return "\n".join(simulator.finding().breaches)
@@ -51,7 +51,7 @@ def test_a_sound_run_passes_and_has_the_bytes_that_it_has_unwatched(tmp_path: Pa
     ]
     changes = {"fault": faults, "flight": [{"at": 1.5}, {"at": 2.9}]}
     assert not monitored(tmp_path / "watched", **changes)
-    Simulator(season_from(SEASON | changes), tmp_path / "plain", DEFAULT_PROTOCOL).run()
+    Simulator(resolve_scenario(SEASON | changes), tmp_path / "plain", DEFAULT_PROTOCOL).run()
     for path in (tmp_path / "plain").rglob("*.*"):
         assert path.read_bytes() == (tmp_path / "watched" / path.relative_to(tmp_path / "plain")).read_bytes()
 
@@ -65,7 +65,7 @@ def test_it_foretells_the_drones_judgement(tmp_path: Path) -> None:
     ]
     hours = 1, 2, 3.61, 4.9, 6.1
     changes = {"hours": 7, "window_hours": 2, "fault": faults, "flight": [{"at": at} for at in hours]}
-    simulator, foretold = Simulator(season_from(SEASON | changes), tmp_path, DEFAULT_PROTOCOL), []
+    simulator, foretold = Simulator(resolve_scenario(SEASON | changes), tmp_path, DEFAULT_PROTOCOL), []
     for at in hours:
         simulator.run_until(at - 1e-7)
         foretold.append({mote for mote in range(90) if would_be_current(simulator, mote)})
@@ -77,9 +77,9 @@ def test_it_foretells_the_drones_judgement(tmp_path: Path) -> None:
 
 def test_a_seal_before_its_time_that_the_next_round_makes_good(tmp_path: Path) -> None:
     class Hasty(Mote):
-        def offer(self, payload: bytes, clock_s: float) -> str:
-            reading = super().offer(payload, clock_s)
-            self.notices += [Notice(reading, "sealed")] * (clock_s < HOUR_S)
+        def submit_reading(self, payload: bytes, clock_s: float) -> str:
+            reading = super().submit_reading(payload, clock_s)
+            self.notices += [ReadingEvent(reading, "sealed")] * (clock_s < HOUR_S)
             return reading
 
     found = monitored(tmp_path, Hasty, flight=[{"at": 2.9}])
@@ -90,13 +90,13 @@ def test_a_seal_before_its_time_that_the_next_round_makes_good(tmp_path: Path) -
 
 
 def test_a_pledge_before_the_sync(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Standing, "make_durable", lambda standing: True)
+    monkeypatch.setattr(Freshness, "make_durable", lambda freshness: True)
     assert "fewer than 40" in monitored(tmp_path, hours=1)
 
 
 def test_wiped_motes_that_would_pass_for_current(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     assert not monitored(tmp_path / "sound", **WIPE)
-    monkeypatch.setattr(Standing, "foretell", lambda *arguments: (0, 0))
+    monkeypatch.setattr(Freshness, "preview", lambda *arguments: (0, 0))
     found = monitored(tmp_path / "buggy", **WIPE)
     assert "could not decode: at hour 2.0100" in found
     assert "current motes lacks" in found
@@ -106,12 +106,12 @@ def letting_go(age_hours: float, pick: Callable[..., Any] = min) -> type[Mote]:
     """Motes that drop a round from their tables, though its codewords stay on flash."""
 
     class Forgetful(Mote):
-        def wake(self, clock_s: float) -> None:
-            super().wake(clock_s)
-            shelves, clock = self.parts.store.shelves, self.parts.clock
-            old = [name for name, shelf in shelves.items() if clock.age_s(shelf.born) > age_hours * HOUR_S]
+        def handle_timer(self, clock_s: float) -> None:
+            super().handle_timer(clock_s)
+            rounds, clock = self.store.rounds, self.clock
+            old = [name for name, index in rounds.items() if clock.age_s(index.created) > age_hours * HOUR_S]
             if len(old) > 2 * (pick is max):
-                del shelves[pick(old)]
+                del rounds[pick(old)]
 
     return Forgetful
 

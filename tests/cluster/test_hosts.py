@@ -30,7 +30,7 @@ FLIGHTS = "frostline.testbed.cluster.flights"
 
 
 class Doomed(Beacon):
-    def offer(self, payload: bytes, clock_s: float) -> str:
+    def submit_reading(self, payload: bytes, clock_s: float) -> str:
         raise ArithmeticError("a bug in the mote")
 
 

@@ -13,9 +13,9 @@ from frostline.testbed.cluster.directory import INDEX_VARIABLES, own_index, read
 from frostline.testbed.cluster.events import Drained
 from frostline.testbed.cluster.outbox import Outbox
 from frostline.testbed.process import machine, wire
-from frostline.testbed.process.board import Board
-from frostline.testbed.process.child import Child
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.process.shared_state import SharedState
+from frostline.testbed.process.worker import Worker
+from frostline.testbed.scenario.resolve import resolve_scenario
 from tests.testbed.puppets import GIVE_UP_S
 from tests.testbed.toys import scenario
 
@@ -108,14 +108,14 @@ def test_a_gateway_lets_in_only_authentic_frames() -> None:
     def datagram(key: bytes, to: int, frame: bytes) -> bytes:
         return gateway.pack_datagram(gateway.key_of(key, to), 1, 1.0, wire.pack_frame(3, 1.0, frame))
 
-    board = Board.create(4, 1.0)
-    board.run_to(1e9, 1.0)
+    shared = SharedState.create(4, 1.0)
+    shared.run_to(1e9, 1.0)
     with machine.open_port(0) as inside, machine.open_port(0) as outside, machine.open_port(0) as relay:
         links, routes = (
             [inside.fileno(), outside.fileno()],
             gateway.Routes({1: (wire.LOOPBACK, 9)}, frozenset(), {}, {3: relay.getsockname()}),
         )
-        child = Child("gateway", [board.descriptor, *links])
+        child = Worker("gateway", [shared.descriptor, *links])
         try:
             child.ask(gateway.Gateway, board.descriptor, *links, 0, cluster(2).config, KEY, routes)
             real = datagram(KEY, 0, b"real")

@@ -17,8 +17,8 @@ from frostline.mote.disseminate.guided import Guided
 from frostline.mote.parts import BatchShape
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.storage.roster import parts_of
+from frostline.testbed.replayed_motes import ReplayedMotes
 from frostline.testbed.sim.simulator import Simulator
-from frostline.testbed.stand_ins import StandIns
 from tests.drone.sorties import Basin, Flown, fly, real
 from tests.mote.camp import MOTES, SURVEY, camp
 
@@ -66,7 +66,7 @@ def test_it_flies_over_every_protocol(tmp_path: Path, protocol: str) -> None:
 
 @pytest.mark.parametrize("shape", [BatchShape(1, 108), BatchShape(2, 108), BatchShape(5, 106, degree=2)])
 def test_it_flies_over_narrow_batches_and_the_larger_field(tmp_path: Path, monkeypatch, shape: BatchShape):
-    monkeypatch.setattr(Guided, "shape", lambda rom: shape)
+    monkeypatch.setattr(Guided, "shape", lambda config: shape)
     simulator = play(tmp_path, 2.5, window_hours=24)
     assert_true_to_ledger(fly(real(simulator), tmp_path, EVERYONE), simulator)
 
@@ -82,7 +82,7 @@ def test_a_flight_that_is_not_sure_takes_the_sources_own_copies(calm: Simulator,
 
 
 def test_stand_ins_give_what_the_real_motes_give(calm: Simulator, tmp_path: Path) -> None:
-    motes = StandIns(calm._folder.path)
+    motes = ReplayedMotes(calm._folder.path)
     played = fly(Basin(motes.site, motes.serve, motes.now_s), tmp_path / "played", EVERYONE)
     actual = fly(real(calm), tmp_path / "actual", EVERYONE)
     assert (played.readings, played.outcome) == (actual.readings, actual.outcome)
@@ -96,7 +96,7 @@ def test_stand_ins_know_of_a_roll_call_whose_answers_stayed_on_another_host(tmp_
     shutil.rmtree(run / "flights/0")
     (run / "flights/1").rename(run / "flights/0")
     (run / "flights.csv").write_text("flight,at,roll_call\n0,3.0,1\n")
-    motes = StandIns(run)
+    motes = ReplayedMotes(run)
     assert_true_to_ledger(fly(Basin(motes.site, motes.serve, motes.now_s), tmp_path, EVERYONE), simulator)
 
 
@@ -161,9 +161,7 @@ def test_a_roll_call_writes_off_the_dead_and_sealing_resumes(tmp_path: Path) -> 
     fly(real(simulator), tmp_path, range(120), roll_call=True)
     called = Roster.of(1, simulator.mesh.cores, 120)
     assert simulator.drone.rosters.standing == called
-    assert all(
-        core.parts.standing.roster.parts() == parts_of(called) for core in simulator.mesh.cores.values()
-    )
+    assert all(core.freshness.roster.parts() == parts_of(called) for core in simulator.mesh.cores.values())
     simulator.run_until(6.0)
     assert_true_to_ledger(fly(real(simulator), tmp_path, range(120)), simulator)
     forgetful = real(simulator)

@@ -14,7 +14,7 @@ import pytest
 
 from frostline.audit import history
 from frostline.audit.check import check_run
-from frostline.formats.survey import Rom
+from frostline.formats.survey import MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -37,10 +37,20 @@ class Tardy:
     """A mote whose frames and alarm wait until it gets its turn. It then takes the frames first."""
 
     def __init__(
-        self, longest_s: float, rom: Rom, flash: Flash, rng: random.Random, clock_s: float, protocol: str
+        self,
+        longest_s: float,
+        config: MoteConfig,
+        flash: Flash,
+        rng: random.Random,
+        clock_s: float,
+        protocol: str,
     ) -> None:
-        self._mote = mote = Mote(rom, flash, rng, clock_s, protocol)
-        self.outbox, self.notices, self.offer, self.serve = mote.outbox, mote.notices, mote.offer, mote.serve
+        self._mote = mote = Mote(config, flash, rng, clock_s, protocol)
+        self.outbox = mote.outbox
+        self.notices = mote.notices
+        self.events = mote.events
+        self.submit_reading = mote.submit_reading
+        self.handle_request = mote.handle_request
         self._longest_s, self._rng = longest_s, random.Random(rng.random())
         self._take_turn()
 
@@ -48,15 +58,15 @@ class Tardy:
     def wake_at_s(self) -> float:
         return min(self._first_heard_s, self._mote.wake_at_s) + self._wait_s
 
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         self._frames.append((sender, frame))
         self._first_heard_s = min(self._first_heard_s, clock_s)
 
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         for sender, frame in self._frames:
-            self._mote.hear(sender, frame, clock_s)
+            self._mote.receive_frame(sender, frame, clock_s)
         if self._mote.wake_at_s <= clock_s:
-            self._mote.wake(clock_s)
+            self._mote.handle_timer(clock_s)
         self._take_turn()
 
     def _take_turn(self) -> None:

@@ -1,24 +1,26 @@
-"""A mote that does what a test tells it, and a rig that steps a fleet of them without an agenda."""
+"""A mote that does what a test tells it, and a rig that steps a pool of them without an queue."""
 
 import os
 import pickle
 import random
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from frostline.formats.survey import Rom, Survey
-from frostline.mote.ports import Flash, Notice
+from frostline.formats.survey import MoteConfig, Survey
+from frostline.mote.events import MoteEvent
+from frostline.mote.ports import Flash, ReadingEvent
 from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.process import wire
-from frostline.testbed.process.caller import Caller
+from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.faults import Faults
-from frostline.testbed.process.fleet import Fleet
-from frostline.testbed.process.relay import Relay
+from frostline.testbed.process.mote_pool import MotePool
+from frostline.testbed.process.rpc import RpcClient
 from frostline.testbed.run_folder import RunFolder
-from frostline.testbed.scenario.resolve import season_from
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import Fault, FaultKind
 from tests.testbed.toys import scenario
 
@@ -29,26 +31,29 @@ GIVE_UP_S = 120  # only so that a broken test ends
 class Puppet:
     """A drone request is the pickled name and arguments of one of its methods."""
 
-    def __init__(self, rom: Rom, flash: Flash, rng: random.Random, clock_s: float, protocol: str) -> None:
+    def __init__(
+        self, config: MoteConfig, flash: Flash, rng: random.Random, clock_s: float, protocol: str
+    ) -> None:
         self.outbox: list[bytes] = []
-        self.notices: list[Notice] = []
+        self.notices: list[ReadingEvent] = []
+        self.events: deque[MoteEvent] = deque()
         self.wake_at_s = float("inf")
         self._flash, self._booted_s, self._clock_s = flash, clock_s, clock_s
         self._diary: list[bytes] = []
 
-    def hear(self, sender: int, frame: bytes, clock_s: float) -> None:
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         self._diary.append(frame)
 
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         self._diary.append(b"woke")
         self.wake_at_s = float("inf")
 
-    def offer(self, payload: bytes, clock_s: float) -> str:
+    def submit_reading(self, payload: bytes, clock_s: float) -> str:
         self._diary.append(payload)
-        self.notices.append(Notice(payload.hex(), "sealed"))
+        self.notices.append(ReadingEvent(payload.hex(), "sealed"))
         return payload.hex()
 
-    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+    def handle_request(self, request: bytes, clock_s: float) -> list[bytes]:
         self._clock_s = clock_s
         name, arguments = pickle.loads(request)
         return [pickle.dumps(getattr(self, name)(*arguments))]
@@ -77,23 +82,23 @@ class Puppet:
 
 
 class Rig:
-    def __init__(self, fleet: Fleet, faults: Faults) -> None:
-        self.fleet, self.board, self.faults = fleet, fleet.board, faults
+    def __init__(self, pool: MotePool, faults: Faults) -> None:
+        self.pool, self.shared, self.faults = pool, pool.shared, faults
         self.notices: list[bytes] = []
-        self.caller = Caller(fleet.client_link, fleet.board, fleet.addresses, self.notices.append)
+        self.rpc = RpcClient(pool.client_link, pool.shared, pool.addresses, self.notices.append)
         self._faults = 0
 
     def ask(self, mote: int, name: str, *arguments: object) -> Any:
         """Raises `LookupError` if the mote gives no answer."""
         request = pickle.dumps((name, arguments))
-        replies = dict(self.caller.call_each([mote], wire.SERVE, lambda _: request, self.fleet.watch))
+        replies = dict(self.rpc.call_each([mote], wire.SERVE, lambda _: request, self.pool.watch))
         return pickle.loads(replies[mote].body)
 
     def say(self, mote: int, frame: bytes) -> Tally:
         """Returns once the frame is in its receivers' sockets, with what was metered."""
         self.ask(mote, "say", frame)
         self.ask(mote, "process")
-        [tally] = self.fleet.ask_relays(Relay.hand_over)
+        [tally] = self.pool.ask_shards(ChannelShard.hand_over)
         return tally
 
     def begin(self, kind: FaultKind, *motes: int, **details: Any) -> Fault:
@@ -110,15 +115,15 @@ class Rig:
 @contextmanager
 def puppet_rig(folder: Path) -> Iterator[Rig]:
     """Four puppets that all hear each other. The clock runs."""
-    season = season_from(scenario())
+    season = resolve_scenario(scenario())
     survey = Survey("toy", 4, 4, "toy", bytes(32))
-    with Fleet(season.basin, folder / "run" / "flash", RATE, None) as fleet:
+    with MotePool(season.basin, folder / "run" / "flash", RATE, None) as pool:
         run = RunFolder(folder / "run", season, survey)
-        rig = Rig(fleet, Faults(fleet, Meter(season.basin.batteries_j), run, season.seed))
-        fleet.start(survey, Puppet)
+        rig = Rig(pool, Faults(pool, Meter(season.basin.batteries_j), run, season.seed))
+        pool.start(survey, Puppet)
         for mote in range(4):
             rig.ask(mote, "process")
-        fleet.board.run_to(1e9, RATE)
+        pool.shared.run_to(1e9, RATE)
         yield rig
 
 

@@ -15,13 +15,13 @@ from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, Survey
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
+from frostline.record.figures import figures_of
 from frostline.testbed.channel import OversizedFrame
-from frostline.testbed.figures import figures_of
 from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.run_folder import RunFolder
-from frostline.testbed.scenario.resolve import season_from
-from frostline.testbed.scenario.resolved import Flight
+from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.testbed.scenario.resolved import FlightPlan
 from tests.testbed.toys import Beacon, rows, scenario, simulator, traffic
 
 ROOT = Path(__file__).parents[2]
@@ -102,7 +102,7 @@ def test_a_battery_is_spent_by_frames_and_idling_together(tmp_path: Path) -> Non
 class Burst(Beacon):
     size = FRAME_BYTES
 
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         self.wake_at_s = float("inf")
         self.outbox += [bytes([place]) * self.size for place in range(3)]
 
@@ -122,10 +122,10 @@ def test_an_oversized_frame_stops_the_run_and_leaves_its_record(tmp_path: Path) 
 
 
 class Fickle(Beacon):
-    def wake(self, clock_s: float) -> None:
+    def handle_timer(self, clock_s: float) -> None:
         self.told = getattr(self, "told", []) + self._pending
-        super().wake(clock_s)
-        self.notices += [Notice(reading, "expired") for reading in self.told]
+        super().handle_timer(clock_s)
+        self.notices += [ReadingEvent(reading, "expired") for reading in self.told]
 
 
 def test_the_ledger_keeps_refusals_and_the_first_notice(tmp_path: Path) -> None:
@@ -182,7 +182,7 @@ def test_stopping_early_gives_a_prefix_of_the_same_run(tmp_path: Path) -> None:
 class Asked(Beacon):
     asked = 0
 
-    def serve(self, request: bytes, clock_s: float) -> list[bytes]:
+    def handle_request(self, request: bytes, clock_s: float) -> list[bytes]:
         self.asked += 1
         return []
 
@@ -221,10 +221,10 @@ def test_a_disk_that_fills_is_explained_and_the_run_is_not_marked_finished(tmp_p
 
 
 def test_a_flight_leaves_a_file_and_a_row_for_each_answer(tmp_path: Path) -> None:
-    folder = RunFolder(tmp_path, season_from(scenario()), Survey("toy", 4, 4, "toy", bytes(32)))
+    folder = RunFolder(tmp_path, resolve_scenario(scenario()), Survey("toy", 4, 4, "toy", bytes(32)))
     pulled = [Pulled(2, b"two", False, float("inf"), 0), Pulled(0, b"zero", True, 900, 7)]
     rosters = Rosters(Roster.of(1, [0, 2], 4), off_until_s={2: 60})
-    folder.add_flight(Flight(0, 1_800.0, (0, 1, 2), True), rosters, pulled)
+    folder.add_flight(FlightPlan(0, 1_800.0, (0, 1, 2), True), rosters, pulled)
     written = contents(tmp_path / "flights")
     assert msgspec.json.decode(written.pop("0/rosters.json"), type=Rosters) == rosters
     assert written == {

@@ -14,20 +14,12 @@ from frostline.cli.run import hour_seconds_option
 from frostline.cli.running import protocol_option
 from frostline.cli.scripting import print_json
 from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
-from frostline.compiled import prefer_compiled
 
 if TYPE_CHECKING:
     from frostline.audit.torture.campaign import Outcome
 
 _FAILURES_FOLDER = Path("runs/torture")
 _MOST_FAILURES_SHOWN = 4  # of one seed; `frostline check` on its folder shows all
-
-
-def _pick_simulator(_context: click.Context, _option: click.Parameter, branches: bool) -> bool:
-    """Before any other option is read, since that imports the mote."""
-    if not branches:
-        prefer_compiled()
-    return branches
 
 
 @click.command()
@@ -38,11 +30,7 @@ def _pick_simulator(_context: click.Context, _option: click.Parameter, branches:
 )
 @click.option("--shrink/--no-shrink", default=True, help="With --aimed: find a failure's fewest faults.")
 @click.option(
-    "--branches",
-    is_flag=True,
-    is_eager=True,
-    callback=_pick_simulator,
-    help="List the mote's branches that no seed took. Several times slower.",
+    "--branches", is_flag=True, help="List the mote's branches that no seed took. Several times slower."
 )
 @click.option(
     "--motes", type=click.IntRange(300), default=300, help="At least so many; 3000 makes the budgets bind."
@@ -89,17 +77,18 @@ def torture(
     playing: campaign.Play = partial(play.as_written if aimed else play.in_simulator, protocol=protocol)
     if processes:
         playing = partial(play.on_processes, protocol=protocol, hour_seconds=hour_seconds)
+    shadowed = ground == "shadowed"
     if aimed:
-        drawing = partial(aimed_draw.draw, protocol=protocol, window_hours=window_hours)
+        drawing = partial(aimed_draw.draw, protocol=protocol, window_hours=window_hours, shadowed=shadowed)
         options = " --aimed" + (f" --window-hours {window_hours}" if window_hours else "")
     else:
-        drawing = partial(draw.draw, fewest_motes=motes, shadowed=ground == "shadowed")
-        options = f" --motes {motes} --ground {ground}"
+        drawing = partial(draw.draw, fewest_motes=motes, shadowed=shadowed)
+        options = f" --motes {motes}"
     is_monitored = aimed and not processes
     method = campaign.Method(
         playing, drawing, is_monitored and shrink, branches, needs_a_decode=not is_monitored
     )
-    options += f" --protocol {protocol}" + " --processes" * processes
+    options += f" --ground {ground} --protocol {protocol}" + " --processes" * processes
     options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""
     jobs = jobs or (1 if processes else None)
     began_s, counted, arcs = time.monotonic(), [], set()

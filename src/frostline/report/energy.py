@@ -13,10 +13,10 @@ from frostline.audit.history import DEATHS
 from frostline.audit.record import Mask, Record
 from frostline.errors import UserError
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
+from frostline.record.figures import rows_of
 from frostline.report.basin_map import Layer, Ramp, Style
 from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Limit, Line, hours_axis
 from frostline.report.page import unit_for
-from frostline.testbed.figures import rows_of
 from frostline.testbed.meter import IDLE_MJ_PER_S
 from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J
 
@@ -25,13 +25,13 @@ Amounts = NDArray[np.float64]
 IDLE_MJ_PER_HOUR = IDLE_MJ_PER_S * HOUR_S
 _PURPOSES = {
     "Spreading codewords": ("Coded",),
-    "Asking for missed ones": ("Prod", "Status", "Detour"),
-    "Growing the tree": ("Invite", "Join", "Disown"),
-    "Gathering readings": ("Piece", "Census", "WantPieces"),
-    "Planning and sealing": ("Plan", "Pledge", "Verdict"),
+    "Asking for missed ones": ("Probe", "RankReport", "Detour"),
+    "Growing the tree": ("TreeBeacon", "Join", "Reject"),
+    "Gathering readings": ("Fragment", "SubtreeReport", "FragmentRequest"),
+    "Planning and sealing": ("Assignment", "Vote", "Decision"),
     "Acknowledging": ("Ack",),
-    "Neighbours and time": ("Hello", "Ask", "Welcome"),
-    "Catching up": ("WantRoster", "RosterPart", "WantShelves", "Shelves", "WantCopies", "Copy"),
+    "Neighbours and time": ("Hello", "RoundQuery", "RoundReply"),
+    "Catching up": ("RosterRequest", "RosterPart", "SummaryRequest", "Summary", "CopyRequest", "Copy"),
 }
 
 

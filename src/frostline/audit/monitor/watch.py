@@ -22,9 +22,9 @@ from frostline.audit.monitor.probe import is_full, rounds_listed, would_be_curre
 from frostline.audit.promises.saved import Quarters, bits_of
 from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Offered, planned_record, read_flights
 from frostline.formats.survey import HOUR_S
-from frostline.mote.ports import MoteFactory, Notice
+from frostline.mote.ports import MoteFactory, ReadingEvent
 from frostline.testbed.ledger import Ledger, Outcome
-from frostline.testbed.scenario.resolved import Flight, Offer, Season
+from frostline.testbed.scenario.resolved import FlightPlan, Offer, ResolvedScenario
 from frostline.testbed.sim.mesh import Tap
 from frostline.testbed.sim.simulator import Simulator
 
@@ -48,7 +48,7 @@ class _TellingLedger(Ledger):
         super().offered(offer, outcome, reading)
         self._pending[reading] = offer
 
-    def noticed(self, mote: int, notice: Notice, now_s: float) -> None:
+    def noticed(self, mote: int, notice: ReadingEvent, now_s: float) -> None:
         super().noticed(mote, notice, now_s)
         if (offer := self._pending.pop(notice.reading, None)) and notice.state == "sealed":
             what = offer.at_s / HOUR_S, mote, offer.payload, "accepted", notice.reading
@@ -60,7 +60,7 @@ class MonitoredSimulator(Simulator):
 
     def __init__(
         self,
-        season: Season,
+        season: ResolvedScenario,
         out: Path,
         protocol: str,
         mote_factory: MoteFactory | None = None,
@@ -94,7 +94,7 @@ class MonitoredSimulator(Simulator):
             if stop >= end:
                 return
 
-    def fly(self, flight: Flight) -> None:
+    def fly(self, flight: FlightPlan) -> None:
         self._look()
         super().fly(flight)
         self._see_flights()

@@ -12,8 +12,8 @@ from dataclasses import dataclass, field
 from typing import ClassVar, NamedTuple
 
 from frostline.coding.basis import Basis
-from frostline.formats.frames import Coded, Plan, Status, in_groups
-from frostline.formats.survey import Rom
+from frostline.formats.frames import Assignment, Coded, RankReport, in_groups
+from frostline.formats.survey import MoteConfig
 from frostline.mote.parts import BatchShape, Parts
 from frostline.mote.round.tree import LAZY_S, Tree
 from frostline.mote.time.timers import STEP_S, Timers
@@ -53,18 +53,18 @@ class OpenBatch:
     bursts: dict[Hashable, tuple[float, int]] = field(default_factory=dict)  # by need: when, and how many
 
 
-class Relay(ABC):
+class Disseminator(ABC):
     sending_means_done: ClassVar[bool]
     minds_load: ClassVar[bool] = True
 
     @staticmethod
     @abstractmethod
-    def shape(rom: Rom) -> BatchShape: ...
+    def shape(config: MoteConfig) -> BatchShape: ...
 
     @staticmethod
     @abstractmethod
     def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
-        """The cheapest `Plan.share` that keeps blind sets this small or, failing that, the strongest."""
+        """The cheapest `Assignment.share` that keeps blind sets this small, or else the strongest."""
 
     @staticmethod
     @abstractmethod
@@ -73,7 +73,7 @@ class Relay(ABC):
 
     @staticmethod
     @abstractmethod
-    def rows_for(motes: int, rom: Rom) -> int:
+    def rows_for(motes: int, config: MoteConfig) -> int:
         """About how many codewords of a batch a relay sends to so many motes below it, before loss."""
 
     @abstractmethod
@@ -108,13 +108,13 @@ class Relay(ABC):
         parts: Parts,
         timers: Timers,
         tree: Tree,
-        plan: Plan,
+        plan: Assignment,
         sides: dict[int, Side],
         keep: Callable[[int, bytes], None],
     ) -> None:
         self._parts, self._timers, self._tree, self._keep = parts, timers, tree, keep
         self._plan, self._sides = plan, sides
-        self._width, self._degree = parts.shape.width, parts.shape.degree
+        self._width, self._degree = parts.shape.generation_size, parts.shape.degree
         self._most_rows = most_rows(parts.shape)
         self._crowded_rows = round(_CROWDED * self._most_rows)
         self._feeders = [
@@ -138,7 +138,7 @@ class Relay(ABC):
         return not self._lacks(number, basis)
 
     def launch(self, number: int, content: bytes) -> None:
-        self._open[number] = batch = OpenBatch(self._parts.shape.whole(content))
+        self._open[number] = batch = OpenBatch(self._parts.shape.full_rank(content))
         self._rows += self._width
         self._finish(number, batch)
 
@@ -179,14 +179,14 @@ class Relay(ABC):
             self._parts.radio.send(self.status())
             self._timers.after(_COMPLAIN_AGAIN_S, self._complain)
 
-    def status(self) -> Status:
+    def status(self) -> RankReport:
         missing: list[int] = []
         for number, batch in self._open.items():
             if not self.done >> number & 1 and len(missing) < 2 * _MOST_MISSING:
                 missing += number, self._lacks(number, batch.basis)
-        return Status(self.done, tuple(missing))
+        return RankReport(self.done, tuple(missing))
 
-    def hear_status(self, sender: int, status: Status) -> None:
+    def hear_status(self, sender: int, status: RankReport) -> None:
         self._confirm(sender, status.done)
         if not self._parts.radio.bulk_left():
             self.release(sender)  # better that the round seals the batches which got through
@@ -258,7 +258,7 @@ class Relay(ABC):
     def _fresh_mix(self, basis: Basis) -> bytes:
         while not any(weights := self._parts.rng.randbytes(basis.rank * self._degree)):
             pass
-        return basis.mix(weights)
+        return basis.recode(weights)
 
     def _confirm(self, peer: int, done: int) -> None:
         owes = False

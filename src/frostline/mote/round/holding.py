@@ -4,8 +4,8 @@ from functools import partial
 from math import sqrt
 
 from frostline.formats.batch import BatchName, pack_batch
-from frostline.formats.frames import Plan, RoundName
-from frostline.mote.disseminate.base import Relay
+from frostline.formats.frames import Assignment, RoundName
+from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.parts import Parts
 from frostline.mote.round.collect import Gather
 from frostline.mote.round.seating import Seating
@@ -22,7 +22,7 @@ class Holding:
     def __init__(
         self,
         parts: Parts,
-        spread: type[Relay],
+        spread: type[Disseminator],
         timers: Timers,
         tree: Tree,
         name: RoundName,
@@ -36,12 +36,12 @@ class Holding:
         self.relay = spread(parts, timers, tree, plan, seating.sides, self._keep)
         self._parts, self._timers, self._finished = parts, timers, finished
         self._name, self._plan, self._gather = name, plan, gather
-        self._born = parts.clock.moment()
+        self._born = parts.clock.timestamp()
         self._is_seated = seating.is_seated
         self._room = parts.store.room_bytes() // parts.shape.footprint if seating.is_seated else 0
         for number in seating.own_batches:
             timers.after((number + 1) * plan.slot_steps * STEP_S, partial(self._launch, number))
-        crossing_s = max(crossing_s, _CROSSING_S * sqrt(parts.rom.deployed))
+        crossing_s = max(crossing_s, _CROSSING_S * sqrt(parts.config.deployed))
         wait_s = plan.batches * plan.slot_steps * STEP_S + max(STALLED_S, crossing_s)
         self.ends_s = timers.now_s + wait_s
         timers.after(0 if self.relay.done == every_batch(plan) else wait_s, finished)
@@ -54,7 +54,7 @@ class Holding:
         readings = self._gather.readings_of(number - self._plan.first_batch)
         name = self._batch_name(number)
         self.relay.launch(
-            number, pack_batch(parts.rom.mesh_key, name, readings, parts.shape.coefficient_bytes)
+            number, pack_batch(parts.config.mesh_key, name, readings, parts.shape.coefficient_bytes)
         )
 
     def _keep(self, number: int, row: bytes) -> None:
@@ -67,5 +67,5 @@ class Holding:
             self._timers.after(STALLED_S, self._finished)
 
 
-def every_batch(plan: Plan) -> int:
+def every_batch(plan: Assignment) -> int:
     return (1 << plan.batches) - 1

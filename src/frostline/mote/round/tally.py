@@ -5,17 +5,17 @@ from enum import Enum, auto
 from math import ceil
 from zlib import crc32
 
-from frostline.formats.batch import MOST_REACH_HOURS
-from frostline.formats.frames import Census, Plan, Pledge, batches_in
+from frostline.formats.batch import AGE_HOURS_MAX
+from frostline.formats.frames import Assignment, SubtreeReport, Vote, batches_in
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import HOUR_S
-from frostline.mote.disseminate.base import Relay
+from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.parts import Parts
-from frostline.mote.repair.freshness import Attendance
+from frostline.mote.repair.freshness import Membership
 from frostline.mote.round.collect import Gather
 from frostline.mote.round.relay_cost import Load, batches_within_budget
-from frostline.mote.round.seal_bound import backed_needed
 from frostline.mote.round.tree import Tree
+from frostline.mote.seal_bound import backed_needed
 from frostline.mote.storage.roster import Electorate
 
 _MOST_SHORTFALLS = 29  # what fits a frame; further batches are counted as held by nobody
@@ -28,28 +28,28 @@ class Role(Enum):
     MEMBER = auto()
 
 
-def role_in(parts: Parts, stripe: int, attendance: Attendance) -> Role:
-    if stripe != parts.rom.stripe:
+def role_in(parts: Parts, stripe: int, membership: Membership) -> Role:
+    if stripe != parts.config.stripe:
         return Role.BYSTANDER
-    return Role.MEMBER if attendance.is_member else Role.GUEST
+    return Role.MEMBER if membership.is_member else Role.GUEST
 
 
 def take_census(
-    parts: Parts, spread: type[Relay], tree: Tree, gather: Gather, role: Role, backlog: int, load: Load
-) -> Census:
+    parts: Parts, spread: type[Disseminator], tree: Tree, gather: Gather, role: Role, backlog: int, load: Load
+) -> SubtreeReport:
     below = [child.census for child in tree.children.values() if child.census]
     level, is_member = load.level(), role == Role.MEMBER
-    oldest_s = max((parts.clock.age_s(reading.born) for reading in gather.own), default=0)
+    oldest_s = max((parts.clock.age_s(reading.created) for reading in gather.own), default=0)
     reach_hours = max(0, ceil(oldest_s / HOUR_S), *(census.reach_hours for census in below))
-    census = Census(
+    census = SubtreeReport(
         token=0,
         motes=1 + sum(census.motes for census in below),
         bystanders=(role == Role.BYSTANDER) + sum(census.bystanders for census in below),
         members=is_member + sum(census.members for census in below),
-        unvouched=(is_member and parts.standing.awaits_vouching) + sum(census.unvouched for census in below),
+        unproven=(is_member and parts.freshness.awaits_continuity) + sum(census.unproven for census in below),
         batches=gather.batches + sum(census.batches for census in below),
         can_carry=0,
-        reach_hours=min(reach_hours, MOST_REACH_HOURS),
+        reach_hours=min(reach_hours, AGE_HOURS_MAX),
         backlog=backlog + sum(census.backlog for census in below),
         levels=level + sum(census.levels for census in below),
         top_level=max([level, *(census.top_level for census in below)]),
@@ -65,21 +65,23 @@ def take_census(
     return census._replace(can_carry=min([can_carry, *(census.can_carry for census in below)]))
 
 
-def is_sane(census: Census, parts: Parts) -> bool:
+def is_sane(census: SubtreeReport, parts: Parts) -> bool:
     """A mote that changed parent can be in the census twice, which wastes a position and no more."""
     return (
-        census.unvouched <= census.members <= census.seats
-        and 0 < census.motes <= 2 * parts.rom.deployed
+        census.unproven <= census.members <= census.seats
+        and 0 < census.motes <= 2 * parts.config.deployed
         and census.readings < parts.shape.readings
         and max(census.batches, census.backlog, census.levels, census.top_level) < _MOST_SUM
     )
 
 
-def is_within(pledge: Pledge, census: Census) -> bool:
+def is_within(pledge: Vote, census: SubtreeReport) -> bool:
     return max(pledge.backed, pledge.witnesses) <= census.members and pledge.guests <= census.seats
 
 
-def is_doomed(parts: Parts, spread: type[Relay], plan: Plan, tree: Tree, electorate: Electorate) -> bool:
+def is_doomed(
+    parts: Parts, spread: type[Disseminator], plan: Assignment, tree: Tree, electorate: Electorate
+) -> bool:
     """Whether this subtree alone has lost so many that nothing can seal, and the round had better end."""
     lost = sum(
         child.census.members - (child.pledge.backed if child.pledge else 0)
@@ -89,11 +91,11 @@ def is_doomed(parts: Parts, spread: type[Relay], plan: Plan, tree: Tree, elector
     if not lost or not plan.can_seal or not plan.batches:
         return False
     blind = spread.most_blind(plan.seats, parts.shape, plan.share)
-    needed = backed_needed(electorate.in_service, electorate.members, parts.rom.quorum, blind)
+    needed = backed_needed(electorate.in_service, electorate.members, parts.config.quorum, blind)
     return plan.seats - lost < needed
 
 
-def count_backed(batches: int, pledges: Iterable[Pledge]) -> list[int]:
+def count_backed(batches: int, pledges: Iterable[Vote]) -> list[int]:
     """For each batch, the members at or below this mote that have pledged it."""
     counts = [0] * batches
     for pledge in pledges:
@@ -104,8 +106,8 @@ def count_backed(batches: int, pledges: Iterable[Pledge]) -> list[int]:
     return counts
 
 
-def pledge_of(token: int, counts: list[int], witnesses: int, guests: int) -> Pledge:
+def pledge_of(token: int, counts: list[int], witnesses: int, guests: int) -> Vote:
     best = max(counts, default=0)
     short = [number for number, count in enumerate(counts) if count < best]
     shortfalls = tuple(best - counts[number] for number in short[:_MOST_SHORTFALLS])
-    return Pledge(token, best, witnesses, guests, sum(1 << number for number in short), shortfalls)
+    return Vote(token, best, witnesses, guests, sum(1 << number for number in short), shortfalls)

@@ -14,8 +14,8 @@ from pathlib import Path
 import msgspec
 
 from frostline.errors import UserError
-from frostline.formats.survey import HOUR_S, tag
-from frostline.testbed.scenario.resolved import Basin, Season
+from frostline.formats.survey import HOUR_S, mac
+from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
 
 _SECRET_BYTES = 32
 _SILENCE_S = 30.0  # motes ride out a shorter silence
@@ -86,7 +86,7 @@ class Cluster:
         return hosts - {self.host_of[sender]}
 
 
-def digest_of(season: Season) -> str:
+def digest_of(season: ResolvedScenario) -> str:
     return blake2s(msgspec.msgpack.encode(season), digest_size=16).hexdigest()
 
 

@@ -25,9 +25,9 @@ from frostline.formats.tagged import add_tag, strip_tag
 from frostline.testbed.cluster.config import ClusterConfig
 from frostline.testbed.cluster.events import Silence, Traffic
 from frostline.testbed.process import wire
-from frostline.testbed.process.board import Board
-from frostline.testbed.process.child import answer
+from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.wire import Address
+from frostline.testbed.process.worker import answer
 
 _HEAD = struct.Struct("<Id")
 _LOAD_BYTES_MAX = 1_350  # so that a datagram fits an ordinary network's packet, even in a tunnel
@@ -42,15 +42,15 @@ class Routes(NamedTuple):
     peers: Mapping[int, Address]  # by name
     motes: frozenset[Address]  # this host's own
     hosts_of: Mapping[int, Sequence[int]]  # the peers in range of each own mote on the border
-    relay_of: Mapping[int, Address]  # for those motes, and for the peers' motes that can be heard here
+    shard_of: Mapping[int, Address]  # for those motes, and for the peers' motes that can be heard here
 
 
 def key_of(hosts_key: bytes, receiver: int) -> bytes:
-    return tag(hosts_key, b"gateway", receiver.to_bytes(4), 32)
+    return mac(hosts_key, b"gateway", receiver.to_bytes(4), 32)
 
 
 def pack_datagram(key: bytes, host: int, now_s: float, frames: bytes) -> bytes:
-    return add_tag(key, b"frames", _HEAD.pack(host, now_s) + frames)
+    return add_mac(key, b"frames", _HEAD.pack(host, now_s) + frames)
 
 
 class Gateway:
@@ -126,7 +126,7 @@ class Gateway:
     def _carry_out(self) -> None:
         own = [datagram for datagram, source in _waiting(self._inside) if source in self._routes.motes]
         outbound: defaultdict[int, list[bytes]] = defaultdict(lambda: [b""])
-        for sender, packed in self._relay(own):
+        for sender, packed in self._shard(own):
             for peer in self._routes.hosts_of.get(sender, ()):
                 if len(outbound[peer][-1]) + len(packed) > _LOAD_BYTES_MAX:
                     outbound[peer].append(b"")
@@ -139,7 +139,7 @@ class Gateway:
         inbound = []
         for datagram, _ in _waiting(self._outside):
             try:
-                body = strip_tag(self._keys[self._host], b"frames", datagram)
+                body = strip_mac(self._keys[self._host], b"frames", datagram)
             except Malformed:
                 self._traffic.refused += 1
                 continue
@@ -152,9 +152,9 @@ class Gateway:
             self._traffic.received += 1
             self._traffic.delay_s += self._board.now_s() - sent_s
             inbound.append(wire.AIR + body[_HEAD.size :])
-        self._relay(inbound)
+        self._shard(inbound)
 
-    def _relay(self, datagrams: list[bytes]) -> list[tuple[int, bytes]]:
+    def _shard(self, datagrams: list[bytes]) -> list[tuple[int, bytes]]:
         """Hand their frames to this host's relays. Returns each, packed, with its sender."""
         frames = [
             (frame[0], wire.pack_frame(*frame))
@@ -163,14 +163,14 @@ class Gateway:
         ]
         by_relay = defaultdict(list)
         for sender, packed in frames:
-            by_relay[self._routes.relay_of[sender]].append(packed)
+            by_relay[self._routes.shard_of[sender]].append(packed)
         for relay, waiting in by_relay.items():
             wire.send_frames(self._inside, waiting, relay)
         return frames
 
     def _send(self, peer: int, frames: bytes) -> None:
-        if peer in self._addresses and not self._board.paused:
-            datagram = pack_datagram(self._keys[peer], self._host, self._board.now_s(), frames)
+        if peer in self._addresses and not self._shared.paused:
+            datagram = pack_datagram(self._keys[peer], self._host, self._shared.now_s(), frames)
             with suppress(OSError):  # no route, or no room: a datagram lost
                 self._outside.sendto(datagram, socket.MSG_DONTWAIT, self._addresses[peer])
                 self._traffic.sent += 1

@@ -23,6 +23,7 @@ from frostline.testbed.process.caller import Caller
 from frostline.testbed.process.child import Child, RunFailed
 from frostline.testbed.process.fleet import Fleet
 from frostline.testbed.process.wire import Address
+from frostline.testbed.process.worker import RunFailed, Worker
 
 _LINGER_PATIENCES = 4  # after the end and the observer's last request, in case it is being restarted
 _ANSWER_WALL_S = 2.0  # for a mote to answer the drone
@@ -110,14 +111,14 @@ class Host:
             sender: receiver
             for sender, links in enumerate(cluster.season.basin.links)
             for receiver, _ in links
-            if receiver in fleet.addresses and sender not in fleet.addresses
+            if receiver in pool.addresses and sender not in pool.addresses
         }
         relay_of = fleet.relay_of | {sender: fleet.relay_of[mote] for sender, mote in hearer_of.items()}
         peers = {peer: self._directory.addresses[peer] for peer in sorted(cluster.peers[index])}
         routes = Routes(peers, frozenset(fleet.addresses.values()), hosts_of, relay_of)
         inside = fleet.enter_context(machine.open_port(0))
         links = [inside.fileno(), outside.fileno()]
-        gateway = fleet.spawn("gateway", links)
+        gateway = pool.spawn("gateway", links)
         way_out: Address = inside.getsockname()
         border = dict.fromkeys([*hosts_of, *hearer_of.values()], way_out)
         fleet.prepare(cluster.survey, factory, fleet.relay_of | border, [drone])

@@ -35,8 +35,7 @@ from frostline.testbed.ledger import Ledger
 from frostline.testbed.meter import KindRow, Meter
 from frostline.testbed.process.lag import Lag
 from frostline.testbed.run_folder import RunFolder
-from frostline.testbed.scenario.resolved import Fault, Offer, Season
-from frostline.testbed.sim.event_queue import Agenda, Rank
+from frostline.testbed.scenario.resolved import Fault, Offer, ResolvedScenario
 
 _HOLDS_DOWN = ("destroy", "crash", "freeze", "wipe", "rollback")
 _Kind = TypeVar("_Kind", bound=events.HostEvent)
@@ -147,7 +146,7 @@ class Merge:
         def hold(motes: Sequence[int], change: int) -> None:
             for mote in motes:
                 holds[mote] += change
-                meter.set_up(mote, not holds[mote], agenda.now_s)
+                meter.set_up(mote, not holds[mote], queue.now_s)
 
         def close_hour() -> None:
             for look in looks[meter.hour]:
@@ -158,17 +157,17 @@ class Merge:
 
         for fault in faults:
             if fault.kind in _HOLDS_DOWN:
-                agenda.add(fault.at_s, Rank.FAULT, hold, fault.motes, 1)
-                agenda.add(
+                queue.add(fault.at_s, Priority.FAULT, hold, fault.motes, 1)
+                queue.add(
                     math.inf if fault.until_s is None else fault.until_s,
-                    Rank.FAULT_END,
+                    Priority.FAULT_END,
                     hold,
                     fault.motes,
                     -1,
                 )
         for hour in range(1, int(self._end_s // HOUR_S) + 1):
-            agenda.add(hour * HOUR_S, Rank.HOUR, close_hour)
-        agenda.run_until(self._end_s)
+            queue.add(hour * HOUR_S, Priority.HOUR, close_hour)
+        queue.run_until(self._end_s)
         folder.add_kinds(self._kinds())
 
     def _kinds(self) -> Iterator[KindRow]:

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
+from frostline.errors import writing
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import Notice
 from frostline.testbed.cluster.config import Cluster
@@ -23,16 +24,14 @@ from frostline.testbed.fault_plan import plan_faults
 from frostline.testbed.ledger import Outcome
 from frostline.testbed.meter import Meter
 from frostline.testbed.process import wire
-from frostline.testbed.process.child import Child
+from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.faults import Faults
 from frostline.testbed.process.flash_file import BLANK_IMAGE, deployed_image, is_image, put_image
-from frostline.testbed.process.fleet import Fleet
-from frostline.testbed.process.relay import Relay
+from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.sensors import Sensors
 from frostline.testbed.process.stage import LOOK_S
-from frostline.testbed.run_folder import writing
+from frostline.testbed.process.worker import Worker
 from frostline.testbed.scenario.resolved import Fault, Offer
-from frostline.testbed.sim.event_queue import Agenda, Rank
 
 _TICK_WALL_S = 0.05
 
@@ -75,7 +74,7 @@ class Steward:
         self._plan(now_s, -math.inf if as_of_s is None else as_of_s)
         self._wake_at(now_s)
         # The first boot uses up the record of deployment, and no snapshot may be taken before it has.
-        list(self._sensors.caller.call_each(self._share, wire.PING, lambda _: b"", self._fleet.watch))
+        list(self._sensors.rpc.call_each(self._share, wire.PING, lambda _: b"", self._pool.watch))
 
     def run(self, on_progress: Callable[[float], None]) -> None:
         """Until the run's end."""
@@ -124,7 +123,7 @@ class Steward:
         for fault in self._cluster.season.faults:
             for at_s in {fault.to_s, fault.at_s}:
                 if fault.kind in ("wipe", "rollback", "corrupt") and at_s > done_s:
-                    self._agenda.add(at_s, Rank.FAULT, self._stamp, at_s)  # before a mote can write again
+                    self._queue.add(at_s, Priority.FAULT, self._stamp, at_s)  # before a mote can write again
 
     def _tick(self) -> None:
         config, now_s = self._config, self._config.now_s()
@@ -173,13 +172,13 @@ class Steward:
         self._open_hour()
 
     def _look(self) -> None:
-        self._fleet.watch()
+        self._pool.watch()
         self._read_meters()
         self._faults.drain_batteries()
-        self._agenda.add(self._ticked_s + LOOK_S, Rank.MOTE, self._look)
+        self._queue.add(self._ticked_s + LOOK_S, Priority.MOTE, self._look)
 
     def _read_meters(self) -> None:
-        tally, *others = self._fleet.ask_relays(Relay.hand_over)
+        tally, *others = self._pool.ask_shards(ChannelShard.hand_over)
         for other in others:
             tally.add(other)
         self._meter.tally.add(tally)
@@ -190,8 +189,8 @@ class Steward:
             if tally.sent_at_s[mote] or tally.rx_frames[mote] or flash_bytes != self._flash_bytes.get(mote):
                 radio.append(metered(tally, mote, now_s, flash_bytes))
             self._flash_bytes[mote] = flash_bytes
-        lag_s = max(self._lag_s, self._board.take_lateness_s())
-        cpu_s, dropped = _cpu_s(os.getpid()), self._fleet.dropped()
+        lag_s = max(self._lag_s, self._shared.take_lateness_s())
+        cpu_s, dropped = _cpu_s(os.getpid()), self._pool.dropped()
         load = round(lag_s, 2), round(cpu_s - self._cpu_s, 2), dropped - self._dropped
         traffic, silences = self._gateway.ask(Gateway.hand_over)
         self._outbox.append(Look(now_s, self._meter.hour, *load, traffic, silences, radio))

@@ -3,11 +3,11 @@
 from functools import partial
 from typing import Protocol
 
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
 from frostline.testbed.ledger import Outcome
 from frostline.testbed.process import wire
-from frostline.testbed.process.caller import Caller
-from frostline.testbed.process.fleet import Fleet
+from frostline.testbed.process.mote_pool import MotePool
+from frostline.testbed.process.rpc import RpcClient
 from frostline.testbed.process.wire import Reply
 from frostline.testbed.scenario.resolved import Offer
 
@@ -16,20 +16,20 @@ class Book(Protocol):
     """Where the client writes, such as a `Ledger`."""
 
     def offered(self, offer: Offer, outcome: Outcome, reading: str = "") -> None: ...
-    def noticed(self, mote: int, notice: Notice, now_s: float) -> None: ...
+    def noticed(self, mote: int, notice: ReadingEvent, now_s: float) -> None: ...
 
 
 class Sensors:
-    """Nothing is heard but during `caller.listen`."""
+    """Nothing is heard but during `rpc.listen`."""
 
-    def __init__(self, fleet: Fleet, book: Book) -> None:
-        self._board, self._book = fleet.board, book
-        self.caller = Caller(fleet.client_link, fleet.board, fleet.addresses, self._noticed)
+    def __init__(self, pool: MotePool, book: Book) -> None:
+        self._shared, self._book = pool.shared, book
+        self.rpc = RpcClient(pool.client_link, pool.shared, pool.addresses, self._noticed)
 
     def offer(self, offer: Offer) -> None:
-        offer = offer._replace(at_s=self._board.now_s())
-        if self._board.is_up(offer.mote):
-            self.caller.call(offer.mote, wire.OFFER, offer.payload, partial(self._offered, offer))
+        offer = offer._replace(at_s=self._shared.now_s())
+        if self._shared.is_up(offer.mote):
+            self.rpc.call(offer.mote, wire.OFFER, offer.payload, partial(self._offered, offer))
         else:
             self._book.offered(offer, "refused")
 
