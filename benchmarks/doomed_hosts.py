@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from frostline.testbed.cluster.config import share_out
-from frostline.testbed.scenario.resolve import load_season
+from frostline.testbed.scenario.resolve import load_scenario
 
 _MIDDLE = 0.26, 0.33  # of the basin's width and height, as in scenarios/landslide-hosts.toml
 

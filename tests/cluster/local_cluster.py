@@ -14,7 +14,7 @@ from frostline.testbed.cluster.events import Incarnation, Look, ObserverEvent, i
 from frostline.testbed.cluster.log import read_log
 from frostline.testbed.cluster.merge import Merge
 from frostline.testbed.cluster.observer import LOG_NAME
-from frostline.testbed.scenario.resolve import load_season
+from frostline.testbed.scenario.resolve import load_scenario
 from frostline.testbed.scenario.schema import write_scenario
 from tests.testbed.puppets import GIVE_UP_S, wait_until
 from tests.testbed.toys import scenario
@@ -87,8 +87,8 @@ class LocalCluster(ExitStack):
         wait_until(lambda: min(map(self.last_look_s, hosts)) >= goal_s)
 
     def merge(self, source: str = "observer", out: str = "run") -> Merge:
-        season = load_season(self.folder / "toy.toml")
-        merged = Merge(season, read_secret(self.folder / "toy.key"), [self.folder / source])
+        resolved = load_scenario(self.folder / "toy.toml")
+        merged = Merge(resolved, read_secret(self.folder / "toy.key"), [self.folder / source])
         merged.write(self.folder / out)
         return merged
 

@@ -23,7 +23,7 @@ KEY = bytes(range(32))
 
 
 def cluster(hosts: int, start_unix_s: float = 0.0, **changes: Any) -> Cluster:
-    season = season_from(scenario(**changes))
+    season = resolve_scenario(scenario(**changes))
     return Cluster(ClusterConfig(digest_of(season), "toy", hosts, start_unix_s, 3_600.0, 1e12), season, KEY)
 
 
@@ -117,7 +117,7 @@ def test_a_gateway_lets_in_only_authentic_frames() -> None:
         )
         child = Worker("gateway", [shared.descriptor, *links])
         try:
-            child.ask(gateway.Gateway, board.descriptor, *links, 0, cluster(2).config, KEY, routes)
+            child.ask(gateway.Gateway, shared.descriptor, *links, 0, cluster(2).config, KEY, routes)
             real = datagram(KEY, 0, b"real")
             forged = (
                 b"",

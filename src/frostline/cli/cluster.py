@@ -41,7 +41,7 @@ _key_option = click.option(
     "--key", "key_file", type=Path, metavar="FILE", required=True, help="The secret from `frostline key`."
 )
 _SHARED_OPTIONS = (
-    click.argument("scenario", type=Path),
+    click.argument("scenario_file", metavar="SCENARIO", type=Path),
     click.option(
         "--hosts", "hosts_file", type=Path, metavar="FILE", required=True, help="NAME[:PORT], a line a host."
     ),
@@ -80,7 +80,7 @@ def _shared_options(command: Callable[..., None]) -> Callable[..., None]:
 
 
 def _load_cluster(
-    scenario: Path,
+    scenario_file: Path,
     hosts_file: Path,
     key_file: Path,
     start: float,
@@ -92,16 +92,18 @@ def _load_cluster(
     from frostline.formats.survey import HOUR_S
     from frostline.testbed.cluster.config import Cluster, ClusterConfig, digest_of, read_secret
     from frostline.testbed.cluster.directory import read_directory
-    from frostline.testbed.scenario.resolve import load_season
+    from frostline.testbed.scenario.resolve import load_scenario
 
     directory = read_directory(hosts_file, port)
-    season = load_season(scenario)
+    scenario = load_scenario(scenario_file)
     hosts = len(directory.addresses)
-    if hosts > len(season.basin):
-        raise UserError(f"{hosts_file} has more hosts than there are motes; list {len(season.basin)} at most")
-    end_s = season.last_hour(hours) * HOUR_S
-    config = ClusterConfig(digest_of(season), protocol, hosts, start, hour_seconds, end_s)
-    return Cluster(config, season, read_secret(key_file)), directory
+    if hosts > len(scenario.basin):
+        raise UserError(
+            f"{hosts_file} has more hosts than there are motes; list {len(scenario.basin)} at most"
+        )
+    end_s = scenario.last_hour(hours) * HOUR_S
+    config = ClusterConfig(digest_of(scenario), protocol, hosts, start, hour_seconds, end_s)
+    return Cluster(config, scenario, read_secret(key_file)), directory
 
 
 def _begin(who: str, cluster: "Cluster", has_run_before: bool) -> None:
@@ -142,14 +144,14 @@ def host(index: int | None, out: Path, flash: Path | None, patience: float, **sh
     from frostline.testbed.cluster.directory import own_index
     from frostline.testbed.cluster.disk import Disk
     from frostline.testbed.cluster.host import Host
-    from frostline.testbed.process.child import RunFailed
+    from frostline.testbed.process.worker import RunFailed
 
     cluster, directory = _load_cluster(**shared)
     index = own_index(index, os.environ, cluster.config.hosts)
     disk = Disk(cluster, index, out, flash)
     _begin(f"host {index} with {len(cluster.shares[index]):,} motes", cluster, disk.outbox.exists())
     try:
-        with progress_bar(cluster.season.name, cluster.season.last_hour(shared["hours"])) as show_hour:
+        with progress_bar(cluster.scenario.name, cluster.scenario.last_hour(shared["hours"])) as show_hour:
             Host(cluster, index, directory, disk, patience).run(Mote, show_hour)
     except RunFailed as failure:
         raise click.ClickException(f"host {index} failed: {failure}") from failure
@@ -182,12 +184,12 @@ def merge(scenario: Path, folders: tuple[Path, ...], key_file: Path, out: Path, 
 
     For example: frostline merge scenarios/small.toml runs/observer --key survey.key --out runs/merged
     """
+    from frostline.record.figures import figures_of
     from frostline.testbed.cluster.config import read_secret
     from frostline.testbed.cluster.merge import Merge
-    from frostline.testbed.figures import figures_of
-    from frostline.testbed.scenario.resolve import load_season
+    from frostline.testbed.scenario.resolve import load_scenario
 
-    merged = Merge(load_season(scenario), read_secret(key_file), folders)
+    merged = Merge(load_scenario(scenario), read_secret(key_file), folders)
     merged.write(out)
     outages = Counter(outage.kind for outage in merged.outages)
     busiest = max(merged.hosts, key=lambda row: row.mean_cores)

@@ -25,7 +25,7 @@ _SILENCE_WALL_S_MIN = 0.25  # a busy machine's scheduler makes shorter ones
 class ClusterConfig(msgspec.Struct, frozen=True):
     """The options that all must share. They fix how the wall clock maps to survey time."""
 
-    season: str  # a digest
+    scenario: str  # a digest
     protocol: str
     hosts: int
     start_unix_s: float
@@ -53,15 +53,15 @@ class ClusterConfig(msgspec.Struct, frozen=True):
 class Cluster:
     """All that follows from the options. A *share* is the motes of one host."""
 
-    def __init__(self, config: ClusterConfig, season: Season, secret: bytes) -> None:
+    def __init__(self, config: ClusterConfig, scenario: ResolvedScenario, secret: bytes) -> None:
         self.config = config
-        self.season = season
+        self.scenario = scenario
         written = msgspec.json.encode(config)
-        self.hosts_key = tag(secret, b"hosts", written, 32)
-        self.fingerprint = tag(secret, b"run", written, 8).hex()
-        master_key = tag(secret, b"survey", written, 32)
-        self.survey = season.survey(config.protocol, master_key)
-        self.shares = share_out(season.basin, list(range(len(season.basin))), config.hosts)
+        self.hosts_key = mac(secret, b"hosts", written, 32)
+        self.fingerprint = mac(secret, b"run", written, 8).hex()
+        master_key = mac(secret, b"survey", written, 32)
+        self.survey = scenario.survey(config.protocol, master_key)
+        self.shares = share_out(scenario.basin, list(range(len(scenario.basin))), config.hosts)
         self.host_of = {mote: host for host, share in enumerate(self.shares) for mote in share}
 
     @cached_property
@@ -82,12 +82,12 @@ class Cluster:
 
     def hosts_in_range(self, sender: int) -> set[int]:
         """The other hosts that have a mote which can hear this one."""
-        hosts = {self.host_of[receiver] for receiver, _ in self.season.basin.links[sender]}
+        hosts = {self.host_of[receiver] for receiver, _ in self.scenario.basin.links[sender]}
         return hosts - {self.host_of[sender]}
 
 
-def digest_of(season: ResolvedScenario) -> str:
-    return blake2s(msgspec.msgpack.encode(season), digest_size=16).hexdigest()
+def digest_of(scenario: ResolvedScenario) -> str:
+    return blake2s(msgspec.msgpack.encode(scenario), digest_size=16).hexdigest()
 
 
 def share_out(basin: Basin, motes: list[int], hosts: int) -> list[list[int]]:

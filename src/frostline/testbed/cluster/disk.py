@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from frostline.errors import UserError, writing
+from frostline.errors import UserError
 from frostline.formats.survey import FLASH_BYTES
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.cluster.log import make_folder, replace_durably

@@ -25,13 +25,13 @@ from threading import Semaphore
 
 from frostline.drone.flight import Drone
 from frostline.drone.rosters import Rosters
+from frostline.errors import writing
 from frostline.formats.answer import parse_answer_file
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.cluster.events import AnswersStored, Landed
 from frostline.testbed.cluster.log import make_folder, sync_path
 from frostline.testbed.cluster.rpc import RpcChannel, Unreachable, VisitMotes
-from frostline.testbed.run_folder import writing
-from frostline.testbed.scenario.resolved import Flight
+from frostline.testbed.scenario.resolved import FlightPlan
 
 _CLOCKS_AGREE_WALL_S = 0.2
 _MOTES_A_REQUEST = 32
@@ -106,7 +106,7 @@ class FlightOperator:
         self._store = store
         self._last = last or Landed(0.0, -1, Rosters.at_deployment(cluster.survey.deployed))
 
-    def fly(self, flight: Flight) -> None:
+    def fly(self, flight: FlightPlan) -> None:
         """Do whatever is left to do of this flight."""
         drone = Drone(self._cluster.survey, random.SystemRandom(), deepcopy(self._last.rosters))
         with closing(ClusterTransport(self._cluster, self._channel_to)) as transport:
@@ -117,7 +117,7 @@ class FlightOperator:
                     drone.call_roll(self._last.answered, transport, flight.briefs)
                 self._record(Landed(transport.now_s(), flight.number, drone.rosters))
 
-    def _take_answers(self, flight: Flight, drone: Drone, transport: ClusterTransport) -> None:
+    def _take_answers(self, flight: FlightPlan, drone: Drone, transport: ClusterTransport) -> None:
         survey = self._cluster.survey
         drone.rosters.retire(survey, flight.retire, self._cluster.config.now_s())
         at_take_off = deepcopy(drone.rosters)

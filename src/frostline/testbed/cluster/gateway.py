@@ -20,8 +20,8 @@ from threading import Thread
 from typing import NamedTuple
 
 from frostline.errors import Malformed
-from frostline.formats.survey import tag
-from frostline.formats.tagged import add_tag, strip_tag
+from frostline.formats.envelope import add_mac, strip_mac
+from frostline.formats.survey import mac
 from frostline.testbed.cluster.config import ClusterConfig
 from frostline.testbed.cluster.events import Silence, Traffic
 from frostline.testbed.process import wire
@@ -58,7 +58,7 @@ class Gateway:
 
     def __init__(
         self,
-        board: int,
+        shared: int,
         inside: int,
         outside: int,
         host: int,
@@ -66,7 +66,7 @@ class Gateway:
         hosts_key: bytes,
         routes: Routes,
     ) -> None:
-        self._board = Board(board)
+        self._shared = SharedState(shared)
         self._host = host
         self._config = config
         self._routes = routes
@@ -101,7 +101,7 @@ class Gateway:
 
     def hand_over(self) -> tuple[Traffic, list[Silence]]:
         """All since the last time."""
-        now_s = self._board.now_s()
+        now_s = self._shared.now_s()
         ongoing = filter(None, (self._silence_of(peer, now_s) for peer in self._routes.peers))
         handed = self._traffic, [*self._silences, *ongoing]
         self._traffic = Traffic()
@@ -112,7 +112,7 @@ class Gateway:
         """A name may be unknown until its machine is up, and may come back with another address."""
         while True:
             for peer, (name, port) in self._routes.peers.items():
-                if peer not in self._addresses or self._silence_of(peer, self._board.now_s()):
+                if peer not in self._addresses or self._silence_of(peer, self._shared.now_s()):
                     with suppress(OSError):
                         self._addresses[peer] = socket.gethostbyname(name), port
             time.sleep(_LOOK_UP_WALL_S)
@@ -144,13 +144,13 @@ class Gateway:
                 self._traffic.refused += 1
                 continue
             peer, sent_s = _HEAD.unpack_from(body)
-            if self._board.paused or sent_s <= self._heard_s.get(peer, 0.0) - self._config.silence_s:
+            if self._shared.paused or sent_s <= self._heard_s.get(peer, 0.0) - self._config.silence_s:
                 continue  # this host stands still, or that is a replay
             if silence := self._silence_of(peer, sent_s):
                 self._silences.append(silence)
             self._heard_s[peer] = max(sent_s, self._heard_s.get(peer, 0.0))
             self._traffic.received += 1
-            self._traffic.delay_s += self._board.now_s() - sent_s
+            self._traffic.delay_s += self._shared.now_s() - sent_s
             inbound.append(wire.AIR + body[_HEAD.size :])
         self._shard(inbound)
 

@@ -19,9 +19,8 @@ from frostline.testbed.cluster.gateway import Gateway, Routes
 from frostline.testbed.cluster.outbox import Outbox
 from frostline.testbed.cluster.steward import Steward
 from frostline.testbed.process import machine, wire
-from frostline.testbed.process.caller import Caller
-from frostline.testbed.process.child import Child, RunFailed
-from frostline.testbed.process.fleet import Fleet
+from frostline.testbed.process.mote_pool import MotePool
+from frostline.testbed.process.rpc import RpcClient
 from frostline.testbed.process.wire import Address
 from frostline.testbed.process.worker import RunFailed, Worker
 
@@ -32,7 +31,7 @@ _ANSWER_WALL_S = 2.0  # for a mote to answer the drone
 class ObserverService:
     """Answers the observer, in the threads of `rpc.serve`. The drone's calls have a socket of their own."""
 
-    def __init__(self, outbox: Outbox, drone_client: Caller) -> None:
+    def __init__(self, outbox: Outbox, drone_client: RpcClient) -> None:
         self.asked_wall_s = time.monotonic()
         self._outbox = outbox
         self._drone_client = drone_client
@@ -79,16 +78,16 @@ class Host:
         interface = self._directory.interface
         _, port = self._directory.addresses[self._index]
         share = cluster.shares[self._index]
-        with Fleet(cluster.season.basin, self._disk.flash, cluster.config.rate, None, share) as fleet:
-            outside = fleet.enter_context(machine.open_port(port, interface))
-            listener = fleet.enter_context(rpc.listen(interface, port))
-            drone_link = fleet.enter_context(machine.open_port(0))
+        with MotePool(cluster.scenario.basin, self._disk.flash, cluster.config.rate, None, share) as pool:
+            outside = pool.enter_context(machine.open_port(port, interface))
+            listener = pool.enter_context(rpc.listen(interface, port))
+            drone_link = pool.enter_context(machine.open_port(0))
             self._disk.make_folders()
-            outbox = fleet.enter_context(closing(Outbox(self._disk.outbox, self._index)))
-            gateway = self._start(fleet, outside, drone_link.getsockname(), factory)
-            steward = Steward(cluster, self._index, fleet, gateway, self._disk, outbox)
+            outbox = pool.enter_context(closing(Outbox(self._disk.outbox, self._index)))
+            gateway = self._start(pool, outside, drone_link.getsockname(), factory)
+            steward = Steward(cluster, self._index, pool, gateway, self._disk, outbox)
             service = ObserverService(
-                outbox, Caller(drone_link, fleet.board, fleet.addresses, lambda _: None)
+                outbox, RpcClient(drone_link, pool.shared, pool.addresses, lambda _: None)
             )
             rpc.serve(listener, cluster.hosts_key, self._index, service.answer)
             try:
@@ -102,25 +101,23 @@ class Host:
             while time.monotonic() < service.asked_wall_s + _LINGER_PATIENCES * self._patience_wall_s:
                 steward.listen(self._patience_wall_s)
 
-    def _start(self, fleet: Fleet, outside: socket.socket, drone: Address, factory: MoteFactory) -> Child:
+    def _start(self, pool: MotePool, outside: socket.socket, drone: Address, factory: MoteFactory) -> Worker:
         cluster, index = self._cluster, self._index
-        hosts_of = {
-            mote: sorted(hosts) for mote in fleet.addresses if (hosts := cluster.hosts_in_range(mote))
-        }
+        hosts_of = {mote: sorted(hosts) for mote in pool.addresses if (hosts := cluster.hosts_in_range(mote))}
         hearer_of = {
             sender: receiver
-            for sender, links in enumerate(cluster.season.basin.links)
+            for sender, links in enumerate(cluster.scenario.basin.links)
             for receiver, _ in links
             if receiver in pool.addresses and sender not in pool.addresses
         }
-        relay_of = fleet.relay_of | {sender: fleet.relay_of[mote] for sender, mote in hearer_of.items()}
+        shard_of = pool.shard_of | {sender: pool.shard_of[mote] for sender, mote in hearer_of.items()}
         peers = {peer: self._directory.addresses[peer] for peer in sorted(cluster.peers[index])}
-        routes = Routes(peers, frozenset(fleet.addresses.values()), hosts_of, relay_of)
-        inside = fleet.enter_context(machine.open_port(0))
+        routes = Routes(peers, frozenset(pool.addresses.values()), hosts_of, shard_of)
+        inside = pool.enter_context(machine.open_port(0))
         links = [inside.fileno(), outside.fileno()]
         gateway = pool.spawn("gateway", links)
         way_out: Address = inside.getsockname()
         border = dict.fromkeys([*hosts_of, *hearer_of.values()], way_out)
-        fleet.prepare(cluster.survey, factory, fleet.relay_of | border, [drone])
-        gateway.ask(Gateway, fleet.board.descriptor, *links, index, cluster.config, cluster.hosts_key, routes)
+        pool.prepare(cluster.survey, factory, pool.shard_of | border, [drone])
+        gateway.ask(Gateway, pool.shared.descriptor, *links, index, cluster.config, cluster.hosts_key, routes)
         return gateway

@@ -7,8 +7,7 @@ from typing import Any
 
 import msgspec
 
-from frostline.errors import UserError
-from frostline.testbed.run_folder import writing
+from frostline.errors import UserError, writing
 
 
 class EventLog:

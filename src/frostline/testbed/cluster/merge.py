@@ -14,7 +14,7 @@ from frostline.drone.flight import Pulled
 from frostline.errors import UserError
 from frostline.formats.answer import parse_answer_file
 from frostline.formats.survey import HOUR_S
-from frostline.mote.ports import Notice
+from frostline.mote.ports import ReadingEvent
 from frostline.testbed.cluster import events
 from frostline.testbed.cluster.config import Cluster, digest_of
 from frostline.testbed.cluster.disk import outbox_name
@@ -31,6 +31,7 @@ from frostline.testbed.cluster.load import HostRow, host_rows
 from frostline.testbed.cluster.log import read_log
 from frostline.testbed.cluster.observer import LOG_NAME
 from frostline.testbed.cluster.outages import Outage, find_outages
+from frostline.testbed.event_queue import EventQueue, Priority
 from frostline.testbed.ledger import Ledger
 from frostline.testbed.meter import KindRow, Meter
 from frostline.testbed.process.lag import Lag
@@ -42,11 +43,11 @@ _Kind = TypeVar("_Kind", bound=events.HostEvent)
 
 
 class Merge:
-    def __init__(self, season: Season, secret: bytes, folders: Sequence[Path]) -> None:
+    def __init__(self, scenario: ResolvedScenario, secret: bytes, folders: Sequence[Path]) -> None:
         path = _find_log(folders)
         self._home = path.parent
         self._log: list[ObserverEvent] = read_log(path, ObserverEvent)
-        self._cluster = cluster = _cluster_of(season, secret, self._log[0], path.parent)
+        self._cluster = cluster = _cluster_of(scenario, secret, self._log[0], path.parent)
         for folder in folders:
             for outbox in folder.rglob(outbox_name(cluster)):
                 self._log += read_log(outbox, Reported)
@@ -71,7 +72,7 @@ class Merge:
 
     def write(self, out: Path) -> None:
         cluster, config = self._cluster, self._cluster.config
-        folder = RunFolder(out, cluster.season, cluster.survey)
+        folder = RunFolder(out, cluster.scenario, cluster.survey)
         faults, drained = self._faults(), self._all(events.Drained)
         for fault in faults:
             folder.add_fault(fault)
@@ -107,10 +108,10 @@ class Merge:
 
     def _faults(self) -> list[Fault]:
         """The scenario's, and then numbered on from them, what befell the motes because of their hosts."""
-        season = self._cluster.season
-        faults = [fault for fault in season.faults if fault.at_s <= self._end_s]
+        scenario = self._cluster.scenario
+        faults = [fault for fault in scenario.faults if fault.at_s <= self._end_s]
         gone_s = {mote: fault.at_s for fault in faults if fault.kind == "destroy" for mote in fault.motes}
-        for number, (at_s, until_s, kind, hosts, to_s) in enumerate(self.outages, len(season.faults)):
+        for number, (at_s, until_s, kind, hosts, to_s) in enumerate(self.outages, len(scenario.faults)):
             shares = (mote for host in hosts for mote in self._cluster.shares[host])
             motes = tuple(sorted(mote for mote in shares if gone_s.get(mote, math.inf) > at_s))
             faults.append(Fault(number, kind, at_s, motes, None if until_s == math.inf else until_s, to_s))
@@ -121,7 +122,7 @@ class Merge:
         ledger = Ledger()
         unanswered: dict[tuple[int, bytes], list[float]] = defaultdict(list)
         for hour in range(int(self._end_s // HOUR_S) + 1):
-            for at_s, mote, payload in self._cluster.season.offers_in(hour):
+            for at_s, mote, payload in self._cluster.scenario.offers_in(hour):
                 unanswered[mote, payload] += [at_s] * (at_s <= self._end_s)
         for event in self._all(events.Offered):
             ledger.offered(Offer(event.at_s, event.mote, event.payload), event.outcome, event.reading)
@@ -131,12 +132,12 @@ class Merge:
             for at_s in due_s:
                 ledger.offered(Offer(at_s, mote, payload), "unknown")
         for notice in self._all(events.Noticed):
-            ledger.noticed(notice.mote, Notice(notice.reading, notice.state), notice.at_s)
+            ledger.noticed(notice.mote, ReadingEvent(notice.reading, notice.state), notice.at_s)
         return ledger
 
     def _write_radio(self, folder: RunFolder, faults: list[Fault]) -> None:
         """One meter for the whole run, so that the frame budget is watched across a host's incarnations."""
-        agenda, meter = Agenda(), Meter(self._cluster.season.basin.batteries_j)
+        queue, meter = EventQueue(), Meter(self._cluster.scenario.basin.batteries_j)
         holds: Counter[int] = Counter()
         flash_bytes: Counter[int] = Counter()
         looks = defaultdict(list)
@@ -183,7 +184,7 @@ class Merge:
         stored = {event.flight: event for event in self._log if isinstance(event, AnswersStored)}
         landed = {event.flight for event in self._log if isinstance(event, Landed)}
         written = 0
-        for flight in self._cluster.season.flights:
+        for flight in self._cluster.scenario.flights:
             which = f"the flight of hour {flight.at_s / HOUR_S:g}"
             if flight.number in stored and flight.number not in landed:
                 self.warnings.append(f"{which} never landed, and counts as cut short")
@@ -211,11 +212,11 @@ def _find_log(folders: Sequence[Path]) -> Path:
     return paths.pop()
 
 
-def _cluster_of(season: Season, secret: bytes, started: ObserverEvent, where: Path) -> Cluster:
+def _cluster_of(scenario: ResolvedScenario, secret: bytes, started: ObserverEvent, where: Path) -> Cluster:
     assert isinstance(started, ObserverStarted)
-    if started.config.season != digest_of(season):
+    if started.config.scenario != digest_of(scenario):
         raise UserError(f"the run in {where} had another scenario; give the one that it was given")
-    cluster = Cluster(started.config, season, secret)
+    cluster = Cluster(started.config, scenario, secret)
     if cluster.fingerprint != started.fingerprint:
         raise UserError(f"the run in {where} had another --key; give the one that it was given")
     return cluster

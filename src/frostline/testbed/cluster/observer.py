@@ -49,7 +49,7 @@ class Observer(ExitStack):
         pool = self.enter_context(ThreadPoolExecutor(config.hosts))
         self.callback(self._stopping.set)
         fetchers = [pool.submit(self._fetch_events, host) for host in range(config.hosts)]
-        for flight in self._cluster.season.flights:
+        for flight in self._cluster.scenario.flights:
             if flight.at_s <= config.end_s:
                 _watch(fetchers, config.wall_s_until(flight.at_s))
                 operator.fly(flight)

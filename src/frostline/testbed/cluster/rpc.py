@@ -15,13 +15,13 @@ from typing import TypeVar
 import msgspec
 
 from frostline.errors import Malformed, UserError
-from frostline.formats.survey import tag
-from frostline.formats.tagged import add_tag, strip_tag
+from frostline.formats.envelope import add_mac, strip_mac
+from frostline.formats.survey import mac
 from frostline.testbed.process.wire import Address
 
 _NONCE_BYTES = 16
 _LENGTH_BYTES = 4
-_HEAD_BYTES = len(add_tag(b"", b"", bytes(_LENGTH_BYTES)))
+_HEAD_BYTES = len(add_mac(b"", b"", bytes(_LENGTH_BYTES)))
 _IDLE_WALL_S = 120  # an observer that lost its power does not close its connections
 _BROKEN = OSError, Malformed  # a time-out is an OSError, and an early end fails its MAC
 
@@ -59,17 +59,17 @@ class _Session:
         link.sendall(own)
         theirs = self._read(_NONCE_BYTES)
         nonces = own + theirs if is_client else theirs + own
-        self._key = tag(hosts_key, b"rpc", host.to_bytes(4) + nonces, 32)
+        self._key = mac(hosts_key, b"rpc", host.to_bytes(4) + nonces, 32)
 
     def send(self, message: object) -> None:
         key = self._next_key(self._is_client)
-        body = add_tag(key, b"body", msgspec.msgpack.encode(message))
-        self._link.sendall(add_tag(key, b"length", len(body).to_bytes(_LENGTH_BYTES)) + body)
+        body = add_mac(key, b"body", msgspec.msgpack.encode(message))
+        self._link.sendall(add_mac(key, b"length", len(body).to_bytes(_LENGTH_BYTES)) + body)
 
     def receive(self) -> bytes:
         key = self._next_key(not self._is_client)
-        length = int.from_bytes(strip_tag(key, b"length", self._read(_HEAD_BYTES)))
-        return strip_tag(key, b"body", self._read(length))
+        length = int.from_bytes(strip_mac(key, b"length", self._read(_HEAD_BYTES)))
+        return strip_mac(key, b"body", self._read(length))
 
     def _read(self, size: int) -> bytes:
         """Fewer bytes if the other end has closed."""
@@ -79,7 +79,7 @@ class _Session:
         return bytes(received)
 
     def _next_key(self, from_client: bool) -> bytes:
-        self._key = tag(self._key, b"next", bytes([from_client]), 32)
+        self._key = mac(self._key, b"next", bytes([from_client]), 32)
         return self._key
 
 

@@ -76,17 +76,22 @@ class MotePool(ExitStack):
         clients: Sequence[Address] = (),
     ) -> None:
         """Start the relays, and be ready to `wake` motes on their flash. `clients` may call them too."""
-        board, own = self.board.descriptor, self._mote_links
-        self._nursery = self.spawn("nursery", [link.fileno() for link in own.values()])
-        self._relays = [self.spawn("relay", [link.fileno()]) for link in self._relay_links]
+        shared, own = self.shared.descriptor, self._mote_links
+        self._fork_server = self.spawn("nursery", [link.fileno() for link in own.values()])
+        self._shards = [self.spawn("relay", [link.fileno()]) for link in self._shard_links]
         links = [[link for link in links if link[0] in own] for links in self._basin.links]
         client = self.client_link.getsockname()
-        hubs = frozenset([client, *clients, *self.relay_of.values(), *frames_to.values()])
-        for relay, link in zip(self._relays, self._relay_links, strict=True):
-            relay.ask(Relay, board, link.fileno(), links, self.addresses, hubs)
-        berths = {
-            mote: Berth(
-                survey.rom(mote), survey.protocol, link.fileno(), self.flash_of(mote), frames_to[mote], hubs
+        hubs = frozenset([client, *clients, *self.shard_of.values(), *frames_to.values()])
+        for relay, link in zip(self._shards, self._shard_links, strict=True):
+            relay.ask(ChannelShard, shared, link.fileno(), links, self.addresses, hubs)
+        slots = {
+            mote: MoteSlot(
+                survey.config_of(mote),
+                survey.protocol,
+                link.fileno(),
+                self.flash_of(mote),
+                frames_to[mote],
+                hubs,
             )
             for mote, link in own.items()
         }
