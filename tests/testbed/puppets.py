@@ -10,16 +10,17 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from frostline.formats.survey import Rom, Survey
+from frostline.testbed.process.faults import Faults
+from frostline.testbed.run_folder import RunFolder
+
+from frostline.formats.survey import MoteConfig, Survey
 from frostline.mote.events import MoteEvent
 from frostline.mote.ports import Flash, ReadingEvent
 from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.process import wire
 from frostline.testbed.process.channel_shard import ChannelShard
-from frostline.testbed.process.faults import Faults
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.rpc import RpcClient
-from frostline.testbed.run_folder import RunFolder
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import Fault, FaultKind
 from tests.testbed.toys import scenario
@@ -31,7 +32,9 @@ GIVE_UP_S = 120  # only so that a broken test ends
 class Puppet:
     """A drone request is the pickled name and arguments of one of its methods."""
 
-    def __init__(self, rom: Rom, flash: Flash, rng: random.Random, clock_s: float, protocol: str) -> None:
+    def __init__(
+        self, config: MoteConfig, flash: Flash, rng: random.Random, clock_s: float, protocol: str
+    ) -> None:
         self.outbox: list[bytes] = []
         self.notices: list[ReadingEvent] = []
         self.events: deque[MoteEvent] = deque()

@@ -6,9 +6,9 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from frostline.testbed.process.conductor import conduct
 
 from frostline.errors import UserError
-from frostline.testbed.process.conductor import conduct
 from frostline.testbed.process.lag import Lag
 from frostline.testbed.process.worker import RunFailed
 from frostline.testbed.scenario.resolve import resolve_scenario

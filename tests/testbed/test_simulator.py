@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from frostline.testbed.run_folder import RunFolder
 
 from frostline.drone.flight import Pulled
 from frostline.drone.rosters import Rosters
@@ -19,7 +20,6 @@ from frostline.mote.ports import ReadingEvent
 from frostline.record.figures import figures_of
 from frostline.testbed.channel import OversizedFrame
 from frostline.testbed.meter import Meter, Tally
-from frostline.testbed.run_folder import RunFolder
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import FlightPlan
 from tests.testbed.toys import Beacon, rows, scenario, simulator, traffic

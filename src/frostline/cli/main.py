@@ -15,7 +15,7 @@ _SECTIONS = {
     "Keep a mesh live": ("up", "status", "submit", "reading", "fault", "snapshot", "down"),
     "Bring the readings home": ("fly", "export", "decode", "inspect"),
     "See whether the promises held": ("check", "report", "torture"),
-    "Use many machines": ("key", "host", "merge"),
+    "Use many machines": ("key", "host", "observe", "merge"),
 }
 _COMMANDS = [name for names in _SECTIONS.values() for name in names]
 _WHOLE_SENTENCE = 200
@@ -41,25 +41,30 @@ class _LazyGroup(click.Group):
 
 
 def _load(name: str) -> click.Command:
-    command: click.Command = getattr(import_module(f"frostline.cli.{name}"), name)
+    module = "cluster" if name in _SECTIONS["Use many machines"] else name
+    command: click.Command = getattr(import_module(f"frostline.cli.{module}"), name)
     return command
 
 
 @click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
 @click.version_option(package_name="frostline")
-@click.pass_context
-def frostline(context: click.Context) -> None:
+def frostline() -> None:
     """A coded vault for sensor readings on a mesh of weak radio motes.
 
     Start with `frostline demo`. Every command's --help has an example.
     """
-    if context.invoked_subcommand == "sim":
-        from frostline.compiled import prefer_compiled
 
-        prefer_compiled()  # here, because reading the command's options already imports the mote
+
+def _only_simulates(words: list[str]) -> bool:
+    """Motes on real processes run the source, and coverage.py sees nothing else."""
+    return words[:1] in (["sim"], ["torture"]) and not {"--processes", "--branches"}.intersection(words)
 
 
 def main(command: click.Command = frostline) -> None:
+    if _only_simulates(sys.argv[1:]):
+        from frostline.compiled import restart_compiled
+
+        restart_compiled()
     try:
         command()
     except UserError as error:

@@ -46,7 +46,9 @@ class Fault(Struct, frozen=True, kw_only=True):
     def keys(cls) -> dict[str, Any]:
         """The type of each key that this kind needs in a scenario, besides its times and motes."""
         fields = msgspec.structs.fields(cls)
-        return {field.name: field.type for field in fields if field.name in cls.columns() and get_args(field.type)}
+        return {
+            field.name: field.type for field in fields if field.name in cls.columns() and get_args(field.type)
+        }
 
     @classmethod
     def columns(cls) -> list[str]:
@@ -55,7 +57,9 @@ class Fault(Struct, frozen=True, kw_only=True):
     @staticmethod
     def of(began: FaultBegan) -> "Fault":
         make: Any = KINDS[began.kind]
-        return make(number=began.number, at_s=began.at_s, motes=began.motes, until_s=began.until_s, **began.keys)
+        return make(
+            number=began.number, at_s=began.at_s, motes=began.motes, until_s=began.until_s, **began.keys
+        )
 
     def began(self, at_s: float) -> FaultBegan:
         keys = {name: getattr(self, name) for name in self.columns()}

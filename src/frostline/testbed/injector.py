@@ -21,7 +21,9 @@ class FaultInjector:
     Whoever resumes a run sets `flash_as_of_s`: the flash already shows what faults did to it by then.
     """
 
-    def __init__(self, backend: Backend, queue: EventQueue, meter: Meter, record: Recorder, seed: int) -> None:
+    def __init__(
+        self, backend: Backend, queue: EventQueue, meter: Meter, record: Recorder, seed: int
+    ) -> None:
         self.dead: set[int] = set()
         self.flash_as_of_s = -math.inf
         self._backend = backend

@@ -1,6 +1,7 @@
 """What each mote's radio did and what it cost, counted from outside the mote.
 
-A `Tally` only counts, and tallies add up, so each channel shard can keep its own. The one `Meter` holds the open
+A `Tally` only counts, and tallies add up, so each channel shard can keep its own. The one `Meter` holds the
+open
 hour's tally, knows who is up, closes hours into rows of radio.csv, and tells how much battery is left.
 """
 
@@ -9,9 +10,9 @@ from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable, Sequence
 
-from frostline.record.events import KindRow, RadioRow
 from frostline.formats.frames import kind_of
 from frostline.formats.survey import HOUR_S
+from frostline.record.events import KindRow, RadioRow
 
 OVERHEAD_BYTES = 17  # MAC and PHY, paid on every frame
 SEND_MJ_PER_BYTE = 1.67e-3

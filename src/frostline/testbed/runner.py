@@ -21,7 +21,9 @@ from frostline.testbed.meter import Meter
 class Runner:
     """It begins in the meter's open hour. Things happen in the queue's order, however late they are."""
 
-    def __init__(self, backend: Backend, queue: EventQueue, meter: Meter, record: Recorder, seed: int) -> None:
+    def __init__(
+        self, backend: Backend, queue: EventQueue, meter: Meter, record: Recorder, seed: int
+    ) -> None:
         self.backend = backend
         self.queue = queue
         self.faults = FaultInjector(backend, queue, meter, record, seed)
@@ -31,7 +33,8 @@ class Runner:
         queue.add(float(meter.hour * HOUR_S), Priority.HOUR, self._open_hour)
 
     def run_until(self, end_s: float, poll: Callable[[], bool] = lambda: True) -> None:
-        """Do all up to and at `end_s`. `poll` is called between steps, and ends the loop by returning False."""
+        """Do all up to and at `end_s`. `poll` is called between steps, and ends the loop by returning
+        False."""
         while self.step(end_s) < end_s and poll():
             pass
 
@@ -47,7 +50,9 @@ class Runner:
         """Have a step end at this very instant. The clock stands still from then until the next step."""
         heappush(self._pauses_s, at_s)
 
-    def offer(self, mote: int, payload: bytes, done: Callable[[Receipt], None] = lambda receipt: None) -> None:
+    def offer(
+        self, mote: int, payload: bytes, done: Callable[[Receipt], None] = lambda receipt: None
+    ) -> None:
         """Be a mote's sensor. The offer is in the record before the mote sees it, and so is its answer
         before `done` does."""
         number = len(self._record.state.ledger)

@@ -69,7 +69,9 @@ def new_run_folder(
     return folder
 
 
-def fly_planned(flight: FlightPlan, survey: Survey, drone: Drone, backend: Backend, folder: RunFolder) -> None:
+def fly_planned(
+    flight: FlightPlan, survey: Survey, drone: Drone, backend: Backend, folder: RunFolder
+) -> None:
     """Make a scenario's flight while the clock stands still, and record it."""
     drone.rosters.retire(survey, flight.retire, backend.now_s())
     flown = Flown(flight.at_s, flight.number, flight.roll_call, flight.retire, flight.briefs)

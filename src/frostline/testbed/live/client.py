@@ -139,7 +139,8 @@ class LiveMesh:
         for_hours: float | None = None,
         **keys: float,
     ) -> Injected:
-        """Begin a fault now. `disc` is x, y and a fraction; with no selection, every mote is hit. `keys` are the
+        """Begin a fault now. `disc` is x, y and a fraction; with no selection, every mote is hit. `keys` are
+        the
         kind's own, as in a scenario."""
         selection = {
             "motes": None if motes is None else list(motes),
@@ -217,7 +218,9 @@ class LiveMesh:
             raise UserError(f"unknown --protocol {protocol!r}; use one of {', '.join(PROTOCOLS)}")
         scenario = load_scenario(scenario_path)
         if run.is_file():
-            raise UserError(f"{run} is a file; name a folder for the mesh, and give a scenario with --scenario")
+            raise UserError(
+                f"{run} is a file; name a folder for the mesh, and give a scenario with --scenario"
+            )
         if run.exists() and any(run.iterdir()):
             raise UserError(f"{run} is neither empty nor a live mesh; choose another folder")
         require_disk(run, len(scenario.basin) * FLASH_BYTES)

@@ -132,5 +132,3 @@ def is_attended(home: Path) -> bool:
         except ConnectionError:
             return False
     return True
-
-

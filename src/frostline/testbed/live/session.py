@@ -95,7 +95,9 @@ class LiveSession:
     def finish(self) -> None:
         self._backend.settle()
         self._save()
-        self._folder.finish(self._saved.now_s, hour_seconds=self._saved.hour_seconds, **self._backend.finish())
+        self._folder.finish(
+            self._saved.now_s, hour_seconds=self._saved.hour_seconds, **self._backend.finish()
+        )
         self._saved.process = None
         save_checkpoint(self._folder.path, self._saved)
 
@@ -188,11 +190,15 @@ class LiveSession:
         table["at"] = now_s / HOUR_S
         if kind.lasts:
             if for_hours is None or not 0 <= for_hours <= _FAULT_HOURS_MAX:
-                raise UserError(f"say how long the {table['kind']} lasts: give --for with 0 or more survey hours")
+                raise UserError(
+                    f"say how long the {table['kind']} lasts: give --for with 0 or more survey hours"
+                )
             table["until"] = table["at"] + for_hours
         if "to" in kind.columns():
             table["to"] = self._snapshot_by(table.get("to", table["at"]))
-        fault = lone_fault(table, self._basin, self._folder.started.seed, self._next_number(), self._faults.dead)
+        fault = lone_fault(
+            table, self._basin, self._folder.started.seed, self._next_number(), self._faults.dead
+        )
         if for_hours is not None and not kind.lasts:
             raise UserError(f"a fault of kind {fault.kind} has no end; remove --for")
         if not fault.motes:
@@ -205,13 +211,16 @@ class LiveSession:
         return fault.began(fault.at_s)
 
     def _reboot(self, mote: int) -> None:
-        """Its process was killed from outside, which is a crash. If its flash went too, it is a wipe besides."""
+        """Its process was killed from outside, which is a crash. If its flash went too, it is a wipe
+        besides."""
         if mote not in self._faults.dead:
             for kind in [Crash] if is_image(self._pool.flash_of(mote)) else [Wipe, Crash]:
                 self._inject(self._new_fault(kind, [mote], self._backend.now_s()))
 
     def _new_fault(self, kind: type[Fault], motes: Iterable[int], until_s: float | None) -> Fault:
-        return kind(number=self._next_number(), at_s=self._backend.now_s(), motes=tuple(motes), until_s=until_s)
+        return kind(
+            number=self._next_number(), at_s=self._backend.now_s(), motes=tuple(motes), until_s=until_s
+        )
 
     def _next_number(self) -> int:
         return len(self._state.faults_begun)

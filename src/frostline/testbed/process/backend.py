@@ -29,7 +29,12 @@ class ProcessBackend:
     """Implements `Backend` on a pool, which may have only a share of the basin. `sniff` sees each frame."""
 
     def __init__(
-        self, pool: MotePool, meter: Meter, record: Recorder, time_scale: TimeScale, sniff: Sniffer | None = None
+        self,
+        pool: MotePool,
+        meter: Meter,
+        record: Recorder,
+        time_scale: TimeScale,
+        sniff: Sniffer | None = None,
     ) -> None:
         self.lag = Lag()
         self.rpc = RpcClient(pool.client_link, pool.shared, pool.addresses, self._take_notice)
@@ -153,7 +158,9 @@ class ProcessBackend:
 
     def restore_flash(self, motes: Collection[int], label: str | None) -> None:
         for mote in self._living(motes):
-            image = flash_file.BLANK_IMAGE if label is None else flash_file.image_in(self._copy_of(mote, label))
+            image = (
+                flash_file.BLANK_IMAGE if label is None else flash_file.image_in(self._copy_of(mote, label))
+            )
             flash_file.put_image(self._pool.flash_of(mote), image)
 
     def flip_bits(self, motes: Collection[int], bits: int, rng: random.Random) -> None:

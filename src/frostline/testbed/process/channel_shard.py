@@ -29,7 +29,12 @@ class ChannelShard:
     """A `Service`. It listens only to its motes and to `hubs`, the testbed's own addresses."""
 
     def __init__(
-        self, shared: int, link: int, links: list[OutLinks], addresses: Mapping[int, Address], hubs: frozenset[Address]
+        self,
+        shared: int,
+        link: int,
+        links: list[OutLinks],
+        addresses: Mapping[int, Address],
+        hubs: frozenset[Address],
     ) -> None:
         self._shared = SharedState(shared)
         self._link = socket.socket(fileno=link)

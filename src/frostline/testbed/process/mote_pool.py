@@ -14,10 +14,10 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from frostline.record.mote_events import MOTE_EVENTS
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.mote.ports import MoteFactory
+from frostline.record.mote_events import MOTE_EVENTS
 from frostline.testbed.process import machine
 from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.flash_file import BLANK_IMAGE, deployed_image, is_image, put_image
@@ -70,20 +70,33 @@ class MotePool(ExitStack):
         self.prepare(survey, factory, self.shard_of)
         self.wake(list(self.addresses))
 
-    def prepare(self, survey: Survey, factory: MoteFactory, frames_to: Mapping[int, Address]) -> None:
-        """Start the relays, and be ready to `wake` motes on the flash that is there."""
+    def prepare(
+        self,
+        survey: Survey,
+        factory: MoteFactory,
+        frames_to: Mapping[int, Address],
+        clients: Collection[Address] = (),
+    ) -> None:
+        """Start the relays, and be ready to `wake` motes on the flash that is there. They obey `clients`
+        too."""
         shared, own = self.shared.descriptor, self._mote_links
         self._fork_server = self.spawn("nursery", [link.fileno() for link in own.values()])
         self._shards = [self.spawn("relay", [link.fileno()]) for link in self._shard_links]
         links = [[link for link in links if link[0] in own] for links in self._basin.links]
         client = self.client_link.getsockname()
-        hubs = frozenset([client, *self.shard_of.values(), *frames_to.values()])
+        hubs = frozenset([client, *clients, *self.shard_of.values(), *frames_to.values()])
         for relay, link in zip(self._shards, self._shard_links, strict=True):
             relay.ask(ChannelShard, shared, link.fileno(), links, self.addresses, hubs)
         events = self._folder.with_name(MOTE_EVENTS)
         slots = {
             mote: MoteSlot(
-                survey.rom(mote), survey.protocol, link.fileno(), self.flash_of(mote), events, frames_to[mote], hubs
+                survey.config_of(mote),
+                survey.protocol,
+                link.fileno(),
+                self.flash_of(mote),
+                events,
+                frames_to[mote],
+                hubs,
             )
             for mote, link in own.items()
         }

@@ -5,7 +5,6 @@ parent goes, however that happens, and SIGKILL ends a frozen process too. It has
 Ctrl-C reaches the conductor alone.
 """
 
-from frostline.logs import start_logging
 import ctypes
 import os
 import signal
@@ -14,6 +13,8 @@ import sys
 from collections.abc import Callable, Collection
 from multiprocessing.connection import Connection, Pipe
 from typing import Any, Protocol
+
+from frostline.logs import start_logging
 
 _PR_SET_PDEATHSIG = 1
 _prctl = ctypes.CDLL(None).prctl

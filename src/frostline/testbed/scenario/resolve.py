@@ -12,11 +12,11 @@ from typing import Any
 import numpy as np
 import shapely
 
-from frostline.testbed.faults import KINDS, Fault
-from frostline.testbed.random_streams import stream
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.testbed.faults import KINDS, Fault
+from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario import csv_inputs, placement
 from frostline.testbed.scenario.resolved import Basin, FlightPlan, ResolvedScenario
 from frostline.testbed.scenario.schema import (
@@ -74,8 +74,8 @@ def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
 
 def _check_window(scenario: Scenario, motes: int, path: Path) -> None:
     k, hours = scenario.readings_per_hour, scenario.window_hours
-    rom = Survey(scenario.name, motes, k, DEFAULT_PROTOCOL, b"").rom(0)
-    longest = PROTOCOLS[DEFAULT_PROTOCOL].shape(rom).longest_window_hours(rom)
+    config = Survey(scenario.name, motes, k, DEFAULT_PROTOCOL, b"").config_of(0)
+    longest = PROTOCOLS[DEFAULT_PROTOCOL].shape(config).longest_window_hours(config)
     if hours > longest:
         raise UserError(
             f"{path}: `window_hours` is {hours}, but at {k:,} readings an hour a mote has room for {longest};"

@@ -9,10 +9,10 @@ from collections.abc import Container
 from dataclasses import dataclass, field
 from typing import Literal
 
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.record.ledger import Offer
 from frostline.testbed.faults import Fault
 from frostline.testbed.random_streams import stream
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S, PAYLOAD_BYTES, Survey
 
 GradeName = Literal["rough", "harsh"]  # of shadowed links
 Links = list[list[tuple[int, float]]]  # by sender: (receiver, chance of delivery)
@@ -70,10 +70,7 @@ class ResolvedScenario:
             return self.traffic.get(hour, [])
         start_s = hour * HOUR_S
         destroyed = {
-            mote
-            for fault in self.faults
-            if fault.is_fatal and fault.at_s <= start_s
-            for mote in fault.motes
+            mote for fault in self.faults if fault.is_fatal and fault.at_s <= start_s for mote in fault.motes
         }
         living = [mote for mote in range(len(self.basin)) if mote not in destroyed and mote not in drained]
         rng = stream(self.seed, "offers", hour)

@@ -13,11 +13,22 @@ from typing import Annotated, Any, TypeVar, get_args
 import msgspec
 from msgspec import Meta, Struct
 
-from frostline.testbed.faults import KEYS, KINDS
-from frostline.testbed.scenario.values import VAST, Count, Degree, Hour, Ids, Positive, Seed, Share, Signed, Text
 from frostline.errors import UserError
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS
+from frostline.testbed.faults import KEYS, KINDS
 from frostline.testbed.scenario.resolved import GradeName
+from frostline.testbed.scenario.values import (
+    VAST,
+    Count,
+    Degree,
+    Hour,
+    Ids,
+    Positive,
+    Seed,
+    Share,
+    Signed,
+    Text,
+)
 
 Kind = Annotated[str, Meta(pattern=rf"\A({'|'.join(KINDS)})\Z", description="one of " + ", ".join(KINDS))]
 Grade = Annotated[GradeName, Meta(description="one of " + ", ".join(get_args(GradeName)))]

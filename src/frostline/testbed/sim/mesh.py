@@ -173,7 +173,7 @@ class Mesh:
         self._boots[mote] += 1
         rng = stream(self._seed, "boot", mote, self._boots[mote])
         self.cores[mote] = self._mote_factory(
-            self._survey.rom(mote), self.flashes[mote], rng, self.clock_s(mote), self._survey.protocol
+            self._survey.config_of(mote), self.flashes[mote], rng, self.clock_s(mote), self._survey.protocol
         )
 
     def _lose_core(self, mote: int) -> None:
