@@ -20,8 +20,7 @@ from typing import NamedTuple
 import click
 
 from frostline.cli.main import main
-from frostline.cli.run import hour_seconds_option
-from frostline.cli.running import scenario_arguments
+from frostline.cli.run import hour_seconds_option, scenario_arguments
 from frostline.record.figures import figures_of, rows_of
 from frostline.testbed.scenario.resolve import load_scenario
 

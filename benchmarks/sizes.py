@@ -18,7 +18,7 @@ import click
 
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
-from frostline.cli.running import hours_option, protocol_option
+from frostline.cli.run import hours_option, protocol_option
 from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
 from frostline.compiled import restart_compiled
 from frostline.record.figures import Figures, figures_of

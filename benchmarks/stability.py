@@ -31,8 +31,9 @@ from frostline.compiled import restart_compiled
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import Figures, figures_of, rows_of
+from frostline.record.ledger import Offer
 from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import Basin, Offer, ResolvedScenario
+from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
 
 Table = dict[str, Any]

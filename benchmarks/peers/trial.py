@@ -25,7 +25,8 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.record.figures import figures_of
 from frostline.testbed.flash import ERASED, MemoryFlash
-from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario, stream
+from frostline.testbed.random_streams import stream
+from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
 
 _QUIET_HOURS = 1

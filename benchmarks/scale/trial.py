@@ -55,7 +55,7 @@ def run_trial(size: Size, out: Path) -> Row:
     simulator = Simulator(resolve_scenario(scenario), out, DEFAULT_PROTOCOL)
     simulator.run()
     end_s = size.hours * HOUR_S
-    times_s = [(entry.offer.at_s, entry.sealed_at_s or math.inf) for entry in simulator.mesh.ledger]
+    times_s = [(entry.offer.at_s, entry.sealed_at_s or math.inf) for entry in simulator.ledger]
     sealed_s = [sealed for _, sealed in times_s if sealed <= end_s]
     # The runs are shorter than the window, so flash is scaled up to a full one at the survey's rate.
     windows = len(sealed_s) / (size.k * retention_s(DEFAULT_WINDOW_HOURS * HOUR_S) / HOUR_S)

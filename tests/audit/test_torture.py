@@ -13,7 +13,6 @@ from frostline.audit.torture.play import in_simulator
 from frostline.audit.torture.terrain import grey_pair
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
-from frostline.testbed.scenario.resolved import FaultKind
 from frostline.testbed.sim.simulator import Simulator
 from tests.testbed.toys import Beacon
 

@@ -37,7 +37,7 @@ def real(simulator: Simulator) -> Basin:
     def serve(mote: int, frame: bytes) -> bytes | None:
         return dict(mesh.exchange([mote], lambda _: frame)).get(mote)
 
-    places = simulator.season.basin.positions_m
+    places = simulator.scenario.basin.positions_m
     site = Site(simulator.survey, places, drone.rosters, lambda rosters: None)
     return Basin(site, serve, mesh.now_s)
 

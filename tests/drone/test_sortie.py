@@ -33,7 +33,7 @@ def play(out: Path, hour: float, protocol: str = DEFAULT_PROTOCOL, **scenario: o
 
 def assert_true_to_ledger(flown: Flown, simulator: Simulator) -> None:
     found = {reading.reading: reading for reading in flown.readings}
-    entries = {entry.reading: entry for entry in simulator.mesh.ledger}
+    entries = {entry.reading: entry for entry in simulator.ledger}
     sealed = {name for name, entry in entries.items() if entry.sealed_at_s is not None}
     assert flown.verdicts == {"complete"} and len(sealed) > 40 and sealed <= found.keys()
     for name, reading in found.items():
@@ -52,7 +52,7 @@ def test_a_flight_brings_all_that_is_sealed_and_stops_at_a_quorum(
     flown = fly(real(calm), tmp_path, EVERYONE, loss)
     assert_true_to_ledger(flown, calm)
     assert len(flown.sortie.visits) == SURVEY.quorum
-    for entry in calm.mesh.ledger:
+    for entry in calm.ledger:
         states = [reading.state for reading in flown.readings if reading.reading == entry.reading]
         if entry.offer.mote < SURVEY.quorum:  # so even what is in no batch yet
             assert states == ["pending" if entry.sealed_at_s is None else "sealed"]
@@ -76,13 +76,13 @@ def test_one_short_of_a_quorum_is_not_sure(calm: Simulator, tmp_path: Path) -> N
 
 
 def test_a_flight_that_is_not_sure_takes_the_sources_own_copies(calm: Simulator, tmp_path: Path) -> None:
-    sealed = {entry.reading for entry in calm.mesh.ledger if entry.sealed_at_s and entry.offer.mote == 5}
+    sealed = {entry.reading for entry in calm.ledger if entry.sealed_at_s and entry.offer.mote == 5}
     flown = fly(real(calm), tmp_path, [5])
     assert sealed and {reading.reading for reading in flown.readings if reading.state == "sealed"} == sealed
 
 
 def test_stand_ins_give_what_the_real_motes_give(calm: Simulator, tmp_path: Path) -> None:
-    motes = ReplayedMotes(calm._folder.path)
+    motes = ReplayedMotes(calm.folder.path)
     played = fly(Basin(motes.site, motes.serve, motes.now_s), tmp_path / "played", EVERYONE)
     actual = fly(real(calm), tmp_path / "actual", EVERYONE)
     assert (played.readings, played.outcome) == (actual.readings, actual.outcome)
@@ -157,7 +157,7 @@ def test_a_wrong_clock_is_reported_and_set(tmp_path: Path) -> None:
 def test_a_roll_call_writes_off_the_dead_and_sealing_resumes(tmp_path: Path) -> None:
     basin = {"basin": {"motes": 120}, "radio": {"neighbours": 16, "loss": 0.1}}
     simulator = play(tmp_path, 3.0, fault=[{"at": 0.1, "kind": "destroy", "fraction": 0.4}], **basin)
-    assert not any(entry.sealed_at_s for entry in simulator.mesh.ledger)
+    assert not any(entry.sealed_at_s for entry in simulator.ledger)
     fly(real(simulator), tmp_path, range(120), roll_call=True)
     called = Roster.of(1, simulator.mesh.cores, 120)
     assert simulator.drone.rosters.standing == called

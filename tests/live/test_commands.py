@@ -6,10 +6,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from frostline.testbed.live.logbook import home_of
 
 from frostline.errors import UserError
 from frostline.testbed.live import LiveMesh, orders
+from frostline.testbed.live.folder import home_of
 from tests.live.meshes import frostline, live_mesh
 from tests.testbed.toys import rows
 

@@ -13,10 +13,10 @@ from itertools import count
 from pathlib import Path
 
 import pytest
-from frostline.testbed.live.orders import socket_address
 
 from frostline.errors import UserError
 from frostline.testbed.live import LiveMesh, NotAccepted
+from frostline.testbed.live.control import socket_address
 from tests.live.meshes import kill, live_mesh, processes_of
 from tests.testbed.puppets import GIVE_UP_S, state_of, wait_until
 from tests.testbed.toys import rows

@@ -24,7 +24,7 @@ def test_a_quorum_always_decodes_and_is_sure_again_once_the_blackout_leaves_the_
         assert {hour.verdict for hour in decoded.hours} == {verdict}
         owed = {
             (entry.reading, entry.offer.payload)
-            for entry in simulator.mesh.ledger
+            for entry in simulator.ledger
             if entry.sealed_at_s and entry.sealed_at_s <= at * HOUR_S < entry.offer.at_s + WINDOW_S
         }
         assert owed and owed <= {(found.reading, found.payload) for found in decoded.readings}

@@ -58,5 +58,5 @@ def test_a_mote_that_draws_a_siblings_token_seals_nothing_falsely(tmp_path: Path
     season = {"hours": 12, "radio": {"neighbours": 10, "loss": 0.4}, "flight": [{"at": 12}]}
     simulator = camp(tmp_path, DEFAULT_PROTOCOL, unlucky, **season)
     simulator.run()
-    assert sum(entry.sealed_at_s is not None for entry in simulator.mesh.ledger) > 300
+    assert sum(entry.sealed_at_s is not None for entry in simulator.ledger) > 300
     assert not breaches(tmp_path).keys() - {"7"}

@@ -104,5 +104,5 @@ def test_waits_of_twenty_seconds_break_no_promise(tmp_path: Path) -> None:
 
 def test_waits_of_minutes_cost_only_time(tmp_path: Path) -> None:
     simulator = play(tmp_path, 120, hours=5, fault=SETBACKS, flight=LOOKS)
-    assert any(entry.sealed_at_s for entry in simulator.mesh.ledger)
+    assert any(entry.sealed_at_s for entry in simulator.ledger)
     assert breaches(tmp_path).keys() <= {"7"}

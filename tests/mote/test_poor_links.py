@@ -16,7 +16,7 @@ def test_the_full_rate_seals_in_time_with_half_of_all_frames_lost(tmp_path: Path
     season = {"basin": {"motes": 1_200}, "readings_per_hour": 800, "radio": {"neighbours": 10, "loss": 0.5}}
     simulator = camp(tmp_path, DEFAULT_PROTOCOL, **season, hours=3.5)
     simulator.run()
-    due = [entry for entry in simulator.mesh.ledger if entry.offer.at_s < 2 * HOUR_S]
+    due = [entry for entry in simulator.ledger if entry.offer.at_s < 2 * HOUR_S]
     in_time = [entry for entry in due if 0 < (entry.sealed_at_s or 0) - entry.offer.at_s <= 1.5 * HOUR_S]
     assert len(in_time) >= 0.99 * len(due) > 0
 
@@ -32,7 +32,7 @@ def test_with_half_of_all_frames_lost_asking_again_costs_less_than_the_codewords
         tap=lambda _at, _sender, frame, _heard: sent.update([kind_of(frame)]),
     )
     simulator.run()
-    assert sum(entry.sealed_at_s is not None for entry in simulator.mesh.ledger) > 300
+    assert sum(entry.sealed_at_s is not None for entry in simulator.ledger) > 300
     assert sent[Probe] + sent[RankReport] < sent[Coded]
 
 

@@ -22,8 +22,8 @@ from frostline.mote.mote import Mote
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.time.clock import NEVER
+from frostline.record.ledger import Offer
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot
-from frostline.testbed.scenario.resolved import Offer
 from tests.mote.camp import MOTES, PAYLOAD, Desk, breaches, camp, pull, with_dead_flash
 
 WATCHED = 5
@@ -194,9 +194,7 @@ def test_motes_that_lose_power_in_a_write_seal_again(tmp_path: Path, protocol: s
         flash.arm(mote + 1, random.Random(mote))
     simulator.run()
     assert all(
-        entry.sealed_at_s
-        for entry in simulator.mesh.ledger
-        if entry.reading and entry.offer.at_s < 4 * HOUR_S
+        entry.sealed_at_s for entry in simulator.ledger if entry.reading and entry.offer.at_s < 4 * HOUR_S
     )
     assert breaches(tmp_path).keys() <= {"7"}  # the record does not know that those motes were silent
 
@@ -208,6 +206,6 @@ def test_motes_whose_flash_has_failed_refuse_and_are_not_counted(
 ) -> None:
     simulator = camp(tmp_path, protocol, with_dead_flash(range(MOTES // 2), operation), hours=3)
     simulator.run()
-    for entry in simulator.mesh.ledger:
+    for entry in simulator.ledger:
         assert entry.outcome == ("refused" if entry.offer.mote < MOTES // 2 else "accepted")
         assert entry.sealed_at_s is None

@@ -69,7 +69,7 @@ def busiest_codewords(out: Path, delay_s: float) -> int:
 
     simulator = Simulator(resolve_scenario(SEASON), out, DEFAULT_PROTOCOL, partial(Queued, delay_s), tap)
     simulator.run()
-    assert sum(entry.sealed_at_s is not None for entry in simulator.mesh.ledger) > 400
+    assert sum(entry.sealed_at_s is not None for entry in simulator.ledger) > 400
     return max(sent.values())
 
 

@@ -32,7 +32,7 @@ def test_a_landslide_takes_nothing_sealed_and_a_roll_call_lets_sealing_resume(tm
             assert_within_caps(mote)
             assert_small_tables_are_small(mote)
     simulator.run()
-    sealed = [entry for entry in simulator.mesh.ledger if entry.sealed_at_s]
+    sealed = [entry for entry in simulator.ledger if entry.sealed_at_s]
     hours = {int(entry.sealed_at_s // HOUR_S) for entry in sealed}
     assert hours >= {0, 1, 2, 7} and 4 not in hours
     files = sorted((tmp_path / "flights" / "1").glob("*.bin"))[: simulator.survey.quorum]
@@ -48,7 +48,7 @@ def test_neither_side_of_a_partition_seals_until_it_heals(tmp_path: Path, protoc
     flights = [{"at": 3.9, "fraction": 1}, {"at": 7}]
     simulator = camp(tmp_path, protocol, **BASIN, hours=7, fault=[split], flight=flights)
     simulator.run()
-    waited = [entry for entry in simulator.mesh.ledger if HOUR_S < entry.offer.at_s < 4 * HOUR_S]
+    waited = [entry for entry in simulator.ledger if HOUR_S < entry.offer.at_s < 4 * HOUR_S]
     assert all(entry.sealed_at_s and entry.sealed_at_s > 4 * HOUR_S for entry in waited)
     assert not breaches(tmp_path)
 

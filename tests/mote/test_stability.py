@@ -62,7 +62,7 @@ def test_harsh_ground_takes_about_one_round_an_hour(tmp_path: Path) -> None:
     simulator.run()
     rounds = Counter(len(core.store.rounds) for core in simulator.mesh.cores.values())
     assert rounds.most_common(1)[0][0] <= 5
-    assert all(entry.sealed_at_s for entry in simulator.mesh.ledger if entry.offer.at_s < 2.5 * HOUR_S)
+    assert all(entry.sealed_at_s for entry in simulator.ledger if entry.offer.at_s < 2.5 * HOUR_S)
 
 
 def test_sealing_goes_on_while_links_fade(tmp_path: Path) -> None:

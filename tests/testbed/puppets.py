@@ -11,18 +11,18 @@ from pathlib import Path
 from typing import Any
 
 from frostline.testbed.process.faults import Faults
-from frostline.testbed.run_folder import RunFolder
 
 from frostline.formats.survey import MoteConfig, Survey
 from frostline.mote.events import MoteEvent
 from frostline.mote.ports import Flash, ReadingEvent
+from frostline.record.run_folder import RunFolder
+from frostline.testbed.faults import Fault
 from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.process import wire
 from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.rpc import RpcClient
 from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import Fault, FaultKind
 from tests.testbed.toys import scenario
 
 RATE = 1_000.0
@@ -99,7 +99,7 @@ class Rig:
         """Returns once the frame is in its receivers' sockets, with what was metered."""
         self.ask(mote, "say", frame)
         self.ask(mote, "process")
-        [tally] = self.pool.ask_shards(ChannelShard.hand_over)
+        [tally] = self.pool.ask_shards(ChannelShard.take_tally)
         return tally
 
     def begin(self, kind: FaultKind, *motes: int, **details: Any) -> Fault:

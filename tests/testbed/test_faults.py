@@ -5,10 +5,10 @@ from pathlib import Path
 from statistics import fmean
 
 import pytest
-from frostline.testbed.fault_plan import BROWN_OUT_S
 
 from frostline.audit.record import read_record
 from frostline.formats.survey import FLASH_BYTES, HOUR_S
+from frostline.testbed.faults import BROWN_OUT_S
 from tests.testbed.toys import RECORD_BYTES, Beacon, rows, simulator, traffic
 
 ONES, TWOS, BLANK = b"\1" * RECORD_BYTES, b"\2" * RECORD_BYTES, b"\xff" * RECORD_BYTES

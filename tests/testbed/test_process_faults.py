@@ -219,7 +219,7 @@ def test_nothing_is_delivered_while_the_clock_is_held(rig: Rig) -> None:
     rig.say(0, b"held")
     assert rig.ask(1, "diary") == []
     rig.shared.run_to(1e9, RATE)
-    rig.pool.ask_shards(ChannelShard.hand_over)
+    rig.pool.ask_shards(ChannelShard.take_tally)
     assert rig.ask(1, "diary") == [b"held"]
 
 

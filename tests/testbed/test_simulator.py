@@ -9,7 +9,6 @@ from pathlib import Path
 
 import msgspec
 import pytest
-from frostline.testbed.run_folder import RunFolder
 
 from frostline.drone.flight import Pulled
 from frostline.drone.rosters import Rosters
@@ -18,6 +17,7 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, Survey
 from frostline.mote.ports import ReadingEvent
 from frostline.record.figures import figures_of
+from frostline.record.run_folder import RunFolder
 from frostline.testbed.channel import OversizedFrame
 from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.scenario.resolve import resolve_scenario

@@ -13,8 +13,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from frostline.cli.progress import progress_bar
-from frostline.cli.run import check_pace
-from frostline.cli.running import hours_option, print_summary, protocol_option
+from frostline.cli.run import check_pace, hours_option, print_summary, protocol_option
 from frostline.cli.scripting import json_option, print_json
 from frostline.errors import UserError
 

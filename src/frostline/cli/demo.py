@@ -6,8 +6,7 @@ from pathlib import Path
 
 import click
 
-from frostline.cli.run import hour_seconds_option, run_on_processes
-from frostline.cli.running import print_summary
+from frostline.cli.run import hour_seconds_option, print_summary, run_on_processes
 from frostline.formats.survey import quorum_of
 
 _SCENARIO = Path(__file__).with_name("demo.toml")

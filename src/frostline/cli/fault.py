@@ -7,7 +7,6 @@ import click
 from frostline.cli.live_mesh import describe_fault, mesh_argument
 from frostline.cli.scripting import json_option, print_json
 from frostline.errors import UserError
-from frostline.testbed.scenario.resolved import FaultKind
 
 if TYPE_CHECKING:
     from frostline.testbed.live import LiveMesh

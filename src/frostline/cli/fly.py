@@ -61,9 +61,9 @@ def fly(
     from frostline.cli.flying import fly_and_file, lines_of, parse_ids, plan_route
     from frostline.testbed.drone_link import DroneLink
     from frostline.testbed.live import LiveMesh
-    from frostline.testbed.live.logbook import is_live
+    from frostline.testbed.live.folder import is_live
+    from frostline.testbed.random_streams import stream
     from frostline.testbed.replayed_motes import ReplayedMotes
-    from frostline.testbed.scenario.resolved import stream
 
     if not 0 <= loss < 1:
         raise UserError(f"--loss is {loss:g}; make it at least 0 and less than 1")

@@ -6,7 +6,7 @@ import click
 
 from frostline.cli.check import tell
 from frostline.cli.progress import progress_bar
-from frostline.cli.running import pcap_option, print_summary, scenario_arguments
+from frostline.cli.run import pcap_option, print_summary, scenario_arguments
 from frostline.cli.scripting import json_option
 
 

@@ -10,8 +10,7 @@ from typing import TYPE_CHECKING
 import click
 
 from frostline.cli.check import BREACH
-from frostline.cli.run import hour_seconds_option
-from frostline.cli.running import protocol_option
+from frostline.cli.run import hour_seconds_option, protocol_option
 from frostline.cli.scripting import print_json
 from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
 

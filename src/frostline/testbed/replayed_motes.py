@@ -26,10 +26,10 @@ from frostline.formats.visit import FreshnessReport, IndexEntry, OpenReply, Time
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import VisitServer
 from frostline.record.figures import rows_of
+from frostline.record.run_folder import ROSTERS
 from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.run_folder import ROSTERS
+from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.csv_inputs import read_layout
-from frostline.testbed.scenario.resolved import stream
 
 
 def fly_again(

@@ -23,8 +23,9 @@ from frostline.audit.promises.saved import Quarters, bits_of
 from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Offered, planned_record, read_flights
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import MoteFactory, ReadingEvent
+from frostline.record.ledger import Offer
 from frostline.testbed.ledger import Ledger, Outcome
-from frostline.testbed.scenario.resolved import FlightPlan, Offer, ResolvedScenario
+from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
 from frostline.testbed.sim.mesh import Tap
 from frostline.testbed.sim.simulator import Simulator
 
@@ -67,7 +68,7 @@ class MonitoredSimulator(Simulator):
         tap: Tap | None = None,
     ) -> None:
         super().__init__(season, out, protocol, mote_factory, tap)
-        self.mesh.ledger = _TellingLedger(self._see_seal)
+        self.ledger = _TellingLedger(self._see_seal)
         self._record = replace(planned_record(season, self.survey), path=out)
         self._see_flights()
         self._holdings = Holdings(self.survey)

@@ -14,8 +14,9 @@ from frostline.audit.torture.storm import Table, Weather
 from frostline.audit.torture.terrain import GROUNDS, Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import TRAFFIC, draw_traffic
 from frostline.formats.survey import quorum_of
+from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J, write_rows
-from frostline.testbed.scenario.resolved import GradeName, stream
+from frostline.testbed.scenario.resolved import GradeName
 
 USUAL_MOTES = 300
 _LONG_EVERY = 25

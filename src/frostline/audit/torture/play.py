@@ -12,7 +12,7 @@ from frostline.audit.torture.draw import Drawn
 from frostline.audit.torture.storm import Table
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import MoteFactory
-from frostline.testbed.fault_plan import BROWN_OUT_S
+from frostline.testbed.faults import BROWN_OUT_S
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import FlightPlan
 from frostline.testbed.scenario.schema import write_scenario
@@ -53,7 +53,7 @@ def in_simulator(
                 fly(*planned.pop(0))
                 continue
             simulator.run_until(hour)
-            is_fresh = simulator.mesh.ledger.last_seal_s > (hour - _STEP_HOURS) * HOUR_S
+            is_fresh = simulator.ledger.last_seal_s > (hour - _STEP_HOURS) * HOUR_S
             if is_fresh and not is_in_brown_out(hour * HOUR_S):
                 ambushes.pop(0)
                 fly(

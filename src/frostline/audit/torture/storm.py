@@ -12,7 +12,6 @@ import numpy as np
 from frostline.audit.record import Points
 from frostline.audit.shapes import distances_m
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS
-from frostline.testbed.scenario.resolved import FaultKind
 from frostline.testbed.scenario.schema import KEYS_OF_KIND
 
 Table = dict[str, Any]

@@ -15,6 +15,8 @@ from frostline.errors import UserError
 from frostline.formats.answer import parse_answer_file
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import ReadingEvent
+from frostline.record.ledger import Offer
+from frostline.record.run_folder import RunFolder
 from frostline.testbed.cluster import events
 from frostline.testbed.cluster.config import Cluster, digest_of
 from frostline.testbed.cluster.disk import outbox_name
@@ -32,11 +34,11 @@ from frostline.testbed.cluster.log import read_log
 from frostline.testbed.cluster.observer import LOG_NAME
 from frostline.testbed.cluster.outages import Outage, find_outages
 from frostline.testbed.event_queue import EventQueue, Priority
+from frostline.testbed.faults import Fault
 from frostline.testbed.ledger import Ledger
 from frostline.testbed.meter import KindRow, Meter
 from frostline.testbed.process.lag import Lag
-from frostline.testbed.run_folder import RunFolder
-from frostline.testbed.scenario.resolved import Fault, Offer, ResolvedScenario
+from frostline.testbed.scenario.resolved import ResolvedScenario
 
 _HOLDS_DOWN = ("destroy", "crash", "freeze", "wipe", "rollback")
 _Kind = TypeVar("_Kind", bound=events.HostEvent)

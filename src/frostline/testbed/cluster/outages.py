@@ -20,7 +20,6 @@ from frostline.testbed.cluster.config import ClusterConfig
 from frostline.testbed.cluster.disk import STAMP_WALL_S
 from frostline.testbed.cluster.events import Incarnation, Stalled
 from frostline.testbed.process.stage import LOOK_S
-from frostline.testbed.scenario.resolved import FaultKind
 
 
 class Outage(NamedTuple):

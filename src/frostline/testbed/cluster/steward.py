@@ -15,13 +15,14 @@ from pathlib import Path
 from frostline.errors import writing
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import ReadingEvent
+from frostline.record.ledger import Offer
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.cluster.disk import STAMP_WALL_S, Disk, Stamp
 from frostline.testbed.cluster.events import Booted, Drained, Kinds, Look, Noticed, Offered, Stalled, metered
 from frostline.testbed.cluster.gateway import Gateway
 from frostline.testbed.cluster.outbox import Outbox
 from frostline.testbed.event_queue import EventQueue, Priority
-from frostline.testbed.fault_plan import plan_faults
+from frostline.testbed.faults import Fault, plan_faults
 from frostline.testbed.ledger import Outcome
 from frostline.testbed.meter import Meter
 from frostline.testbed.process import wire
@@ -32,7 +33,6 @@ from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.sensors import Sensors
 from frostline.testbed.process.stage import LOOK_S
 from frostline.testbed.process.worker import Worker
-from frostline.testbed.scenario.resolved import Fault, Offer
 
 _TICK_WALL_S = 0.05
 
@@ -179,7 +179,7 @@ class Steward:
         self._queue.add(self._ticked_s + LOOK_S, Priority.MOTE, self._look)
 
     def _read_meters(self) -> None:
-        tally, *others = self._pool.ask_shards(ChannelShard.hand_over)
+        tally, *others = self._pool.ask_shards(ChannelShard.take_tally)
         for other in others:
             tally.add(other)
         self._meter.tally.add(tally)

@@ -10,7 +10,7 @@ Readings are submitted while the clock runs. A flight is one command, and so one
 import math
 import pickle
 import random
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from msgspec.structs import replace

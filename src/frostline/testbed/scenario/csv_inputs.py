@@ -7,7 +7,8 @@ from pathlib import Path
 
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
-from frostline.testbed.scenario.resolved import Links, Offer
+from frostline.record.ledger import Offer
+from frostline.testbed.scenario.resolved import Links
 from frostline.testbed.scenario.schema import read_text
 
 DEFAULT_BATTERY_J = 20_000.0

@@ -15,8 +15,9 @@ from frostline.audit.torture.terrain import Terrain, draw_shadowed_terrain, draw
 from frostline.audit.torture.traffic import draw_traffic
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, PAYLOAD_BYTES, quorum_of
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.csv_inputs import write_rows
-from frostline.testbed.scenario.resolved import GradeName, stream
+from frostline.testbed.scenario.resolved import GradeName
 
 # Motes, and k. Under half of them are a quorum, and a batch has more than one symbol, as in a real basin.
 _SIZES = ((90, 30), (90, 32), (96, 32), (100, 32), (100, 36), (110, 36), (120, 40), (150, 45))
