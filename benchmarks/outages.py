@@ -14,7 +14,7 @@ from collections import defaultdict
 from pathlib import Path
 
 from frostline.audit.history import History
-from frostline.audit.record import Offered, read_record
+from frostline.audit.record import LedgerRow, read_record
 
 _AFTER_HOURS = 1.0
 _LAST_HOURS = 1.5
@@ -24,14 +24,16 @@ def main(run: Path) -> None:
     history = History(read_record(run))
     record, outages = history.record, json.loads((run / "run.json").read_text())["outages"]
 
-    def lot_of(row: Offered) -> str:
+    def lot_of(row: LedgerRow) -> str:
         until = row.at + _AFTER_HOURS
-        if 3 * max(history.silent[history.spells(row.at, until)]) > 2 * record.survey.quorum:
+        if 3 * max(history.silent[history.intervals(row.at, until)]) > 2 * record.survey.quorum:
             return "too many silent to seal"
         if any(one["at"] <= until and row.at <= (one["until"] or one["at"]) for one in outages):
             return "a host failed or was away"
         return (
-            "no failure" if history.roster[history.spell(row.at)].all() else "no failure, after a roll call"
+            "no failure"
+            if history.roster[history.interval_at(row.at)].all()
+            else "no failure, after a roll call"
         )
 
     waits_minutes = defaultdict(list)

@@ -12,9 +12,9 @@ from tempfile import TemporaryDirectory
 import click
 
 from frostline.drone.archive import Archive, open_archive
-from frostline.drone.pulling import CHECKED, OUTRIGHT, THRIFTY, Thrift
+from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, FetchPolicy
+from frostline.drone.flight import Flight
 from frostline.drone.routes import lawnmower, met_along
-from frostline.drone.sortie import Sortie
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.record.figures import rows_of
 from frostline.testbed.drone_link import DroneLink
@@ -22,10 +22,10 @@ from frostline.testbed.replayed_motes import ReplayedMotes
 
 REACH_M = 100
 THRIFTS = {
-    "both": THRIFTY,
-    "checks": CHECKED,
-    "rests": Thrift(checks=False, rests=True),
-    "neither": OUTRIGHT,
+    "both": DEFAULT_POLICY,
+    "checks": NULL_VECTORS_ONLY,
+    "rests": FetchPolicy(null_vectors=False, skips=True),
+    "neither": FETCH_ALL,
 }
 COLUMNS = (
     "route | thrift | seed | hour | new readings | received MB | **× readings** | sent MB | air s"
@@ -43,7 +43,7 @@ def assert_true_to_ledger(run: Path, archive: Archive, at_s: float) -> None:
     assert not found, "some readings are not in the ledger"
 
 
-def measure(run: Path, route_name: str, thrift: str, loss: float, seed: int) -> Iterator[list[object]]:
+def measure(run: Path, route_name: str, policy: str, loss: float, seed: int) -> Iterator[list[object]]:
     rng = random.Random(seed)
     with TemporaryDirectory() as folder, open_archive(Path(folder, "archive"), create=True) as archive:
         for flight, _ in enumerate(rows_of(run / "flights.csv")):
@@ -53,19 +53,19 @@ def measure(run: Path, route_name: str, thrift: str, loss: float, seed: int) -> 
             if route_name == "lawnmower":
                 route = list(met_along(lawnmower(places, REACH_M), places, REACH_M))
             link = DroneLink(motes.serve, motes.now_s, loss, rng)
-            sortie = Sortie(motes.site, link, archive)
-            for _ in sortie.fly(route, thrift=THRIFTS[thrift]):
+            flight = Flight(motes.site, link, archive)
+            for _ in flight.fly(route, policy=THRIFTS[policy]):
                 pass
-            verdicts = list(sortie.land().verdicts.values())
-            assert_true_to_ledger(run, archive, sortie.at_s)
+            verdicts = list(flight.land().verdicts.values())
+            assert_true_to_ledger(run, archive, flight.at_s)
             bill, new = link.total(), archive.flights()[-1].new_readings
-            pulled = [place for place, visit in enumerate(sortie.visits.values(), 1) if visit.useful]
+            pulled = [place for place, visit in enumerate(flight.visits.values(), 1) if visit.useful]
             yield [
-                *(route_name, thrift, seed, f"{sortie.at_s / HOUR_S:g}", f"{new:,}"),
+                *(route_name, policy, seed, f"{flight.at_s / HOUR_S:g}", f"{new:,}"),
                 f"{bill.received_bytes / 1e6:.2f}",
                 f"**{bill.received_bytes / max(new * PAYLOAD_BYTES, 1):.2f}**",
                 f"{bill.sent_bytes / 1e6:.2f}",
-                *(round(bill.air_s), len(pulled), max(pulled, default=0), len(sortie.hold.heard)),
+                *(round(bill.air_s), len(pulled), max(pulled, default=0), len(flight.decoder.heard)),
                 f"{bill.energy_mj / 1e3:.1f}",
                 round(max(each.energy_mj for each in link.bills.values())),
                 f"{verdicts.count('complete')} of {len(verdicts)}",
@@ -82,9 +82,9 @@ def main(run: Path, routes: tuple[str, ...], thrifts: tuple[str, ...], loss: flo
     """Print a Markdown table with a row for each flight."""
     click.echo(f"| {COLUMNS} |\n| --- | --- |{' --: |' * (COLUMNS.count('|') - 1)}")
     for route in routes or ("random", "lawnmower"):
-        for thrift in thrifts:
+        for policy in thrifts:
             for seed in range(1, seeds + 1):
-                for row in measure(run, route, thrift, loss, seed):
+                for row in measure(run, route, policy, loss, seed):
                     click.echo(f"| {' | '.join(map(str, row))} |")
 
 

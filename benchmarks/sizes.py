@@ -18,8 +18,8 @@ import click
 
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
+from frostline.cli.options import jobs_option, scheduler_option, seeds_option
 from frostline.cli.running import hours_option, protocol_option
-from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
 from frostline.compiled import restart_compiled
 from frostline.record.figures import Figures, figures_of
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario

@@ -26,7 +26,7 @@ import click
 from frostline.audit.check import check_run
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
-from frostline.cli.sweeping import jobs_option, seeds_option
+from frostline.cli.options import jobs_option, seeds_option
 from frostline.compiled import restart_compiled
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL

@@ -19,7 +19,7 @@ from benchmarks.peers.table import rewrite, tables
 from benchmarks.peers.trial import Row, run_trial
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
-from frostline.cli.sweeping import jobs_option, scheduler_option, seeds_option
+from frostline.cli.options import jobs_option, scheduler_option, seeds_option
 from frostline.compiled import restart_compiled
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import ResolvedScenario

@@ -16,7 +16,7 @@ from benchmarks.peers.codeword import unpack
 from benchmarks.peers.oracle import NAME
 from benchmarks.peers.peer import PLAIN_BYTES
 from frostline.audit.adversary import blind_set
-from frostline.audit.haul import Batch, Haul
+from frostline.audit.evidence import BatchMatrix, FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.record import Motes, Record
 from frostline.coding.basis import combine
@@ -82,7 +82,7 @@ class Coded:
         everyone, rng, most = np.ones(len(self._positions_m), np.bool_), random.Random(0), 0
         for epoch, rows in self._epochs.items():
             vectors = np.frombuffer(b"".join(rows.values()), np.uint8).reshape(len(rows), -1)
-            batch = Batch(str(epoch), np.array(list(rows)), vectors[:, : self._width])
+            batch = BatchMatrix(str(epoch), np.array(list(rows)), vectors[:, : self._width])
             untouched = len(everyone) - int(np.count_nonzero(batch.vectors, axis=0).min())
             most = max(most, untouched, int(blind_set(batch, everyone, self._positions_m, rng).sum()))
         return most
@@ -122,25 +122,25 @@ class Vault:
     """Read from the run's last flight. Ranks leave out that a source also gives its own readings plainly."""
 
     def __init__(self, record: Record) -> None:
-        self._haul = haul = Haul(History(record), record.flights[-1])
-        self.owed = {row.reading: row.payload for row in haul.owed}
+        self._evidence = evidence = FlightEvidence(History(record), record.flights[-1])
+        self.owed = {row.reading: row.payload for row in evidence.owed}
 
     def needed(self, order: Motes) -> int:
-        haul, places = self._haul, self._haul.places(order)
+        evidence, places = self._evidence, self._evidence.places(order)
         return max(
-            min(haul.batches[number].needed(places, len(order)) for number in debt.batches)
-            for debt in haul.debts
+            min(evidence.batches[number].needed(places, len(order)) for number in group.batches)
+            for group in evidence.groups
         )
 
     def blind(self) -> int:
-        haul, rng, most = self._haul, random.Random(0), 0
-        for debt in haul.debts:
-            blind = np.ones(haul.record.survey.deployed, np.bool_)
-            for number in debt.batches:
-                blind = blind_set(haul.batches[number], blind, haul.record.positions_m, rng)
+        evidence, rng, most = self._evidence, random.Random(0), 0
+        for group in evidence.groups:
+            blind = np.ones(evidence.record.survey.deployed, np.bool_)
+            for number in group.batches:
+                blind = blind_set(evidence.batches[number], blind, evidence.record.positions_m, rng)
             most = max(most, int(blind.sum()))
         return most
 
     def recover(self, motes: Motes) -> dict[str, bytes]:
-        decoded = self._haul.decode("survivors", motes.tolist()).decoded
+        decoded = self._evidence.decode("survivors", motes.tolist()).decoded
         return {found.reading: found.payload for found in decoded.readings}

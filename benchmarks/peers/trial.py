@@ -20,7 +20,7 @@ from benchmarks.peers.entrants import Entrant
 from benchmarks.peers.holdings import Holdings, Vault
 from benchmarks.peers.oracle import Oracle
 from frostline.audit.record import Motes, Record, read_record
-from frostline.audit.shapes import contiguous
+from frostline.audit.subsets import contiguous
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.record.figures import figures_of

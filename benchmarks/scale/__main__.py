@@ -15,7 +15,7 @@ from benchmarks.scale.chart import draw_chart, rim_frames
 from benchmarks.scale.trial import Row, Size, run_trial
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
-from frostline.cli.sweeping import jobs_option
+from frostline.cli.options import jobs_option
 from frostline.compiled import restart_compiled
 
 _ROOT = Path(__file__).parents[2]

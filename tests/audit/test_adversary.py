@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from frostline.audit.adversary import blind_set
-from frostline.audit.haul import Batch
-from frostline.audit.shapes import distances_m
+from frostline.audit.evidence import BatchMatrix
+from frostline.audit.subsets import distances_m
 from frostline.coding.basis import Basis, combine
 
 MOTES, WIDTH = 1_000, 24
@@ -15,12 +15,12 @@ POSITIONS_M = np.random.default_rng(0).random((MOTES, 2)) * 1_000
 EVERYONE = np.ones(MOTES, dtype=np.bool_)
 
 
-def batch_of(rows: list[tuple[int, bytes]]) -> Batch:
+def batch_of(rows: list[tuple[int, bytes]]) -> BatchMatrix:
     vectors = np.frombuffer(b"".join(vector for _, vector in rows), dtype=np.uint8).reshape(-1, WIDTH)
-    return Batch("test", np.array([mote for mote, _ in rows]), vectors)
+    return BatchMatrix("test", np.array([mote for mote, _ in rows]), vectors)
 
 
-def planted(rng: random.Random, families: list[tuple[int, int]], scattered: bool = False) -> Batch:
+def planted(rng: random.Random, families: list[tuple[int, int]], scattered: bool = False) -> BatchMatrix:
     """Each family is so many motes whose codewords have only so much rank. It is a patch unless scattered."""
     vectors = {}
     for size, rank in families:
@@ -32,7 +32,7 @@ def planted(rng: random.Random, families: list[tuple[int, int]], scattered: bool
     return batch_of([(mote, vectors.get(mote) or rng.randbytes(WIDTH)) for mote in range(MOTES)])
 
 
-def attack(batch: Batch, swaps: int) -> int:
+def attack(batch: BatchMatrix, swaps: int) -> int:
     blind = blind_set(batch, EVERYONE, POSITIONS_M, random.Random(1), swaps)
     assert Basis(WIDTH).rank_deficit(batch.vectors[blind[batch.holders]].tobytes()) < WIDTH
     return int(blind.sum())

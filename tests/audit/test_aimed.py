@@ -8,10 +8,10 @@ from typing import Any
 import pytest
 
 from frostline.audit.torture.aimed import draw as aimed
-from frostline.audit.torture.aimed.premises import keeps_the_assumptions
+from frostline.audit.torture.aimed.assumptions import keeps_the_assumptions
 from frostline.audit.torture.branches import Arcs, never_taken, tracing
 from frostline.audit.torture.campaign import Method, try_seed
-from frostline.audit.torture.draw import Drawn
+from frostline.audit.torture.draw import DrawnScenario
 from frostline.audit.torture.play import as_written
 from frostline.audit.torture.shrink import fewest_faults
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -81,7 +81,7 @@ def test_a_failing_seed_leaves_its_fewest_faults(tmp_path: Path, monkeypatch: py
         {"at": 1.1, "kind": "skew", "hours": 2, "motes": [1]},
         {"at": 1.2, "kind": "crash", "until": 1.21},
     ]
-    drawn = Drawn(SMALL | {"fault": [others[0], wipe, others[1]]}, [], 0)
+    drawn = DrawnScenario(SMALL | {"fault": [others[0], wipe, others[1]]}, [], 0)
     outcome = try_seed(Method(PLAY, lambda seed, folder: drawn, shrinks=True), tmp_path, False, 1)
     assert outcome.fewest_faults == 1
     assert tomllib.loads((outcome.folder / "shrunk.toml").read_text())["fault"] == [wipe]

@@ -13,7 +13,7 @@ from frostline.audit.check import check_run
 from frostline.cli.main import frostline
 from frostline.drone.archive import Archive
 from frostline.drone.decode import Hour
-from frostline.drone.sortie import Sortie
+from frostline.drone.flight import Flight
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.replayed_motes import fly_all_again
 from tests.mote.camp import camp
@@ -57,8 +57,8 @@ def test_wrong_hours(
 
 
 def test_a_flight_that_keeps_quiet_about_a_gap(run: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    land: Any = Sortie.land
-    monkeypatch.setattr(Sortie, "land", lambda self: land(self)._replace(gaps=[]))
+    land: Any = Flight.land
+    monkeypatch.setattr(Flight, "land", lambda self: land(self)._replace(gaps=[]))
     assert "exit 0 with a gap" in breaches(run)
 
 

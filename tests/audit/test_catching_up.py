@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from frostline.audit.haul import Batch, Haul
+from frostline.audit.evidence import BatchMatrix, FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.catching_up import CatchingUp
 from frostline.audit.record import read_record
@@ -41,14 +41,14 @@ def sound_run(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return out
 
 
-def last_haul(run: Path) -> Haul:
+def last_haul(run: Path) -> FlightEvidence:
     history = History(read_record(run))
-    return Haul(history, history.record.flights[-1])
+    return FlightEvidence(history, history.record.flights[-1])
 
 
-def is_unfilled(haul: Haul) -> bool:
-    checker = CatchingUp(haul.history, 1)
-    checker.examine(haul)
+def is_unfilled(evidence: FlightEvidence) -> bool:
+    checker = CatchingUp(evidence.history, 1)
+    checker.examine(evidence)
     assert checker.finding.figures["refills"]
     assert all("not refilled" in breach for breach in checker.finding.breaches)
     return bool(checker.finding.breaches)
@@ -62,28 +62,28 @@ def test_a_batch_that_failed_need_not_be_copied(sound_run: Path) -> None:
 def test_it_must_unless_one_is_known_to_have_failed_and_another_to_have_sealed(
     sound_run: Path, state: BatchState
 ) -> None:
-    haul = last_haul(sound_run)
-    haul.batches = [
-        one._replace(state=BatchState.OPEN) if one.state == state else one for one in haul.batches
+    evidence = last_haul(sound_run)
+    evidence.batches = [
+        one._replace(state=BatchState.OPEN) if one.state == state else one for one in evidence.batches
     ]
-    assert is_unfilled(haul)
+    assert is_unfilled(evidence)
 
 
 def test_a_seal_that_too_few_motes_hold_excuses_nobody(sound_run: Path) -> None:
-    def thinned(batch: Batch) -> Batch:
+    def thinned(batch: BatchMatrix) -> BatchMatrix:
         return batch._replace(holders=batch.holders[:1]) if batch.state == BatchState.SEALED else batch
 
-    haul = last_haul(sound_run)
-    haul.batches = list(map(thinned, haul.batches))
-    assert is_unfilled(haul)
+    evidence = last_haul(sound_run)
+    evidence.batches = list(map(thinned, evidence.batches))
+    assert is_unfilled(evidence)
 
 
 def test_a_mote_that_does_not_refill_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(AntiEntropy, "_lacking", lambda refill, entry: [])
     camp(tmp_path, DEFAULT_PROTOCOL, **SEASON).run()
-    haul = last_haul(tmp_path)
-    assert is_unfilled(haul)
+    evidence = last_haul(tmp_path)
+    assert is_unfilled(evidence)
     # Also if it is judged only by readings that failed in some stripe.
-    failed = {number for number, batch in enumerate(haul.batches) if batch.state == BatchState.UNSEALED}
-    haul.debts = [debt for debt in haul.debts if failed.intersection(debt.batches)]
-    assert is_unfilled(haul)
+    failed = {number for number, batch in enumerate(evidence.batches) if batch.state == BatchState.UNSEALED}
+    evidence.groups = [group for group in evidence.groups if failed.intersection(group.batches)]
+    assert is_unfilled(evidence)

@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 from click.testing import CliRunner
 
-from frostline.audit import haul
+from frostline.audit import evidence
 from frostline.audit.check import check_run
 from frostline.cli.main import frostline
 from frostline.coding.basis import combine
@@ -203,7 +203,7 @@ def test_a_decoder_with_one_verdict(
         return decoded._replace(hours=[hour._replace(verdict=verdict) for hour in decoded.hours])
 
     rewrite_answers(run, range(20, MOTES) if verdict == "complete" else [], emptied)
-    monkeypatch.setattr(haul, "decode", stubborn)
+    monkeypatch.setattr(evidence, "decode", stubborn)
     assert flaw in breaches(run, "4")
 
 
@@ -212,7 +212,7 @@ def test_a_decoder_that_junk_spoils(run: Path, monkeypatch: pytest.MonkeyPatch) 
         decoded = decode(survey, files)
         return decoded._replace(readings=decoded.readings[1:]) if decoded.ignored else decoded
 
-    monkeypatch.setattr(haul, "decode", fragile)
+    monkeypatch.setattr(evidence, "decode", fragile)
     assert "lost or changed" in breaches(run, "5")
 
 

@@ -11,7 +11,7 @@ import pytest
 from click.testing import CliRunner
 
 from frostline.cli.main import frostline
-from frostline.drone import search, verdicts
+from frostline.drone import pollution, verdicts
 from frostline.formats import reading
 from frostline.formats.frames import RosterRequest
 from frostline.formats.records import ReadingState
@@ -124,7 +124,7 @@ def take_any_answers_for_a_quorum(patch: Patch) -> None:
 
 
 def trust_the_first_codewords(patch: Patch) -> None:
-    patch.setattr(search, "_other_orders", lambda *arguments: ())
+    patch.setattr(pollution, "_other_orders", lambda *arguments: ())
 
 
 def keep_no_frame_budget(patch: Patch) -> None:

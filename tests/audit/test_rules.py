@@ -9,11 +9,11 @@ import pytest
 
 from frostline.audit.finding import Finding
 from frostline.audit.history import History
-from frostline.audit.promises.budgets import Budgets
 from frostline.audit.promises.catching_up import CatchingUp
-from frostline.audit.promises.kept import Kept
-from frostline.audit.record import Fault, Flight, Offered, RadioHour, Record
-from frostline.audit.values import Values
+from frostline.audit.promises.p3_no_loss import NoLoss
+from frostline.audit.promises.p6_budgets import Budgets
+from frostline.audit.record import FaultRow, FlightRow, LedgerRow, RadioHour, Record
+from frostline.audit.values import ValueCheck
 from frostline.drone.decode import Recovered
 from frostline.formats.survey import HOUR_S
 from tests.audit.test_sealing import MOTES, SURVEY, fault, judge, record, roll_call
@@ -21,20 +21,20 @@ from tests.audit.test_sealing import MOTES, SURVEY, fault, judge, record, roll_c
 WINDOW = 10
 
 
-def quiet(*faults: Fault, **changes: Any) -> Record:
+def quiet(*faults: FaultRow, **changes: Any) -> Record:
     return record(lambda at: at, *faults, survey=replace(SURVEY, window_hours=WINDOW), **changes)
 
 
-def hit(kind: str, at: float, until: float = math.inf, to: float = 0, hours: float = 0) -> Fault:
+def hit(kind: str, at: float, until: float = math.inf, to: float = 0, hours: float = 0) -> FaultRow:
     """On mote 0."""
-    return Fault(kind, at, until, to, 0, [0], hours=hours)
+    return FaultRow(kind, at, until, to, 0, [0], hours=hours)
 
 
-def call(at: float, motes: range, **more: Any) -> Flight:
-    return Flight(0, at, True, dict.fromkeys(motes, False), **more)
+def call(at: float, motes: range, **more: Any) -> FlightRow:
+    return FlightRow(0, at, True, dict.fromkeys(motes, False), **more)
 
 
-def roster_size(*flights: Flight) -> int:
+def roster_size(*flights: FlightRow) -> int:
     return int(History(quiet(flights=list(flights))).roster[-1].sum())
 
 
@@ -68,7 +68,7 @@ def test_every_excuse_ends_with_the_window(kind: str) -> None:
 
 def test_a_mote_that_was_down_in_the_last_hour_may_be_counted_silent() -> None:
     history = History(quiet(fault("crash", 10, at=2, until=3)))
-    assert [history.may_be_silent[history.spell(at)] for at in (1.9, 3.9, 4.1)] == [0, 10, 0]
+    assert [history.may_be_silent[history.interval_at(at)] for at in (1.9, 3.9, 4.1)] == [0, 10, 0]
 
 
 @pytest.mark.parametrize(
@@ -76,7 +76,7 @@ def test_a_mote_that_was_down_in_the_last_hour_may_be_counted_silent() -> None:
 )
 def test_only_a_clock_that_stands_still_is_like_an_outage(steps: int, hours: float, silent: int) -> None:
     history = History(quiet(*(hit("skew", 2 + step / 100, hours=hours) for step in range(steps))))
-    assert [history.may_be_silent[history.spell(at)] for at in (1.9, 3, 3.4)] == [0, silent, 0]
+    assert [history.may_be_silent[history.interval_at(at)] for at in (1.9, 3, 3.4)] == [0, silent, 0]
 
 
 @pytest.mark.parametrize(("briefs", "verdict"), [((), "untested"), ((0,), "BREACHED"), (None, "BREACHED")])
@@ -92,7 +92,7 @@ def test_no_seal_is_owed_from_fewer_motes_than_promise_1_takes() -> None:
 
 @pytest.mark.parametrize(("wiped", "is_relapse"), [(50, True), (49, False)])
 def test_only_seals_made_with_nobody_who_knows_better_are_excused(wiped: int, is_relapse: bool) -> None:
-    wipe = Fault("wipe", 2, 3, 0, 0, list(range(wiped)))
+    wipe = FaultRow("wipe", 2, 3, 0, 0, list(range(wiped)))
     history = History(
         quiet(fault("freeze", 10, 0.5, 3), wipe, flights=[call(1, range(50)), call(6, range(MOTES))])
     )
@@ -105,7 +105,7 @@ def test_only_seals_made_with_nobody_who_knows_better_are_excused(wiped: int, is
     [
         ([], 0.01, False),
         ([], 0.02, True),
-        ([Fault("skew", 6, math.inf, 0, 0, [1], hours=8)], 8, True),
+        ([FaultRow("skew", 6, math.inf, 0, 0, [1], hours=8)], 8, True),
         ([hit("skew", 6, hours=0.0001)], 8, True),
         ([hit("skew", 6, hours=8)], 8, False),
         ([hit("skew", 6, hours=8)], -1, True),
@@ -118,11 +118,13 @@ def test_only_seals_made_with_nobody_who_knows_better_are_excused(wiped: int, is
     ],
 )
 def test_a_time_may_be_wrong_only_by_its_own_jumps_since_the_drone_came(
-    faults: list[Fault], error_hours: float, is_wrong: bool
+    faults: list[FaultRow], error_hours: float, is_wrong: bool
 ) -> None:
-    ledger = [Offered(9, 0, b"", "accepted", "id", 9, math.inf)]
+    ledger = [LedgerRow(9, 0, b"", "accepted", "id", 9, math.inf)]
     history, finding = History(quiet(*faults, ledger=ledger, flights=[roll_call(5, MOTES)])), Finding("", "")
-    Values(history).check(finding, "", [Recovered("id", 0, (9 + error_hours) * HOUR_S, b"", "sealed", "")])
+    ValueCheck(history).check(
+        finding, "", [Recovered("id", 0, (9 + error_hours) * HOUR_S, b"", "sealed", "")]
+    )
     assert bool(finding.breaches) == is_wrong
 
 
@@ -149,9 +151,9 @@ CREEP = [hit("skew", 2 + step / 100, hours=0.03) for step in range(100)]
         ([hit("skew", 0.5, hours=3)], 8.1, "BREACHED"),
     ],
 )
-def test_when_a_reading_of_hour_1_may_expire(faults: list[Fault], expired_at: float, verdict: str) -> None:
-    ledger = [Offered(1, 0, b"", "accepted", "id", math.inf, expired_at)]
-    checker = Kept(History(quiet(*faults, ledger=ledger)), 1)
+def test_when_a_reading_of_hour_1_may_expire(faults: list[FaultRow], expired_at: float, verdict: str) -> None:
+    ledger = [LedgerRow(1, 0, b"", "accepted", "id", math.inf, expired_at)]
+    checker = NoLoss(History(quiet(*faults, ledger=ledger)), 1)
     checker.conclude()
     assert checker.finding.verdict == verdict
 
@@ -168,7 +170,7 @@ def test_when_a_reading_of_hour_1_may_expire(faults: list[Fault], expired_at: fl
         ([hit("skew", 5.2, hours=-1)], 1_501, "BREACHED"),
     ],
 )
-def test_what_earns_another_budget_of_frames(faults: list[Fault], frames: int, verdict: str) -> None:
+def test_what_earns_another_budget_of_frames(faults: list[FaultRow], frames: int, verdict: str) -> None:
     checker = Budgets(History(quiet(*faults, radio=[RadioHour(5, 0, frames, 0, frames, 0)])), 1)
     checker.conclude()
     assert checker.finding.verdict == verdict
@@ -184,15 +186,15 @@ def test_what_earns_another_budget_of_frames(faults: list[Fault], frames: int, v
         ([hit("skew", 1.5, hours=0.0001), hit("crash", 2, 3)], 14.1, True),
         ([hit("skew", 0.5, hours=2), hit("crash", 2, 3)], 14.1, True),
         ([hit("skew", 1.5, hours=2), hit("freeze", 2, 3)], 14.1, True),
-        ([Fault("skew", 1.5, math.inf, 0, 0, [1], hours=2), hit("crash", 2, 3)], 14.1, True),
+        ([FaultRow("skew", 1.5, math.inf, 0, 0, [1], hours=2), hit("crash", 2, 3)], 14.1, True),
     ],
 )
 def test_only_its_own_wrong_clock_keeps_a_mote_behind_until_a_window_after_the_next_visit(
-    faults: list[Fault], at: float, lingers: bool
+    faults: list[FaultRow], at: float, lingers: bool
 ) -> None:
-    flights = [call(hour, range(MOTES)) for hour in (1, 8)] + [Flight(2, at, False, {0: False})]
+    flights = [call(hour, range(MOTES)) for hour in (1, 8)] + [FlightRow(2, at, False, {0: False})]
     checker = CatchingUp(History(quiet(*faults, flights=flights)), 1)
-    haul: Any = SimpleNamespace(flight=flights[-1], name="", drone_at=at, window_start=at - WINDOW)
-    checker._check_reasons(haul)
+    evidence: Any = SimpleNamespace(flight=flights[-1], name="", drone_at=at, window_start=at - WINDOW)
+    checker._check_reasons(evidence)
     assert bool(checker.finding.breaches) == lingers
     assert ("behind_for_a_loss_that_its_clock_cannot_date" in checker.finding.figures) == (at == 18.9)

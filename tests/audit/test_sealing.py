@@ -11,8 +11,8 @@ import pytest
 
 from frostline.audit.finding import Finding
 from frostline.audit.history import History
-from frostline.audit.promises.sealing import Sealing
-from frostline.audit.record import Fault, Flight, Offered, RadioHour, Record
+from frostline.audit.promises.p7_liveness import Liveness
+from frostline.audit.record import FaultRow, FlightRow, LedgerRow, RadioHour, Record
 from frostline.formats.survey import Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.fading import Fading
@@ -21,26 +21,28 @@ MOTES, K, HOURS = 60, 20, 24
 SURVEY = Survey("by hand", MOTES, K + 1, DEFAULT_PROTOCOL, b"key")
 
 
-def record(seal: Callable[[float], float], *faults: Fault, per_hour: int = K, **changes: object) -> Record:
+def record(seal: Callable[[float], float], *faults: FaultRow, per_hour: int = K, **changes: object) -> Record:
     """Motes 0 to 9 are the sources. `seal` gives the hour at which a reading of a given hour seals."""
     times = [(place + 0.5) / per_hour for place in range(HOURS * per_hour)]
-    ledger = [Offered(at, n % 10, b"", "accepted", str(n), seal(at), math.inf) for n, at in enumerate(times)]
+    ledger = [
+        LedgerRow(at, n % 10, b"", "accepted", str(n), seal(at), math.inf) for n, at in enumerate(times)
+    ]
     links = {(one, other): 0.9 for one in range(MOTES) for other in range(MOTES) if 0 < abs(one - other) <= 2}
     positions_m = np.array([(50.0 * mote, 0) for mote in range(MOTES)])
     plain = Record(Path(), SURVEY, HOURS, 0, positions_m, links, list(faults), ledger, [], [])
     return replace(plain, **changes)
 
 
-def fault(kind: str, last: int, at: float = 0, until: float = math.inf, loss: float = 0) -> Fault:
-    return Fault(kind, at, until, 0, loss, list(range(MOTES - last, MOTES)))
+def fault(kind: str, last: int, at: float = 0, until: float = math.inf, loss: float = 0) -> FaultRow:
+    return FaultRow(kind, at, until, 0, loss, list(range(MOTES - last, MOTES)))
 
 
-def roll_call(at: float, answered: int) -> Flight:
-    return Flight(0, at, True, dict.fromkeys(range(answered), True))
+def roll_call(at: float, answered: int) -> FlightRow:
+    return FlightRow(0, at, True, dict.fromkeys(range(answered), True))
 
 
 def judge(run: Record) -> Finding:
-    checker = Sealing(History(run), jobs=1)
+    checker = Liveness(History(run), jobs=1)
     checker.conclude()
     return checker.finding
 
@@ -65,7 +67,7 @@ def test_one_in_a_hundred_may_be_late(late: int, verdict: str) -> None:
 
 
 def test_beyond_the_paced_size_sealing_must_not_stop(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("frostline.audit.promises.sealing.PACED_MOTES", MOTES - 1)
+    monkeypatch.setattr("frostline.audit.promises.p7_liveness.PACED_MOTES", MOTES - 1)
     assert judge(record(lambda at: at + 5)).verdict == "kept"
     stopped = record(lambda at: at + 1 if at < 1 else math.inf)
     assert judge(stopped).verdict == "BREACHED"
@@ -101,7 +103,9 @@ def test_a_link_is_absent_during_a_long_fade_and_only_then() -> None:
         return all(any(b - a > 300 and a - margin_s <= at_s < b + margin_s for a, b in one) for one in links)
 
     for at_s in range(0, HOURS * 3_600, 97):
-        assert is_cut_off(at_s, 0) <= history.silent[history.spell(at_s / 3_600)] <= is_cut_off(at_s, 60)
+        assert (
+            is_cut_off(at_s, 0) <= history.silent[history.interval_at(at_s / 3_600)] <= is_cut_off(at_s, 60)
+        )
     assert set(history.silent) == {0, 1}
 
 
@@ -119,9 +123,9 @@ def test_a_roll_call_needs_more_than_half_of_the_roster(answered: int, silent: i
 
 def test_only_some_faults_excuse_a_mote_from_counting() -> None:
     kinds = ["crash", "freeze", "partition", "loss", "echo", "wipe", "rollback", "corrupt", "skew"]
-    faults = [Fault(kind, 1, 2, 0, 0, [mote]) for mote, kind in enumerate(kinds)]
+    faults = [FaultRow(kind, 1, 2, 0, 0, [mote]) for mote, kind in enumerate(kinds)]
     history = History(
-        record(lambda at: at, *faults, flights=[Flight(0, 3, True, dict.fromkeys(range(59), False))])
+        record(lambda at: at, *faults, flights=[FlightRow(0, 3, True, dict.fromkeys(range(59), False))])
     )
     assert [mote for mote in range(MOTES) if history.is_excused(mote, 4)] == [5, 6, 7, 8, 59]
     assert not any(history.is_excused(mote, 0.9) for mote in range(MOTES))
@@ -130,7 +134,7 @@ def test_only_some_faults_excuse_a_mote_from_counting() -> None:
 
 
 def test_an_excuse_ends_once_the_mote_is_seen_to_be_current() -> None:
-    faults = Fault("wipe", 1, 2, 0, 0, [0]), Fault("crash", 10, 11, 0, 0, [0])
+    faults = FaultRow("wipe", 1, 2, 0, 0, [0]), FaultRow("crash", 10, 11, 0, 0, [0])
     history = History(record(lambda at: at, *faults, flights=[roll_call(6, MOTES)]))
     assert history.is_excused(0, 5)
     assert not history.is_excused(0, 11.5)
@@ -156,7 +160,7 @@ def test_a_reading_lost_long_ago_does_not_lengthen_a_backlogs_wait() -> None:
     def seal(at: float) -> float:
         return math.inf if at < 1 / K or 12 < at < 14 else at + 1
 
-    wipe = Fault("wipe", 0.1, 0.2, 0, 0, [0])
+    wipe = FaultRow("wipe", 0.1, 0.2, 0, 0, [0])
     run = record(seal, wipe, fault("partition", 20, at=12, until=14))
     assert "a backlog is late" in judge(run).breaches[0]
 
@@ -174,7 +178,7 @@ def with_a_neck(seal: Callable[[float], float], rush: int, delivery: float = 0.6
         del run.links[link]
     run.links.update({link: delivery for link in run.links if at in link})
     times = [5 + (place + 0.5) / (rush - K) for place in range(rush - K)]
-    run.ledger.extend(Offered(at, 0, b"", "accepted", f"rush {at}", seal(at), math.inf) for at in times)
+    run.ledger.extend(LedgerRow(at, 0, b"", "accepted", f"rush {at}", seal(at), math.inf) for at in times)
     return run
 
 

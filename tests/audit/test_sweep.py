@@ -13,7 +13,7 @@ import pytest
 from frostline.audit import sweep as sweep_module
 from frostline.audit.sweep import sweep
 from frostline.audit.torture.campaign import Method, torture, try_seed
-from frostline.audit.torture.draw import Drawn
+from frostline.audit.torture.draw import DrawnScenario
 from frostline.audit.torture.play import in_simulator
 from frostline.errors import UserError
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -34,11 +34,11 @@ def test_local_cores_do_every_item_once() -> None:
 
 
 def test_a_seed_on_dask_has_the_outcome_that_it_has_here(cluster: Any, tmp_path: Path) -> None:
-    def play(drawn: Drawn, folder: Path) -> None:
+    def play(drawn: DrawnScenario, folder: Path) -> None:
         (folder / "process").write_text(str(os.getppid()))
         short = drawn.table | {"hours": 1, "fault": [], "flight": [{"at": 0.9}]}
         short.pop("traffic", None)
-        in_simulator(Drawn(short, [], 0), folder, DEFAULT_PROTOCOL)
+        in_simulator(DrawnScenario(short, [], 0), folder, DEFAULT_PROTOCOL)
 
     [there] = torture(range(1, 2), Method(play), tmp_path / "there", True, None, cluster.scheduler_address)
     here = try_seed(Method(play), tmp_path / "here", True, 1)

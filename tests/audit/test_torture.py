@@ -8,7 +8,7 @@ from typing import Any, get_args
 import pytest
 
 from frostline.audit.torture.campaign import Method, torture, try_seed
-from frostline.audit.torture.draw import Drawn, draw
+from frostline.audit.torture.draw import DrawnScenario, draw
 from frostline.audit.torture.play import in_simulator
 from frostline.audit.torture.terrain import grey_pair
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -67,9 +67,9 @@ def test_a_mote_that_raises_is_a_failure_with_its_scenario_kept(tmp_path: Path) 
     assert load_scenario(outcome.folder / "scenario.toml").seed == 1
 
 
-def all_dead_from_the_start(drawn: Drawn, folder: Path) -> None:
+def all_dead_from_the_start(drawn: DrawnScenario, folder: Path) -> None:
     table: dict[str, Any] = drawn.table | {"fault": [{"at": 0, "kind": "destroy"}]}
-    PLAY(Drawn(table, [], drawn.healed_at), folder)
+    PLAY(DrawnScenario(table, [], drawn.healed_at), folder)
 
 
 def test_a_seed_that_shows_nothing_does_not_count_and_others_are_drawn(tmp_path: Path) -> None:

@@ -68,7 +68,7 @@ def test_one_keeper_has_the_whole_record_whatever_befell_the_hosts(tmp_path: Pat
             befell[outage.kind] += outage.hosts
     assert (befell["destroy"], befell["crash"], befell["wipe"]) == ([0], [2], [3])
     history = History(read_record(tmp_path / "run"))
-    assert not history.up[history.spell(paused_s / 3_600), int(flash.stem)]
+    assert not history.up[history.interval_at(paused_s / 3_600), int(flash.stem)]
     ledger = rows(tmp_path, "ledger.csv")
     assert sealed <= {row["reading"] for row in ledger if row["sealed_at"]}
     assert [int(float(row["at"])) for row in ledger].count(int(back_s // 3_600) - 1) in (3, 4, 5)

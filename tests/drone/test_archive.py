@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from frostline.drone.archive import Archive, FlightRow, Health, Missing, MoteRow, open_archive
+from frostline.drone.archive import Archive, ArchivedFlight, Health, MissingBatch, MoteRow, open_archive
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Hour, Recovered
 from frostline.drone.verdicts import window_start_s
@@ -41,7 +41,7 @@ def test_a_reading_goes_from_pending_to_sealed_and_never_back(archive: Archive) 
     assert archive.batches() == {NAME: True}
 
 
-def fly(archive: Archive, hour: float, since: float, *missing: Missing, tried_all: bool = False) -> None:
+def fly(archive: Archive, hour: float, since: float, *missing: MissingBatch, tried_all: bool = False) -> None:
     archive.begin_flight(SURVEY, PLACES, hour * HOUR_S)
     cover = Cover(hour * HOUR_S, since * HOUR_S)
     archive.end_flight(cover, missing, window_start_s(SURVEY, hour * HOUR_S), tried_all)
@@ -58,16 +58,16 @@ def test_a_flight_that_was_cut_off_leaves_no_hour_complete_until_another_lands(a
     archive.begin_flight(SURVEY, PLACES, 3.5 * HOUR_S)
     assert archive.judged() == 3 * [("unconfirmed", 1, 0)] + [("unconfirmed", None, 0)]
     assert archive.flights() == [
-        FlightRow(0, 7_200, False, 1),
-        FlightRow(1, 9_000, True, 0),
-        FlightRow(2, 12_600, False, 0),
+        ArchivedFlight(0, 7_200, False, 1),
+        ArchivedFlight(1, 9_000, True, 0),
+        ArchivedFlight(2, 12_600, False, 0),
     ]
     fly(archive, 3.6, 2.5)
     assert not archive.gaps()
 
 
 def test_an_hour_is_not_cleared_by_its_lost_batch_leaving_the_window(archive: Archive) -> None:
-    fly(archive, 3, 0, Missing(NAME, 1, 2, True, 3))
+    fly(archive, 3, 0, MissingBatch(NAME, 1, 2, True, 3))
     assert archive.gaps() == [(1, 2)]
     fly(archive, 50.9, 0)
     assert archive.judged()[:3] == [("complete", 2, 0), ("undecodable", None, 3), ("complete", 2, 0)]
@@ -76,7 +76,7 @@ def test_an_hour_is_not_cleared_by_its_lost_batch_leaving_the_window(archive: Ar
 
 
 def test_a_batch_from_before_the_cover_tells_only_why_an_hour_is_not_complete(archive: Archive) -> None:
-    fly(archive, 60, 2, Missing(NAME, 1, 2, False, 3))
+    fly(archive, 60, 2, MissingBatch(NAME, 1, 2, False, 3))
     assert [hour.verdict for hour in archive.hours()[:3]] == ["unconfirmed", "undecodable", "complete"]
 
 

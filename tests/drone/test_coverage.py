@@ -6,14 +6,14 @@ from math import inf
 
 import pytest
 
-from frostline.drone.coverage import Chain, Cover, name_spans, quorum_horizon_s, spans_of
+from frostline.drone.coverage import Cover, CoverChain, name_spans, quorum_horizon_s, spans_of
 from frostline.formats.survey import HOUR_S
 from tests.drone.synthetic import SURVEY
 
 
 def complete_hours(*flights: tuple[float, float]) -> list[tuple[int, int]]:
     """Each flight is the hour from which it covers, and its own."""
-    chain = Chain([Cover(at * HOUR_S, since * HOUR_S) for since, at in flights])
+    chain = CoverChain([Cover(at * HOUR_S, since * HOUR_S) for since, at in flights])
     return spans_of([hour for hour in chain.hours if chain.is_complete(hour)])
 
 
@@ -34,7 +34,7 @@ def test_an_hour_is_complete_while_covers_join_from_its_start_to_the_last_flight
 
 
 def test_a_gap_demotes_every_earlier_hour_and_leaves_how_long_it_was_complete():
-    chain = Chain([Cover(2.5 * HOUR_S, since_s=HOUR_S), Cover(9 * HOUR_S, since_s=4 * HOUR_S)])
+    chain = CoverChain([Cover(2.5 * HOUR_S, since_s=HOUR_S), Cover(9 * HOUR_S, since_s=4 * HOUR_S)])
     assert [chain.complete_until(hour) for hour in range(6)] == [None, 0, 0, None, 1, 1]
 
 

@@ -1,93 +1,233 @@
-"""A testbed's flights, over real motes that do not hear each other."""
+"""Flights in frames over real motes, held against the ledger."""
 
 import random
-from collections.abc import Callable
+import shutil
+from copy import deepcopy
+from itertools import count
+from pathlib import Path
 
 import pytest
 
-from frostline.drone.flight import Drone
-from frostline.formats.answer import parse_answer_file
+from frostline.drone.rosters import Rosters
+from frostline.errors import UserError
 from frostline.formats.roster import Roster
-from frostline.formats.survey import HOUR_S
-from tests.mote.camp import MOTES, SURVEY, Desk
+from frostline.formats.survey import FRAME_BYTES, HOUR_S
+from frostline.formats.visit import in_pieces
+from frostline.mote.disseminate.guided import Guided
+from frostline.mote.parts import BatchShape
+from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.mote.storage.roster import parts_of
+from frostline.testbed.replayed_motes import ReplayedMotes
+from frostline.testbed.sim.simulator import Simulator
+from tests.drone.flights import Basin, Flown, fly, real
+from tests.mote.camp import MOTES, SURVEY, camp
 
 EVERYONE = range(MOTES)
-MOST = range(50)  # a quorum is 46
 
 
-class Basin:
-    """The drone's link. `meddle` may put another burst in the place of a mote's own."""
-
-    def __init__(self) -> None:
-        self.kept: list[tuple[Roster, int]] = []  # and the newest version that any mote had by then
-        self.drone = Drone(SURVEY, random.Random(1), keep=self._keep)
-        self.desks = [Desk(config=SURVEY.config_of(mote)) for mote in EVERYONE]
-        self.clock_s, self.step_s = 100.0, 0.0
-        self.meddle: Callable[[int, bytes], bytes] = lambda mote, burst: burst
-
-    def fly(self, motes, roll_call=True, briefs=None) -> dict[int, bool]:
-        return {pulled.mote: pulled.current for pulled in self.drone.fly(motes, self, roll_call, briefs)}
-
-    def versions(self) -> list[int]:
-        return [desk.mote.freshness.roster.version for desk in self.desks]
-
-    def now_s(self) -> float:
-        return self.clock_s
-
-    def exchange(self, motes, request_for):
-        for mote in motes:
-            request = request_for(mote)
-            self.clock_s += self.step_s
-            self.desks[mote].clock_s = self.clock_s
-            if burst := self.desks[mote].call("handle_request", request):
-                yield mote, self.meddle(mote, burst)
-
-    def _keep(self) -> None:
-        self.kept.append((self.drone.rosters.standing, max(self.versions())))
+def play(out: Path, hour: float, protocol: str = DEFAULT_PROTOCOL, **scenario: object) -> Simulator:
+    simulator = camp(out / "run", protocol, hours=12, **scenario)
+    simulator.run_until(hour)
+    return simulator
 
 
-@pytest.fixture
-def basin() -> Basin:
-    return Basin()
+def assert_true_to_ledger(flown: Flown, simulator: Simulator) -> None:
+    found = {reading.reading: reading for reading in flown.readings}
+    entries = {entry.reading: entry for entry in simulator.mesh.ledger}
+    sealed = {name for name, entry in entries.items() if entry.sealed_at_s is not None}
+    assert flown.verdicts == {"complete"} and len(sealed) > 40 and sealed <= found.keys()
+    for name, reading in found.items():
+        assert (reading.mote, reading.payload) == (entries[name].offer.mote, entries[name].offer.payload)
 
 
-def test_files_bear_the_flights_start_and_a_slow_flight_sets_no_clock_wrong(basin):
-    basin.step_s = 2
-    files = [parse_answer_file(SURVEY, pulled.file) for pulled in basin.drone.fly(EVERYONE, basin, False)]
-    assert [(file.body.mote, file.flight.at_s) for file in files] == [(mote, 100.0) for mote in EVERYONE]
-    assert {desk.mote.clock.correction_s for desk in basin.desks} == {0}
+@pytest.fixture(scope="module")
+def calm(tmp_path_factory: pytest.TempPathFactory) -> Simulator:
+    return play(tmp_path_factory.mktemp("calm"), 3.0, flight=[{"at": 3.0}])
 
 
-def test_a_roll_call_writes_off_the_silent_who_rejoin_at_the_next(basin):
-    assert all(basin.fly(MOST).values())
-    assert basin.kept == [(Roster.of(1, MOST, MOTES), 0)] and basin.versions() == 50 * [1] + 14 * [0]
-    assert basin.fly([0, 60], roll_call=False) == {0: True, 60: False}
-    basin.clock_s = HOUR_S
-    assert basin.fly([60, *MOST])[60] is False
-    assert basin.desks[60].mote.freshness._is_admitted
-    basin.clock_s = HOUR_S + SURVEY.window_s - 1
-    assert basin.fly([0, 60], roll_call=False) == {0: True, 60: False}
-    basin.clock_s += 1
-    assert basin.fly([60], roll_call=False) == {60: True}
+@pytest.mark.parametrize("loss", [0, 0.1, 0.35])
+def test_a_flight_brings_all_that_is_sealed_and_stops_at_a_quorum(
+    calm: Simulator, tmp_path: Path, loss: float
+):
+    flown = fly(real(calm), tmp_path, EVERYONE, loss)
+    assert_true_to_ledger(flown, calm)
+    assert len(flown.flight.visits) == SURVEY.quorum
+    for entry in calm.mesh.ledger:
+        states = [reading.state for reading in flown.readings if reading.reading == entry.reading]
+        if entry.offer.mote < SURVEY.quorum:  # so even what is in no batch yet
+            assert states == ["pending" if entry.sealed_at_s is None else "sealed"]
 
 
-def test_a_flight_that_is_no_roll_call_or_falls_short_writes_nobody_off(basin):
-    basin.fly(MOST, roll_call=False)
-    basin.fly(range(45))
-    assert basin.drone.rosters.standing == Roster.everyone(MOTES) and not basin.kept
+@pytest.mark.parametrize("protocol", sorted(PROTOCOLS.keys() - {DEFAULT_PROTOCOL}))
+def test_it_flies_over_every_protocol(tmp_path: Path, protocol: str) -> None:
+    simulator = play(tmp_path, 2.5, protocol)
+    assert_true_to_ledger(fly(real(simulator), tmp_path, EVERYONE), simulator)
 
 
-def test_a_member_that_was_merely_not_briefed_is_not_behind(basin):
-    assert len(basin.fly(MOST, briefs=[3, 60])) == len(MOST)
-    assert [mote for mote, version in enumerate(basin.versions()) if version] == [3]
-    assert basin.drone.rosters.open
-    assert all(basin.fly(MOST, roll_call=False).values()) and not basin.drone.rosters.open
+@pytest.mark.parametrize("shape", [BatchShape(1, 108), BatchShape(2, 108), BatchShape(5, 106, degree=2)])
+def test_it_flies_over_narrow_batches_and_the_larger_field(tmp_path: Path, monkeypatch, shape: BatchShape):
+    monkeypatch.setattr(Guided, "shape", lambda config: shape)
+    simulator = play(tmp_path, 2.5, window_hours=24)
+    assert_true_to_ledger(fly(real(simulator), tmp_path, EVERYONE), simulator)
 
 
-def test_a_replayed_answer_is_no_answer(basin):
-    said: list[bytes] = []
-    basin.meddle = lambda mote, burst: said.append(burst) or burst if mote == 5 else burst
-    basin.fly(EVERYONE)
-    basin.meddle = lambda mote, burst: said.pop(0) if mote == 5 else burst
-    assert 5 not in basin.fly(EVERYONE)
-    assert 5 not in basin.drone.rosters.standing
+def test_one_short_of_a_quorum_is_not_sure(calm: Simulator, tmp_path: Path) -> None:
+    assert fly(real(calm), tmp_path, range(SURVEY.quorum - 1)).verdicts == {"unconfirmed"}
+
+
+def test_a_flight_that_is_not_sure_takes_the_sources_own_copies(calm: Simulator, tmp_path: Path) -> None:
+    sealed = {entry.reading for entry in calm.mesh.ledger if entry.sealed_at_s and entry.offer.mote == 5}
+    flown = fly(real(calm), tmp_path, [5])
+    assert sealed and {reading.reading for reading in flown.readings if reading.state == "sealed"} == sealed
+
+
+def test_stand_ins_give_what_the_real_motes_give(calm: Simulator, tmp_path: Path) -> None:
+    motes = ReplayedMotes(calm._folder.path)
+    played = fly(Basin(motes.site, motes.serve, motes.now_s), tmp_path / "played", EVERYONE)
+    actual = fly(real(calm), tmp_path / "actual", EVERYONE)
+    assert (played.readings, played.outcome) == (actual.readings, actual.outcome)
+    assert played.flight.visits == actual.flight.visits
+
+
+def test_stand_ins_know_of_a_roll_call_whose_answers_stayed_on_another_host(tmp_path: Path) -> None:
+    destroy = {"at": 0.1, "kind": "destroy", "motes": [0]}
+    simulator = play(tmp_path, 3.0, fault=[destroy], flight=[{"at": 0.5}, {"at": 3.0}])
+    run = tmp_path / "run"
+    shutil.rmtree(run / "flights/0")
+    (run / "flights/1").rename(run / "flights/0")
+    (run / "flights.csv").write_text("flight,at,roll_call\n0,3.0,1\n")
+    motes = ReplayedMotes(run)
+    assert_true_to_ledger(fly(Basin(motes.site, motes.serve, motes.now_s), tmp_path, EVERYONE), simulator)
+
+
+def test_the_next_flight_pulls_only_what_is_new(tmp_path: Path) -> None:
+    simulator = play(tmp_path, 4.0)
+    first = fly(real(simulator), tmp_path, EVERYONE)
+    assert fly(real(simulator), tmp_path, EVERYONE).codewords == 0
+    simulator.run_until(5.5)
+    second = fly(real(simulator), tmp_path, EVERYONE)
+    assert_true_to_ledger(second, simulator)
+    afresh = fly(real(simulator), tmp_path / "afresh", EVERYONE)
+    assert first.rank + second.rank == afresh.rank > first.rank and second.codewords < afresh.codewords
+    assert second.codewords <= 1.1 * second.rank  # rank alone would not show old codewords pulled again
+    was_pending = {reading.reading for reading in first.readings if reading.state == "pending"}
+    assert {reading.state for reading in second.readings if reading.reading in was_pending} == {"sealed"}
+
+
+@pytest.mark.parametrize("cut", range(1, 40, 3))
+def test_a_flight_cut_off_at_any_request_loses_nothing(calm: Simulator, tmp_path: Path, cut: int) -> None:
+    basin, given = real(calm), []
+
+    def serve(mote: int, frame: bytes) -> bytes | None:
+        if len(given) == cut:
+            raise KeyboardInterrupt
+        given.append(basin.serve(mote, frame))
+        return given[-1]
+
+    whole = fly(basin, tmp_path / "whole", EVERYONE, loss=0)
+    with pytest.raises(KeyboardInterrupt):
+        fly(basin._replace(serve=serve), tmp_path, EVERYONE, loss=0)
+    resumed = fly(basin, tmp_path, EVERYONE, loss=0)
+    assert resumed.readings == whole.readings and resumed.verdicts == {"complete"}
+    # Only the hails and catalogues come twice.
+    both_bytes = sum(map(len, given)) + resumed.link.total().received_bytes
+    assert both_bytes < whole.link.total().received_bytes + 40 * cut + 250
+
+
+def test_stale_motes_do_not_count_and_do_no_harm(tmp_path: Path) -> None:
+    faults = [
+        {"at": 2.9, "kind": "wipe", "motes": [0, 1], "until": 2.95},
+        {"at": 2.9, "kind": "rollback", "motes": [2, 3], "to": 1.0, "until": 2.95},
+        {"at": 2.999, "kind": "corrupt", "motes": [4, 5], "bits": 400},
+        {"at": 2.9, "kind": "destroy", "motes": [6]},
+    ]
+    simulator = play(tmp_path, 3.0, fault=faults)
+    flown = fly(real(simulator), tmp_path, EVERYONE)
+    assert_true_to_ledger(flown, simulator)
+    assert [mote.state for mote in flown.motes[:8]] == 6 * ["behind"] + ["silent", "current"]
+    assert len(flown.flight.visits) == SURVEY.quorum + 7
+
+
+def test_a_wrong_clock_is_reported_and_set(tmp_path: Path) -> None:
+    simulator = play(tmp_path, 1.001, fault=[{"at": 1.0, "kind": "skew", "motes": [0], "hours": 5}])
+    errors_s = [fly(real(simulator), tmp_path, [0], loss=0).motes[0].health.clock_error_s for _ in range(2)]
+    assert errors_s == [pytest.approx(5 * HOUR_S, abs=1), pytest.approx(0, abs=1)]
+
+
+def test_a_roll_call_writes_off_the_dead_and_sealing_resumes(tmp_path: Path) -> None:
+    basin = {"basin": {"motes": 120}, "radio": {"neighbours": 16, "loss": 0.1}}
+    simulator = play(tmp_path, 3.0, fault=[{"at": 0.1, "kind": "destroy", "fraction": 0.4}], **basin)
+    assert not any(entry.sealed_at_s for entry in simulator.mesh.ledger)
+    fly(real(simulator), tmp_path, range(120), roll_call=True)
+    called = Roster.of(1, simulator.mesh.cores, 120)
+    assert simulator.drone.rosters.standing == called
+    assert all(core.freshness.roster.parts() == parts_of(called) for core in simulator.mesh.cores.values())
+    simulator.run_until(6.0)
+    assert_true_to_ledger(fly(real(simulator), tmp_path, range(120)), simulator)
+    forgetful = real(simulator)
+    forgetful = forgetful._replace(site=forgetful.site._replace(rosters=Rosters.at_deployment(120)))
+    assert fly(forgetful, tmp_path / "other", range(120)).verdicts == {"unconfirmed"}
+    with pytest.raises(UserError, match="newer roster"):
+        fly(forgetful, tmp_path, range(120), roll_call=True)
+
+
+def test_a_roll_call_killed_at_any_frame_puts_nobody_behind_and_loses_nothing(tmp_path: Path) -> None:
+    """Each kill comes one frame later, in a roll call that writes off one more mote."""
+    dead = [{"at": 1.5 + number / 4, "kind": "destroy", "motes": [number]} for number in range(12)]
+    simulator = play(tmp_path, 1.0, fault=dead)
+    kept = Rosters.at_deployment(MOTES)
+
+    def keep(rosters: Rosters) -> None:
+        nonlocal kept
+        kept = deepcopy(rosters)
+
+    def with_kept_rosters() -> Basin:
+        basin = real(simulator)
+        return basin._replace(site=basin.site._replace(rosters=deepcopy(kept), keep=keep))
+
+    for version, cut in enumerate([*range(8), 90, 95, 96, 97]):
+        simulator.run_until(1.6 + version / 4)
+        basin, frames = with_kept_rosters(), count()
+
+        def serve(mote: int, frame: bytes, basin=basin, frames=frames, version=version, cut=cut):
+            burst = basin.serve(mote, frame)
+            if kept.standing.version > version and next(frames) == cut:
+                raise KeyboardInterrupt
+            return burst
+
+        with pytest.raises(KeyboardInterrupt):
+            fly(basin._replace(serve=serve), tmp_path, EVERYONE, loss=0, roll_call=True)
+        assert kept.standing.version == version + 1
+    flown = fly(with_kept_rosters(), tmp_path, EVERYONE, roll_call=True)
+    assert_true_to_ledger(flown, simulator)
+    assert [mote.state for mote in flown.motes] == 12 * ["silent"] + 52 * ["current"] and not kept.open
+
+
+def test_an_earlier_flights_frames_pass_for_nothing(tmp_path: Path) -> None:
+    simulator = play(tmp_path, 2.0)
+    basin, tape = real(simulator), []
+
+    def recording(mote: int, frame: bytes) -> bytes | None:
+        tape.append((mote, frame, basin.serve(mote, frame)))
+        return tape[-1][2]
+
+    def only_replays(mote: int, frame: bytes) -> bytes:
+        return next(burst for at, _, burst in tape if at == mote)
+
+    def meddling(mote: int, frame: bytes) -> bytes | None:
+        """Old requests reach the mote, new ones come twice, and old or damaged frames reach the drone."""
+        _, old_frame, old_burst = rng.choice([entry for entry in tape if entry[0] == mote])
+        if rng.random() < 0.05:
+            basin.serve(mote, old_frame)
+        burst = basin.serve(mote, frame) or b""
+        basin.serve(mote, frame)
+        frames = in_pieces(burst, FRAME_BYTES)
+        noise = [old_burst[:FRAME_BYTES].ljust(FRAME_BYTES), rng.randbytes(FRAME_BYTES)]
+        return b"".join(noise + rng.sample(frames[:-1], len(frames[:-1])) + frames[:-1] + frames[-1:])
+
+    rng = random.Random(1)
+    fly(basin._replace(serve=recording), tmp_path / "first", EVERYONE, loss=0, roll_call=True)
+    simulator.run_until(3.5)
+    haunted = fly(basin._replace(serve=only_replays), tmp_path / "second", EVERYONE)
+    assert haunted.verdicts == {"unconfirmed"} and {mote.state for mote in haunted.motes} == {"silent"}
+    assert_true_to_ledger(fly(basin._replace(serve=meddling), tmp_path / "third", EVERYONE), simulator)

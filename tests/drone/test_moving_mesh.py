@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from frostline.drone import crowd
+from frostline.drone import concurrent
 from frostline.drone.decode import Decoded, decode
 from frostline.formats.visit import REQUESTS, OpenRequest
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -15,7 +15,7 @@ STRAGGLERS = 2
 
 @pytest.fixture(autouse=True)
 def stragglers_come_last(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(crowd, "_MOTES_AT_ONCE", MOTES - STRAGGLERS)
+    monkeypatch.setattr(concurrent, "_MOTES_AT_ONCE", MOTES - STRAGGLERS)
 
 
 class Slow:

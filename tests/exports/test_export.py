@@ -19,8 +19,8 @@ from frostline.cli.main import main
 from frostline.drone.archive import Health, open_archive
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
-from frostline.exports.folder import write_exports
-from frostline.exports.site import Site
+from frostline.drone.exports.folder import write_exports
+from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
 from frostline.testbed.scenario.placement import read_outline
@@ -133,7 +133,7 @@ def test_a_flight_that_saves_meanwhile_is_in_none_of_the_files():
         return motes
 
     with open_archive(Path("archive")) as archive:
-        exported = write_exports(archive, Site(START, None, PROBE), Path("out"), track=interrupted)
+        exported = write_exports(archive, SurveyMetadata(START, None, PROBE), Path("out"), track=interrupted)
     assert (exported.profiles, len(rows("readings.csv"))) == (31, 31)
 
 
@@ -190,7 +190,7 @@ def test_gdal_reads_the_layer(export, options, expected):
 )
 def test_misuse_gets_one_line_and_leaves_the_last_export_alone(export, monkeypatch, options, mend):
     monkeypatch.setitem(sys.modules, "netCDF4", None)
-    monkeypatch.delitem(sys.modules, "frostline.exports.netcdf", raising=False)
+    monkeypatch.delitem(sys.modules, "frostline.drone.exports.netcdf", raising=False)
     export(*DECLARED)
     before = files()
     (line,) = export(*options, status=2).splitlines()

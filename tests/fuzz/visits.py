@@ -12,8 +12,8 @@ from tempfile import TemporaryDirectory
 from typing import get_args
 
 from frostline.drone.decode import decode
+from frostline.drone.flight import FlightSetup
 from frostline.drone.rosters import Rosters
-from frostline.drone.sortie import Site
 from frostline.errors import Malformed
 from frostline.formats import visit
 from frostline.formats.answer import parse_answer_file
@@ -22,7 +22,7 @@ from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.visit import VisitServer
 from frostline.testbed.replayed_motes import AnswerStock
-from tests.drone.sorties import Basin, fly
+from tests.drone.flights import Basin, fly
 from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording
 from tests.mote.tables import assert_small_tables_are_small, assert_within_caps
 
@@ -107,7 +107,7 @@ def _mislead_the_drone(rng: random.Random, recorded: Recording, reached: Counter
             return None
 
     roster = Roster.of(max(file.body.roster_version for file in files), servings, survey.deployed)
-    site = Site(survey, [(0.0, 0.0)] * survey.deployed, Rosters(roster), lambda rosters: None)
+    site = FlightSetup(survey, [(0.0, 0.0)] * survey.deployed, Rosters(roster), lambda rosters: None)
     with TemporaryDirectory() as folder:
         flown = fly(Basin(site, serve, lambda: now_s), Path(folder), servings)
     found = {(reading.mote, reading.payload) for reading in flown.readings}

@@ -11,11 +11,11 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from frostline.audit.check import check_run
-from frostline.drone.catalogues import Catalogues
-from frostline.drone.flight import take_all
+from frostline.drone.dump import take_all
+from frostline.drone.index_cache import IndexCache
 from frostline.drone.rosters import Rosters
-from frostline.drone.talk import Errand, hold_dialogue, pay_visit
 from frostline.drone.verdicts import window_start_s
+from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats.answer import NONCE_BYTES, Answer, AnswerFile, FlightId
 from frostline.formats.frames import Message, open_frame, pack_frame
 from frostline.formats.roster import Roster
@@ -96,9 +96,9 @@ def call_on(
     """A visit at that true time. It takes all, and returns the `AnswerFile` if the mote answers."""
     survey: Any = _OneKey(config)
     rosters = rosters or Rosters.at_deployment(config.deployed)
-    errand = Errand(survey, rosters, lambda: now_s, window_start_s(survey, now_s), tries)
-    business = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), Catalogues())
-    return hold_dialogue(pay_visit(errand, config.mote, business), ask)
+    context = VisitContext(survey, rosters, lambda: now_s, window_start_s(survey, now_s), tries)
+    business = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), IndexCache())
+    return run_dialogue(visit_mote(context, config.mote, business), ask)
 
 
 def pull(mote: Mote, config: MoteConfig, clock_s: float) -> Answer:

@@ -14,7 +14,7 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.root import Root
 from frostline.mote.storage.roster import Electorate
 from frostline.testbed.sim.simulator import Simulator
-from tests.drone.sorties import fly, real
+from tests.drone.flights import fly, real
 from tests.mote.camp import Desk, blank, breaches, camp, pull
 from tests.mote.tables import assert_small_tables_are_small, assert_within_caps
 

@@ -13,11 +13,11 @@ from frostline.cli.main import frostline
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.plan.advice import advise
+from frostline.plan.calm_run import CalmRun, play
 from frostline.plan.necks import find_necks
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.site import Site
-from frostline.plan.survey_plan import Plan
-from frostline.plan.trial import Trial, play
+from frostline.plan.survey_plan import SurveyPlan
 from frostline.record.figures import rows_of
 from frostline.testbed.scenario.placement import links_within
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
@@ -140,7 +140,7 @@ def test_the_flash_needed_is_not_lowered_by_hours_that_have_expired(tmp_path: Pa
     )
     with (run / "radio.csv").open("a") as radio:
         radio.writelines(f"{hour},0,0,0,0,0,0,{240 * 1024},0\n" for hour in (47, 199))
-    (flash,) = (budget for budget in Trial(site, run).budgets if budget.name == "Flash")
+    (flash,) = (budget for budget in CalmRun(site, run).budgets if budget.name == "Flash")
     assert not flash.holds
     assert "take 245 of" in flash.detail
 
@@ -149,9 +149,9 @@ def test_hours_past_the_end_of_a_scenarios_readings_are_refused(tmp_path: Path) 
     proposal = read_proposal(OUTLINE, Options(motes=50, readings_per_hour=9))
     season = replace(proposal.season, traffic={hour: proposal.season.offers_in(hour) for hour in range(2)})
     with pytest.raises(UserError, match="readings last 2 hours, and --hours is 3"):
-        Plan(replace(proposal, season=season), tmp_path / "plan", extra=0, hours=3)
+        SurveyPlan(replace(proposal, season=season), tmp_path / "plan", extra=0, hours=3)
     assert not (tmp_path / "plan").exists()
-    assert Plan(replace(proposal, season=season), tmp_path / "plan", extra=0, hours=2).trials
+    assert SurveyPlan(replace(proposal, season=season), tmp_path / "plan", extra=0, hours=2).trials
 
 
 def test_of_measured_links_only_those_good_both_ways_count(tmp_path: Path) -> None:

@@ -9,12 +9,12 @@ import pytest
 
 from frostline.audit.history import History
 from frostline.audit.necks import binding_necks
-from frostline.audit.record import Fault, Flight, Offered, Record
+from frostline.audit.record import FaultRow, FlightRow, LedgerRow, Record
 from frostline.formats.survey import Survey
 from frostline.report.pending import Cause, why_pending
 
 MOTES, K, HOURS = 120, 21, 10
-OLD = Offered(5, 0, b"", "accepted", "old", math.inf, math.inf)
+OLD = LedgerRow(5, 0, b"", "accepted", "old", math.inf, math.inf)
 STRIP = Record(
     path=Path(),
     survey=Survey("by hand", MOTES, K, "guided", b"key"),
@@ -29,8 +29,8 @@ STRIP = Record(
 )
 
 
-def fault(kind: str, motes: range, until: float = math.inf) -> list[Fault]:
-    return [Fault(kind, 5.5, until, 0, 0, list(motes))]
+def fault(kind: str, motes: range, until: float = math.inf) -> list[FaultRow]:
+    return [FaultRow(kind, 5.5, until, 0, 0, list(motes))]
 
 
 @pytest.mark.parametrize(
@@ -52,7 +52,7 @@ def fault(kind: str, motes: range, until: float = math.inf) -> list[Fault]:
             Cause.BACKLOG,
             {
                 "faults": fault("destroy", range(100, MOTES)),
-                "flights": [Flight(0, 9, True, dict.fromkeys(range(100), True))],
+                "flights": [FlightRow(0, 9, True, dict.fromkeys(range(100), True))],
             },
         ),
         (Cause.BURST, {"ledger": [OLD, *[OLD._replace(sealed_at=6)] * K]}),

@@ -11,13 +11,13 @@ import pytest
 from click.testing import CliRunner
 
 from frostline.audit.check import check_run
-from frostline.audit.haul import Haul
+from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.cli.main import frostline
 from frostline.errors import UserError
 from frostline.record.figures import rows_of
-from frostline.report.charts import SHARE, Axis, Chart, Line
-from frostline.report.flights import pull_of
+from frostline.report.charts import SHARE, Axis, Chart, Curve
+from frostline.report.flights import summarise_flight
 from frostline.report.run_report import RunReport
 from tests.report.runs import simulate
 
@@ -65,19 +65,19 @@ def test_a_battery_pays_for_frames_and_idling(run: Path) -> None:
 
 def test_rank_is_full_just_when_the_decoder_has_enough(landslide: RunReport) -> None:
     record = landslide.record
-    haul = Haul(History(record), record.flights[1])
-    order = np.array(list(haul.flight.current))
+    evidence = FlightEvidence(History(record), record.flights[1])
+    order = np.array(list(evidence.flight.current))
     order = order[np.argsort(np.random.default_rng(1).random(len(order)))].tolist()
     needed = landslide.pulls[1].needed[0]
-    owed = {row.reading for row in haul.owed}
-    assert owed <= haul.decode("enough", order[:needed]).returned
-    assert not owed <= haul.decode("one short", order[: needed - 1]).returned
+    owed = {row.reading for row in evidence.owed}
+    assert owed <= evidence.decode("enough", order[:needed]).returned
+    assert not owed <= evidence.decode("one short", order[: needed - 1]).returned
 
 
 def test_too_few_answers_never_reach_full_rank(landslide: RunReport) -> None:
     flight = landslide.record.flights[1]
     few = flight._replace(current=dict(list(flight.current.items())[:2]))
-    pull = pull_of(Haul(History(replace(landslide.record, flights=[few])), few))
+    pull = summarise_flight(FlightEvidence(History(replace(landslide.record, flights=[few])), few))
     assert pull.returned < pull.owed
     assert pull.needed == [None] * 3
     assert all(max(line.y) < 100 for line in pull.chart.lines)
@@ -139,7 +139,7 @@ def test_what_is_no_run_is_refused_and_the_old_page_stays(run: Path) -> None:
 
 
 def test_a_line_breaks_at_a_gap_and_axes_end_on_a_tick() -> None:
-    line = Line("", "", [0, 5, 6, 10], [0, 50, np.nan, 100])
+    line = Curve("", "", [0, 5, 6, 10], [0, 50, np.nan, 100])
     assert Chart("", Axis("", 10), SHARE, [line]).path(line) == "M0 100h0L50 50M100 0h0"
     for most in (0, 0.03, 1, 69, 70, 1_500, 123_456):
         axis = Axis.holding("", most)

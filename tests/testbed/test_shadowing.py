@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from frostline.plan.strain import Graph
+from frostline.plan.load_model import LinkGraph
 from frostline.testbed.scenario.resolve import resolve_scenario
 
 
@@ -12,7 +12,7 @@ def test_a_grade_has_its_degree_and_many_grey_links(grade: str, usable: float, b
     table = {"name": grade, "seed": 1, "hours": 1, "readings_per_hour": 9, "basin": {"motes": 1_000}}
     basin = resolve_scenario(table | {"radio": {"shadowing": grade}}).basin
     links = {(sender, receiver): share for sender, out in enumerate(basin.links) for receiver, share in out}
-    shares, graph = np.array(list(links.values())), Graph(basin.links)
+    shares, graph = np.array(list(links.values())), LinkGraph(basin.links)
     assert len(basin) == 1_000
     assert graph.largest_part().all()
     assert graph.good.nnz / len(basin) == pytest.approx(usable, rel=0.1)

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from frostline.drone.flight import Pulled
+from frostline.drone.dump import MoteDump
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
@@ -222,7 +222,7 @@ def test_a_disk_that_fills_is_explained_and_the_run_is_not_marked_finished(tmp_p
 
 def test_a_flight_leaves_a_file_and_a_row_for_each_answer(tmp_path: Path) -> None:
     folder = RunFolder(tmp_path, resolve_scenario(scenario()), Survey("toy", 4, 4, "toy", bytes(32)))
-    pulled = [Pulled(2, b"two", False, float("inf"), 0), Pulled(0, b"zero", True, 900, 7)]
+    pulled = [MoteDump(2, b"two", False, float("inf"), 0), MoteDump(0, b"zero", True, 900, 7)]
     rosters = Rosters(Roster.of(1, [0, 2], 4), off_until_s={2: 60})
     folder.add_flight(FlightPlan(0, 1_800.0, (0, 1, 2), True), rosters, pulled)
     written = contents(tmp_path / "flights")

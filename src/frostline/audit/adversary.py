@@ -15,9 +15,9 @@ import random
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.audit.haul import Batch
+from frostline.audit.evidence import BatchMatrix
 from frostline.audit.record import Mask, Motes, Points
-from frostline.audit.shapes import distances_m
+from frostline.audit.subsets import distances_m
 from frostline.coding.basis import combine
 from frostline.coding.gf256 import PRODUCTS, inverse
 
@@ -27,7 +27,7 @@ _SKETCH_ROWS = 4  # parallel codewords are told by this many random sums of the 
 
 
 def blind_set(
-    batch: Batch,
+    batch: BatchMatrix,
     pool: Mask,
     positions_m: Points,
     rng: random.Random,

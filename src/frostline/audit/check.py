@@ -3,21 +3,21 @@
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
+from frostline.audit.evidence import FlightEvidence
 from frostline.audit.finding import Finding
-from frostline.audit.haul import Haul
 from frostline.audit.history import History
-from frostline.audit.promises.archived import Archived
-from frostline.audit.promises.budgets import Budgets
 from frostline.audit.promises.catching_up import CatchingUp
-from frostline.audit.promises.exact import Exact
-from frostline.audit.promises.kept import Kept
-from frostline.audit.promises.quorum import Quorum
-from frostline.audit.promises.saved import Saved
-from frostline.audit.promises.sealing import Sealing
-from frostline.audit.promises.unpoisoned import Unpoisoned
-from frostline.audit.record import Flight, read_record
+from frostline.audit.promises.p1_durability import Durability
+from frostline.audit.promises.p2_quorum import QuorumDecoding
+from frostline.audit.promises.p3_no_loss import NoLoss
+from frostline.audit.promises.p4_archive import ArchiveIntegrity
+from frostline.audit.promises.p4_integrity import Integrity
+from frostline.audit.promises.p5_stale import StaleAnswers
+from frostline.audit.promises.p6_budgets import Budgets
+from frostline.audit.promises.p7_liveness import Liveness
+from frostline.audit.record import FlightRow, read_record
 
-_CHECKERS = (Saved, Quorum, Kept, Exact, Unpoisoned, Budgets, Sealing, CatchingUp)
+_CHECKERS = (Durability, QuorumDecoding, NoLoss, Integrity, StaleAnswers, Budgets, Liveness, CatchingUp)
 
 
 def check_run(
@@ -29,7 +29,7 @@ def check_run(
     """
     say("reading the record")
     history = History(read_record(path))
-    archived = Archived(history, jobs)
+    archived = ArchiveIntegrity(history, jobs)
     if archive:
         archived.examine_given(archive)
     findings = check_history(
@@ -39,27 +39,27 @@ def check_run(
     return findings | {archived.promise: archived.finding}
 
 
-def _ignore(_haul: Haul) -> None:
+def _ignore(_evidence: FlightEvidence) -> None:
     pass
 
 
 def check_history(
     history: History,
-    flights: Iterable[Flight],
+    flights: Iterable[FlightRow],
     jobs: int,
-    on_haul: Callable[[Haul], None] = _ignore,
+    on_evidence: Callable[[FlightEvidence], None] = _ignore,
     say: Callable[[str], None] = lambda _: None,
 ) -> dict[str, Finding]:
-    """Only the answers of `flights` are opened, and `on_haul` is shown each lot."""
+    """Only the answers of `flights` are opened, and `on_evidence` is shown each lot."""
     checkers = [checker(history, jobs) for checker in _CHECKERS]
     for flight in flights:
         say(f"flight {flight.number}: decoding its answers")
-        haul = Haul(history, flight)
-        on_haul(haul)
-        # `Exact` goes last, since it judges the decodes of all the others too.
-        for checker in sorted(checkers, key=lambda checker: isinstance(checker, Exact)):
+        evidence = FlightEvidence(history, flight)
+        on_evidence(evidence)
+        # `Integrity` goes last, since it judges the decodes of all the others too.
+        for checker in sorted(checkers, key=lambda checker: isinstance(checker, Integrity)):
             say(f'flight {flight.number}: checking "{checker.title}"')
-            checker.examine(haul)
+            checker.examine(evidence)
     for checker in checkers:
         checker.conclude()
     return {checker.promise: checker.finding for checker in checkers}

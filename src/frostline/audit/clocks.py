@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from frostline.audit.history import BOOTS, History
 
-_MOST_UNNOTICED_HOURS = 0.25  # of one step: a mote that reboots counts a short absence as time passed
+_UNNOTICED_HOURS_MAX = 0.25  # of one step: a mote that reboots counts a short absence as time passed
 
 
 class Jumps(NamedTuple):
@@ -46,7 +46,7 @@ class Clocks:
         """Hours forward that the mote may take for time passed. A long step it can notice."""
         skews = self._history.faults_of(mote, ["skew"], by + self._lag_hours)
         steps = (skew.hours for skew in skews if skew.hours > 0 and skew.at > after - self._lag_hours)
-        return sum(min(step, _MOST_UNNOTICED_HOURS) for step in steps)
+        return sum(min(step, _UNNOTICED_HOURS_MAX) for step in steps)
 
     def error(self, mote: int, at: float) -> Jumps:
         """How far the mote's time may be behind at that hour, and how far ahead."""

@@ -10,11 +10,11 @@ from bisect import bisect_left, bisect_right
 import numpy as np
 
 from frostline.audit.record import Mask, Record
-from frostline.audit.rosters import Rosters
+from frostline.audit.rosters import RosterHistory
 
 
 class Excuses:
-    def __init__(self, record: Record, rosters: Rosters) -> None:
+    def __init__(self, record: Record, rosters: RosterHistory) -> None:
         self._record, self._rosters = record, rosters
         never = np.full(record.survey.deployed, -math.inf)
         self._fault_times: list[float] = []

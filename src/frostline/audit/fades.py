@@ -9,7 +9,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.audit.record import Fault, Motes
+from frostline.audit.record import FaultRow, Motes
 from frostline.formats.survey import HOUR_S
 
 _LONG_SPELL_S = 5 * 60
@@ -19,7 +19,7 @@ _STEP_S = 60
 class Fade:
     """One fault's effect on the links between `ends`, which has a row for each end."""
 
-    def __init__(self, fault: Fault, ends: Motes, run_hours: float) -> None:
+    def __init__(self, fault: FaultRow, ends: Motes, run_hours: float) -> None:
         assert fault.fading
         start_s, end_s = fault.at * HOUR_S, min(fault.until, run_hours) * HOUR_S
         steps = max(math.ceil((end_s - start_s) / _STEP_S), 1)

@@ -16,9 +16,9 @@ from scipy.sparse.csgraph import connected_components
 
 from frostline.audit.excuses import Excuses
 from frostline.audit.fades import Fade
-from frostline.audit.knowledge import Knowledge
-from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Motes, Offered, Record
-from frostline.audit.rosters import Rosters, stands
+from frostline.audit.knowledge import RosterKnowledge
+from frostline.audit.record import HOLDERS_MIN, FaultRow, LedgerRow, Mask, Motes, Record
+from frostline.audit.rosters import RosterHistory, stands
 from frostline.audit.stoppages import stoppages
 
 BOOTS = ("crash", "wipe", "rollback")
@@ -36,7 +36,7 @@ class History:
     def __init__(self, record: Record) -> None:
         self.record = record
         self.stripes = np.array([record.survey.stripe_of(mote) for mote in range(record.survey.deployed)])
-        self._faults_of: dict[tuple[int, str], list[Fault]] = defaultdict(list)
+        self._faults_of: dict[tuple[int, str], list[FaultRow]] = defaultdict(list)
         for fault in record.faults:
             for mote in fault.motes:
                 self._faults_of[mote, fault.kind].append(fault)
@@ -52,7 +52,7 @@ class History:
         cut_at = {time for fault, until in self._cuts for time in (fault.at, until)}
         self._link_changes = sorted(cut_at.union(*(fade.changes for fade in self._fades.values())))
         self._labels: dict[tuple[int, bytes], Motes] = {}
-        self.rosters = Rosters(record)
+        self.rosters = RosterHistory(record)
         self.excuses = Excuses(record, self.rosters)
         changes = {0.0, *self._link_changes, *(flight.at for flight in self.rosters.flights)}
         self.stoppages = [(fault, fault.at) for fault in stoppages(record)]
@@ -71,8 +71,8 @@ class History:
         return self._largest_parts(self._up_for(self._outages + self.stoppages, _SETTLING_HOURS))
 
     @cached_property
-    def knowledge(self) -> Knowledge:
-        return Knowledge(self)
+    def knowledge(self) -> RosterKnowledge:
+        return RosterKnowledge(self)
 
     @cached_property
     def may_be_silent(self) -> list[int]:
@@ -81,31 +81,31 @@ class History:
         A part too small for promise 1 can seal nothing, so then all are silent.
         """
         counts = []
-        for spell, part in enumerate(self.settled):
-            known = self.rosters.versions[self.knowledge.roster_of(spell, part)]
-            silent = max((self.roster[spell] & ~part).sum(), (known.members & ~part).sum())
+        for interval, part in enumerate(self.settled):
+            known = self.rosters.versions[self.knowledge.roster_of(interval, part)]
+            silent = max((self.roster[interval] & ~part).sum(), (known.members & ~part).sum())
             quarter = (len(part) - known.retired) // 4
-            can_spread = part.sum() > max(LEAST_HOLDERS, quarter + LEAST_HOLDERS // 2)
+            can_spread = part.sum() > max(HOLDERS_MIN, quarter + HOLDERS_MIN // 2)
             counts.append(int(silent) if can_spread else max(len(part), self.record.survey.quorum))
         return counts
 
     @cached_property
-    def safely_sealed(self) -> list[Offered]:
+    def safely_sealed(self) -> list[LedgerRow]:
         """Every sealed reading, but for those sealed where and while safety's last assumption failed."""
         sealed = (row for row in self.record.ledger if row.sealed_at < math.inf)
-        return [row for row in sealed if not self.knowledge.is_sealed_in_a_relapse(row)]
+        return [row for row in sealed if not self.knowledge.is_sealed_in_a_split_brain(row)]
 
-    def spell(self, at: float) -> int:
+    def interval_at(self, at: float) -> int:
         return max(bisect_right(self.starts, at) - 1, 0)
 
-    def spells(self, start: float, end: float) -> slice:
-        return slice(self.spell(start), self.spell(end) + 1)
+    def intervals(self, start: float, end: float) -> slice:
+        return slice(self.interval_at(start), self.interval_at(end) + 1)
 
-    def end_of(self, spell: int) -> float:
-        return self.starts[spell + 1] if spell + 1 < len(self.starts) else math.inf
+    def end_of(self, interval: int) -> float:
+        return self.starts[interval + 1] if interval + 1 < len(self.starts) else math.inf
 
     def stays(self, state: Mask, mote: int, start: float, end: float) -> bool:
-        return bool(state[self.spells(start, end), mote].all())
+        return bool(state[self.intervals(start, end), mote].all())
 
     def stretches(self, holds: Mask) -> list[tuple[float, float]]:
         """The longest spans of time in which something holds, given whether it does in each spell."""
@@ -115,7 +115,7 @@ class History:
             for first, last in zip(edges[::2], edges[1::2], strict=True)
         ]
 
-    def faults_of(self, mote: int, kinds: Collection[str], by: float = math.inf) -> list[Fault]:
+    def faults_of(self, mote: int, kinds: Collection[str], by: float = math.inf) -> list[FaultRow]:
         """Kind by kind."""
         return [fault for kind in kinds for fault in self._faults_of.get((mote, kind), ()) if fault.at <= by]
 
@@ -136,21 +136,21 @@ class History:
         retired = self.rosters.retired(math.inf)
         return stands(self.record.survey, answered & ~retired, roster & ~retired)
 
-    def graph(self, spell: int, among: Mask) -> csr_array:
+    def graph(self, interval: int, among: Mask) -> csr_array:
         """The links that deliver at least half both ways, between those of `among` that are up."""
-        return (self.deliveries(spell, among) > 0).astype(float)
+        return (self.deliveries(interval, among) > 0).astype(float)
 
-    def deliveries(self, spell: int, among: Mask) -> csr_array:
+    def deliveries(self, interval: int, among: Mask) -> csr_array:
         """As `graph`, with the delivery of each link's worse direction."""
         one, other = self._ends
-        living = among & self.up[spell]
+        living = among & self.up[interval]
         delivery = self._delivery * (living[one] & living[other])
-        for fault in (fault for fault, until in self._cuts if fault.at <= self.starts[spell] < until):
+        for fault in (fault for fault, until in self._cuts if fault.at <= self.starts[interval] < until):
             hit = self.mask(fault.motes)
             if fault.kind == "partition":
                 delivery[hit[one] != hit[other]] = 0
             elif fault.fading:
-                delivery *= self._fades[fault.fading].factors(self.starts[spell])
+                delivery *= self._fades[fault.fading].factors(self.starts[interval])
             else:
                 delivery[hit[one] | hit[other]] *= 1 - fault.loss
         is_good = delivery >= _GOOD_DELIVERY
@@ -159,16 +159,16 @@ class History:
         )
         return (graph + graph.T).tocsr()
 
-    def labels(self, spell: int, among: Mask) -> Motes:
+    def labels(self, interval: int, among: Mask) -> Motes:
         """By mote, a number for its part of `graph`. A reboot loop asks the same thousands of times."""
-        key = bisect_right(self._link_changes, self.starts[spell]), (among & self.up[spell]).tobytes()
+        key = bisect_right(self._link_changes, self.starts[interval]), (among & self.up[interval]).tobytes()
         if key not in self._labels:
-            self._labels[key] = connected_components(self.graph(spell, among), directed=False)[1]
+            self._labels[key] = connected_components(self.graph(interval, among), directed=False)[1]
         return self._labels[key]
 
-    def parts(self, spell: int, among: Mask, most: int) -> list[Motes]:
+    def parts(self, interval: int, among: Mask, most: int) -> list[Motes]:
         """The largest parts of `graph`, the largest first."""
-        labels, living = self.labels(spell, among), among & self.up[spell]
+        labels, living = self.labels(interval, among), among & self.up[interval]
         sizes = np.bincount(labels[living])
         largest = np.argsort(-sizes, kind="stable")[:most]
         return [np.flatnonzero(living & (labels == label)) for label in largest if sizes[label]]
@@ -178,7 +178,7 @@ class History:
         chosen[list(motes)] = True
         return chosen
 
-    def _up_for(self, outages: list[tuple[Fault, float]], hours: float) -> Mask:
+    def _up_for(self, outages: list[tuple[FaultRow, float]], hours: float) -> Mask:
         """By spell, then mote: those that are up, and have been for so long."""
         steps = np.zeros((len(self.starts) + 1, self.record.survey.deployed), dtype=np.int32)
         for fault, until in outages:
@@ -189,7 +189,7 @@ class History:
 
     def _largest_parts(self, among: Mask) -> Mask:
         largest = np.zeros_like(among)
-        for spell, living in enumerate(among):
-            labels = self.labels(spell, living)
-            largest[spell] = living & (labels == np.bincount(labels[living], minlength=1).argmax())
+        for interval, living in enumerate(among):
+            labels = self.labels(interval, living)
+            largest[interval] = living & (labels == np.bincount(labels[living], minlength=1).argmax())
         return largest

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
-from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Motes, Offered
+from frostline.audit.record import HOLDERS_MIN, FaultRow, LedgerRow, Mask, Motes
 
 if TYPE_CHECKING:
     from frostline.audit.history import History
@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 _LEARNING_HOURS = 0.5
 
 
-class Relapse(NamedTuple):
+class SplitBrain(NamedTuple):
     """Motes that forgot a roll call, with those who missed it, are enough to seal and hear nobody else."""
 
     at: float
@@ -26,58 +26,58 @@ class Relapse(NamedTuple):
     motes: Mask
 
 
-class Knowledge:
+class RosterKnowledge:
     """`known` is indexed by spell, then mote."""
 
     def __init__(self, history: "History") -> None:
         self._history, self._versions = history, history.rosters.versions
         self.known: list[Motes] = []
-        self.relapses: list[Relapse] = []
-        self._losses: dict[int, list[Fault]] = defaultdict(list)
+        self.split_brains: list[SplitBrain] = []
+        self._losses: dict[int, list[FaultRow]] = defaultdict(list)
         for fault in history.record.faults:
             if fault.kind in ("wipe", "rollback"):
-                self._losses[history.spell(fault.at)].append(fault)
+                self._losses[history.interval_at(fault.at)].append(fault)
         self._handed: dict[int, list[Motes]] = defaultdict(list)
         for flight, handed in zip(history.rosters.flights, history.rosters.handed, strict=True):
-            self._handed[history.spell(flight.at)].append(handed)
+            self._handed[history.interval_at(flight.at)].append(handed)
         known = best_ever = np.zeros(history.record.survey.deployed, dtype=np.intp)
         self._listened_hours = np.zeros(len(known))
-        for spell, start in enumerate(history.starts):
-            self.known.append(known := self._after_events(spell, known))
+        for interval, start in enumerate(history.starts):
+            self.known.append(known := self._after_events(interval, known))
             best_ever = np.maximum(best_ever, known)
-            if (known[history.up[spell]] < history.rosters.number_at(start)).any():
-                known = self._after_talking(spell, known, best_ever > known)
+            if (known[history.up[interval]] < history.rosters.number_at(start)).any():
+                known = self._after_talking(interval, known, best_ever > known)
 
-    def roster_of(self, spell: int, part: Mask) -> int:
-        return int(self.known[spell][part].max(initial=0))
+    def roster_of(self, interval: int, part: Mask) -> int:
+        return int(self.known[interval][part].max(initial=0))
 
-    def is_sealed_in_a_relapse(self, row: Offered) -> bool:
+    def is_sealed_in_a_split_brain(self, row: LedgerRow) -> bool:
         """Its round may end a little after the relapse does."""
         return any(
             at <= row.sealed_at <= until + _LEARNING_HOURS and motes[row.mote]
-            for at, until, motes in self.relapses
+            for at, until, motes in self.split_brains
         )
 
-    def _after_events(self, spell: int, known: Motes) -> Motes:
-        for fault in self._losses.get(spell, ()):
+    def _after_events(self, interval: int, known: Motes) -> Motes:
+        for fault in self._losses.get(interval, ()):
             then = bisect_left(self._history.starts, fault.to) - 1
             known = known.copy()
             known[fault.motes] = self.known[then][fault.motes] if then >= 0 else 0
             self._listened_hours[fault.motes] = 0
-        for handed in self._handed.get(spell, ()):
+        for handed in self._handed.get(interval, ()):
             known = np.maximum(known, handed)
         return known
 
-    def _after_talking(self, spell: int, known: Motes, forgot: Mask) -> Motes:
+    def _after_talking(self, interval: int, known: Motes, forgot: Mask) -> Motes:
         history = self._history
-        start, end = history.starts[spell], history.end_of(spell)
-        labels, up = history.labels(spell, history.up[spell]), history.up[spell]
+        start, end = history.starts[interval], history.end_of(interval)
+        labels, up = history.labels(interval, history.up[interval]), history.up[interval]
         best = np.zeros(len(known), dtype=np.intp)  # by part
         np.maximum.at(best, labels, known)
         for label in np.unique(labels[forgot & up]).tolist():
             part = up & (labels == label)
             if self._can_seal_unaware(part, int(best[label]), start):
-                self.relapses.append(Relapse(start, end, part))
+                self.split_brains.append(SplitBrain(start, end, part))
         is_listening = up & (known < best[labels])
         self._listened_hours[is_listening] += end - start
         has_learnt = is_listening & (self._listened_hours >= _LEARNING_HOURS)
@@ -87,5 +87,5 @@ class Knowledge:
     def _can_seal_unaware(self, part: Mask, number: int, at: float) -> bool:
         roster = self._versions[number].members
         size, quorum = int(roster.sum()), self._history.record.survey.quorum
-        is_enough = (part & roster).sum() > max(size - quorum, size // 2, LEAST_HOLDERS)
+        is_enough = (part & roster).sum() > max(size - quorum, size // 2, HOLDERS_MIN)
         return bool(is_enough) and self._versions[number].closed_at <= at

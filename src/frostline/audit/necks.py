@@ -24,7 +24,7 @@ from frostline.audit.obstacles import describe
 from frostline.audit.record import Mask, Motes
 from frostline.formats.survey import FRAMES_PER_HOUR
 
-_LEAST_LOAD_PER_MOTE = FRAMES_PER_HOUR / 4  # half of what passes a link that delivers half
+_LOAD_PER_MOTE_MIN = FRAMES_PER_HOUR / 4  # half of what passes a link that delivers half
 _FAR_ENDS = 4
 _PATCH_QUORUMS = 0, 1 / 8, 1 / 4, 1 / 2, 1  # a small patch finds a short arm, and a large one sees past it
 
@@ -52,12 +52,12 @@ def binding_necks(history: History) -> list[Neck]:
     known: dict[bytes, list[_Cut]] = {}
     offers = _offers_by_hour(history)
     busiest = int(np.argmax(sum(offers.values())))
-    most_width = int(max(map(np.sum, offers.values()), default=0) / _LEAST_LOAD_PER_MOTE)
+    most_width = int(max(map(np.sum, offers.values()), default=0) / _LOAD_PER_MOTE_MIN)
     for hour, offered in sorted(offers.items()):
-        if offered.sum() <= _LEAST_LOAD_PER_MOTE:
+        if offered.sum() <= _LOAD_PER_MOTE_MIN:
             continue
-        spell = history.spell(hour + 0.5)
-        graph = history.deliveries(spell, history.joined[spell])
+        interval = history.interval_at(hour + 0.5)
+        graph = history.deliveries(interval, history.joined[interval])
         key = graph.indices.tobytes() + graph.data.tobytes()
         if graph.nnz and key not in known:
             known[key] = list(_cuts(graph, busiest, history.record.survey.quorum, most_width))
@@ -71,7 +71,7 @@ def _offers_by_hour(history: History) -> dict[int, Motes]:
     """How many readings each mote was offered while it was in the largest part."""
     offers: dict[int, Motes] = defaultdict(lambda: np.zeros(history.record.survey.deployed, dtype=np.intp))
     for row in history.record.ledger:
-        offers[int(row.at)][row.mote] += history.joined[history.spell(row.at), row.mote]
+        offers[int(row.at)][row.mote] += history.joined[history.interval_at(row.at), row.mote]
     return offers
 
 

@@ -18,7 +18,7 @@ from frostline.formats.survey_file import read_survey
 from frostline.testbed.fading import Fading
 from frostline.testbed.scenario.resolved import ResolvedScenario
 
-LEAST_HOLDERS = 40  # of promise 1
+HOLDERS_MIN = 40  # of promise 1
 
 Motes = NDArray[np.intp]
 Mask = NDArray[np.bool_]  # by mote
@@ -26,7 +26,7 @@ Points = NDArray[np.float64]
 _Row = TypeVar("_Row")
 
 
-class Offered(NamedTuple):
+class LedgerRow(NamedTuple):
     """A row of the ledger. What never happened is at infinity."""
 
     at: float
@@ -38,7 +38,7 @@ class Offered(NamedTuple):
     expired_at: float
 
 
-class Fault(NamedTuple):
+class FaultRow(NamedTuple):
     kind: str
     at: float
     until: float  # infinite for a kind that has no end
@@ -49,7 +49,7 @@ class Fault(NamedTuple):
     hours: float = 0.0  # of a skew
 
 
-class Flight(NamedTuple):
+class FlightRow(NamedTuple):
     number: int
     at: float
     roll_call: bool
@@ -81,14 +81,14 @@ class Record:
     lag_hours: float
     positions_m: Points
     links: dict[tuple[int, int], float]
-    faults: list[Fault]
-    ledger: list[Offered]
+    faults: list[FaultRow]
+    ledger: list[LedgerRow]
     radio: list[RadioHour]
-    flights: list[Flight]
+    flights: list[FlightRow]
     # Who answered the roll calls whose files lie on another host, by time.
     roll_calls_elsewhere: dict[float, list[int]] = field(default_factory=dict)
 
-    def answer(self, flight: Flight, mote: int) -> bytes:
+    def answer(self, flight: FlightRow, mote: int) -> bytes:
         return (self.path / "flights" / str(flight.number) / f"{mote}.bin").read_bytes()
 
 
@@ -115,7 +115,7 @@ def read_unfinished(path: Path) -> Record:
     return replace(record, hours=max(times, default=0))
 
 
-def read_flights(path: Path, survey: Survey) -> list[Flight]:
+def read_flights(path: Path, survey: Survey) -> list[FlightRow]:
     """Those that a run has flown so far."""
     return _Reader(path, survey.deployed).flights()
 
@@ -124,7 +124,7 @@ def planned_record(season: ResolvedScenario, survey: Survey) -> Record:
     """What is known of a run before it is played: its ground and its faults."""
     links = {(one, other): share for one, out in enumerate(season.basin.links) for other, share in out}
     faults = [
-        Fault(
+        FaultRow(
             fault.kind,
             fault.at_s / HOUR_S,
             math.inf if fault.until_s is None else fault.until_s / HOUR_S,
@@ -163,7 +163,7 @@ class _Reader:
             roll_calls_elsewhere=self._roll_calls(),
         )
 
-    def flights(self) -> list[Flight]:
+    def flights(self) -> list[FlightRow]:
         return self._rows("flights.csv", self._flight)
 
     def _rows(self, name: str, parse: Callable[[dict[str, str]], _Row]) -> list[_Row]:
@@ -186,8 +186,8 @@ class _Reader:
     def _link(self, row: dict[str, str]) -> tuple[tuple[int, int], float]:
         return (self._mote(row["src"]), self._mote(row["dst"])), float(row["delivery"])
 
-    def _faults(self) -> list[Fault]:
-        faults: dict[tuple[str, ...], Fault] = {}
+    def _faults(self) -> list[FaultRow]:
+        faults: dict[tuple[str, ...], FaultRow] = {}
 
         def add(row: dict[str, str]) -> None:
             mote, cells = self._mote(row.pop("mote")), tuple(row.values())
@@ -207,9 +207,9 @@ class _Reader:
                 answered[at].append(mote)
         return dict(answered)
 
-    def _offered(self, row: dict[str, str]) -> Offered:
+    def _offered(self, row: dict[str, str]) -> LedgerRow:
         offer = float(row["at"]), self._mote(row["mote"]), bytes.fromhex(row["payload"])
-        return Offered(
+        return LedgerRow(
             *offer, row["outcome"], row["reading"], _time(row["sealed_at"]), _time(row["expired_at"])
         )
 
@@ -218,23 +218,23 @@ class _Reader:
         used = int(row["flash_bytes"]), float(row["energy_mj"])
         return RadioHour(int(row["hour"]), self._mote(row["mote"]), *sent, *used)
 
-    def _flight(self, row: dict[str, str]) -> Flight:
+    def _flight(self, row: dict[str, str]) -> FlightRow:
         number = int(row["flight"])
         states = self._rows(
             f"flights/{number}/answers.csv", lambda row: (self._mote(row["mote"]), row["state"] == "current")
         )
         retire, briefs = (tuple(map(self._mote, row.get(key, "").split())) for key in ("retire", "briefs"))
         when = number, float(row["at"]), row["roll_call"] == "1"
-        return Flight(*when, dict(states), retire, briefs if row.get("cut_short") == "1" else None)
+        return FlightRow(*when, dict(states), retire, briefs if row.get("cut_short") == "1" else None)
 
 
-def _fault(row: dict[str, str]) -> Fault:
+def _fault(row: dict[str, str]) -> FaultRow:
     """With no mote yet."""
     to, loss, hours = (float(row[key] or 0) for key in ("to", "loss", "hours"))
     fading = None
     if row["kind"] == "fade":
         fading = Fading(float(row["chance"]), 60 * float(row["minutes"]), int(row["seed"]))
-    return Fault(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], fading, hours)
+    return FaultRow(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], fading, hours)
 
 
 def _time(cell: str) -> float:

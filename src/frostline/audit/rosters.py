@@ -13,14 +13,14 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.audit.record import Flight, Mask, Motes, Record
+from frostline.audit.record import FlightRow, Mask, Motes, Record
 from frostline.formats.survey import Survey
 
 Hours = NDArray[np.float64]  # by mote
 
 
 @dataclass
-class Version:
+class RosterVersion:
     at: float
     members: Mask
     retired: int  # how many motes were by then
@@ -33,18 +33,18 @@ def stands(survey: Survey, answered: Mask, roster: Mask) -> bool:
     return bool(has_majority) and survey.is_quorum(np.flatnonzero(answered).tolist())
 
 
-class Rosters:
+class RosterHistory:
     """`handed` has a row for each of `flights`: the version that it gave each mote, or -1."""
 
     def __init__(self, record: Record) -> None:
         self._survey = record.survey
         self._nobody = np.zeros(record.survey.deployed, dtype=np.bool_)
         elsewhere = [
-            Flight(-1, at, True, dict.fromkeys(motes, False))
+            FlightRow(-1, at, True, dict.fromkeys(motes, False))
             for at, motes in record.roll_calls_elsewhere.items()
         ]
         self.flights = sorted([*record.flights, *elsewhere], key=lambda flight: flight.at)
-        self.versions = [Version(0.0, ~self._nobody, 0)]
+        self.versions = [RosterVersion(0.0, ~self._nobody, 0)]
         self.handed: list[Motes] = []
         self._times = [flight.at for flight in self.flights]
         self._retired = [self._nobody]
@@ -71,11 +71,11 @@ class Rosters:
         chosen[list(motes)] = True
         return chosen
 
-    def _fly(self, flight: Flight) -> Motes:
+    def _fly(self, flight: FlightRow) -> Motes:
         standing, retired = self.versions[-1], self._retired[-1]
         answered = self._mask(flight.current)
         handed = np.where(answered, len(self.versions) - 1, -1)
-        called = Version(flight.at, answered & ~retired, int(retired.sum()))
+        called = RosterVersion(flight.at, answered & ~retired, int(retired.sum()))
         is_new = (called.members != standing.members).any() or called.retired != standing.retired
         if flight.roll_call and is_new and stands(self._survey, called.members, standing.members & ~retired):
             handed[list(flight.briefed)] = len(self.versions)

@@ -5,20 +5,20 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from frostline.audit.record import Fault, Record
+from frostline.audit.record import FaultRow, Record
 
-_MOST_PER_STEP_HOURS = 2 / 60  # a mote notices a longer step back at its next heartbeat, and loses no more
+_PER_STEP_HOURS_MAX = 2 / 60  # a mote notices a longer step back at its next heartbeat, and loses no more
 _STOPPED_HOURS = 10 / 60  # lost in one hour
 
 
-def stoppages(record: Record) -> Iterator[Fault]:
+def stoppages(record: Record) -> Iterator[FaultRow]:
     """Each step back by which some motes have lost that much, with those motes alone."""
-    lost_hours, recent = np.zeros(record.survey.deployed), deque[Fault]()
+    lost_hours, recent = np.zeros(record.survey.deployed), deque[FaultRow]()
     for fault in sorted((fault for fault in record.faults if fault.hours < 0), key=lambda fault: fault.at):
         while recent and recent[0].at < fault.at - 1:
             old = recent.popleft()
-            lost_hours[old.motes] -= min(-old.hours, _MOST_PER_STEP_HOURS)
+            lost_hours[old.motes] -= min(-old.hours, _PER_STEP_HOURS_MAX)
         recent.append(fault)
-        lost_hours[fault.motes] += min(-fault.hours, _MOST_PER_STEP_HOURS)
+        lost_hours[fault.motes] += min(-fault.hours, _PER_STEP_HOURS_MAX)
         if stopped := [mote for mote in fault.motes if lost_hours[mote] > _STOPPED_HOURS]:
             yield fault._replace(motes=stopped)

@@ -6,19 +6,19 @@ from collections.abc import Sequence
 from frostline.audit.clocks import Clocks
 from frostline.audit.finding import Finding
 from frostline.audit.history import History
-from frostline.audit.record import Offered
+from frostline.audit.record import LedgerRow
 from frostline.drone.decode import Recovered
 from frostline.formats.survey import HOUR_S
 
 TIME_GOOD_TO_HOURS = 1 / 60
 
 
-class Values:
+class ValueCheck:
     def __init__(self, history: History) -> None:
         self._clocks, self._lag_hours = Clocks(history), history.record.lag_hours
         self._by_id = {row.reading: row for row in history.record.ledger if row.reading}
         # A mote may have kept a reading although its reply never came.
-        self._without_id: dict[tuple[int, bytes], list[Offered]] = defaultdict(list)
+        self._without_id: dict[tuple[int, bytes], list[LedgerRow]] = defaultdict(list)
         for row in history.record.ledger:
             if not row.reading:
                 self._without_id[row.mote, row.payload].append(row)
@@ -48,7 +48,7 @@ class Values:
         clock = f"clock had jumped {back:.3f} back and {forward:.3f} forward since it was set"
         return f"is dated {at:.3f}, but was offered at {row.at:.3f} to a mote whose {clock}"
 
-    def _is_in_time(self, row: Offered, at: float) -> bool:
+    def _is_in_time(self, row: LedgerRow, at: float) -> bool:
         slack = TIME_GOOD_TO_HOURS + self._lag_hours
         if abs(at - row.at) <= slack:
             return True

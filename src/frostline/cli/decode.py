@@ -1,27 +1,42 @@
-"""`frostline decode`: rebuild the readings from answer files and nothing else."""
+"""`frostline decode` and `inspect`, which read answer files and nothing else.
+
+This module imports no heavy library, because start-up is a large part of a decode's time.
+"""
 
 import sys
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import cache
 from pathlib import Path
 
 import click
+import msgspec
 
-from frostline.cli.answer_files import files_argument, no_answers, read_files, survey_option, warn_ignored
+from frostline.cli.options import json_option, print_json
 from frostline.cli.progress import status_line
-from frostline.cli.scripting import json_option, print_json
-from frostline.errors import UserError
+from frostline.drone.decode import Decoded
+from frostline.drone.decode import decode as decode_answers
+from frostline.drone.decode_folder import write_decoded
+from frostline.errors import Malformed, UserError
+from frostline.formats.answer import BatchState, CodewordShape, parse_answer_file
+from frostline.formats.survey_file import read_survey
 
 INCOMPLETE = 1
-_MOST_SUSPECTS_SHOWN = 20
+_SUSPECTS_SHOWN_MAX = 20
 _FILES_BETWEEN_UPDATES = 100
+_FILE_BYTES_MAX = 32 << 20  # more than an answer's counts can describe
+
+_survey_option = click.option(
+    "--survey", "survey_path", required=True, type=Path, metavar="FILE", help="The run's survey.toml."
+)
+_files_argument = click.argument("paths", nargs=-1, required=True, type=Path, metavar="FILE...")
 
 
 @click.command()
-@survey_option
+@_survey_option
 @click.option("--out", required=True, type=Path, metavar="DIR", help="The folder for the CSV files.")
 @json_option
-@files_argument
+@_files_argument
 def decode(survey_path: Path, out: Path, as_json: bool, paths: tuple[Path, ...]) -> None:
     """Rebuild the readings from answer files.
 
@@ -31,14 +46,10 @@ def decode(survey_path: Path, out: Path, as_json: bool, paths: tuple[Path, ...])
     Example:
       frostline decode --survey RUN/survey.toml --out decoded RUN/flights/0/*.bin
     """
-    from frostline.drone import decode as decoder
-    from frostline.drone.decode_folder import write_decoded
-    from frostline.formats.survey_file import read_survey
-
     read: list[Path] = []
 
     def contents(say: Callable[[str], None]) -> Iterator[bytes]:
-        for path, raw in read_files(paths):
+        for path, raw in _read_files(paths):
             if len(read) % _FILES_BETWEEN_UPDATES == 0:
                 say(f"reading answers: {len(read):,} of {len(paths):,}")
             read.append(path)
@@ -49,19 +60,22 @@ def decode(survey_path: Path, out: Path, as_json: bool, paths: tuple[Path, ...])
         raise UserError(f"{out} is a file; give --out a folder")
     survey = read_survey(survey_path)
     with status_line() as say:
-        decoded = decoder.decode(survey, contents(say))
+        decoded = decode_answers(survey, contents(say))
     for place, reason in decoded.ignored:
-        warn_ignored(read[place], reason)
+        _warn_ignored(read[place], reason)
     if not decoded.hours:
-        raise no_answers(survey_path)
+        raise _no_answers(survey_path)
     write_decoded(out, decoded)
     if decoded.suspects:
-        motes = ", ".join(str(suspect.mote) for suspect in decoded.suspects[:_MOST_SUSPECTS_SHOWN])
+        motes = ", ".join(str(suspect.mote) for suspect in decoded.suspects[:_SUSPECTS_SHOWN_MAX])
         click.echo(f"frostline: dropped false data from motes {motes}; see {out / 'suspects.csv'}", err=True)
-    pending, answers = (
-        sum(one.state == "pending" for one in decoded.readings),
-        len(read) - len(decoded.ignored),
-    )
+    _print_decoded(decoded, len(read) - len(decoded.ignored), survey.quorum, as_json)
+    if not decoded.complete:
+        sys.exit(INCOMPLETE)
+
+
+def _print_decoded(decoded: Decoded, answers: int, quorum: int, as_json: bool) -> None:
+    pending = sum(one.state == "pending" for one in decoded.readings)
     if as_json:
         counts = {"readings": len(decoded.readings), "pending": pending, "answers": answers}
         print_json(
@@ -74,6 +88,62 @@ def decode(survey_path: Path, out: Path, as_json: bool, paths: tuple[Path, ...])
             + ", ".join(f"{count} {verdict}" for verdict, count in sorted(verdicts.items()))
         )
         if not decoded.complete:
-            click.echo(f"Add more answers: those of any {survey.quorum:,} current motes complete every hour.")
-    if not decoded.complete:
-        sys.exit(INCOMPLETE)
+            click.echo(f"Add more answers: those of any {quorum:,} current motes complete every hour.")
+
+
+@click.command()
+@_survey_option
+@click.option("--hour", type=int, help="Only the batches that may hold readings of this hour.")
+@_files_argument
+def inspect(survey_path: Path, hour: int | None, paths: tuple[Path, ...]) -> None:
+    """Print a JSON line for each codeword in answer files.
+
+    For example: frostline inspect --survey RUN/survey.toml --hour 2 RUN/flights/0/17.bin
+    """
+
+    @cache
+    def describe(packed: bytes, state: int) -> tuple[int, dict[str, str]] | None:
+        name, generation_size, _ = CodewordShape.unpack(packed)
+        if hour is not None and hour not in name.hours():
+            return None
+        return generation_size, {"batch": str(name), "state": BatchState(state).name.lower()}
+
+    survey, encoder, answers = read_survey(survey_path), msgspec.json.Encoder(), 0
+    for path, raw in _read_files(paths):
+        try:
+            body = parse_answer_file(survey, raw).body
+        except Malformed as error:
+            _warn_ignored(path, str(error))
+            continue
+        answers += 1
+        lines = []
+        for packed, state, row in body.codewords():
+            if described := describe(packed, state):
+                generation_size, batch = described
+                lines.append({"mote": body.mote, **batch, "coefficients": list(row[:generation_size])})
+        sys.stdout.buffer.write(encoder.encode_lines(lines))
+    sys.stdout.buffer.flush()
+    if not answers:
+        raise _no_answers(survey_path)
+
+
+def _read_files(paths: Iterable[Path]) -> Iterator[tuple[Path, bytes]]:
+    """One file at a time, with a warning for each that cannot be read."""
+    for path in paths:
+        try:
+            if path.stat().st_size > _FILE_BYTES_MAX:
+                _warn_ignored(path, "it is too large to be an answer")
+            elif not path.is_file():
+                _warn_ignored(path, "it is not a file; name the answers, as in flights/0/*.bin")
+            else:
+                yield path, path.read_bytes()
+        except OSError as error:
+            _warn_ignored(path, error.strerror or "it cannot be read")
+
+
+def _warn_ignored(path: Path, reason: str) -> None:
+    click.echo(f"frostline: ignoring {path}: {reason}", err=True)
+
+
+def _no_answers(survey_path: Path) -> UserError:
+    return UserError(f"no file is an answer of the survey in {survey_path}; give its run's flights/N/*.bin")

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any, get_args
 import click
 
 from frostline.cli.live_mesh import describe_fault, mesh_argument
-from frostline.cli.scripting import json_option, print_json
+from frostline.cli.options import json_option, print_json
 from frostline.errors import UserError
 from frostline.testbed.scenario.resolved import FaultKind
 

@@ -14,8 +14,8 @@ from rich.text import Text
 
 from frostline.drone.archive import open_archive
 from frostline.drone.coverage import name_spans
+from frostline.drone.flight import Flight, FlightSetup
 from frostline.drone.routes import Point, lawnmower, met_along, where_next
-from frostline.drone.sortie import Site, Sortie
 from frostline.errors import UserError, writing
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.testbed.drone_link import DroneLink
@@ -24,7 +24,7 @@ from frostline.testbed.scenario.csv_inputs import read_waypoints
 _VISITS = "flight,at,order,mote,x,y,state,codewords,useful,received_bytes,sent_bytes,energy_mj"
 _BARS = "·▁▂▃▄▅▆▇█"
 _SPARE_WAYPOINTS = 3
-_MOST_SHOWN = 8
+_SHOWN_MAX = 8
 
 
 class Route(NamedTuple):
@@ -54,7 +54,7 @@ def parse_ids(text: str, deployed: int) -> list[int]:
 
 
 def fly_and_file(
-    site: Site, link: DroneLink, route: Route, roll_call: bool, retire: Sequence[int], out: Path
+    site: FlightSetup, link: DroneLink, route: Route, roll_call: bool, retire: Sequence[int], out: Path
 ) -> dict[str, Any]:
     """Fly, leave the drone's files in `out`, and return the facts of the flight."""
     if roll_call and (left_out := site.survey.deployed - len({*route.motes, *retire, *site.rosters.retired})):
@@ -62,14 +62,14 @@ def fly_and_file(
     with writing(out):
         out.mkdir(parents=True, exist_ok=True)
     with open_archive(out / "archive.sqlite", create=True) as archive:
-        sortie = Sortie(site, link, archive)
+        flight = Flight(site, link, archive)
         if retire:
-            sortie.retire(retire)
-        _fly(site, sortie, route, roll_call)
-        outcome = sortie.land()
-        new_readings, hours = archive.flights()[sortie.number].new_readings, archive.hours()
-    _add_visits(out / "visits.csv", site, sortie, link)
-    visits, bill, roster = sortie.visits, link.total(), sortie.rosters.standing
+            flight.retire(retire)
+        _fly(site, flight, route, roll_call)
+        outcome = flight.land()
+        new_readings, hours = archive.flights()[flight.number].new_readings, archive.hours()
+    _add_visits(out / "visits.csv", site, flight, link)
+    visits, bill, roster = flight.visits, link.total(), flight.rosters.standing
     states = Counter(visit.state for visit in visits.values())
     tried = [mote for mote, visit in visits.items() if visit.state != "silent"]
     untried = [mote for mote in range(site.survey.deployed) if mote in roster and mote not in visits]
@@ -77,19 +77,19 @@ def fly_and_file(
     waypoints = where_next(site.positions_m, tried, untried, places) if untried and places else []
     _write_waypoints(out / "next.csv", waypoints)
     return {
-        "flight": sortie.number,
-        "at": round(sortie.at_s / HOUR_S, 6),
+        "flight": flight.number,
+        "at": round(flight.at_s / HOUR_S, 6),
         "complete": not outcome.gaps,
         "gaps": outcome.gaps,
         "new_readings": new_readings,
         "hours": [
             hour._asdict() | {"missing_rank": outcome.missing_rank.get(hour.hour, 0)}
-            for hour in hours[sortie.hours.start :]
+            for hour in hours[flight.hours.start :]
         ],
         "motes": {state: states[state] for state in ("current", "behind", "silent")},
         "motes_pulled": sum(visit.useful > 0 for visit in visits.values()),
         "quorum": site.survey.quorum,
-        "suspects": sorted(sortie.hold.suspects),
+        "suspects": sorted(flight.decoder.suspects),
         "received_bytes": bill.received_bytes,
         "sent_bytes": bill.sent_bytes,
         "air_s": round(bill.air_s, 3),
@@ -97,8 +97,8 @@ def fly_and_file(
         "busiest_mote_mj": round(max(each.energy_mj for each in link.bills.values()), 3),
         "flown_m": round(max(route.flown_m[mote] for mote in visits)) if route.flown_m else None,
         "roster": {"version": roster.version, "motes": roster.size, "called": roll_call},
-        "roll_call": sortie.roll_call and sortie.roll_call._asdict(),
-        "retired": len(sortie.rosters.retired),
+        "roll_call": flight.roll_call and flight.roll_call._asdict(),
+        "retired": len(flight.rosters.retired),
         "next_waypoints": waypoints,
         "folder": str(out),
     }
@@ -152,39 +152,39 @@ def _roll_call_line(facts: Mapping[str, Any]) -> str:
 
 
 def _some(items: Sequence[str]) -> str:
-    more = len(items) - _MOST_SHOWN
-    return ", ".join(items[:_MOST_SHOWN]) + (f" and {more} more" if more > 0 else "")
+    more = len(items) - _SHOWN_MAX
+    return ", ".join(items[:_SHOWN_MAX]) + (f" and {more} more" if more > 0 else "")
 
 
-def _fly(site: Site, sortie: Sortie, route: Route, roll_call: bool) -> None:
+def _fly(site: FlightSetup, flight: Flight, route: Route, roll_call: bool) -> None:
     """On a terminal, each hour is a bar that fills with its rank."""
     console = Console(stderr=True)
     with Live(console=console, transient=True) as live:
-        for _ in sortie.fly(route.motes, to_the_end=roll_call):
+        for _ in flight.fly(route.motes, to_the_end=roll_call):
             if console.is_terminal:
-                live.update(Text(progress_of(sortie, site.survey.quorum)))
-        for told, _ in enumerate(sortie.call_roll() if roll_call else (), 1):
+                live.update(Text(progress_of(flight, site.survey.quorum)))
+        for told, _ in enumerate(flight.call_roll() if roll_call else (), 1):
             live.update(f"handing out the roster: {told:,} motes")
 
 
-def progress_of(sortie: Sortie, quorum: int) -> str:
-    ranks, hours = sortie.hold.ranks(), sortie.hours
+def progress_of(flight: Flight, quorum: int) -> str:
+    ranks, hours = flight.decoder.ranks(), flight.hours
     bars = (_BARS[(len(_BARS) - 1) * have // need] for have, need in (ranks.get(h, (0, 1)) for h in hours))
     return (
-        f"hour {hours.start} {''.join(bars)} {hours.stop - 1}\n{len(sortie.hold.unfinished):,} batches short"
-        f" of rank; heard {len(sortie.hold.reaching):,} motes that count, of a quorum of {quorum:,}"
+        f"hour {hours.start} {''.join(bars)} {hours.stop - 1}\n{len(flight.decoder.partial):,} batches short"
+        f" of rank; heard {len(flight.decoder.reaching):,} motes that count, of a quorum of {quorum:,}"
     )
 
 
-def _add_visits(path: Path, site: Site, sortie: Sortie, link: DroneLink) -> None:
-    flight = sortie.number, round(sortie.at_s / HOUR_S, 6)
+def _add_visits(path: Path, site: FlightSetup, flight: Flight, link: DroneLink) -> None:
+    when = flight.number, round(flight.at_s / HOUR_S, 6)
     with writing(path), path.open("a", newline="") as file:
         writer = csv.writer(file, lineterminator="\n")
         writer.writerows([] if file.tell() else [_VISITS.split(",")])
-        for order, (mote, *visit) in enumerate(sortie.visits.values()):
+        for order, (mote, *visit) in enumerate(flight.visits.values()):
             bill = link.bills[mote]
             costs = bill.received_bytes, bill.sent_bytes, round(bill.energy_mj, 3)
-            writer.writerow((*flight, order, mote, *site.positions_m[mote], *visit, *costs))
+            writer.writerow((*when, order, mote, *site.positions_m[mote], *visit, *costs))
 
 
 def _write_waypoints(path: Path, waypoints: Sequence[Point]) -> None:

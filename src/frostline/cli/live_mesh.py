@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING
 
 import click
 
+from frostline.cli.options import print_json
 from frostline.cli.progress import status_line
-from frostline.cli.scripting import print_json
 
 if TYPE_CHECKING:
     from frostline.testbed.live import Injected, LiveMesh, Status

@@ -9,13 +9,18 @@ from frostline.errors import UserError
 
 MISUSE = 2
 
-# Each is the function of that name in the module of that name.
+# A command is the function of its name, in the module that `_MODULES` gives or else in one of its own name.
 _SECTIONS = {
     "Play a scenario": ("demo", "sim", "run", "plan"),
     "Keep a mesh live": ("up", "status", "submit", "reading", "fault", "snapshot", "down"),
     "Bring the readings home": ("fly", "export", "decode", "inspect"),
     "See whether the promises held": ("check", "report", "torture"),
     "Use many machines": ("key", "host", "merge"),
+}
+_MODULES = {
+    "inspect": "decode",
+    **dict.fromkeys(("fly", "export"), "drone"),
+    **dict.fromkeys(("check", "report", "torture"), "audit"),
 }
 _COMMANDS = [name for names in _SECTIONS.values() for name in names]
 _WHOLE_SENTENCE = 200
@@ -41,7 +46,7 @@ class _LazyGroup(click.Group):
 
 
 def _load(name: str) -> click.Command:
-    command: click.Command = getattr(import_module(f"frostline.cli.{name}"), name)
+    command: click.Command = getattr(import_module(f"frostline.cli.{_MODULES.get(name, name)}"), name)
     return command
 
 

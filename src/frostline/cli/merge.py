@@ -7,8 +7,8 @@ from pathlib import Path
 import click
 
 from frostline.cli.key import key_option
+from frostline.cli.options import json_option, print_json
 from frostline.cli.running import print_summary
-from frostline.cli.scripting import json_option, print_json
 
 
 @click.command()

@@ -9,18 +9,17 @@ from typing import TYPE_CHECKING, Any, get_args
 
 import click
 
+from frostline.cli.options import jobs_option, json_option
 from frostline.cli.progress import status_line
-from frostline.cli.scripting import json_option
-from frostline.cli.sweeping import jobs_option
 from frostline.formats.survey import MOTES_MAX
 from frostline.testbed.scenario.resolved import GradeName
 
 if TYPE_CHECKING:
-    from frostline.plan.survey_plan import Plan
+    from frostline.plan.survey_plan import SurveyPlan
 
 OVER_BUDGET = 1
 _EXTRA_SHARE = 0.01
-_MOST_EXTRA_BY_DEFAULT = 50
+_EXTRA_BY_DEFAULT_MAX = 50
 
 
 class _Number(click.FloatRange):
@@ -73,17 +72,17 @@ def plan(
     For example: frostline plan scenarios/long-tongue.geojson --motes 600 -k 160
     """
     from frostline.audit.workers import cores
-    from frostline.plan.papers import summary, write_papers
+    from frostline.plan.outputs import summary, write_outputs
     from frostline.plan.proposal import Options, read_proposal
-    from frostline.plan.survey_plan import Plan
+    from frostline.plan.survey_plan import SurveyPlan
 
     out = out or next(path for number in count(1) if not (path := Path(f"runs/plan-{number}")).exists())
     proposal = read_proposal(site, Options(**given))
     if extra is None:
-        extra = min(math.ceil(_EXTRA_SHARE * len(proposal.site.basin)), _MOST_EXTRA_BY_DEFAULT)
+        extra = min(math.ceil(_EXTRA_SHARE * len(proposal.site.basin)), _EXTRA_BY_DEFAULT_MAX)
     with status_line() as say:
-        made = Plan(proposal, out, extra, hours, jobs or cores(), say)
-    write_papers(made)
+        made = SurveyPlan(proposal, out, extra, hours, jobs or cores(), say)
+    write_outputs(made)
     if as_json:
         click.echo(json.dumps(summary(made), indent=2))
     else:
@@ -92,7 +91,7 @@ def plan(
         sys.exit(OVER_BUDGET)
 
 
-def _print_plan(made: "Plan") -> None:
+def _print_plan(made: "SurveyPlan") -> None:
     from rich import box
     from rich.console import Console
     from rich.table import Table

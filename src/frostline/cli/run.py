@@ -6,9 +6,9 @@ from typing import TYPE_CHECKING
 
 import click
 
+from frostline.cli.options import json_option
 from frostline.cli.progress import progress_bar
 from frostline.cli.running import pcap_option, print_summary, scenario_arguments
-from frostline.cli.scripting import json_option
 from frostline.errors import UserError
 
 if TYPE_CHECKING:

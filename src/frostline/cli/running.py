@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import click
 
-from frostline.cli.scripting import print_json
+from frostline.cli.options import print_json
 from frostline.errors import UserError
 
 _Command = TypeVar("_Command", bound=Callable[..., None])

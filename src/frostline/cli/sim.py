@@ -4,10 +4,10 @@ from pathlib import Path
 
 import click
 
-from frostline.cli.check import tell
+from frostline.cli.findings import print_findings
+from frostline.cli.options import json_option
 from frostline.cli.progress import progress_bar
 from frostline.cli.running import pcap_option, print_summary, scenario_arguments
-from frostline.cli.scripting import json_option
 
 
 @click.command()
@@ -48,4 +48,4 @@ def sim(
             Simulator(season, out, protocol, tap=tap).run(hours, show_hour)
     print_summary(out, as_json)
     if monitor:
-        tell([monitored.finding()], as_json)
+        print_findings([monitored.finding()], as_json)

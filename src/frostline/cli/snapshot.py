@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 import click
 
 from frostline.cli.live_mesh import mesh_argument
-from frostline.cli.scripting import json_option, print_json
+from frostline.cli.options import json_option, print_json
 
 if TYPE_CHECKING:
     from frostline.testbed.live import LiveMesh

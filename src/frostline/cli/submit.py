@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 import click
 
 from frostline.cli.live_mesh import follow_reading, mesh_argument, timeout_option, wait_option
-from frostline.cli.scripting import json_option
+from frostline.cli.options import json_option
 from frostline.errors import UserError
 
 if TYPE_CHECKING:

@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING
 import click
 
 from frostline.cli.live_mesh import mesh_argument, print_status
+from frostline.cli.options import json_option
 from frostline.cli.progress import status_line
-from frostline.cli.scripting import json_option
 
 if TYPE_CHECKING:
     from frostline.testbed.live import LiveMesh

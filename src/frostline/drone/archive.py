@@ -14,7 +14,7 @@ from math import isfinite
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-from frostline.drone.coverage import Chain, Cover, spans_of
+from frostline.drone.coverage import Cover, CoverChain, spans_of
 from frostline.drone.decode import Hour, Recovered
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
@@ -77,14 +77,14 @@ class MoteRow(NamedTuple):
     health: Health | None  # None if it was never heard
 
 
-class FlightRow(NamedTuple):
+class ArchivedFlight(NamedTuple):
     flight: int
     at_s: float
     finished: bool
     new_readings: int
 
 
-class Missing(NamedTuple):
+class MissingBatch(NamedTuple):
     """A batch that a flight left short of rank, and the hours that it may have held."""
 
     name: BatchName
@@ -94,7 +94,7 @@ class Missing(NamedTuple):
     rank: int  # that it lacks
 
 
-class Judged(NamedTuple):
+class HourVerdict(NamedTuple):
     """All that the archive says of an hour, but for its counts of readings."""
 
     verdict: Verdict
@@ -157,7 +157,7 @@ class Archive:
         """By mote, for those that have any."""
         return dict(self._run("SELECT mote, count(*) FROM readings GROUP BY mote"))
 
-    def judged(self) -> list[Judged]:
+    def judged(self) -> list[HourVerdict]:
         """By hour, from hour 0 to that of the last flight."""
         chain, last = self._chain(), len(self._covers()) - 1
         ranks, spoilt = Counter[int](), set[int]()
@@ -169,9 +169,11 @@ class Archive:
         for hour in chain.hours:
             until = None if hour in spoilt else chain.complete_until(hour)
             if until == last:
-                judged.append(Judged("complete", until, 0))
+                judged.append(HourVerdict("complete", until, 0))
             else:
-                judged.append(Judged("undecodable" if ranks[hour] else "unconfirmed", until, ranks[hour]))
+                judged.append(
+                    HourVerdict("undecodable" if ranks[hour] else "unconfirmed", until, ranks[hour])
+                )
         return judged
 
     def hours(self) -> list[Hour]:
@@ -197,10 +199,10 @@ class Archive:
             for mote, x, y, state, *health in self._run("SELECT * FROM motes ORDER BY mote")
         ]
 
-    def flights(self) -> list[FlightRow]:
+    def flights(self) -> list[ArchivedFlight]:
         new = dict(self._run("SELECT flight, count(*) FROM readings GROUP BY flight"))
         return [
-            FlightRow(flight, at_s, bool(finished), new.get(flight, 0))
+            ArchivedFlight(flight, at_s, bool(finished), new.get(flight, 0))
             for flight, at_s, finished in self._run("SELECT flight, at_s, finished FROM flights ORDER BY 1")
         ]
 
@@ -271,7 +273,7 @@ class Archive:
         self._run("UPDATE batches SET sealed = 1 WHERE name = ?", (packed,))
 
     def end_flight(
-        self, cover: Cover, missing: Iterable[Missing], window_start_s: int, tried_all: bool
+        self, cover: Cover, missing: Iterable[MissingBatch], window_start_s: int, tried_all: bool
     ) -> None:
         """After a flight that `tried_all` motes, later ones stop trying to close gaps before its window."""
         query = "UPDATE flights SET since_s = ?, in_round_s = ?, finished = 1 WHERE flight = ?"
@@ -289,5 +291,5 @@ class Archive:
         query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
         return list(map(Cover._make, self._run(query)))
 
-    def _chain(self) -> Chain:
-        return Chain(self._covers())
+    def _chain(self) -> CoverChain:
+        return CoverChain(self._covers())

@@ -38,7 +38,7 @@ def quorum_horizon_s(survey: Survey, horizons_s: Mapping[int, float]) -> float:
     return max(sorted(group)[count - 1] if len(group) >= count else inf for group, count in groups)
 
 
-class Chain:
+class CoverChain:
     """Flights in order of time. Each *reaches back* as far as its cover and those before it are unbroken."""
 
     def __init__(self, covers: Sequence[Cover]) -> None:

@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from operator import attrgetter
 from typing import Literal, NamedTuple
 
-from frostline.drone.rebuild import Claim, Pile, Version, rebuild
+from frostline.drone.rebuild import Candidate, CodewordSet, MoteReport, rebuild
 from frostline.drone.verdicts import Failure, Verdict, judge_hours
 from frostline.errors import Malformed
 from frostline.formats.answer import AnswerFile, BatchState, CodewordShape, parse_answer_file
@@ -80,25 +80,27 @@ def decode(survey: Survey, files: Iterable[bytes]) -> Decoded:
 
 class _Decoder:
     def __init__(self, survey: Survey) -> None:
-        self.answered: list[Claim] = []
+        self.answered: list[MoteReport] = []
         self.readings: dict[str, Recovered] = {}
         self._survey = survey
-        self._piles: dict[bytes, Pile] = {}
+        self._codeword_sets: dict[bytes, CodewordSet] = {}
         self._polluted: Counter[int] = Counter()
         self._forged: Counter[int] = Counter()
         # The same answers always decode alike, yet no mote can foresee the search.
         self._rng = random.Random(survey.master_key)
 
     def take(self, file: AnswerFile) -> None:
-        mote, piles = file.body.mote, self._piles
-        claims = [Claim(mote, file.flight, file.current, state, file.horizon_s == 0) for state in BatchState]
-        self.answered.append(claims[BatchState.OPEN])
+        mote, codeword_sets = file.body.mote, self._codeword_sets
+        reports = [
+            MoteReport(mote, file.flight, file.current, state, file.horizon_s == 0) for state in BatchState
+        ]
+        self.answered.append(reports[BatchState.OPEN])
         for shape, state, row in file.body.codewords():
-            pile = piles.get(shape)
-            if pile is None:
-                pile = piles[shape] = Pile(CodewordShape.unpack(shape))
-            pile.rows.append(row)
-            pile.claims.append(claims[state])
+            codeword_set = codeword_sets.get(shape)
+            if codeword_set is None:
+                codeword_set = codeword_sets[shape] = CodewordSet(CodewordShape.unpack(shape))
+            codeword_set.rows.append(row)
+            codeword_set.reports.append(reports[state])
         for raw, sealed in file.body.readings():
             if source_of(raw) == mote and is_authentic(self._survey, raw):
                 self._recover(raw, sealed, "")
@@ -107,9 +109,9 @@ class _Decoder:
 
     def rebuild_all(self) -> dict[BatchName, Failure]:
         """Recover what can be, and return what was said of each batch that cannot."""
-        batches: dict[BatchName, list[Pile]] = defaultdict(list)
-        for pile in self._piles.values():
-            batches[pile.shape.name].append(pile)
+        batches: dict[BatchName, list[CodewordSet]] = defaultdict(list)
+        for codeword_set in self._codeword_sets.values():
+            batches[codeword_set.shape.name].append(codeword_set)
         failed = [name for name in sorted(batches) if not self._rebuild(name, batches[name])]
         if self._polluted:  # a liar caught late may be what stood in the way of an earlier batch
             failed = [name for name in failed if not self._rebuild(name, batches[name])]
@@ -119,21 +121,26 @@ class _Decoder:
         motes = sorted(self._polluted.keys() | self._forged.keys())
         return [Suspect(mote, self._polluted[mote], self._forged[mote]) for mote in motes]
 
-    def _rebuild(self, name: BatchName, piles: list[Pile]) -> bool:
-        rebuilt = rebuild(self._survey, piles, self._polluted, self._rng)
+    def _rebuild(self, name: BatchName, codeword_sets: list[CodewordSet]) -> bool:
+        rebuilt = rebuild(self._survey, codeword_sets, self._polluted, self._rng)
         self._polluted.update(rebuilt.polluters)
         sealed = BatchState.SEALED
-        for version in rebuilt.versions:
-            witnesses = (claim.mote for pile in piles for claim in pile.claims if claim.state is sealed)
-            self._recover_version(str(name), version, not version.holders.isdisjoint(witnesses))
+        for candidate in rebuilt.candidates:
+            witnesses = (
+                report.mote
+                for codeword_set in codeword_sets
+                for report in codeword_set.reports
+                if report.state is sealed
+            )
+            self._recover_candidate(str(name), candidate, not candidate.holders.isdisjoint(witnesses))
         return rebuilt.decoded
 
-    def _recover_version(self, batch: str, version: Version, sealed: bool) -> None:
-        for raw in version.readings:
+    def _recover_candidate(self, batch: str, candidate: Candidate, sealed: bool) -> None:
+        for raw in candidate.readings:
             if raw:
                 self._recover(raw, sealed, batch)
-            elif len(version.holders) == 1:  # any more, and the forger cannot be told from those it fooled
-                self._forged.update(version.holders)
+            elif len(candidate.holders) == 1:  # any more, and the forger cannot be told from those it fooled
+                self._forged.update(candidate.holders)
 
     def _recover(self, raw: bytes, sealed: bool, batch: str) -> None:
         """Keep a reading once: sealed if anyone says so, and with a sealed batch's name if it has one."""
@@ -149,6 +156,6 @@ class _Decoder:
             self.readings[key] = known._replace(batch=batch)
 
 
-def _failure_of(piles: list[Pile]) -> Failure:
-    claims = {claim for pile in piles for claim in pile.claims}
-    return Failure(claims, is_polluted=any(pile.is_of_full_rank() for pile in piles))
+def _failure_of(codeword_sets: list[CodewordSet]) -> Failure:
+    reports = {report for codeword_set in codeword_sets for report in codeword_set.reports}
+    return Failure(reports, is_polluted=any(codeword_set.is_of_full_rank() for codeword_set in codeword_sets))

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from itertools import chain
 from pathlib import Path
 
-from frostline.drafts import drafting
+from frostline.atomic_write import atomic_writes
 from frostline.drone.decode import Decoded, Hour, Suspect
 from frostline.formats.survey import HOUR_S
 
@@ -20,7 +20,7 @@ def write_decoded(folder: Path, decoded: Decoded) -> None:
         "suspects.csv": map(_line, [Suspect._fields, *decoded.suspects]),
         "hours.csv": map(_line, [Hour._fields, *decoded.hours]),
     }
-    with drafting() as draft:
+    with atomic_writes() as draft:
         for name, lines in tables.items():
             with draft(folder / name).open("w", newline="") as file:
                 file.writelines(lines)

@@ -1,152 +1,220 @@
-"""A testbed's flight: a visit to every mote that takes all that it has, then perhaps the roll call.
+"""A flight for the archive: the drone visits motes one by one, decodes as it goes, and stops when it is sure.
 
-The visits are those of any flight (`talk.py`), but many go on at once and nothing is decoded on the way.
-Every file of a flight bears the instant at which it began, so what a quorum of them owes is all that was
-sealed by then.
+What it owes is all that was sealed when it set out. Whatever a request brings is saved before the next is
+sent, so it can be killed at any instant. A testbed's flight (`flight.py`) makes the same visits.
 """
 
 import random
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
-from typing import NamedTuple
+from math import floor
+from typing import NamedTuple, Protocol, TypeVar
 
-from frostline.drone.catalogues import Catalogues
-from frostline.drone.crowd import Link, visit_all
-from frostline.drone.decode import decode
-from frostline.drone.rosters import Rosters
-from frostline.drone.talk import MOST_PAGES, Dialogue, Errand, Lost, Talk, pay_visit
-from frostline.drone.verdicts import window_start_s
-from frostline.formats import visit
-from frostline.formats.answer import (
-    GENERATION_SIZE_MAX,
-    NONCE_BYTES,
-    Answer,
-    AnswerBody,
-    AnswerFile,
-    FlightId,
-    StoredCodeword,
-    pack_answer_file,
-    pack_body,
-)
+from frostline.drone.archive import Archive, Health, State
+from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, Fetcher, FetchPolicy
+from frostline.drone.incremental import IncrementalDecoder, VisitEnd
+from frostline.drone.index_cache import IndexCache
+from frostline.drone.partial_batch import PartialBatch
+from frostline.drone.rosters import RollCall, Rosters
+from frostline.drone.routes import Point
+from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
+from frostline.drone.visit_client import Dialogue, VisitClient, VisitContext, run_dialogue, visit_mote
+from frostline.errors import UserError
+from frostline.formats.answer import FlightId
 from frostline.formats.survey import Survey
-from frostline.formats.visit import PAGE_BYTES, DumpRequest, IndexEntry
+from frostline.formats.visit import short_id_of
+from frostline.mote.protocols import PROTOCOLS
 
-_TRIES = 1  # a testbed's link loses nothing
-_MOST_OF_A_KIND = (1 << 16) - 1  # that the head of an answer can count
+# With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
+TRIES_PER_REQUEST = 16
+
+_Result = TypeVar("_Result")
+_Whom = Callable[[PartialBatch], set[int]]  # the motes that are to be asked for a batch
 
 
-class Pulled(NamedTuple):
-    """One mote's answer, and the drone's judgement of it."""
+class RadioLink(Protocol):
+    """All that the drone knows of the world."""
+
+    def now_s(self) -> float:
+        """True survey time."""
+
+    def ask(self, mote: int, frame: bytes) -> list[bytes]:
+        """Send one frame, and return those that came back."""
+
+
+class FlightSetup(NamedTuple):
+    """What the drone is told before it sets out."""
+
+    survey: Survey
+    positions_m: Sequence[Point]  # by mote
+    rosters: Rosters  # which a flight changes
+    keep: Callable[[Rosters], None]  # must make them durable
+
+
+class VisitSummary(NamedTuple):
+    """What one flight had of one mote."""
 
     mote: int
-    file: bytes
-    current: bool
-    horizon_s: float
-    in_round_s: int
-
-    @classmethod
-    def of(cls, file: AnswerFile, packed: bytes) -> "Pulled":
-        return cls(file.body.mote, packed, file.current, file.horizon_s, file.body.in_round_s)
+    state: State
+    codewords: int
+    useful: int  # of them: those that added rank
 
 
-class Drone:
-    """The testbeds' drone. `keep` must make its record of rosters durable, if the testbed can lose it."""
+class FlightResult(NamedTuple):
+    """What the archive says once a flight has landed."""
 
-    def __init__(
-        self,
-        survey: Survey,
-        rng: random.Random,
-        rosters: Rosters | None = None,
-        keep: Callable[[], None] = lambda: None,
-    ) -> None:
-        self.rosters = rosters or Rosters.at_deployment(survey.deployed)
-        self._survey, self._rng, self._keep = survey, rng, keep
+    verdicts: dict[int, Verdict]  # by hour of the window
+    missing_rank: dict[int, int]  # by undecodable hour
+    motes_wanted: int  # the most rank that one batch of those hours lacks
+    gaps: list[tuple[int, int]]  # the first and last of each run of hours, since hour 0, that is not complete
+
+
+class Flight:
+    """Perhaps `retire`, exhaust `fly`, perhaps exhaust `call_roll`, and then `land`."""
+
+    def __init__(self, site: FlightSetup, link: RadioLink, archive: Archive) -> None:
+        survey = site.survey
+        if survey.protocol not in PROTOCOLS:
+            raise UserError(f"the survey's protocol {survey.protocol!r} is unknown to this drone")
+        self.at_s = float(link.now_s())
+        self.hours = hours_in_window(survey, self.at_s)
+        self.rosters = site.rosters
+        self.roll_call: RollCall | None = None
+        self.visits: dict[int, VisitSummary] = {}  # in the order of meeting
+        self._site, self._survey, self._link, self._archive = site, survey, link, archive
+        # The same flight always goes alike, yet no mote can foresee its checks and searches.
+        self._rng = random.Random(survey.master_key + self.at_s.hex().encode())
+        self._index_cache = IndexCache()
+        self._roster_versions: dict[int, int] = {}  # by mote that answered
+        with archive.saving():
+            self.number = archive.begin_flight(survey, site.positions_m, self.at_s)
+        generation_size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
+        self.decoder = IncrementalDecoder(
+            survey, generation_size, archive, FlightId(self.at_s, b""), self._rng
+        )
+        self._context = VisitContext(
+            survey, self.rosters, link.now_s, self.decoder.window_start_s, TRIES_PER_REQUEST
+        )
+
+    def retire(self, motes: Iterable[int]) -> None:
+        self.rosters.retire(self._survey, motes, self._link.now_s())
+        self._site.keep(self.rosters)
 
     def fly(
-        self, motes: Sequence[int], link: Link, roll_call: bool, briefs: Collection[int] | None = None
-    ) -> Iterator[Pulled]:
-        """Yield each answer. Exhaust it: the roll call follows the last one."""
-        answered = []
-        for pulled in self.pull(motes, link):
-            answered.append(pulled.mote)
-            yield pulled
-        if roll_call:
-            self.call_roll(answered, link, briefs)
+        self, route: Sequence[int], to_the_end: bool = False, policy: FetchPolicy = DEFAULT_POLICY
+    ) -> Iterator[VisitSummary]:
+        """Meet these motes in turn."""
+        decoder, quorum = self.decoder, self._survey.quorum
+        for place, mote in enumerate(route, 1):
+            motes_to_come = min(len(route) - place, max(quorum - len(decoder.reaching), 0))
+            yield self._visit(mote, policy, motes_to_come)
+            if not to_the_end and decoder.is_sure():
+                return
+        yield from self._go_back(NULL_VECTORS_ONLY, lambda batch: batch.skipped_motes)
+        # A check can err. Only a mote that owes nothing counts towards a quorum; short of one, the error
+        # matters only to a batch that lacks a single rank.
+        most_missing = decoder.generation_size if decoder.has_heard_a_quorum() else 1
+        yield from self._go_back(FETCH_ALL, partial(decoder.unfetched, most_missing=most_missing))
+        with self._archive.saving():
+            decoder.after_visit(at_any_cost=True)
+            decoder.salvage()
+        if not decoder.is_sure():  # so a source's own copy may be the only one
+            for mote in decoder.heard:
+                self._call_on(mote, partial(self._pull_own, sealed_too=True))
+                yield self.visits[mote]
 
-    def pull(self, motes: Sequence[int], link: Link) -> Iterator[Pulled]:
-        """The first half of a flight."""
-        return self._pull(self._take_off(link), motes, link)
-
-    def pull_moving(self, motes: Sequence[int], link: Link) -> list[Pulled]:
-        """As `pull`, from a mesh whose clock cannot be held.
-
-        A batch that is spread and sealed meanwhile may be in the last few answers only, and so look lost.
-        By then the others have it too, so they are asked once more. One that has lost its flash or
-        rebooted in between keeps its first answer.
-        """
-        flight = self._take_off(link)
-        answers = {pulled.mote: pulled for pulled in self._pull(flight, motes, link)}
-        has_quorum = self._survey.is_quorum([pulled.mote for pulled in answers.values() if pulled.current])
-        if has_quorum and not decode(self._survey, (pulled.file for pulled in answers.values())).complete:
-            for again in self._pull(flight, list(answers), link):
-                if again.current:
-                    answers[again.mote] = again
-        return list(answers.values())
-
-    def call_roll(self, answered: Collection[int], link: Link, briefs: Collection[int] | None = None) -> None:
-        """The second half. With `briefs`, the drone falls once it has handed the new roster to those."""
-        old = self.rosters.standing
-        self.rosters.call_roll(self._survey, answered, link.now_s())
+    def call_roll(self) -> Iterator[int]:
+        """After flying over the whole basin to the end. Yields each mote that it goes back to."""
+        versions, old = self._roster_versions, self.rosters.standing
+        if sum(version > old.version for version in versions.values()) >= WITNESSES_OF_A_SEAL:
+            raise UserError("motes have a newer roster than the drone's, so it may not call the roll")
+        self.roll_call = self.rosters.call_roll(self._survey, versions.keys(), self._link.now_s())
         if self.rosters.standing == old:
             return
-        self._keep()
-        errand = self._errand(link.now_s(), link)
-        told = sorted(answered if briefs is None else set(answered).intersection(briefs))
+        self._site.keep(self.rosters)
         # The old roster closes as its members move on, and only then can the others be admitted.
-        for motes in [mote for mote in told if mote in old], [mote for mote in told if mote not in old]:
-            for _ in visit_all(link, motes, lambda mote: pay_visit(errand, mote, Talk.greet)):
-                pass
+        for mote in sorted(versions, key=lambda mote: mote not in old):
+            self._call_on(mote, VisitClient.synchronise)  # if that fails, its neighbours will tell it
+            yield mote
 
-    def _take_off(self, link: Link) -> FlightId:
-        return FlightId(link.now_s(), self._rng.randbytes(NONCE_BYTES))
+    def land(self) -> FlightResult:
+        decoder, archive, retired = self.decoder, self._archive, self.rosters.retired
+        cover = decoder.cover()
+        missing = decoder.missing(cover)
+        tried_all = len(self.visits.keys() | retired) == self._survey.deployed
+        with archive.saving():
+            archive.end_flight(cover, missing, decoder.window_start_s, tried_all)
+        self._site.keep(self.rosters)
+        judged = archive.judged()
+        ranks = {hour: one.missing_rank for hour, one in enumerate(judged) if one.missing_rank}
+        short = (
+            one.rank for one in missing if any(one.first_hour <= hour <= one.last_hour for hour in ranks)
+        )
+        verdicts = {hour: judged[hour].verdict for hour in self.hours}
+        return FlightResult(verdicts, ranks, max(short, default=0), archive.gaps())
 
-    def _errand(self, at_s: float, link: Link) -> Errand:
-        start_s = window_start_s(self._survey, at_s)
-        return Errand(self._survey, self.rosters, link.now_s, start_s, _TRIES)
+    def _go_back(self, policy: FetchPolicy, passed_over: _Whom) -> Iterator[VisitSummary]:
+        decoder = self.decoder
+        for mote in reversed(list(decoder.heard)):
+            if any(mote in passed_over(batch) for batch in decoder.wanted()) and not decoder.is_sure():
+                yield self._visit(mote, policy, 0, passed_over if policy == FETCH_ALL else None)
 
-    def _pull(self, flight: FlightId, motes: Sequence[int], link: Link) -> Iterator[Pulled]:
-        errand = self._errand(flight.at_s, link)
-        business = partial(take_all, flight, Catalogues())
-        for file in visit_all(link, motes, lambda mote: pay_visit(errand, mote, business)):
-            yield Pulled.of(file, pack_answer_file(self._survey, file))
+    def _call_on(self, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]) -> _Result | None:
+        return run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
+
+    def _visit(
+        self, mote: int, policy: FetchPolicy, motes_to_come: int, only: _Whom | None = None
+    ) -> VisitSummary:
+        self.visits.setdefault(mote, VisitSummary(mote, "silent", 0, 0))
+        health = self._call_on(mote, partial(self._pull, policy, motes_to_come, only))
+        with self._archive.saving():
+            self._archive.note_mote(mote, self.visits[mote].state, health)
+            self.decoder.after_visit()
+        return self.visits[mote]
+
+    def _pull(
+        self, policy: FetchPolicy, motes_to_come: int, only: _Whom | None, client: VisitClient
+    ) -> Dialogue[Health]:
+        mote, opened_s = client.mote, self._link.now_s()
+        self._roster_versions[mote] = client.report.roster_version
+        self.visits[mote] = self.visits[mote]._replace(state="behind")  # until the visit's end shows better
+        index = yield from self._index_cache.read_index(client)
+        fetcher = Fetcher(self.decoder, client, policy, motes_to_come, self._rng)
+        for batches in self.decoder.take_index(client, index):
+            for some, null_vectors in fetcher.requests(
+                [one for one in batches if not only or mote in only(one)]
+            ):
+                rows = yield from fetcher.fetch(some, null_vectors)
+                with self._archive.saving():
+                    self._count(mote, *fetcher.take(some, null_vectors, rows))
+        if client.freshness.pending:  # which may be in no batch yet
+            yield from self._pull_own(client, sealed_too=False)
+        yield from client.close()
+        self.decoder.end_visit(mote, VisitEnd(client.horizon_s, client.in_round_s))
+        if client.is_current:
+            self.visits[mote] = self.visits[mote]._replace(state="current")
+        return _health_of(client, opened_s, sum(entry.held.bit_count() for entry in index))
+
+    def _count(self, mote: int, codewords: int, useful: int) -> None:
+        so_far = self.visits[mote]
+        self.visits[mote] = VisitSummary(
+            mote, so_far.state, so_far.codewords + codewords, so_far.useful + useful
+        )
+
+    def _pull_own(self, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
+        """The mote's own readings that the archive lacks."""
+        known = {short_id_of(found.reading) for found in self._archive.readings_of(client.mote)}
+        short_ids = yield from client.fetch_short_ids(sealed_too)
+        wanted = [short_id for short_id in short_ids if short_id not in known]
+        readings = yield from client.fetch_readings(wanted)
+        with self._archive.saving():
+            self.decoder.take_own(client.mote, readings)
 
 
-def take_all(flight: FlightId, catalogues: Catalogues, talk: Talk) -> Dialogue[AnswerFile]:
-    """A visit's business, if it is to take all that the mote has to give."""
-    catalogue = yield from catalogues.greet(talk)
-    codewords = yield from _sweep(talk, catalogue)
-    readings = yield from talk.fetch_readings((yield from talk.fetch_marks(sealed_too=True)))
-    yield from talk.take_leave()
-    version = talk.standing.roster_version
-    if max(version, len(codewords), len(readings)) > _MOST_OF_A_KIND:
-        raise Lost
-    answer = Answer(talk.mote, version, codewords, readings, talk.in_round_s)
-    return AnswerFile(flight, talk.is_current, AnswerBody(pack_body(answer)), talk.horizon_s)
-
-
-def _sweep(talk: Talk, catalogue: list[IndexEntry]) -> Dialogue[list[StoredCodeword]]:
-    """A codeword that is not in the catalogue came after the flight began, and is left out."""
-    lines = {line[:2]: line for line in catalogue}
-    codewords: list[StoredCodeword] = []
-    first, generation_size = DumpRequest(0, 0, 0), min(talk.report.generation_size, GENERATION_SIZE_MAX + 1)
-    for _ in range(MOST_PAGES):
-        page = yield from talk.fetch(first)
-        for start_tick, nonce, number, row in visit.parse_dump(page):
-            if line := lines.get((start_tick, nonce)):
-                codewords.append(
-                    StoredCodeword(line.name_of(number), generation_size, row, line.state_of(number))
-                )
-        if len(page.raw) < PAGE_BYTES:
-            return codewords
-        first = DumpRequest(start_tick, nonce, number + 1)
-    raise Lost
+def _health_of(client: VisitClient, opened_s: float, codewords: int) -> Health:
+    report = client.report
+    health = Health(opened_s, client.freshness.pending, codewords, None, None, None, report.roster_version)
+    if not report.has_health:
+        return health
+    error_s = report.wall_s - floor(opened_s)
+    return health._replace(room_bytes=report.room_bytes, neighbours=report.neighbours, clock_error_s=error_s)

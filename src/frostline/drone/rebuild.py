@@ -13,14 +13,14 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from frostline.coding.basis import inconsistent_rows, solve
-from frostline.drone.search import find_content
+from frostline.drone.pollution import find_content
 from frostline.errors import Malformed
 from frostline.formats.answer import BatchState, CodewordShape, FlightId
 from frostline.formats.batch import unpack_batch
 from frostline.formats.survey import Survey
 
 
-class Claim(NamedTuple):
+class MoteReport(NamedTuple):
     """Who gave a codeword, and what it said of the batch."""
 
     mote: int
@@ -31,26 +31,26 @@ class Claim(NamedTuple):
 
 
 @dataclass(slots=True)
-class Pile:
+class CodewordSet:
     """The codewords of one shape, and who gave each."""
 
     shape: CodewordShape
     rows: list[bytes] = field(default_factory=list)
-    claims: list[Claim] = field(default_factory=list)
+    reports: list[MoteReport] = field(default_factory=list)
 
     def is_of_full_rank(self) -> bool:
         """By the rows of current motes alone."""
-        rows = (row for row, claim in zip(self.rows, self.claims, strict=True) if claim.current)
+        rows = (row for row, report in zip(self.rows, self.reports, strict=True) if report.current)
         return solve(b"".join(rows), self.shape.generation_size, self.shape.length) is not None
 
     def by_mote(self) -> dict[int, list[bytes]]:
         given = defaultdict(list)
-        for claim, row in zip(self.claims, self.rows, strict=True):
-            given[claim.mote].append(row)
+        for report, row in zip(self.reports, self.rows, strict=True):
+            given[report.mote].append(row)
         return given
 
 
-class Version(NamedTuple):
+class Candidate(NamedTuple):
     """A content that verified."""
 
     readings: list[bytes | None]  # None for a forgery
@@ -59,48 +59,60 @@ class Version(NamedTuple):
 
 
 class Rebuilt(NamedTuple):
-    versions: list[Version]  # one, unless the batch is lost or someone forged another
+    candidates: list[Candidate]  # one, unless the batch is lost or someone forged another
     decoded: bool
     polluters: set[int]
 
 
-def rebuild(survey: Survey, piles: list[Pile], suspects: Container[int], rng: random.Random) -> Rebuilt:
-    """`piles` share a name. The rows of `suspects` are tried last."""
-    if len(piles) == 1 and (agreed := _unanimous(survey, piles[0])):
+def rebuild(
+    survey: Survey, codeword_sets: list[CodewordSet], suspects: Container[int], rng: random.Random
+) -> Rebuilt:
+    """`codeword_sets` share a name. The rows of `suspects` are tried last."""
+    if len(codeword_sets) == 1 and (agreed := _unanimous(survey, codeword_sets[0])):
         return Rebuilt([agreed], True, set())
-    given = [(pile, pile.by_mote()) for pile in piles]
+    given = [(codeword_set, codeword_set.by_mote()) for codeword_set in codeword_sets]
     given.sort(key=lambda pair: -len(pair[1]))
-    versions: list[Version] = []
-    best, best_shape = Version([], set(), set()), None
-    for pile, rows in given:
-        for version in _versions(survey, pile, rows, suspects, rng):
-            versions.append(version)
-            if len(version.holders) > len(best.holders):
-                best, best_shape = version, pile.shape
-    polluters = best.dissenters.union(*(rows for pile, rows in given if pile.shape != best_shape))
+    candidates: list[Candidate] = []
+    best, best_shape = Candidate([], set(), set()), None
+    for codeword_set, rows in given:
+        for candidate in _candidates(survey, codeword_set, rows, suspects, rng):
+            candidates.append(candidate)
+            if len(candidate.holders) > len(best.holders):
+                best, best_shape = candidate, codeword_set.shape
+    polluters = best.dissenters.union(
+        *(rows for codeword_set, rows in given if codeword_set.shape != best_shape)
+    )
     if len(polluters - best.holders) < len(best.holders):
-        return Rebuilt(versions, True, polluters)
+        return Rebuilt(candidates, True, polluters)
     # With no majority nobody can be blamed, and what failed to decode may be the true batch.
-    return Rebuilt(versions, not polluters.difference(*(version.holders for version in versions)), set())
+    return Rebuilt(
+        candidates, not polluters.difference(*(candidate.holders for candidate in candidates)), set()
+    )
 
 
-def _unanimous(survey: Survey, pile: Pile) -> Version | None:
+def _unanimous(survey: Survey, codeword_set: CodewordSet) -> Candidate | None:
     """What the search would find when nobody lies, with no work in Python for each row."""
-    name, generation_size, length = pile.shape
-    rows = b"".join(pile.rows)
+    name, generation_size, length = codeword_set.shape
+    rows = b"".join(codeword_set.rows)
     content = solve(rows, generation_size, length)
     if content is None or inconsistent_rows(rows, generation_size, content):
         return None
     try:
-        return Version(unpack_batch(survey, name, content), {claim.mote for claim in pile.claims}, set())
+        return Candidate(
+            unpack_batch(survey, name, content), {report.mote for report in codeword_set.reports}, set()
+        )
     except Malformed:
         return None
 
 
-def _versions(
-    survey: Survey, pile: Pile, given: dict[int, list[bytes]], suspects: Container[int], rng: random.Random
-) -> Iterator[Version]:
-    name, generation_size, _ = pile.shape
+def _candidates(
+    survey: Survey,
+    codeword_set: CodewordSet,
+    given: dict[int, list[bytes]],
+    suspects: Container[int],
+    rng: random.Random,
+) -> Iterator[Candidate]:
+    name, generation_size, _ = codeword_set.shape
 
     def verifies(content: bytes) -> bool:
         try:
@@ -115,10 +127,10 @@ def _versions(
         content = find_content(generation_size, [given[mote] for mote in unexplained], verifies, rng)
         if content is None:
             return
-        version = Version(unpack_batch(survey, name, content), set(), set())
-        wrong = set(inconsistent_rows(b"".join(pile.rows), generation_size, content))
-        for place, claim in enumerate(pile.claims):
-            (version.dissenters if place in wrong else version.holders).add(claim.mote)
-        yield version
-        most_holders = max(most_holders, len(version.holders))
-        unexplained = [mote for mote in unexplained if mote not in version.holders]
+        candidate = Candidate(unpack_batch(survey, name, content), set(), set())
+        wrong = set(inconsistent_rows(b"".join(codeword_set.rows), generation_size, content))
+        for place, report in enumerate(codeword_set.reports):
+            (candidate.dissenters if place in wrong else candidate.holders).add(report.mote)
+        yield candidate
+        most_holders = max(most_holders, len(candidate.holders))
+        unexplained = [mote for mote in unexplained if mote not in candidate.holders]

@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterable, Mapping
 from math import floor
 from typing import Literal, NamedTuple
 
-from frostline.drone.rebuild import Claim
+from frostline.drone.rebuild import MoteReport
 from frostline.formats.answer import BatchState, FlightId
 from frostline.formats.batch import BatchName
 from frostline.formats.survey import HOUR_S, Survey
@@ -27,17 +27,17 @@ WITNESSES_OF_A_SEAL = 2
 class Failure(NamedTuple):
     """What is known of a batch that did not decode."""
 
-    claims: Collection[Claim]
+    reports: Collection[MoteReport]
     is_polluted: bool  # it has full rank, but no content that verifies
 
 
 def judge_hours(
-    survey: Survey, answered: Collection[Claim], failed: Mapping[BatchName, Failure]
+    survey: Survey, answered: Collection[MoteReport], failed: Mapping[BatchName, Failure]
 ) -> dict[int, Verdict]:
     """A verdict for each hour of the newest flight's window, or none if nobody answered."""
     current: dict[FlightId, set[int]] = defaultdict(set)
-    for claim in answered:
-        current[claim.flight].update([claim.mote] if claim.current else [])
+    for report in answered:
+        current[report.flight].update([report.mote] if report.current else [])
     if not current:
         return {}
     now_s = max(flight.at_s for flight in current)
@@ -45,13 +45,13 @@ def judge_hours(
     hours = hours_in_window(survey, now_s)
     verdicts: dict[int, Verdict] = dict.fromkeys(hours, "complete" if has_quorum else "unconfirmed")
     lacks_nothing = survey.is_quorum(
-        {claim.mote for claim in answered if claim.lacks_nothing and claim.flight.at_s == now_s}
+        {report.mote for report in answered if report.lacks_nothing and report.flight.at_s == now_s}
     )
-    for name, (all_claims, is_polluted) in failed.items():
-        claims = [claim for claim in all_claims if claim.flight.at_s == now_s]
-        if has_quorum and was_sealed(claims) and (is_polluted or lacks_nothing):
-            verdicts.update((hour, "undecodable") for hour in hours_spoilt(name, hours))
-        elif not has_quorum and may_be_sealed(claims):
+    for name, (all_reports, is_polluted) in failed.items():
+        reports = [report for report in all_reports if report.flight.at_s == now_s]
+        if has_quorum and was_sealed(reports) and (is_polluted or lacks_nothing):
+            verdicts.update((hour, "undecodable") for hour in hours_affected(name, hours))
+        elif not has_quorum and may_be_sealed(reports):
             verdicts.update((hour, "undecodable") for hour in name.hours() if hour in hours)
     return verdicts
 
@@ -65,17 +65,17 @@ def window_start_s(survey: Survey, now_s: float) -> int:
     return hours_in_window(survey, now_s).start * HOUR_S
 
 
-def hours_spoilt(name: BatchName, hours: range) -> range:
+def hours_affected(name: BatchName, hours: range) -> range:
     """Those that a missing batch of these hours may have held. If its name says none, it may be any."""
     named = name.hours()
     return range(max(named.start, hours.start), min(named.stop, hours.stop)) or hours
 
 
-def was_sealed(claims: Iterable[Claim]) -> bool:
-    witnesses = {claim.mote for claim in claims if claim.current and claim.state is BatchState.SEALED}
+def was_sealed(reports: Iterable[MoteReport]) -> bool:
+    witnesses = {report.mote for report in reports if report.current and report.state is BatchState.SEALED}
     return len(witnesses) >= WITNESSES_OF_A_SEAL
 
 
-def may_be_sealed(claims: Iterable[Claim]) -> bool:
-    states = {claim.state for claim in claims}
+def may_be_sealed(reports: Iterable[MoteReport]) -> bool:
+    states = {report.state for report in reports}
     return BatchState.SEALED in states or states == {BatchState.OPEN}

@@ -13,13 +13,13 @@ import shapely
 from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
+from frostline.plan.load_model import RoutingTree, estimate_load, roots, sent
 from frostline.plan.site import Site
-from frostline.plan.strain import Tree, roots, sent, strain_of
 
 _SPOTS_PER_RANGE = 4
-_MOST_SPOTS = 6_000
-_STRAINED_SHARE = 0.05  # spots are sought round these motes, and round those that are cut off
-_LEAST_JOINED = 1 / 3  # of the motes. A mesh in smaller pieces needs another radio, not a few more motes
+_SPOTS_MAX = 6_000
+_BUSIEST_SHARE = 0.05  # spots are sought round these motes, and round those that are cut off
+_JOINED_MIN = 1 / 3  # of the motes. A mesh in smaller pieces needs another radio, not a few more motes
 _TOLL = 0.3  # for a spot, as a share of the dearest relay's price
 _TREES = 18
 _NO_WAY = 1e9  # the cost of a mote that is cut off, so that joining it comes before all else
@@ -29,7 +29,7 @@ def advise(
     site: Site, quorum: int, extra: int, on_progress: Callable[[int], None] = lambda _: None
 ) -> list[Points]:
     """Chains of places for at most `extra` motes in all, the most useful first. Half a chain is no use."""
-    if site.graph.largest_part().mean() < _LEAST_JOINED:
+    if site.graph.largest_part().mean() < _JOINED_MIN:
         return []
     step_m = site.range_m / _SPOTS_PER_RANGE
     lattice = np.concatenate([_lattice(part, step_m) for part in shapely.get_parts(site.ground)])
@@ -51,19 +51,22 @@ def _lattice(ground: shapely.Geometry, step_m: float) -> Points:
 
 def _best_chain(site: Site, lattice: Points, quorum: int, longest: int) -> Points:
     graph, motes = site.graph, len(site.basin)
-    strain, joined = strain_of(graph, quorum), graph.largest_part()
-    needy = ~joined | (strain >= np.quantile(strain, 1 - _STRAINED_SHARE))
+    load, joined = estimate_load(graph, quorum), graph.largest_part()
+    needy = ~joined | (load >= np.quantile(load, 1 - _BUSIEST_SHARE))
     away_m, _ = KDTree(site.points[needy]).query(lattice)
-    spots = lattice[np.argsort(away_m, kind="stable")[:_MOST_SPOTS]]
+    spots = lattice[np.argsort(away_m, kind="stable")[:_SPOTS_MAX]]
     with_spots = site.with_motes(spots).graph
-    prices = with_spots.prices(strain)
-    toll = _TOLL * prices[:motes].max()
-    prices[motes:] += toll
+    relay_costs = with_spots.relay_costs(load)
+    toll = _TOLL * relay_costs[:motes].max()
+    relay_costs[motes:] += toll
     savings: dict[tuple[int, ...], float] = defaultdict(float)
     for root in roots(joined, _TREES):
-        before, after = Tree.grow(graph.good, prices[:motes], root), Tree.grow(with_spots.good, prices, root)
+        before, after = (
+            RoutingTree.grow(graph.good, relay_costs[:motes], root),
+            RoutingTree.grow(with_spots.good, relay_costs, root),
+        )
         saved = np.minimum(before.costs, _NO_WAY) - after.costs[:motes]
-        flows = sent(after.beyond(np.arange(len(prices)) < motes), motes, quorum)
+        flows = sent(after.beyond(np.arange(len(relay_costs)) < motes), motes, quorum)
         for end in np.flatnonzero(after.parents[:motes] >= motes):
             chain, start = [], int(after.parents[end])
             while start >= motes:

@@ -7,17 +7,17 @@ from scipy.sparse import block_array, csr_array, diags_array
 from scipy.sparse.csgraph import maximum_flow
 
 from frostline.audit.record import Mask
-from frostline.audit.shapes import distances_m
+from frostline.audit.subsets import distances_m
+from frostline.plan.load_model import estimate_load
 from frostline.plan.site import Site
-from frostline.plan.strain import strain_of
 from frostline.report.page import counted
 
-_MOST_NECKS = 5
-_LEAST_STRAIN = 2  # times the mean. On open ground the highest is about 1.6
+_NECKS_MAX = 5
+_LOAD_MIN = 2  # times the mean. On open ground the highest is about 1.6
 _RADII = 2, 4, 6  # in radio ranges: a neck's own motes, and then wider looks for its two sides
 
 
-class Neck(NamedTuple):
+class BusyNeck(NamedTuple):
     """The death of `width` motes here would cut `beyond` off. Both are None if no small patch would."""
 
     place_m: list[float]
@@ -32,17 +32,17 @@ class Neck(NamedTuple):
         return f"losing {counted(self.width, 'mote')} here would cut off {self.beyond:,} or more"
 
 
-def find_necks(site: Site, quorum: int) -> list[Neck]:
+def find_necks(site: Site, quorum: int) -> list[BusyNeck]:
     """The most strained first."""
-    strain, joined = strain_of(site.graph, quorum), site.graph.largest_part()
-    unclaimed = joined & (strain >= _LEAST_STRAIN * strain[joined].mean())
-    necks: list[Neck] = []
-    while unclaimed.any() and len(necks) < _MOST_NECKS:
-        place_m = site.points[(strain * unclaimed).argmax()]
+    load, joined = estimate_load(site.graph, quorum), site.graph.largest_part()
+    unclaimed = joined & (load >= _LOAD_MIN * load[joined].mean())
+    necks: list[BusyNeck] = []
+    while unclaimed.any() and len(necks) < _NECKS_MAX:
+        place_m = site.points[(load * unclaimed).argmax()]
         ranges = distances_m(site.points, place_m) / site.range_m
         cuts = (_cut(site, joined & (ranges <= radius), joined, quorum) for radius in _RADII)
         width, beyond = next(filter(None, cuts), (None, None))
-        necks.append(Neck(place_m.tolist(), joined & (ranges <= _RADII[0]), width, beyond))
+        necks.append(BusyNeck(place_m.tolist(), joined & (ranges <= _RADII[0]), width, beyond))
         unclaimed &= ranges > _RADII[-1]
     return necks
 

@@ -9,7 +9,7 @@ from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
 from frostline.errors import UserError
-from frostline.plan.strain import Graph
+from frostline.plan.load_model import LinkGraph
 from frostline.report.basin_map import ground_under
 from frostline.testbed.scenario.placement import range_for
 from frostline.testbed.scenario.resolved import Basin
@@ -27,7 +27,7 @@ class Site:
     @classmethod
     def of(cls, basin: Basin, ground: shapely.Geometry | None, range_m: float | None = None) -> "Site":
         """What is not given is read off the motes: the ground that they cover, and their good links."""
-        good, points = Graph(basin.links).good, np.array(basin.positions_m)
+        good, points = LinkGraph(basin.links).good, np.array(basin.positions_m)
         if not good.nnz:
             raise UserError("no link delivers half both ways; give more motes, more range or less loss")
         range_m = range_m or max(range_for(points, (good.nnz - 1) / len(basin)), 1)
@@ -38,8 +38,8 @@ class Site:
         return np.array(self.basin.positions_m)
 
     @cached_property
-    def graph(self) -> Graph:
-        return Graph(self.basin.links)
+    def graph(self) -> LinkGraph:
+        return LinkGraph(self.basin.links)
 
     @cached_property
     def covered(self) -> float:

@@ -11,9 +11,9 @@ from frostline.audit.workers import share_out
 from frostline.errors import UserError, writing
 from frostline.formats.survey import quorum_of
 from frostline.plan.advice import advise
+from frostline.plan.calm_run import CalmRun, play
 from frostline.plan.necks import find_necks
 from frostline.plan.proposal import Proposal
-from frostline.plan.trial import Trial, play
 from frostline.report.page import counted
 from frostline.testbed.scenario.resolved import ResolvedScenario
 
@@ -21,14 +21,14 @@ RUNS = "as-given", "with-extra"
 _NOISE = 0.1  # motes placed at random moved the busiest 1% by 6% (journal/planning.md)
 
 
-class Load(NamedTuple):
+class PeakLoad(NamedTuple):
     """The worst among some motes."""
 
     energy_mj: float
     peak_frames: int
 
 
-class Plan:
+class SurveyPlan:
     """`trials` has the site as given and then, if any motes are advised, the site with them."""
 
     def __init__(
@@ -63,13 +63,13 @@ class Plan:
             play(season, sites[number], hours, out / RUNS[number], on_progress)
 
         share_out(simulate, range(len(sites)), jobs)
-        self.trials = [Trial(one, out / run) for one, run in zip(sites, RUNS, strict=False)]
+        self.trials = [CalmRun(one, out / run) for one, run in zip(sites, RUNS, strict=False)]
 
-    def loads(self, motes: Mask) -> list[Load]:
+    def loads(self, motes: Mask) -> list[PeakLoad]:
         """For each trial, among these motes of the site as given."""
         chosen = np.flatnonzero(motes)
         return [
-            Load(
+            PeakLoad(
                 float(np.nan_to_num(trial.energy.mean_mj[chosen]).max()),
                 int(np.nan_to_num(trial.energy.peak_frames[:, chosen]).max()),
             )

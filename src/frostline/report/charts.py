@@ -15,7 +15,7 @@ from numpy.typing import ArrayLike, NDArray
 BLUE, ORANGE, TEAL, RED, PURPLE = "#2468b4", "#dd7f0b", "#12897b", "#c8322f", "#8a4fbf"
 GREY, PALE = "#7b8794", "#a9b7c6"
 
-_MOST_STEPS = 7
+_STEPS_MAX = 7
 _GRAIN = 0.2  # percent: points closer than this are one
 
 
@@ -53,7 +53,7 @@ def hours_axis(hours: float) -> Axis:
     return Axis("survey hour", hours or 1)
 
 
-class Line(NamedTuple):
+class Curve(NamedTuple):
     """It breaks where y is nan."""
 
     label: str
@@ -72,11 +72,11 @@ class Chart:
     title: str
     x: Axis
     y: Axis
-    lines: Sequence[Line]
+    lines: Sequence[Curve]
     x_limit: Limit | None = None
     y_limit: Limit | None = None
 
-    def path(self, line: Line) -> str:
+    def path(self, line: Curve) -> str:
         """SVG path data. A lone point is drawn as a dot."""
         steps, last = [], (math.nan, math.nan)
         points = list(zip(self.x.percent(line.x).tolist(), self.y.percent(line.y).tolist(), strict=True))
@@ -91,5 +91,5 @@ class Chart:
 
 
 def _step(span: float) -> float:
-    power: float = 10.0 ** math.floor(math.log10(span / _MOST_STEPS))
-    return next(power * factor for factor in (1, 2, 5, 10) if span / (power * factor) <= _MOST_STEPS + 1e-9)
+    power: float = 10.0 ** math.floor(math.log10(span / _STEPS_MAX))
+    return next(power * factor for factor in (1, 2, 5, 10) if span / (power * factor) <= _STEPS_MAX + 1e-9)

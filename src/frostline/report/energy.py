@@ -15,7 +15,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
 from frostline.record.figures import rows_of
 from frostline.report.basin_map import Layer, Ramp, Style
-from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Limit, Line, hours_axis
+from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Curve, Limit, hours_axis
 from frostline.report.page import unit_for
 from frostline.testbed.meter import IDLE_MJ_PER_S
 from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J
@@ -100,8 +100,8 @@ class Energy:
         hours, middles = hours_axis(self._record.hours), np.arange(len(self.hourly_mj)) + 0.5
         most_mj, most_frames = (np.fmax.reduce(table, axis=1) for table in (self.hourly_mj, self.peak_frames))
         energy = [
-            Line("that hour's busiest mote", ORANGE, middles, most_mj),
-            Line("the mean", BLUE, middles, _mean(self.hourly_mj, axis=1)),
+            Curve("that hour's busiest mote", ORANGE, middles, most_mj),
+            Curve("the mean", BLUE, middles, _mean(self.hourly_mj, axis=1)),
         ]
         return [
             Chart("Radio energy in each hour", hours, Axis.holding("mJ", np.nanmax(most_mj)), energy),
@@ -109,7 +109,7 @@ class Energy:
                 "Most frames sent in 60 minutes",
                 hours,
                 Axis.holding("", max(np.nanmax(most_frames), FRAMES_PER_HOUR)),
-                [Line("by any one mote", ORANGE, middles, most_frames)],
+                [Curve("by any one mote", ORANGE, middles, most_frames)],
                 y_limit=Limit("budget", FRAMES_PER_HOUR),
             ),
         ]
@@ -120,7 +120,7 @@ class Energy:
         unit, length = unit_for(idling_hours.max())
         alive = np.repeat(np.linspace(100, 0, len(idling_hours) + 1), 2)[:-1]
         lines = [
-            Line(label, colour, np.append(0, np.repeat(np.sort(hours), 2)) / length, alive)
+            Curve(label, colour, np.append(0, np.repeat(np.sort(hours), 2)) / length, alive)
             for label, colour, hours in (
                 ("idle listening alone", GREY, idling_hours),
                 ("with the vault's frames", BLUE, self.life_hours[self._is_projected]),

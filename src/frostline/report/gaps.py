@@ -3,9 +3,9 @@
 from collections.abc import Iterator
 from math import inf
 
-from frostline.audit.record import Flight, Record
+from frostline.audit.record import FlightRow, Record
 from frostline.drone.archive import open_archive
-from frostline.drone.coverage import Chain, Cover, name_spans, quorum_horizon_s, spans_of
+from frostline.drone.coverage import Cover, CoverChain, name_spans, quorum_horizon_s, spans_of
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.record.figures import rows_of
@@ -13,7 +13,7 @@ from frostline.record.figures import rows_of
 
 def gaps_of(record: Record) -> Iterator[str]:
     """In words: those of the run's own flights, and those of an archive that `frostline fly` left there."""
-    chain = Chain([_cover_of(record, flight) for flight in record.flights])
+    chain = CoverChain([_cover_of(record, flight) for flight in record.flights])
     if spans := spans_of([hour for hour in chain.hours if not chain.is_complete(hour)]):
         yield f"the flights leave a gap: {name_spans(spans)} may lack sealed readings"
     if (path := record.path / "drone" / "archive.sqlite").exists():
@@ -22,7 +22,7 @@ def gaps_of(record: Record) -> Iterator[str]:
                 yield f"the drone's archive has a gap: {name_spans(spans)} may lack sealed readings"
 
 
-def _cover_of(record: Record, flight: Flight) -> Cover:
+def _cover_of(record: Record, flight: FlightRow) -> Cover:
     """A run's flight takes all that each mote has, so the motes' horizons are enough to tell."""
     path = record.path / "flights" / str(flight.number) / "answers.csv"
     try:

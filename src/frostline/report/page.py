@@ -5,7 +5,7 @@ from pathlib import Path
 
 import jinja2
 
-from frostline.drafts import drafting
+from frostline.atomic_write import atomic_writes
 from frostline.errors import UserError
 
 _UNITS = ("years", 365.25 * 24), ("days", 24), ("hours", 1), ("min", 1 / 60)
@@ -41,7 +41,7 @@ def write_page(path: Path, template: str, **context: object) -> None:
     environment.filters.update(span=span, number=number, counted=counted)
     text = environment.get_template(template).render(context)
     try:
-        with drafting() as draft:
+        with atomic_writes() as draft:
             draft(path).write_text(text, encoding="utf-8")
     except OSError as error:
         raise UserError(

@@ -15,8 +15,8 @@ import numpy as np
 from frostline.audit.history import DEATHS, History
 from frostline.audit.necks import Neck
 from frostline.audit.obstacles import lasting_split
-from frostline.audit.promises.sealing import FAST_TIER, SLOW_TIER
-from frostline.audit.record import Offered
+from frostline.audit.promises.p7_liveness import FAST_TIER, SLOW_TIER
+from frostline.audit.record import LedgerRow
 from frostline.mote.seal_bound import fewest_holders
 
 
@@ -78,9 +78,9 @@ class _Judge:
         least_joined = fewest_holders(self._survey.deployed, min(roster, joined))
         self._are_too_few = joined < least_joined or (self._is_stalled and not can_write_off)
 
-    def cause_of(self, row: Offered) -> Cause:
+    def cause_of(self, row: LedgerRow) -> Cause:
         history = self._history
-        most_silent_sixths = self._silent_sixths[history.spell(row.at) :].max()
+        most_silent_sixths = self._silent_sixths[history.interval_at(row.at) :].max()
         tier = FAST_TIER if most_silent_sixths <= FAST_TIER.silent_sixths else SLOW_TIER
         was_cut_off = not history.stays(history.joined, row.mote, row.at, self._end)
         fits = {

@@ -5,9 +5,9 @@ import math
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from frostline.audit.promises.sealing import FAST_TIER
+from frostline.audit.promises.p7_liveness import FAST_TIER
 from frostline.audit.record import Mask, Record
-from frostline.report.charts import BLUE, ORANGE, SHARE, Axis, Chart, Limit, Line, hours_axis
+from frostline.report.charts import BLUE, ORANGE, SHARE, Axis, Chart, Curve, Limit, hours_axis
 
 _MINUTES_UP_TO_HOURS = 3
 
@@ -44,11 +44,11 @@ class Readings:
         axis = Axis.holding(unit, scale * max(waits.max(), FAST_TIER.hours))
         limit = Limit("90 min", scale * FAST_TIER.hours)
         shares = 100 * np.arange(1, len(waits) + 1) / len(self.at)
-        within = Line("of all accepted readings", BLUE, scale * np.sort(waits), shares)
+        within = Curve("of all accepted readings", BLUE, scale * np.sort(waits), shares)
         hourly = [scale * waits[hour_of == hour] for hour in range(hour_of.max() + 1)]
         middles = np.minimum(np.arange(len(hourly)) + 0.5, self._record.hours)
         by_hour = [
-            Line(
+            Curve(
                 label, colour, middles, [np.quantile(one, share) if len(one) else math.nan for one in hourly]
             )
             for label, colour, share in (("the slowest that sealed", ORANGE, 1), ("the median", BLUE, 0.5))

@@ -6,23 +6,23 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from frostline.audit.check import check_history
-from frostline.audit.haul import Haul
+from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.necks import Neck, binding_necks
 from frostline.audit.obstacles import lasting_split
-from frostline.audit.promises.archived import Archived
+from frostline.audit.promises.p4_archive import ArchiveIntegrity
 from frostline.audit.record import read_record, read_unfinished
 from frostline.record.figures import figures_of
 from frostline.report.energy import IDLE_MJ_PER_HOUR, Energy
-from frostline.report.flights import Pull, pull_of
+from frostline.report.flights import FlightSummary, summarise_flight
 from frostline.report.gaps import gaps_of
 from frostline.report.page import write_page
 from frostline.report.pending import why_pending
 from frostline.report.readings import Readings
-from frostline.report.season_map import events_of, season_map, timeline
+from frostline.report.run_map import events_of, run_map, timeline
 
-_MOST_NECKS_NAMED = 5
-_MOST_RANK_CHARTS = 6
+_NECKS_NAMED_MAX = 5
+_RANK_CHARTS_MAX = 6
 
 
 class RunReport:
@@ -38,17 +38,17 @@ class RunReport:
         self.is_quick = quick and bool(record.flights)
         self._history = history = History(record)
         self._necks = binding_necks(history)
-        self.pulls: dict[int, Pull] = {}
+        self.pulls: dict[int, FlightSummary] = {}
         recovered: set[str] = set()
-        archived = Archived(history, jobs)
+        archived = ArchiveIntegrity(history, jobs)
 
-        def on_haul(haul: Haul) -> None:
-            archived.examine(haul)
-            self.pulls[haul.flight.number] = pull_of(haul)
-            recovered.update(haul.everyone.returned)
+        def on_evidence(evidence: FlightEvidence) -> None:
+            archived.examine(evidence)
+            self.pulls[evidence.flight.number] = summarise_flight(evidence)
+            recovered.update(evidence.everyone.returned)
 
         flights = [] if quick else record.flights
-        findings = check_history(history, flights, jobs, on_haul, say) if self.is_finished else {}
+        findings = check_history(history, flights, jobs, on_evidence, say) if self.is_finished else {}
         archived.conclude()
         self.findings = [*findings.values(), archived.finding] if self.is_finished else []
         say("drawing")
@@ -63,12 +63,12 @@ class RunReport:
             path,
             "report.html",
             report=self,
-            basin_map=season_map(self._history, readings, self.energy, self._necks),
+            basin_map=run_map(self._history, readings, self.energy, self._necks),
             timeline=timeline(record, readings),
             events=events_of(record),
             outcomes=Counter(row.outcome for row in record.ledger),
             seal_charts=readings.seal_charts(),
-            rank_charts=[pull.chart for pull in self.pulls.values() if pull.chart][-_MOST_RANK_CHARTS:],
+            rank_charts=[pull.chart for pull in self.pulls.values() if pull.chart][-_RANK_CHARTS_MAX:],
             idle_mj=IDLE_MJ_PER_HOUR,
         )
         return path
@@ -97,6 +97,6 @@ def _name_necks(necks: Sequence[Neck]) -> list[str]:
         f"in hour{'s' * (len(when) > 1)} {', '.join(when)} {description}"
         for description, when in sorted(hours.items(), key=lambda entry: -len(entry[1]))
     ]
-    if len(named) > _MOST_NECKS_NAMED + 1:
-        named[_MOST_NECKS_NAMED:] = [f"{len(named) - _MOST_NECKS_NAMED} more are in the notes on promise 7"]
+    if len(named) > _NECKS_NAMED_MAX + 1:
+        named[_NECKS_NAMED_MAX:] = [f"{len(named) - _NECKS_NAMED_MAX} more are in the notes on promise 7"]
     return named

@@ -30,7 +30,7 @@ class LinkUsage:
 
 
 class DroneLink:
-    """Implements `drone.sortie.Link` over any host of motes."""
+    """Implements `drone.flight.RadioLink` over any host of motes."""
 
     def __init__(self, serve: Serve, now_s: Callable[[], float], loss: float, rng: random.Random) -> None:
         self.now_s = now_s

@@ -15,8 +15,8 @@ from pathlib import Path
 import msgspec
 
 from frostline.drone.archive import open_archive
+from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.rosters import Rosters
-from frostline.drone.sortie import Outcome, Site, Sortie
 from frostline.errors import Malformed, UserError
 from frostline.formats.answer import Answer, BatchState, SourceReading, parse_answer_file
 from frostline.formats.frames import RosterPart, RoundName
@@ -34,27 +34,27 @@ from frostline.testbed.scenario.resolved import stream
 
 def fly_again(
     run: Path, flight: int, archive_path: Path, loss: float = 0.0, to_the_end: bool = False
-) -> Outcome:
+) -> FlightResult:
     """What `frostline fly RUN --flight N` does, into a scratch archive. That exits 1 if there are `gaps`."""
-    motes = ReplayedMotes(run, flight)
+    motes = ReplayedMotes(run, number)
     deployed = motes.site.survey.deployed
     route = stream(1, "route", motes.now_s()).sample(range(deployed), deployed)
     link = DroneLink(motes.serve, motes.now_s, loss, stream(1, "drone link"))
     with open_archive(archive_path, create=True, scratch=True) as archive:
-        sortie = Sortie(motes.site, link, archive)
-        for _ in sortie.fly(route, to_the_end):
+        flight = Flight(motes.site, link, archive)
+        for _ in flight.fly(route, to_the_end):
             pass
-        return sortie.land()
+        return flight.land()
 
 
-def fly_all_again(run: Path, archive_path: Path) -> Iterator[Outcome]:
+def fly_all_again(run: Path, archive_path: Path) -> Iterator[FlightResult]:
     """Each of a run's flights in turn. The archive is closed whenever this yields."""
     for flight, _ in enumerate(list(rows_of(run / "flights.csv"))):
         yield fly_again(run, flight, archive_path)
 
 
 class ReplayedMotes:
-    """`site` is for a `Sortie`, and `serve` and `now_s` for a `DroneLink`."""
+    """`site` is for a `Flight`, and `serve` and `now_s` for a `DroneLink`."""
 
     def __init__(self, run: Path, flight: int | None = None) -> None:
         """The last flight, unless another is named."""
@@ -75,7 +75,9 @@ class ReplayedMotes:
         except (KeyError, IndexError, TypeError, ValueError, FileNotFoundError, msgspec.DecodeError) as error:
             raise UserError(f"{run} is damaged ({error!r}); run its scenario again") from error
         # The horizons already allow for the older rosters.
-        self.site = Site(survey, positions_m, Rosters(found.standing, found.retired), keep=lambda _: None)
+        self.site = FlightSetup(
+            survey, positions_m, Rosters(found.standing, found.retired), keep=lambda _: None
+        )
         self._serving = lru_cache(maxsize=1)(self._load)  # the drone talks to one mote at a time
 
     def now_s(self) -> float:

@@ -12,8 +12,8 @@ from pathlib import Path
 
 import msgspec
 
-from frostline.drone.crowd import Link
-from frostline.drone.flight import Drone, Pulled
+from frostline.drone.concurrent import MeshLink
+from frostline.drone.dump import Drone, MoteDump
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError, writing
 from frostline.formats.survey import HOUR_S, Survey
@@ -92,12 +92,12 @@ class RunFolder:
         """A file that only some runners write."""
         self._add_rows(name, [header, *rows], mode="w")
 
-    def fly(self, flight: FlightPlan, drone: Drone, link: Link) -> None:
+    def fly(self, flight: FlightPlan, drone: Drone, link: MeshLink) -> None:
         """Make a flight of a season, with the clock held, and add it."""
         drone.rosters.retire(self._survey, flight.retire, link.now_s())
         self.add_flight(flight, drone.rosters, drone.fly(flight.motes, link, flight.roll_call, flight.briefs))
 
-    def add_flight(self, flight: FlightPlan, rosters: Rosters, pulled: Iterable[Pulled]) -> None:
+    def add_flight(self, flight: FlightPlan, rosters: Rosters, pulled: Iterable[MoteDump]) -> None:
         """Exhaust `pulled`. `rosters` are as the drone had them at take-off, and are written first."""
         folder = self.path / "flights" / str(flight.number)
         with writing(folder):

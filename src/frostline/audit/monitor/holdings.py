@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from frostline.audit.haul import Batch, symbols_of
+from frostline.audit.evidence import BatchMatrix, symbols_of
 from frostline.coding.basis import Basis
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
@@ -26,7 +26,7 @@ _CODEWORD_KIND = RECORDS.pack(CodewordRecord(0, b""))[0]
 
 
 @dataclass(eq=False)
-class Spread:
+class StoredBatch:
     """One batch's codewords. Sets of motes are integers, a bit a mote."""
 
     name: BatchName
@@ -37,11 +37,11 @@ class Spread:
 
 
 @dataclass
-class _Chip:
+class _FlashView:
     blocks: Snapshot = BLANK
     ends: dict[int, int] = field(default_factory=dict)  # by block
     codewords: dict[int, list[bytes]] = field(default_factory=lambda: defaultdict(list))  # by block
-    rounds: dict[RoundKey, set[Spread]] = field(default_factory=lambda: defaultdict(set))
+    rounds: dict[RoundKey, set[StoredBatch]] = field(default_factory=lambda: defaultdict(set))
     withheld: set[RoundKey] = field(default_factory=set)  # on flash, but the mote would not give them
 
 
@@ -49,20 +49,20 @@ class Holdings:
     """`symbols` is by reading, then batch. `weakened` has the batches given up since it was cleared."""
 
     def __init__(self, survey: Survey) -> None:
-        self.symbols: dict[str, dict[Spread, range]] = defaultdict(dict)
-        self.weakened: set[Spread] = set()
+        self.symbols: dict[str, dict[StoredBatch, range]] = defaultdict(dict)
+        self.weakened: set[StoredBatch] = set()
         self._survey = survey
         self._shape = PROTOCOLS[survey.protocol].shape(survey.config_of(0))
-        self._spreads: dict[tuple[bytes, int], Spread] = {}  # by name and length of a row
-        self._given_up: list[Spread] = []
-        self._chips = [_Chip() for _ in range(survey.deployed)]
+        self._batches: dict[tuple[bytes, int], StoredBatch] = {}  # by name and length of a row
+        self._given_up: list[StoredBatch] = []
+        self._chips = [_FlashView() for _ in range(survey.deployed)]
 
-    def update(self, mote: int, blocks: Snapshot, listed: Collection[RoundKey] | None) -> list[Spread]:
+    def update(self, mote: int, blocks: Snapshot, listed: Collection[RoundKey] | None) -> list[StoredBatch]:
         """Returns the batches of which the mote no longer has a codeword to give."""
         self._given_up = []
         self._read(mote, blocks)
         self._note_listed(mote, listed)
-        return [spread for spread in self._given_up if not spread.holders >> mote & 1]
+        return [stored for stored in self._given_up if not stored.holders >> mote & 1]
 
     def _read(self, mote: int, blocks: Snapshot) -> None:
         chip, gone = self._chips[mote], []
@@ -86,65 +86,65 @@ class Holdings:
         chip = self._chips[mote]
         withheld = set() if listed is None else chip.rounds.keys() - listed
         changed, chip.withheld = withheld ^ chip.withheld, withheld
-        for spread in (spread for key in changed for spread in chip.rounds[key]):
-            self._settle(mote, spread)
+        for stored in (stored for key in changed for stored in chip.rounds[key]):
+            self._settle(mote, stored)
 
     def mixers(self, reading: str) -> int:
         """The motes with a codeword in which one of the reading's symbols has some weight."""
         motes = 0
-        for spread, symbols in self.symbols[reading].items():
-            for mote, vectors in spread.vectors.items():
+        for stored, symbols in self.symbols[reading].items():
+            for mote, vectors in stored.vectors.items():
                 for vector in vectors:
                     if any(vector[symbols.start : symbols.stop]):
-                        motes |= spread.holders & 1 << mote
+                        motes |= stored.holders & 1 << mote
         return motes
 
-    def batch(self, spread: Spread) -> Batch:
+    def batch(self, stored: StoredBatch) -> BatchMatrix:
         """As the adversary wants it."""
         held = [
-            (mote, one) for mote, some in spread.vectors.items() if spread.holders >> mote & 1 for one in some
+            (mote, one) for mote, some in stored.vectors.items() if stored.holders >> mote & 1 for one in some
         ]
         vectors = np.frombuffer(b"".join(vector for _, vector in held), dtype=np.uint8)
         holders = np.array([mote for mote, _ in held], dtype=np.intp)
-        return Batch(str(spread.name), holders, vectors.reshape(-1, spread.basis.generation_size))
+        return BatchMatrix(str(stored.name), holders, vectors.reshape(-1, stored.basis.generation_size))
 
     def _count(self, mote: int, codeword: bytes, change: int) -> None:
         generation_size = self._shape.coefficient_bytes
         for row in self._shape.gf256_rows(codeword[NAME_BYTES:]):
-            spread, vector = self._spread_of(codeword[:NAME_BYTES], row), row[:generation_size]
-            vectors = spread.vectors[mote]
+            stored, vector = self._stored_of(codeword[:NAME_BYTES], row), row[:generation_size]
+            vectors = stored.vectors[mote]
             vectors[vector] += change
             if not vectors[vector]:
                 del vectors[vector]
-                self._weaken(mote, spread)
-            self._chips[mote].rounds[spread.name[:2]].add(spread)
-            self._settle(mote, spread)
+                self._weaken(mote, stored)
+            self._chips[mote].rounds[stored.name[:2]].add(stored)
+            self._settle(mote, stored)
 
-    def _settle(self, mote: int, spread: Spread) -> None:
-        if spread.vectors[mote] and spread.name[:2] not in self._chips[mote].withheld:
-            spread.holders |= 1 << mote
-        elif spread.holders >> mote & 1:
-            spread.holders ^= 1 << mote
-            self._given_up.append(spread)
-            self._weaken(mote, spread)
+    def _settle(self, mote: int, stored: StoredBatch) -> None:
+        if stored.vectors[mote] and stored.name[:2] not in self._chips[mote].withheld:
+            stored.holders |= 1 << mote
+        elif stored.holders >> mote & 1:
+            stored.holders ^= 1 << mote
+            self._given_up.append(stored)
+            self._weaken(mote, stored)
 
-    def _weaken(self, mote: int, spread: Spread) -> None:
-        spread.weakened |= 1 << mote
-        self.weakened.add(spread)
+    def _weaken(self, mote: int, stored: StoredBatch) -> None:
+        stored.weakened |= 1 << mote
+        self.weakened.add(stored)
 
-    def _spread_of(self, name: bytes, row: bytes) -> Spread:
+    def _stored_of(self, name: bytes, row: bytes) -> StoredBatch:
         """The first rows that reach full rank tell which readings the batch holds."""
-        spread = self._spreads.get((name, len(row)))
-        if spread is None:
+        stored = self._batches.get((name, len(row)))
+        if stored is None:
             basis = Basis(self._shape.coefficient_bytes)
-            spread = self._spreads[name, len(row)] = Spread(BatchName.unpack(name), basis)
-        if spread.basis.absorb(row) and (content := spread.basis.solve()):
+            stored = self._batches[name, len(row)] = StoredBatch(BatchName.unpack(name), basis)
+        if stored.basis.absorb(row) and (content := stored.basis.solve()):
             with suppress(Malformed):
                 for reading, symbols in symbols_of(
-                    self._survey, spread.name, content, spread.basis.generation_size
+                    self._survey, stored.name, content, stored.basis.generation_size
                 ):
-                    self.symbols[reading][spread] = symbols
-        return spread
+                    self.symbols[reading][stored] = symbols
+        return stored
 
 
 def _codewords_in(records: list[bytes]) -> list[bytes]:

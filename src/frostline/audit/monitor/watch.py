@@ -15,12 +15,12 @@ import numpy as np
 
 from frostline.audit.finding import Finding
 from frostline.audit.history import BOOTS, History
-from frostline.audit.monitor.debts import Debt, Debts
+from frostline.audit.monitor.blind_search import BlindSetSearch, WatchedReadings
 from frostline.audit.monitor.erasures import Erasures
-from frostline.audit.monitor.holdings import Holdings, Spread
+from frostline.audit.monitor.holdings import Holdings, StoredBatch
 from frostline.audit.monitor.probe import is_full, rounds_listed, would_be_current
-from frostline.audit.promises.saved import Quarters, bits_of
-from frostline.audit.record import LEAST_HOLDERS, Fault, Mask, Offered, planned_record, read_flights
+from frostline.audit.promises.p1_durability import Quarters, bits_of
+from frostline.audit.record import HOLDERS_MIN, FaultRow, LedgerRow, Mask, planned_record, read_flights
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import MoteFactory, ReadingEvent
 from frostline.testbed.ledger import Ledger, Outcome
@@ -31,7 +31,7 @@ from frostline.testbed.sim.simulator import Simulator
 _LOOKS_PER_HOUR = 50
 _JUST_AFTER_HOURS = 1e-9
 _STRUCK = (-1, 0)  # what was last seen of a flash that a fault has just hit
-_FEW = f"promise 1: sealed on fewer than {LEAST_HOLDERS} other motes"
+_FEW = f"promise 1: sealed on fewer than {HOLDERS_MIN} other motes"
 _HUDDLED = "promise 1: holders huddled in one quarter of the basin"
 _BLIND = "promise 2: a quorum could not decode"
 _ERASED = "promise 2: sealed data erased, but not the oldest or not for room"
@@ -39,7 +39,7 @@ _FALSE_COMPLETE = "promise 4: a quorum of current motes lacks a sealed reading"
 
 
 class _TellingLedger(Ledger):
-    def __init__(self, on_seal: Callable[[Offered], None]) -> None:
+    def __init__(self, on_seal: Callable[[LedgerRow], None]) -> None:
         super().__init__()
         self._on_seal = on_seal
         self._pending: dict[str, Offer] = {}
@@ -52,7 +52,7 @@ class _TellingLedger(Ledger):
         super().noticed(mote, notice, now_s)
         if (offer := self._pending.pop(notice.reading, None)) and notice.state == "sealed":
             what = offer.at_s / HOUR_S, mote, offer.payload, "accepted", notice.reading
-            self._on_seal(Offered(*what, now_s / HOUR_S, math.inf))
+            self._on_seal(LedgerRow(*what, now_s / HOUR_S, math.inf))
 
 
 class MonitoredSimulator(Simulator):
@@ -71,7 +71,7 @@ class MonitoredSimulator(Simulator):
         self._record = replace(planned_record(season, self.survey), path=out)
         self._see_flights()
         self._holdings = Holdings(self.survey)
-        self._debts = Debts(self.survey, self._record.positions_m, self._holdings)
+        self._blind_sets = BlindSetSearch(self.survey, self._record.positions_m, self._holdings)
         self._erasures = Erasures(self._holdings)
         times = {at for fault in self._record.faults for at in (fault.at, fault.until)}
         self._stops = sorted(at + _JUST_AFTER_HOURS for at in {math.inf, *times})
@@ -81,7 +81,7 @@ class MonitoredSimulator(Simulator):
         self._unscrubbed: set[int] = set()  # those of them that the drone has not visited since
         self._pool, self._first_hour = 0, 0
         self._finding = Finding("M", "The flash holds what is sealed")
-        self._holes: dict[str, dict[Offered, str]] = {}  # by kind, each reading's first
+        self._holes: dict[str, dict[LedgerRow, str]] = {}  # by kind, each reading's first
 
     def run_until(self, hour: float) -> None:
         end = self.season.last_hour(hour)
@@ -104,10 +104,10 @@ class MonitoredSimulator(Simulator):
     def finding(self) -> Finding:
         finding = replace(self._finding, breaches=[])
         for kind, holes in sorted(self._holes.items()):
-            unexcused = (row for row in holes if not self._history.knowledge.is_sealed_in_a_relapse(row))
+            unexcused = (row for row in holes if not self._history.knowledge.is_sealed_in_a_split_brain(row))
             finding.breach(kind, [holes[row] for row in unexcused])
         if "seals" in (figures := finding.figures):
-            figures.update(searches=self._debts.searches, margin=self._debts.least_margin)
+            figures.update(searches=self._blind_sets.searches, margin=self._blind_sets.least_margin)
             finding.margin = (
                 f"{figures['seals']:,} seals on at least {figures['fewest_holders']:,} holders;"
                 f" {figures['margin']:+,} motes to a blind quorum in {figures['searches']:,} searches"
@@ -119,30 +119,30 @@ class MonitoredSimulator(Simulator):
         self._history = History(self._record)
         self._quarters = Quarters(self._record.positions_m, self._history.rosters.retired(math.inf))
 
-    def _see_seal(self, row: Offered) -> None:
+    def _see_seal(self, row: LedgerRow) -> None:
         self._read_flash()
-        debt = self._debts.add(row)
+        group = self._blind_sets.add(row)
         self._erasures.note_seal(row)
         holders = self._holdings.mixers(row.reading) & ~(1 << row.mote)
         outside, quarter = self._quarters.fewest_outside(holders)
         self._finding.count("seals")
         self._finding.least("fewest_holders", holders.bit_count())
-        self._note(_FEW, [row] * (holders.bit_count() < LEAST_HOLDERS), f"is on {holders.bit_count()}")
-        self._note(_HUDDLED, [row] * (2 * outside < LEAST_HOLDERS), f"has {outside} outside {quarter}")
-        if len(debt.readings) == 1 or debt.blind >= self.survey.stripe_quorum - 1:
-            self._search(debt, self._counted())
+        self._note(_FEW, [row] * (holders.bit_count() < HOLDERS_MIN), f"is on {holders.bit_count()}")
+        self._note(_HUDDLED, [row] * (2 * outside < HOLDERS_MIN), f"has {outside} outside {quarter}")
+        if len(group.readings) == 1 or group.blind >= self.survey.stripe_quorum - 1:
+            self._search(group, self._counted())
 
     def _look(self) -> None:
         self._read_flash()
         if self._first_hour < (first_hour := math.floor(self.hour - self.survey.window_hours)):
             self._first_hour = first_hour
-            self._debts.forget_before(first_hour)
+            self._blind_sets.forget_before(first_hour)
         counted = self._counted()
         has_grown, self._pool = bits_of(counted) & ~self._pool, bits_of(counted)
-        if self._debts.note_losses() or has_grown:
-            for debt in self._debts.open.values():
-                if self._debts.is_at_risk(debt, self._pool):
-                    self._search(debt, counted)
+        if self._blind_sets.note_losses() or has_grown:
+            for group in self._blind_sets.open.values():
+                if self._blind_sets.is_at_risk(group, self._pool):
+                    self._search(group, counted)
 
     def _read_flash(self) -> None:
         """What a fault does to a chip is no operation of it."""
@@ -158,7 +158,7 @@ class MonitoredSimulator(Simulator):
                     self._see_losses(mote, given_up)
                 seen[mote] = now
 
-    def _see_losses(self, mote: int, given_up: list[Spread]) -> None:
+    def _see_losses(self, mote: int, given_up: list[StoredBatch]) -> None:
         if self._seen[mote] != _STRUCK and mote not in self._corrupted:
             self._finding.count("codewords_erased", len(given_up))
             for row, flaw in self._erasures.flaws(mote, given_up, is_full(self, mote)):
@@ -166,7 +166,7 @@ class MonitoredSimulator(Simulator):
             self._finding.figures["copies_erased_in_any_order"] = self._erasures.copies
         self._erasures.note_loss(mote, given_up)
 
-    def _note_fault(self, fault: Fault) -> None:
+    def _note_fault(self, fault: FaultRow) -> None:
         if fault.kind == "corrupt":
             self._corrupted.update(fault.motes)
             self._unscrubbed.update(fault.motes)
@@ -185,25 +185,25 @@ class MonitoredSimulator(Simulator):
         asked = (mote for mote in np.flatnonzero(motes).tolist() if mote not in self._unscrubbed)
         return self._history.mask([mote for mote in asked if would_be_current(self, mote)])
 
-    def _search(self, debt: Debt, counted: Mask) -> None:
+    def _search(self, group: WatchedReadings, counted: Mask) -> None:
         """Promise 2 is owed for the window, and `complete` for all of its oldest hour."""
-        debts, quorum = self._debts, self.survey.stripe_quorum
-        blind = debts.blind_among(debt, counted)
-        debt.searched, debt.blind = bits_of(counted), debts.size_of(blind)
-        self._pool &= debt.searched
-        if owed := [row for row in debt.readings if row.at >= self.hour - self.survey.window_hours]:
-            debts.least_margin = min(debts.least_margin, quorum - debt.blind)
-        if debt.blind < quorum:
+        blind_sets, quorum = self._blind_sets, self.survey.stripe_quorum
+        blind = blind_sets.blind_among(group, counted)
+        group.searched, group.blind = bits_of(counted), blind_sets.size_of(blind)
+        self._pool &= group.searched
+        if owed := [row for row in group.readings if row.at >= self.hour - self.survey.window_hours]:
+            blind_sets.least_margin = min(blind_sets.least_margin, quorum - group.blind)
+        if group.blind < quorum:
             return
         self._note(
-            _BLIND, [row for row in owed if not blind[row.mote]], f"has {debt.blind} motes blind to it"
+            _BLIND, [row for row in owed if not blind[row.mote]], f"has {group.blind} motes blind to it"
         )
-        blind = debts.blind_among(debt, self._current_among(counted))
-        if (size := debts.size_of(blind)) >= quorum:
-            lacking = [row for row in debt.readings if not blind[row.mote]]
+        blind = blind_sets.blind_among(group, self._current_among(counted))
+        if (size := blind_sets.size_of(blind)) >= quorum:
+            lacking = [row for row in group.readings if not blind[row.mote]]
             self._note(_FALSE_COMPLETE, lacking, f"has {size} current motes blind to it")
 
-    def _note(self, kind: str, rows: list[Offered], what: str) -> None:
+    def _note(self, kind: str, rows: list[LedgerRow], what: str) -> None:
         for row in rows:
             case = f"at hour {self.hour:.4f}, {row.reading}, sealed at hour {row.sealed_at:.3f}, {what}"
             self._holes.setdefault(kind, {}).setdefault(row, case)

@@ -2,8 +2,8 @@
 
 from typing import ClassVar
 
+from frostline.audit.evidence import FlightEvidence
 from frostline.audit.finding import Finding
-from frostline.audit.haul import Haul
 from frostline.audit.history import History
 
 
@@ -15,7 +15,7 @@ class Checker:
         self.history, self.record, self.jobs = history, history.record, jobs
         self.finding = Finding(self.promise, self.title)
 
-    def examine(self, haul: Haul) -> None:
+    def examine(self, evidence: FlightEvidence) -> None:
         """Hold one flight to the promise."""
 
     def conclude(self) -> None:

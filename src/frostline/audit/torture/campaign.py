@@ -13,23 +13,23 @@ from pathlib import Path
 from frostline.audit.check import check_run
 from frostline.audit.finding import Finding
 from frostline.audit.sweep import sweep
-from frostline.audit.torture.aimed.premises import keeps_the_assumptions
+from frostline.audit.torture.aimed.assumptions import keeps_the_assumptions
 from frostline.audit.torture.branches import Arcs, tracing
-from frostline.audit.torture.draw import Drawn, draw
+from frostline.audit.torture.draw import DrawnScenario, draw
+from frostline.audit.torture.fault_schedule import Table
 from frostline.audit.torture.shrink import fewest_faults
-from frostline.audit.torture.storm import Table
 from frostline.errors import UserError
 from frostline.formats.survey import quorum_of
 from frostline.testbed.scenario.schema import write_scenario
 
-Draw = Callable[[int, Path], Drawn]
-Play = Callable[[Drawn, Path], Finding | None]  # what the monitor found, if there was one
+Draw = Callable[[int, Path], DrawnScenario]
+Play = Callable[[DrawnScenario, Path], Finding | None]  # what the monitor found, if there was one
 
 _SPARE_SEEDS = 10  # and a tenth of those asked for: a vault that never seals is not redrawn for ever
 
 
 @dataclass(frozen=True)
-class Outcome:
+class SeedResult:
     seed: int
     name: str
     hours: float
@@ -62,12 +62,12 @@ class Method:
     traces: bool = False
     needs_a_decode: bool = True  # an aimed seed may leave no flight a quorum, and be judged by the monitor
 
-    def counts(self, outcome: Outcome) -> bool:
+    def counts(self, outcome: SeedResult) -> bool:
         """A seed that sealed nothing or decoded no quorum has shown nothing, unless it failed."""
         return bool(outcome.failures or (outcome.sealed and (outcome.quorums or not self.needs_a_decode)))
 
 
-def try_seed(method: Method, parent: Path, keep: bool, seed: int) -> Outcome:
+def try_seed(method: Method, parent: Path, keep: bool, seed: int) -> SeedResult:
     folder, arcs = _new_folder(parent, seed), Arcs()
     try:
         drawn = method.draw(seed, folder)
@@ -84,7 +84,7 @@ def try_seed(method: Method, parent: Path, keep: bool, seed: int) -> Outcome:
 
 def torture(
     seeds: range, method: Method, parent: Path, keep: bool, jobs: int | None, scheduler: str | None = None
-) -> Iterator[Outcome]:
+) -> Iterator[SeedResult]:
     """Outcomes as they come. For each seed that does not count, the next one beyond `seeds` is tried."""
     spares = iter(range(seeds.stop, seeds.stop + _SPARE_SEEDS + len(seeds) // 10))
     work = partial(try_seed, method, parent.absolute() if scheduler else parent, keep)
@@ -109,8 +109,8 @@ def _new_folder(parent: Path, seed: int) -> Path:
             folder = parent / f"seed-{seed}.{next(attempts)}"
 
 
-def _play_and_check(play: Play, drawn: Drawn, folder: Path) -> Outcome:
-    outcome = partial(Outcome, drawn.table["seed"], drawn.table["name"], drawn.table["hours"], folder)
+def _play_and_check(play: Play, drawn: DrawnScenario, folder: Path) -> SeedResult:
+    outcome = partial(SeedResult, drawn.table["seed"], drawn.table["name"], drawn.table["hours"], folder)
     try:
         monitored = play(drawn, folder)
         findings = check_run(folder / "run") | ({monitored.promise: monitored} if monitored else {})
@@ -129,7 +129,7 @@ def _play_and_check(play: Play, drawn: Drawn, folder: Path) -> Outcome:
     return outcome(failures, findings)
 
 
-def _shrink(play: Play, drawn: Drawn, failed: Outcome) -> int:
+def _shrink(play: Play, drawn: DrawnScenario, failed: SeedResult) -> int:
     """Leaves shrunk.toml, which breaks the promise that the seed broke first, or raises if that did."""
     broken = next((promise for promise, finding in failed.findings.items() if finding.breaches), None)
 

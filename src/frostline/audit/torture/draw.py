@@ -9,8 +9,8 @@ import random
 from pathlib import Path
 from typing import NamedTuple
 
-from frostline.audit.promises.sealing import PACED_MOTES
-from frostline.audit.torture.storm import Table, Weather
+from frostline.audit.promises.p7_liveness import PACED_MOTES
+from frostline.audit.torture.fault_schedule import FaultSchedule, Table
 from frostline.audit.torture.terrain import GROUNDS, Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import TRAFFIC, draw_traffic
 from frostline.formats.survey import quorum_of
@@ -22,18 +22,18 @@ _LONG_EVERY = 25
 _QUIET_START_HOURS = 1.2
 _HEALED_HOURS = 6.4  # long enough for a backlog to fall due
 _SHORT_HEALED_HOURS = 3.6  # long enough for the slower tier to
-_STORM_HOURS = 5
+_FAULTY_HOURS = 5
 _FLIGHT_EVERY_HOURS = 12
-_AMBUSHES = 2
+_SEAL_FLIGHTS = 2
 
 
-class Drawn(NamedTuple):
+class DrawnScenario(NamedTuple):
     table: Table
-    ambushes: list[float]  # after each of these hours, a flight is to follow the next seal at once
+    seal_flights: list[float]  # after each of these hours, a flight is to follow the next seal at once
     healed_at: float
 
 
-def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: bool = False) -> Drawn:
+def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: bool = False) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links also fade."""
     rng = stream(seed, "torture")
     motes = fewest_motes * rng.choice((20, 20, 21, 22)) // 20
@@ -52,11 +52,13 @@ def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: boo
         else:
             terrain = draw_terrain(ground, grey, motes, rng)
         frail = set(rng.sample(range(motes), rng.randint(0, 3)))
-        weather = _draw_weather(Weather(terrain.positions_m, frail, rng, shadowed), healed_at, is_long, rng)
-        if 6 * max(terrain.stranded(set()), terrain.stranded(weather.dead)) <= quorum_of(k):
+        schedule = _draw_schedule(
+            FaultSchedule(terrain.positions_m, frail, rng, shadowed), healed_at, is_long, rng
+        )
+        if 6 * max(terrain.stranded(set()), terrain.stranded(schedule.dead)) <= quorum_of(k):
             break
-    weather.fly(healed_at)
-    weather.fly(hours - rng.uniform(0.001, 0.01))
+    schedule.fly(healed_at)
+    schedule.fly(hours - rng.uniform(0.001, 0.01))
     write_terrain(folder, terrain, {mote: round(rng.uniform(0.6, 2), 2) for mote in sorted(frail)})
     write_rows(
         folder / "readings.csv", "at,mote,payload", draw_traffic(traffic, terrain.positions_m, k, hours, rng)
@@ -69,24 +71,28 @@ def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: boo
         "basin": {"layout": "motes.csv"},
         "radio": {"links": "links.csv"},
         "traffic": {"readings": "readings.csv"},
-        "fault": sorted(weather.faults, key=lambda fault: fault["at"]),
-        "flight": sorted(weather.flights, key=lambda flight: flight["at"]),
+        "fault": sorted(schedule.faults, key=lambda fault: fault["at"]),
+        "flight": sorted(schedule.flights, key=lambda flight: flight["at"]),
     }
-    return Drawn(table, sorted(round(rng.uniform(0.5, healed_at), 5) for _ in range(_AMBUSHES)), healed_at)
+    return DrawnScenario(
+        table, sorted(round(rng.uniform(0.5, healed_at), 5) for _ in range(_SEAL_FLIGHTS)), healed_at
+    )
 
 
-def _draw_weather(weather: Weather, healed_at: float, is_long: bool, rng: random.Random) -> Weather:
+def _draw_schedule(
+    schedule: FaultSchedule, healed_at: float, is_long: bool, rng: random.Random
+) -> FaultSchedule:
     calm_at = round(healed_at - rng.uniform(0.01, 0.3), 5)
     if not is_long:
-        weather.storm(_QUIET_START_HOURS, calm_at)
-        return weather
-    weather.storm(_QUIET_START_HOURS, _STORM_HOURS)
+        schedule.add_faults(_QUIET_START_HOURS, calm_at)
+        return schedule
+    schedule.add_faults(_QUIET_START_HOURS, _FAULTY_HOURS)
     if rng.random() < 0.5:
-        weather.exile()
-    for hour in range(_FLIGHT_EVERY_HOURS, math.floor(calm_at - _STORM_HOURS), _FLIGHT_EVERY_HOURS):
-        weather.fly(hour + rng.random())
-    weather.storm(calm_at - _STORM_HOURS, calm_at)
-    return weather
+        schedule.add_long_partition()
+    for hour in range(_FLIGHT_EVERY_HOURS, math.floor(calm_at - _FAULTY_HOURS), _FLIGHT_EVERY_HOURS):
+        schedule.fly(hour + rng.random())
+    schedule.add_faults(calm_at - _FAULTY_HOURS, calm_at)
+    return schedule
 
 
 def write_terrain(folder: Path, terrain: Terrain, batteries_j: dict[int, float]) -> None:

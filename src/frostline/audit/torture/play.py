@@ -8,8 +8,8 @@ from pathlib import Path
 
 from frostline.audit.finding import Finding
 from frostline.audit.monitor.watch import MonitoredSimulator
-from frostline.audit.torture.draw import Drawn
-from frostline.audit.torture.storm import Table
+from frostline.audit.torture.draw import DrawnScenario
+from frostline.audit.torture.fault_schedule import Table
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import MoteFactory
 from frostline.testbed.fault_plan import BROWN_OUT_S
@@ -20,16 +20,19 @@ from frostline.testbed.scenario.schema import write_scenario
 _STEP_HOURS = 0.000_137  # half a second, and off the round numbers on which motes' timers fall
 
 
-class RunFailed(Exception):
+class ProcessRunFailed(Exception):
     """`frostline run` did not finish."""
 
 
 def in_simulator(
-    drawn: Drawn, folder: Path, protocol: str, mote_factory: MoteFactory | None = None
+    drawn: DrawnScenario, folder: Path, protocol: str, mote_factory: MoteFactory | None = None
 ) -> Finding:
     """Flights are flown from here, since those that ambush a seal have no time until it happens."""
     season = resolve_scenario(drawn.table, folder / "scenario.toml")
-    planned, ambushes = list(zip(drawn.table["flight"], season.flights, strict=True)), list(drawn.ambushes)
+    planned, seal_flights = (
+        list(zip(drawn.table["flight"], season.flights, strict=True)),
+        list(drawn.seal_flights),
+    )
     crashes_s = [fault.at_s for fault in season.faults if fault.kind == "crash"]
 
     def is_in_brown_out(at_s: float) -> bool:
@@ -47,7 +50,7 @@ def in_simulator(
     try:
         while planned:
             next_hour = planned[0][0]["at"]
-            hour = round(max(simulator.hour, min(ambushes, default=season.hours)) + _STEP_HOURS, 6)
+            hour = round(max(simulator.hour, min(seal_flights, default=season.hours)) + _STEP_HOURS, 6)
             if next_hour <= hour:
                 simulator.run_until(next_hour)
                 fly(*planned.pop(0))
@@ -55,7 +58,7 @@ def in_simulator(
             simulator.run_until(hour)
             is_fresh = simulator.mesh.ledger.last_seal_s > (hour - _STEP_HOURS) * HOUR_S
             if is_fresh and not is_in_brown_out(hour * HOUR_S):
-                ambushes.pop(0)
+                seal_flights.pop(0)
                 fly(
                     _survey_flight(hour), FlightPlan(0, hour * HOUR_S, tuple(range(len(season.basin))), False)
                 )
@@ -68,7 +71,9 @@ def in_simulator(
     return simulator.finding()
 
 
-def as_written(drawn: Drawn, folder: Path, protocol: str, mote_factory: MoteFactory | None = None) -> Finding:
+def as_written(
+    drawn: DrawnScenario, folder: Path, protocol: str, mote_factory: MoteFactory | None = None
+) -> Finding:
     """In the simulator, for a season with no ambushes."""
     write_scenario(folder / "scenario.toml", drawn.table)
     season = resolve_scenario(drawn.table, folder / "scenario.toml")
@@ -77,16 +82,16 @@ def as_written(drawn: Drawn, folder: Path, protocol: str, mote_factory: MoteFact
     return simulator.finding()
 
 
-def on_processes(drawn: Drawn, folder: Path, protocol: str, hour_seconds: float | None) -> None:
+def on_processes(drawn: DrawnScenario, folder: Path, protocol: str, hour_seconds: float | None) -> None:
     """Nobody can know here when a seal will come, so the ambushes are plain flights."""
-    flights = drawn.table["flight"] + [_survey_flight(hour) for hour in drawn.ambushes]
+    flights = drawn.table["flight"] + [_survey_flight(hour) for hour in drawn.seal_flights]
     write_scenario(folder / "scenario.toml", drawn.table | {"flight": flights})
     command = [sys.executable, "-m", "frostline", "run", str(folder / "scenario.toml")]
     command += ["--out", str(folder / "run"), "--protocol", protocol]
     command += ["--hour-seconds", str(hour_seconds)] if hour_seconds else []
     done = subprocess.run(command, capture_output=True, text=True, check=False)
     if done.returncode:
-        raise RunFailed(done.stderr.strip())
+        raise ProcessRunFailed(done.stderr.strip())
 
 
 def _survey_flight(hour: float) -> Table:

@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from itertools import groupby
 
-from frostline.audit.torture.storm import Table
+from frostline.audit.torture.fault_schedule import Table
 
-_MOST_TRIES = 60  # each plays the season, and a creeping clock has a thousand faults
+_TRIES_MAX = 60  # each plays the season, and a creeping clock has a thousand faults
 
 
 def fewest_faults(faults: list[Table], still_fails: Callable[[list[Table]], bool]) -> list[Table]:
@@ -20,14 +20,14 @@ def fewest_faults(faults: list[Table], still_fails: Callable[[list[Table]], bool
         for place in reversed(range(len(pieces))):
             rest = pieces[:place] + pieces[place + 1 :]
             tries += 1
-            if tries <= _MOST_TRIES and still_fails([fault for piece in rest for fault in piece]):
+            if tries <= _TRIES_MAX and still_fails([fault for piece in rest for fault in piece]):
                 pieces = rest
         return [fault for piece in pieces for fault in piece]
 
     runs = [list(run) for _, run in groupby(faults, lambda fault: (fault["kind"], fault.get("motes")))]
     faults = without_needless(runs)
     size = len(faults) // 2 if len(faults) > 8 else 1
-    while faults and tries < _MOST_TRIES:
+    while faults and tries < _TRIES_MAX:
         fewer = without_needless([faults[at : at + size] for at in range(0, len(faults), size)])
         if size == 1 and fewer == faults:
             break

@@ -6,7 +6,7 @@ import random
 import numpy as np
 
 from frostline.audit.record import Points
-from frostline.audit.shapes import distances_m
+from frostline.audit.subsets import distances_m
 from frostline.formats.survey import PAYLOAD_BYTES
 
 TRAFFIC = ("even", "few", "corner", "instant", "lull", "overload")

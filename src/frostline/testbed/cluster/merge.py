@@ -11,7 +11,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar
 
-from frostline.drone.flight import Pulled
+from frostline.drone.dump import MoteDump
 from frostline.errors import UserError
 from frostline.formats.answer import parse_answer_file
 from frostline.formats.survey import HOUR_S
@@ -177,7 +177,7 @@ class Merge:
             host, entry = flown[flight.number]
             if place := self._answers_of(host, entry):
                 files = ((place / f"{mote}.bin").read_bytes() for mote, _ in entry.answers)
-                pulled = (Pulled.of(parse_answer_file(self._pact.survey, raw), raw) for raw in files)
+                pulled = (MoteDump.of(parse_answer_file(self._pact.survey, raw), raw) for raw in files)
                 folder.add_flight(replace(flight, number=written, at_s=entry.began_s), entry.rosters, pulled)
                 written += 1
             else:

@@ -19,7 +19,7 @@ from itertools import zip_longest
 from pathlib import Path
 from typing import Any, TypeVar
 
-from frostline.drone.flight import Drone
+from frostline.drone.dump import Drone
 from frostline.errors import writing
 from frostline.formats.answer import parse_answer_file
 from frostline.testbed.cluster.hangar import Ballot, Claim, Council, Memory, Store

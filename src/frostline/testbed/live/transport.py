@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from frostline.drone.sortie import Site
+from frostline.drone.flight import FlightSetup
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
 from frostline.testbed.live import orders
@@ -19,13 +19,13 @@ from frostline.testbed.scenario.csv_inputs import read_layout
 
 
 class LiveTransport:
-    """`site` is for a `Sortie`, and `serve` and `now_s` for a `DroneLink`."""
+    """`site` is for a `Flight`, and `serve` and `now_s` for a `DroneLink`."""
 
     def __init__(self, run: Path, link: socket.socket) -> None:
         self._run, self._link = run, link
         survey, (positions_m, _) = read_survey(run / "survey.toml"), read_layout(run / "motes.csv", "")
         self._clearance = msgspec.convert(self._send(orders.TakeOff()), orders.Clearance, str_keys=True)
-        self.site = Site(
+        self.site = FlightSetup(
             survey, positions_m, self._clearance.rosters, lambda kept: self._send(orders.KeepRosters(kept))
         )
 

@@ -12,7 +12,7 @@ import time
 from collections import deque
 from functools import partial
 
-from frostline.drone.flight import Drone
+from frostline.drone.dump import Drone
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.roster import Roster

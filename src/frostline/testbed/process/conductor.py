@@ -11,7 +11,7 @@ from collections.abc import Callable
 from itertools import chain
 from pathlib import Path
 
-from frostline.drone.flight import Drone
+from frostline.drone.dump import Drone
 from frostline.errors import writing
 from frostline.formats.survey import FLASH_BYTES, HOUR_S, Survey
 from frostline.mote.ports import MoteFactory

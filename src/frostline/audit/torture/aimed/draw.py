@@ -5,12 +5,12 @@ import random
 from pathlib import Path
 
 from frostline.audit.record import Points
+from frostline.audit.torture.aimed.assumptions import keeps_the_assumptions
+from frostline.audit.torture.aimed.faults import AimedFaults
 from frostline.audit.torture.aimed.flights import draw_flights, draw_roll_calls
-from frostline.audit.torture.aimed.premises import keeps_the_assumptions
-from frostline.audit.torture.aimed.stack import Stack
 from frostline.audit.torture.aimed.steps import hour_of_a_step
-from frostline.audit.torture.draw import Drawn, write_terrain
-from frostline.audit.torture.storm import Table
+from frostline.audit.torture.draw import DrawnScenario, write_terrain
+from frostline.audit.torture.fault_schedule import Table
 from frostline.audit.torture.terrain import Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import draw_traffic
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, PAYLOAD_BYTES, quorum_of
@@ -39,7 +39,7 @@ def draw(
     protocol: str = DEFAULT_PROTOCOL,
     window_hours: int | None = None,
     shadowed: bool = False,
-) -> Drawn:
+) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links may also fade."""
     rng = stream(seed, "aimed")
     is_loaded = seed % _LOADED_EVERY == 0 and not window_hours
@@ -62,20 +62,20 @@ def draw(
     }
     by_turns = rng.random() < _TURNS_CHANCE
     while True:
-        stack = Stack(terrain.positions_m, quorum_of(k), roll_calls, window, hours, rng)
+        schedule = AimedFaults(terrain.positions_m, quorum_of(k), roll_calls, window, hours, rng)
         if by_turns:
-            stack.add_turns()
+            schedule.add_turns()
         for _ in range(rng.randint(0, 3) if by_turns else rng.randint(3, 7)):
-            stack.add_blow(may_fade=shadowed)
-        table |= {"fault": stack.faults, "flight": draw_flights(stack, roll_calls, hours, rng)}
+            schedule.add_fault(may_fade=shadowed)
+        table |= {"fault": schedule.faults, "flight": draw_flights(schedule, roll_calls, hours, rng)}
         if keeps_the_assumptions(table, folder):
             break
-    offers = _draw_offers(terrain.positions_m, stack, k * (_LOAD if is_loaded else 1), hours, rng)
+    offers = _draw_offers(terrain.positions_m, schedule, k * (_LOAD if is_loaded else 1), hours, rng)
     write_rows(folder / "readings.csv", "at,mote,payload", offers)
     if rng.random() < _STEP_CHANCE and not is_loaded:
-        aimed = _with_a_blow_at_a_step(table, stack, folder, protocol, rng)
+        aimed = _with_a_fault_at_a_step(table, schedule, folder, protocol, rng)
         table = aimed if keeps_the_assumptions(aimed, folder) else table
-    return Drawn(table, [], 0)
+    return DrawnScenario(table, [], 0)
 
 
 def _draw_ground(motes: int, k: int, shadowed: bool, rng: random.Random) -> tuple[str, Terrain]:
@@ -90,23 +90,25 @@ def _draw_ground(motes: int, k: int, shadowed: bool, rng: random.Random) -> tupl
             return ground, terrain
 
 
-def _draw_offers(positions_m: Points, stack: Stack, k: int, hours: float, rng: random.Random) -> Offers:
+def _draw_offers(
+    positions_m: Points, schedule: AimedFaults, k: int, hours: float, rng: random.Random
+) -> Offers:
     """One mote may take a large share of them. Sensors may be stuck, and give one payload for ever."""
     offers = draw_traffic(rng.choice(("even", "even", "instant", "lull")), positions_m, k, hours, rng)
-    busy, share = stack.loner, rng.choice((0, 0.05, 0.2))
+    busy, share = schedule.single_mote, rng.choice((0, 0.05, 0.2))
     stuck = bytes(PAYLOAD_BYTES).hex() if rng.random() < 0.2 else None
     return [(at, busy if rng.random() < share else mote, stuck or payload) for at, mote, payload in offers]
 
 
-def _with_a_blow_at_a_step(
-    table: Table, stack: Stack, folder: Path, protocol: str, rng: random.Random
+def _with_a_fault_at_a_step(
+    table: Table, schedule: AimedFaults, folder: Path, protocol: str, rng: random.Random
 ) -> Table:
     """One more fault, or a roll call. It comes last in the file, so that all before it plays as it did."""
-    after, until = min(stack.when(), stack.when())
+    after, until = min(schedule.when(), schedule.when())
     at = min(hour_of_a_step(table, folder, protocol, after, rng), math.floor(table["hours"]))
     kind, motes = (
         rng.choice(("roll call", "roll call", "crash", "freeze", "partition", "wipe", "rollback")),
-        stack.whom(),
+        schedule.whom(),
     )
     if kind == "roll call":
         flight = {"at": at} | rng.choice(({}, {"briefs": motes}))

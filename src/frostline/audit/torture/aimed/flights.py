@@ -3,8 +3,8 @@
 import random
 from bisect import bisect_left
 
-from frostline.audit.torture.aimed.stack import Stack
-from frostline.audit.torture.storm import Table
+from frostline.audit.torture.aimed.faults import AimedFaults
+from frostline.audit.torture.fault_schedule import Table
 
 _TWICE_DAILY_HOURS = 12
 _FALLING_CHANCES = (0, 0, 0.2, 0.5)  # a seed has one of these
@@ -23,18 +23,20 @@ def draw_roll_calls(window: int, least_hours: float, rng: random.Random) -> list
     return [round(at, 5) for at in calls]
 
 
-def draw_flights(stack: Stack, roll_calls: list[float], hours: float, rng: random.Random) -> list[Table]:
+def draw_flights(
+    schedule: AimedFaults, roll_calls: list[float], hours: float, rng: random.Random
+) -> list[Table]:
     falling = rng.choice(_FALLING_CHANCES)
     flights: list[Table] = []
     for at in roll_calls:
         flights.append({"at": at})
         if rng.random() < falling:
-            flights[-1]["briefs"] = rng.choice(([], stack.whom(), stack.whom(), stack.whom()[:1]))
-        deaths = (fault for fault in stack.faults if fault["kind"] == "destroy" and fault["at"] < at)
+            flights[-1]["briefs"] = rng.choice(([], schedule.whom(), schedule.whom(), schedule.whom()[:1]))
+        deaths = (fault for fault in schedule.faults if fault["kind"] == "destroy" and fault["at"] < at)
         if (dead := sorted(mote for fault in deaths for mote in fault["motes"])) and rng.random() < 0.3:
             flights[-1]["retire"] = dead[: rng.choice((len(dead), len(dead), len(dead) // 2))]
     for _ in range(rng.randint(1, 3)):
-        span = rng.choice(stack.spans)
-        at = rng.choice((span.until + rng.choice((0.0003, rng.random(), 4)), rng.uniform(*span), hours))
-        flights.append({"at": round(min(at, hours - 0.001), 6), "motes": stack.whom()})
+        period = rng.choice(schedule.periods)
+        at = rng.choice((period.until + rng.choice((0.0003, rng.random(), 4)), rng.uniform(*period), hours))
+        flights.append({"at": round(min(at, hours - 0.001), 6), "motes": schedule.whom()})
     return sorted(flights, key=lambda flight: flight["at"])

@@ -8,7 +8,7 @@ import tempfile
 from contextlib import suppress
 from pathlib import Path
 
-from frostline.audit.torture.storm import Table
+from frostline.audit.torture.fault_schedule import Table
 from frostline.formats import frames
 from frostline.formats.survey import HOUR_S
 from frostline.testbed.scenario.resolve import resolve_scenario

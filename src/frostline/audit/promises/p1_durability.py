@@ -1,0 +1,142 @@
+"""Promise 1: a sealed reading is mixed into codewords on 40 other motes, 20 of them outside any quarter of
+the basin, and its source never takes the seal back.
+
+A mote that no flight has seen with its flash whole since the seal may have been a holder, if it was up and
+not cut off from the source while the reading waited. Only what fails with all of those counted is a breach.
+Sets of motes are integers here, a bit a mote.
+"""
+
+import random
+from collections import defaultdict
+from functools import cache, reduce
+from operator import or_
+
+import numpy as np
+
+from frostline.audit.evidence import FlightEvidence
+from frostline.audit.history import History
+from frostline.audit.promises.base import Checker
+from frostline.audit.record import HOLDERS_MIN, LedgerRow, Mask, Points
+from frostline.audit.subsets import contiguous
+
+
+def bits_of(mask: Mask) -> int:
+    return int.from_bytes(np.packbits(mask, bitorder="little").tobytes(), "little")
+
+
+def _legible(evidence: FlightEvidence) -> Mask:
+    """The motes whose answers show all that they hold. Short of a quorum, a batch may not decode."""
+    motes = evidence.history.mask(evidence.flight.current)
+    if not evidence.record.survey.is_quorum(evidence.counted):
+        decoded = {number for batches in evidence.symbols.values() for number in batches}
+        for number, batch in enumerate(evidence.batches):
+            motes[batch.holders] &= number in decoded
+    return motes
+
+
+class Quarters:
+    """Contiguous quarters of the motes that are not retired."""
+
+    def __init__(self, positions_m: Points, retired: Mask) -> None:
+        self._labels: dict[int, str] = {}
+        for label, order in contiguous(positions_m, random.Random(0)):
+            motes = order[~retired[order]]
+            self._labels[sum(1 << mote for mote in motes[: len(motes) // 4].tolist())] = label
+
+    def fewest_outside(self, holders: int) -> tuple[int, str]:
+        """How many holders lie outside the quarter that has most of them, and which that is."""
+        outside, quarter = min(((holders & ~quarter).bit_count(), quarter) for quarter in self._labels)
+        return outside, self._labels[quarter]
+
+
+class Durability(Checker):
+    promise = "1"
+    title = "Sealed means saved"
+
+    def __init__(self, history: History, jobs: int) -> None:
+        super().__init__(history, jobs)
+        self._ruled_out: dict[str, int] = defaultdict(int)  # by reading: motes seen not to hold it
+        self._quarters: dict[bytes, Quarters] = {}  # by who is retired
+        self._within_reach = cache(self._find_within_reach)
+
+    def examine(self, evidence: FlightEvidence) -> None:
+        history, survey = self.history, self.record.survey
+        in_stripe = [bits_of(history.stripes == one) for one in range(survey.stripes)]
+        legible = bits_of(_legible(evidence))
+        losses = [
+            (fault.at if fault.kind == "corrupt" else fault.until, bits_of(history.mask(fault.motes)))
+            for fault in self.record.faults
+            if fault.kind in ("wipe", "rollback", "corrupt") and fault.at <= evidence.flight.at
+        ]
+
+        @cache
+        def mixers(number: int) -> list[int]:
+            """For each of a batch's symbols, the motes with a codeword in which it has some weight."""
+            batch = evidence.batches[number]
+            masks = np.zeros((batch.vectors.shape[1], survey.deployed), dtype=np.bool_)
+            rows, symbols = batch.vectors.nonzero()
+            masks[symbols, batch.holders[rows]] = True
+            return [bits_of(mask) for mask in masks]
+
+        few, huddled = [], []
+        for row in evidence.owed:
+            places = evidence.symbols[row.reading].items()
+            holders = reduce(or_, (mixers(batch)[one] for batch, symbols in places for one in symbols), 0)
+            damaged = reduce(or_, (motes for end, motes in losses if end >= row.at), 0)
+            self._ruled_out[row.reading] |= legible & ~damaged & ~holders
+            stripes = {history.stripes[evidence.batches[batch].holders[0]] for batch, _ in places}
+            unseen = sum(in_stripe[stripe] for stripe in stripes or range(survey.stripes))
+            possible = (holders | unseen) & self._could_hold(row) & ~self._ruled_out[row.reading]
+            outside, quarter = self._quarters_at(row.sealed_at).fewest_outside(possible)
+            self.finding.least("fewest_holders", possible.bit_count())
+            self.finding.least("fewest_holders_seen", (holders & possible).bit_count())
+            self.finding.least("fewest_outside_a_quarter", outside)
+            if possible.bit_count() < HOLDERS_MIN:
+                few.append(f"{row.reading} is on {possible.bit_count()} at most")
+            if 2 * outside < HOLDERS_MIN:
+                huddled.append(f"{row.reading} has {outside} at most outside {quarter}")
+        self.finding.breach(f"{evidence.name}: sealed on fewer than {HOLDERS_MIN} other motes", few)
+        self.finding.breach(f"{evidence.name}: holders huddled in one quarter of the basin", huddled)
+        self._check_durable(evidence)
+
+    def conclude(self) -> None:
+        figures = self.finding.figures
+        if figures:
+            self.finding.margin = (
+                f"{figures['fewest_holders'] - HOLDERS_MIN:+,} holders over {HOLDERS_MIN},"
+                f" counting unseen motes; {figures['fewest_outside_a_quarter']:,} or more outside a quarter"
+            )
+
+    def _check_durable(self, evidence: FlightEvidence) -> None:
+        forgotten = [
+            row.reading
+            for row in evidence.owed
+            if evidence.own_sealed.get(row.reading) is False
+            and not self.history.may_have_lost(row.mote, row.sealed_at, evidence.flight.at)
+        ]
+        self.finding.breach(f"{evidence.name}: sealed, but pending again at its source", forgotten)
+
+    def _quarters_at(self, at: float) -> Quarters:
+        retired = self.history.rosters.retired(at)
+        if retired.tobytes() not in self._quarters:
+            self._quarters[retired.tobytes()] = Quarters(self.record.positions_m, retired)
+        return self._quarters[retired.tobytes()]
+
+    def _could_hold(self, row: LedgerRow) -> int:
+        lag_hours = self.record.lag_hours
+        intervals = self.history.intervals(row.at - lag_hours, row.sealed_at + lag_hours)
+        up, sides = self._within_reach(intervals.start, intervals.stop)
+        for side in sides:
+            up &= side if side >> row.mote & 1 else ~side
+        return up & ~(1 << row.mote)
+
+    def _find_within_reach(self, first: int, stop: int) -> tuple[int, list[int]]:
+        """The motes that were up in any of these spells, and one side of each partition through all."""
+        history = self.history
+        start, end = history.starts[first], min(history.end_of(stop - 1), self.record.hours)
+        sides = [
+            bits_of(history.mask(fault.motes))
+            for fault in self.record.faults
+            if fault.kind == "partition" and fault.at <= start and end <= fault.until
+        ]
+        return bits_of(np.asarray(history.up[first:stop].any(axis=0))), sides

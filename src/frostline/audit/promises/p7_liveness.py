@@ -1,0 +1,223 @@
+"""Promise 7: sealing goes on, at a pace that depends on how many motes of the roster are silent.
+
+Two tiers each ask that 99% seal in time. A reading that fits neither, because too many were silent or its
+source was cut off, joins a backlog, which has a deadline of its own once the way is clear.
+"""
+
+import math
+from collections import Counter, defaultdict
+from functools import cache, cached_property
+from itertools import groupby
+from typing import NamedTuple
+
+import numpy as np
+
+from frostline.audit.necks import Neck, binding_necks
+from frostline.audit.obstacles import lasting_split
+from frostline.audit.promises.base import Checker
+from frostline.audit.record import LedgerRow
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+
+PACED_MOTES = 3_000  # beyond this the promise sets no pace
+PERCENT_IN_TIME = 99
+_BACKLOG_HOURS = 6
+
+
+class Tier(NamedTuple):
+    figure: str
+    hours: float
+    silent_sixths: int  # of a quorum
+
+
+FAST_TIER = Tier("90_minutes", 1.5, 1)
+SLOW_TIER = Tier("3_hours", 3, 4)
+
+
+class Liveness(Checker):
+    promise = "7"
+    title = "Sealing goes on"
+
+    def conclude(self) -> None:
+        survey, finding = self.record.survey, self.finding
+        finding.figures.update(most_silent=max(self.history.silent), silent_at_end=self.history.silent[-1])
+        stopped = {mote for fault, _ in self.history.stoppages for mote in fault.motes}
+        finding.figures["motes_excused_for_a_stopped_clock"] = len(stopped)
+        sealed = [row.at for row in self.record.ledger if row.sealed_at < math.inf]
+        finding.figures["newest_sealed_hour"] = max(sealed, default=0)
+        if survey.deployed > PACED_MOTES:
+            margins = [self._check_any_seal()]
+        elif survey.protocol == DEFAULT_PROTOCOL:
+            margins = [self._check_tier(FAST_TIER), self._check_tier(SLOW_TIER), self._check_backlogs()]
+        else:
+            margins = [self._check_tier(FAST_TIER)]
+        self._check_necks_pass_some()
+        finding.margin = "; ".join(filter(None, margins))
+        finding.notes += [f"hour {neck.hour}: {neck.description}" for neck in self._necks]
+        finding.notes += filter(None, [lasting_split(self.history)])
+
+    @cached_property
+    def _necks(self) -> list[Neck]:
+        return binding_necks(self.history)
+
+    @cached_property
+    def _load(self) -> Counter[int]:
+        """The readings offered in each hour to motes that were up."""
+        up, interval = self.history.up, self.history.interval_at
+        return Counter(int(row.at) for row in self.record.ledger if up[interval(row.at), row.mote])
+
+    def _is_quiet(self, tier: Tier, silent: int) -> bool:
+        return 6 * silent <= tier.silent_sixths * self.record.survey.quorum
+
+    def _is_in(self, tier: Tier, row: LedgerRow) -> bool:
+        history, deadline = self.history, row.at + tier.hours
+        return (
+            deadline <= self.record.hours
+            and self._is_quiet(tier, max(history.may_be_silent[history.intervals(row.at, deadline)]))
+            and history.stays(history.settled, row.mote, row.at, deadline)
+            and not history.may_have_lost(row.mote, row.at, deadline)
+        )
+
+    def _tally(self, deadlines: list[tuple[LedgerRow, float]]) -> tuple[int, int, list[LedgerRow]]:
+        """How many readings were owed in time, how many of those were not, and the late ones, worst first.
+
+        Of an hour with more than k, the vault may choose which k. A delay at a binding neck is left out.
+        """
+        offered: Counter[int] = Counter()
+        late: dict[int, list[LedgerRow]] = defaultdict(list)
+        for row, deadline in deadlines:
+            is_late = row.sealed_at > deadline
+            if is_late and self._is_excused_by_a_neck(row, deadline):
+                self.finding.count("delays_excused_by_a_neck")
+                continue
+            offered[int(row.at)] += 1
+            late[int(row.at)] += [row] * is_late
+        k = self.record.survey.readings_per_hour
+        owed = {hour: count * k // max(k, self._load[hour]) for hour, count in offered.items()}
+        missed = {hour: max(0, owed[hour] - offered[hour] + len(late[hour])) for hour in offered}
+        worst_first = sorted(missed, key=lambda hour: -missed[hour])
+        return sum(owed.values()), sum(missed.values()), [row for hour in worst_first for row in late[hour]]
+
+    def _is_excused_by_a_neck(self, row: LedgerRow, deadline: float) -> bool:
+        """What waited for a neck is a backlog from the end of the neck's hour, and is due as one."""
+        due, is_held = deadline, False
+        for neck in self._necks:
+            if row.at - 1 < neck.hour < due:
+                freed, is_held = neck.hour + 1, True
+                due = max(due, freed + max(_BACKLOG_HOURS, 2 * (freed - row.at)))
+        return is_held and (
+            row.sealed_at <= due
+            or row.outcome != "accepted"
+            or due > row.at + self.record.survey.window_hours
+            or not self._is_in(SLOW_TIER._replace(hours=due - row.at), row)
+        )
+
+    def _check_necks_pass_some(self) -> None:
+        """Over each run of hours in which a neck binds, a third of its capacity seals, or at most k."""
+        history, record = self.history, self.record
+        tiers = (FAST_TIER, SLOW_TIER) if record.survey.protocol == DEFAULT_PROTOCOL else (FAST_TIER,)
+
+        def due(neck: Neck) -> float | None:
+            for tier in tiers:
+                deadline = neck.hour + 1 + tier.hours
+                silent = max(history.may_be_silent[history.intervals(neck.hour, deadline)])
+                if deadline <= record.hours and self._is_quiet(tier, silent):
+                    return deadline
+            return None
+
+        judged = [(neck, deadline) for neck in self._necks if (deadline := due(neck))]
+        for _, group in groupby(enumerate(judged), lambda entry: entry[1][0].hour - entry[0]):
+            necks, deadlines = zip(*(entry for _, entry in group), strict=True)
+            owed = sum(min(neck.capacity / 3, record.survey.readings_per_hour) for neck in necks)
+            sealed = sum(necks[0].hour <= row.sealed_at <= max(deadlines) for row in record.ledger)
+            if sealed < owed:
+                hours = f"hours {necks[0].hour} to {necks[-1].hour}"
+                self.finding.breach(
+                    f"under a third of a neck's capacity sealed in {hours}", [f"{sealed:,} of {owed:,.0f}"]
+                )
+
+    def _check_tier(self, tier: Tier) -> str:
+        rows = [row for row in self.record.ledger if self._is_in(tier, row)]
+        owed, missed, late = self._tally([(row, row.at + tier.hours) for row in rows])
+        if not owed:
+            return ""
+        self.finding.figures |= {f"owed_in_{tier.figure}": owed, f"sealed_in_{tier.figure}": owed - missed}
+        summary = f"{1 - missed / owed:.2%} of {owed:,} within {tier.figure.replace('_', ' ')}"
+        if 100 * (owed - missed) < PERCENT_IN_TIME * owed:
+            hours = ", ".join(
+                f"{count} of hour {hour}"
+                for hour, count in Counter(int(row.at) for row in late).most_common(4)
+            )
+            self.finding.breach(f"only {summary} (late: {hours})", [_fate(row) for row in late])
+        return summary
+
+    def _check_backlogs(self) -> str:
+        deadlines = self._backlog_deadlines()
+        owed, missed, late = self._tally(deadlines)
+        if not owed:
+            return ""
+        self.finding.figures |= {"owed_in_backlogs": owed, "sealed_in_backlogs": owed - missed}
+        if missed:
+            due = dict(deadlines)
+            self.finding.breach("a backlog is late", [f"{_fate(row)}, due by {due[row]:.3f}" for row in late])
+        return f"{owed - missed:,} of {owed:,} in backlogs on time"
+
+    def _backlog_deadlines(self) -> list[tuple[LedgerRow, float]]:
+        history = self.history
+        quiet = np.array([self._is_quiet(SLOW_TIER, silent) for silent in history.may_be_silent])
+
+        @cache
+        def clear_stretches(mote: int) -> list[tuple[float, float]]:
+            return history.stretches(quiet & history.settled[:, mote])
+
+        backlogs = defaultdict(list)
+        for row in self.record.ledger:
+            if row.outcome == "accepted" and not self._is_in(SLOW_TIER, row):
+                for healed, until in clear_stretches(row.mote):
+                    if row.at < healed < row.sealed_at and not self._is_gone(row, healed):
+                        backlogs[healed].append((row, until))
+        deadlines: dict[LedgerRow, float] = {}
+        for healed, waiting in sorted(backlogs.items()):
+            wait_hours = healed - min(row.at for row, _ in waiting)
+            deadline = healed + max(_BACKLOG_HOURS, 2 * wait_hours)
+            for row, until in waiting:
+                # Whether an expiry came too early is for promise 3 to say.
+                expiry = min(row.at + self.record.survey.window_hours, row.expired_at)
+                if (
+                    deadline <= min(until, self.record.hours, expiry)
+                    and history.stays(history.up, row.mote, row.at, healed)
+                    and not history.may_have_lost(row.mote, row.at, deadline)
+                ):
+                    deadlines.setdefault(row, deadline)
+        return list(deadlines.items())
+
+    def _is_gone(self, row: LedgerRow, by: float) -> bool:
+        """Out of the window, or lost with its source's flash, and so waiting for nothing."""
+        is_lost = row.sealed_at == math.inf and self.history.may_have_lost(row.mote, row.at, by)
+        return is_lost or row.at + self.record.survey.window_hours <= by
+
+    def _check_any_seal(self) -> str:
+        rows = [row for row in self.record.ledger if self._is_in(SLOW_TIER, row)]
+        sealed = sum(row.sealed_at < math.inf for row in rows)
+        if rows and not sealed and not self._necks:
+            self.finding.breach("nothing sealed", [_fate(row) for row in rows])
+        if not rows:
+            return ""
+        if sealed:
+            self._check_no_stop(rows)
+        in_time = sum(row.sealed_at <= row.at + SLOW_TIER.hours for row in rows) / len(rows)
+        return f"{in_time:.2%} of {len(rows):,} within 3 hours, though no pace is promised at this size"
+
+    def _check_no_stop(self, rows: list[LedgerRow]) -> None:
+        """The last seal must not leave more readings waiting than even a paced survey may have late."""
+        last_seal = max(row.sealed_at for row in self.record.ledger if row.sealed_at < math.inf)
+        tier = SLOW_TIER if self.record.survey.protocol == DEFAULT_PROTOCOL else FAST_TIER
+        patient = tier._replace(hours=_BACKLOG_HOURS)
+        stuck = [_fate(row) for row in rows if row.at > last_seal and self._is_in(patient, row)]
+        is_excused = any(neck.hour + 1 > last_seal for neck in self._necks)
+        if not is_excused and 100 * (len(rows) - len(stuck)) < PERCENT_IN_TIME * len(rows):
+            self.finding.breach(f"nothing sealed after hour {last_seal:.3f}", stuck)
+
+
+def _fate(row: LedgerRow) -> str:
+    fate = f"sealed at {row.sealed_at:.3f}" if row.sealed_at < math.inf else "never sealed"
+    return f"mote {row.mote}'s reading of hour {row.at:.3f}, {row.outcome}, {fate}"

@@ -1,0 +1,134 @@
+"""`frostline check`, `report` and `torture`: see whether the promises held."""
+
+import sys
+import time
+from dataclasses import asdict
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from frostline.cli.findings import BREACH
+from frostline.cli.options import jobs_option, print_json, scheduler_option, seeds_option
+from frostline.cli.run import hour_seconds_option
+from frostline.cli.running import protocol_option
+
+if TYPE_CHECKING:
+    from frostline.audit.torture.campaign import SeedResult
+
+_FAILURES_FOLDER = Path("runs/torture")
+_FAILURES_SHOWN_MAX = 4  # of one seed; `frostline check` on its folder shows all
+
+
+@click.command()
+@seeds_option("1..100")
+@click.option("--aimed", is_flag=True, help="Stack a few large faults on the same motes of a small basin.")
+@click.option(
+    "--window-hours", type=click.IntRange(4), metavar="H", help="With --aimed: this window for every seed."
+)
+@click.option("--shrink/--no-shrink", default=True, help="With --aimed: find a failure's fewest faults.")
+@click.option(
+    "--branches", is_flag=True, help="List the mote's branches that no seed took. Several times slower."
+)
+@click.option(
+    "--motes", type=click.IntRange(300), default=300, help="At least so many; 3000 makes the budgets bind."
+)
+@click.option(
+    "--ground",
+    type=click.Choice(["discs", "shadowed"]),
+    default="discs",
+    help="Links within a fixed range, or by the shadowing model and fading too.",
+)
+@jobs_option
+@scheduler_option
+@click.option("--processes", is_flag=True, help="Use one process a mote, and by default one seed at a time.")
+@hour_seconds_option
+@protocol_option
+@click.option(
+    "--keep", type=Path, metavar="DIR", help=f"Keep every seed here. Else failures go to {_FAILURES_FOLDER}."
+)
+@click.option("--json", "as_json", is_flag=True, help="Print a line of JSON for each seed instead.")
+def torture(
+    seeds: range,
+    aimed: bool,
+    window_hours: int | None,
+    shrink: bool,
+    branches: bool,
+    motes: int,
+    ground: str,
+    jobs: int | None,
+    scheduler: str | None,
+    processes: bool,
+    hour_seconds: float | None,
+    protocol: str,
+    keep: Path | None,
+    as_json: bool,
+) -> None:
+    """Check every promise on seasons of storms drawn from seeds. Exits 1 on any failure.
+
+    For example: frostline torture --seeds 1..8
+    """
+    from frostline.audit.torture import campaign, draw, play
+    from frostline.audit.torture.aimed import draw as aimed_draw
+    from frostline.audit.torture.branches import never_taken
+
+    playing: campaign.Play = partial(play.as_written if aimed else play.in_simulator, protocol=protocol)
+    if processes:
+        playing = partial(play.on_processes, protocol=protocol, hour_seconds=hour_seconds)
+    shadowed = ground == "shadowed"
+    if aimed:
+        drawing = partial(aimed_draw.draw, protocol=protocol, window_hours=window_hours, shadowed=shadowed)
+        options = " --aimed" + (f" --window-hours {window_hours}" if window_hours else "")
+    else:
+        drawing = partial(draw.draw, fewest_motes=motes, shadowed=shadowed)
+        options = f" --motes {motes}"
+    is_monitored = aimed and not processes
+    method = campaign.Method(
+        playing, drawing, is_monitored and shrink, branches, needs_a_decode=not is_monitored
+    )
+    options += f" --ground {ground} --protocol {protocol}" + " --processes" * processes
+    options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""
+    jobs = jobs or (1 if processes else None)
+    began_s, counted, arcs = time.monotonic(), [], set()
+    for outcome in campaign.torture(
+        seeds, method, keep or _FAILURES_FOLDER, keep is not None, jobs, scheduler
+    ):
+        arcs |= outcome.arcs
+        outcome.arcs.clear()
+        if as_json:
+            facts = {key: value for key, value in asdict(outcome).items() if key != "arcs"}
+            print_json(facts | {"folder": str(outcome.folder)})
+        else:
+            _print_outcome(outcome, options)
+        counted += [outcome] * outcome.counts
+    for branch in never_taken(arcs) if branches else ():
+        click.echo(f"never both ways: {branch}", err=as_json)
+    failed = sorted(outcome.seed for outcome in counted if outcome.failures)
+    margins = [outcome.figure("2", "margin") for outcome in counted if outcome.quorums]
+    click.echo(
+        f"{len(counted):,} of {len(seeds):,} seeds counted, {len(failed):,} failed;"
+        f" {sum(outcome.sealed for outcome in counted):,} readings sealed,"
+        f" {sum(outcome.quorums for outcome in counted):,} quorums decoded,"
+        f" least margin {min(margins, default=0):+} motes; {time.monotonic() - began_s:,.0f} s",
+        err=as_json,
+    )
+    if failed:
+        click.echo(f"failed: {' '.join(map(str, failed))}", err=as_json)
+    if failed or len(counted) < len(seeds):
+        sys.exit(BREACH)
+
+
+def _print_outcome(outcome: "SeedResult", options: str) -> None:
+    verdict = "FAILED" if outcome.failures else "ok" if outcome.counts else "does not count"
+    click.echo(
+        f"seed {outcome.seed:>4}  {outcome.name:<21} {outcome.hours:4.1f} h  {outcome.sealed:5,} sealed"
+        f"  {outcome.quorums:2} quorums decoded  margin {outcome.figure('2', 'margin'):+3}  {verdict}"
+    )
+    for failure in outcome.failures[:_FAILURES_SHOWN_MAX]:
+        click.echo(f"    {failure}")
+    if outcome.failures:
+        click.echo(f"    scenario.toml and the run are in {outcome.folder}")
+        if outcome.fewest_faults is not None:
+            click.echo(f"    shrunk.toml there fails with {outcome.fewest_faults:,} faults")
+        click.echo(f"    replay: frostline torture --seeds {outcome.seed}{options}")

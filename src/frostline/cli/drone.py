@@ -1,0 +1,178 @@
+"""`frostline fly`, which fills the drone's archive, and `export`, which writes it out for other tools."""
+
+import json
+import math
+import sys
+from collections.abc import Iterator
+from contextlib import nullcontext
+from datetime import UTC, datetime
+from functools import partial
+from pathlib import Path
+
+import click
+
+from frostline.cli.decode import INCOMPLETE
+from frostline.cli.options import json_option
+from frostline.cli.progress import tracked
+from frostline.drone.archive import open_archive
+from frostline.drone.coverage import name_spans
+from frostline.drone.exports.folder import Exported, write_exports
+from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.errors import UserError
+from frostline.formats.origin import Origin
+from frostline.formats.probe import ProbeLayout
+
+
+@click.command()
+@click.argument("run", type=Path)
+@click.option(
+    "--flight", type=int, metavar="N", help="Meet the motes as this flight did.  [default: live, or the last]"
+)
+@click.option(
+    "--route",
+    default="random",
+    show_default=True,
+    metavar="random|lawnmower|FILE",
+    help="Take whoever answers, sweep the basin, or follow a CSV of waypoints (x,y in metres).",
+)
+@click.option("--reach", "reach_m", default=100.0, show_default=True, help="The radio's, in metres.")
+@click.option("--loss", default=0.1, show_default=True, help="The chance that a frame is lost.")
+@click.option("--seed", default=1, show_default=True, help="Of the random order and the losses.")
+@click.option(
+    "--roll-call", is_flag=True, help="Fly on to the last mote, and write off those that are silent."
+)
+@click.option(
+    "--retire", metavar="ID,ID,...", help="Your word that these motes will never speak again; 3-7 is a range."
+)
+@click.option("--out", type=Path, metavar="DIR", help="The drone's folder.  [default: RUN/drone]")
+@json_option
+def fly(
+    run: Path,
+    flight: int | None,
+    route: str,
+    reach_m: float,
+    loss: float,
+    seed: int,
+    roll_call: bool,
+    retire: str | None,
+    out: Path | None,
+    as_json: bool,
+) -> None:
+    """Fly over a live mesh or a finished run, decode on the way, and stop when sure.
+
+    Readings go into DIR/archive.sqlite, so the next flight pulls only what is new. Exits 0 if every hour
+    since the survey began is complete, 1 if the archive has a gap, and 2 on misuse.
+
+    \b
+    Example:
+      frostline sim scenarios/small.toml --out runs/small
+      frostline fly runs/small --route lawnmower
+    """
+    from frostline.cli.flying import fly_and_file, lines_of, parse_ids, plan_route
+    from frostline.testbed.drone_link import DroneLink
+    from frostline.testbed.live import LiveMesh
+    from frostline.testbed.live.logbook import is_live
+    from frostline.testbed.replayed_motes import ReplayedMotes
+    from frostline.testbed.scenario.resolved import stream
+
+    if not 0 <= loss < 1:
+        raise UserError(f"--loss is {loss:g}; make it at least 0 and less than 1")
+    if not 1 <= reach_m < math.inf:
+        raise UserError(f"--reach is {reach_m:g}; make it a metre or more")
+    live = flight is None and is_live(run)
+    with LiveMesh(run).take_off() if live else nullcontext(ReplayedMotes(run, flight)) as motes:
+        plan = plan_route(route, motes.site.positions_m, reach_m, stream(seed, "route", motes.now_s()))
+        link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
+        retired = parse_ids(retire, motes.site.survey.deployed) if retire is not None else []
+        facts = fly_and_file(motes.site, link, plan, roll_call, retired, out or run / "drone")
+    click.echo(json.dumps(facts, indent=2) if as_json else "\n".join(lines_of(facts)))
+    if not facts["complete"]:
+        sys.exit(INCOMPLETE)
+
+
+@click.command()
+@click.argument("path", type=Path, metavar="ARCHIVE")
+@click.option("--out", required=True, type=Path, metavar="DIR", help="The folder for the files.")
+@click.option("--start", metavar="TIME", help="When survey hour 0 was, in ISO 8601; UTC if no zone is given.")
+@click.option("--depths", metavar="M,M,...", help="The probes' depths: adds a file for `tsp` for each mote.")
+@click.option("--netcdf", is_flag=True, help="With --depths, also write each mote as CF NetCDF.")
+@click.option("--origin", metavar="LON,LAT", help="Where x = y = 0 is, in degrees.")
+@click.option("--outline", type=Path, metavar="FILE", help="Or the outline that the basin was made from.")
+@json_option
+def export(
+    path: Path,
+    out: Path,
+    start: str | None,
+    depths: str | None,
+    netcdf: bool,
+    origin: str | None,
+    outline: Path | None,
+    as_json: bool,
+) -> None:
+    """Write a drone's archive as CSV, NetCDF and GeoJSON.
+
+    \b
+    Example:
+      frostline export RUN/drone/archive.sqlite --out exports --start 2023-09-01 \\
+        --depths 0,0.2,0.5,1 --netcdf --origin -145.58,65.41
+    """
+    if netcdf and depths is None:
+        raise UserError("--netcdf writes ground temperatures; give --depths too, as in --depths 0,0.2,0.5")
+    metadata = SurveyMetadata(_start(start), _origin(origin, outline), _probe(depths))
+    with open_archive(path) as archive:
+        exported = write_exports(archive, metadata, out, netcdf, partial(tracked, "boreholes"))
+    click.echo(json.dumps(exported._asdict(), indent=2) if as_json else "\n".join(_summary(exported, out)))
+    if metadata.origin is None and not as_json:
+        click.echo("places are in the basin's metres; --origin or --outline gives longitude and latitude")
+
+
+def _start(text: str | None) -> datetime | None:
+    if text is None:
+        return None
+    try:
+        start = datetime.fromisoformat(text)
+        if 1900 <= start.year <= 2200:
+            return start.replace(tzinfo=start.tzinfo or UTC, microsecond=0)
+    except ValueError:
+        pass
+    raise UserError(f"--start is {text!r}; make it a time such as 2023-09-01T06:00Z")
+
+
+def _origin(text: str | None, outline: Path | None) -> Origin | None:
+    if outline and text is not None:
+        raise UserError("--origin and --outline both say where the basin is; give one")
+    if outline:
+        from frostline.testbed.scenario.placement import locate_outline
+
+        return locate_outline(outline, "--outline: ")[1]
+    if text is None:
+        return None
+    try:
+        longitude, latitude = map(float, text.split(","))
+        if abs(longitude) <= 180 and abs(latitude) < 90:
+            return Origin.at(longitude, latitude)
+    except ValueError:
+        pass
+    raise UserError(f"--origin is {text!r}; make it longitude then latitude, such as -145.58,65.41")
+
+
+def _probe(text: str | None) -> ProbeLayout | None:
+    try:
+        return None if text is None else ProbeLayout([float(depth) for depth in text.split(",")])
+    except ValueError as error:
+        raise UserError(f"--depths is {text!r}: {error}; write them as in 0,0.2,0.5") from error
+
+
+def _summary(exported: Exported, out: Path) -> Iterator[str]:
+    verdicts = ", ".join(f"{count} {verdict}" for verdict, count in sorted(exported.hours.items()))
+    yield f"{out / 'readings.csv'}: {exported.readings:,} readings"
+    yield f"{out / 'hours.csv'}: {verdicts or 'none, for no flight has begun'}"
+    if exported.gaps:
+        yield f"GAP: {name_spans(exported.gaps)} may lack sealed readings"
+    yield f"{out / 'motes.geojson'}: {exported.motes:,} motes"
+    if exported.boreholes:
+        yield f"{out / 'boreholes'}: {exported.profiles:,} profiles from {exported.boreholes:,} motes"
+    if exported.other_payloads:
+        yield f"only in readings.csv: {exported.other_payloads:,} payloads not packed for these depths"
+    if exported.clashing:
+        yield f"only in readings.csv: {exported.clashing:,} profiles with the mote and time of an earlier one"

@@ -1,0 +1,74 @@
+"""Ground temperatures as the permafrost community keeps them: a time series for each borehole.
+
+A mote is a borehole. Its series has one profile for each time, in order, as both `tsp` and CF demand. The
+time is the sensor's own if the payload has one, since a mote's stamp is coarser and its clock may be wrong.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from datetime import datetime
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+from frostline.drone.archive import Archive, MoteRow
+from frostline.drone.decode import Recovered
+from frostline.drone.exports.metadata import SurveyMetadata, iso
+from frostline.drone.exports.tables import write_table
+from frostline.errors import Malformed, UserError
+from frostline.formats.probe import ProbeLayout
+
+Series = dict[datetime, tuple[float | None, ...]]
+LeftOut = Counter[Literal["other_payloads", "clashing"]]
+
+
+class Borehole(NamedTuple):
+    name: str
+    place: tuple[float, float] | None  # longitude and latitude
+    depths_m: tuple[float, ...]
+    series: Series
+
+
+def read_boreholes(
+    archive: Archive, motes: Iterable[MoteRow], metadata: SurveyMetadata, left_out: LeftOut
+) -> Iterator[tuple[int, Borehole]]:
+    """Each mote that has a profile, one at a time, so that years of them need little memory."""
+    if metadata.probe is None:
+        return
+    survey = re.sub(r"\W+", "-", archive.survey_name())  # `tsp` cannot read a name with "=" or a line break
+    for mote, x_m, y_m, _, _ in motes:
+        if series := _series(archive.readings_of(mote), metadata, metadata.probe, left_out):
+            place = metadata.origin.locate(x_m, y_m) if metadata.origin else None
+            yield mote, Borehole(f"{survey}-mote-{mote}", place, metadata.probe.depths_m, series)
+
+
+def _series(
+    readings: Iterable[Recovered], metadata: SurveyMetadata, probe: ProbeLayout, left_out: LeftOut
+) -> Series:
+    series: Series = {}
+    for reading in readings:
+        try:
+            temperatures_c, own_time = probe.unpack(reading.payload)
+        except Malformed:
+            left_out["other_payloads"] += 1
+            continue
+        time = own_time or metadata.time_of(reading.at_s)
+        if time is None:
+            raise UserError(
+                f"reading {reading.reading} has no time of its own; give --start, the time of hour 0"
+            )
+        # A sensor that got no reply offers its profile again, and that is no clash.
+        if series.setdefault(time, temperatures_c) != temperatures_c:
+            left_out["clashing"] += 1
+    return dict(sorted(series.items()))
+
+
+def write_tsp(borehole: Borehole, path: Path) -> None:
+    """The wide table that `tsp.read_tsp` reads."""
+    facts = {"indexing_variable": "depth", "site_id": borehole.name}
+    if borehole.place:
+        longitude, latitude = borehole.place
+        facts |= {"longitude": f"{longitude:.7f}", "latitude": f"{latitude:.7f}"}
+    rows = ((iso(time), *temperatures_c) for time, temperatures_c in borehole.series.items())
+    preamble = "".join(f"# {key}={value}\n" for key, value in facts.items())
+    write_table(path, ("timestamp", *borehole.depths_m), rows, preamble)

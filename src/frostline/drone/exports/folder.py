@@ -1,0 +1,65 @@
+"""An export's folder: every file that the site's declarations allow, all of one instant of the archive."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from frostline.atomic_write import atomic_writes
+from frostline.drone.archive import Archive, MoteRow
+from frostline.drone.exports.boreholes import Borehole, LeftOut, read_boreholes, write_tsp
+from frostline.drone.exports.geojson import write_motes
+from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.exports.tables import write_hours, write_readings
+from frostline.errors import UserError
+
+
+class Exported(NamedTuple):
+    readings: int
+    motes: int
+    hours: dict[str, int]  # by verdict
+    gaps: list[tuple[int, int]]  # the first and last of each run of hours that are not complete
+    boreholes: int
+    profiles: int
+    other_payloads: int  # not packed for the probe, so in readings.csv alone
+    clashing: int  # likewise, because another profile of their mote has the same time
+
+
+def write_exports(
+    archive: Archive,
+    metadata: SurveyMetadata,
+    folder: Path,
+    netcdf: bool = False,
+    track: Callable[[Sequence[MoteRow]], Iterable[MoteRow]] = iter,
+) -> Exported:
+    """`track` may show the progress of the longest part."""
+    writers: dict[str, Callable[[Borehole, Path], None]] = {"csv": write_tsp}
+    if netcdf:
+        from frostline.drone.exports.netcdf import write_netcdf
+
+        writers["nc"] = write_netcdf
+    left_out: LeftOut = Counter()
+    profiles = []
+    with archive.snapshot(), atomic_writes() as draft:
+        motes = archive.motes()
+        for mote, borehole in read_boreholes(archive, track(motes), metadata, left_out):
+            profiles.append(len(borehole.series))
+            for suffix, write in writers.items():
+                write(borehole, draft(folder / "boreholes" / f"mote-{mote}.{suffix}"))
+        if left_out and not profiles:
+            raise UserError(
+                f"no payload in {archive.path} was packed for these --depths; give the sensors' own"
+            )
+        write_readings(archive, metadata, draft(folder / "readings.csv"))
+        write_hours(archive, metadata, draft(folder / "hours.csv"))
+        write_motes(archive, metadata, draft(folder / "motes.geojson"))
+        return Exported(
+            readings=sum(archive.reading_counts().values()),
+            motes=len(motes),
+            hours=dict(Counter(hour.verdict for hour in archive.hours())),
+            gaps=archive.gaps(),
+            boreholes=len(profiles),
+            profiles=sum(profiles),
+            other_payloads=left_out["other_payloads"],
+            clashing=left_out["clashing"],
+        )

@@ -1,0 +1,20 @@
+"""What the archive cannot know and a survey team declares: when hour 0 was, where, and what payloads hold."""
+
+from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
+
+from frostline.formats.origin import Origin
+from frostline.formats.probe import ProbeLayout
+
+
+class SurveyMetadata(NamedTuple):
+    start: datetime | None = None
+    origin: Origin | None = None
+    probe: ProbeLayout | None = None
+
+    def time_of(self, at_s: float) -> datetime | None:
+        return self.start + timedelta(seconds=at_s) if self.start else None
+
+
+def iso(time: datetime | None) -> str | None:
+    return f"{time.astimezone(UTC):%Y-%m-%dT%H:%M:%SZ}" if time else None

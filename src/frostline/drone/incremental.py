@@ -1,0 +1,247 @@
+"""What a flight has aboard, what it still lacks, and how far back it therefore covers (`coverage.py`).
+
+The decoder sees every codeword of every mote. Here a mote's catalogue stands in for its codewords of batches
+that are rebuilt or known not to have sealed, where they could add nothing that is owed. So a mote *counts*
+once its visit has come to its end and it owes no codeword of any other batch. No batch is left out of that
+for its age, so no wrong time in its name can make a flight stop too soon.
+"""
+
+import random
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from math import inf
+from typing import NamedTuple
+
+from frostline.drone.archive import Archive, MissingBatch
+from frostline.drone.coverage import Cover, quorum_horizon_s
+from frostline.drone.decode import Recovered
+from frostline.drone.partial_batch import PartialBatch, Solved
+from frostline.drone.rebuild import MoteReport
+from frostline.drone.verdicts import (
+    WITNESSES_OF_A_SEAL,
+    hours_affected,
+    hours_in_window,
+    may_be_sealed,
+    was_sealed,
+    window_start_s,
+)
+from frostline.drone.visit_client import VisitClient
+from frostline.formats.answer import BatchState, FlightId, SourceReading
+from frostline.formats.batch import BatchName
+from frostline.formats.frames import batches_in
+from frostline.formats.reading import describe_reading, is_authentic, source_of
+from frostline.formats.survey import Survey
+from frostline.formats.visit import IndexEntry
+
+_FAILED_SEARCHES_PER_VISIT = 2  # one success names the liar, and so mends the other batches for nothing
+
+
+@dataclass(slots=True)
+class BatchReports:
+    """What this flight's motes say of a batch."""
+
+    by_mote: dict[int, MoteReport] = field(default_factory=dict)  # by mote
+    tally: Counter[BatchState] = field(default_factory=Counter)
+    unfetched: set[int] = field(default_factory=set)  # hold a codeword that this flight has not seen
+
+    @property
+    def has_outcome(self) -> bool:
+        sealed, unsealed = self.tally[BatchState.SEALED], self.tally[BatchState.UNSEALED]
+        return (sealed or unsealed) >= WITNESSES_OF_A_SEAL
+
+    @property
+    def may_be_sealed(self) -> bool:
+        return bool(self.tally[BatchState.SEALED]) or not self.has_outcome
+
+
+class VisitEnd(NamedTuple):
+    """How a mote stood at the end of its visit."""
+
+    horizon_s: float
+    in_round_s: int
+
+
+class IncrementalDecoder:
+    """Its methods write to the archive, so call them inside `Archive.saving`."""
+
+    def __init__(
+        self, survey: Survey, generation_size: int, archive: Archive, flight: FlightId, rng: random.Random
+    ):
+        self.partial: dict[BatchName, PartialBatch] = {}
+        self.reports: dict[BatchName, BatchReports] = defaultdict(BatchReports)
+        self.suspects: set[int] = set()
+        self.heard: dict[
+            int, VisitEnd | None
+        ] = {}  # those whose catalogue is in; None if the visit broke off
+        self.window_start_s = window_start_s(survey, flight.at_s)
+        self.needed_s = min(self.window_start_s, archive.needed_s())  # how far back it should cover
+        self.reaching: set[int] = set()  # the motes whose horizons are that early
+        self.generation_size = generation_size
+        self._survey, self._archive, self._flight, self._rng = survey, archive, flight, rng
+        self._rebuilt = archive.batches()
+        self._awaiting_seal: set[BatchName] = set()  # rebuilt, or spoken of, since the last `after_visit`
+        self._done: Counter[tuple[int, ...]] = Counter()  # by round: the batches rebuilt and sealed
+        self._rebuilt_in: Counter[int] = Counter()  # by hour
+        for name, sealed in self._rebuilt.items():
+            self._done[_round_of(name)] |= sealed << name.number
+            self._rebuilt_in.update(name.hours())
+
+    def take_index(self, client: VisitClient, index: Iterable[IndexEntry]) -> list[list[PartialBatch]]:
+        """Take a mote's word. Returns the batches that it could help with, round by round."""
+        mote = client.mote
+        self.heard[mote] = None
+        self.reaching.discard(mote)
+        said = mote, self._flight, client.is_current
+        rounds = []
+        for entry in index:
+            if held := entry.held & ~self._done[entry[:3]]:
+                names = [entry.name_of(number) for number in batches_in(held)]
+                for name in names:
+                    self._note(name, MoteReport(*said, entry.state_of(name.number)))
+                rounds.append([self.partial[name] for name in names if name in self.partial])
+        return rounds
+
+    def end_visit(self, mote: int, end: VisitEnd) -> None:
+        self.heard[mote] = end
+        if end.horizon_s <= self.needed_s:
+            self.reaching.add(mote)
+
+    def take_codeword(self, batch: PartialBatch, mote: int, row: bytes) -> bool:
+        """Whether it added rank."""
+        if len(row) <= self.generation_size or batch.name not in self.partial:
+            return False
+        self._archive.add_codeword(batch.name, mote, row)
+        self.reports[batch.name].unfetched.discard(mote)
+        return batch.add(mote, row)
+
+    def take_own(self, mote: int, readings: Iterable[SourceReading]) -> None:
+        self._archive.add_readings(
+            Recovered(*describe_reading(raw), "sealed" if sealed else "pending", "")
+            for raw, sealed in readings
+            if source_of(raw) == mote and is_authentic(self._survey, raw)
+        )
+
+    def solve(self, batches: Iterable[PartialBatch]) -> None:
+        for batch in batches:
+            if batch.name in self.partial and (solved := batch.solve()):
+                self._finish(batch, solved)
+
+    def after_visit(self, at_any_cost: bool = False) -> None:
+        """After a visit: see to the batches that are spoilt, and seal what now has its witnesses."""
+        self._search(at_any_cost)
+        for name in self._awaiting_seal:
+            if self.reports[name].tally[BatchState.SEALED] >= WITNESSES_OF_A_SEAL:
+                self._archive.seal_batch(name)
+                self._done[_round_of(name)] |= 1 << name.number
+                del self.reports[name]
+        self._awaiting_seal.clear()
+
+    def salvage(self) -> None:
+        """At the end of a flight: keep the readings that verify, of batches that too few motes gave."""
+        for name, batch in self.partial.items():
+            self._archive.add_readings(_recovered(batch.salvage(), str(name)))
+
+    def is_sure(self) -> bool:
+        """Whether it covers all that the archive needs, with no sealed batch short of rank."""
+        if not self._survey.is_quorum(self.reaching):
+            return False
+        if any(self.reports[batch.name].has_outcome for batch in self.wanted()):
+            return False
+        return self._survey.is_quorum(self.reaching - self._unfetched())
+
+    def has_heard_a_quorum(self) -> bool:
+        """Of any horizon. If they owed nothing, the flight would cover some time."""
+        return quorum_horizon_s(self._survey, self._horizons_s(())) < inf
+
+    def wanted(self) -> list[PartialBatch]:
+        """The batches that are short of rank, and may be owed."""
+        return [batch for name, batch in self.partial.items() if self.reports[name].may_be_sealed]
+
+    def unfetched(self, batch: PartialBatch, most_missing: int) -> set[int]:
+        """The motes whose codeword of it this flight has not seen, unless it lacks more rank than that."""
+        return self.reports[batch.name].unfetched if batch.missing_rank <= most_missing else set()
+
+    def cover(self) -> Cover:
+        since_s = quorum_horizon_s(self._survey, self._horizons_s(self._unfetched()))
+        in_round_s = max((end.in_round_s for end in self.heard.values() if end), default=0)
+        return Cover(self._flight.at_s, since_s, in_round_s)
+
+    def missing(self, cover: Cover) -> list[MissingBatch]:
+        """The batches that failed, with the hours that they may have held."""
+        window, found = hours_in_window(self._survey, self._flight.at_s), []
+        for batch in self.wanted():
+            name, by_mote = batch.name, self.reports[batch.name].by_mote.values()
+            hours = name.hours()
+            is_unexcused = cover.since_s == 0 or (cover.since_s <= self.window_start_s and batch.is_polluted)
+            if is_unexcused and was_sealed(by_mote):
+                spoilt = hours_affected(name, window)
+                first = min(hours.start, spoilt.start)
+                found.append(MissingBatch(name, first, spoilt.stop - 1, True, batch.missing_rank))
+            elif may_be_sealed(by_mote):
+                found.append(MissingBatch(name, hours.start, hours.stop - 1, False, batch.missing_rank))
+        return found
+
+    def ranks(self) -> dict[int, tuple[int, int]]:
+        """By hour: the rank in hand and the rank in all, of the known batches that may hold its readings."""
+        known, missing = self._rebuilt_in.copy(), Counter[int]()
+        for name, batch in self.partial.items():
+            for hour in name.hours():
+                known[hour] += 1
+                missing[hour] += batch.missing_rank
+        return {
+            hour: (count * self.generation_size - missing[hour], count * self.generation_size)
+            for hour, count in known.items()
+        }
+
+    def _unfetched(self) -> set[int]:
+        return set[int]().union(*(self.reports[batch.name].unfetched for batch in self.wanted()))
+
+    def _horizons_s(self, but_for: Collection[int]) -> dict[int, float]:
+        return {mote: end.horizon_s for mote, end in self.heard.items() if end and mote not in but_for}
+
+    def _search(self, at_any_cost: bool) -> None:
+        failures = 0
+        for batch in list(self.partial.values()):
+            if at_any_cost or (failures < _FAILED_SEARCHES_PER_VISIT and batch.is_worth_a_search()):
+                if solved := batch.search(self._rng):
+                    self._finish(batch, solved)
+                failures += not solved
+            if self.suspects:  # without their rows it may now be whole
+                self.solve([batch])
+
+    def _note(self, name: BatchName, report: MoteReport) -> None:
+        reports = self.reports[name]
+        if report.mote not in reports.by_mote:
+            reports.by_mote[report.mote] = report
+            reports.unfetched.add(report.mote)
+            reports.tally[report.state] += 1
+        if name in self._rebuilt:
+            self._awaiting_seal.add(name)
+        elif name not in self.partial:
+            batch = PartialBatch(name, self.generation_size, self._survey, self.suspects)
+            self.partial[name] = batch
+            for mote, row in self._archive.codewords(name):
+                batch.add(mote, row)
+
+    def _finish(self, batch: PartialBatch, solved: Solved) -> None:
+        name = batch.name
+        del self.partial[name]
+        self._archive.add_batch(name, _recovered(solved.readings, str(name)))
+        self._rebuilt[name] = False
+        self._rebuilt_in.update(name.hours())
+        self._awaiting_seal.add(name)
+        if polluters := solved.polluters - self.suspects:
+            self.suspects |= polluters
+            for other in self.partial.values():
+                if not polluters.isdisjoint(other.holders):
+                    other.drop_suspects()
+
+
+def _recovered(readings: Iterable[bytes], batch: str) -> list[Recovered]:
+    return [Recovered(*describe_reading(raw), "pending", batch) for raw in readings]
+
+
+def _round_of(name: BatchName) -> tuple[int, int, int]:
+    """As a `IndexEntry` begins."""
+    return name.start_tick, name.nonce, name.reach_hours

@@ -1,0 +1,166 @@
+"""The drone's side of a visit (formats/visit.py), with no I/O: a `Dialogue` yields each frame to send, and is
+sent the frames that came back. So one code serves a drone with one radio and a testbed with many sockets."""
+
+import secrets
+from collections.abc import Callable, Generator
+from contextlib import suppress
+from dataclasses import dataclass
+from math import ceil, floor, inf
+from typing import TypeVar
+
+from frostline.drone.rosters import Rosters
+from frostline.errors import Malformed
+from frostline.formats import visit
+from frostline.formats.answer import SourceReading
+from frostline.formats.survey import Survey
+from frostline.formats.visit import (
+    CHALLENGE_BYTES,
+    SHORT_ID_BYTES,
+    TAIL_BYTES,
+    Data,
+    Exchange,
+    FreshnessReport,
+    OpenReply,
+    Request,
+    in_pieces,
+)
+from frostline.mote.storage.roster import parts_of
+from frostline.mote.time.clock import LAST_S
+
+ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old hail replayed
+PAGES_MAX = 128  # more than a flash can fill, so that a liar cannot keep the drone for ever
+_SPOILT_BURSTS_MAX = 3
+
+_Result = TypeVar("_Result")
+_Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data)
+
+Dialogue = Generator[bytes, list[bytes], _Result]
+
+
+class VisitFailed(Exception):
+    """The mote does not answer, or answers nonsense."""
+
+
+@dataclass(frozen=True, slots=True)
+class VisitContext:
+    """What all the visits of one flight share."""
+
+    survey: Survey
+    rosters: Rosters
+    now_s: Callable[[], float]  # true survey time
+    window_start_s: int
+    tries: int  # of a request that brings nothing, before the mote is taken for silent
+
+
+class VisitClient:
+    """One visit to one mote, from `synchronise` to `close`. Every dialogue may raise `VisitFailed`."""
+
+    report: OpenReply
+    freshness: FreshnessReport
+
+    def __init__(self, context: VisitContext, mote: int) -> None:
+        self.mote = mote
+        self.horizon_s = inf  # to be relied on only after `close`
+        self._context, self._own_key = context, context.survey.key_of(mote)
+        self._challenge = b""
+        self._bracket_s = 0, 0
+        self._has_data = False
+
+    @property
+    def is_current(self) -> bool:
+        return self.horizon_s <= self._context.window_start_s
+
+    @property
+    def in_round_s(self) -> int:
+        return min(self.freshness.in_round_s, LAST_S)
+
+    def open(self) -> Dialogue[None]:
+        context = self._context
+        earliest_s = floor(context.now_s())
+        self.report = yield from self._ask(visit.OpenRequest(secrets.token_bytes(CHALLENGE_BYTES)), OpenReply)
+        self._bracket_s = earliest_s, max(ceil(context.now_s()), earliest_s)
+        self._challenge = self.report.challenge
+
+    def synchronise(self, expected: bytes = b"") -> Dialogue[None]:
+        """After the hail: the standing roster if the mote lacks it, and the time."""
+        context, rosters = self._context, self._context.rosters
+        if self.report.roster_version < rosters.standing.version:
+            for part in parts_of(rosters.standing):
+                yield from self._ask(part, Data)
+        admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) else 0
+        brief = visit.TimeSync(*self._bracket_s, admitted, expected)
+        self.freshness = yield from self._ask(brief, FreshnessReport)
+        rosters.note_version(context.survey, self.mote, self.freshness.roster_version, context.now_s())
+        self.horizon_s = rosters.horizon_s(self.mote, self.freshness)
+
+    def fetch(self, request: Request) -> Dialogue[Data]:
+        self._has_data = True
+        return (yield from self._ask(request, Data))
+
+    def fetch_short_ids(self, sealed_too: bool) -> Dialogue[list[bytes]]:
+        return in_pieces((yield from self.fetch(visit.ShortIdsRequest(sealed_too))).raw, SHORT_ID_BYTES)
+
+    def fetch_readings(self, short_ids: list[bytes]) -> Dialogue[list[SourceReading]]:
+        """Raises `Malformed` at nonsense."""
+        readings = []
+        for some in in_pieces(b"".join(short_ids), TAIL_BYTES - TAIL_BYTES % SHORT_ID_BYTES):
+            given = visit.parse_readings((yield from self.fetch(visit.ReadingsRequest(some))))
+            readings += given[: len(some) // SHORT_ID_BYTES]
+        return readings
+
+    def close(self) -> Dialogue[None]:
+        """Reading may have come upon damage. A mote that has rebooted since the hail does not answer this."""
+        if self._has_data:
+            told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
+            self.horizon_s = max(self.horizon_s, self._context.rosters.horizon_s(self.mote, told))
+
+    def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
+        exchange = Exchange(self._own_key, self._challenge, request)
+        for _ in range(_SPOILT_BURSTS_MAX):
+            with suppress(Malformed):
+                if isinstance(reply := (yield from self._gather(exchange)), kind):
+                    return reply
+        raise VisitFailed
+
+    def _gather(self, exchange: Exchange) -> Dialogue[object]:
+        """Repeat a request until its whole burst is in."""
+        parts: dict[int, bytes] = {}
+        fruitless = 0
+        while (reply := exchange.join(parts)) is None:
+            fruitless += 1
+            if fruitless > self._context.tries:
+                raise VisitFailed
+            for frame in (yield exchange.request_frame(sum(1 << place for place in parts))):
+                try:
+                    place, part = exchange.open_frame(frame)
+                except Malformed:
+                    continue
+                if place not in parts:
+                    parts[place], fruitless = part, 0
+        return reply
+
+
+def visit_mote(
+    context: VisitContext, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]
+) -> Dialogue[_Result | None]:
+    """Hail the mote and do `work`, afresh if it breaks off. None if it never got to the end."""
+    for _ in range(ATTEMPTS_PER_VISIT):
+        client = VisitClient(context, mote)
+        try:
+            yield from client.open()
+        except VisitFailed:
+            break
+        with suppress(VisitFailed, Malformed):
+            return (yield from work(client))
+    return None
+
+
+def run_dialogue(dialogue: Dialogue[_Result], ask: Callable[[bytes], list[bytes]]) -> _Result:
+    """`ask` sends one frame, and returns those that came back."""
+    try:
+        frame = next(dialogue)
+        while True:
+            frame = dialogue.send(ask(frame))
+    except StopIteration as end:
+        result: _Result = end.value
+        return result

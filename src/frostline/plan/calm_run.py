@@ -1,0 +1,104 @@
+"""A short calm run in the simulator, and what it says of a whole season's budgets."""
+
+import math
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from frostline.audit.promises.p7_liveness import FAST_TIER, PERCENT_IN_TIME
+from frostline.audit.record import read_record
+from frostline.errors import UserError
+from frostline.formats.survey import FRAMES_PER_HOUR
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.storage.store import CAPACITY_BYTES
+from frostline.plan.site import Site
+from frostline.record.figures import figures_of
+from frostline.report.energy import Energy
+from frostline.report.page import counted
+from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.testbed.sim.simulator import Simulator
+
+_SURVIVING_PERCENT = 60  # promise 2
+
+_NEAR_THE_BUDGET = 0.9  # a mote stops somewhat short of it
+
+
+class Budget(NamedTuple):
+    """`holds` is None if the run could not tell. `mend` is what to try if it does not hold."""
+
+    name: str
+    holds: bool | None
+    detail: str
+    mend: str
+
+    @property
+    def verdict(self) -> str:
+        return {True: "holds", False: "fails", None: "unknown"}[self.holds]
+
+
+def play(
+    season: ResolvedScenario, site: Site, hours: int, out: Path, on_progress: Callable[[float], None]
+) -> None:
+    Simulator(replace(season, basin=site.basin, hours=hours), out, DEFAULT_PROTOCOL).run(None, on_progress)
+
+
+class CalmRun:
+    """Reads what `play` left."""
+
+    def __init__(self, site: Site, run: Path) -> None:
+        self.site, self.record, self.figures = site, read_record(run), figures_of(run)
+        if not self.record.radio:
+            raise UserError("every battery is empty from the start; give them some charge")
+        self.energy = Energy(self.record)
+        self.joined = site.graph.largest_part()
+        self.budgets = [self._joined(), self._frames(), self._flash(), self._sealing(), self._quorum()]
+
+    @property
+    def holds(self) -> bool:
+        return all(budget.holds for budget in self.budgets)
+
+    def _joined(self) -> Budget:
+        strays = int((~self.joined).sum())
+        detail = f"{counted(strays, 'mote')} cut off" if strays else "all motes joined"
+        detail += f", {self.site.covered:.0%} of the ground in range"
+        return Budget("Links", not strays, detail, "bridge the gaps, or use a longer range")
+
+    def _frames(self) -> Budget:
+        """A mote never passes the budget, so it fails to hold when a mote is held back by it."""
+        peak = self.figures.peak_frames
+        detail = f"at most {peak:,} of {FRAMES_PER_HOUR:,} in 60 min"
+        return Budget(
+            "Frames", peak < _NEAR_THE_BUDGET * FRAMES_PER_HOUR, detail, "widen the necks, or lower k"
+        )
+
+    def _flash(self) -> Budget:
+        """The usual mote's bytes for each sealed reading, times a full window's readings.
+
+        Only the first window is looked at, since later the log erases what has expired.
+        """
+        window_hours = self.record.survey.window_hours
+        last_hour = min(self.record.radio[-1].hour, window_hours - 1)
+        sealed = sum(row.sealed_at <= last_hour + 1 for row in self.record.ledger)
+        if not sealed:
+            return Budget("Flash", None, "nothing sealed to judge by", "mend the sealing first")
+        used_bytes = np.median([row.flash_bytes for row in self.record.radio if row.hour == last_hour])
+        window = (window_hours + 1) * self.record.survey.readings_per_hour
+        needed_bytes = float(used_bytes) / sealed * window
+        detail = f"{window_hours} hours take {needed_bytes / 1024:,.0f} of {CAPACITY_BYTES / 1024:,.0f} KB"
+        return Budget("Flash", needed_bytes <= CAPACITY_BYTES, detail, "lower k")
+
+    def _sealing(self) -> Budget:
+        due = [row for row in self.record.ledger if row.at + FAST_TIER.hours <= self.record.hours]
+        if not due:
+            return Budget("Sealing", None, "no reading came early enough", "simulate more --hours")
+        percent = 100 * sum(row.sealed_at <= row.at + FAST_TIER.hours for row in due) / len(due)
+        detail = f"{math.floor(10 * percent) / 10:g}% within 90 min"
+        return Budget("Sealing", percent >= PERCENT_IN_TIME, detail, "add motes, or lower k")
+
+    def _quorum(self) -> Budget:
+        left, quorum = len(self.joined) * _SURVIVING_PERCENT // 100, self.record.survey.quorum
+        detail = f"{left:,} for {quorum:,} after losing 40%"
+        return Budget("Quorum", left >= quorum, detail, "add motes, or lower k")

@@ -1,0 +1,113 @@
+"""A plan on paper: the page with its map, the list of extra motes, a scenario to go on with, and JSON."""
+
+import numpy as np
+
+from frostline.errors import writing
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS
+from frostline.plan.calm_run import CalmRun
+from frostline.plan.survey_plan import RUNS, SurveyPlan
+from frostline.report.basin_map import BasinMap, Layer, Pin, Style
+from frostline.report.charts import PALE, PURPLE, TEAL
+from frostline.report.energy import IDLE_MJ_PER_HOUR, energy_ramp
+from frostline.report.page import write_page
+from frostline.testbed.scenario.csv_inputs import write_rows
+from frostline.testbed.scenario.schema import write_scenario
+
+_ROLES = (
+    Style("as given", PALE, "speck"),
+    Style("cut off", PURPLE, "ring"),
+    Style("extra", TEAL, "diamond"),
+)
+_SEASON_HOURS = DEFAULT_WINDOW_HOURS + 2
+
+
+def write_outputs(plan: SurveyPlan) -> None:
+    season, run = plan.proposal.season, RUNS[len(plan.trials) - 1]
+    scenario = {
+        "name": season.name,
+        "seed": season.seed,
+        "hours": _SEASON_HOURS,
+        "readings_per_hour": season.readings_per_hour,
+        "basin": {"layout": f"{run}/motes.csv"},
+        "radio": {"links": f"{run}/links.csv"},
+        "flight": [{"at": _SEASON_HOURS - 0.1}],
+    }
+    with writing(plan.out):
+        write_scenario(plan.out / "scenario.toml", scenario)
+        if extra := extra_motes(plan):
+            write_rows(
+                plan.out / "extra-motes.csv", ",".join(extra[0]), [list(one.values()) for one in extra]
+            )
+    write_page(plan.out / "plan.html", "plan.html", plan=plan, basin_map=_map(plan), idle_mj=IDLE_MJ_PER_HOUR)
+
+
+def extra_motes(plan: SurveyPlan) -> list[dict[str, float]]:
+    """The most useful chain first, with degrees if the site is on the Earth."""
+    origin, motes = plan.proposal.origin, []
+    places = [(number, *place) for number, chain in enumerate(plan.chains_m, 1) for place in chain.tolist()]
+    for mote, (chain, x_m, y_m) in enumerate(places, len(plan.proposal.site.basin)):
+        degrees = dict(zip(("longitude", "latitude"), origin.locate(x_m, y_m), strict=True)) if origin else {}
+        motes.append({"id": mote, "chain": chain, "x": x_m, "y": y_m, **degrees})
+    return motes
+
+
+def summary(plan: SurveyPlan) -> dict[str, object]:
+    trials = [_trial_summary(trial) for trial in plan.trials]
+    necks = [
+        {
+            "place_m": neck.place_m,
+            "width": neck.width,
+            "beyond": neck.beyond,
+            "loads": [load._asdict() for load in plan.loads(neck.motes)],
+        }
+        for neck in plan.necks
+    ]
+    return {
+        "map": str(plan.out / "plan.html"),
+        "hours": plan.hours,
+        "range_m": plan.proposal.site.range_m,
+        "as_given": trials[0],
+        "with_extra": trials[1] if len(trials) > 1 else None,
+        "necks": necks,
+        "extra_motes": extra_motes(plan),
+        "gain": plan.gain,
+    }
+
+
+def _trial_summary(trial: CalmRun) -> dict[str, object]:
+    lives = trial.energy.lives()
+    return {
+        "motes": len(trial.joined),
+        "covered": trial.site.covered,
+        "holds": trial.holds,
+        "budgets": [budget._asdict() for budget in trial.budgets],
+        "figures": trial.figures.for_json(),
+        "batteries": lives and lives._asdict(),
+    }
+
+
+def _map(plan: SurveyPlan) -> BasinMap:
+    """Every layer has a place for the extra motes, which are absent from those of the site as given."""
+    given, last = plan.trials[0], plan.trials[-1]
+    extra = (0, len(plan.extra_m))
+    energies_mj = [
+        np.pad(np.nan_to_num(given.energy.mean_mj), extra, constant_values=np.nan),
+        last.energy.mean_mj,
+    ]
+    ramp, life = energy_ramp(energies_mj), given.energy.life_layer(1)
+    note = "Radio energy an hour, as given. Idle listening is left out."
+    layers = [
+        Layer("Energy", note, ramp, energies_mj[0], absent=_ROLES[-1]),
+        life._replace(planes=np.pad(life.planes, extra, constant_values=np.nan), absent=_ROLES[-1]),
+        Layer(
+            "Layout",
+            "The motes as given, and where extra ones would help most.",
+            _ROLES,
+            np.pad(~given.joined * 1, extra, constant_values=len(_ROLES) - 1),
+        ),
+    ]
+    if last is not given:
+        note = "Radio energy an hour once the extra motes are placed, on the same scale."
+        layers.append(Layer("With extra", note, ramp, energies_mj[1]))
+    pins = [Pin(f"neck {number}", neck.place_m) for number, neck in enumerate(plan.necks, 1)]
+    return BasinMap(last.site.points, last.site.ground, layers, pins)

@@ -1,0 +1,195 @@
+"""A run as a map: its moments, the events among them, and a layer for each question that one may ask."""
+
+import math
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from frostline.audit.history import DEATHS, History
+from frostline.audit.necks import Neck
+from frostline.audit.promises.p7_liveness import FAST_TIER
+from frostline.audit.record import Mask, Record
+from frostline.drone.archive import open_archive
+from frostline.errors import UserError
+from frostline.report.basin_map import BasinMap, Layer, Moment, Pin, Ramp, Style, ground_under
+from frostline.report.charts import (
+    BLUE,
+    GREY,
+    ORANGE,
+    PALE,
+    PURPLE,
+    RED,
+    TEAL,
+    Axis,
+    Chart,
+    Curve,
+    hours_axis,
+)
+from frostline.report.energy import Energy, energy_ramp
+from frostline.report.page import counted
+from frostline.report.readings import Readings
+from frostline.testbed.scenario.placement import range_for
+
+_HOURS_SHOWN_MAX = 200  # a longer run is shown every so many hours
+_FAULTS_NAMED_MAX = 8
+_TIMELINE_POINTS = 600
+_USUAL_NEIGHBOURS = 10
+_DEAD = Style("dead", "#4a5563", "cross")
+_STATES = (
+    Style("nothing to seal", PALE, "speck"),
+    Style("all sealed", BLUE),
+    Style("pending", "#f0a63a"),
+    Style("pending 90+ min", RED, "diamond"),
+    Style("cut off", PURPLE, "ring"),
+    Style("down", GREY, "ring"),
+    _DEAD,
+)
+_VISITS = {
+    "unvisited": Style("not pulled", PALE, "speck"),
+    "current": Style("pulled", TEAL),
+    "behind": Style("behind", ORANGE, "diamond"),
+    "silent": _DEAD._replace(label="silent"),
+}
+_PULLS = _VISITS["unvisited"], _VISITS["current"], _VISITS["behind"], _DEAD
+_DEEDS = {
+    "destroy": "destroyed",
+    "drained": "out of battery",
+    "crash": "crashed",
+    "freeze": "frozen",
+    "wipe": "wiped",
+    "rollback": "rolled back",
+    "corrupt": "corrupted",
+    "partition": "partitioned off",
+    "loss": "losing frames",
+    "fade": "on fading links",
+    "echo": "echoed",
+    "skew": "with a wrong clock",
+}
+
+
+class TimelineEvent(NamedTuple):
+    hour: float
+    label: str
+    is_flight: bool
+
+
+def events_of(record: Record) -> list[TimelineEvent]:
+    """Every flight, and the faults that hit most motes."""
+    faults = sorted(record.faults, key=lambda fault: -len(fault.motes))[:_FAULTS_NAMED_MAX]
+    events = [
+        TimelineEvent(one.at, f"{len(one.motes):,} {_DEEDS.get(one.kind, one.kind)}", False) for one in faults
+    ]
+    events += [
+        TimelineEvent(one.at, "roll call" if one.roll_call else "flight", True) for one in record.flights
+    ]
+    return sorted(events, key=lambda event: event.hour)
+
+
+def timeline(record: Record, readings: Readings) -> Chart:
+    hours = np.linspace(0, record.hours, _TIMELINE_POINTS)
+    counts = readings.pending_counts(hours)
+    line = Curve("readings pending", ORANGE, hours, counts)
+    return Chart("Readings pending", hours_axis(record.hours), Axis("", max(counts.max(), 1)), [line])
+
+
+def run_map(history: History, readings: Readings, energy: Energy, necks: Sequence[Neck]) -> BasinMap:
+    record = history.record
+    stride = math.ceil(record.hours / _HOURS_SHOWN_MAX) or 1
+    whole = range(0, int(record.hours) + 1, stride)
+    hours = sorted({*whole, record.hours, *(event.hour for event in events_of(record))})
+    each = range(len(hours))
+    sealed = np.array([readings.by_mote(readings.sealed_at <= hour) for hour in hours])
+    layers = [
+        Layer(
+            "State",
+            "Each mote, by what has become of it and of its own readings.",
+            _STATES,
+            [_states(history, readings, hour) for hour in hours],
+            each,
+        ),
+        Layer(
+            "Sealed",
+            "How many of its own readings each mote has sealed so far.",
+            Ramp("readings", 0, max(int(sealed.max()), 1)),
+            sealed,
+            each,
+        ),
+    ]
+    if record.radio:
+        metered = np.clip(np.ceil(hours).astype(int) - 1, 0, len(energy.hourly_mj) - 1)
+        shown, plane_of_moment = np.unique(metered, return_inverse=True)
+        note = "Radio energy in the hour that leads up to this moment. Idle listening is left out."
+        planes = energy.hourly_mj[shown]
+        layers.append(Layer("Energy", note, energy_ramp(energy.hourly_mj), planes, plane_of_moment.tolist()))
+    if energy.lives():
+        layers.append(energy.life_layer(len(hours)))
+    if record.flights:
+        note = "Who answered the latest flight up to this hour. A mote that is behind is no part of a quorum."
+        layers.append(Layer("Drone", note, _PULLS, [_pulls(history, hour) for hour in hours], each))
+    if (archive := record.path / "drone" / "archive.sqlite").exists():
+        layers.append(_archive_layer(archive, record.survey.deployed, len(hours)))
+    pins = [
+        Pin(
+            "neck",
+            neck.place_m,
+            [n for n, hour in enumerate(hours) if neck.hour < hour <= neck.hour + stride],
+        )
+        for neck in necks
+    ]
+    return BasinMap(
+        record.positions_m,
+        ground_under(record.positions_m, range_for(record.positions_m, _USUAL_NEIGHBOURS)),
+        layers,
+        pins,
+        [Moment(hour, _caption(history, readings, hour)) for hour in hours],
+    )
+
+
+def _dead(history: History, hour: float) -> Mask:
+    fatal = (one for one in history.record.faults if one.kind in DEATHS and one.at <= hour)
+    return history.mask([mote for fault in fatal for mote in fault.motes])
+
+
+def _states(history: History, readings: Readings, hour: float) -> NDArray[np.intp]:
+    """The last of `_STATES` that fits each mote."""
+    interval, pending = history.interval_at(hour), readings.pending(hour)
+    fits = np.array(
+        [
+            np.ones_like(history.up[interval]),
+            readings.by_mote(readings.sealed_at <= hour) > 0,
+            readings.by_mote(pending) > 0,
+            readings.by_mote(pending & (readings.at < hour - FAST_TIER.hours)) > 0,
+            ~history.joined[interval],
+            ~history.up[interval],
+            _dead(history, hour),
+        ]
+    )
+    states: NDArray[np.intp] = len(fits) - 1 - fits[::-1].argmax(axis=0)
+    return states
+
+
+def _pulls(history: History, hour: float) -> NDArray[np.intp]:
+    """An index of `_PULLS` for each mote."""
+    pulls = _dead(history, hour) * _PULLS.index(_DEAD)
+    flown = [flight for flight in history.record.flights if flight.at <= hour]
+    for mote, is_current in flown[-1].current.items() if flown else ():
+        pulls[mote] = 1 if is_current else 2
+    return pulls
+
+
+def _archive_layer(path: Path, motes: int, moments: int) -> Layer:
+    with open_archive(path) as archive:
+        states = [list(_VISITS).index(row.state) for row in archive.motes()]
+    if len(states) != motes:
+        raise UserError(f"{path} is not of this run; move it away")
+    note = "Whom ‘frostline fly’ has pulled, on all its flights. It stops as soon as it is sure."
+    return Layer("Archive", note, list(_VISITS.values()), states, [0] * moments)
+
+
+def _caption(history: History, readings: Readings, hour: float) -> str:
+    sealed, pending = int((readings.sealed_at <= hour).sum()), readings.pending(hour).sum()
+    ledger = f"{counted(sealed, 'reading')} sealed, {pending:,} pending; " if history.record.ledger else ""
+    return f"{ledger}{counted(history.silent[history.interval_at(hour)], 'mote')} silent"

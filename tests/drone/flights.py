@@ -1,0 +1,102 @@
+"""What the tests of flights in frames share: real motes to fly over, and made-up ones that can lie."""
+
+import random
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from frostline.drone.archive import MoteRow, open_archive
+from frostline.drone.decode import Recovered
+from frostline.drone.flight import Flight, FlightResult, FlightSetup
+from frostline.drone.rosters import Rosters
+from frostline.errors import Malformed
+from frostline.formats.answer import Answer, StoredCodeword
+from frostline.formats.survey import HOUR_S
+from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.mote.visit import VisitServer
+from frostline.testbed.drone_link import DroneLink, Serve
+from frostline.testbed.replayed_motes import AnswerStock
+from frostline.testbed.sim.simulator import Simulator
+from tests.drone import synthetic
+
+SURVEY = replace(synthetic.SURVEY, protocol=DEFAULT_PROTOCOL, readings_per_hour=200)
+WIDTH = PROTOCOLS[SURVEY.protocol].shape(SURVEY.config_of(0)).coefficient_bytes
+
+
+class Basin(NamedTuple):
+    site: FlightSetup
+    serve: Serve
+    now_s: Any
+
+
+def real(simulator: Simulator) -> Basin:
+    """The simulator's own cores, at the hour that it has reached."""
+    mesh, drone = simulator.mesh, simulator.drone
+
+    def serve(mote: int, frame: bytes) -> bytes | None:
+        return dict(mesh.exchange([mote], lambda _: frame)).get(mote)
+
+    places = simulator.season.basin.positions_m
+    site = FlightSetup(simulator.survey, places, drone.rosters, lambda rosters: None)
+    return Basin(site, serve, mesh.now_s)
+
+
+def made_up(
+    holdings: Mapping[int, Iterable[StoredCodeword]],
+    hour: float = 3.0,
+    horizon_hour: float = 0.0,
+    **more: Any,
+) -> Basin:
+    """Motes that hold these codewords, with `more` of an `Answer`. All others are silent."""
+    servings = {}
+    for mote, held in holdings.items():
+        stock = AnswerStock(Answer(mote, 0, list(held), [], **more), horizon_hour * HOUR_S)
+        servings[mote] = VisitServer(SURVEY.key_of(mote), stock, random.Random(mote))
+
+    def serve(mote: int, frame: bytes) -> bytes | None:
+        try:
+            return b"".join(servings[mote].serve(frame)) if mote in servings else None
+        except Malformed:
+            return None
+
+    places = [(float(mote), 0.0) for mote in range(SURVEY.deployed)]
+    site = FlightSetup(SURVEY, places, Rosters.at_deployment(SURVEY.deployed), lambda rosters: None)
+    return Basin(site, serve, lambda: hour * HOUR_S)
+
+
+class Flown(NamedTuple):
+    flight: Flight
+    link: DroneLink
+    outcome: FlightResult
+    readings: list[Recovered]  # the whole archive's
+    motes: list[MoteRow]
+
+    @property
+    def verdicts(self) -> set[str]:
+        return set(self.outcome.verdicts.values())
+
+    @property
+    def rank(self) -> int:
+        return sum(visit.useful for visit in self.flight.visits.values())
+
+    @property
+    def codewords(self) -> int:
+        return sum(visit.codewords for visit in self.flight.visits.values())
+
+
+def fly(
+    basin: Basin,
+    folder: Path,
+    route: Iterable[int],
+    loss: float = 0.1,
+    roll_call: bool = False,
+    **options: Any,
+) -> Flown:
+    link = DroneLink(basin.serve, basin.now_s, loss, random.Random(1))
+    folder.mkdir(exist_ok=True)
+    with open_archive(folder / "archive.sqlite", create=True) as archive:
+        flight = Flight(basin.site, link, archive)
+        list(flight.fly(list(route), to_the_end=roll_call, **options))
+        list(flight.call_roll() if roll_call else ())
+        return Flown(flight, link, flight.land(), list(archive.readings()), archive.motes())

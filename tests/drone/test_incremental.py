@@ -1,0 +1,230 @@
+"""Promises 4 and 5 for a flight in frames, on made-up motes that hold exactly what would trip it."""
+
+import random
+from pathlib import Path
+
+import pytest
+
+from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL
+from frostline.formats.answer import BatchState, StoredCodeword
+from frostline.formats.frames import BATCHES_MAX
+from frostline.formats.reading import reading_id
+from frostline.formats.visit import REQUESTS, FetchRequest
+from frostline.mote.disseminate.guided import Guided
+from frostline.mote.parts import BatchShape
+from tests.drone.flights import SURVEY, WIDTH, Flown, fly, made_up
+from tests.drone.synthetic import Batch, close_batch, draw_batch, scramble, take_reading
+
+QUORUM = range(SURVEY.quorum)
+MORE = range(SURVEY.quorum + 40)
+
+
+@pytest.fixture
+def rng() -> random.Random:
+    return random.Random(1)
+
+
+def ids(*batches: Batch) -> set[str]:
+    return {reading_id(raw) for batch in batches for raw in batch.readings}
+
+
+def found(flown: Flown) -> set[str]:
+    return {reading.reading for reading in flown.readings}
+
+
+def blind(
+    batch: Batch, rng: random.Random, state: BatchState = BatchState.SEALED, lacking: int = 1
+) -> StoredCodeword:
+    return batch.codeword(rng.randbytes(WIDTH - lacking) + bytes(lacking), state)
+
+
+def test_a_batch_that_only_the_last_of_a_quorum_hold_is_not_missed(
+    rng: random.Random, tmp_path: Path
+) -> None:
+    common, rare = draw_batch(rng, 1.2, WIDTH), draw_batch(rng, 2.2, WIDTH)
+    holdings = {mote: [common.mix(rng)] + [rare.mix(rng)] * (mote >= SURVEY.quorum - 2) for mote in MORE}
+    flown = fly(made_up(holdings), tmp_path / "short", QUORUM)
+    assert flown.outcome == (
+        {0: "complete", 1: "complete", 2: "undecodable", 3: "complete"},
+        {2: WIDTH - 2},
+        WIDTH - 2,
+        [(2, 2)],
+    )
+    flown = fly(made_up(holdings), tmp_path / "long", MORE)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(common, rare)
+    assert len(flown.flight.visits) == SURVEY.quorum + WIDTH - 2
+
+
+@pytest.mark.parametrize("state", list(BatchState)[:2])
+@pytest.mark.parametrize("key", [20, 21, 22, 100])
+def test_it_finds_the_one_mote_of_a_quorum_with_the_last_rank(
+    rng: random.Random, tmp_path: Path, key: int, state: BatchState
+) -> None:
+    batch = draw_batch(rng, 2.2, WIDTH)
+    holdings = {mote: [batch.mix(rng, state) if mote == key else blind(batch, rng, state)] for mote in QUORUM}
+    flown = fly(made_up(holdings), tmp_path, QUORUM)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(batch)
+
+
+@pytest.mark.parametrize("key", range(WIDTH + 1, 40, 5))
+def test_no_rank_is_lost_to_a_rest_short_of_a_quorum(rng: random.Random, tmp_path: Path, key: int) -> None:
+    batch = draw_batch(rng, 2.2, WIDTH)
+    holdings = {mote: [batch.mix(rng) if mote == key else blind(batch, rng)] for mote in range(100)}
+    flown = fly(made_up(holdings), tmp_path, range(100))
+    assert flown.verdicts == {"unconfirmed"} and found(flown) == ids(batch)
+
+
+def test_a_mote_whose_codeword_never_came_does_not_count(rng: random.Random, tmp_path: Path) -> None:
+    """Nobody here knows that the batch sealed, so only every row of a quorum can show that it did not."""
+    batch = draw_batch(rng, 2.2, WIDTH)
+    basin = made_up({mote: [blind(batch, rng, BatchState.OPEN)] for mote in QUORUM})
+    assert fly(basin, tmp_path / "all", QUORUM).verdicts == {"complete"}
+
+    def serve(mote: int, frame: bytes) -> bytes | None:
+        is_fetch = isinstance(REQUESTS.unpack(frame[1 + frame[0] : -8]), FetchRequest)
+        return None if mote == 30 and is_fetch else basin.serve(mote, frame)
+
+    assert "complete" not in fly(basin._replace(serve=serve), tmp_path / "cut", QUORUM).verdicts
+
+
+def test_a_batch_that_has_left_the_window_keeps_no_mote_from_counting(rng: random.Random, tmp_path: Path):
+    """Motes keep a round longer than it is owed, and never learn how some rounds ended."""
+    batch = draw_batch(rng, 2.2, WIDTH)
+    holdings = {mote: [blind(batch, rng, BatchState.OPEN)] for mote in MORE}
+    for hour in (39.0, 51.0):
+        flown = fly(made_up(holdings, hour), tmp_path, MORE)
+        assert flown.verdicts == {"complete"} and len(flown.flight.visits) == SURVEY.quorum
+
+
+@pytest.mark.parametrize("state", list(BatchState)[:2])
+@pytest.mark.parametrize("horizon_hour", [0, 5])
+@pytest.mark.parametrize("named_hour", [0.2, 5_000])
+def test_no_wrong_date_stops_a_flight_short_of_the_rank_that_its_quorum_has(
+    rng: random.Random, tmp_path: Path, named_hour: float, horizon_hour: int, state: BatchState
+) -> None:
+    batch = draw_batch(rng, named_hour, WIDTH)
+    holdings = {mote: [batch.mix(rng, state) if mote == 100 else blind(batch, rng, state)] for mote in QUORUM}
+    flown = fly(made_up(holdings, 60.5, horizon_hour), tmp_path, QUORUM)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(batch)
+
+
+@pytest.mark.parametrize("named_hour", [0.2, 5_000])
+def test_a_wrong_time_in_its_name_cannot_hide_a_lost_batch(rng: random.Random, tmp_path: Path, named_hour):
+    batch = draw_batch(rng, named_hour, WIDTH)
+    holdings = {mote: [blind(batch, rng)] for mote in MORE}
+    flown = fly(made_up(holdings, 60.5), tmp_path / "young", MORE)
+    assert flown.verdicts == {"undecodable"} and len(flown.flight.visits) == len(MORE)
+    flown = fly(made_up(holdings, 60.5, 5), tmp_path / "old", MORE)
+    assert flown.verdicts == {"complete"} and flown.outcome.gaps == [(0, 4)]
+    polluted = {mote: [scramble(batch.mix(rng), rng)] * (mote < WIDTH + 2) for mote in QUORUM}
+    assert fly(made_up(polluted, 60.5, 5), tmp_path / "polluted", QUORUM).verdicts == {"undecodable"}
+
+
+def test_it_flies_on_past_a_current_quorum_until_it_joins_the_last_flight(tmp_path: Path) -> None:
+    fly(made_up({mote: [] for mote in MORE}, 10), tmp_path, MORE)
+    short, long = (made_up({mote: [] for mote in MORE}, 70, horizon) for horizon in (20, 10))
+    mixed = short._replace(serve=lambda mote, frame: (short if mote < 30 else long).serve(mote, frame))
+    assert fly(mixed, tmp_path, QUORUM).outcome.gaps == [(0, 19)]
+    flown = fly(mixed, tmp_path, MORE)
+    assert not flown.outcome.gaps and len(flown.flight.visits) == SURVEY.quorum + 30
+
+
+@pytest.mark.parametrize(("in_round_s", "gaps"), [(0, []), (300, [(0, 9)])])
+def test_a_round_that_straddled_a_flight_is_owed_by_the_next(tmp_path: Path, in_round_s: int, gaps) -> None:
+    holdings = {mote: [] for mote in QUORUM}
+    fly(made_up(holdings, 10, in_round_s=in_round_s), tmp_path, QUORUM)
+    assert fly(made_up(holdings, 58, 10), tmp_path, QUORUM).outcome.gaps == gaps
+
+
+def test_every_check_of_a_round_of_many_narrow_batches_is_heeded(
+    rng: random.Random, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Guided, "shape", lambda config: BatchShape(2, 108))
+    first = draw_batch(rng, 2.2, 2).name
+    batches = [
+        close_batch(first._replace(number=number), [take_reading(rng, number, 2.2)], 2)
+        for number in range(BATCHES_MAX)
+    ]
+    rows = b"\1\0", b"\2\0", b"\0\1"  # the second adds nothing, so the third is asked for with checks
+    holdings = {mote: [batch.codeword(row) for batch in batches] for mote, row in enumerate(rows)}
+    assert found(fly(made_up(holdings), tmp_path, holdings)) == ids(*batches)
+
+
+def test_the_readings_of_a_batch_that_only_two_motes_hold_are_kept(
+    rng: random.Random, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Guided, "shape", lambda config: BatchShape(2, 108))
+    batch = draw_batch(rng, 2.2, 2)
+    flown = fly(made_up({0: [batch.codeword(b"\1\0")], 1: [batch.codeword(b"\0\1")]}), tmp_path, range(2))
+    assert found(flown) == ids(batch) and "complete" not in flown.verdicts
+
+
+def test_rank_adds_up_across_flights(rng: random.Random, tmp_path: Path) -> None:
+    batch = draw_batch(rng, 2.2, WIDTH)
+    basin = made_up({mote: [blind(batch, rng, lacking=3) if mote < 50 else batch.mix(rng)] for mote in MORE})
+    assert fly(basin, tmp_path, range(50)).outcome.missing_rank == {2: 3}
+    flown = fly(basin, tmp_path, range(50, 53))
+    assert flown.verdicts == {"unconfirmed"} and found(flown) == ids(batch)
+
+
+def test_thrift_spares_the_codewords_that_would_add_nothing(rng: random.Random, tmp_path: Path) -> None:
+    batch = draw_batch(rng, 2.2, WIDTH)
+    basin = made_up({mote: [blind(batch, rng) if mote < 150 else batch.mix(rng)] for mote in QUORUM})
+    assert fly(basin, tmp_path / "outright", QUORUM, policy=FETCH_ALL).codewords == 151
+    assert fly(basin, tmp_path / "thrifty", QUORUM, policy=DEFAULT_POLICY).codewords == WIDTH + 1
+
+
+@pytest.mark.parametrize("liars", [[0], [0, 1, 2], [1, 3, 5, 7, 9, 11], [WIDTH - 1]])
+@pytest.mark.parametrize("lie", ["data", "coefficients", "length", "flood"])
+def test_liars_change_no_value_and_spoil_nothing(
+    rng: random.Random, tmp_path: Path, lie: str, liars: list[int]
+):
+    def falsify(held: StoredCodeword) -> list[StoredCodeword]:
+        return {
+            "data": [scramble(held, rng)],
+            "coefficients": [held._replace(row=rng.randbytes(WIDTH) + held.row[WIDTH:])],
+            "length": [held._replace(row=held.row[:-1])],
+            "flood": [held._replace(row=rng.randbytes(len(held.row))) for _ in range(WIDTH)],
+        }[lie]
+
+    batches = [draw_batch(rng, hour, WIDTH) for hour in (0.2, 1.2, 1.3, 2.2, 2.3)]
+    holdings = {mote: [batch.mix(rng) for batch in batches] for mote in QUORUM}
+    holdings |= {mote: [false for held in holdings[mote] for false in falsify(held)] for mote in liars}
+    flown = fly(made_up(holdings), tmp_path, QUORUM)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(*batches)
+    assert flown.flight.decoder.suspects and flown.flight.decoder.suspects <= set(liars)
+    assert max(visit.codewords for visit in flown.flight.visits.values()) <= 2 * len(batches)
+
+
+def test_a_suspects_true_codeword_is_used_if_no_other_will_do(rng: random.Random, tmp_path: Path) -> None:
+    polluted, scarce = draw_batch(rng, 1.2, WIDTH), draw_batch(rng, 2.2, WIDTH)
+    holdings = {mote: [polluted.mix(rng), blind(scarce, rng)] for mote in QUORUM}
+    holdings[0] = [scramble(polluted.mix(rng), rng), scarce.mix(rng)]
+    holdings |= {mote: [polluted.mix(rng)] for mote in range(1, 20)}  # so that it is found out first
+    flown = fly(made_up(holdings), tmp_path, QUORUM)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(polluted, scarce)
+
+
+def test_a_captured_mote_cannot_pass_off_a_batch_with_readings_left_out(rng: random.Random, tmp_path: Path):
+    batch = draw_batch(rng, 2.2, WIDTH)
+    forged = close_batch(batch.name, batch.readings[:2], WIDTH)
+    holdings = {mote: [batch.mix(rng)] for mote in QUORUM} | {0: [forged.mix(rng) for _ in range(2 * WIDTH)]}
+    for _ in range(WIDTH):  # the archive gathers its rows from flight to flight
+        rng.shuffle(holdings[0])
+        fly(made_up(holdings), tmp_path, [0], policy=FETCH_ALL)
+    flown = fly(made_up(holdings), tmp_path, QUORUM)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(batch)
+
+
+def test_one_motes_word_makes_no_seal(rng: random.Random, tmp_path: Path) -> None:
+    unsealed, phantom = draw_batch(rng, 1.2, WIDTH), draw_batch(rng, 2.2, WIDTH)
+    holdings = {mote: [unsealed.mix(rng, BatchState.UNSEALED)] for mote in QUORUM}
+    flown = fly(made_up(holdings | {0: [unsealed.mix(rng), phantom.mix(rng)]}), tmp_path, QUORUM)
+    assert flown.verdicts == {"complete"} and found(flown) == ids(unsealed)
+    assert {reading.state for reading in flown.readings} == {"pending"}
+
+
+def test_a_forged_reading_in_a_true_batch_is_dropped(rng: random.Random, tmp_path: Path) -> None:
+    batch = draw_batch(rng, 2.2, WIDTH)
+    carrier = close_batch(batch.name, [*batch.readings, batch.readings[0][:-5] + bytes(5)], WIDTH)
+    assert found(fly(made_up({mote: [carrier.mix(rng)] for mote in QUORUM}), tmp_path, QUORUM)) == ids(batch)
