@@ -1,5 +1,6 @@
 """`frostline check`, `report` and `torture`: see whether the promises held."""
 
+import json
 import sys
 import time
 from dataclasses import asdict
@@ -9,16 +10,68 @@ from typing import TYPE_CHECKING
 
 import click
 
-from frostline.cli.findings import BREACH
-from frostline.cli.options import jobs_option, print_json, scheduler_option, seeds_option
+from frostline.cli.findings import BREACH, print_findings
+from frostline.cli.options import jobs_option, json_option, print_json, scheduler_option, seeds_option
+from frostline.cli.progress import status_line
 from frostline.cli.run import hour_seconds_option
 from frostline.cli.running import protocol_option
+from frostline.errors import UserError
 
 if TYPE_CHECKING:
     from frostline.audit.torture.campaign import SeedResult
 
 _FAILURES_FOLDER = Path("runs/torture")
 _FAILURES_SHOWN_MAX = 4  # of one seed; `frostline check` on its folder shows all
+
+
+@click.command()
+@click.argument("run", type=Path)
+@click.option(
+    "--archive",
+    type=Path,
+    metavar="FILE",
+    help="Judge this archive, and not one made from the run's flights.",
+)
+@json_option
+@jobs_option
+def check(run: Path, archive: Path | None, as_json: bool, jobs: int | None) -> None:
+    """Hold a run's record against each promise. Exits 1 on a breach.
+
+    For example: frostline check runs/small
+    """
+    from frostline.audit.check import check_run
+    from frostline.audit.workers import cores
+
+    if (run / "live").is_dir() and not (run / "run.json").exists():
+        raise UserError(f"{run} is a live mesh that has not been stopped; first run `frostline down {run}`")
+    with status_line() as say:
+        findings = list(check_run(run, jobs or cores(), say, archive).values())
+    print_findings(findings, as_json)
+
+
+@click.command()
+@click.argument("run", type=Path)
+@click.option("--quick", is_flag=True, help="Leave the flights' answers unopened, and their checks undone.")
+@json_option
+@jobs_option
+def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
+    """Write RUN/report.html, which works offline: a map by the hour, promises, seals, energy, batteries.
+
+    It exits 0 whatever the page says; `frostline check` is the command that fails on a breach.
+
+    For example: frostline report runs/small
+    """
+    from frostline.audit.workers import cores
+    from frostline.report.run_report import RunReport
+
+    with status_line() as say:
+        page = RunReport(run, jobs or cores(), quick, say)
+        path = page.write()
+    if as_json:
+        click.echo(json.dumps({"report": str(path), **page.summary()}, indent=2))
+        return
+    breaches = [f"breach of {one.promise}: {breach}" for one in page.findings for breach in one.breaches]
+    click.echo("\n".join([*breaches, *page.gaps, *page.obstacles, f"report: {path}"]))
 
 
 @click.command()

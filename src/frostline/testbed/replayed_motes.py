@@ -33,7 +33,7 @@ from frostline.testbed.scenario.resolved import stream
 
 
 def fly_again(
-    run: Path, flight: int, archive_path: Path, loss: float = 0.0, to_the_end: bool = False
+    run: Path, number: int, archive_path: Path, loss: float = 0.0, to_the_end: bool = False
 ) -> FlightResult:
     """What `frostline fly RUN --flight N` does, into a scratch archive. That exits 1 if there are `gaps`."""
     motes = ReplayedMotes(run, number)
