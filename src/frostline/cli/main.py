@@ -15,10 +15,11 @@ _SECTIONS = {
     "Keep a mesh live": ("up", "status", "submit", "reading", "fault", "snapshot", "down"),
     "Bring the readings home": ("fly", "export", "decode", "inspect"),
     "See whether the promises held": ("check", "report", "torture"),
-    "Use many machines": ("key", "host", "merge"),
+    "Use many machines": ("key", "host", "observe", "merge"),
 }
 _MODULES = {
     "inspect": "decode",
+    **dict.fromkeys(_SECTIONS["Use many machines"], "cluster"),
     **dict.fromkeys(("fly", "export"), "drone"),
     **dict.fromkeys(("check", "report", "torture"), "audit"),
 }

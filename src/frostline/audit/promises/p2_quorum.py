@@ -56,7 +56,7 @@ class QuorumDecoding(Checker):
             self._try(evidence, label, motes[:quorum].tolist())
         blind = attack.strongest()
         self.finding.most("largest_blind_set", size := attack.size_of(blind.motes))
-        self.finding.count("debts", len(evidence.groups))
+        self.finding.count("groups", len(evidence.groups))
         self.finding.count("groups_searched_deeply", attack.deeply)
         others = sorted(set(evidence.counted).difference(blind.motes.tolist()))
         evidence.rng.shuffle(others)

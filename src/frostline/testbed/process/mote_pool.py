@@ -68,14 +68,20 @@ class MotePool(ExitStack):
         self.prepare(survey, factory, self.shard_of)
         self.wake(list(self.addresses))
 
-    def prepare(self, survey: Survey, factory: MoteFactory, frames_to: Mapping[int, Address]) -> None:
-        """Start the relays, and be ready to `wake` motes on the flash that is there."""
+    def prepare(
+        self,
+        survey: Survey,
+        factory: MoteFactory,
+        frames_to: Mapping[int, Address],
+        clients: Sequence[Address] = (),
+    ) -> None:
+        """Start the relays, and be ready to `wake` motes on their flash. `clients` may call them too."""
         shared, own = self.shared.descriptor, self._mote_links
         self._fork_server = self.spawn("nursery", [link.fileno() for link in own.values()])
         self._shards = [self.spawn("relay", [link.fileno()]) for link in self._shard_links]
         links = [[link for link in links if link[0] in own] for links in self._basin.links]
         client = self.client_link.getsockname()
-        hubs = frozenset([client, *self.shard_of.values(), *frames_to.values()])
+        hubs = frozenset([client, *clients, *self.shard_of.values(), *frames_to.values()])
         for relay, link in zip(self._shards, self._shard_links, strict=True):
             relay.ask(ChannelShard, shared, link.fileno(), links, self.addresses, hubs)
         slots = {
