@@ -3,15 +3,16 @@
 import random
 from functools import partial
 from pathlib import Path
-from typing import Any, get_args
+from typing import Any
 
 import pytest
 
 from frostline.audit.torture.campaign import Method, torture, try_seed
-from frostline.audit.torture.draw import Drawn, draw
+from frostline.audit.torture.draw import DrawnScenario, draw
 from frostline.audit.torture.play import in_simulator
 from frostline.audit.torture.terrain import grey_pair
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.testbed.faults import KINDS
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 from tests.testbed.toys import Beacon
@@ -44,9 +45,7 @@ def test_a_storm_has_every_fault_and_kills_no_more_than_is_promised(
 ) -> None:
     drawn = draw(seed, tmp_path, shadowed=shadowed)
     season = resolve_scenario(drawn.table, tmp_path / "scenario.toml")
-    assert {fault.kind for fault in season.faults} == set(get_args(FaultKind)) - (
-        set() if shadowed else {"fade"}
-    )
+    assert {fault.kind for fault in season.faults} == set(KINDS) - (set() if shadowed else {"fade"})
     assert sum(len(fault.motes) for fault in season.faults if fault.kind == "destroy") <= 0.4 * len(
         season.basin
     )
@@ -66,9 +65,9 @@ def test_a_mote_that_raises_is_a_failure_with_its_scenario_kept(tmp_path: Path) 
     assert load_scenario(outcome.folder / "scenario.toml").seed == 1
 
 
-def all_dead_from_the_start(drawn: Drawn, folder: Path) -> None:
+def all_dead_from_the_start(drawn: DrawnScenario, folder: Path) -> None:
     table: dict[str, Any] = drawn.table | {"fault": [{"at": 0, "kind": "destroy"}]}
-    PLAY(Drawn(table, [], drawn.healed_at), folder)
+    PLAY(DrawnScenario(table, [], drawn.healed_at), folder)
 
 
 def test_a_seed_that_shows_nothing_does_not_count_and_others_are_drawn(tmp_path: Path) -> None:

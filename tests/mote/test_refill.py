@@ -34,7 +34,7 @@ def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilli
     while (root := spreading_root(simulator)) is None:
         assert simulator.hour < 2
         simulator.run_until(simulator.hour + 1 / HOUR_S)
-    simulator.mesh.kill(root)
+    simulator.runner.faults.destroy([root])
     simulator.run()
     assert MOTES < sent[SummaryRequest] < 2 * MOST_ASKS_A_PASS * MOTES
 

@@ -10,19 +10,18 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from frostline.drone.flight import Pulled
+from frostline.drone.dump import MoteDump
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
-from frostline.formats.survey import FRAME_BYTES, HOUR_S, Survey
+from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.mote.ports import ReadingEvent
+from frostline.record.events import Flown, Started
 from frostline.record.figures import figures_of
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.channel import OversizedFrame
 from frostline.testbed.meter import Meter, Tally
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import FlightPlan
-from tests.testbed.toys import Beacon, rows, scenario, simulator, traffic
+from tests.testbed.toys import Beacon, rows, simulator, traffic
 
 ROOT = Path(__file__).parents[2]
 PAYLOAD = b"\1" * 64
@@ -221,10 +220,10 @@ def test_a_disk_that_fills_is_explained_and_the_run_is_not_marked_finished(tmp_p
 
 
 def test_a_flight_leaves_a_file_and_a_row_for_each_answer(tmp_path: Path) -> None:
-    folder = RunFolder(tmp_path, resolve_scenario(scenario()), Survey("toy", 4, 4, "toy", bytes(32)))
-    pulled = [Pulled(2, b"two", False, float("inf"), 0), Pulled(0, b"zero", True, 900, 7)]
+    folder = RunFolder.create(tmp_path, Started(0.0, "toy", 1, "toy", "test", []))
+    pulled = [MoteDump(2, b"two", False, float("inf"), 0), MoteDump(0, b"zero", True, 900, 7)]
     rosters = Rosters(Roster.of(1, [0, 2], 4), off_until_s={2: 60})
-    folder.add_flight(FlightPlan(0, 1_800.0, (0, 1, 2), True), rosters, pulled)
+    folder.add_flight(Flown(1_800.0, 0, True), rosters, pulled)
     written = contents(tmp_path / "flights")
     assert msgspec.json.decode(written.pop("0/rosters.json"), type=Rosters) == rosters
     assert written == {

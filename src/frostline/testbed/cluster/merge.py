@@ -10,7 +10,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar
 
-from frostline.drone.flight import Pulled
+from frostline.drone.dump import MoteDump
 from frostline.errors import UserError
 from frostline.formats.answer import parse_answer_file
 from frostline.formats.survey import HOUR_S
@@ -198,10 +198,10 @@ class Merge:
             elif flight.at_s <= self._end_s:
                 self.warnings.append(f"{which} was never made")
 
-    def _answers(self, stored: AnswersStored) -> Iterator[Pulled]:
+    def _answers(self, stored: AnswersStored) -> Iterator[MoteDump]:
         for mote in stored.answered:
             raw = (answers_folder(self._home, stored.flight) / f"{mote}.bin").read_bytes()
-            yield Pulled.of(parse_answer_file(self._cluster.survey, raw), raw)
+            yield MoteDump.of(parse_answer_file(self._cluster.survey, raw), raw)
 
 
 def _find_log(folders: Sequence[Path]) -> Path:

@@ -15,7 +15,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from frostline.drone.flight import Drone
+from frostline.drone.dump import Drone
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError, writing
 from frostline.formats.roster import Roster
@@ -162,6 +162,7 @@ class LiveSession:
 
     def _carry_out(self, command: Command) -> object:
         self._backend.settle()
+        fault = None
         try:
             match command.name, command.arguments:
                 case "inject", (table, for_hours):
@@ -170,16 +171,17 @@ class LiveSession:
                     return self._take_snapshot()
                 case "retire", (motes,):
                     self._rosters.retire(self._survey, motes, self._backend.now_s())
-                    return self._keep_rosters(self._rosters)
+                    self._keep_rosters(self._rosters)
                 case "take_off", ():
-                    return self._attend_flight(command)
+                    self._attend_flight(command)
                 case "stop", ():
-                    return self.stop()
+                    self.stop()
                 case _:
                     raise UserError(f"the mesh does not understand the command {command.name!r}")
         except UserError as error:
             return error
-        return self._inject(fault)  # a failure from here on leaves a fault half done, so it stops the mesh
+        # A failure from here on would leave a fault half done, so it stops the mesh.
+        return self._inject(fault) if fault else None
 
     # Faults
 

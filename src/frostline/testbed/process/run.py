@@ -9,7 +9,7 @@ import secrets
 from collections.abc import Callable
 from pathlib import Path
 
-from frostline.drone.flight import Drone
+from frostline.drone.dump import Drone
 from frostline.errors import writing
 from frostline.formats.survey import FLASH_BYTES, HOUR_S
 from frostline.mote.ports import MoteFactory
