@@ -1,5 +1,6 @@
 """`frostline run` and `frostline demo` as a person meets them, with the real mote on real processes."""
 
+import csv
 import json
 import os
 import resource
@@ -61,7 +62,10 @@ def test_no_process_outlives_the_command(
 
 def test_the_ledger_outlives_a_kill(tmp_path: Path) -> None:
     def sealed() -> set[tuple[str, str, str]]:
-        ledger = rows(tmp_path, "ledger.csv") if (tmp_path / "run/flash").exists() else []
+        printed = subprocess.run(
+            [FROSTLINE, "ledger", tmp_path / "run"], capture_output=True, text=True
+        ).stdout
+        ledger = csv.DictReader(printed.splitlines())
         return {(row["reading"], row["payload"], row["sealed_at"]) for row in ledger if row["sealed_at"]}
 
     mesh = {"basin": {"motes": 100}, "radio": {"neighbours": 10, "loss": 0.1}, "readings_per_hour": 27}
@@ -71,7 +75,7 @@ def test_the_ledger_outlives_a_kill(tmp_path: Path) -> None:
             seen = sealed()
         finally:
             run.kill()
-    assert seen <= sealed()
+    assert seen and seen <= sealed()
 
 
 @pytest.mark.parametrize("victim", [0, 1, 5], ids=["nursery", "mote", "relay"])

@@ -212,7 +212,7 @@ def test_a_disk_that_fills_is_explained_and_the_run_is_not_marked_finished(tmp_p
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
     resource.setrlimit(resource.RLIMIT_FSIZE, (1_000, limits[1]))
     try:
-        with pytest.raises(UserError, match=r"cannot write .*ledger\.csv: .*make room"):
+        with pytest.raises(UserError, match=r"cannot write .*events\.jsonl: .*make room"):
             run.run()
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)

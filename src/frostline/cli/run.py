@@ -1,4 +1,4 @@
-"""The commands that play a scenario: `sim`, `run` and `demo`, and the options that others share with them."""
+"""The commands that play a scenario: `sim`, `run`, `demo` and `ledger`, and options that others share."""
 
 import signal
 import sys
@@ -213,6 +213,18 @@ def run(
 
     _play_on_processes(load_scenario(scenario), out, protocol, hours, hour_seconds, port, pcap)
     print_summary(out, as_json)
+
+
+@click.command()
+@click.argument("folder", metavar="RUN", type=Path)
+def ledger(folder: Path) -> None:
+    """Print the ledger from a run's log of events, even if the run was killed or is still going on.
+
+    For example: frostline ledger runs/killed > ledger.csv
+    """
+    from frostline.record.run_folder import write_ledger
+
+    write_ledger(folder, sys.stdout)
 
 
 def _stop(_number: int, _frame: object) -> None:

@@ -12,6 +12,7 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 from math import isfinite
 from pathlib import Path
+from typing import TextIO
 
 import msgspec
 
@@ -20,6 +21,7 @@ from frostline.drone.rosters import Rosters
 from frostline.errors import UserError, writing
 from frostline.formats.survey import HOUR_S
 from frostline.record.events import Drained, Event, Flown, HourClosed, KindRow, RadioRow, RunEvent, Started
+from frostline.record.ledger import Ledger
 from frostline.record.log import EVENTS, EventLog, read_events
 from frostline.record.state import RunState
 
@@ -52,6 +54,7 @@ class RunFolder:
         self.started = past[0]
         self._log = EventLog(path / EVENTS, durable)
         self._next_hour = 0
+        self._lost_event: UserError | None = None
         for name, header in _GROWING_VIEWS.items():
             self.write_table(name, header, [])
         for event in past:
@@ -70,7 +73,11 @@ class RunFolder:
         return cls(path, durable)
 
     def add(self, event: Event) -> None:
-        self._log.append(event)
+        try:
+            self._log.append(event)
+        except UserError as error:
+            self._lost_event = error
+            raise
         self._apply(event)
         if isinstance(event, HourClosed) and time.monotonic() >= self._refresh_wall_s:
             self.refresh()
@@ -94,13 +101,15 @@ class RunFolder:
     def refresh(self) -> None:
         """Bring ledger.csv and faults.csv up to date."""
         began_wall_s = time.monotonic()
-        self.write_table("ledger.csv", _LEDGER_HEADER, self._ledger_rows())
+        self.write_table("ledger.csv", _LEDGER_HEADER, _ledger_rows(self.state.ledger))
         self.write_table("faults.csv", (*_FAULTS_HEADER, *self.started.fault_keys), self._fault_rows())
         self._refresh_wall_s = began_wall_s + (time.monotonic() - began_wall_s) / _REFRESH_SHARE_MAX
 
     def finish(self, end_s: float, lag_s: float = 0.0, **more: object) -> None:
         """`lag_s` is the furthest that the runner fell behind, in survey seconds. `more` goes in run.json."""
         self.refresh()
+        if self._lost_event:  # a record with a hole must not pass for a whole one
+            raise self._lost_event
         facts = {
             "name": self.started.name,
             "seed": self.started.seed,
@@ -137,10 +146,6 @@ class RunFolder:
         with writing(self.path / name), (self.path / name).open("a", newline="") as file:
             csv.writer(file, lineterminator="\n").writerows(rows)
 
-    def _ledger_rows(self) -> Iterator[Row]:
-        for (at_s, mote, payload), outcome, reading, sealed_s, expired_s in self.state.ledger:
-            yield _hours(at_s), mote, payload.hex(), outcome, reading, _hours(sealed_s), _hours(expired_s)
-
     def _fault_rows(self) -> Iterator[Row]:
         """Times are the real ones. A fault that is still in force has the end that was meant for it."""
         state, keys = self.state, self.started.fault_keys
@@ -153,6 +158,19 @@ class RunFolder:
             for mote in fault.motes:
                 at_s = state.browned_out_s.get((fault.number, mote), fault.at_s)
                 yield _hours(at_s), until, fault.kind, mote, fault.number, *cells
+
+
+def write_ledger(run: Path, file: TextIO) -> None:
+    """The ledger as the log has it at this instant. The run may be going on, or may have been killed."""
+    state = RunState()
+    for event in read_events(run / EVENTS, RunEvent)[0]:
+        state.apply(event)
+    csv.writer(file, lineterminator="\n").writerows([_LEDGER_HEADER, *_ledger_rows(state.ledger)])
+
+
+def _ledger_rows(ledger: Ledger) -> Iterator[Row]:
+    for (at_s, mote, payload), outcome, reading, sealed_s, expired_s in ledger:
+        yield _hours(at_s), mote, payload.hex(), outcome, reading, _hours(sealed_s), _hours(expired_s)
 
 
 def _ids(motes: Iterable[int]) -> str:
