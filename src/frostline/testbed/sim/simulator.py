@@ -18,6 +18,8 @@ from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
 from frostline.testbed.script import Script, fly_planned, new_run_folder
 from frostline.testbed.sim.mesh import Mesh, Tap
 
+_PROGRESS_HOURS = 0.02
+
 
 class Simulator:
     """Step it with `run_until`, look into `mesh.cores`, `mesh.flashes` and `ledger`, then `finish`."""
@@ -40,9 +42,8 @@ class Simulator:
         self.ledger = self.folder.state.ledger
         self.mesh = Mesh(scenario, self.survey, queue, meter, self.folder, mote_factory or Mote, tap)
         self.runner = Runner(self.mesh, queue, meter, self.folder, scenario.seed)
-        self._script = Script(scenario, self.runner)
         self.mesh.start(range(len(scenario.basin)))
-        self._script.schedule(self.fly)
+        Script(scenario, self.runner).schedule(self.fly)
 
     @property
     def hour(self) -> float:
@@ -61,9 +62,11 @@ class Simulator:
 
     def run(self, hours: float | None = None, on_progress: Callable[[float], None] | None = None) -> None:
         """Play to the end and finish. After Ctrl-C or an error, the folder holds the run so far."""
+        end = self.scenario.last_hour(hours)
         try:
-            if on_progress:
-                self._script.report_progress(on_progress)
-            self.run_until(self.scenario.last_hour(hours))
+            while self.mesh.now_s() < end * HOUR_S:
+                self.run_until(min(self.hour + _PROGRESS_HOURS, end))
+                if on_progress:
+                    on_progress(self.hour)
         finally:
             self.finish()
