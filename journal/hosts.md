@@ -1,6 +1,6 @@
 # Many machines, with no master
 
-The design is in [docs/hosts.md](../docs/hosts.md). The machines were small virtual ones whose traffic went through tunnels on their
+These runs were made with *keepers*, which [one observer](observer.md) has since replaced. The machines were small virtual ones whose traffic went through tunnels on their
 own cores, with packets of 1,500 bytes. Their processors differ by up to a factor of two, and their clocks by about 50 ms either way.
 
 ## Choices

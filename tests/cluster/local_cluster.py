@@ -9,9 +9,10 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
+from frostline.record.events import Event
+from frostline.record.log import read_events
 from frostline.testbed.cluster.config import make_secret, read_secret
-from frostline.testbed.cluster.events import Incarnation, Look, ObserverEvent, incarnations_in
-from frostline.testbed.cluster.log import read_log
+from frostline.testbed.cluster.events import Incarnation, ObserverEvent, Polled, incarnations_in
 from frostline.testbed.cluster.merge import Merge
 from frostline.testbed.cluster.observer import LOG_NAME
 from frostline.testbed.scenario.resolve import load_scenario
@@ -21,7 +22,7 @@ from tests.testbed.toys import scenario
 
 OBSERVER = -1  # in place of a host's index
 
-_Kind = TypeVar("_Kind")
+_Kind = TypeVar("_Kind", bound=Event)
 
 
 class LocalCluster(ExitStack):
@@ -69,22 +70,22 @@ class LocalCluster(ExitStack):
             self.running[index].wait()
 
     def logged(self, kind: Any = ObserverEvent) -> list[Any]:
-        log = read_log(self.log_path, ObserverEvent) if self.log_path.exists() else []
+        log = read_events(self.log_path, ObserverEvent)[0] if self.log_path.exists() else []
         return [event for event in log if isinstance(event, kind)]
 
     def incarnations(self, host: int) -> list[Incarnation]:
         return [one for one in incarnations_in(self.logged()) if one.host == host]
 
     def events(self, host: int, kind: type[_Kind]) -> list[_Kind]:
-        return [event for one in self.incarnations(host) for event in one.events if isinstance(event, kind)]
+        return [event for one in self.incarnations(host) for event in one.of_kind(kind)]
 
-    def last_look_s(self, host: int) -> float:
-        return max((look.at_s for look in self.events(host, Look)), default=0.0)
+    def last_poll_s(self, host: int) -> float:
+        return max((poll.at_s for poll in self.events(host, Polled)), default=0.0)
 
     def wait_for_hours(self, hours: float, *hosts: int) -> None:
         """Until they have all got that much further than the furthest of them is."""
-        goal_s = max(map(self.last_look_s, hosts)) + 3_600 * hours
-        wait_until(lambda: min(map(self.last_look_s, hosts)) >= goal_s)
+        goal_s = max(map(self.last_poll_s, hosts)) + 3_600 * hours
+        wait_until(lambda: min(map(self.last_poll_s, hosts)) >= goal_s)
 
     def merge(self, source: str = "observer", out: str = "run") -> Merge:
         resolved = load_scenario(self.folder / "toy.toml")

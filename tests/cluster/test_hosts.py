@@ -18,9 +18,10 @@ from frostline.audit.record import read_record
 from frostline.formats.roster import Roster
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.mote import Mote
+from frostline.record.events import Drained, Finalised
+from frostline.record.log import read_events
 from frostline.testbed.cluster.config import make_secret
-from frostline.testbed.cluster.events import AnswersStored, Drained, Incarnation, Landed, Noticed, Reported
-from frostline.testbed.cluster.log import read_log
+from frostline.testbed.cluster.events import AnswersStored, Incarnation, Landed, Metered, Reported
 from frostline.testbed.scenario.schema import write_scenario
 from tests.cluster.local_cluster import OBSERVER, LocalCluster
 from tests.testbed.puppets import GIVE_UP_S, wait_until
@@ -40,17 +41,17 @@ def appended_to(flash: Path) -> bytes:
 
 
 def senders(incarnation: Incarnation) -> set[int]:
-    return {row.mote for look in incarnation.looks for row in look.radio if row.tx_bytes}
+    return {mote for one in incarnation.of_kind(Metered) for mote, (sent, *_) in one.radio.items() if sent}
 
 
 def test_the_observer_has_the_whole_record_whatever_befell_the_hosts(tmp_path: Path) -> None:
     """Four motes that all hear each other, one on each host."""
     with LocalCluster(tmp_path, 4, 2, Beacon) as cluster:
         cluster.start(OBSERVER, 0, 1, 2, 3)
-        wait_until(lambda: all(cluster.events(host, Noticed) for host in (0, 2, 3)))
+        wait_until(lambda: all(cluster.events(host, Finalised) for host in (0, 2, 3)))
         cluster.wait_for_hours(2, 0, 1, 2, 3)
         cluster.kill(0, 2, 3)
-        sealed = {one.reading for host in (0, 2, 3) for one in cluster.events(host, Noticed)}
+        sealed = {one.reading for host in (0, 2, 3) for one in cluster.events(host, Finalised)}
         [flash] = (tmp_path / "hosts/host-2/flash").glob("*.bin")
         written = appended_to(flash)
         for host in 0, 3:
@@ -59,11 +60,11 @@ def test_the_observer_has_the_whole_record_whatever_befell_the_hosts(tmp_path: P
         cluster.wait_for_hours(0.1, 2, 3)
         cluster.running[2].send_signal(signal.SIGSTOP)
         cluster.wait_for_hours(1, 1)
-        paused_s = cluster.last_look_s(1) - 1_200
+        paused_s = cluster.last_poll_s(1) - 1_200
         cluster.running[2].send_signal(signal.SIGCONT)
         cluster.wait_for_hours(1, 1, 2, 3)
-        back_s = cluster.last_look_s(1)
-        wait_until(lambda: min(map(cluster.last_look_s, (2, 3))) > back_s)
+        back_s = cluster.last_poll_s(1)
+        wait_until(lambda: min(map(cluster.last_poll_s, (2, 3))) > back_s)
     assert appended_to(flash).startswith(written) and written
     merged = cluster.merge()
     befell = defaultdict(list)
@@ -90,7 +91,7 @@ def test_a_host_that_comes_back_has_had_each_fault_once(tmp_path: Path) -> None:
     ]
     with LocalCluster(tmp_path, 1, 1, Beacon, fault=faults) as cluster:
         cluster.start(OBSERVER, 0)
-        wait_until(lambda: any(one.mote == 0 for one in cluster.events(0, Noticed)))
+        wait_until(lambda: any(one.mote == 0 for one in cluster.events(0, Finalised)))
         cluster.kill(0)
         written = (tmp_path / "hosts/host-0/flash/0.bin").read_bytes().rstrip(b"\xff")
         cluster.start(0)
@@ -118,15 +119,15 @@ def test_a_drained_mote_stays_dead_when_its_host_comes_back(tmp_path: Path) -> N
 def test_no_event_is_lost_when_the_observer_loses_power_and_a_host_dies_meanwhile(tmp_path: Path) -> None:
     def waiting(host: int) -> list[Reported]:
         [outbox] = (tmp_path / f"hosts/host-{host}").glob("outbox-*")
-        return read_log(outbox, Reported)
+        return read_events(outbox, Reported)[0]
 
     with LocalCluster(tmp_path, 2, 2, Beacon) as cluster:
         cluster.start(OBSERVER, 0, 1)
         cluster.wait_for_hours(1, 0, 1)
         cluster.kill(OBSERVER)
         cluster.observe_until_power_cut("frostline.testbed.cluster.rpc:RpcChannel.ask", 40)
-        cluster.observe_until_power_cut("frostline.testbed.cluster.log:EventLog.sync", 40)
-        wait_until(lambda: sum(isinstance(one.event, Noticed) for one in waiting(1)) >= 3)
+        cluster.observe_until_power_cut("frostline.record.log:EventLog.append", 40)
+        wait_until(lambda: sum(isinstance(one.event, Finalised) for one in waiting(1)) >= 3)
         cluster.kill(1)
         unfetched = waiting(1)
         cluster.merge(".", out="from-outboxes")
@@ -142,7 +143,7 @@ def test_no_event_is_lost_when_the_observer_loses_power_and_a_host_dies_meanwhil
     for ledger in "ledger.csv", "../from-outboxes/ledger.csv":
         sealed = [row["reading"] for row in rows(tmp_path, ledger) if row["sealed_at"]]
         assert len(sealed) == len(set(sealed))
-        assert {one.event.reading for one in unfetched if isinstance(one.event, Noticed)} <= set(sealed)
+        assert {one.event.reading for one in unfetched if isinstance(one.event, Finalised)} <= set(sealed)
 
 
 def test_a_roll_is_called_once_wherever_in_a_flight_the_observer_loses_power(tmp_path: Path) -> None:

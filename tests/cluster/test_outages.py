@@ -3,7 +3,7 @@
 import math
 
 from frostline.testbed.cluster.config import ClusterConfig
-from frostline.testbed.cluster.events import Booted, HostEvent, Incarnation, Look, Silence, Stalled, Traffic
+from frostline.testbed.cluster.events import Booted, HostEvent, Incarnation, Polled, Silence, Stalled, Traffic
 from frostline.testbed.cluster.outages import Outage, find_outages
 
 END_S = 10_000.0
@@ -15,15 +15,15 @@ def incarnation(
     host: int, *more: HostEvent, at_s: float = 0, as_of_s: float | None = None, until_s: float = END_S
 ) -> Incarnation:
     booted = Booted(at_s, as_of_s)
-    return Incarnation(host, booted, [booted, *more, look(until_s)])
+    return Incarnation(host, booted, [booted, *more, poll(until_s)])
 
 
-def look(at_s: float, *silences: Silence) -> Look:
-    return Look(at_s, 0, 0, 0, 0, Traffic(0, 0, 0, 0), list(silences), [])
+def poll(at_s: float, *silences: Silence) -> Polled:
+    return Polled(at_s, 0, 0, 0, Traffic(), list(silences))
 
 
-def missed(peer: int, since_s: float, until_s: float) -> Look:
-    return look(until_s, Silence(peer, since_s, until_s, True))
+def missed(peer: int, since_s: float, until_s: float) -> Polled:
+    return poll(until_s, Silence(peer, since_s, until_s, True))
 
 
 def outages(*incarnations: Incarnation) -> list[Outage]:

@@ -7,10 +7,10 @@ from typing import Any
 import pytest
 
 from frostline.errors import UserError
+from frostline.record.events import Drained
 from frostline.testbed.cluster import gateway, rpc
 from frostline.testbed.cluster.config import Cluster, ClusterConfig, digest_of, make_secret, read_secret
 from frostline.testbed.cluster.directory import INDEX_VARIABLES, own_index, read_directory
-from frostline.testbed.cluster.events import Drained
 from frostline.testbed.cluster.outbox import Outbox
 from frostline.testbed.process import machine, wire
 from frostline.testbed.process.shared_state import SharedState
@@ -68,18 +68,16 @@ def test_a_list_of_hosts(tmp_path: Path) -> None:
 
 def test_an_outbox_keeps_what_is_not_stored_through_a_power_cut(tmp_path: Path) -> None:
     path = tmp_path / "outbox"
-    with closing(Outbox(path, 0)) as outbox:
-        outbox.append(Drained(1.0, 1))
-        [first] = outbox.fetch([], 0)
-        assert outbox.fetch([], 0) == [first]
-        assert outbox.fetch([first.id], 0) == []
-        outbox.append(Drained(2.0, 2))
-        outbox.append(Drained(3.0, 3))
+    outbox = Outbox(path, 0)
+    outbox.add(Drained(1.0, 1))
+    [first] = outbox.fetch([], 0)
+    assert outbox.fetch([], 0) == [first]
+    assert outbox.fetch([first.id], 0) == []
+    outbox.add(Drained(2.0, 2))
+    outbox.add(Drained(3.0, 3))
     path.write_bytes(path.read_bytes()[:-3] + bytes(4_096) + b"\n")
-    with closing(Outbox(path, 0)) as outbox:
-        outbox.append(Drained(4.0, 4))
-    with closing(Outbox(path, 0)) as outbox:
-        assert [one.event for one in outbox.fetch([], 0)] == [Drained(2.0, 2), Drained(4.0, 4)]
+    Outbox(path, 0).add(Drained(4.0, 4))
+    assert [one.event for one in Outbox(path, 0).fetch([], 0)] == [Drained(2.0, 2), Drained(4.0, 4)]
 
 
 @pytest.mark.parametrize(

@@ -8,10 +8,10 @@ from pathlib import Path
 
 import msgspec
 
-from frostline.errors import UserError
+from frostline.errors import UserError, writing
 from frostline.formats.survey import FLASH_BYTES
+from frostline.record.log import replace_durably, sync
 from frostline.testbed.cluster.config import Cluster
-from frostline.testbed.cluster.log import make_folder, replace_durably
 from frostline.testbed.process import machine
 
 STAMP_WALL_S = 1.0  # between stamps
@@ -23,7 +23,7 @@ class Stamp(msgspec.Struct):
     fingerprint: str
     as_of_s: float
     spent_mj: dict[int, float]  # by each mote's radio
-    drained: list[int]
+    drained: set[int]
 
 
 class Disk:
@@ -53,6 +53,14 @@ class Disk:
             return msgspec.json.decode(self._stamp.read_bytes(), type=Stamp)
         except msgspec.DecodeError as error:
             raise UserError(f"{self._stamp} is damaged; remove it, and the motes will boot blank") from error
+
+
+def make_folder(folder: Path) -> None:
+    """It outlasts a power cut."""
+    with writing(folder):
+        folder.mkdir(parents=True, exist_ok=True)
+        for parent in folder.absolute().parents[:3]:
+            sync(parent)
 
 
 def outbox_name(cluster: Cluster) -> str:

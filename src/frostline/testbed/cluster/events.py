@@ -1,65 +1,43 @@
-"""The events that hosts report, and those that the observer adds to them.
+"""The events that hosts and the observer have besides those of any run.
 
 An *incarnation* of a host lasts from one start of its command to the end of that process.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable
-from typing import Literal, NamedTuple
+from typing import NamedTuple, TypeVar
 
-import msgspec
+from msgspec import Struct
 
 from frostline.drone.rosters import Rosters
+from frostline.record.events import Drained, Event, Finalised, OfferAnswered, OfferMade
 from frostline.testbed.cluster.config import ClusterConfig
-from frostline.testbed.ledger import Outcome
-from frostline.testbed.meter import KindRow, Tally
+from frostline.testbed.meter import Tally
 
-_TICKS_PER_S = 10  # in which a frame's time is written
-
-
-class _Entry(msgspec.Struct, array_like=True, tag=str.lower):
-    at_s: float
+_Kind = TypeVar("_Kind", bound=Event)
+_FramesByKind = list[tuple[tuple[bytes, int], int]]
 
 
-class Booted(_Entry):
+class Booted(Event):
     """The first event of an incarnation."""
 
     flash_as_of_s: float | None  # when its motes' flash was last in use; None if it was blank
 
 
-class Offered(_Entry):
-    mote: int
-    payload: bytes
-    outcome: Outcome
-    reading: str
+class Stalled(Event):
+    """The host stood still until now."""
 
-
-class Noticed(_Entry):
-    mote: int
-    reading: str
-    state: Literal["sealed", "expired"]
-
-
-class Drained(_Entry):
-    mote: int
-
-
-class Stalled(_Entry):
     since_s: float
 
 
-class Failed(_Entry):
+class Failed(Event):
     """A process of the host died by itself, which ends the incarnation."""
 
     why: str
 
 
-class Kinds(_Entry):
-    rows: list[KindRow]
-
-
 class Silence(NamedTuple):
-    """Nothing came from a peer. One that goes on is told again at each look, with the same `since_s`."""
+    """Nothing came from a peer. One that goes on is reported again, with the same `since_s`."""
 
     peer: int
     since_s: float
@@ -67,7 +45,7 @@ class Silence(NamedTuple):
     was_heard: bool  # at `since_s`, rather than never in this incarnation
 
 
-class Traffic(msgspec.Struct, array_like=True):
+class Traffic(Struct, array_like=True):
     """Counts of datagrams between hosts."""
 
     sent: int = 0
@@ -76,45 +54,49 @@ class Traffic(msgspec.Struct, array_like=True):
     refused: int = 0  # not authentic
 
 
-class Metered(NamedTuple):
-    mote: int
-    sent_ticks_ago: list[int]
-    tx_bytes: int
-    rx_frames: int
-    rx_bytes: int
-    flash_bytes: int
+class Polled(Event):
+    """How the host fares, about every survey minute. The counts are of its whole incarnation so far."""
 
-
-class Look(_Entry):
-    """All since the last look, about a survey minute ago."""
-
-    hour: int
-    lag_s: float
+    lag_s: float  # the worst since the last time
     cpu_s: float
     dropped: int
     traffic: Traffic
     silences: list[Silence]
-    radio: list[Metered]
+
+
+class Metered(Event):
+    """A tally of frames, for only those motes that sent or heard any."""
+
+    hour: int
+    radio: dict[int, tuple[list[float], int, int, int]]  # times and bytes sent, then frames and bytes heard
+    tx_kinds: _FramesByKind
+    rx_kinds: _FramesByKind
+    flash_bytes: dict[int, int]
+
+    @classmethod
+    def of(cls, tally: Tally, now_s: float, hour: int, flash_bytes: dict[int, int]) -> "Metered":
+        radio = {}
+        for mote in flash_bytes:
+            sent_at_s = [round(at_s, 1) for at_s in tally.sent_at_s[mote]]
+            if sent_at_s or tally.rx_frames[mote]:
+                radio[mote] = sent_at_s, tally.tx_bytes[mote], tally.rx_frames[mote], tally.rx_bytes[mote]
+        return cls(now_s, hour, radio, [*tally.tx_kinds.items()], [*tally.rx_kinds.items()], flash_bytes)
 
     def add_to(self, tally: Tally) -> None:
-        for mote, sent_ticks_ago, tx_bytes, rx_frames, rx_bytes, _ in self.radio:
-            tally.sent_at_s[mote] += [self.at_s - ticks / _TICKS_PER_S for ticks in sent_ticks_ago]
+        for mote, (sent_at_s, tx_bytes, rx_frames, rx_bytes) in self.radio.items():
+            tally.sent_at_s[mote] += sent_at_s
             tally.tx_bytes[mote] += tx_bytes
             tally.rx_frames[mote] += rx_frames
             tally.rx_bytes[mote] += rx_bytes
+        tally.tx_kinds.update(dict(self.tx_kinds))
+        tally.rx_kinds.update(dict(self.rx_kinds))
 
 
-HostEvent = Booted | Offered | Noticed | Drained | Stalled | Failed | Kinds | Look
+# A host's faults are not among these: the scenario has them, also for a host that never lives to tell.
+HostEvent = OfferMade | OfferAnswered | Finalised | Drained | Booted | Stalled | Failed | Polled | Metered
 
 
-def metered(tally: Tally, mote: int, now_s: float, flash_bytes: int) -> Metered:
-    ticks = [round((now_s - sent_s) * _TICKS_PER_S) for sent_s in tally.sent_at_s[mote]]
-    return Metered(
-        mote, ticks, tally.tx_bytes[mote], tally.rx_frames[mote], tally.rx_bytes[mote], flash_bytes
-    )
-
-
-class Reported(msgspec.Struct, array_like=True, tag=str.lower):
+class Reported(Struct, array_like=True, tag=True):
     """A host's event, with what it takes to know it again. It may be delivered more than once."""
 
     host: int
@@ -128,14 +110,14 @@ class Reported(msgspec.Struct, array_like=True, tag=str.lower):
         return self.incarnation, self.number
 
 
-class ObserverStarted(_Entry):
+class ObserverStarted(Event):
     """The first event of the observer's log, which says what run it belongs to."""
 
     config: ClusterConfig
     fingerprint: str
 
 
-class AnswersStored(_Entry):
+class AnswersStored(Event):
     """The answers of the flight that began at `at_s` are on the observer's disk. Its roll call comes next."""
 
     flight: int
@@ -144,7 +126,7 @@ class AnswersStored(_Entry):
     rosters: Rosters
 
 
-class Landed(_Entry):
+class Landed(Event):
     """A flight is over, with its roll call and the handing out of any new roster."""
 
     flight: int
@@ -161,9 +143,8 @@ class Incarnation(NamedTuple):
     booted: Booted
     events: list[HostEvent]
 
-    @property
-    def looks(self) -> list[Look]:
-        return [event for event in self.events if isinstance(event, Look)]
+    def of_kind(self, kind: type[_Kind]) -> list[_Kind]:
+        return [event for event in self.events if isinstance(event, kind)]
 
 
 def incarnations_in(log: Iterable[ObserverEvent]) -> list[Incarnation]:

@@ -27,9 +27,10 @@ from frostline.drone.flight import Drone
 from frostline.drone.rosters import Rosters
 from frostline.errors import writing
 from frostline.formats.answer import parse_answer_file
+from frostline.record.log import sync
 from frostline.testbed.cluster.config import Cluster
+from frostline.testbed.cluster.disk import make_folder
 from frostline.testbed.cluster.events import AnswersStored, Landed
-from frostline.testbed.cluster.log import make_folder, sync_path
 from frostline.testbed.cluster.rpc import RpcChannel, Unreachable, VisitMotes
 from frostline.testbed.scenario.resolved import FlightPlan
 
@@ -143,4 +144,4 @@ def _write_answers(folder: Path, files: dict[int, bytes]) -> None:
         for mote, file in files.items():
             (folder / f"{mote}.bin").write_bytes(file)
         for path in *folder.iterdir(), folder:
-            sync_path(path)
+            sync(path)

@@ -100,13 +100,12 @@ class Gateway:
                 answer(parent, self)
 
     def hand_over(self) -> tuple[Traffic, list[Silence]]:
-        """All since the last time."""
+        """All the traffic so far, and the silences since the last time."""
         now_s = self._shared.now_s()
         ongoing = filter(None, (self._silence_of(peer, now_s) for peer in self._routes.peers))
-        handed = self._traffic, [*self._silences, *ongoing]
-        self._traffic = Traffic()
-        self._silences = []
-        return handed
+        silences = [*self._silences, *ongoing]
+        self._silences.clear()
+        return self._traffic, silences
 
     def _locate_peers(self) -> None:
         """A name may be unknown until its machine is up, and may come back with another address."""

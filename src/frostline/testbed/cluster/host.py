@@ -6,7 +6,7 @@ A host never calls the observer and never waits for it, so it need not know wher
 import socket
 import time
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import suppress
 from threading import Lock
 
 from frostline.mote.ports import MoteFactory
@@ -17,7 +17,7 @@ from frostline.testbed.cluster.disk import Disk
 from frostline.testbed.cluster.events import Failed
 from frostline.testbed.cluster.gateway import Gateway, Routes
 from frostline.testbed.cluster.outbox import Outbox
-from frostline.testbed.cluster.steward import Steward
+from frostline.testbed.cluster.share import Share
 from frostline.testbed.process import machine, wire
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.rpc import RpcClient
@@ -77,29 +77,28 @@ class Host:
         cluster = self._cluster
         interface = self._directory.interface
         _, port = self._directory.addresses[self._index]
-        share = cluster.shares[self._index]
-        with MotePool(cluster.scenario.basin, self._disk.flash, cluster.config.rate, None, share) as pool:
+        motes = cluster.shares[self._index]
+        with MotePool(cluster.scenario.basin, self._disk.flash, cluster.config.rate, None, motes) as pool:
             outside = pool.enter_context(machine.open_port(port, interface))
             listener = pool.enter_context(rpc.listen(interface, port))
             drone_link = pool.enter_context(machine.open_port(0))
             self._disk.make_folders()
-            outbox = pool.enter_context(closing(Outbox(self._disk.outbox, self._index)))
+            outbox = Outbox(self._disk.outbox, self._index)
             gateway = self._start(pool, outside, drone_link.getsockname(), factory)
-            steward = Steward(cluster, self._index, pool, gateway, self._disk, outbox)
+            share = Share(cluster, pool, gateway, self._disk, outbox)
             service = ObserverService(
                 outbox, RpcClient(drone_link, pool.shared, pool.addresses, lambda _: None)
             )
             rpc.serve(listener, cluster.hosts_key, self._index, service.answer)
             try:
-                steward.boot()
-                steward.run(on_progress)
+                share.run(on_progress)
             except RunFailed as failure:  # or a bug in the mote would pass for a machine that died
-                outbox.append(Failed(cluster.config.now_s(), str(failure)))
+                outbox.add(Failed(cluster.config.now_s(), str(failure)))
                 outbox.wait_until_empty(self._patience_wall_s)
                 raise
             service.asked_wall_s = time.monotonic()
             while time.monotonic() < service.asked_wall_s + _LINGER_PATIENCES * self._patience_wall_s:
-                steward.listen(self._patience_wall_s)
+                share.backend.rpc.listen(self._patience_wall_s)
 
     def _start(self, pool: MotePool, outside: socket.socket, drone: Address, factory: MoteFactory) -> Worker:
         cluster, index = self._cluster, self._index

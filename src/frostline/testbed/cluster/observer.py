@@ -13,12 +13,13 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 from threading import Event, Lock
 
-from frostline.errors import UserError
+from frostline.errors import UserError, writing
+from frostline.record.log import EventLog, read_events, sync
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.cluster.directory import Directory
+from frostline.testbed.cluster.disk import make_folder
 from frostline.testbed.cluster.events import AnswersStored, Landed, ObserverEvent, ObserverStarted, Reported
 from frostline.testbed.cluster.flights import FlightOperator
-from frostline.testbed.cluster.log import EventLog, make_folder, read_log
 from frostline.testbed.cluster.rpc import FetchEvents, RpcChannel, Unreachable
 from frostline.testbed.process import machine
 
@@ -40,7 +41,8 @@ class Observer(ExitStack):
         machine.allow_descriptors(2 * cluster.config.hosts)
         make_folder(home)
         self.callback(os.close, _lock(home))
-        self._log = self.enter_context(closing(EventLog(home / LOG_NAME)))
+        self._log = EventLog(home / LOG_NAME)
+        sync(home)
 
     def run(self) -> None:
         """Until the last flight has landed and the hosts have had time for their last events."""
@@ -59,7 +61,7 @@ class Observer(ExitStack):
         """Returns where the flights had got to."""
         cluster = self._cluster
         last = None
-        for event in read_log(self._home / LOG_NAME, ObserverEvent):
+        for event in read_events(self._log.path, ObserverEvent)[0]:
             if isinstance(event, ObserverStarted):
                 cluster.require_this_run(self._home, event.fingerprint)
             elif not isinstance(event, Reported):
@@ -86,8 +88,10 @@ class Observer(ExitStack):
     def _store(self, *events: ObserverEvent) -> None:
         """They are on disk when this returns. Threads that sync at once share the wait."""
         with self._appending:
-            self._log.extend(events)
-        self._log.sync()
+            for event in events:
+                self._log.append(event)
+        with writing(self._log.path):
+            sync(self._log.path)
 
 
 def _watch(fetchers: Sequence[Future[None]], wall_s: float) -> None:

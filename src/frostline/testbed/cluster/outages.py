@@ -10,16 +10,18 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
+from frostline.formats.survey import HOUR_S
 from frostline.testbed.cluster.config import ClusterConfig
 from frostline.testbed.cluster.disk import STAMP_WALL_S
-from frostline.testbed.cluster.events import Incarnation, Stalled
-from frostline.testbed.process.stage import LOOK_S
+from frostline.testbed.cluster.events import Incarnation, Polled, Stalled
+from frostline.testbed.faults import KINDS, Fault
+from frostline.testbed.process.backend import POLL_S
 
 
 class Outage(NamedTuple):
@@ -27,9 +29,14 @@ class Outage(NamedTuple):
 
     at_s: float
     until_s: float  # infinite if the host never came back
-    kind: FaultKind
+    kind: str
     hosts: tuple[int, ...]
     to_s: float = 0.0  # of a rollback
+
+    def as_fault(self, number: int, motes: tuple[int, ...]) -> Fault:
+        until_s = None if self.until_s == math.inf else self.until_s
+        keys: dict[str, Any] = {"to": self.to_s / HOUR_S} if self.kind == "rollback" else {}
+        return KINDS[self.kind](number=number, at_s=self.at_s, motes=motes, until_s=until_s, **keys)
 
 
 def find_outages(
@@ -39,8 +46,8 @@ def find_outages(
     heard_s = defaultdict(set)
     silences: dict[tuple[int, int, float], float] = {}  # the end, by the two hosts and the start
     for incarnation in incarnations:
-        for look in incarnation.looks:
-            for peer, since_s, until_s, was_heard in look.silences:
+        for poll in incarnation.of_kind(Polled):
+            for peer, since_s, until_s, was_heard in poll.silences:
                 silences[incarnation.host, peer, since_s] = until_s
                 if was_heard:
                     heard_s[peer].add(since_s)
@@ -69,11 +76,10 @@ def _downs(
             yield Outage(since_s, booted_s, "rollback", (host,), as_of_s)
         else:
             yield Outage(max(since_s, as_of_s), booted_s, "crash", (host,))
-        for event in incarnation.events:
-            if isinstance(event, Stalled):
-                yield Outage(event.since_s, event.at_s, "freeze", (host,))
+        for stall in incarnation.of_kind(Stalled):
+            yield Outage(stall.since_s, stall.at_s, "freeze", (host,))
     since_s = last_sign_s(incarnations[-1] if incarnations else None, end_s)
-    if not incarnations or since_s < end_s - LOOK_S - config.silence_s:
+    if not incarnations or since_s < end_s - POLL_S - config.silence_s:
         yield Outage(since_s, math.inf, "destroy", (host,))
 
 

@@ -4,34 +4,45 @@ The outbox is nearly always empty. It is on disk so that nothing is lost if the 
 or the observer is down. An event is dropped only when the observer names it as stored.
 """
 
+import os
 import time
 from collections.abc import Iterable
 from itertools import count, islice
 from pathlib import Path
 from threading import Condition
 
+from frostline.errors import writing
+from frostline.record.events import Event
+from frostline.record.log import EventLog, read_events, sync
+from frostline.record.state import RunState
 from frostline.testbed.cluster.events import HostEvent, Reported
-from frostline.testbed.cluster.log import EventLog, read_log
 
 _EVENTS_A_FETCH_MAX = 1_000  # so that a reply after a long absence is soon written
 
 
 class Outbox:
-    """One thread appends, and any thread may fetch."""
+    """A host's `Recorder`. One thread adds events, and any thread may fetch them."""
 
     def __init__(self, path: Path, host: int) -> None:
+        self.state = RunState()
         self._host = host
         self._incarnation = time.time_ns()
         self._numbers = count()
-        self._file = EventLog(path)
-        self._waiting: dict[tuple[int, int], Reported] = {one.id: one for one in read_log(path, Reported)}
+        self._log = EventLog(path)
+        sync(path.parent)
+        past, _ = read_events(path, Reported)
+        self._waiting: dict[tuple[int, int], Reported] = {one.id: one for one in past}
         self._changed = Condition()
 
-    def append(self, event: HostEvent) -> None:
-        reported = Reported(self._host, self._incarnation, next(self._numbers), event)
+    def add(self, event: Event) -> None:
+        self.state.apply(event)
+        if not isinstance(event, HostEvent):
+            return
         if not self._waiting:
-            self._file.clear()
-        self._file.extend([reported])
+            os.truncate(self._log.path, 0)
+            self._log = EventLog(self._log.path)
+        reported = Reported(self._host, self._incarnation, next(self._numbers), event)
+        self._log.append(reported)
         with self._changed:
             self._waiting[reported.id] = reported
             self._changed.notify_all()
@@ -50,7 +61,5 @@ class Outbox:
             self._changed.wait_for(lambda: not self._waiting, wall_s)
 
     def sync(self) -> None:
-        self._file.sync()
-
-    def close(self) -> None:
-        self._file.close()
+        with writing(self._log.path):
+            sync(self._log.path)

@@ -1,0 +1,1 @@
+# One observer in place of the keepers
