@@ -22,7 +22,6 @@ from frostline.mote.mote import Mote
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.time.clock import NEVER
-from frostline.record.ledger import Offer
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot
 from tests.mote.camp import MOTES, PAYLOAD, Desk, breaches, camp, pull, with_dead_flash
 
@@ -149,11 +148,11 @@ def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, Mot
         if hour == 1:
             simulator.run_until(0.92)
             flash = mesh.flashes[WATCHED] = WatchedFlash(worn(mesh.flashes[WATCHED]), flakiness)
-            for entry in mesh.ledger:
+            for entry in simulator.ledger:
                 if entry.offer.mote == WATCHED and entry.reading:
                     flash.promised.accepted.add(entry.reading)
         simulator.run_until(hour)
-        mesh.offer(Offer(hour * HOUR_S, WATCHED, rng.randbytes(len(PAYLOAD))))
+        simulator.runner.offer(WATCHED, rng.randbytes(len(PAYLOAD)))
     simulator.run()
     return flash, simulator.survey.config_of(WATCHED)
 

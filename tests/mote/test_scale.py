@@ -14,7 +14,7 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.root import Root
 from frostline.mote.storage.roster import Electorate
 from frostline.testbed.sim.simulator import Simulator
-from tests.drone.sorties import fly, real
+from tests.drone.flights import fly, real
 from tests.mote.camp import Desk, blank, breaches, camp, pull
 from tests.mote.tables import assert_small_tables_are_small, assert_within_caps
 
@@ -70,7 +70,7 @@ def test_a_quorum_picked_by_stripe_is_never_called_complete(tmp_path: Path) -> N
 
 def test_a_wiped_mote_refills_through_neighbours_of_other_stripes(tmp_path: Path) -> None:
     plain = camp(tmp_path / "plain", DEFAULT_PROTOCOL, **STRIPED)
-    links, stripe_of = plain.season.basin.links, plain.survey.stripe_of
+    links, stripe_of = plain.scenario.basin.links, plain.survey.stripe_of
     lonely = [m for m, near in enumerate(links) if all(stripe_of(n) != stripe_of(m) for n, _ in near)]
     mote = max(lonely, key=lambda mote: len(links[mote]))
     wipe = {"at": 1.5, "kind": "wipe", "motes": [mote], "until": 1.55}

@@ -12,9 +12,9 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
+from frostline.cli.options import json_option, print_json
 from frostline.cli.progress import progress_bar
 from frostline.cli.run import check_pace, hours_option, print_summary, protocol_option
-from frostline.cli.scripting import json_option, print_json
 from frostline.errors import UserError
 
 if TYPE_CHECKING:

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import msgspec
 
-from frostline.drone.flight import Pulled
+from frostline.drone.dump import MoteDump
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError, writing
 from frostline.formats.survey import HOUR_S
@@ -75,7 +75,7 @@ class RunFolder:
         if isinstance(event, HourClosed) and time.monotonic() >= self._refresh_wall_s:
             self.refresh()
 
-    def add_flight(self, flight: Flown, rosters: Rosters, pulled: Iterable[Pulled]) -> None:
+    def add_flight(self, flight: Flown, rosters: Rosters, pulled: Iterable[MoteDump]) -> None:
         """Exhaust `pulled`. `rosters` are as the drone had them at take-off, and are written first."""
         folder = self.path / "flights" / str(flight.number)
         shutil.rmtree(folder, ignore_errors=True)  # of a flight that was broken off

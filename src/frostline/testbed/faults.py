@@ -51,13 +51,17 @@ class Fault(Struct, frozen=True, kw_only=True):
         }
 
     @classmethod
+    def needs(cls) -> list[str]:
+        """All that a scenario must give for this kind, besides `at`."""
+        return ["until", *cls.keys()] if cls.lasts else list(cls.keys())
+
+    @classmethod
     def columns(cls) -> list[str]:
         return [name for name in cls.__struct_fields__ if name not in Fault.__struct_fields__]
 
     @staticmethod
     def of(began: FaultBegan) -> "Fault":
-        make: Any = KINDS[began.kind]
-        return make(
+        return KINDS[began.kind](
             number=began.number, at_s=began.at_s, motes=began.motes, until_s=began.until_s, **began.keys
         )
 

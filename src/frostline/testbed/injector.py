@@ -1,10 +1,12 @@
 """Applies faults to a backend and records them. It knows no kind of fault by name."""
 
+import logging
 import math
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Collection
 
+from frostline.formats.survey import HOUR_S
 from frostline.record.events import Drained, FaultEnded
 from frostline.record.state import Recorder
 from frostline.testbed.backend import Backend
@@ -13,6 +15,8 @@ from frostline.testbed.faults import Fault
 from frostline.testbed.meter import Meter
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolved import ResolvedScenario
+
+_log = logging.getLogger(__name__)
 
 
 class FaultInjector:
@@ -46,6 +50,7 @@ class FaultInjector:
     def inject(self, fault: Fault) -> None:
         """Begin a fault now. It ends by itself."""
         self._record.add(fault.began(self._backend.now_s()))
+        _log.info("hour %.4f: %s of %d motes", fault.at_s / HOUR_S, fault.kind, len(fault.motes))
         self.replay(fault)
 
     def replay(self, fault: Fault) -> None:
@@ -59,7 +64,7 @@ class FaultInjector:
         if fault.at_s > self.flash_as_of_s:
             fault.damage_flash(self._backend, rng)
         if fault.until_s is not None:
-            self._queue.add(fault.until_s, Priority.FAULT_END, self._end, fault)
+            self._queue.add(fault.until_s, Priority.FAULT_END, self.end, fault)
 
     def drain(self, mote: int) -> None:
         self._record.add(Drained(self._backend.now_s(), mote))
@@ -84,8 +89,9 @@ class FaultInjector:
             self._meter.set_up(mote, True, self._backend.now_s())
         self._backend.start(freed)
 
-    def _end(self, fault: Fault) -> None:
+    def end(self, fault: Fault) -> None:
         self._record.add(FaultEnded(self._backend.now_s(), fault.number))
+        _log.info("hour %.4f: the %s ends", self._backend.now_s() / HOUR_S, fault.kind)
         fault.lift(self._backend)
         if fault.takes_down:
             self.release(fault.motes)

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from pathlib import Path
 
-from frostline.drone.flight import Drone
+from frostline.drone.dump import Drone
 from frostline.errors import writing
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import write_survey

@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from frostline.drone.flight import Pulled
+from frostline.drone.dump import MoteDump
 from frostline.errors import UserError
 from frostline.formats.answer import parse_answer_file
 from frostline.formats.survey import HOUR_S
@@ -167,10 +167,10 @@ class Merge:
             elif plan.at_s <= self._end_s:
                 self.warnings.append(f"{which} was never made")
 
-    def _answers(self, stored: events.AnswersStored) -> Iterator[Pulled]:
+    def _answers(self, stored: events.AnswersStored) -> Iterator[MoteDump]:
         for mote in stored.answered:
             raw = (answers_folder(self._home, stored.flight) / f"{mote}.bin").read_bytes()
-            yield Pulled.of(parse_answer_file(self._cluster.survey, raw), raw)
+            yield MoteDump.of(parse_answer_file(self._cluster.survey, raw), raw)
 
 
 def _observers_home(folders: Sequence[Path]) -> Path:

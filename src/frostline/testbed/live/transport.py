@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from frostline.drone.sortie import Site
+from frostline.drone.flight import FlightSetup
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
 from frostline.testbed.live import control
@@ -17,7 +17,7 @@ from frostline.testbed.scenario.csv_inputs import read_layout
 
 
 class LiveTransport:
-    """`site` is for a `Sortie`, and `serve` and `now_s` for a `DroneLink`."""
+    """`site` is for a `Flight`, and `serve` and `now_s` for a `DroneLink`."""
 
     def __init__(self, run: Path, link: socket.socket) -> None:
         self._run = run
@@ -26,7 +26,7 @@ class LiveTransport:
         self._now_s, rosters = self._call("take_off")
         survey = read_survey(run / "survey.toml")
         positions_m, _ = read_layout(run / "motes.csv", "")
-        self.site = Site(survey, positions_m, rosters, lambda kept: self._call("keep_rosters", kept))
+        self.site = FlightSetup(survey, positions_m, rosters, lambda kept: self._call("keep_rosters", kept))
 
     def now_s(self) -> float:
         return self._now_s

@@ -192,8 +192,7 @@ def _check_event(event: Selection, hours: float, where: str) -> None:
 
 
 def _check_fault(fault: FaultTable, where: str) -> None:
-    kind = KINDS[fault.kind]
-    needed = [*kind.keys(), "until"] if kind.lasts else kind.keys()
+    needed = KINDS[fault.kind].needs()
     given = _given(fault, ["until", *KEYS])
     for key in sorted(["until", *KEYS]):
         if key in needed and key not in given:

@@ -6,7 +6,7 @@ The same scenario, protocol and code give the same bytes. Here alone the survey'
 from collections.abc import Callable
 from pathlib import Path
 
-from frostline.drone.flight import Drone
+from frostline.drone.dump import Drone
 from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteFactory
