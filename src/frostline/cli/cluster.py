@@ -14,7 +14,7 @@ import click
 
 from frostline.cli.options import json_option, print_json
 from frostline.cli.progress import progress_bar
-from frostline.cli.run import check_pace, hours_option, print_summary, protocol_option
+from frostline.cli.run import check_pace, hours_option, print_summary, protocol_option, verbose_option
 from frostline.errors import UserError
 
 if TYPE_CHECKING:
@@ -68,6 +68,7 @@ _SHARED_OPTIONS = (
     ),
     protocol_option,
     hours_option,
+    verbose_option,
 )
 
 

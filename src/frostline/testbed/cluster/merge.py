@@ -1,6 +1,6 @@
 """Turns the observer's log into a run's folder, like that of any other runner.
 
-Hosts' folders are not needed. They only add events that the observer never got to fetch.
+Hosts' folders are not needed. They add the motes' own diagnostics, and events that were never fetched.
 """
 
 import math
@@ -17,6 +17,7 @@ from frostline.formats.answer import parse_answer_file
 from frostline.formats.survey import HOUR_S
 from frostline.record.events import Drained, Event, Finalised, Flown, HourClosed, OfferAnswered, OfferMade
 from frostline.record.log import read_events
+from frostline.record.mote_events import MOTE_EVENTS
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.cluster import events
 from frostline.testbed.cluster.config import Cluster, digest_of
@@ -42,9 +43,9 @@ class Merge:
         self._home = _observers_home(folders)
         self._log, _ = read_events(self._home / LOG_NAME, events.ObserverEvent)
         self._cluster = cluster = _cluster_of(scenario, secret, self._log[0], self._home)
-        for folder in folders:
-            for outbox in folder.rglob(outbox_name(cluster)):
-                self._log += read_events(outbox, events.Reported)[0]
+        self._outboxes = {path for folder in folders for path in folder.rglob(outbox_name(cluster))}
+        for outbox in self._outboxes:
+            self._log += read_events(outbox, events.Reported)[0]
         self._incarnations = events.incarnations_in(self._log)
         if not self._incarnations:
             raise UserError(f"the observer in {self._home} heard no host; had they its key and options?")
@@ -70,6 +71,8 @@ class Merge:
         faults += [Destroy(number=0, at_s=one.at_s, motes=(one.mote,)) for one in self._all(Drained)]
         self._close_hours(folder, faults)
         self._add_flights(folder)
+        told = (outbox.with_name(MOTE_EVENTS) for outbox in self._outboxes)
+        (out / MOTE_EVENTS).write_bytes(b"".join(path.read_bytes() for path in told if path.exists()))
         folder.write_table("hosts.csv", HostRow._fields, self.hosts)
         lag = Lag()
         lag.dropped = sum(row.datagrams_dropped for row in self.hosts)

@@ -53,7 +53,7 @@ class WallClock(TimeScale):
 
     def resume(self, shared: SharedState, now_s: float) -> None:
         self.ticked_s = now_s
-        shared.run_from(now_s, now_s, self.top_rate)
+        shared.set_clock(now_s)
 
 
 class HostBackend(ProcessBackend):
@@ -80,6 +80,7 @@ class Share:
     def __init__(self, cluster: Cluster, pool: MotePool, gateway: Worker, disk: Disk, outbox: Outbox) -> None:
         self._cluster = cluster
         self._pool = pool
+        self._motes = list(pool.addresses)
         self._gateway = gateway
         self._disk = disk
         self._outbox = outbox
@@ -117,12 +118,12 @@ class Share:
         now_s = self._cluster.config.now_s()
         as_of_s = self._stamp.as_of_s if self._disk.last_stamp and now_s else None
         image = BLANK_IMAGE if now_s else deployed_image(self._cluster.config.protocol)
-        for path in map(self._pool.flash_of, self._pool.addresses):
+        for path in map(self._pool.flash_of, self._motes):
             if as_of_s is None or not is_image(path):
                 with writing(path):
                     put_image(path, image)
         self._outbox.add(Booted(now_s, as_of_s))
-        self._runner.faults.hold(self._pool.addresses)
+        self._runner.faults.hold(self._motes)
         self._runner.faults.destroy(self._stamp.drained)
         self._schedule_faults(-math.inf if as_of_s is None else as_of_s)
         self._schedule_offers(self._meter.hour)
@@ -155,7 +156,7 @@ class Share:
     def _between_steps(self) -> bool:
         config = self._cluster.config
         if self._clock.is_stalled():
-            self._runner.faults.hold(self._pool.addresses)
+            self._runner.faults.hold(self._motes)
             now_s = config.now_s()
             self._outbox.add(Stalled(now_s, self._clock.ticked_s))
             self._catch_up(now_s)
@@ -172,7 +173,7 @@ class Share:
         self._clock.resume(self._pool.shared, now_s)
         self._runner.queue.run_until(now_s)
         self._write_stamp()
-        self._runner.faults.release(self._pool.addresses)
+        self._runner.faults.release(self._motes)
 
     def _write_stamp(self) -> None:
         self._stamped_wall_s = time.monotonic()
