@@ -10,8 +10,8 @@ from frostline.formats.answer import BatchState, StoredCodeword
 from frostline.formats.frames import BATCHES_MAX
 from frostline.formats.reading import reading_id
 from frostline.formats.visit import REQUESTS, FetchRequest
+from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.guided import Guided
-from frostline.mote.parts import BatchShape
 from tests.drone.sorties import SURVEY, WIDTH, Flown, fly, made_up
 from tests.drone.synthetic import Batch, close_batch, draw_batch, scramble, take_reading
 

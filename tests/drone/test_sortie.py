@@ -13,8 +13,8 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.formats.visit import in_pieces
+from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.guided import Guided
-from frostline.mote.parts import BatchShape
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.storage.roster import parts_of
 from frostline.testbed.replayed_motes import ReplayedMotes

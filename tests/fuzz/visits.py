@@ -49,7 +49,7 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
     desk = tape.boot()
     desk.play(tape.events[: rng.randrange(len(tape.events))])
     key = desk.config.own_key
-    lines = list(desk.mote._stock.catalogue())
+    lines = list(desk.mote._stock.index())
     likely = [0, 1, 255, *(field for line in lines for field in line)]
     for _ in range(cases):
         assert desk.call(

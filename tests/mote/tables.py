@@ -10,14 +10,14 @@ from typing import Any, NamedTuple
 from frostline.formats.frames import BATCHES_MAX
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import FLASH_BYTES, MoteConfig
+from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import most_rows
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.mote import Mote
-from frostline.mote.parts import BatchShape
 from frostline.mote.round.collect import MOST_COLLECTED
 from frostline.mote.round.tree import CHILDREN_MAX
 from frostline.mote.storage.index import READINGS_MAX
-from frostline.mote.storage.store import ROSTER_PART_BYTES, ROUNDS_MAX
+from frostline.mote.storage.retention import ROSTER_PART_BYTES, ROUNDS_MAX
 
 # Timers, minutes of the frame budget, candidate parents, welcomes, halves of copies and the like.
 SMALL_TABLES_BYTES = 3_072

@@ -20,7 +20,7 @@ from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, MOTES_MAX, Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.round.tree import CHILDREN_MAX
 from frostline.mote.storage.index import READINGS_MAX
-from frostline.mote.storage.store import CAPACITY_BYTES, ROUNDS_MAX, retention_s
+from frostline.mote.storage.retention import CAPACITY_BYTES, ROUNDS_MAX, retention_s
 from frostline.mote.time.clock import NEVER
 from tests.mote.camp import Desk, blank
 from tests.mote.tables import SMALL_TABLES_BYTES, assert_small_tables_are_small, assert_within_caps, tables

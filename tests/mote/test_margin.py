@@ -10,8 +10,8 @@ import pytest
 from frostline.coding import outer
 from frostline.coding.basis import Basis, combine
 from frostline.formats.survey import Survey, quorum_of
+from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.guided import FULL_RANK, Guided
-from frostline.mote.parts import BatchShape
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.seal_bound import backed_needed, blind_at_full_rank, fewest_holders
 

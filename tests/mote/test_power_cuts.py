@@ -168,7 +168,7 @@ def test_no_power_cut_takes_back_a_promise(tmp_path: Path, protocol: str, flakin
     latest = dict(flash.cuts)  # which has promised the most
     for snapshot, promised in latest.items():
         desk = Desk(MemoryFlash(snapshot), 8 * HOUR_S, config, protocol)
-        assert not desk.mote.store.damaged, "a power cut is not damage"
+        assert not desk.mote.store.is_damaged, "a power cut is not damage"
         assert_kept(desk, promised)
         reading = desk.offer()
         assert_kept(desk.reboot(), replace(promised, accepted={reading, *promised.accepted}))

@@ -25,7 +25,7 @@ from frostline.formats.visit import (
     TimeSync,
 )
 from frostline.mote.storage.index import READINGS_MAX
-from frostline.mote.storage.store import ROUNDS_MAX
+from frostline.mote.storage.retention import ROUNDS_MAX
 from frostline.mote.time.clock import GAP_S
 from frostline.testbed.drone_link import DroneLink
 from tests.mote.camp import PAYLOAD, SURVEY, Desk, Failing, call_on

@@ -10,8 +10,10 @@ from frostline.formats.frames import BATCHES_MAX, RoundName
 from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FLASH_BYTES, Survey
+from frostline.mote.events import Telemetry
 from frostline.mote.storage.index import codeword_footprint
-from frostline.mote.storage.store import ROUNDS_MAX, Store
+from frostline.mote.storage.retention import ROUNDS_MAX
+from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import NEVER
 from frostline.testbed.flash import MemoryFlash
 from tests.mote.camp import MOTES, SURVEY, Desk
@@ -70,7 +72,7 @@ def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(h
         store.set_outcome(RoundName(tick, 0), (1 << 16) - 1)
         if tick % 10 == 9:
             store.sync()
-            rebooted = Store(MemoryFlash(desk.flash.snapshot()), 0, store.retention)
+            rebooted = Store(MemoryFlash(desk.flash.snapshot()), 0, store.retention, Telemetry())
             for life in store, rebooted:
                 whole = {name.start_tick for name, index in life.rounds.items() if len(index.addresses) == 16}
                 vouched_for = {one for one in range(tick + 1) if created[one] > life.lost_until}
@@ -105,7 +107,7 @@ def test_a_backlog_is_no_evidence_that_the_rounds_before_it_are_old(reach_hours:
     desk = Desk()
     store = desk.mote.store
     shelve(store, 1, 1)
-    desk.wait(store.retention.retention_s + 600)
+    desk.wait(store.retention.period_s + 600)
     for tick in range(2, 12):
         assert store.add_codeword(BatchName(tick, 0, 0, reach_hours), store.clock.timestamp(), bytes(50))
         store.set_outcome(RoundName(tick, 0), (1 << BATCHES_MAX) - 1)

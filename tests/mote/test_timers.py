@@ -3,8 +3,10 @@
 import random
 
 from frostline.formats.records import RECORDS, StateRecord
+from frostline.mote.events import Telemetry
 from frostline.mote.storage.log import FlashLog
-from frostline.mote.storage.store import Retention, Store
+from frostline.mote.storage.retention import Retention
+from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import Clock
 from frostline.mote.time.timers import Timers
 from frostline.testbed.flash import MemoryFlash
@@ -47,6 +49,6 @@ def test_a_state_too_old_for_timers_counts_as_damage() -> None:
     list(log.replay())
     log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0, 0, 0, ())))
     log.sync()
-    store = Store(flash, 0.0, Retention(3_600, 0, 0, 1))
-    assert store.clock.monotonic_s == store.retention.retention_s
-    assert store.damaged
+    store = Store(flash, 0.0, Retention(3_600, 0, 0, 1), Telemetry())
+    assert store.clock.monotonic_s == store.retention.period_s
+    assert store.is_damaged

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.envelope import add_mac, strip_mac
-from frostline.formats.reading import READING_BYTES
+from frostline.formats.reading import MAC_BYTES, READING_BYTES
 from frostline.formats.survey import Survey
 
 NONCE_BYTES = 16
@@ -47,6 +47,11 @@ class SourceReading(NamedTuple):
 
     raw: bytes
     sealed: bool
+
+    @property
+    def short_id(self) -> bytes:
+        """Its MAC, which tells it from its mote's other readings."""
+        return self.raw[-MAC_BYTES:]
 
 
 class Answer(NamedTuple):

@@ -86,7 +86,7 @@ class Summary(NamedTuple):
     to: int
     stripe: int
     after_tick: int
-    stock: int
+    peer_state: int
     entries: tuple[int, ...]
 
 

@@ -129,7 +129,7 @@ class BudgetExhausted(NamedTuple):
 
 
 class FlashFailed(NamedTuple):
-    """The flash raised an error, and the mote carried on without what it was doing."""
+    """The flash raised an error `during` a read, program, erase or sync, or was too full for an append."""
 
     during: str
 
@@ -138,6 +138,52 @@ class ClockGap(NamedTuple):
     """The clock jumped, or the mote was paused. It cannot tell which."""
 
     gap_s: int
+
+
+class ClockSet(NamedTuple):
+    """The drone moved this mote's wall time forward by so much, or back."""
+
+    step_s: int
+
+
+class DamageFound(NamedTuple):
+    """A record that had been durable could not be read."""
+
+    is_at_boot: bool
+
+
+class ReadingRefused(NamedTuple):
+    """The mote did not accept a reading, and gave the sensor this reason."""
+
+    reason: str
+
+
+class ReadingsExpired(NamedTuple):
+    """So many readings were unsealed after a window. Of those, `sent` were in a round since the boot."""
+
+    readings: int
+    sent: int
+
+
+class RosterAdopted(NamedTuple):
+    """A newer roster is durable on this mote."""
+
+    version: int
+    members: int
+    is_member: bool
+
+
+class RepairStarted(NamedTuple):
+    """A sweep has begun, after so many in a row that brought nothing."""
+
+    idle_sweeps: int
+
+
+class RepairEnded(NamedTuple):
+    """A sweep has stored so many copies of sealed batches, and has left the repair in this state."""
+
+    state: str
+    copies: int
 
 
 MoteEvent = (
@@ -151,6 +197,13 @@ MoteEvent = (
     | BudgetExhausted
     | FlashFailed
     | ClockGap
+    | ClockSet
+    | DamageFound
+    | ReadingRefused
+    | ReadingsExpired
+    | RosterAdopted
+    | RepairStarted
+    | RepairEnded
 )
 
 

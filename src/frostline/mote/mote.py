@@ -1,6 +1,7 @@
 """A mote: it boots from its flash, and hands each frame, deadline, reading and request to the right part."""
 
 from collections.abc import Callable, Iterator
+from functools import partial
 from random import Random
 from typing import Any
 
@@ -59,11 +60,11 @@ class Mote:
         self.events = self.telemetry.events
         spread = PROTOCOLS[protocol]
         shape = spread.shape(config)
-        store = Store(flash, clock_s, shape.retention(config))
+        store = Store(flash, clock_s, shape.retention(config), self.telemetry)
         clock = store.clock
         radio = Transceiver(config, clock, store, shape.trunk_frames(config.stripe_readings_per_hour))
-        source = Source(config, clock, store, rng)
-        freshness = Freshness(config, clock, store)
+        source = Source(config, store, rng, self.telemetry)
+        freshness = Freshness(config, store, self.telemetry)
         self.parts = parts = Parts(
             config,
             shape,
@@ -89,7 +90,10 @@ class Mote:
         self.notices = source.notices
         self.election = RootElection(parts, spread, self._ask_if_round_is_due, self._round_ended)
         self._discovery = discovery = Discovery(parts, self.election)
-        self._refill = refill = AntiEntropy(parts, lambda: discovery.say_hello(2, frames.HELLO_REFILLED))
+        announce = partial(discovery.say_hello, 2, frames.HELLO_REFILLED)
+        self._refill = refill = AntiEntropy(
+            config, shape, rng, parts.timers, radio, parts.neighbours, store, self.telemetry, announce
+        )
         self._ears: dict[type, Callable[[int, Any], None]] = {
             frames.Hello: self._hear_hello,
             frames.RoundQuery: discovery.hear_ask,
@@ -102,7 +106,8 @@ class Mote:
             frames.Copy: refill.hear_copy,
             frames.TreeBeacon: self._hear_invite,
         }
-        self._stock = MoteView(parts, discovery, self._in_round_s)
+        take_part = partial(discovery.hear_roster_part, config.mote)
+        self._stock = MoteView(shape, store, freshness, parts.neighbours, take_part, self._in_round_s)
         self._serving = VisitServer(config.own_key, self._stock, rng)
         discovery.introduce()
         self.election.await_first_round()

@@ -1,52 +1,65 @@
-"""A mote's own readings, from the sensor's offer to their seal or expiry (promises 1 and 3)."""
+"""A mote's own readings, from their submission to their seal or expiry (promises 1 and 3)."""
 
 from random import Random
 
 from frostline.formats.reading import SALT_BITS, reading_id, sign_reading
 from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
+from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.index import READINGS_MAX, OwnReading
-from frostline.mote.storage.store import CAPACITY_BYTES, READING_FOOTPRINT, SAVE_EVERY_S, Store
-from frostline.mote.time.clock import GAP_S, Clock
+from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT
+from frostline.mote.storage.store import SAVE_EVERY_S, Store
+from frostline.mote.time.clock import GAP_S
 
+PENDING_MIN = 64  # that a mote will hold, however full the window
 _SALTS = 1 << SALT_BITS
 _KEYS_PER_RECORD = 24
-PENDING_MIN = 64  # that a mote will hold, however full the window
-# A reading this young goes in every round that can seal. The longer holds if it came after the last stall.
-_LEAST_URGENT_S, _MOST_URGENT_S = 1.6 * HOUR_S, 3 * HOUR_S
+_URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
+_URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the last stall
 _STILL_IN_TIME_S = HOUR_S / 3
 _EXPIRY_MARGIN_S = GAP_S + 60  # a jump too small to notice must not expire a reading early
 
 
 class Source:
-    def __init__(self, config: MoteConfig, clock: Clock, store: Store, rng: Random) -> None:
+    """Accepts the sensor's readings, chooses those that go in a round, and reports what becomes of each."""
+
+    def __init__(self, config: MoteConfig, store: Store, rng: Random, telemetry: Telemetry) -> None:
         self.notices: list[ReadingEvent] = []
-        self._config, self._clock, self._store, self._rng = config, clock, store, rng
-        self._asked_s = clock.monotonic_s
-        self._stalled_s = clock.monotonic_s
+        self._config = config
+        self._clock = store.clock
+        self._store = store
+        self._rng = rng
+        self._telemetry = telemetry
+        self._asked_s = store.clock.monotonic_s
+        self._stalled_s = store.clock.monotonic_s
         # A counter on flash would come back from the past with a rollback, so each later boot starts from a
         # random one. The first starts from 0, since a batch writes its readings' shared bytes only once.
         self._salt = 0 if store.is_first_boot else rng.randrange(_SALTS)
         # Its own readings must leave room for a window of everybody's codewords.
         fitting = (CAPACITY_BYTES - store.retention.flash_bytes) // READING_FOOTPRINT
-        self._most_pending = min(max(fitting, PENDING_MIN), READINGS_MAX)
+        self._pending_max = min(max(fitting, PENDING_MIN), READINGS_MAX)
         for reading in store.readings.values():
             self._notify(reading)  # the power may have gone between a seal and its notice
 
     def accept(self, payload: bytes) -> str:
+        """Return the reading's id once it is durable, or raise `Refused`."""
         store = self._store
         if len(payload) != PAYLOAD_BYTES:
-            raise Refused(f"a reading is {PAYLOAD_BYTES} bytes, not {len(payload)}")
-        if len(store.pending) >= self._most_pending or store.room_bytes() < READING_FOOTPRINT:
-            raise Refused("the flash has no room until pending readings seal")
+            raise self._refusal(f"a reading is {PAYLOAD_BYTES} bytes, not {len(payload)}")
+        if len(store.pending) >= self._pending_max or store.room_bytes() < READING_FOOTPRINT:
+            raise self._refusal("the flash has no room until pending readings seal")
         self._salt = (self._salt + 1) % _SALTS
         raw = sign_reading(self._config.own_key, self._config.mote, self._salt, self._clock.wall_s, payload)
         try:
             store.write(ReadingRecord(self._clock.timestamp(), ReadingState.PENDING, raw), sync=True)
         except OSError as error:
-            raise Refused(f"the flash failed: {error}") from error
+            raise self._refusal(f"the flash failed: {error}") from error
         return reading_id(raw)
+
+    def _refusal(self, reason: str) -> Refused:
+        self._telemetry.report(ReadingRefused(reason))
+        return Refused(reason)
 
     def choose(self, can_seal: bool, backlog_share: float) -> tuple[list[OwnReading], int]:
         """The readings to put in a round, and how many are backlog.
@@ -54,10 +67,11 @@ class Source:
         A reading is spread once whatever the prospects. It goes again only when the mesh can seal, and
         once it is old, only as the round has room, so that a backlog does not delay new readings.
         """
-        chosen, backlog = [], 0
-        urgent_s = min(max(self._clock.monotonic_s - self._stalled_s, _LEAST_URGENT_S), _MOST_URGENT_S)
+        chosen = []
+        backlog = 0
+        urgent_s = min(max(self._clock.monotonic_s - self._stalled_s, _URGENT_S_MIN), _URGENT_S_MAX)
         for reading in self._store.pending.values():
-            if reading.tried and not (can_seal and self._clock.age_s(reading.created) < urgent_s):
+            if reading.was_sent and not (can_seal and self._clock.age_s(reading.created) < urgent_s):
                 backlog += 1
                 if not can_seal or self._rng.random() >= backlog_share:
                     continue
@@ -70,30 +84,29 @@ class Source:
         self._stalled_s = self._clock.monotonic_s
 
     def note_orphaned(self) -> None:
-        """The round that overdue readings may have called is lost, so they count as newly overdue again."""
+        """The round that overdue readings may have started is lost, so they count as newly overdue again."""
         self._asked_s = self._clock.monotonic_s - _STILL_IN_TIME_S
 
     def newly_overdue(self, after_s: float) -> int:
         """How many pending readings have reached that age since last asked, and could still be in time."""
-        monotonic_s = self._clock.monotonic_s
-        since_s, self._asked_s = min(monotonic_s - self._asked_s, _STILL_IN_TIME_S), monotonic_s
-        return sum(
-            0 <= self._clock.age_s(reading.created) - after_s < since_s
-            for reading in self._store.pending.values()
-        )
+        since_s = min(self._clock.monotonic_s - self._asked_s, _STILL_IN_TIME_S)
+        self._asked_s = self._clock.monotonic_s
+        pending = self._store.pending.values()
+        return sum(0 <= self._clock.age_s(reading.created) - after_s < since_s for reading in pending)
 
     def expire(self) -> None:
-        """Also keeps the ages of pending readings safe from a crash."""
+        """Expire the readings that are a window old, and keep the others' ages safe from a crash."""
         store = self._store
         expiry_s = self._config.window_s + _EXPIRY_MARGIN_S
-        expired = [one for one in store.pending.values() if self._clock.best_age_s(one.created) >= expiry_s]
-        self.finalise(expired, ReadingState.EXPIRED)
+        if old := [one for one in store.pending.values() if self._clock.best_age_s(one.created) >= expiry_s]:
+            self.finalise(old, ReadingState.EXPIRED)
+            self._telemetry.report(ReadingsExpired(len(old), sum(reading.was_sent for reading in old)))
         is_stale = not store.state or self._clock.monotonic_s - store.state.monotonic_s >= SAVE_EVERY_S
         if is_stale and store.pending:
             store.save_state()
 
     def finalise(self, readings: list[OwnReading], state: ReadingState) -> None:
-        """Write the readings' fate durably, then tell the sensor."""
+        """Write the readings' final state durably, then tell the sensor."""
         readings = [reading for reading in readings if reading.state == ReadingState.PENDING]
         for at in range(0, len(readings), _KEYS_PER_RECORD):
             some = readings[at : at + _KEYS_PER_RECORD]
@@ -103,6 +116,5 @@ class Source:
 
     def _notify(self, reading: OwnReading) -> None:
         if reading.state != ReadingState.PENDING and (raw := self._store.raw_of(reading)):
-            self.notices.append(
-                ReadingEvent(reading_id(raw), "sealed" if reading.state == ReadingState.SEALED else "expired")
-            )
+            is_sealed = reading.state == ReadingState.SEALED
+            self.notices.append(ReadingEvent(reading_id(raw), "sealed" if is_sealed else "expired"))

@@ -13,7 +13,7 @@ from frostline.audit.record import read_record
 from frostline.errors import UserError
 from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.storage.store import CAPACITY_BYTES
+from frostline.mote.storage.retention import CAPACITY_BYTES
 from frostline.plan.site import Site
 from frostline.record.figures import figures_of
 from frostline.report.energy import Energy

@@ -8,7 +8,7 @@ from frostline.formats.survey import FLASH_BYTES
 from frostline.formats.visit import FreshnessReport
 from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteProtocol
-from frostline.mote.storage.store import ROUNDS_MAX
+from frostline.mote.storage.retention import ROUNDS_MAX
 from frostline.testbed.sim.simulator import Simulator
 
 _FULL = 0.85  # the log keeps a few blocks spare

@@ -4,8 +4,8 @@ their figures."""
 from frostline.coding import outer
 from frostline.coding.basis import Basis
 from frostline.formats.survey import MoteConfig
+from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.guided import FULL_RANK, Guided
-from frostline.mote.parts import BatchShape
 
 
 class Whole(Guided):

@@ -14,7 +14,8 @@ from typing import ClassVar, NamedTuple
 from frostline.coding.basis import Basis
 from frostline.formats.frames import Assignment, Coded, RankReport, in_groups
 from frostline.formats.survey import MoteConfig
-from frostline.mote.parts import BatchShape, Parts
+from frostline.mote.batch_shape import BatchShape
+from frostline.mote.parts import Parts
 from frostline.mote.round.tree import LAZY_S, Tree
 from frostline.mote.time.timers import STEP_S, Timers
 

@@ -10,8 +10,8 @@ from collections.abc import Hashable
 from frostline.coding.basis import Basis
 from frostline.formats.frames import CODED_BYTES, Coded
 from frostline.formats.survey import MoteConfig
+from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import Disseminator, OpenBatch
-from frostline.mote.parts import BatchShape
 from frostline.mote.seal_bound import blind_at_full_rank, widest_batch
 
 _WIDEST = 24  # more coefficients would leave too little of a frame for data

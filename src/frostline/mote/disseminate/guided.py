@@ -18,8 +18,8 @@ from frostline.coding.basis import Basis
 from frostline.coding.outer import WHOLE, RowRange
 from frostline.formats.frames import CODED_BYTES, Coded
 from frostline.formats.survey import MoteConfig
+from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import Disseminator, OpenBatch
-from frostline.mote.parts import BatchShape
 from frostline.mote.seal_bound import (
     blind_at_full_rank,
     blind_with_shares,

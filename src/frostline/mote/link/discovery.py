@@ -9,9 +9,10 @@ from frostline.formats.frames import (
     RoundQuery,
     RoundReply,
 )
+from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.parts import Parts
 from frostline.mote.round.election import RootElection
-from frostline.mote.time.timers import STEP_S, Retransmitter, RetryPolicy
+from frostline.mote.time.timers import STEP_S
 
 _FIRST_HELLOS = 24  # enough to tell a good link from a grey one
 _NEW_HELLOS = 5  # the first of them, which ask for an answer

@@ -4,7 +4,8 @@ from math import log, sqrt
 
 from frostline.formats.frames import HELLO_ALL, Hello, in_groups
 from frostline.mote.link.estimator import DEAF, LinkEstimator
-from frostline.mote.time.timers import STEP_S, RetryPolicy
+from frostline.mote.link.retransmit import RetryPolicy
+from frostline.mote.time.timers import STEP_S
 
 NEIGHBOURS_MAX = 48
 _WORTH_KEEPING = 0.55  # a link better than this keeps its place in a full table

@@ -1,12 +1,13 @@
-"""What a mote may lack, from which the drone judges whether it is `current`. See docs/freshness.md.
+"""Rollback detection: what a mote may lack, from which the drone judges whether it is `current`.
 
-There are two ways to lack a sealed batch. A mote may have *lost* a codeword that it pledged, and that always
-matters. Or it *missed* the round, which the seal allowed for if the mote was on that round's roster.
+There are two ways to lack a sealed batch. A mote may have *lost* a codeword that it voted for, and that
+always matters. Or it *missed* the round, which the seal allowed for if the mote was on that round's roster.
 
-After a boot a mote cannot tell a sleep from a rollback, so it takes all that came before as lost, unless the
-next round *vouches* for it. Each plan names the round before. If a quorum of *witnesses* pledge in those two
-rounds and none between, no round sealed between them, since every seal has a pledge from some mote of any
-quorum. A witness is a mote that knows itself to be on every roster that can still seal.
+After a boot a mote cannot tell a sleep from a rollback, so it suspects that all that came before is lost,
+unless the next round *proves continuity*: that no round sealed between it and the `previous` round that its
+assignment names. A *witness* is a mote that votes in those two rounds and in none between, and that knows
+itself to be on every roster that can still seal. A quorum of witnesses is the proof, since every seal has a
+vote from some mote of any quorum. docs/freshness.md has the whole argument.
 """
 
 from contextlib import suppress
@@ -14,15 +15,16 @@ from typing import NamedTuple
 
 from frostline.formats.roster import Roster
 from frostline.formats.survey import MoteConfig
+from frostline.mote.events import ClockSet, RosterAdopted, Telemetry
 from frostline.mote.storage.roster import RosterStore
 from frostline.mote.storage.store import Store
-from frostline.mote.time.clock import LAST_S, NEVER, Clock, ClockSample
+from frostline.mote.time.clock import LAST_S, NEVER, Clock, ClockSample, Timestamp
 
-_FLASH_TRIES = 10  # a pledge takes many operations, so a flaky chip would otherwise never be counted
+_FLASH_TRIES = 10  # a vote takes many operations, so a flaky chip would otherwise never be counted
 
 
 class Membership(NamedTuple):
-    """How a mote stood when it gave its census to a round."""
+    """A mote's place on a round's roster, at the time when it reported to its parent."""
 
     nonce: int
     roster_version: int  # the round's
@@ -30,76 +32,92 @@ class Membership(NamedTuple):
     is_admitted: bool
 
 
-class _Pledge(NamedTuple):
-    """The last pledge, for as long as its round may yet vouch."""
+class _LastVote(NamedTuple):
+    """The mote's last vote, for as long as its round may yet prove continuity."""
 
     membership: Membership
-    follows: bool  # the pledge before it was in the round that the plan names
-    missed: int  # as it stood before
+    follows_previous: bool  # the vote before it was in the round that the assignment names
+    missed_until: Timestamp  # as it stood before this vote
 
 
 class Freshness:
-    """A mote's roster, and how far back it may lack anything."""
+    """A mote's roster, and the latest times at which it may have lost or missed anything."""
 
-    def __init__(self, config: MoteConfig, clock: Clock, store: Store) -> None:
-        self._config, self._clock, self._store = config, clock, store
+    def __init__(self, config: MoteConfig, store: Store, telemetry: Telemetry) -> None:
         self.roster = RosterStore(config, store)
-        self.is_on_every_roster = store.is_first_boot
-        self.awaits_continuity = not store.is_first_boot  # so it must be sure to hear the next verdict
-        self._booted = self._missed = NEVER if store.is_first_boot else clock.timestamp()
+        self.is_on_every_roster = store.is_first_boot  # that can still seal, and it knows this
+        self.awaits_continuity = not store.is_first_boot  # so it must be sure to hear the next decision
+        self._config = config
+        self._clock = store.clock
+        self._store = store
+        self._telemetry = telemetry
+        self._booted = NEVER if store.is_first_boot else store.clock.timestamp()  # until its first vote
+        self._missed_until = self._booted
         self._is_admitted = False  # by the drone, to the standing roster
-        self._pledge: _Pledge | None = None
+        self._vote: _LastVote | None = None
         self._last_of_stripe = [0] * config.stripes  # a root may be of another stripe than its round
 
     # With the drone
 
     def synchronise(self, sample: ClockSample, earliest_s: float, latest_s: float) -> None:
-        clock, store = self._clock, self._store
-        correction_s = clock.correction_s
-        clock.synchronise(sample, earliest_s, latest_s)
-        store.save_sync_intervals()
-        if clock.correction_s != correction_s:
-            store.save_state()  # twice, so that one damaged record cannot undo the setting
-        store.save_state()
+        """Take the drone's time, durably."""
+        correction_s = self._clock.correction_s
+        self._clock.synchronise(sample, earliest_s, latest_s)
+        self._store.save_sync_intervals()
+        if step_s := self._clock.correction_s - correction_s:
+            self._telemetry.report(ClockSet(step_s))
+            self._store.save_state()  # twice, so that one damaged record cannot undo the setting
+        self._store.save_state()
 
     def admit(self, roster_version: int) -> None:
-        """The drone's word that this roster is the newest, and that none without this mote can still seal."""
+        """The drone says that this roster is the newest, and that none without this mote can still seal."""
         if roster_version == self.roster.version and self.roster.is_member:
             self._is_admitted = True
             self._store.cleared_boot = NEVER
 
     def lost_s(self) -> int:
-        """It holds all that it pledged in rounds planned after this true time."""
-        return self._clock.latest_s(max(self._store.lost_until, self._store.suspect_until, self._booted))
+        """The mote holds all that it voted for in rounds assigned after this true time."""
+        return self._lost_s(self._clock, self._store.lost_until)
 
     def missed_s(self) -> int:
-        """It holds all that was planned after this true time, and sealed under a roster without it."""
-        return self._clock.latest_s(self._missed) if self.is_on_every_roster else LAST_S
+        """The mote holds all that was assigned after this true time, and sealed under a roster without it."""
+        return self._missed_s(self._clock, self.is_on_every_roster)
 
     def adopt(self, roster: Roster) -> None:
         """Move to a newer roster, durably."""
         stays = self._stays_on(roster)
         if self._store.cleared_boot != NEVER:
-            # That roster may be older than the boot, and the round that vouched knew nothing of its seals.
-            self._store.lost_until = max(self._store.lost_until, self._store.cleared_boot)
+            self._store.lost_until = self._lost_under_newer_roster()
             self._store.save_state()
         self.roster.commit(roster)
+        self._telemetry.report(RosterAdopted(roster.version, roster.size, self.roster.is_member))
         if not stays:
-            self.is_on_every_roster = self._is_admitted = False
+            self.is_on_every_roster = False
+            self._is_admitted = False
             self.awaits_continuity = True
 
     def preview(self, hardware_s: float, now_s: float, roster: Roster) -> tuple[int, int]:
         """`lost_s` and `missed_s` if the drone came now with this roster. It changes nothing."""
-        clock, store = self._clock.copy(), self._store
+        clock = self._clock.copy()
         clock.advance(hardware_s)
         clock.synchronise(clock.sample(), now_s, now_s)
-        lost, is_witness = max(store.lost_until, store.suspect_until, self._booted), self.is_on_every_roster
-        if roster.version > self.roster.version:
-            lost, is_witness = max(lost, store.cleared_boot), is_witness and self._stays_on(roster)
-        return clock.latest_s(lost), clock.latest_s(self._missed) if is_witness else LAST_S
+        is_newer = roster.version > self.roster.version
+        lost_until = self._lost_under_newer_roster() if is_newer else self._store.lost_until
+        is_on_every_roster = self.is_on_every_roster and (not is_newer or self._stays_on(roster))
+        return self._lost_s(clock, lost_until), self._missed_s(clock, is_on_every_roster)
+
+    def _lost_s(self, clock: Clock, lost_until: Timestamp) -> int:
+        return clock.latest_s(max(lost_until, self._store.suspect_until, self._booted))
+
+    def _missed_s(self, clock: Clock, is_on_every_roster: bool) -> int:
+        return clock.latest_s(self._missed_until) if is_on_every_roster else LAST_S
+
+    def _lost_under_newer_roster(self) -> Timestamp:
+        """That roster may be older than a boot, and the round that cleared it knew nothing of its seals."""
+        return max(self._store.lost_until, self._store.cleared_boot)
 
     def _stays_on(self, roster: Roster) -> bool:
-        """Whether a witness is still one. Not if it may have held that roster before a rollback."""
+        """Whether it is still on every roster. Not if it may have held this one before a rollback."""
         is_news = self._store.is_first_boot or self._is_admitted
         is_next = roster.version == self.roster.version + 1
         return is_news and is_next and self.roster.is_member and self._config.mote in roster
@@ -115,7 +133,7 @@ class Freshness:
         return self._store.last_vote if stripe == self._config.stripe else self._last_of_stripe[stripe]
 
     def note_relayed(self, nonce: int) -> None:
-        """A round of another stripe, which could seal."""
+        """The mote has relayed for a round of another stripe, which could seal."""
         self._last_of_stripe[nonce % self._config.stripes] = nonce
 
     def is_counted(self, membership: Membership) -> bool:
@@ -123,21 +141,22 @@ class Freshness:
         return membership.is_member and membership.roster_version == self.roster.version
 
     def note_vote(self, membership: Membership, previous: int) -> bool:
-        """Take note of a pledge, and assume the worst until `vouch`. True if this mote is a witness to it."""
+        """Assume the worst until `confirm_continuity`. Return whether this vote is that of a witness."""
         store = self._store
-        follows = store.last_vote == previous
-        is_witness = self.is_on_every_roster and follows
-        self._pledge = _Pledge(membership, follows, self._missed)
-        self._missed = self._clock.timestamp()
-        store.lost_until = max(store.lost_until, store.suspect_until)  # no verdict lifted it
-        store.suspect_until, self._booted = self._booted, NEVER
+        follows_previous = store.last_vote == previous
+        is_witness = self.is_on_every_roster and follows_previous
+        self._vote = _LastVote(membership, follows_previous, self._missed_until)
+        self._missed_until = self._clock.timestamp()
+        store.lost_until = max(store.lost_until, store.suspect_until)  # no decision cleared it
+        store.suspect_until = self._booted
+        self._booted = NEVER
         store.last_vote = membership.nonce
         self.awaits_continuity = False
         self.is_on_every_roster |= membership.is_admitted and self.is_counted(membership)
         return is_witness
 
     def make_durable(self) -> bool:
-        """First the round's codewords, and then the pledge that stands for them. False if the flash fails."""
+        """First the round's codewords, and then the vote that stands for them. False if the flash fails."""
         for _ in range(_FLASH_TRIES):
             with suppress(OSError):
                 self._store.sync()
@@ -146,17 +165,15 @@ class Freshness:
         return False
 
     def confirm_continuity(self, nonce: int, holds_all: bool) -> None:
-        """That round's verdict says that nothing sealed since the one before. May raise OSError."""
-        pledge, self._pledge = self._pledge, None
-        if (
-            not pledge
-            or pledge.membership.nonce != nonce
-            or pledge.membership.roster_version < self.roster.version
-        ):
+        """That round's decision says that nothing sealed since the one before. May raise OSError."""
+        vote = self._vote
+        self._vote = None
+        if not vote or vote.membership.nonce != nonce or vote.membership.roster_version < self.roster.version:
             return
-        self.is_on_every_roster |= self.is_counted(pledge.membership)
-        if pledge.follows and holds_all:
-            self._missed = pledge.missed
-        if pledge.follows and self._store.suspect_until != NEVER:
-            self._store.cleared_boot, self._store.suspect_until = self._store.suspect_until, NEVER
+        self.is_on_every_roster |= self.is_counted(vote.membership)
+        if vote.follows_previous and holds_all:
+            self._missed_until = vote.missed_until
+        if vote.follows_previous and self._store.suspect_until != NEVER:
+            self._store.cleared_boot = self._store.suspect_until
+            self._store.suspect_until = NEVER
             self._store.save_state()

@@ -47,7 +47,7 @@ class Closing:
         if not self._seating:
             return
         for reading in self._sent if self._verdict.ending == Outcome.SEALED else self._passed:
-            reading.tried = True
+            reading.was_sent = True
         parts.store.set_outcome(name, self._sealed)
         parts.source.finalise(self._passed if self._sealed else [], ReadingState.SEALED)
         if self._verdict.proves_continuity:

@@ -10,10 +10,11 @@ from collections.abc import Iterable
 
 from frostline.formats.frames import Join, Phase, Reject, TreeBeacon
 from frostline.mote.link.neighbours import percent
+from frostline.mote.link.retransmit import Retransmitter
 from frostline.mote.parts import Parts
 from frostline.mote.round.relay_cost import Load
 from frostline.mote.round.tree import Tree
-from frostline.mote.time.timers import STEP_S, Action, Retransmitter, Timers
+from frostline.mote.time.timers import STEP_S, Action, Timers
 
 _HOP_S = 0.4 * STEP_S
 _ANSWER_S = _HOP_S / 4  # so that one answer serves all who ask at once

@@ -6,11 +6,12 @@ A parent takes one of each from a child, and only under the token with which tha
 from functools import partial
 
 from frostline.formats.frames import FragmentRequest, Phase, SubtreeReport, Vote
+from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.parts import Parts
 from frostline.mote.round.collect import Gather
 from frostline.mote.round.tally import is_sane, is_within
 from frostline.mote.round.tree import LAZY_S, Tree
-from frostline.mote.time.timers import Action, Retransmitter, RetryPolicy, Timers
+from frostline.mote.time.timers import Action, Timers
 
 
 class Reporting:

@@ -125,7 +125,7 @@ class Root:
         store, shape = self._parts.store, self._parts.shape
         if not store.has_index_room():
             return 0
-        retention_s = store.retention.retention_s
+        retention_s = store.retention.period_s
         bytes_per_s = store.retention.flash_bytes / retention_s
         room = least = store.room_bytes()
         age_s = self._parts.clock.age_s

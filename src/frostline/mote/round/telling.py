@@ -3,9 +3,10 @@
 from collections.abc import Callable
 
 from frostline.formats.frames import Message
+from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.parts import Parts
 from frostline.mote.round.tree import Tree
-from frostline.mote.time.timers import Retransmitter, RetryPolicy, Timers
+from frostline.mote.time.timers import Timers
 
 _CHILDREN_PER_FRAME = 8
 

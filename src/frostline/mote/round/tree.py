@@ -8,9 +8,10 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from frostline.formats.frames import Ack, Phase, Probe, SubtreeReport, Vote
+from frostline.mote.link.retransmit import RetryPolicy
 from frostline.mote.parts import Parts
 from frostline.mote.round.detour import Detours
-from frostline.mote.time.timers import STEP_S, RetryPolicy, Timers
+from frostline.mote.time.timers import STEP_S, Timers
 
 CHILDREN_MAX = 48
 LAZY_S = 3 * STEP_S  # answers to leaves wait this long to share a frame

@@ -1,6 +1,7 @@
-"""What a mote has on flash, and where: tables in RAM that follow from its log's records alone.
+"""The index of the log: tables in RAM of what a mote has on flash, and where.
 
-A record is entered in the same way whether it has just been written or is replayed at a boot.
+They follow from the log's records alone. A record is entered in the same way whether it has just been written
+or is replayed at a boot.
 """
 
 from dataclasses import dataclass, field
@@ -12,19 +13,22 @@ from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.records import (
     KEY_BYTES,
+    RECORDS,
     CodewordRecord,
+    DeploymentRecord,
     FinalStateRecord,
     FlashRecord,
+    OutcomeRecord,
     ReadingRecord,
     ReadingState,
     StateRecord,
     SyncRecord,
 )
-from frostline.mote.storage.log import footprint
-from frostline.mote.time.clock import NEVER
+from frostline.mote.storage.log import FlashLog, footprint
+from frostline.mote.time.clock import Timestamp
 
-READINGS_MAX = 960  # its own; a settled one makes way for a new one
-_CODEWORD_HEAD_BYTES = 5  # its record's kind and moment
+READINGS_MAX = 960  # its own; a finalised one makes way for a new one
+_CODEWORD_HEAD_BYTES = 5  # its record's kind and timestamp
 _OUTCOME_FOOTPRINT = 24
 
 
@@ -34,95 +38,125 @@ def codeword_footprint(row_bytes: int) -> int:
 
 @dataclass(slots=True)
 class RoundIndex:
-    """One round's codewords."""
+    """Where one round's codewords are on flash, and which of its batches sealed."""
 
-    created: int
+    created: Timestamp
     reach_hours: int
     footprint: int = 0  # of its longest codeword
     addresses: dict[int, int] = field(default_factory=dict)  # by batch number
     held: int = 0  # the same numbers, as a bitmap
-    sealed: int | None = None  # unknown until the verdict
+    sealed: int | None = None  # a bitmap too, which is unknown until the decision
     outcome_address: int = -1
 
     def is_pinned(self, number: int) -> bool:
+        """A codeword is pinned unless its batch is known not to have sealed."""
         return self.sealed is None or bool(self.sealed >> number & 1)
 
     @property
     def pinned_bytes(self) -> int:
-        firm = len(self.addresses) if self.sealed is None else (self.held & self.sealed).bit_count()
-        return firm * self.footprint + _OUTCOME_FOOTPRINT
+        pinned = len(self.addresses) if self.sealed is None else (self.held & self.sealed).bit_count()
+        return pinned * self.footprint + _OUTCOME_FOOTPRINT
 
 
 @dataclass(slots=True)
 class OwnReading:
+    """Where one of the mote's own readings is on flash, and what has become of it."""
+
     key: bytes
-    created: int
+    created: Timestamp
     address: int
     state: ReadingState = ReadingState.PENDING
-    tried: bool = False  # it has been in a round; a reboot forgets
+    was_sent: bool = False  # in some round; a reboot forgets this
 
 
 class LogIndex:
-    def __init__(self) -> None:
+    """The tables, which are built by replaying the log."""
+
+    def __init__(self, log: FlashLog) -> None:
         self.rounds: dict[RoundName, RoundIndex] = {}
         self.readings: dict[bytes, OwnReading] = {}
-        self.pending: dict[bytes, OwnReading] = {}  # those of them whose fate is open
+        self.pending: dict[bytes, OwnReading] = {}  # those of the readings that are still pending
         self.state: StateRecord | None = None
         self.roster_parts: dict[tuple[int, int], int] = {}  # addresses, by version and part
-        self.lost_until = NEVER  # the latest moment of which it may lack a codeword that it pledged
-        self.found_damage = False  # since the mote last saw to that
-        self._sync_intervals = SyncRecord(())
-        self._state_address = self._sync_intervals_address = -1
+        self.is_damaged = False  # at this boot, beyond what earlier ones found
+        self._state_address = -1
+        self._sync_record = SyncRecord(())
+        self._sync_address = -1
+        self.is_first_boot = self._replay(log)
 
-    def _index(self, address: int, record: FlashRecord) -> None:
+    def _replay(self, log: FlashLog) -> bool:
+        """Return whether the flash is as deployment left it."""
+        outcomes = []
+        kinds = set[type]()
+        for address, raw in log.replay():
+            try:
+                record = RECORDS.unpack(raw)
+                kinds.add(type(record))
+                if isinstance(record, OutcomeRecord):
+                    outcomes.append((address, record))
+                else:
+                    self._enter(address, record)
+            except (Malformed, ValueError):
+                self.is_damaged = True
+        for address, outcome in outcomes:  # last, as their codewords may have been copied to the head since
+            self._enter(address, outcome)
+        self.is_damaged |= log.has_new_damage(self.state.known_damage if self.state else -1)
+        return kinds == {DeploymentRecord} and not self.is_damaged
+
+    def _enter(self, address: int, record: FlashRecord) -> None:
         match record:
-            case CodewordRecord(created, body):
-                name = BatchName.unpack(body[:NAME_BYTES])
-                if name.number >= BATCHES_MAX:
-                    raise Malformed("no round has so many batches")
-                round_name = RoundName(name.start_tick, name.nonce)
-                if (index := self.rounds.get(round_name)) is None:
-                    index = self.rounds[round_name] = RoundIndex(created, name.reach_hours)
-                index.created = max(index.created, created)  # a copy's age is only a neighbour's word
-                index.addresses[name.number] = address
-                index.held |= 1 << name.number
-                index.footprint = max(index.footprint, codeword_footprint(len(body) - NAME_BYTES))
-            case ReadingRecord(created, state, raw):
-                if len(raw) != READING_BYTES:
-                    raise Malformed("not a reading")
-                key = blake2s(raw, digest_size=KEY_BYTES).digest()
-                if key not in self.readings and len(self.readings) >= READINGS_MAX:
-                    self._forget_one_finalised()
-                reading = self.readings.setdefault(key, OwnReading(key, created, address))
-                reading.address = address
-                self._set_state(reading, ReadingState(state))
+            case CodewordRecord():
+                self._enter_codeword(address, record)
+            case OutcomeRecord():
+                if index := self.rounds.get(RoundName(record.start_tick, record.nonce)):  # unless evicted
+                    index.sealed = record.sealed
+                    index.outcome_address = address
+            case ReadingRecord():
+                self._enter_reading(address, record)
             case FinalStateRecord(state, keys):
                 for at in range(0, len(keys), KEY_BYTES):
-                    if settled := self.readings.get(keys[at : at + KEY_BYTES]):
-                        self._set_state(settled, ReadingState(state))
+                    if reading := self.readings.get(keys[at : at + KEY_BYTES]):
+                        self._set_state(reading, ReadingState(state))
             case StateRecord():
-                self.state, self._state_address = record, address
+                self.state = record
+                self._state_address = address
             case SyncRecord():
-                self._sync_intervals, self._sync_intervals_address = record, address
+                self._sync_record = record
+                self._sync_address = address
             case RosterPart():
                 self.roster_parts[record.version, record.part] = address
 
+    def _enter_codeword(self, address: int, record: CodewordRecord) -> None:
+        name = BatchName.unpack(record.name_and_row[:NAME_BYTES])
+        if name.number >= BATCHES_MAX:
+            raise Malformed("no round has so many batches")
+        round_name = RoundName(name.start_tick, name.nonce)
+        if (index := self.rounds.get(round_name)) is None:
+            index = self.rounds[round_name] = RoundIndex(record.created, name.reach_hours)
+        index.created = max(index.created, record.created)  # a copy's age is only a neighbour's word
+        index.addresses[name.number] = address
+        index.held |= 1 << name.number
+        index.footprint = max(index.footprint, codeword_footprint(len(record.name_and_row) - NAME_BYTES))
+
+    def _enter_reading(self, address: int, record: ReadingRecord) -> None:
+        if len(record.raw) != READING_BYTES:
+            raise Malformed("not a reading")
+        key = blake2s(record.raw, digest_size=KEY_BYTES).digest()
+        if key not in self.readings and len(self.readings) >= READINGS_MAX:
+            self._forget_one_finalised()
+        reading = self.readings.setdefault(key, OwnReading(key, record.created, address))
+        reading.address = address
+        self._set_state(reading, ReadingState(record.state))
+
     def _forget_one_finalised(self) -> None:
-        if settled := next(
-            (old for old in self.readings.values() if old.state != ReadingState.PENDING), None
-        ):
-            del self.readings[settled.key]
+        if old := next((old for old in self.readings.values() if old.state != ReadingState.PENDING), None):
+            del self.readings[old.key]
 
     def _set_state(self, reading: OwnReading, state: ReadingState) -> None:
-        reading.state = reading.state or state
+        """A final state never changes."""
+        if reading.state == ReadingState.PENDING:
+            reading.state = state
         if reading.state == ReadingState.PENDING:
             self.pending[reading.key] = reading
         else:
             self.pending.pop(reading.key, None)
-
-    def _lose(self, index: RoundIndex, number: int) -> None:
-        del index.addresses[number]
-        index.held &= ~(1 << number)
-        if index.is_pinned(number):
-            self.lost_until = max(self.lost_until, index.created)
-            self.found_damage = True

@@ -1,9 +1,9 @@
 """A checksummed ring log on NOR flash (docs/flash-log.md has the bytes).
 
 Blocks are opened in ring order and numbered for ever, so the log is the blocks `oldest..newest`. Each has
-its lap in a header at either end, and entries between. `sync` makes entries durable and *then* marks them,
-which tells the two kinds of unreadable bytes apart: behind a mark they are damage, otherwise a write that
-the power cut short. Writing goes on after a torn stretch with a *fence*, an empty entry.
+its lap in a header at either end, and entries between. `sync` makes entries durable and *then* programs
+their *commit markers*, which tells the two kinds of unreadable bytes apart: behind a marker they are damage,
+and otherwise a torn write. After a torn write the log goes on with a *resync record*, which is empty.
 """
 
 from collections.abc import Iterator
@@ -13,7 +13,7 @@ from zlib import crc32
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.ports import Flash
 from frostline.mote.storage import log_entry
-from frostline.mote.storage.log_entry import MARK, OVERHEAD_BYTES, RECORD_BYTES_MAX
+from frostline.mote.storage.log_entry import COMMIT_MARKER, OVERHEAD_BYTES, RECORD_BYTES_MAX
 
 BLOCKS = FLASH_BYTES // BLOCK_BYTES
 _LAP_BYTES = 4
@@ -21,7 +21,7 @@ _HEADER_BYTES = _LAP_BYTES + OVERHEAD_BYTES
 _ROOM_END = BLOCK_BYTES - _HEADER_BYTES
 _HEADER_OFFSETS = (0, _ROOM_END)
 BLOCK_ROOM_BYTES = _ROOM_END - _HEADER_BYTES
-_FENCE_GAP_BYTES = 4  # so that a fence cannot happen to supply the last bytes of a torn entry's checksum
+_RESYNC_GAP_BYTES = 4  # so that a resync record cannot supply the last bytes of a torn entry's checksum
 _BLANK = b"\xff" * BLOCK_BYTES
 
 
@@ -38,7 +38,7 @@ class _Contents:
     """What a block holds. Offsets count from the block's start."""
 
     records: list[tuple[int, bytes]] = field(default_factory=list)
-    unmarked: list[int] = field(default_factory=list)
+    uncommitted: list[int] = field(default_factory=list)
     end: int = _HEADER_BYTES
     damage: list[tuple[int, int]] = field(default_factory=list)  # where each stretch of it starts and ends
 
@@ -48,27 +48,28 @@ def _scan(block: bytes, number: int, start: int = _HEADER_BYTES) -> _Contents:
     base = number * BLOCK_BYTES
     written = len(room.rstrip(b"\xff"))
     contents = _Contents(end=start)
-    offset, torn = start, False
+    offset = start
+    torn = False
     while offset < written:
         record = log_entry.unpack(room, offset, base + offset)
         if record is None:
             found = log_entry.search(room, range(offset + 1, written), base)
-            if log_entry.is_marked(room[offset]):
+            if log_entry.is_committed(room[offset]):
                 contents.damage.append((offset, found[0] if found else written))
             else:
                 torn = True
             if found is None:
                 break
             offset, record = found
-        marked = log_entry.is_marked(room[offset])
+        committed = log_entry.is_committed(room[offset])
         # An unsynced entry that outlived an earlier one is left out, so that what survives is a prefix.
-        if marked or not record or not torn:
+        if committed or not record or not torn:
             if record:
                 contents.records.append((offset, record))
-                if torn:  # nothing is synced after a real tear without a fence between
+                if torn:  # nothing is synced after a real tear without a resync record between
                     contents.damage.append((contents.end, offset))
-            if not marked:
-                contents.unmarked.append(offset)
+            if not committed:
+                contents.uncommitted.append(offset)
             contents.end = offset + footprint(len(record))
             torn = False
         offset += footprint(len(record))
@@ -84,7 +85,7 @@ def _number_in_header(block: bytes, index: int) -> int | None:
 
 
 def records_in(block: bytes, index: int, start: int = 0) -> tuple[list[bytes], int]:
-    """For an onlooker: the records of a block from an offset on, and the offset at which they end."""
+    """For the audit: the records of a block from an offset on, and the offset at which they end."""
     number = _number_in_header(block, index)
     if number is None:
         return [], 0
@@ -97,13 +98,16 @@ def _address_of(number: int) -> int:
 
 
 class FlashLog:
-    """If flash raises `OSError` the log stays usable. The record of a failed `append` is like any unsynced
-    one: the next boot may or may not find it."""
+    """An append-only ring of records, which survives a power cut at any write.
+
+    If flash raises `OSError` the log stays usable. The record of a failed `append` is like any unsynced one:
+    the next boot may or may not find it.
+    """
 
     def __init__(self, flash: Flash) -> None:
         self._flash = flash
         self._head = _ROOM_END  # where the newest block's next entry goes
-        self._unmarked: list[int] = []
+        self._uncommitted: list[int] = []
         written = {index: block for index in range(BLOCKS) if (block := self._block(index)) != _BLANK}
         headers = (_number_in_header(block, index) for index, block in written.items())
         numbers = [number for number in headers if number is not None]
@@ -112,15 +116,15 @@ class FlashLog:
         while self.free_blocks and self._follows_without_header(written):
             self._newest += 1
         in_use = {number % BLOCKS for number in self._numbers()}
-        self._strays = written.keys() - in_use
-        # A power cut leaves one stray at most, half erased or half opened, and never takes a block in use.
-        self._is_broken = len(self._strays) > 1 or not in_use <= written.keys()
+        self._orphan_blocks = written.keys() - in_use
+        # A power cut leaves one orphan at most, half erased or half opened, and never takes a block in use.
+        self._is_broken = len(self._orphan_blocks) > 1 or not in_use <= written.keys()
         self.damage_sum = 0  # a checksum of the damaged entries, by which a later boot can know them again
         self._damaged_until = 0  # a position
         if in_use:
             contents = _scan(self._block(self._newest), self._newest)
             self._head = contents.end
-            self._unmarked = [_address_of(self._newest) + offset for offset in contents.unmarked]
+            self._uncommitted = [_address_of(self._newest) + offset for offset in contents.uncommitted]
         else:
             self._is_broken |= any(
                 block[_HEADER_BYTES:_ROOM_END].strip(b"\xff") for block in written.values()
@@ -170,16 +174,16 @@ class FlashLog:
         return log_entry.unpack(entry, 0, number * BLOCK_BYTES + offset) or None
 
     def sync(self) -> None:
-        if not self._unmarked:
+        if not self._uncommitted:
             return
         self._flash.sync()
-        # A failure must not undo the marks made so far, or a flaky chip would fall ever further behind.
-        while len(self._unmarked) > 1:
-            self._flash.program(self._unmarked[0], MARK)
-            del self._unmarked[0]
-        self._flash.program(self._unmarked[0], MARK)
+        # A failure must not undo the markers made so far, or a flaky chip would fall ever further behind.
+        while len(self._uncommitted) > 1:
+            self._flash.program(self._uncommitted[0], COMMIT_MARKER)
+            del self._uncommitted[0]
+        self._flash.program(self._uncommitted[0], COMMIT_MARKER)
         self._flash.sync()
-        self._unmarked.clear()
+        self._uncommitted.clear()
 
     @property
     def free_blocks(self) -> int:
@@ -194,16 +198,16 @@ class FlashLog:
         if not self._numbers():
             return
         self.sync()
-        self._erase_strays()
+        self._erase_orphans()
         if self._oldest == self._newest:
             self._head = _ROOM_END
         # The headers go first: under a sound header, a half-erased block would look like damage.
         for offset in _HEADER_OFFSETS:
             self._flash.program(_address_of(self._oldest) + offset, bytes(_HEADER_BYTES))
         self._flash.sync()
-        self._strays.add(self._oldest % BLOCKS)
+        self._orphan_blocks.add(self._oldest % BLOCKS)
         self._oldest += 1
-        self._erase_strays()
+        self._erase_orphans()
 
     def _numbers(self) -> range:
         return range(self._oldest, self._newest + 1)
@@ -221,23 +225,25 @@ class FlashLog:
         return block is not None and bool(_scan(block, number).records)
 
     def _make_room(self, size: int) -> bool:
-        """Whether the newest block can take `size` more bytes, once any torn stretch is fenced off."""
+        """Whether the newest block can take `size` more bytes, after a resync record if one is needed."""
         if self._head + size > _ROOM_END:
             return False
         rest = self._flash.read(_address_of(self._newest) + self._head, _ROOM_END - self._head)
         if _BLANK.startswith(rest):
             return True
-        fence = self._head + len(rest.rstrip(b"\xff")) + _FENCE_GAP_BYTES
-        if fence + footprint(0) + size > _ROOM_END:
+        resync_at = self._head + len(rest.rstrip(b"\xff")) + _RESYNC_GAP_BYTES
+        if resync_at + footprint(0) + size > _ROOM_END:
             return False
-        self._write(b"", fence)
+        self._write(b"", resync_at)
         return True
 
     def _write(self, record: bytes, offset: int) -> int:
         address = _address_of(self._newest) + offset
-        self._flash.program(address + len(MARK), log_entry.pack(record, self._newest * BLOCK_BYTES + offset))
+        self._flash.program(
+            address + len(COMMIT_MARKER), log_entry.pack(record, self._newest * BLOCK_BYTES + offset)
+        )
         self._head = offset + footprint(len(record))
-        self._unmarked.append(address)
+        self._uncommitted.append(address)
         return address
 
     def _open_block(self) -> None:
@@ -247,19 +253,20 @@ class FlashLog:
         number = self._newest + 1
         lap, index = divmod(number, BLOCKS)
         if self._block(number) != _BLANK:
-            self._strays.add(index)
-        self._erase_strays()
+            self._orphan_blocks.add(index)
+        self._erase_orphans()
         self._head = _ROOM_END
-        self._strays.add(index)
+        self._orphan_blocks.add(index)
         for offset in _HEADER_OFFSETS:
             address = _address_of(number) + offset
-            self._flash.program(address, MARK + log_entry.pack(lap.to_bytes(_LAP_BYTES), address))
+            self._flash.program(address, COMMIT_MARKER + log_entry.pack(lap.to_bytes(_LAP_BYTES), address))
         self._flash.sync()
-        self._strays.clear()
-        self._newest, self._head = number, _HEADER_BYTES
+        self._orphan_blocks.clear()
+        self._newest = number
+        self._head = _HEADER_BYTES
 
-    def _erase_strays(self) -> None:
-        for index in sorted(self._strays):
+    def _erase_orphans(self) -> None:
+        for index in sorted(self._orphan_blocks):
             self._flash.erase(index)
             self._flash.sync()
-            self._strays.remove(index)
+            self._orphan_blocks.remove(index)

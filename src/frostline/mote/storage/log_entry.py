@@ -1,14 +1,15 @@
 """How one record lies on flash, and how it is found again after damage (docs/flash-log.md).
 
-An entry is a mark, a length, the record and a CRC-32. The checksum also covers the entry's *position*, so
-bytes left from an earlier lap of the ring, or quoted inside another record, are never taken for an entry.
+An entry is a commit marker, a length, the record and a CRC-32. The checksum also covers the entry's
+*position*, so bytes left from an earlier lap of the ring, or quoted inside another record, are never taken
+for an entry.
 """
 
 from zlib import crc32
 
 RECORD_BYTES_MAX = 200
 OVERHEAD_BYTES = 6
-MARK = b"\x00"
+COMMIT_MARKER = b"\x00"
 
 _CHECK_BYTES = 4
 _RESIDUE = 0x2144DF1C  # the CRC-32 of any message followed by its own CRC-32
@@ -29,13 +30,14 @@ _BIT_BY_SYNDROME = _bit_by_syndrome()
 
 
 def pack(record: bytes, position: int) -> bytes:
-    """The entry without its mark, which is programmed later."""
+    """The entry without its commit marker, which is programmed later."""
     body = bytes([len(record)]) + record
     return body + crc32(body, crc32(position.to_bytes(8))).to_bytes(_CHECK_BYTES, "little")
 
 
-def is_marked(mark: int) -> bool:
-    return mark.bit_count() <= 4
+def is_committed(marker: int) -> bool:
+    """The bits of the marker vote, since some may have flipped."""
+    return marker.bit_count() <= 4
 
 
 def unpack(data: bytes, start: int, position: int, repair: bool = True) -> bytes | None:
@@ -70,10 +72,10 @@ def _unpack_with_other_length(data: bytes, start: int, seed: int) -> bytes | Non
 
 
 def search(data: bytes, starts: range, base: int) -> tuple[int, bytes] | None:
-    """The first entry at any of `starts`. Repair is tried only behind a perfect mark: tried at every byte,
-    it would sooner or later mend noise into a record."""
+    """The first entry at any of `starts`. Repair is tried only behind a perfect marker: tried at every
+    byte, it would sooner or later mend noise into a record."""
     for start in starts:
-        record = unpack(data, start, base + start, repair=data[start] == MARK[0])
+        record = unpack(data, start, base + start, repair=data[start] == COMMIT_MARKER[0])
         if record is not None:
             return start, record
     return None

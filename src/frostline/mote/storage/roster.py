@@ -10,13 +10,15 @@ from frostline.formats.frames import RosterPart
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
 from frostline.formats.survey import MoteConfig
-from frostline.mote.storage.store import ROSTER_PART_BYTES, Store
+from frostline.mote.storage.retention import ROSTER_PART_BYTES
+from frostline.mote.storage.store import Store
 
 _VERSIONS = 1 << 16
 _RETIRED_BYTES = 3  # after the members
 
 
 def parts_of(roster: Roster) -> list[RosterPart]:
+    """The roster, cut into parts that each fit a frame and a record."""
     members = roster.members + roster.retired.to_bytes(_RETIRED_BYTES)
     starts = range(0, len(members), ROSTER_PART_BYTES)
     return [
@@ -36,15 +38,18 @@ class RosterStore:
     """The standing roster, and a newer one that may be arriving."""
 
     def __init__(self, config: MoteConfig, store: Store) -> None:
-        self._config, self._store = config, store
+        self._config = config
+        self._store = store
         self._bytes = -(-config.deployed // 8) + _RETIRED_BYTES
         self._end = -(-self._bytes // ROSTER_PART_BYTES)  # the number of the empty part
-        stood = [version for version, part in store.roster_parts if part == self._end and version < _VERSIONS]
-        stored = next(filter(None, map(self._read, sorted(stood, reverse=True))), None)
-        self._stand(stored or Roster.everyone(config.deployed))
+        committed = [
+            version for version, part in store.roster_parts if part == self._end and version < _VERSIONS
+        ]
+        stored = next(filter(None, map(self._read, sorted(committed, reverse=True))), None)
+        self._install(stored or Roster.everyone(config.deployed))
 
     def parts(self) -> list[RosterPart]:
-        """Those of the standing roster that can be read."""
+        """The parts of the standing roster that can be read."""
         if not self.version:
             return parts_of(Roster.everyone(self._config.deployed))
         return [
@@ -69,7 +74,7 @@ class RosterStore:
             if self._store.roster_part(part.version, part.part) != part:
                 self._store.write(part)
         self._store.write(RosterPart(roster.version, self._end, b""), sync=True)
-        self._stand(roster)
+        self._install(roster)
 
     def _read(self, version: int) -> Roster | None:
         if any((version, number) not in self._store.roster_parts for number in range(self._end)):
@@ -80,9 +85,10 @@ class RosterStore:
         # No roll call writes everyone off.
         return roster if len(raw) == self._bytes and roster.size else None
 
-    def _stand(self, roster: Roster) -> None:
+    def _install(self, roster: Roster) -> None:
         config = self._config
-        self.version, self.is_member = roster.version, config.mote in roster
+        self.version = roster.version
+        self.is_member = config.mote in roster
         self.stripe_sizes = stripe_sizes(config.mesh_key, config.stripes, roster.members)
         self._in_service = -(-max(config.deployed - roster.retired, 0) // config.stripes)
         self._keep_only(roster.version)

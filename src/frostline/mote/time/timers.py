@@ -1,8 +1,7 @@
-"""Deadlines in lived time, and the patience to repeat something until it is answered."""
+"""Timers, which run on monotonic time."""
 
 from collections.abc import Callable
 from math import inf
-from typing import NamedTuple
 
 from frostline.mote.time.clock import Clock
 
@@ -15,10 +14,10 @@ _EARLY_S = 1e-3
 
 
 class Timers:
-    """At most one deadline an action.
+    """A set of deadlines, with at most one for each action.
 
     Timers within a `parent` can be dropped all at once, and keep a time of their own, in which a second lasts
-    `timeout_scale` lived seconds.
+    `timeout_scale` monotonic seconds.
     """
 
     __slots__ = ("_clock", "_deadlines", "_parent", "next_s", "timeout_scale")
@@ -59,60 +58,17 @@ class Timers:
             first_s = inf
             for action, at_s in deadlines.items():  # several times quicker than `min` on so few
                 if at_s < first_s:
-                    first, first_s = action, at_s
+                    first = action
+                    first_s = at_s
             if first_s > limit_s:
                 break
             del deadlines[first]
             try:  # noqa: SIM105
                 first()
             except OSError:
-                pass  # a failing flash must not stop the other timers
+                pass  # the store has counted it, and it must not stop the other timers
         self.next_s = first_s
         if self._parent and deadlines:
             # Beyond the parent's reach too, or rounding could have it call here again and again.
-            self._parent.after(
-                max((self.next_s - self.now_s) * self.timeout_scale, 1.01 * _EARLY_S), self.fire
-            )
-
-
-class RetryPolicy(NamedTuple):
-    tries: int
-    first_wait_s: float = STEP_S
-
-    def short(self) -> "RetryPolicy":
-        """For when there is somewhere else to turn."""
-        return self._replace(tries=self.tries * 2 // 5)
-
-    def wait_s(self, tries: int) -> float:
-        """The wait after that many tries: it grows, in case the silence is only a slow neighbour."""
-        return self.first_wait_s + STEP_S * tries * 3 / max(self.tries, 18)
-
-
-_NO_RETRIES = RetryPolicy(0)
-
-
-class Retransmitter:
-    """Says something again and again, until it is stopped or gives up."""
-
-    def __init__(self, timers: Timers) -> None:
-        self._timers = timers
-        self._say: Action | None = None
-        self._patience, self._tries = _NO_RETRIES, 0
-
-    def start(self, say: Action, patience: RetryPolicy, give_up: Action) -> None:
-        self._say, self._patience, self._give_up = say, patience, give_up
-        self._tries = 0
-        self._again()
-
-    def stop(self) -> None:
-        self._say = None
-        self._timers.cancel(self._again)
-
-    def _again(self) -> None:
-        assert self._say
-        if self._tries == self._patience.tries:
-            self._give_up()
-            return
-        self._timers.after(self._patience.wait_s(self._tries), self._again)
-        self._tries += 1
-        self._say()
+            wait_s = (self.next_s - self.now_s) * self.timeout_scale
+            self._parent.after(max(wait_s, 1.01 * _EARLY_S), self.fire)

@@ -1,0 +1,56 @@
+"""Sending something again and again until it is answered."""
+
+from typing import NamedTuple
+
+from frostline.mote.time.timers import STEP_S, Action, Timers
+
+
+class RetryPolicy(NamedTuple):
+    """How many times to send, and how long to wait for an answer."""
+
+    tries: int
+    first_wait_s: float = STEP_S
+
+    def short(self) -> "RetryPolicy":
+        """For when there is somewhere else to turn."""
+        return self._replace(tries=self.tries * 2 // 5)
+
+    def wait_s(self, tries: int) -> float:
+        """The wait after that many tries. It grows, in case the silence is only a slow neighbour."""
+        return self.first_wait_s + STEP_S * tries * 3 / max(self.tries, 18)
+
+
+class _Attempt(NamedTuple):
+    """What is being sent."""
+
+    send: Action
+    policy: RetryPolicy
+    give_up: Action
+
+
+class Retransmitter:
+    """A retransmission timer. It sends until it is stopped, or calls `give_up` when its tries run out."""
+
+    def __init__(self, timers: Timers) -> None:
+        self._timers = timers
+        self._attempt: _Attempt | None = None
+        self._tries = 0
+
+    def start(self, send: Action, policy: RetryPolicy, give_up: Action) -> None:
+        self._attempt = _Attempt(send, policy, give_up)
+        self._tries = 0
+        self._again()
+
+    def stop(self) -> None:
+        self._attempt = None
+        self._timers.cancel(self._again)
+
+    def _again(self) -> None:
+        attempt = self._attempt
+        assert attempt
+        if self._tries == attempt.policy.tries:
+            attempt.give_up()
+            return
+        self._timers.after(attempt.policy.wait_s(self._tries), self._again)
+        self._tries += 1
+        attempt.send()

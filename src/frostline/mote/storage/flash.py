@@ -1,0 +1,33 @@
+"""The one path to the flash chip, on which every error is counted before anyone can swallow it."""
+
+from typing import Any
+
+from frostline.mote.events import FlashFailed, Telemetry
+from frostline.mote.ports import Flash
+
+
+class MonitoredFlash:
+    """A `Flash` that reports each `OSError` of the chip, and then raises it."""
+
+    def __init__(self, chip: Flash, telemetry: Telemetry) -> None:
+        self._chip = chip
+        self._telemetry = telemetry
+
+    def read(self, offset: int, size: int) -> bytes:
+        return bytes(self._call("read", offset, size))
+
+    def program(self, offset: int, data: bytes) -> None:
+        self._call("program", offset, data)
+
+    def erase(self, block: int) -> None:
+        self._call("erase", block)
+
+    def sync(self) -> None:
+        self._call("sync")
+
+    def _call(self, operation: str, *arguments: object) -> Any:
+        try:
+            return getattr(self._chip, operation)(*arguments)
+        except OSError:
+            self._telemetry.report(FlashFailed(operation))
+            raise

@@ -1,0 +1,66 @@
+"""How much a mote's flash holds, and which rounds may be evicted to make room.
+
+No codeword is erased for its age, so a wrong clock costs nothing while there is room. When there is none,
+whole rounds are *evicted*, oldest first. A round that may be of the window is *protected* and never evicted:
+if that leaves no room, readings wait. docs/time.md explains why no clock can defeat this rule.
+"""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+from frostline.formats.reading import READING_BYTES
+from frostline.formats.survey import HOUR_S
+from frostline.mote.storage.index import RoundIndex
+from frostline.mote.storage.log import BLOCK_ROOM_BYTES, BLOCKS, footprint
+from frostline.mote.time.clock import GAP_S, NEVER, Clock, Timestamp
+
+SPARE_BLOCKS = 3  # where the oldest block's pinned records go, with power cuts on the way
+_SLACK_BLOCKS = 3  # so that a lap of the log always frees something
+_BLOCK_TAIL_BYTES = 80  # unused on average, as no entry spans two blocks
+CAPACITY_BYTES = (BLOCKS - SPARE_BLOCKS - _SLACK_BLOCKS) * (BLOCK_ROOM_BYTES - _BLOCK_TAIL_BYTES)
+ROUNDS_MAX = 320  # in the index in RAM
+
+_RECORD_HEAD_BYTES = 7  # the kind, and the fields before a reading or a part of the roster
+READING_FOOTPRINT = footprint(_RECORD_HEAD_BYTES + READING_BYTES)
+ROSTER_PART_BYTES = 96
+ROSTER_PART_FOOTPRINT = footprint(_RECORD_HEAD_BYTES + ROSTER_PART_BYTES)
+
+
+def retention_s(window_s: int) -> int:
+    """How long a round is protected: the window touches one more epoch, and a clock may slip."""
+    return window_s + HOUR_S + 2 * GAP_S
+
+
+class Retention(NamedTuple):
+    """How long rounds are protected, and what that long holds at the survey's rate."""
+
+    period_s: int
+    flash_bytes: int
+    readings: int
+    batch_readings: int  # in a full batch
+
+    def protected_from(self, rounds: Collection[RoundIndex], clock: Clock) -> Timestamp:
+        """The time from which rounds may be of the window.
+
+        A round is surely older if the drone has dated it so. Its age by monotonic time is not enough, since
+        the clock may be fast: as many readings as a window holds at most must also have been taken since.
+        """
+        superseded = min(self._a_window_of_readings_ago(rounds), clock.monotonic_s - self.period_s)
+        for created in sorted((index.created for index in rounds), reverse=True):
+            if created < superseded or clock.age_at_last_visit_s(created) > self.period_s:
+                return created + 1
+        return NEVER
+
+    def _a_window_of_readings_ago(self, rounds: Collection[RoundIndex]) -> Timestamp:
+        """This goes by the sealed rounds. The readings of a backlog were taken long before their round."""
+        sealed = [
+            (index.created - index.reach_hours * HOUR_S, index.sealed.bit_count())
+            for index in rounds
+            if index.sealed
+        ]
+        readings = 0
+        for taken_since, batches in sorted(sealed, reverse=True):
+            readings += (batches - 1) * self.batch_readings + 1  # all are full but the last
+            if readings >= self.readings:
+                return taken_since
+        return NEVER
