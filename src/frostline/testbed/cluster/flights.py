@@ -23,7 +23,7 @@ from copy import deepcopy
 from pathlib import Path
 from threading import Semaphore
 
-from frostline.drone.flight import Drone
+from frostline.drone.dump import Drone
 from frostline.drone.rosters import Rosters
 from frostline.errors import writing
 from frostline.formats.answer import parse_answer_file
