@@ -16,7 +16,7 @@ from frostline.drone.decode import Hour
 from frostline.drone.flight import Flight
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.replayed_motes import fly_all_again
-from tests.mote.camp import camp
+from tests.support.small_mesh import small_mesh
 
 FLIGHTS = [{"at": 1.9}, {"at": 3.8}, {"at": 5.7}, {"at": 6.9, "motes": [0]}]
 
@@ -24,7 +24,7 @@ FLIGHTS = [{"at": 1.9}, {"at": 3.8}, {"at": 5.7}, {"at": 6.9, "motes": [0]}]
 @pytest.fixture(scope="module")
 def run(tmp_path_factory: pytest.TempPathFactory) -> Path:
     out = tmp_path_factory.mktemp("archived")
-    camp(out, DEFAULT_PROTOCOL, hours=7, window_hours=2, flight=FLIGHTS).run()
+    small_mesh(out, DEFAULT_PROTOCOL, hours=7, window_hours=2, flight=FLIGHTS).run()
     return out
 
 

@@ -24,7 +24,7 @@ from frostline.mote.repair.freshness import Freshness
 from frostline.mote.source import Source
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.storage.store import Store
-from tests.mote.camp import SURVEY, camp, with_dead_flash
+from tests.support.small_mesh import SURVEY, small_mesh, with_dead_flash
 
 Patch = pytest.MonkeyPatch
 Season = dict[str, Any]
@@ -160,7 +160,7 @@ CASES = [
 
 
 def play_and_check(out: Path, protocol: str, season: Season) -> tuple[int, str]:
-    camp(out, protocol, **season).run()
+    small_mesh(out, protocol, **season).run()
     result = CliRunner().invoke(frostline, ["check", str(out), "--jobs", "1"], catch_exceptions=False)
     return result.exit_code, result.output
 

@@ -16,7 +16,7 @@ from frostline.drone.archive import open_archive
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import rows_of
 from frostline.testbed.replayed_motes import fly_all_again
-from tests.mote.camp import camp
+from tests.support.small_mesh import small_mesh
 
 PROGRAM = Path(sys.executable).with_name("frostline")
 # The program itself, which is killed inside the transaction of its hundredth codeword.
@@ -35,7 +35,7 @@ def run(tmp_path_factory: pytest.TempPathFactory) -> Path:
     """The first flight's roll call writes some motes off."""
     folder = tmp_path_factory.mktemp("fly") / "run"
     faults = [{"at": 0.1, "kind": "destroy", "motes": [1, 2, 3]}]
-    camp(folder, DEFAULT_PROTOCOL, hours=5, fault=faults, flight=[{"at": 3.0}, {"at": 4.9}]).run()
+    small_mesh(folder, DEFAULT_PROTOCOL, hours=5, fault=faults, flight=[{"at": 3.0}, {"at": 4.9}]).run()
     return folder
 
 
@@ -89,7 +89,7 @@ def test_a_roll_call_that_falls_short_says_so_and_stands_once_the_dead_are_retir
     run, dead = tmp_path / "run", list(range(50))
     faults = [{"at": 0.1, "kind": "destroy", "motes": dead}]
     flights = [{"at": 0.5}, {"at": 0.6, "retire": dead, "briefs": [60]}, {"at": 3.0}]
-    camp(run, DEFAULT_PROTOCOL, hours=3, basin={"motes": 100}, fault=faults, flight=flights).run()
+    small_mesh(run, DEFAULT_PROTOCOL, hours=3, basin={"motes": 100}, fault=faults, flight=flights).run()
     assert "fell short, and wrote nobody off" in fly(run, tmp_path, "--flight", "0", "--roll-call").stdout
     told = facts(run, tmp_path, "--flight", "0", "--roll-call", "--retire", "0-48,49")
     assert told["roll_call"]["stands"] and (told["roster"]["motes"], told["retired"]) == (50, 50)
@@ -103,7 +103,7 @@ def test_a_gap_is_said_aloud_by_the_flight_the_export_and_the_report(tmp_path: P
     run, archive = tmp_path / "run", tmp_path / "archive.sqlite"
     faults = [{"at": 3.5, "kind": "wipe", "until": 3.6}]
     flights = [{"at": 1.5}, {"at": 7.5}]
-    camp(run, DEFAULT_PROTOCOL, hours=7.5, window_hours=3, fault=faults, flight=flights).run()
+    small_mesh(run, DEFAULT_PROTOCOL, hours=7.5, window_hours=3, fault=faults, flight=flights).run()
     assert fly(run, tmp_path, "--flight", "0").returncode == 0
     late, said = fly(run, tmp_path), "hours 0 to 3 "
     assert late.returncode == 1 and "window's hours: 4 complete" in late.stdout and said in late.stdout
@@ -117,7 +117,7 @@ def test_a_gap_is_said_aloud_by_the_flight_the_export_and_the_report(tmp_path: P
 
 def test_a_late_flight_takes_what_the_motes_hold_from_before_the_window(tmp_path: Path) -> None:
     run = tmp_path / "run"
-    camp(run, DEFAULT_PROTOCOL, hours=5, window_hours=2, flight=[{"at": 0.5}, {"at": 4.9}]).run()
+    small_mesh(run, DEFAULT_PROTOCOL, hours=5, window_hours=2, flight=[{"at": 0.5}, {"at": 4.9}]).run()
     assert facts(run, tmp_path, "--flight", "0")["complete"] and facts(run, tmp_path)["complete"]
     assert_has_all_that_sealed(run, tmp_path)
 

@@ -9,7 +9,8 @@ from frostline.drone.dump import Drone
 from frostline.formats.answer import parse_answer_file
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
-from tests.mote.camp import MOTES, SURVEY, Desk
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import MOTES, SURVEY
 
 EVERYONE = range(MOTES)
 MOST = range(50)  # a quorum is 46
@@ -21,7 +22,7 @@ class Basin:
     def __init__(self) -> None:
         self.kept: list[tuple[Roster, int]] = []  # and the newest version that any mote had by then
         self.drone = Drone(SURVEY, random.Random(1), keep=self._keep)
-        self.desks = [Desk(config=SURVEY.config_of(mote)) for mote in EVERYONE]
+        self.hosts = [MoteHost(config=SURVEY.config_of(mote)) for mote in EVERYONE]
         self.clock_s, self.step_s = 100.0, 0.0
         self.meddle: Callable[[int, bytes], bytes] = lambda mote, burst: burst
 
@@ -29,7 +30,7 @@ class Basin:
         return {pulled.mote: pulled.current for pulled in self.drone.fly(motes, self, roll_call, briefs)}
 
     def versions(self) -> list[int]:
-        return [desk.mote.freshness.roster.version for desk in self.desks]
+        return [host.mote.freshness.roster.version for host in self.hosts]
 
     def now_s(self) -> float:
         return self.clock_s
@@ -38,8 +39,8 @@ class Basin:
         for mote in motes:
             request = request_for(mote)
             self.clock_s += self.step_s
-            self.desks[mote].clock_s = self.clock_s
-            if burst := self.desks[mote].call("handle_request", request):
+            self.hosts[mote].clock_s = self.clock_s
+            if burst := self.hosts[mote].call("handle_request", request):
                 yield mote, self.meddle(mote, burst)
 
     def _keep(self) -> None:
@@ -55,7 +56,7 @@ def test_files_bear_the_flights_start_and_a_slow_flight_sets_no_clock_wrong(basi
     basin.step_s = 2
     files = [parse_answer_file(SURVEY, pulled.file) for pulled in basin.drone.fly(EVERYONE, basin, False)]
     assert [(file.body.mote, file.flight.at_s) for file in files] == [(mote, 100.0) for mote in EVERYONE]
-    assert {desk.mote.clock.correction_s for desk in basin.desks} == {0}
+    assert {host.mote.clock.correction_s for host in basin.hosts} == {0}
 
 
 def test_a_roll_call_writes_off_the_silent_who_rejoin_at_the_next(basin):
@@ -64,7 +65,7 @@ def test_a_roll_call_writes_off_the_silent_who_rejoin_at_the_next(basin):
     assert basin.fly([0, 60], roll_call=False) == {0: True, 60: False}
     basin.clock_s = HOUR_S
     assert basin.fly([60, *MOST])[60] is False
-    assert basin.desks[60].mote.freshness._is_admitted
+    assert basin.hosts[60].mote.freshness._is_admitted
     basin.clock_s = HOUR_S + SURVEY.window_s - 1
     assert basin.fly([0, 60], roll_call=False) == {0: True, 60: False}
     basin.clock_s += 1

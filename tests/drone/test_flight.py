@@ -20,13 +20,13 @@ from frostline.mote.storage.roster import parts_of
 from frostline.testbed.replayed_motes import ReplayedMotes
 from frostline.testbed.sim.simulator import Simulator
 from tests.drone.flights import Basin, Flown, fly, real
-from tests.mote.camp import MOTES, SURVEY, camp
+from tests.support.small_mesh import MOTES, SURVEY, small_mesh
 
 EVERYONE = range(MOTES)
 
 
 def play(out: Path, hour: float, protocol: str = DEFAULT_PROTOCOL, **scenario: object) -> Simulator:
-    simulator = camp(out / "run", protocol, hours=12, **scenario)
+    simulator = small_mesh(out / "run", protocol, hours=12, **scenario)
     simulator.run_until(hour)
     return simulator
 
@@ -205,18 +205,18 @@ def test_a_roll_call_killed_at_any_frame_puts_nobody_behind_and_loses_nothing(tm
 
 def test_an_earlier_flights_frames_pass_for_nothing(tmp_path: Path) -> None:
     simulator = play(tmp_path, 2.0)
-    basin, tape = real(simulator), []
+    basin, trace = real(simulator), []
 
     def recording(mote: int, frame: bytes) -> bytes | None:
-        tape.append((mote, frame, basin.serve(mote, frame)))
-        return tape[-1][2]
+        trace.append((mote, frame, basin.serve(mote, frame)))
+        return trace[-1][2]
 
     def only_replays(mote: int, frame: bytes) -> bytes:
-        return next(burst for at, _, burst in tape if at == mote)
+        return next(burst for at, _, burst in trace if at == mote)
 
     def meddling(mote: int, frame: bytes) -> bytes | None:
         """Old requests reach the mote, new ones come twice, and old or damaged frames reach the drone."""
-        _, old_frame, old_burst = rng.choice([entry for entry in tape if entry[0] == mote])
+        _, old_frame, old_burst = rng.choice([entry for entry in trace if entry[0] == mote])
         if rng.random() < 0.05:
             basin.serve(mote, old_frame)
         burst = basin.serve(mote, frame) or b""

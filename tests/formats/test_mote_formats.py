@@ -21,7 +21,7 @@ from frostline.formats.frames import (
 from frostline.formats.records import RECORDS, FlashRecord, OutcomeRecord
 from frostline.formats.survey import FRAME_BYTES
 from tests.fuzz.hostile import invent
-from tests.mote.camp import blank
+from tests.support.mote_host import blank
 
 KEY, ROUND = bytes(32), b"round 1"
 

@@ -18,8 +18,8 @@ from frostline.mote.storage.log import FlashLog
 from frostline.mote.storage.log_entry import RECORD_BYTES_MAX
 from frostline.testbed.flash import BLANK, BLOCKS, MemoryFlash, Snapshot
 from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording
-from tests.mote.camp import Desk
-from tests.mote.tables import assert_within_caps
+from tests.support.mote_host import MoteHost
+from tests.support.ram_tables import assert_within_caps
 
 _LIVES_ON = 0.03
 _FILLS_THE_CHIP = 0.002  # rare, because such a case costs a hundred others
@@ -44,23 +44,25 @@ def _try_image(rng: random.Random) -> list[str]:
     mote = rng.randrange(len(recorded.images))
     way = rng.choice([_random, _truncated, _mutated, _nonsense, _nonsense])
     flash = MemoryFlash(way(rng, recorded.images[mote]))
-    desk = Desk(flash, rng.choice([0.0, 2.6 * HOUR_S, 1e9]), recorded.survey.config_of(mote), protocol, rng)
-    assert_within_caps(desk.mote)
+    host = MoteHost(
+        flash, rng.choice([0.0, 2.6 * HOUR_S, 1e9]), recorded.survey.config_of(mote), protocol, rng
+    )
+    assert_within_caps(host.mote)
     reached, accepted = [way.__name__.strip("_")], None
     payload = next((payload for source, payload in recorded.offered if source == mote), None)
     if payload:
         with suppress(Refused):
-            accepted = desk.offer(payload)
-    desk.wait(1)
-    assert_no_wrong_value(desk, recorded, 0, rng)
+            accepted = host.offer(payload)
+    host.wait(1)
+    assert_no_wrong_value(host, recorded, 0, rng)
     if rng.random() < _LIVES_ON:
         reached.append("lived on")
-        heard = [event for event in recorded.tapes[mote].events if event.method == "receive_frame"]
-        booted_s = desk.clock_s
-        desk.play(event._replace(clock_s=event.clock_s + booted_s) for event in heard)
-        desk = desk.reboot()
-        assert not accepted or accepted in [reading_id(own.raw) for own in desk.pull().readings]
-        assert_no_wrong_value(desk, recorded, 10, rng)
+        heard = [event for event in recorded.traces[mote].events if event.method == "receive_frame"]
+        booted_s = host.clock_s
+        host.play(event._replace(clock_s=event.clock_s + booted_s) for event in heard)
+        host = host.reboot()
+        assert not accepted or accepted in [reading_id(own.raw) for own in host.pull().readings]
+        assert_no_wrong_value(host, recorded, 10, rng)
     return reached
 
 

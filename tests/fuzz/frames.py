@@ -1,6 +1,6 @@
 """A seeded fuzzer for frames. A case is one hostile frame.
 
-A mote replays its tape of a real season up to some point, and from there on hostile frames come between the
+A mote replays its trace of a real season up to some point, and from there on hostile frames come between the
 real ones. Most bear valid tags, as a captured mote's would. Each siege uses only a few kinds, because with
 all of them the round would end before any got deep.
 """
@@ -15,8 +15,8 @@ from frostline.formats.survey import FRAME_BYTES, HOUR_S, MOTES_MAX
 from frostline.mote.ports import Refused
 from frostline.mote.protocols import PROTOCOLS
 from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording
-from tests.mote.camp import Desk, Event
-from tests.mote.tables import assert_small_tables_are_small, assert_within_caps
+from tests.support.mote_host import Input, MoteHost
+from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 
 _CASES_PER_SIEGE = 250
 _KINDS = (*KINDS, Coded)
@@ -39,10 +39,10 @@ class _Siege:
     def __init__(self, rng: random.Random, reached: Counter[str]) -> None:
         self._rng, self._reached = rng, reached
         self._recorded = recording(rng.choice(list(PROTOCOLS)))
-        tape = rng.choice(self._recorded.tapes)
-        self._desk: Desk = tape.boot()
-        self._events = deque(tape.events)
-        self._heard = [event.arguments for event in tape.events if event.method == "receive_frame"]
+        trace = rng.choice(self._recorded.traces)
+        self._desk: MoteHost = trace.boot()
+        self._events = deque(trace.events)
+        self._heard = [event.arguments for event in trace.events if event.method == "receive_frame"]
         self._kinds = rng.sample(_KINDS, rng.choice([1, 2, 4, len(_KINDS)]))
         self._repeats = rng.choice([0, 0, 0.95])  # the chance of the last message again, from a crowd
         self._last: Message | None = None
@@ -50,21 +50,21 @@ class _Siege:
         self._likely = deque([self._desk.config.mote], maxlen=rng.choice([8, 60]))
 
     def lay(self, cases: int) -> None:
-        rng, desk, events = self._rng, self._desk, self._events
+        rng, host, events = self._rng, self._desk, self._events
         calm = max(self._start() - self._recent.maxlen, 0)
-        desk.play(events.popleft() for _ in range(calm))
+        host.play(events.popleft() for _ in range(calm))
         self._go_on(self._recent.maxlen)
         real_per_hostile = rng.choice([0.1, 1, 4])
         for _ in range(cases):
-            running = desk.mote.election.running
+            running = host.mote.election.running
             self._reached[f"at {running.stage.name}" if running else "between rounds"] += 1
-            self._play(Event("receive_frame", self._hostile_frame(), desk.clock_s))
-            assert_within_caps(desk.mote)
+            self._play(Input("receive_frame", self._hostile_frame(), host.clock_s))
+            assert_within_caps(host.mote)
             self._go_on(int(rng.random() + real_per_hostile))
-        assert_small_tables_are_small(desk.mote)
-        desk.wait(rng.choice([60, 60, 60, HOUR_S]))
-        assert_no_wrong_value(desk, self._recorded, 10, rng)
-        assert_no_wrong_value(desk.reboot(), self._recorded, 0, rng)
+        assert_small_tables_are_small(host.mote)
+        host.wait(rng.choice([60, 60, 60, HOUR_S]))
+        assert_no_wrong_value(host, self._recorded, 10, rng)
+        assert_no_wrong_value(host.reboot(), self._recorded, 0, rng)
 
     def _start(self) -> int:
         """Just before a real frame of a random kind, so that rare stages get their turn."""
@@ -81,21 +81,21 @@ class _Siege:
             else:
                 self._desk.wait(1)
 
-    def _play(self, event: Event) -> None:
+    def _play(self, event: Input) -> None:
         """Also eavesdrop both ways, for the tokens and nonces that the mote will ask for."""
-        desk = self._desk
-        desk.sent.clear()
+        host = self._desk
+        host.sent.clear()
         with suppress(Refused):
-            desk.play([event])
+            host.play([event])
         heard = [event.arguments] if event.method == "receive_frame" else []
-        for sender, frame in heard + [(desk.config.mote, frame) for frame in desk.sent]:
-            if opened := open_frame(desk.config.mesh_key, desk.round_name, sender, frame):
+        for sender, frame in heard + [(host.config.mote, frame) for frame in host.sent]:
+            if opened := open_frame(host.config.mesh_key, host.round_name, sender, frame):
                 self._recent.append((sender, opened[0]))
                 self._likely += integers_in(opened[0])
 
     def _hostile_frame(self) -> tuple[int, bytes]:
-        rng, desk = self._rng, self._desk
-        key, name = desk.config.mesh_key, desk.round_name
+        rng, host = self._rng, self._desk
+        key, name = host.config.mesh_key, host.round_name
         sender, frame = rng.choice(self._heard)
         way = rng.choices(["random", "mutated", "replayed", "tagged"], [1, 1, 2, 16])[0]
         self._reached[way] += 1
@@ -113,8 +113,8 @@ class _Siege:
             self._last = None
 
     def _hostile_message(self) -> tuple[int, Message]:
-        rng, desk = self._rng, self._desk
-        kind, likely = rng.choice(self._kinds), [*self._likely, desk.config.mote, desk.config.mote]
+        rng, host = self._rng, self._desk
+        kind, likely = rng.choice(self._kinds), [*self._likely, host.config.mote, host.config.mote]
         if self._last and rng.random() < self._repeats:
             return rng.randrange(MOTES_MAX), _fit(bend(rng, self._last, [*integers_in(self._last), 0]))
         like = [entry for entry in self._recent if type(entry[1]) is kind]
@@ -123,7 +123,7 @@ class _Siege:
             message = bend(rng, message, likely)
         else:
             sender, message = rng.choice(self._heard)[0], invent(rng, kind, likely)
-        current = desk.mote.election.round
+        current = host.mote.election.round
         peers = list(current.tree.heard_s) if current else []
         sender = rng.choice([sender, sender, rng.choice(peers or [sender]), rng.randrange(MOTES_MAX)])
         self._last = _fit(message)

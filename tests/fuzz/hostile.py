@@ -11,7 +11,8 @@ from frostline.drone.decode import decode
 from frostline.formats.answer import pack_answer_file
 from frostline.formats.survey import Survey
 from frostline.testbed.flash import Snapshot
-from tests.mote.camp import Desk, Tape, camp, recorder
+from tests.support.mote_host import InputTrace, MoteHost, recorder
+from tests.support.small_mesh import small_mesh
 
 _EDGES = [(1 << bits) + step for bits in (0, 1, 5, 6, 7, 8, 14, 16, 20, 24, 32, 42, 48) for step in (-1, 0)]
 _LARGEST = (1 << 49) - 1  # that a field can carry
@@ -19,7 +20,7 @@ _LARGEST = (1 << 49) - 1  # that a field can carry
 
 class Recording(NamedTuple):
     survey: Survey
-    tapes: list[Tape]
+    traces: list[InputTrace]
     images: list[Snapshot]  # by mote, at the end
     files: list[bytes]  # the last flight's answers
     offered: set[tuple[int, bytes]]
@@ -28,24 +29,26 @@ class Recording(NamedTuple):
 @cache
 def recording(protocol: str) -> Recording:
     """Three rounds, with motes that boot, refill and learn of a roll call in between."""
-    tapes: list[Tape] = []
+    traces: list[InputTrace] = []
     faults = [
         {"at": 0.7, "kind": "wipe", "fraction": 0.1, "until": 0.75},
         {"at": 0.8, "kind": "crash", "fraction": 0.1, "until": 1.0},
     ]
     with TemporaryDirectory() as folder:
         flights = [{"at": 0.9}, {"at": 2.5}]
-        simulator = camp(Path(folder), protocol, recorder(tapes), hours=2.6, fault=faults, flight=flights)
+        simulator = small_mesh(
+            Path(folder), protocol, recorder(traces), hours=2.6, fault=faults, flight=flights
+        )
         simulator.run()
         files = [path.read_bytes() for path in sorted(Path(folder).glob("flights/1/*.bin"))]
     mesh = simulator.mesh
     offered = {(entry.offer.mote, entry.offer.payload) for entry in mesh.ledger}
-    return Recording(simulator.survey, tapes, [flash.snapshot() for flash in mesh.flashes], files, offered)
+    return Recording(simulator.survey, traces, [flash.snapshot() for flash in mesh.flashes], files, offered)
 
 
-def assert_no_wrong_value(desk: Desk, recorded: Recording, others: int, rng: random.Random) -> None:
+def assert_no_wrong_value(host: MoteHost, recorded: Recording, others: int, rng: random.Random) -> None:
     """Decode the mote's answer ahead of some honest ones."""
-    file = pack_answer_file(recorded.survey, desk.visit())
+    file = pack_answer_file(recorded.survey, host.visit())
     for found in decode(recorded.survey, [file, *rng.sample(recorded.files, others)]).readings:
         assert (found.mote, found.payload) in recorded.offered
 

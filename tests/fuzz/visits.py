@@ -24,7 +24,7 @@ from frostline.mote.visit import VisitServer
 from frostline.testbed.replayed_motes import AnswerStock
 from tests.drone.flights import Basin, fly
 from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording
-from tests.mote.tables import assert_small_tables_are_small, assert_within_caps
+from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 
 _CASES_PER_SIEGE = 250
 
@@ -45,30 +45,30 @@ def run(seed: int, cases: int) -> Counter[str]:
 
 
 def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached: Counter[str]) -> None:
-    tape = rng.choice(recorded.tapes)
-    desk = tape.boot()
-    desk.play(tape.events[: rng.randrange(len(tape.events))])
-    key = desk.config.own_key
-    lines = list(desk.mote._stock.index())
+    trace = rng.choice(recorded.traces)
+    host = trace.boot()
+    host.play(trace.events[: rng.randrange(len(trace.events))])
+    key = host.config.own_key
+    lines = list(host.mote._stock.index())
     likely = [0, 1, 255, *(field for line in lines for field in line)]
     for _ in range(cases):
-        assert desk.call(
+        assert host.call(
             "handle_request", visit.Exchange(key, b"", visit.OpenRequest(rng.randbytes(8))).request_frame(0)
         )
-        challenge = desk.mote._serving._challenge
+        challenge = host.mote._serving._challenge
         request = invent(rng, rng.choice(get_args(visit.Request)), likely)
         if isinstance(request, visit.FetchRequest | visit.DumpRequest) and lines and rng.random() < 0.7:
             line = rng.choice(lines)
             request = request._replace(start_tick=line.start_tick, nonce=line.nonce)
         frame = visit.Exchange(key, challenge, request).request_frame(rng.getrandbits(rng.choice([0, 0, 64])))
         frame = rng.choices([frame, mutate(rng, frame), rng.randbytes(len(frame))], [8, 1, 1])[0]
-        if burst := desk.call("handle_request", frame):
+        if burst := host.call("handle_request", frame):
             assert len(frame) <= FRAME_BYTES and len(burst) <= 64 * FRAME_BYTES
             reached[type(request).__name__] += 1
-        assert_within_caps(desk.mote)
-        desk.wait(rng.choice([0, 0, 1]))
-    assert_small_tables_are_small(desk.mote)
-    assert_no_wrong_value(desk.reboot(), recorded, 10, rng)
+        assert_within_caps(host.mote)
+        host.wait(rng.choice([0, 0, 1]))
+    assert_small_tables_are_small(host.mote)
+    assert_no_wrong_value(host.reboot(), recorded, 10, rng)
 
 
 class _Captured(VisitServer):

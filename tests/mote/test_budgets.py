@@ -22,8 +22,13 @@ from frostline.mote.round.tree import CHILDREN_MAX
 from frostline.mote.storage.index import READINGS_MAX
 from frostline.mote.storage.retention import CAPACITY_BYTES, ROUNDS_MAX, retention_s
 from frostline.mote.time.clock import NEVER
-from tests.mote.camp import Desk, blank
-from tests.mote.tables import SMALL_TABLES_BYTES, assert_small_tables_are_small, assert_within_caps, tables
+from tests.support.mote_host import MoteHost, blank
+from tests.support.ram_tables import (
+    SMALL_TABLES_BYTES,
+    assert_small_tables_are_small,
+    assert_within_caps,
+    tables,
+)
 
 FULL_SIZE = Survey("full", 3_000, 800, "", bytes(32)).config_of(0)
 KEEP_S = retention_s(FULL_SIZE.window_s)
@@ -47,46 +52,46 @@ def test_the_caps_add_up_to_64_kb_in_larger_surveys_too(motes: int, k: int) -> N
 
 
 def test_a_crowd_of_children_with_readings_fits() -> None:
-    desk = Desk(config=FULL_SIZE)
-    while not desk.said(TreeBeacon):
-        desk.wait(1)
+    host = MoteHost(config=FULL_SIZE)
+    while not host.said(TreeBeacon):
+        host.wait(1)
     for child in range(1, 1_000):
-        desk.hear(child, blank(Hello))
-        desk.hear(child, blank(Join, token=child))
+        host.hear(child, blank(Hello))
+        host.hear(child, blank(Join, token=child))
         for number in range(18):
-            desk.hear(child, Fragment(number, bytes(FRAGMENT_BYTES)))
-    assert len(desk.mote.election.round.tree.children) == CHILDREN_MAX
-    assert_within_caps(desk.mote)
-    assert_small_tables_are_small(desk.mote)
+            host.hear(child, Fragment(number, bytes(FRAGMENT_BYTES)))
+    assert len(host.mote.election.round.tree.children) == CHILDREN_MAX
+    assert_within_caps(host.mote)
+    assert_small_tables_are_small(host.mote)
 
 
 def test_huge_numbers_from_neighbours_overfill_no_frame() -> None:
-    """The desk fails on a long frame."""
-    desk, huge = Desk(config=FULL_SIZE), (1 << 49) - 1
-    store = desk.mote.store
+    """The host fails on a long frame."""
+    host, huge = MoteHost(config=FULL_SIZE), (1 << 49) - 1
+    store = host.mote.store
     for tick in range(1 << 23, (1 << 23) + 4):
         for number in range(BATCHES_MAX):
-            store.add_codeword(BatchName(tick, 1 << 31, number, 255), desk.mote.clock.timestamp(), ROW)
+            store.add_codeword(BatchName(tick, 1 << 31, number, 255), host.mote.clock.timestamp(), ROW)
         store.set_outcome(RoundName(tick, 1 << 31), huge)
-    desk.wait(HOUR_S)
-    desk.hear(MOTES_MAX - 1, blank(SummaryRequest, after_tick=1 << 22))
-    assert desk.said(Summary)
-    desk.sent.clear()
-    while not desk.said(TreeBeacon):
-        desk.wait(1)
+    host.wait(HOUR_S)
+    host.hear(MOTES_MAX - 1, blank(SummaryRequest, after_tick=1 << 22))
+    assert host.said(Summary)
+    host.sent.clear()
+    while not host.said(TreeBeacon):
+        host.wait(1)
     for child in range(1, 30):
-        desk.hear(child, blank(Join, token=huge - child))
-    desk.wait(HOUR_S)
+        host.hear(child, blank(Join, token=huge - child))
+    host.wait(HOUR_S)
 
 
 def test_settled_readings_make_way_and_pending_ones_never() -> None:
-    desk = Desk()
-    store, source = desk.mote.store, desk.mote.source
-    desk.offer()
+    host = MoteHost()
+    store, source = host.mote.store, host.mote.source
+    host.offer()
     for _ in range(READINGS_MAX + 100):
-        desk.offer()
+        host.offer()
         source.finalise(list(store.pending.values())[1:], ReadingState.SEALED)
-    for life in desk, desk.reboot():
+    for life in host, host.reboot():
         assert_within_caps(life.mote)
         assert [own.sealed for own in life.pull().readings].count(False) == 1
 
@@ -94,64 +99,64 @@ def test_settled_readings_make_way_and_pending_ones_never() -> None:
 @pytest.mark.parametrize("slept", [False, True], ids=["awake", "asleep until a flight"])
 def test_rounds_long_gone_do_not_crowd_out_new_ones(slept: bool) -> None:
     """A small survey's log holds weeks of rounds. That they are long gone takes the drone's word."""
-    desk = Desk()
+    host = MoteHost()
     for number in range(ROUNDS_MAX):
-        assert desk.mote.store.add_codeword(BatchName(number, 0, 0, 0), desk.mote.clock.timestamp(), ROW)
+        assert host.mote.store.add_codeword(BatchName(number, 0, 0, 0), host.mote.clock.timestamp(), ROW)
     if slept:
-        desk.wait(10)
-        desk.tell_time(desk.clock_s)
-        desk.jump(KEEP_S + HOUR_S)
-        desk.wait(10)
+        host.wait(10)
+        host.tell_time(host.clock_s)
+        host.jump(KEEP_S + HOUR_S)
+        host.wait(10)
     else:
-        desk.wait(KEEP_S + HOUR_S)
-    desk.tell_time(desk.clock_s)
-    assert desk.mote.store.add_codeword(BatchName(0, 1, 0, 0), desk.mote.clock.timestamp(), ROW)
-    desk.mote.store.sync()
-    desk = desk.reboot()
-    assert_within_caps(desk.mote)
-    assert desk.mote.store.add_codeword(BatchName(0, 2, 0, 0), NEVER, ROW)
+        host.wait(KEEP_S + HOUR_S)
+    host.tell_time(host.clock_s)
+    assert host.mote.store.add_codeword(BatchName(0, 1, 0, 0), host.mote.clock.timestamp(), ROW)
+    host.mote.store.sync()
+    host = host.reboot()
+    assert_within_caps(host.mote)
+    assert host.mote.store.add_codeword(BatchName(0, 2, 0, 0), NEVER, ROW)
 
 
 @pytest.mark.parametrize("config", [None, FULL_SIZE], ids=["small", "full size"])
 def test_no_pestering_and_no_reboot_breaks_the_frame_budget(config) -> None:
-    desk, sent = Desk(config=config), 0
+    host, sent = MoteHost(config=config), 0
     for _ in range(2):
         for _ in range(899):
-            desk.hear(1, RosterRequest(0))
-            desk.wait(1)
-            desk.hear(1, RosterRequest(0))
-            desk.wait(1)
-        sent += len(desk.sent)
-        desk = desk.reboot()
+            host.hear(1, RosterRequest(0))
+            host.wait(1)
+            host.hear(1, RosterRequest(0))
+            host.wait(1)
+        sent += len(host.sent)
+        host = host.reboot()
     assert FRAMES_PER_HOUR // 3 < sent <= FRAMES_PER_HOUR
 
 
 @pytest.mark.parametrize("up_s", [0.1, 1.4, 45, 400])
 def test_a_reboot_loop_keeps_the_frame_budget_in_any_sixty_minutes(up_s: float) -> None:
-    desk, sent_s = Desk(), []
-    while desk.clock_s < 1.3 * HOUR_S:
+    host, sent_s = MoteHost(), []
+    while host.clock_s < 1.3 * HOUR_S:
         for _ in range(max(int(up_s), 1)):
-            desk.hear(1, RosterRequest(0))
-            desk.wait(min(up_s, 1.4))
-            sent_s += [desk.clock_s] * len(desk.sent)
-            desk.sent.clear()
-        desk = desk.reboot(down_s=2)
+            host.hear(1, RosterRequest(0))
+            host.wait(min(up_s, 1.4))
+            sent_s += [host.clock_s] * len(host.sent)
+            host.sent.clear()
+        host = host.reboot(down_s=2)
     assert all(
         later - earlier > HOUR_S for earlier, later in zip(sent_s, sent_s[FRAMES_PER_HOUR:], strict=False)
     )
 
 
 def test_damage_that_takes_the_count_of_frames_does_not_break_the_budget() -> None:
-    desk = Desk()
-    while len(desk.sent) < 1_400:
-        desk.hear(1, RosterRequest(0))
-        desk.wait(1)
-    before = len(desk.sent)
-    for offset in range(30, len(desk.flash.snapshot()[0][:4_000].rstrip(b"\xff")), 9):
-        desk.flash.program(offset, bytes(2))
-    desk.flash.sync()
-    desk = desk.reboot()
-    while desk.clock_s < HOUR_S:
-        desk.hear(1, RosterRequest(0))
-        desk.wait(1)
-    assert before + len(desk.sent) <= FRAMES_PER_HOUR
+    host = MoteHost()
+    while len(host.sent) < 1_400:
+        host.hear(1, RosterRequest(0))
+        host.wait(1)
+    before = len(host.sent)
+    for offset in range(30, len(host.flash.snapshot()[0][:4_000].rstrip(b"\xff")), 9):
+        host.flash.program(offset, bytes(2))
+    host.flash.sync()
+    host = host.reboot()
+    while host.clock_s < HOUR_S:
+        host.hear(1, RosterRequest(0))
+        host.wait(1)
+    assert before + len(host.sent) <= FRAMES_PER_HOUR

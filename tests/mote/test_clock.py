@@ -10,29 +10,30 @@ from frostline.formats.frames import TreeBeacon
 from frostline.formats.reading import describe_reading, tick_of
 from frostline.formats.survey import HOUR_S
 from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, LAST_S, SYNC_INTERVALS_MAX, Clock
-from tests.mote.camp import SURVEY, Desk
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import SURVEY
 
 YEAR_S = 365 * 24 * HOUR_S
 WINDOW_S = SURVEY.window_s
 NAME = BatchName(0, 0, 0, 0)
 
 
-def desk_with_data() -> Desk:
-    desk = Desk()
-    desk.offer()
-    assert desk.mote.store.add_codeword(NAME, desk.mote.clock.timestamp(), bytes(99))
-    desk.mote.store.sync()
-    return desk
+def desk_with_data() -> MoteHost:
+    host = MoteHost()
+    host.offer()
+    assert host.mote.store.add_codeword(NAME, host.mote.clock.timestamp(), bytes(99))
+    host.mote.store.sync()
+    return host
 
 
-def has_its_data(desk: Desk) -> bool:
-    answer = desk.pull()
+def has_its_data(host: MoteHost) -> bool:
+    answer = host.pull()
     return NAME in [held.name for held in answer.codewords] and bool(answer.readings)
 
 
-def stamp_of_a_new_reading(desk: Desk) -> float:
-    desk.offer()
-    store = desk.mote.store
+def stamp_of_a_new_reading(host: MoteHost) -> float:
+    host.offer()
+    store = host.mote.store
     return describe_reading(store.raw_of(list(store.pending.values())[-1]))[2]
 
 
@@ -44,82 +45,82 @@ def creep(clock: Clock, seconds: float) -> None:
 
 @pytest.mark.parametrize("jump_s", [50 * HOUR_S, YEAR_S, -50 * HOUR_S, -YEAR_S])
 def test_a_jump_expires_nothing_and_nor_does_a_boot_with_that_clock(jump_s: float) -> None:
-    desk = desk_with_data()
-    desk.jump(jump_s)
-    desk.wait(23 * HOUR_S)
-    desk = desk.reboot()
-    desk.wait(24 * HOUR_S)
-    assert has_its_data(desk)
+    host = desk_with_data()
+    host.jump(jump_s)
+    host.wait(23 * HOUR_S)
+    host = host.reboot()
+    host.wait(24 * HOUR_S)
+    assert has_its_data(host)
 
 
 def test_codewords_outlast_the_window_while_there_is_room() -> None:
-    desk = desk_with_data()
-    desk.wait(4 * WINDOW_S)
-    assert NAME in [held.name for held in desk.reboot().pull().codewords]
+    host = desk_with_data()
+    host.wait(4 * WINDOW_S)
+    assert NAME in [held.name for held in host.reboot().pull().codewords]
 
 
 @pytest.mark.parametrize("rebooted", [False, True])
 def test_a_long_sleep_counts_once_the_drone_vouches_for_it(rebooted: bool) -> None:
-    desk = desk_with_data()
-    desk.wait(10)
-    desk.tell_time(desk.clock_s)
-    desk.wait(10)
+    host = desk_with_data()
+    host.wait(10)
+    host.tell_time(host.clock_s)
+    host.wait(10)
     if rebooted:
-        desk = desk.reboot(60 * HOUR_S)
+        host = host.reboot(60 * HOUR_S)
     else:
-        desk.jump(60 * HOUR_S)
-    desk.wait(10)
-    desk.tell_time(desk.clock_s)
-    desk.wait(HEARTBEAT_S + 1)
-    assert [notice.state for notice in desk.notices] == ["expired"]
+        host.jump(60 * HOUR_S)
+    host.wait(10)
+    host.tell_time(host.clock_s)
+    host.wait(HEARTBEAT_S + 1)
+    assert [notice.state for notice in host.notices] == ["expired"]
 
 
 def test_a_jump_back_that_a_later_jump_undoes_expires_nothing() -> None:
-    desk = Desk(clock_s=60 * HOUR_S)
-    desk.tell_time(desk.clock_s)
-    desk.jump(-50 * HOUR_S)
-    desk.offer()
-    desk.jump(50 * HOUR_S)
-    desk.tell_time(desk.clock_s)
-    desk.wait(HOUR_S)
-    assert not desk.notices
+    host = MoteHost(clock_s=60 * HOUR_S)
+    host.tell_time(host.clock_s)
+    host.jump(-50 * HOUR_S)
+    host.offer()
+    host.jump(50 * HOUR_S)
+    host.tell_time(host.clock_s)
+    host.wait(HOUR_S)
+    assert not host.notices
 
 
 def test_a_reading_stamped_by_a_slow_clock_does_not_expire_when_the_drone_sets_it() -> None:
-    desk = Desk(clock_s=0)
-    desk.offer()
+    host = MoteHost(clock_s=0)
+    host.offer()
     for _ in range(2):
-        desk.tell_time(desk.clock_s + 60 * HOUR_S)
-        desk.wait(HOUR_S)
-    assert not desk.notices
+        host.tell_time(host.clock_s + 60 * HOUR_S)
+        host.wait(HOUR_S)
+    assert not host.notices
 
 
 @pytest.mark.parametrize("up_s", [90, 1_200, 7_000])
 def test_reboots_put_off_an_expiry_by_little_more_than_they_last(up_s: int) -> None:
-    desk = Desk(config=replace(SURVEY, window_hours=8).config_of(0))
-    desk.offer()
-    while not desk.notices:
-        desk = desk.reboot()
-        desk.wait(up_s)
-    assert 8 * HOUR_S < desk.clock_s < 9 * HOUR_S + up_s
+    host = MoteHost(config=replace(SURVEY, window_hours=8).config_of(0))
+    host.offer()
+    while not host.notices:
+        host = host.reboot()
+        host.wait(up_s)
+    assert 8 * HOUR_S < host.clock_s < 9 * HOUR_S + up_s
 
 
 @pytest.mark.parametrize("lie_s", [-5 * HOUR_S, 200, 5 * HOUR_S])
 @pytest.mark.parametrize("rebooted", [False, True])
 def test_no_neighbour_moves_a_stamp(lie_s: float, rebooted: bool) -> None:
-    desk = Desk(clock_s=10 * HOUR_S)
-    desk = desk.reboot() if rebooted else desk
-    desk.hear(1, TreeBeacon(tick_of(desk.clock_s + lie_s), 7, 0, 8))
-    clock = desk.mote.clock
-    clock.note_root_time(desk.clock_s + lie_s, clock.monotonic_s)
-    assert desk.clock_s - 20 < stamp_of_a_new_reading(desk) <= desk.clock_s
+    host = MoteHost(clock_s=10 * HOUR_S)
+    host = host.reboot() if rebooted else host
+    host.hear(1, TreeBeacon(tick_of(host.clock_s + lie_s), 7, 0, 8))
+    clock = host.mote.clock
+    clock.note_root_time(host.clock_s + lie_s, clock.monotonic_s)
+    assert host.clock_s - 20 < stamp_of_a_new_reading(host) <= host.clock_s
 
 
 def test_the_drones_setting_outlives_the_power() -> None:
-    desk = Desk()
-    desk.jump(YEAR_S)
-    desk.tell_time(HOUR_S)
-    assert stamp_of_a_new_reading(desk.reboot(down_s=40)) == HOUR_S + 40
+    host = MoteHost()
+    host.jump(YEAR_S)
+    host.tell_time(HOUR_S)
+    assert stamp_of_a_new_reading(host.reboot(down_s=40)) == HOUR_S + 40
 
 
 def test_a_moment_is_undated_until_a_visit_follows_it() -> None:

@@ -9,7 +9,8 @@ from frostline.formats.survey import FRAMES_PER_HOUR, MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from tests.mote.camp import Desk, breaches, camp
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import breaches, small_mesh
 
 
 class Stuck(random.Random):
@@ -19,26 +20,26 @@ class Stuck(random.Random):
 
 def test_two_parents_never_know_a_mote_by_one_token() -> None:
     """Or both would take its census and its pledge, and its whole subtree would be counted twice."""
-    desk = Desk(rng=Stuck(1))
+    host = MoteHost(rng=Stuck(1))
     for parent in 1, 2:
-        desk.hear(parent, TreeBeacon(0, 1, 0, 8))
-        desk.wait(65)
-        desk.hear(parent, Reject(0))
-    tokens = {join.to: join.token for join in desk.said(Join)}
+        host.hear(parent, TreeBeacon(0, 1, 0, 8))
+        host.wait(65)
+        host.hear(parent, Reject(0))
+    tokens = {join.to: join.token for join in host.said(Join)}
     assert tokens[1] != tokens[2]
 
 
 def test_joins_that_nobody_answers_leave_most_of_the_budget_and_never_stop_for_long() -> None:
-    desk = Desk()
-    radio, join = desk.mote.radio, Join(1, 0, 0, 8, 0, 90, 90)
+    host = MoteHost()
+    radio, join = host.mote.radio, Join(1, 0, 0, 8, 0, 90, 90)
     for _ in range(20):
-        before = len(desk.said(Join))
-        desk.wait(60)
-        desk.call("handle_timer")
+        before = len(host.said(Join))
+        host.wait(60)
+        host.call("handle_timer")
         for _ in range(100):
             radio.send(join)
-        desk.call("handle_timer")
-        assert len(desk.said(Join)) > before
+        host.call("handle_timer")
+        assert len(host.said(Join)) > before
     assert radio.spent() < FRAMES_PER_HOUR / 4
 
 
@@ -56,7 +57,7 @@ def test_a_mote_that_draws_a_siblings_token_seals_nothing_falsely(tmp_path: Path
         return Mote(config, flash, FewTokens(rng.random()), *rest)
 
     season = {"hours": 12, "radio": {"neighbours": 10, "loss": 0.4}, "flight": [{"at": 12}]}
-    simulator = camp(tmp_path, DEFAULT_PROTOCOL, unlucky, **season)
+    simulator = small_mesh(tmp_path, DEFAULT_PROTOCOL, unlucky, **season)
     simulator.run()
     assert sum(entry.sealed_at_s is not None for entry in simulator.mesh.ledger) > 300
     assert not breaches(tmp_path).keys() - {"7"}

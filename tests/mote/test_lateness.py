@@ -19,8 +19,8 @@ from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.sim.simulator import Simulator
-from tests.mote.camp import breaches, camp
 from tests.mote.test_seasons import BASIN, STORM
+from tests.support.small_mesh import breaches, small_mesh
 
 SPREAD = 1.2  # of a wait's logarithm, as measured on real processes
 LONGEST_IN_MEDIANS = 40
@@ -76,7 +76,7 @@ class Tardy:
 
 
 def play(out: Path, longest_s: float, **scenario: Any) -> Simulator:
-    simulator = camp(out, DEFAULT_PROTOCOL, partial(Tardy, longest_s), **BASIN | scenario)
+    simulator = small_mesh(out, DEFAULT_PROTOCOL, partial(Tardy, longest_s), **BASIN | scenario)
     simulator.run()
     return simulator
 

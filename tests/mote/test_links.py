@@ -7,7 +7,7 @@ import pytest
 from frostline.formats.frames import HELLO_ALL, Ack, Hello, Join, Phase, Reject, TreeBeacon
 from frostline.mote.link.estimator import LinkEstimator
 from frostline.mote.link.neighbours import NeighbourTable
-from tests.mote.camp import Desk, blank
+from tests.support.mote_host import MoteHost, blank
 
 
 def known(neighbours: NeighbourTable, mote: int, prr_in: float, prr_out: float) -> None:
@@ -71,50 +71,50 @@ def test_unanswered_tries_count_against_a_report_until_they_are_old() -> None:
 
 
 def test_a_parent_that_hears_the_child_is_chosen_over_an_earlier_one_that_is_only_heard() -> None:
-    desk, deaf, sound = Desk(), 1, 2
-    known(desk.mote.neighbours, deaf, 1, 0.2)
-    known(desk.mote.neighbours, sound, 0.8, 0.8)
-    desk.hear(deaf, TreeBeacon(0, 1, 0, 8))
-    desk.wait(30)
-    desk.hear(sound, TreeBeacon(0, 1, 0, 8))
-    desk.wait(5)
-    assert {join.to for join in desk.said(Join)} == {sound}
+    host, deaf, sound = MoteHost(), 1, 2
+    known(host.mote.neighbours, deaf, 1, 0.2)
+    known(host.mote.neighbours, sound, 0.8, 0.8)
+    host.hear(deaf, TreeBeacon(0, 1, 0, 8))
+    host.wait(30)
+    host.hear(sound, TreeBeacon(0, 1, 0, 8))
+    host.wait(5)
+    assert {join.to for join in host.said(Join)} == {sound}
 
 
 def test_a_grey_link_is_taken_when_no_other_invites() -> None:
     """A good link can look grey after a fog, and it may be the only way."""
-    desk, good, grey = Desk(), 1, 2
-    known(desk.mote.neighbours, good, 1, 1)
-    known(desk.mote.neighbours, grey, 1 / 6, 1 / 6)
-    desk.hear(grey, TreeBeacon(0, 1, 0, 8))
-    desk.wait(55)
-    assert not desk.said(Join)
-    desk.wait(10)
-    assert {join.to for join in desk.said(Join)} == {grey}
+    host, good, grey = MoteHost(), 1, 2
+    known(host.mote.neighbours, good, 1, 1)
+    known(host.mote.neighbours, grey, 1 / 6, 1 / 6)
+    host.hear(grey, TreeBeacon(0, 1, 0, 8))
+    host.wait(55)
+    assert not host.said(Join)
+    host.wait(10)
+    assert {join.to for join in host.said(Join)} == {grey}
 
 
 def test_a_parent_corrects_a_child_that_overrates_the_link_and_then_takes_it() -> None:
-    desk = Desk()
-    known(desk.mote.neighbours, 1, 0.25, 0.9)
-    known(desk.mote.neighbours, 2, 1, 1)
-    while not desk.said(TreeBeacon):
-        desk.wait(1)
-    desk.hear(1, blank(Join, token=7, hears=90, heard=80))
-    desk.wait(1)
-    (correction,) = desk.said(Reject)
+    host = MoteHost()
+    known(host.mote.neighbours, 1, 0.25, 0.9)
+    known(host.mote.neighbours, 2, 1, 1)
+    while not host.said(TreeBeacon):
+        host.wait(1)
+    host.hear(1, blank(Join, token=7, hears=90, heard=80))
+    host.wait(1)
+    (correction,) = host.said(Reject)
     assert correction.hears == pytest.approx(25, abs=5)
-    assert not desk.said(Ack)
-    desk.hear(1, blank(Join, token=7, hears=90, heard=correction.hears))
-    desk.wait(1)
-    assert desk.said(Ack) == [Ack(Phase.JOIN, 0, (7,))]
+    assert not host.said(Ack)
+    host.hear(1, blank(Join, token=7, hears=90, heard=correction.hears))
+    host.wait(1)
+    assert host.said(Ack) == [Ack(Phase.JOIN, 0, (7,))]
 
 
 def test_a_corrected_child_turns_to_a_better_parent() -> None:
-    desk = Desk()
+    host = MoteHost()
     for parent in 1, 2:
-        known(desk.mote.neighbours, parent, 1, 1.1 - parent / 10)
-        desk.hear(parent, TreeBeacon(0, 1, 0, 8))
-    desk.wait(1)
-    desk.hear(1, Reject(0, 20))
-    desk.wait(1)
-    assert [join.to for join in desk.said(Join)] == [1, 2]
+        known(host.mote.neighbours, parent, 1, 1.1 - parent / 10)
+        host.hear(parent, TreeBeacon(0, 1, 0, 8))
+    host.wait(1)
+    host.hear(1, Reject(0, 20))
+    host.wait(1)
+    assert [join.to for join in host.said(Join)] == [1, 2]

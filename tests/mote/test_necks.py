@@ -12,7 +12,8 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.root import FULL_SHARE, Root
 from frostline.mote.storage.roster import Electorate
 from frostline.testbed.scenario.csv_inputs import write_rows
-from tests.mote.camp import Desk, blank, breaches, camp
+from tests.support.mote_host import MoteHost, blank
+from tests.support.small_mesh import breaches, small_mesh
 
 SIDE = 7  # of the smaller lobe, which alone cannot seal
 COLUMNS = 18  # with an empty one between the lobes
@@ -37,7 +38,7 @@ def test_lobes_meet_again_across_one_poor_link(tmp_path: Path, seed: int, parts_
     """Each of these breaches promise 7 unless a part that cannot seal repeats its invitations."""
     partition = {"at": parts_hour, "until": HEALS_HOUR, "kind": "partition", "motes": list(range(SIDE**2))}
     season = {"seed": seed, "hours": HEALS_HOUR + 4, "readings_per_hour": 90, "fault": [partition]}
-    camp(tmp_path / "run", DEFAULT_PROTOCOL, **season, **write_lobes(tmp_path)).run()
+    small_mesh(tmp_path / "run", DEFAULT_PROTOCOL, **season, **write_lobes(tmp_path)).run()
     assert not breaches(tmp_path / "run")
 
 
@@ -45,7 +46,7 @@ def test_lobes_meet_again_across_one_poor_link(tmp_path: Path, seed: int, parts_
 def test_a_backlog_gets_the_room_at_a_neck_that_new_readings_leave(
     new_batches: int, least: float, most: float
 ) -> None:
-    parts = Desk(config=Survey("neck", 1_200, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)).mote.parts
+    parts = MoteHost(config=Survey("neck", 1_200, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)).mote.parts
     census = blank(SubtreeReport, motes=1_200, members=1_200, batches=new_batches, can_carry=7, backlog=1_000)
     root = Root(
         parts,

@@ -1,6 +1,6 @@
 """The power goes at every write, erase and sync of a real mote's work, on a log that has wrapped.
 
-One mote of the camp lives through seven hours and a roll call on a chip that, after each operation, lets
+One mote of a small mesh lives through seven hours and a roll call on a chip that, after each operation, lets
 copies of itself lose power. A mote booted from each copy must hold all that the first had promised by then.
 """
 
@@ -24,7 +24,8 @@ from frostline.mote.storage.log import FlashLog
 from frostline.mote.time.clock import NEVER
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot
 from frostline.testbed.scenario.resolved import Offer
-from tests.mote.camp import MOTES, PAYLOAD, Desk, breaches, camp, pull, with_dead_flash
+from tests.support.mote_host import PAYLOAD, MoteHost, pull
+from tests.support.small_mesh import MOTES, breaches, small_mesh, with_dead_flash
 
 WATCHED = 5
 CUTS_PER_OPERATION = 3
@@ -143,7 +144,7 @@ def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, Mot
         {"at": 0.9, "kind": "crash", "motes": [WATCHED], "until": 0.95},
         {"at": 1.7, "kind": "destroy", "motes": [1]},
     ]
-    simulator = camp(out, protocol, factory, hours=7.8, fault=faults, flight=[{"at": 0.8}, {"at": 1.9}])
+    simulator = small_mesh(out, protocol, factory, hours=7.8, fault=faults, flight=[{"at": 0.8}, {"at": 1.9}])
     mesh, rng = simulator.mesh, random.Random(1)
     for hour in 0.2, 0.85, *(1 + step / 5 for step in range(24)):
         if hour == 1:
@@ -167,19 +168,19 @@ def test_no_power_cut_takes_back_a_promise(tmp_path: Path, protocol: str, flakin
     assert bool(flash.done["failure"]) == bool(flakiness)
     latest = dict(flash.cuts)  # which has promised the most
     for snapshot, promised in latest.items():
-        desk = Desk(MemoryFlash(snapshot), 8 * HOUR_S, config, protocol)
-        assert not desk.mote.store.is_damaged, "a power cut is not damage"
-        assert_kept(desk, promised)
-        reading = desk.offer()
-        assert_kept(desk.reboot(), replace(promised, accepted={reading, *promised.accepted}))
+        host = MoteHost(MemoryFlash(snapshot), 8 * HOUR_S, config, protocol)
+        assert not host.mote.store.is_damaged, "a power cut is not damage"
+        assert_kept(host, promised)
+        reading = host.offer()
+        assert_kept(host.reboot(), replace(promised, accepted={reading, *promised.accepted}))
 
 
-def assert_kept(desk: Desk, promised: Promised) -> None:
-    file = desk.visit()
+def assert_kept(host: MoteHost, promised: Promised) -> None:
+    file = host.visit()
     answer = file.body.unpack()
     assert promised.accepted <= {reading_id(own.raw) for own in answer.readings}
     assert promised.sealed <= {reading_id(own.raw) for own in answer.readings if own.sealed}
-    assert promised.sealed <= {notice.reading for notice in desk.notices}
+    assert promised.sealed <= {notice.reading for notice in host.notices}
     assert promised.pledged <= {(held.name, held.row) for held in answer.codewords}
     assert promised.roster_version <= answer.roster_version
     assert not file.current
@@ -189,7 +190,7 @@ def assert_kept(desk: Desk, promised: Promised) -> None:
 def test_motes_that_lose_power_in_a_write_seal_again(tmp_path: Path, protocol: str) -> None:
     """Mote m loses power in its (m + 1)-th operation, so between them they cover the first rounds."""
     crash = {"at": 2.0, "kind": "crash", "until": 2.05}
-    simulator = camp(tmp_path, protocol, hours=6, fault=[crash], flight=[{"at": 2.1}, {"at": 5.9}])
+    simulator = small_mesh(tmp_path, protocol, hours=6, fault=[crash], flight=[{"at": 2.1}, {"at": 5.9}])
     for mote, flash in enumerate(simulator.mesh.flashes):
         flash.arm(mote + 1, random.Random(mote))
     simulator.run()
@@ -206,7 +207,7 @@ def test_motes_that_lose_power_in_a_write_seal_again(tmp_path: Path, protocol: s
 def test_motes_whose_flash_has_failed_refuse_and_are_not_counted(
     tmp_path: Path, protocol: str, operation: str
 ) -> None:
-    simulator = camp(tmp_path, protocol, with_dead_flash(range(MOTES // 2), operation), hours=3)
+    simulator = small_mesh(tmp_path, protocol, with_dead_flash(range(MOTES // 2), operation), hours=3)
     simulator.run()
     for entry in simulator.mesh.ledger:
         assert entry.outcome == ("refused" if entry.offer.mote < MOTES // 2 else "accepted")

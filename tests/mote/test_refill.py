@@ -8,7 +8,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
-from tests.mote.camp import camp
+from tests.support.small_mesh import small_mesh
 
 MOTES = 400
 SEASON = {
@@ -44,7 +44,7 @@ def test_a_mote_that_was_cut_off_through_its_first_passes_refills_once_it_is_not
         {"at": 1.5, "kind": "wipe", "motes": [0], "until": 1.6},
         {"at": 1.5, "kind": "partition", "motes": [0], "until": 3.5},
     ]
-    simulator = camp(tmp_path, DEFAULT_PROTOCOL, hours=6.5, fault=faults)
+    simulator = small_mesh(tmp_path, DEFAULT_PROTOCOL, hours=6.5, fault=faults)
     simulator.run_until(1.4)
     sealed = {name for name, index in simulator.mesh.cores[0].store.rounds.items() if index.sealed}
     simulator.run()

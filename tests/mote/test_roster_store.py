@@ -4,8 +4,8 @@ from frostline.formats.frames import RosterPart, RosterRequest, TreeBeacon
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.storage.roster import parts_of
-from tests.mote.camp import Desk
-from tests.mote.tables import assert_within_caps
+from tests.support.mote_host import MoteHost
+from tests.support.ram_tables import assert_within_caps
 
 MOTES = 30_000
 ROM = Survey("wide", MOTES, 800, "", bytes(32)).config_of(0)
@@ -13,41 +13,41 @@ FIRST, SECOND = Roster.of(1, range(1, MOTES), MOTES), Roster.of(2, range(0, MOTE
 
 
 def test_a_roster_heard_in_any_order_stands_only_once_whole_and_is_passed_on_after_a_boot() -> None:
-    desk, (last, *others) = Desk(config=ROM), parts_of(SECOND)
+    host, (last, *others) = MoteHost(config=ROM), parts_of(SECOND)
     for part in [*parts_of(FIRST)[:-1], *reversed(others), *others]:
-        desk.hear(1, part)
-        assert_within_caps(desk.mote)
-    assert desk.pull().roster_version == 0
-    desk.hear(1, last)
-    desk = desk.reboot()
-    roster = desk.mote.freshness.roster
+        host.hear(1, part)
+        assert_within_caps(host.mote)
+    assert host.pull().roster_version == 0
+    host.hear(1, last)
+    host = host.reboot()
+    roster = host.mote.freshness.roster
     assert (roster.version, roster.is_member, roster.stripe_sizes) == (2, True, (MOTES // 2,))
-    desk.hear(1, RosterRequest(0))
-    desk.wait(5)
-    assert desk.said(RosterPart) == parts_of(SECOND)
+    host.hear(1, RosterRequest(0))
+    host.wait(5)
+    assert host.said(RosterPart) == parts_of(SECOND)
 
 
 def test_parts_that_only_add_up_on_flash_do_not_stand_after_a_boot() -> None:
     """Or a mote could move to a roster without noting what it missed."""
-    desk, (one, *others) = Desk(config=ROM), parts_of(FIRST)
+    host, (one, *others) = MoteHost(config=ROM), parts_of(FIRST)
     for part in [one, parts_of(SECOND)[0], *others]:
-        desk.hear(1, part)
-    desk.mote.store.sync()
-    assert desk.reboot().pull().roster_version == 0
+        host.hear(1, part)
+    host.mote.store.sync()
+    assert host.reboot().pull().roster_version == 0
 
 
 def test_the_drones_roster_overrides_a_neighbours_part() -> None:
-    desk = Desk(config=ROM)
-    desk.hear(1, parts_of(SECOND)[0]._replace(version=1))
-    desk.brief(0, FIRST)
-    assert desk.reboot().mote.freshness.roster.parts() == parts_of(FIRST)
+    host = MoteHost(config=ROM)
+    host.hear(1, parts_of(SECOND)[0]._replace(version=1))
+    host.brief(0, FIRST)
+    assert host.reboot().mote.freshness.roster.parts() == parts_of(FIRST)
 
 
 def test_a_roster_that_leaves_a_stripe_empty_only_stops_its_rounds() -> None:
     survey = Survey("striped", 64, 1_600, "", bytes(32))
-    desk = Desk(config=survey.config_of(0))
-    others = [mote for mote in range(64) if survey.stripe_of(mote) != desk.config.stripe]
-    desk.hear(1, *parts_of(Roster.of(1, others, 64)))
-    desk.offer()
-    desk.wait(HOUR_S)
-    assert desk.said(TreeBeacon) and not desk.notices
+    host = MoteHost(config=survey.config_of(0))
+    others = [mote for mote in range(64) if survey.stripe_of(mote) != host.config.stripe]
+    host.hear(1, *parts_of(Roster.of(1, others, 64)))
+    host.offer()
+    host.wait(HOUR_S)
+    assert host.said(TreeBeacon) and not host.notices

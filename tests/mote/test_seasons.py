@@ -8,8 +8,8 @@ from frostline.audit.check import check_run
 from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import PROTOCOLS
-from tests.mote.camp import breaches, camp
-from tests.mote.tables import assert_small_tables_are_small, assert_within_caps
+from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
+from tests.support.small_mesh import breaches, small_mesh
 
 BASIN = {"basin": {"motes": 200}, "readings_per_hour": 60, "radio": {"neighbours": 10, "loss": 0.1}}
 CORNER = {"x": 0, "y": 0, "fraction": 0.25}
@@ -25,7 +25,7 @@ pytestmark = pytest.mark.parametrize("protocol", PROTOCOLS)
 
 def test_a_landslide_takes_nothing_sealed_and_a_roll_call_lets_sealing_resume(tmp_path: Path, protocol: str):
     faults = [{"at": 3, "kind": "destroy", "disc": CORNER}, {"at": 3, "kind": "destroy", "fraction": 0.15}]
-    simulator = camp(tmp_path, protocol, **BASIN, hours=9, fault=faults, flight=[{"at": 5}, {"at": 9}])
+    simulator = small_mesh(tmp_path, protocol, **BASIN, hours=9, fault=faults, flight=[{"at": 5}, {"at": 9}])
     for step in range(900):
         simulator.run_until(step / 100)
         for mote in list(simulator.mesh.cores.values())[step % 20 :: 20]:
@@ -46,7 +46,7 @@ def test_a_landslide_takes_nothing_sealed_and_a_roll_call_lets_sealing_resume(tm
 def test_neither_side_of_a_partition_seals_until_it_heals(tmp_path: Path, protocol: str):
     split = {"at": 1, "kind": "partition", "disc": CORNER | {"fraction": 0.4}, "until": 4}
     flights = [{"at": 3.9, "fraction": 1}, {"at": 7}]
-    simulator = camp(tmp_path, protocol, **BASIN, hours=7, fault=[split], flight=flights)
+    simulator = small_mesh(tmp_path, protocol, **BASIN, hours=7, fault=[split], flight=flights)
     simulator.run()
     waited = [entry for entry in simulator.mesh.ledger if HOUR_S < entry.offer.at_s < 4 * HOUR_S]
     assert all(entry.sealed_at_s and entry.sealed_at_s > 4 * HOUR_S for entry in waited)
@@ -56,7 +56,7 @@ def test_neither_side_of_a_partition_seals_until_it_heals(tmp_path: Path, protoc
 def test_the_same_seed_gives_the_same_bytes(tmp_path: Path, protocol: str):
     def play(name: str, seed: int) -> dict[Path, bytes]:
         out = tmp_path / name
-        camp(out, protocol, seed=seed, fault=STORM, flight=[{"at": 2}]).run()
+        small_mesh(out, protocol, seed=seed, fault=STORM, flight=[{"at": 2}]).run()
         return {path.relative_to(out): path.read_bytes() for path in out.rglob("*") if path.is_file()}
 
     assert play("first", 1) == play("again", 1) != play("other", 2)

@@ -28,7 +28,8 @@ from frostline.mote.storage.index import READINGS_MAX
 from frostline.mote.storage.retention import ROUNDS_MAX
 from frostline.mote.time.clock import GAP_S
 from frostline.testbed.drone_link import DroneLink
-from tests.mote.camp import PAYLOAD, SURVEY, Desk, Failing, call_on
+from tests.support.mote_host import PAYLOAD, MoteHost, call_on
+from tests.support.small_mesh import SURVEY, FailingFlash
 
 ROW = bytes(range(1, 100))
 RoundQuery = Callable[[bytes], list[bytes]]
@@ -38,91 +39,91 @@ def kind_of(frame: bytes) -> type:
     return type(REQUESTS.unpack(frame[1 + frame[0] : -8]))
 
 
-def stocked(rounds: int, numbers: range = range(1), row: bytes = ROW) -> Desk:
+def stocked(rounds: int, numbers: range = range(1), row: bytes = ROW) -> MoteHost:
     """The rounds' names are as long as names can be."""
-    desk = Desk()
-    store = desk.mote.store
+    host = MoteHost()
+    store = host.mote.store
     for nonce in range((1 << 32) - rounds, 1 << 32):
         for number in numbers:
             assert store.add_codeword(BatchName(1 << 23, nonce, number, 255), store.clock.timestamp(), row)
         store.set_outcome(RoundName(1 << 23, nonce), sum(1 << number for number in numbers))
     store.sync()
-    desk.wait(5)
-    return desk
+    host.wait(5)
+    return host
 
 
-def taped(ask: RoundQuery, tape: list[bytes]) -> RoundQuery:
-    return lambda frame: tape.append(frame) or ask(frame)
+def traced(ask: RoundQuery, trace: list[bytes]) -> RoundQuery:
+    return lambda frame: trace.append(frame) or ask(frame)
 
 
 def test_a_lost_frame_costs_only_itself_again() -> None:
-    desk = stocked(20)
+    host = stocked(20)
     for number in range(20):
-        desk.offer(bytes([number]) * 64)
+        host.offer(bytes([number]) * 64)
     received = []
     for loss in 0, 0.4:
-        link = DroneLink(lambda _, frame: desk.call("handle_request", frame), float, loss, random.Random(1))
-        file = call_on(partial(link.ask, 0), desk.config, desk.clock_s, tries=99)
+        link = DroneLink(lambda _, frame: host.call("handle_request", frame), float, loss, random.Random(1))
+        file = call_on(partial(link.ask, 0), host.config, host.clock_s, tries=99)
         received.append((file.body.raw, link.total().received_bytes))
     assert received[0] == received[1] and len(received[0][0]) > 24 * FRAME_BYTES
 
 
 def test_every_byte_of_a_request_and_of_a_reply_is_guarded() -> None:
-    desk = Desk()
-    exchange = Exchange(desk.config.own_key, b"", OpenRequest(bytes(8)))
+    host = MoteHost()
+    exchange = Exchange(host.config.own_key, b"", OpenRequest(bytes(8)))
     frame = exchange.request_frame(had=2)
-    (reply,) = desk.ask(frame)
+    (reply,) = host.ask(frame)
     for at in range(len(frame)):
-        assert not desk.ask(frame[:at] + bytes([frame[at] ^ 1]) + frame[at + 1 :])
+        assert not host.ask(frame[:at] + bytes([frame[at] ^ 1]) + frame[at + 1 :])
     for at in range(len(reply)):
         with pytest.raises(Malformed):
             exchange.open_frame(reply[:at] + bytes([reply[at] ^ 1]) + reply[at + 1 :])
-    assert not desk.ask(Exchange(SURVEY.key_of(1), b"", OpenRequest(bytes(8))).request_frame(0))
-    assert not desk.ask(Exchange(desk.config.own_key, b"", ShortIdsRequest()).request_frame(0))
+    assert not host.ask(Exchange(SURVEY.key_of(1), b"", OpenRequest(bytes(8))).request_frame(0))
+    assert not host.ask(Exchange(host.config.own_key, b"", ShortIdsRequest()).request_frame(0))
 
 
 def test_full_tables_overflow_no_burst() -> None:
-    desk, tape = stocked(ROUNDS_MAX, range(BATCHES_MAX - 2, BATCHES_MAX)), []
-    store = desk.mote.store
-    raws = [sign_reading(desk.config.own_key, 0, salt, 0, PAYLOAD) for salt in range(READINGS_MAX)]
+    host, trace = stocked(ROUNDS_MAX, range(BATCHES_MAX - 2, BATCHES_MAX)), []
+    store = host.mote.store
+    raws = [sign_reading(host.config.own_key, 0, salt, 0, PAYLOAD) for salt in range(READINGS_MAX)]
     for raw in raws:
         store.write(ReadingRecord(store.clock.timestamp(), ReadingState.PENDING, raw))
-    answer = call_on(taped(desk.ask, tape), desk.config, desk.clock_s).body.unpack()
+    answer = call_on(traced(host.ask, trace), host.config, host.clock_s).body.unpack()
     assert [own.raw for own in answer.readings] == raws
     assert len({held.name for held in answer.codewords}) == len(answer.codewords) == 2 * ROUNDS_MAX
-    assert [*map(kind_of, tape)].count(IndexRequest) == 2
+    assert [*map(kind_of, trace)].count(IndexRequest) == 2
 
 
 def test_a_reply_is_read_from_flash_as_its_frames_leave() -> None:
-    desk = stocked(100)
-    desk.visit()
-    store, reads = desk.mote.store, []
+    host = stocked(100)
+    host.visit()
+    store, reads = host.mote.store, []
     row_of = store.row_of
     store.row_of = lambda *which: reads.append(which) or row_of(*which)
     request = Exchange(
-        desk.config.own_key, desk.mote._serving._challenge, DumpRequest(0, 0, 0)
+        host.config.own_key, host.mote._serving._challenge, DumpRequest(0, 0, 0)
     ).request_frame(0)
-    read_by_frame = [len(reads) for _ in desk.mote.handle_request(request, desk.clock_s)]
+    read_by_frame = [len(reads) for _ in host.mote.handle_request(request, host.clock_s)]
     assert len(read_by_frame) > 50 and all(read <= sent + 3 for sent, read in enumerate(read_by_frame))
 
 
 @pytest.mark.parametrize("mishap", ["reboot", "rot"])
 @pytest.mark.parametrize("before", [DumpRequest, FreshnessRequest])
 def test_a_mote_that_reboots_or_finds_damage_in_mid_visit_is_not_current(mishap: str, before: type) -> None:
-    desks, struck = [stocked(2)], []
-    assert desks[0].visit().current
+    hosts, struck = [stocked(2)], []
+    assert hosts[0].visit().current
 
     def ask(frame: bytes) -> list[bytes]:
-        desk = desks[-1]
+        host = hosts[-1]
         if kind_of(frame) is before and not struck:
             struck.append(frame)
             if mishap == "reboot":
-                desks.append(desk.reboot())
+                hosts.append(host.reboot())
             else:
-                desk.flash.program(desk.flash.snapshot()[0].index(ROW), bytes(8))
-        return desks[-1].ask(frame)
+                host.flash.program(host.flash.snapshot()[0].index(ROW), bytes(8))
+        return hosts[-1].ask(frame)
 
-    file = call_on(ask, desks[0].config, 10)
+    file = call_on(ask, hosts[0].config, 10)
     has_all = len(file.body.unpack().codewords) == 2
     was_unread = (mishap, before) == ("rot", DumpRequest)
     assert has_all != was_unread and file.current == (mishap == "rot" and not was_unread)
@@ -130,56 +131,56 @@ def test_a_mote_that_reboots_or_finds_damage_in_mid_visit_is_not_current(mishap:
 
 @pytest.mark.parametrize("operation", ["program", "sync"])
 def test_a_mote_that_cannot_write_gives_what_it_has_though_it_cannot_take_a_roster(operation: str) -> None:
-    desk = Desk(Failing(stocked(3).flash, operation), 10)
-    file = desk.visit(HOUR_S, Rosters(Roster.of(1, range(60), SURVEY.deployed)))
+    host = MoteHost(FailingFlash(stocked(3).flash, operation), 10)
+    file = host.visit(HOUR_S, Rosters(Roster.of(1, range(60), SURVEY.deployed)))
     assert (len(file.body.unpack().codewords), file.body.roster_version, file.current) == (3, 0, False)
 
 
 def test_a_visit_ends_with_the_next_hail() -> None:
-    desk, tape = Desk(), []
-    call_on(taped(desk.ask, tape), desk.config, 0)
-    hail, *others = tape
-    assert desk.ask(hail) and all(map(desk.ask, others))
-    desk.visit()
-    assert not any(map(desk.ask, others))
-    assert desk.ask(hail) and not any(map(desk.ask, others))
+    host, trace = MoteHost(), []
+    call_on(traced(host.ask, trace), host.config, 0)
+    hail, *others = trace
+    assert host.ask(hail) and all(map(host.ask, others))
+    host.visit()
+    assert not any(map(host.ask, others))
+    assert host.ask(hail) and not any(map(host.ask, others))
 
 
 def test_a_replayed_visit_cannot_turn_the_clock_back() -> None:
-    desk, tape = Desk(clock_s=9 * HOUR_S), []
-    call_on(taped(desk.ask, tape), desk.config, HOUR_S)
+    host, trace = MoteHost(clock_s=9 * HOUR_S), []
+    call_on(traced(host.ask, trace), host.config, HOUR_S)
     for hours in 2, 3, 4:
-        desk.wait(HOUR_S - (hours == 4))
-        desk = desk.reboot() if hours == 4 else desk
-        for frame in tape:
-            desk.ask(frame)
-        assert desk.mote.clock.wall_s == pytest.approx(hours * HOUR_S, abs=1)
+        host.wait(HOUR_S - (hours == 4))
+        host = host.reboot() if hours == 4 else host
+        for frame in trace:
+            host.ask(frame)
+        assert host.mote.clock.wall_s == pytest.approx(hours * HOUR_S, abs=1)
 
 
 @pytest.mark.parametrize("is_asleep", [False, True])
 def test_a_time_that_was_held_back_cannot_turn_the_clock_back_or_date_anything_early(is_asleep: bool) -> None:
-    desk = Desk(clock_s=9 * HOUR_S)
-    clock, moments = desk.mote.clock, []
+    host = MoteHost(clock_s=9 * HOUR_S)
+    clock, moments = host.mote.clock, []
 
     def ask(frame: bytes) -> list[bytes]:
         if kind_of(frame) is TimeSync:
-            (desk.jump if is_asleep else desk.wait)(10 * HOUR_S)
-            desk.call("handle_timer")
+            (host.jump if is_asleep else host.wait)(10 * HOUR_S)
+            host.call("handle_timer")
             moments.append(clock.timestamp())
-        return desk.ask(frame)
+        return host.ask(frame)
 
-    call_on(ask, desk.config, HOUR_S)
+    call_on(ask, host.config, HOUR_S)
     assert clock.wall_s == pytest.approx(11 * HOUR_S, abs=1)
-    desk.wait(60)
-    desk.visit(11 * HOUR_S + 60)
+    host.wait(60)
+    host.visit(11 * HOUR_S + 60)
     assert clock.latest_s(moments[0]) >= 11 * HOUR_S
 
 
 @pytest.mark.parametrize("lost_hours", [0, 4, 9])
 def test_a_sleep_counts_as_time_in_a_round_though_the_clock_lost_some_of_it(lost_hours: int) -> None:
-    desk = Desk()
-    while not desk.mote.election.running:
-        desk.wait(1)
-    true_s = desk.clock_s + 8 * HOUR_S
-    desk.jump((8 - lost_hours) * HOUR_S)
-    assert desk.visit(true_s).body.in_round_s == pytest.approx(8 * HOUR_S, abs=GAP_S)
+    host = MoteHost()
+    while not host.mote.election.running:
+        host.wait(1)
+    true_s = host.clock_s + 8 * HOUR_S
+    host.jump((8 - lost_hours) * HOUR_S)
+    assert host.visit(true_s).body.in_round_s == pytest.approx(8 * HOUR_S, abs=GAP_S)

@@ -10,100 +10,101 @@ from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.testbed.flash import MemoryFlash
-from tests.mote.camp import Desk, Failing, fail
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import FailingFlash, fail
 
 
-def held(desk: Desk) -> dict[str, bool]:
+def held(host: MoteHost) -> dict[str, bool]:
     """Whether each reading that the drone would get is sealed."""
-    return {reading_id(own.raw): own.sealed for own in desk.pull().readings}
+    return {reading_id(own.raw): own.sealed for own in host.pull().readings}
 
 
 @pytest.mark.parametrize("size", [0, 63, 65])
 def test_a_reading_of_the_wrong_size_is_refused_aloud(size: int) -> None:
-    desk = Desk()
+    host = MoteHost()
     with pytest.raises(Refused, match=f"64 bytes, not {size}"):
-        desk.offer(bytes(size))
-    assert not held(desk)
+        host.offer(bytes(size))
+    assert not held(host)
 
 
 def test_an_accepted_reading_outlives_the_power() -> None:
-    desk = Desk()
-    reading = desk.offer()
-    assert held(desk.reboot()) == {reading: False}
+    host = MoteHost()
+    reading = host.offer()
+    assert held(host.reboot()) == {reading: False}
 
 
 def test_a_full_mote_refuses_and_gives_up_nothing() -> None:
-    desk, accepted = Desk(), []
+    host, accepted = MoteHost(), []
     with pytest.raises(Refused, match="no room"):
         for _ in range(5_000):
-            accepted.append(desk.offer())
+            accepted.append(host.offer())
     assert len(accepted) >= 64
-    assert sorted(held(desk.reboot())) == sorted(accepted)
+    assert sorted(held(host.reboot())) == sorted(accepted)
 
 
 def test_a_rollback_does_not_bring_an_id_back() -> None:
-    desk = Desk()
-    before = desk.flash.snapshot()
-    assert desk.offer() != Desk(MemoryFlash(before), clock_s=1).offer()
+    host = MoteHost()
+    before = host.flash.snapshot()
+    assert host.offer() != MoteHost(MemoryFlash(before), clock_s=1).offer()
 
 
 def test_a_reboot_loop_on_a_stuck_clock_never_brings_an_id_back() -> None:
     """Twelve bits of salt would repeat some ten times here."""
-    birth = Desk().flash.snapshot()
-    ids = {Desk(MemoryFlash(birth), -HOUR_S, rng=random.Random(life)).offer() for life in range(300)}
+    birth = MoteHost().flash.snapshot()
+    ids = {MoteHost(MemoryFlash(birth), -HOUR_S, rng=random.Random(life)).offer() for life in range(300)}
     assert len(ids) == 300
 
 
 def test_a_lone_reading_is_pending_for_48_hours_and_then_reported() -> None:
-    desk = Desk()
-    reading = desk.offer()
-    desk.wait(WINDOW_S)
-    assert held(desk) == {reading: False} and not desk.notices
-    desk.wait(HOUR_S / 4)
-    assert desk.notices == [ReadingEvent(reading, "expired")]
-    assert not held(desk)
+    host = MoteHost()
+    reading = host.offer()
+    host.wait(WINDOW_S)
+    assert held(host) == {reading: False} and not host.notices
+    host.wait(HOUR_S / 4)
+    assert host.notices == [ReadingEvent(reading, "expired")]
+    assert not held(host)
 
 
 def test_a_jump_too_small_to_notice_expires_nothing_early() -> None:
-    desk = Desk()
-    desk.offer()
-    desk.jump(230)
-    desk.wait(WINDOW_S)
-    assert not desk.notices
+    host = MoteHost()
+    host.offer()
+    host.jump(230)
+    host.wait(WINDOW_S)
+    assert not host.notices
 
 
 @pytest.mark.parametrize("operation", ["program", "sync"])
 def test_a_reading_that_the_flash_did_not_take_is_refused_and_not_spread(operation: str) -> None:
-    desk = Desk()
-    reading = desk.offer()
-    desk = Desk(Failing(desk.flash, operation), clock_s=1)
+    host = MoteHost()
+    reading = host.offer()
+    host = MoteHost(FailingFlash(host.flash, operation), clock_s=1)
     with pytest.raises(Refused, match="flash failed"):
-        desk.offer()
-    assert held(desk) == {reading: False}
+        host.offer()
+    assert held(host) == {reading: False}
 
 
 def test_a_seal_that_the_flash_did_not_take_leaves_the_reading_pending() -> None:
-    flash = Failing(MemoryFlash(), "erase")
-    desk = Desk(flash)
-    reading = desk.offer()
+    flash = FailingFlash(MemoryFlash(), "erase")
+    host = MoteHost(flash)
+    reading = host.offer()
     sync, flash.sync = flash.sync, fail
     with pytest.raises(OSError):
-        desk.mote.source.finalise(list(desk.mote.store.pending.values()), ReadingState.SEALED)
-    assert held(desk) == {reading: False} and not desk.notices
+        host.mote.source.finalise(list(host.mote.store.pending.values()), ReadingState.SEALED)
+    assert held(host) == {reading: False} and not host.notices
     flash.sync = sync
-    desk.mote.source.finalise(list(desk.mote.store.pending.values()), ReadingState.SEALED)
-    assert held(desk) == {reading: True} and desk.notices == [ReadingEvent(reading, "sealed")]
+    host.mote.source.finalise(list(host.mote.store.pending.values()), ReadingState.SEALED)
+    assert held(host) == {reading: True} and host.notices == [ReadingEvent(reading, "sealed")]
 
 
 def test_a_mote_boots_on_a_failing_flash_with_an_expiry_due() -> None:
-    desk = Desk()
-    reading = desk.offer()
-    desk.wait(WINDOW_S)
-    desk.mote.store.save_state()
-    snapshot, due_s = desk.flash.snapshot(), desk.clock_s + 8 * 60
-    sound = Desk(MemoryFlash(snapshot), due_s)
+    host = MoteHost()
+    reading = host.offer()
+    host.wait(WINDOW_S)
+    host.mote.store.save_state()
+    snapshot, due_s = host.flash.snapshot(), host.clock_s + 8 * 60
+    sound = MoteHost(MemoryFlash(snapshot), due_s)
     sound.wait(HEARTBEAT_S)
     assert sound.notices == [ReadingEvent(reading, "expired")]
-    desk = Desk(Failing(MemoryFlash(snapshot), "program"), due_s)
-    desk.wait(HOUR_S)
-    assert held(desk) == {reading: False} and not desk.notices
+    host = MoteHost(FailingFlash(MemoryFlash(snapshot), "program"), due_s)
+    host.wait(HOUR_S)
+    assert held(host) == {reading: False} and not host.notices

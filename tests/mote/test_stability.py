@@ -11,14 +11,15 @@ from frostline.mote.disseminate.guided import Guided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.root import Root
 from frostline.mote.storage.roster import Electorate
-from tests.mote.camp import Desk, blank, breaches, camp
+from tests.support.mote_host import MoteHost, blank
+from tests.support.small_mesh import breaches, small_mesh
 
 FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)
 
 
 def root_of(missing: int, last: Decision, **census: int) -> Root:
     attend = blank(SubtreeReport, motes=3_000 - missing, members=3_000 - missing, **census)
-    return Root(Desk(config=FULL_SIZE).mote.parts, Guided, attend, Electorate(3_000, 3_000), last, 100)
+    return Root(MoteHost(config=FULL_SIZE).mote.parts, Guided, attend, Electorate(3_000, 3_000), last, 100)
 
 
 def test_a_failure_does_not_send_the_next_round_to_full_rank() -> None:
@@ -46,19 +47,19 @@ def test_a_second_starved_round_in_a_row_says_that_calling_is_useless(can_carry:
 
 
 def test_a_mote_calls_no_round_while_its_ration_is_spent() -> None:
-    desk = Desk()
-    desk.wait(24 * 60)
+    host = MoteHost()
+    host.wait(24 * 60)
     for _ in range(9):
-        desk.mote.election._ration.draw()
-    desk.wait(14 * 60)
-    assert not desk.said(TreeBeacon)
-    desk.wait(10 * 60)
-    assert desk.said(TreeBeacon)
+        host.mote.election._ration.draw()
+    host.wait(14 * 60)
+    assert not host.said(TreeBeacon)
+    host.wait(10 * 60)
+    assert host.said(TreeBeacon)
 
 
 def test_harsh_ground_takes_about_one_round_an_hour(tmp_path: Path) -> None:
     ground = {"basin": {"motes": 600}, "radio": {"shadowing": "harsh"}, "readings_per_hour": 160}
-    simulator = camp(tmp_path, DEFAULT_PROTOCOL, **ground, hours=4)
+    simulator = small_mesh(tmp_path, DEFAULT_PROTOCOL, **ground, hours=4)
     simulator.run()
     rounds = Counter(len(core.store.rounds) for core in simulator.mesh.cores.values())
     assert rounds.most_common(1)[0][0] <= 5
@@ -69,5 +70,5 @@ def test_sealing_goes_on_while_links_fade(tmp_path: Path) -> None:
     """Every round loses several links of its tree."""
     fade = {"at": 0.3, "until": 6, "kind": "fade", "chance": 0.2, "minutes": 5}
     ground = {"basin": {"motes": 300}, "radio": {"neighbours": 14, "loss": 0.1}, "readings_per_hour": 80}
-    camp(tmp_path, DEFAULT_PROTOCOL, **ground, hours=6, fault=[fade], flight=[{"at": 5.9}]).run()
+    small_mesh(tmp_path, DEFAULT_PROTOCOL, **ground, hours=6, fault=[fade], flight=[{"at": 5.9}]).run()
     assert not breaches(tmp_path)

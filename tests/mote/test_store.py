@@ -16,7 +16,8 @@ from frostline.mote.storage.retention import ROUNDS_MAX
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import NEVER
 from frostline.testbed.flash import MemoryFlash
-from tests.mote.camp import MOTES, SURVEY, Desk
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import MOTES, SURVEY
 
 ROW_BYTES = 140
 LAP = FLASH_BYTES // codeword_footprint(ROW_BYTES)
@@ -32,27 +33,27 @@ def shelve(store: Store, tick: int, sealed: int | None) -> set[bytes]:
 
 
 def test_a_crowded_flash_gives_up_only_what_did_not_seal() -> None:
-    desk = Desk()
-    store, firm, tick = desk.mote.store, set(), 1
-    desk.offer()
+    host = MoteHost()
+    store, firm, tick = host.mote.store, set(), 1
+    host.offer()
     rosters = Rosters(Roster.of(1, range(MOTES - 1), MOTES))
-    desk.visit(0, rosters)
+    host.visit(0, rosters)
     while store.room_bytes() > BATCHES_MAX * codeword_footprint(ROW_BYTES):
         firm |= shelve(store, tick, None if tick % 2 else (1 << BATCHES_MAX) - 1)
         tick += 1
     for unsealed in range(tick, tick + 40):
         shelve(store, unsealed, 0)
     store.sync()
-    assert desk.visit(0, rosters).current
-    answer = desk.reboot().pull()
+    assert host.visit(0, rosters).current
+    answer = host.reboot().pull()
     assert firm <= {held.row for held in answer.codewords}
     assert answer.readings and answer.roster_version == 1
 
 
 def test_a_verdict_for_a_round_that_is_evicted_as_it_is_written_is_harmless() -> None:
-    desk = Desk()
-    desk.tell_time(2 * SURVEY.window_s)
-    store = desk.mote.store
+    host = MoteHost()
+    host.tell_time(2 * SURVEY.window_s)
+    store = host.mote.store
     for tick in range(2 * LAP):
         store.write(CodewordRecord(NEVER, BatchName(tick, 0, 0, 0).pack() + bytes(ROW_BYTES)))
         store.set_outcome(RoundName(tick, 0), 1)
@@ -61,8 +62,8 @@ def test_a_verdict_for_a_round_that_is_evicted_as_it_is_written_is_harmless() ->
 
 @pytest.mark.parametrize("hours_a_round", [1, 30], ids=["a sound clock", "a clock thirty times fast"])
 def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(hours_a_round: int) -> None:
-    desk = Desk(config=Survey("full", 3_000, 800, "", bytes(32)).config_of(0))
-    store, created = desk.mote.store, []
+    host = MoteHost(config=Survey("full", 3_000, 800, "", bytes(32)).config_of(0))
+    store, created = host.mote.store, []
     for tick in range(200):
         for _ in range(30 * hours_a_round):
             store.clock.advance(store.clock.hardware_s + 120)
@@ -72,7 +73,7 @@ def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(h
         store.set_outcome(RoundName(tick, 0), (1 << 16) - 1)
         if tick % 10 == 9:
             store.sync()
-            rebooted = Store(MemoryFlash(desk.flash.snapshot()), 0, store.retention, Telemetry())
+            rebooted = Store(MemoryFlash(host.flash.snapshot()), 0, store.retention, Telemetry())
             for life in store, rebooted:
                 whole = {name.start_tick for name, index in life.rounds.items() if len(index.addresses) == 16}
                 vouched_for = {one for one in range(tick + 1) if created[one] > life.lost_until}
@@ -82,8 +83,8 @@ def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(h
 
 def test_a_fast_clock_and_light_rounds_evict_nothing_until_the_drone_has_dated_it() -> None:
     """By the mote's clock each round takes an hour, and by the drone's six minutes."""
-    desk = Desk(config=Survey("full", 3_000, 800, "", bytes(32)).config_of(0))
-    store = desk.mote.store
+    host = MoteHost(config=Survey("full", 3_000, 800, "", bytes(32)).config_of(0))
+    store = host.mote.store
 
     def takes(tick: int) -> bool:
         for _ in range(30):
@@ -104,10 +105,10 @@ def test_a_fast_clock_and_light_rounds_evict_nothing_until_the_drone_has_dated_i
 
 @pytest.mark.parametrize("reach_hours", [0, 255])
 def test_a_backlog_is_no_evidence_that_the_rounds_before_it_are_old(reach_hours: int) -> None:
-    desk = Desk()
-    store = desk.mote.store
+    host = MoteHost()
+    store = host.mote.store
     shelve(store, 1, 1)
-    desk.wait(store.retention.period_s + 600)
+    host.wait(store.retention.period_s + 600)
     for tick in range(2, 12):
         assert store.add_codeword(BatchName(tick, 0, 0, reach_hours), store.clock.timestamp(), bytes(50))
         store.set_outcome(RoundName(tick, 0), (1 << BATCHES_MAX) - 1)
@@ -115,7 +116,7 @@ def test_a_backlog_is_no_evidence_that_the_rounds_before_it_are_old(reach_hours:
 
 
 def test_a_full_index_of_the_window_takes_no_more_and_gives_up_nothing() -> None:
-    store = Desk().mote.store
+    store = MoteHost().mote.store
     taken = [
         store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.timestamp(), bytes(50))
         for tick in range(400)
@@ -134,7 +135,7 @@ def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time() -> Non
             return super().read(address, size)
 
     flash = Hiccup()
-    store = Desk(flash).mote.store
+    store = MoteHost(flash).mote.store
     shelve(store, 1, None)
     store.sync()
     addresses = store.rounds[RoundName(1, 0)].addresses

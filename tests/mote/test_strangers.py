@@ -13,41 +13,42 @@ from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.storage.roster import parts_of
 from tests.fuzz.hostile import recording
-from tests.mote.camp import MOTES, SURVEY, Desk, blank, breaches, camp
+from tests.support.mote_host import MoteHost, blank
+from tests.support.small_mesh import MOTES, SURVEY, breaches, small_mesh
 
 WITHOUT_MOTE_0 = Roster.of(1, range(1, MOTES), MOTES)
 
 
 def test_only_a_frame_under_the_mesh_key_from_its_own_sender_is_answered() -> None:
-    desk, ask = Desk(), blank(RoundQuery, nonce=7)
-    while not desk.mote.election.due_in_s():  # or it would have nothing to answer
-        desk.wait(1)
+    host, ask = MoteHost(), blank(RoundQuery, nonce=7)
+    while not host.mote.election.due_in_s():  # or it would have nothing to answer
+        host.wait(1)
     real = pack_frame(SURVEY.mesh_key, b"", 1, 0, ask)
-    desk.call("receive_frame", 1, pack_frame(bytes(32), b"", 1, 0, ask))
-    desk.call("receive_frame", 2, real)
-    desk.wait(10)
-    assert not desk.said(RoundReply)
-    desk.call("receive_frame", 1, real)
-    desk.wait(10)
-    assert [welcome.nonce for welcome in desk.said(RoundReply)] == [7]
+    host.call("receive_frame", 1, pack_frame(bytes(32), b"", 1, 0, ask))
+    host.call("receive_frame", 2, real)
+    host.wait(10)
+    assert not host.said(RoundReply)
+    host.call("receive_frame", 1, real)
+    host.wait(10)
+    assert [welcome.nonce for welcome in host.said(RoundReply)] == [7]
 
 
 @pytest.mark.parametrize("protocol", PROTOCOLS)
 def test_all_that_was_ever_heard_played_again_seals_nothing(protocol: str) -> None:
     """The mote is rolled back to its birth, clock and all, and has only its fresh randomness."""
     recorded = recording(protocol)
-    for mote, tape in enumerate(recorded.tapes[:MOTES]):
-        desk = Desk(config=recorded.survey.config_of(mote), protocol=protocol, rng=random.Random(mote))
-        desk.offer()
-        desk.play(event for event in tape.events if event.method == "receive_frame")
-        assert not desk.notices
+    for mote, trace in enumerate(recorded.traces[:MOTES]):
+        host = MoteHost(config=recorded.survey.config_of(mote), protocol=protocol, rng=random.Random(mote))
+        host.offer()
+        host.play(event for event in trace.events if event.method == "receive_frame")
+        assert not host.notices
 
 
 @pytest.mark.parametrize("protocol", PROTOCOLS)
 @pytest.mark.parametrize("delay", [0.001, 0.05, 1])
 def test_echoes_of_every_frame_break_no_promise(tmp_path: Path, protocol: str, delay: float) -> None:
     echo = {"at": 0, "kind": "echo", "until": 4, "chance": 1, "delay": delay}
-    camp(tmp_path, protocol, hours=4, fault=[echo], flight=[{"at": 1.5}, {"at": 4}]).run()
+    small_mesh(tmp_path, protocol, hours=4, fault=[echo], flight=[{"at": 1.5}, {"at": 4}]).run()
     assert not breaches(tmp_path)
 
 
@@ -60,23 +61,23 @@ def test_replays_do_not_make_a_good_link_look_bad() -> None:
 
 
 def test_a_roster_of_nobody_is_not_adopted() -> None:
-    desk = Desk()
-    desk.hear(1, RosterPart(1, 0, bytes(MOTES // 8)))
-    assert desk.pull().roster_version == 0
+    host = MoteHost()
+    host.hear(1, RosterPart(1, 0, bytes(MOTES // 8)))
+    assert host.pull().roster_version == 0
 
 
 def test_a_request_under_another_key_gets_no_answer() -> None:
-    desk = Desk()
-    desk.pull()
+    host = MoteHost()
+    host.pull()
     for key in SURVEY.key_of(1), SURVEY.mesh_key, replace(SURVEY, master_key=b"other").key_of(0):
         for request in OpenRequest(bytes(8)), TimeSync(9_000, 9_000, 0, b""), *parts_of(WITHOUT_MOTE_0):
-            assert not desk.ask(Exchange(key, desk.mote._serving._challenge, request).request_frame(0))
-    assert desk.mote.clock.correction_s == 0
-    assert desk.pull().roster_version == 0
+            assert not host.ask(Exchange(key, host.mote._serving._challenge, request).request_frame(0))
+    assert host.mote.clock.correction_s == 0
+    assert host.pull().roster_version == 0
 
 
 def test_an_older_roster_is_not_adopted() -> None:
-    desk = Desk()
-    desk.brief(0, WITHOUT_MOTE_0)
-    desk.brief(0, Roster.everyone(MOTES))
-    assert desk.pull().roster_version == 1
+    host = MoteHost()
+    host.brief(0, WITHOUT_MOTE_0)
+    host.brief(0, Roster.everyone(MOTES))
+    assert host.pull().roster_version == 1

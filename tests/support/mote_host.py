@@ -1,16 +1,14 @@
-"""What the mote's tests share: a camp of 64 real motes, one mote on a desk, and a tape of a mote's inputs.
+"""One real mote, driven by hand or by a recorded trace of its inputs.
 
-A mote is a function of its flash, its randomness and its inputs. So a tape recorded in the camp takes a new
-mote to any stage of a real round, with no need of the other 63.
+A mote is a function of its flash, its randomness and its inputs. So a trace recorded in a small mesh takes a
+new mote to any state of a real round, with no need of the other 63.
 """
 
 import random
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
-from pathlib import Path
 from typing import Any, NamedTuple
 
-from frostline.audit.check import check_run
 from frostline.drone.dump import take_all
 from frostline.drone.index_cache import IndexCache
 from frostline.drone.rosters import Rosters
@@ -19,59 +17,21 @@ from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats.answer import NONCE_BYTES, Answer, AnswerFile, FlightId
 from frostline.formats.frames import Message, open_frame, pack_frame
 from frostline.formats.roster import Roster
-from frostline.formats.survey import FRAME_BYTES, MoteConfig, Survey
+from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.formats.visit import in_pieces
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.time.clock import LAST_S
 from frostline.testbed.flash import MemoryFlash, deployed
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from tests.support.small_mesh import SURVEY
 
-MOTES = 64
-SURVEY = Survey("desk", MOTES, 40, DEFAULT_PROTOCOL, bytes(32))
 PAYLOAD = bytes(range(64))
-
-
-def camp(out: Path, protocol: str, factory: MoteFactory | None = None, **scenario: Any) -> Simulator:
-    table = {
-        "name": "camp",
-        "seed": 1,
-        "hours": 2,
-        "readings_per_hour": SURVEY.readings_per_hour,
-        "basin": {"motes": MOTES},
-        "radio": {"neighbours": 8, "loss": 0.1},
-    }
-    return Simulator(resolve_scenario(table | scenario), out, protocol, factory)
-
-
-def breaches(out: Path) -> dict[str, list[str]]:
-    """By promise, for those that the run broke."""
-    return {promise: finding.breaches for promise, finding in check_run(out).items() if finding.breaches}
 
 
 def blank(kind: Any, **fields: object) -> Any:
     """A message that is all zeros but for these fields."""
     return kind(**{name: annotation() for name, annotation in kind.__annotations__.items()} | fields)
-
-
-def fail(*arguments: object) -> None:
-    raise OSError("the chip does not answer")
-
-
-class Failing:
-    """A chip of which one operation always fails."""
-
-    def __init__(self, flash: Flash, operation: str) -> None:
-        self.read, self.program, self.erase, self.sync = flash.read, flash.program, flash.erase, flash.sync
-        setattr(self, operation, fail)
-
-
-def with_dead_flash(motes: Container[int], operation: str = "program") -> MoteFactory:
-    return lambda config, flash, *rest: Mote(
-        config, Failing(flash, operation) if config.mote in motes else flash, *rest
-    )
 
 
 class _OneKey(NamedTuple):
@@ -108,8 +68,8 @@ def pull(mote: Mote, config: MoteConfig, clock_s: float) -> Answer:
     return file.body.unpack()
 
 
-class Desk:
-    """Hosts one mote, and fails the test if it overfills a frame or leaves its alarm in the past."""
+class MoteHost:
+    """Hosts one mote, and fails the test if it overfills a frame or leaves its timer in the past."""
 
     def __init__(
         self,
@@ -119,20 +79,18 @@ class Desk:
         protocol: str = DEFAULT_PROTOCOL,
         rng: random.Random | None = None,
     ) -> None:
-        self.flash, self.clock_s, self.config = (
-            flash or MemoryFlash(deployed()),
-            clock_s,
-            config or SURVEY.config_of(0),
-        )
+        self.flash = flash or MemoryFlash(deployed())
+        self.clock_s = clock_s
+        self.config = config or SURVEY.config_of(0)
         self.mote = Mote(self.config, self.flash, rng or random.Random(clock_s), clock_s, protocol)
         self.sent: list[bytes] = []
         self.notices: list[ReadingEvent] = []
         self._protocol = protocol
         self._collect()
 
-    def reboot(self, down_s: float = 1.0) -> "Desk":
+    def reboot(self, down_s: float = 1.0) -> "MoteHost":
         self.flash.cut_power(random.Random(self.clock_s))
-        return Desk(self.flash, self.clock_s + down_s, self.config, self._protocol)
+        return MoteHost(self.flash, self.clock_s + down_s, self.config, self._protocol)
 
     def call(self, method: str, *arguments: object) -> Any:
         try:
@@ -153,7 +111,7 @@ class Desk:
             self.call("handle_timer")
         self.clock_s = max(self.clock_s, clock_s)
 
-    def play(self, events: Iterable["Event"]) -> None:
+    def play(self, events: Iterable["Input"]) -> None:
         for method, arguments, clock_s in events:
             self.wait_until(clock_s)
             self.call(method, *arguments)
@@ -181,7 +139,7 @@ class Desk:
         return in_pieces(self.call("handle_request", frame) or b"", FRAME_BYTES)
 
     def visit(self, now_s: float | None = None, rosters: Rosters | None = None) -> AnswerFile:
-        """All that it has, as the drone judges it. True time is the desk's clock, unless it is given."""
+        """All that it has, as the drone judges it. True time is the host's clock, unless it is given."""
         now_s = min(max(self.clock_s, 0), LAST_S - 1) if now_s is None else now_s
         file = call_on(self.ask, self.config, now_s, rosters)
         assert file, "the mote did not answer the drone"
@@ -212,33 +170,37 @@ class Desk:
         self.mote.notices.clear()
 
 
-class Event(NamedTuple):
+class Input(NamedTuple):
+    """One call on a mote."""
+
     method: str
     arguments: tuple[Any, ...]
     clock_s: float
 
 
-class Tape(NamedTuple):
+class InputTrace(NamedTuple):
     """One life of one mote."""
 
-    boot: Callable[[], Desk]
-    events: list[Event]
+    boot: Callable[[], MoteHost]
+    events: list[Input]
 
 
-def recorder(tapes: list[Tape]) -> MoteFactory:
-    """Makes real motes that each add a tape to the list."""
+def recorder(traces: list[InputTrace]) -> MoteFactory:
+    """Makes real motes that each add a trace to the list."""
 
     def make(
         config: MoteConfig, flash: MemoryFlash, rng: random.Random, clock_s: float, protocol: str
     ) -> Mote:
         snapshot, seed = flash.snapshot(), rng.random()
-        tape = Tape(lambda: Desk(MemoryFlash(snapshot), clock_s, config, protocol, random.Random(seed)), [])
-        tapes.append(tape)
+        trace = InputTrace(
+            lambda: MoteHost(MemoryFlash(snapshot), clock_s, config, protocol, random.Random(seed)), []
+        )
+        traces.append(trace)
         mote = Mote(config, flash, random.Random(seed), clock_s, protocol)
 
         def recording(method: str, real: Callable[..., Any]) -> Callable[..., Any]:
             def call(*arguments: Any) -> Any:
-                tape.events.append(Event(method, arguments[:-1], arguments[-1]))
+                trace.events.append(Input(method, arguments[:-1], arguments[-1]))
                 return real(*arguments)
 
             return call
