@@ -12,6 +12,7 @@ import click
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.scenario.resolve import load_scenario
 from frostline.testbed.scenario.resolved import FlightPlan
+from frostline.testbed.script import fly_planned
 from frostline.testbed.sim.simulator import Simulator
 
 
@@ -21,7 +22,7 @@ class Metered(Simulator):
     def fly(self, flight: FlightPlan) -> None:
         self.exchanges = self.replies = self.reply_bytes = 0
         began_s = time.process_time()
-        self._folder.fly(flight, self.drone, self)
+        fly_planned(flight, self.survey, self.drone, self, self.folder)
         click.echo(
             f"flight {flight.number}: {time.process_time() - began_s:.1f} s of processor,"
             f" {self.replies:,} bursts of {self.reply_bytes / 1e6:.1f} MB in {self.exchanges:,} steps"
