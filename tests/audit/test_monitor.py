@@ -84,7 +84,7 @@ def test_a_seal_before_its_time_that_the_next_round_makes_good(tmp_path: Path) -
 
     found = monitored(tmp_path, Hasty, flight=[{"at": 2.9}])
     assert "fewer than 40" in found
-    assert "huddled" in found
+    assert "concentrated" in found
     assert "could not decode" in found
     assert not check_run(tmp_path)["2"].breaches
 

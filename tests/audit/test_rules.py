@@ -54,16 +54,16 @@ def test_retired_motes_are_left_out_of_the_count_from_then_on() -> None:
 def test_a_mote_that_rejoins_is_excused_until_a_window_after_the_old_roster_closes() -> None:
     flights = [call(1, range(50)), call(2, range(MOTES), briefs=(59,)), call(8, range(MOTES))]
     history = History(quiet(flights=flights))
-    assert [history.is_excused(59, at) for at in (0.5, 18.9, 19.1)] == [False, True, False]
+    assert [history.excuses.at(at)[59] for at in (0.5, 18.9, 19.1)] == [False, True, False]
     flights[1] = call(2, range(MOTES))
-    assert not History(quiet(flights=flights)).is_excused(59, 13.1)
+    assert not History(quiet(flights=flights)).excuses.at(13.1)[59]
 
 
 @pytest.mark.parametrize("kind", ["wipe", "rollback", "corrupt", "skew"])
 def test_every_excuse_ends_with_the_window(kind: str) -> None:
     history = History(quiet(hit(kind, 1.2, 1.5)))
-    assert history.is_excused(0, 11.9)
-    assert not history.is_excused(0, 12.1)
+    assert history.excuses.at(11.9)[0]
+    assert not history.excuses.at(12.1)[0]
 
 
 def test_a_mote_that_was_down_in_the_last_hour_may_be_counted_silent() -> None:
@@ -90,14 +90,14 @@ def test_no_seal_is_owed_from_fewer_motes_than_promise_1_takes() -> None:
     assert judge(run).verdict == "untested"
 
 
-@pytest.mark.parametrize(("wiped", "is_relapse"), [(50, True), (49, False)])
-def test_only_seals_made_with_nobody_who_knows_better_are_excused(wiped: int, is_relapse: bool) -> None:
+@pytest.mark.parametrize(("wiped", "is_split_brain"), [(50, True), (49, False)])
+def test_only_seals_made_with_nobody_who_knows_better_are_excused(wiped: int, is_split_brain: bool) -> None:
     wipe = FaultRow("wipe", 2, 3, 0, 0, list(range(wiped)))
     history = History(
         quiet(fault("freeze", 10, 0.5, 3), wipe, flights=[call(1, range(50)), call(6, range(MOTES))])
     )
     excused = {int(row.at) for row in set(history.record.ledger) - set(history.safely_sealed)}
-    assert excused == ({3, 4, 5, 6} if is_relapse else set())
+    assert excused == ({3, 4, 5, 6} if is_split_brain else set())
 
 
 @pytest.mark.parametrize(
@@ -153,9 +153,7 @@ CREEP = [hit("skew", 2 + step / 100, hours=0.03) for step in range(100)]
 )
 def test_when_a_reading_of_hour_1_may_expire(faults: list[FaultRow], expired_at: float, verdict: str) -> None:
     ledger = [LedgerRow(1, 0, b"", "accepted", "id", math.inf, expired_at)]
-    checker = NoLoss(History(quiet(*faults, ledger=ledger)), 1)
-    checker.conclude()
-    assert checker.finding.verdict == verdict
+    assert judge(quiet(*faults, ledger=ledger), NoLoss).verdict == verdict
 
 
 @pytest.mark.parametrize(
@@ -171,9 +169,7 @@ def test_when_a_reading_of_hour_1_may_expire(faults: list[FaultRow], expired_at:
     ],
 )
 def test_what_earns_another_budget_of_frames(faults: list[FaultRow], frames: int, verdict: str) -> None:
-    checker = Budgets(History(quiet(*faults, radio=[RadioHour(5, 0, frames, 0, frames, 0)])), 1)
-    checker.conclude()
-    assert checker.finding.verdict == verdict
+    assert judge(quiet(*faults, radio=[RadioHour(5, 0, frames, 0, frames, 0)]), Budgets).verdict == verdict
 
 
 @pytest.mark.parametrize(

@@ -11,6 +11,8 @@ import pytest
 
 from frostline.audit.finding import Finding
 from frostline.audit.history import History
+from frostline.audit.promises.base import Checker
+from frostline.audit.promises.p3_no_loss import NoLoss
 from frostline.audit.promises.p7_liveness import Liveness
 from frostline.audit.record import FaultRow, FlightRow, LedgerRow, RadioHour, Record
 from frostline.formats.survey import Survey
@@ -41,8 +43,8 @@ def roll_call(at: float, answered: int) -> FlightRow:
     return FlightRow(0, at, True, dict.fromkeys(range(answered), True))
 
 
-def judge(run: Record) -> Finding:
-    checker = Liveness(History(run), jobs=1)
+def judge(run: Record, promise: type[Checker] = Liveness) -> Finding:
+    checker = promise(History(run), jobs=1)
     checker.conclude()
     return checker.finding
 
@@ -127,17 +129,17 @@ def test_only_some_faults_excuse_a_mote_from_counting() -> None:
     history = History(
         record(lambda at: at, *faults, flights=[FlightRow(0, 3, True, dict.fromkeys(range(59), False))])
     )
-    assert [mote for mote in range(MOTES) if history.is_excused(mote, 4)] == [5, 6, 7, 8, 59]
-    assert not any(history.is_excused(mote, 0.9) for mote in range(MOTES))
+    assert [mote for mote in range(MOTES) if history.excuses.at(4)[mote]] == [5, 6, 7, 8, 59]
+    assert not any(history.excuses.at(0.9)[mote] for mote in range(MOTES))
     seen_current = History(record(lambda at: at, *faults, flights=[roll_call(3, 59)]))
-    assert [mote for mote in range(MOTES) if seen_current.is_excused(mote, 4)] == [59]
+    assert [mote for mote in range(MOTES) if seen_current.excuses.at(4)[mote]] == [59]
 
 
 def test_an_excuse_ends_once_the_mote_is_seen_to_be_current() -> None:
     faults = FaultRow("wipe", 1, 2, 0, 0, [0]), FaultRow("crash", 10, 11, 0, 0, [0])
     history = History(record(lambda at: at, *faults, flights=[roll_call(6, MOTES)]))
-    assert history.is_excused(0, 5)
-    assert not history.is_excused(0, 11.5)
+    assert history.excuses.at(5)[0]
+    assert not history.excuses.at(11.5)[0]
 
 
 @pytest.mark.parametrize(
@@ -154,6 +156,39 @@ def test_a_backlog_has_six_hours_or_twice_its_wait(
         judge(record(lambda at: sealed if at < healed else at + 1, outage, flights=flights)).verdict
         == verdict
     )
+
+
+@pytest.mark.parametrize(
+    ("window_hours", "expired_at", "broken"),
+    [
+        (7, 7.99, ["3"]),  # too early for those that were taken after hour 1
+        (7, 8.0, ["3", "7"]),  # not before the backlog was due
+        (6, math.inf, ["3"]),  # the window ends first, though no expiry is reported
+        (7, math.inf, ["3", "7"]),
+    ],
+)
+def test_a_backlog_is_owed_no_seal_once_it_has_expired(
+    window_hours: int, expired_at: float, broken: list[str]
+) -> None:
+    assert broken_by_an_unsealed_backlog(window_hours, lambda at: expired_at) == broken
+
+
+@pytest.mark.parametrize(("steps", "broken"), [(0, ["3"]), (5, [])])
+def test_only_a_clock_that_crept_lets_a_backlog_off_by_an_early_expiry(steps: int, broken: list[str]) -> None:
+    creep = [
+        FaultRow("skew", 3 + step / 10, math.inf, 0, 0, list(range(10)), hours=0.22) for step in range(steps)
+    ]
+    assert broken_by_an_unsealed_backlog(7, lambda at: at + 5.95, *creep) == broken
+
+
+def broken_by_an_unsealed_backlog(
+    window_hours: int, expire: Callable[[float], float], *faults: FaultRow
+) -> list[str]:
+    """The readings of hours 0 to 2 wait for a partition to heal, are due at hour 8, and never seal."""
+    run = record(lambda at: math.inf if at < 2 else at + 1, fault("partition", 20, until=2), *faults)
+    ledger = [row._replace(expired_at=expire(row.at)) if row.at < 2 else row for row in run.ledger]
+    run = replace(run, ledger=ledger, survey=replace(SURVEY, window_hours=window_hours))
+    return [checker.promise for checker in (NoLoss, Liveness) if judge(run, checker).breaches]
 
 
 def test_a_reading_lost_long_ago_does_not_lengthen_a_backlogs_wait() -> None:

@@ -12,7 +12,7 @@ from typing import Any
 
 import pytest
 
-from frostline.audit import history
+from frostline.audit import timeline
 from frostline.audit.check import check_run
 from frostline.formats.survey import MoteConfig
 from frostline.mote.mote import Mote
@@ -91,7 +91,7 @@ def test_sealing_goes_on_under_churn_on_a_busy_machine(
     ]
     play(tmp_path, 2, hours=8, fault=churn, flight=[{"at": 8}])
     # Promise 7 lets motes that were down in the last hour be counted silent, which would excuse all of this.
-    monkeypatch.setattr(history, "_SETTLING_HOURS", 0)
+    monkeypatch.setattr(timeline, "_SETTLING_HOURS", 0)
     findings = check_run(tmp_path)
     assert findings["7"].verdict == "kept"
     assert not any(finding.breaches for finding in findings.values())

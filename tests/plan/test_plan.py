@@ -130,9 +130,9 @@ def test_budgets_that_fail_say_what_to_do(tmp_path: Path) -> None:
 def test_the_flash_needed_is_not_lowered_by_hours_that_have_expired(tmp_path: Path) -> None:
     """A short run is rewritten as 200 hours whose flash was full by the end of the first window."""
     table = {"name": "long", "seed": 1, "hours": 2, "readings_per_hour": 30}
-    season = resolve_scenario(table | {"basin": {"motes": 60}, "radio": {"neighbours": 12, "loss": 0.1}})
-    site, run = Site.of(season.basin, None), tmp_path / "run"
-    play(season, site, 2, run, lambda _: None)
+    scenario = resolve_scenario(table | {"basin": {"motes": 60}, "radio": {"neighbours": 12, "loss": 0.1}})
+    site, run = Site.of(scenario.basin, None), tmp_path / "run"
+    play(scenario, site, 2, run, lambda _: None)
     (run / "run.json").write_text(json.dumps({"hours": 200, "lag_s": 0}))
     ledger = [f"{n / 30},0,00,accepted,{n},{n / 30 + 0.01}," for n in range(200 * 30)]
     (run / "ledger.csv").write_text(
@@ -147,11 +147,13 @@ def test_the_flash_needed_is_not_lowered_by_hours_that_have_expired(tmp_path: Pa
 
 def test_hours_past_the_end_of_a_scenarios_readings_are_refused(tmp_path: Path) -> None:
     proposal = read_proposal(OUTLINE, Options(motes=50, readings_per_hour=9))
-    season = replace(proposal.season, traffic={hour: proposal.season.offers_in(hour) for hour in range(2)})
+    scenario = replace(
+        proposal.scenario, traffic={hour: proposal.scenario.offers_in(hour) for hour in range(2)}
+    )
     with pytest.raises(UserError, match="readings last 2 hours, and --hours is 3"):
-        SurveyPlan(replace(proposal, season=season), tmp_path / "plan", extra=0, hours=3)
+        SurveyPlan(replace(proposal, scenario=scenario), tmp_path / "plan", extra=0, hours=3)
     assert not (tmp_path / "plan").exists()
-    assert SurveyPlan(replace(proposal, season=season), tmp_path / "plan", extra=0, hours=2).trials
+    assert SurveyPlan(replace(proposal, scenario=scenario), tmp_path / "plan", extra=0, hours=2).runs
 
 
 def test_of_measured_links_only_those_good_both_ways_count(tmp_path: Path) -> None:

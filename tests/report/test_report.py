@@ -68,7 +68,7 @@ def test_rank_is_full_just_when_the_decoder_has_enough(landslide: RunReport) -> 
     evidence = FlightEvidence(History(record), record.flights[1])
     order = np.array(list(evidence.flight.current))
     order = order[np.argsort(np.random.default_rng(1).random(len(order)))].tolist()
-    needed = landslide.pulls[1].needed[0]
+    needed = landslide.flights[1].needed[0]
     owed = {row.reading for row in evidence.owed}
     assert owed <= evidence.decode("enough", order[:needed]).returned
     assert not owed <= evidence.decode("one short", order[: needed - 1]).returned

@@ -51,12 +51,16 @@ def blind_set(
 
 
 class _Search:
+    """The tableau of one search for a hyperplane that holds many codewords."""
+
     def __init__(
         self, vectors: NDArray[np.uint8], holders: Motes, places_m: Points, rng: random.Random
     ) -> None:
         self._tableau = vectors.T.copy()
         self._free = list(range(len(self._tableau)))
-        self._holders, self._places_m, self._rng = holders, places_m, rng
+        self._holders = holders
+        self._places_m = places_m
+        self._rng = rng
         self._weights = 1 / np.bincount(holders)[holders]  # a mote is blind only with all its codewords
 
     def outside(self) -> Mask:
@@ -74,13 +78,14 @@ class _Search:
         while len(self._free) > 1:
             keys = self._directions()[nearest]
             _, firsts, bundles = np.unique(keys, return_index=True, return_inverse=True)
-            totals = np.bincount(bundles, weights * (keys != 0))
+            totals = np.bincount(bundles, np.where(keys, weights, 0))
             if not totals.any():
                 return
             self._pivot(int(nearest[firsts[totals == totals.max()].min()]))
 
     def swap(self) -> None:
-        before, lost = (self._tableau.copy(), self._free.copy()), self._motes_outside()
+        before = (self._tableau.copy(), self._free.copy())
+        lost = self._motes_outside()
         spent = len(self._tableau) - len(self._free)
         for _ in range(min(spent, self._rng.randint(1, 2 + spent // self._rng.choice((2, 8))))):
             self._free_a_cheap_row()

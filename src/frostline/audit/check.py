@@ -29,29 +29,19 @@ def check_run(
     """
     say("reading the record")
     history = History(read_record(path))
-    archived = ArchiveIntegrity(history, jobs)
-    if archive:
-        archived.examine_given(archive)
-    findings = check_history(
-        history, history.record.flights, jobs, _ignore if archive else archived.examine, say
-    )
-    archived.conclude()
-    return findings | {archived.promise: archived.finding}
-
-
-def _ignore(_evidence: FlightEvidence) -> None:
-    pass
+    return check_history(history, history.record.flights, jobs, say, archive)
 
 
 def check_history(
     history: History,
     flights: Iterable[FlightRow],
     jobs: int,
-    on_evidence: Callable[[FlightEvidence], None] = _ignore,
-    say: Callable[[str], None] = lambda _: None,
+    say: Callable[[str], None],
+    archive: Path | None = None,
+    on_evidence: Callable[[FlightEvidence], None] = lambda _: None,
 ) -> dict[str, Finding]:
-    """Only the answers of `flights` are opened, and `on_evidence` is shown each lot."""
-    checkers = [checker(history, jobs) for checker in _CHECKERS]
+    """Only the answers of `flights` are opened, and `on_evidence` is shown those of each."""
+    checkers = [*(checker(history, jobs) for checker in _CHECKERS), ArchiveIntegrity(history, jobs, archive)]
     for flight in flights:
         say(f"flight {flight.number}: decoding its answers")
         evidence = FlightEvidence(history, flight)

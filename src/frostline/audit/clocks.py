@@ -6,7 +6,7 @@ from collections import defaultdict
 from itertools import accumulate
 from typing import NamedTuple
 
-from frostline.audit.history import BOOTS, History
+from frostline.audit.timeline import BOOTS, Timeline
 
 _UNNOTICED_HOURS_MAX = 0.25  # of one step: a mote that reboots counts a short absence as time passed
 
@@ -19,16 +19,19 @@ class Jumps(NamedTuple):
 
 
 class Clocks:
-    def __init__(self, history: History) -> None:
-        self._history, self._lag_hours = history, history.record.lag_hours
+    """Each mote's clock jumps, and the flights that set its clock."""
+
+    def __init__(self, timeline: Timeline) -> None:
+        self._timeline = timeline
+        self._lag_hours = timeline.record.lag_hours
         self._settings: dict[int, list[float]] = defaultdict(list)
-        for flight in history.record.flights:
+        for flight in timeline.record.flights:
             for mote in flight.current:
                 self._settings[mote].append(flight.at)
         self._times: dict[int, list[float]] = {}
         self._totals: dict[int, list[Jumps]] = {}
-        for mote in range(history.record.survey.deployed):
-            if skews := sorted(history.faults_of(mote, ["skew"]), key=lambda fault: fault.at):
+        for mote in range(timeline.record.survey.deployed):
+            if skews := sorted(timeline.faults_of(mote, ["skew"]), key=lambda fault: fault.at):
                 back = accumulate((max(-fault.hours, 0) for fault in skews), initial=0.0)
                 forward = accumulate((max(fault.hours, 0) for fault in skews), initial=0.0)
                 self._times[mote] = [fault.at for fault in skews]
@@ -37,14 +40,15 @@ class Clocks:
     def jumps(self, mote: int, after: float, by: float) -> Jumps:
         if mote not in self._times:
             return Jumps(0, 0)
-        times, totals = self._times[mote], self._totals[mote]
+        times = self._times[mote]
+        totals = self._totals[mote]
         first = totals[bisect_right(times, after - self._lag_hours)]
         last = totals[bisect_right(times, by + self._lag_hours)]
         return Jumps(last.back - first.back, last.forward - first.forward)
 
     def crept(self, mote: int, after: float, by: float) -> float:
         """Hours forward that the mote may take for time passed. A long step it can notice."""
-        skews = self._history.faults_of(mote, ["skew"], by + self._lag_hours)
+        skews = self._timeline.faults_of(mote, ["skew"], by + self._lag_hours)
         steps = (skew.hours for skew in skews if skew.hours > 0 and skew.at > after - self._lag_hours)
         return sum(min(step, _UNNOTICED_HOURS_MAX) for step in steps)
 
@@ -64,5 +68,5 @@ class Clocks:
 
     def _may_be_undone(self, mote: int, setting: float, by: float) -> bool:
         """A running mote has the setting in RAM too, so damaged flash undoes it only with a boot."""
-        boots = self._history.faults_of(mote, BOOTS, by + self._lag_hours)
-        return bool(boots) and self._history.may_have_lost(mote, setting, max(boot.until for boot in boots))
+        boots = self._timeline.faults_of(mote, BOOTS, by + self._lag_hours)
+        return bool(boots) and self._timeline.may_have_lost(mote, setting, max(boot.until for boot in boots))

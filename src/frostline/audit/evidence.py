@@ -1,7 +1,7 @@
 """What one flight brought back, set beside what the ledger says that it owed.
 
 Codewords are read as `frostline inspect` shows them. A reading may lie in several batches, and any one of
-them is enough, so owed readings are sorted into *debts* by the set of batches that hold them.
+them is enough, so owed readings are sorted into groups by the set of batches that hold them.
 """
 
 import random
@@ -46,7 +46,8 @@ class BatchMatrix(NamedTuple):
         row_places = places[self.holders]
         order = np.argsort(row_places)
         generation_size = self.vectors.shape[1]
-        basis, rows = Basis(generation_size), self.vectors.take(order, axis=0).tobytes()
+        basis = Basis(generation_size)
+        rows = self.vectors.take(order, axis=0).tobytes()
         innovative: list[int] = []
         for first in range(0, len(order), _ROWS_AT_A_TIME):
             some = rows[first * generation_size : (first + _ROWS_AT_A_TIME) * generation_size]
@@ -62,6 +63,8 @@ class BatchMatrix(NamedTuple):
 
 
 class DueReadings(NamedTuple):
+    """Readings that a flight must bring back, which lie in the same batches. Any one batch is enough."""
+
     batches: tuple[int, ...]
     readings: list[LedgerRow]
 
@@ -87,8 +90,11 @@ def symbols_of(
 
 
 class _BatchRows:
+    """The codewords of one shape, while they are being read."""
+
     def __init__(self, shape: CodewordShape) -> None:
-        self.shape, self.generation_size = shape, shape.generation_size
+        self.shape = shape
+        self.generation_size = shape.generation_size
         self.basis = Basis(shape.generation_size)
         self.holders = array("q")
         self.vectors = bytearray()
@@ -96,8 +102,12 @@ class _BatchRows:
 
 
 class FlightEvidence:
+    """One flight's batches, the readings due from it, and every decode that was tried on its answers."""
+
     def __init__(self, history: History, flight: FlightRow) -> None:
-        self.history, self.flight, self.record = history, flight, history.record
+        self.history = history
+        self.flight = flight
+        self.record = history.record
         self.name = f"flight {flight.number} at hour {flight.at:.3f}"
         self.rng = random.Random(flight.number)
         excused = history.excuses.at(flight.at)
@@ -120,7 +130,7 @@ class FlightEvidence:
         self.groups = [DueReadings(*group) for group in groups.items()]
 
     def decode(self, label: str, motes: Iterable[int], also: Iterable[bytes] = ()) -> DecodeAttempt:
-        """Every trial is kept, so that each can be held to promise 4."""
+        """Every attempt is kept, so that each can be held to promise 4."""
         chosen = list(motes)
         answers = (self.record.answer(self.flight, mote) for mote in chosen)
         decoded = decode(self.record.survey, chain(also, answers))

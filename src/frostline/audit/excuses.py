@@ -14,8 +14,11 @@ from frostline.audit.rosters import RosterHistory
 
 
 class Excuses:
+    """Says which motes have an excuse at any hour."""
+
     def __init__(self, record: Record, rosters: RosterHistory) -> None:
-        self._record, self._rosters = record, rosters
+        self._record = record
+        self._rosters = rosters
         never = np.full(record.survey.deployed, -math.inf)
         self._fault_times: list[float] = []
         self._stale_until = [never]  # by mote, after each of those faults

@@ -24,9 +24,8 @@ class Finding:
     def breach(self, what: str, cases: list[str]) -> None:
         """One line for all the cases of a kind, if there are any."""
         if cases:
-            self.breaches.append(
-                f"{what}: {cases[0]}" + (f" (and {len(cases) - 1:,} more)" * (len(cases) > 1))
-            )
+            more = f" (and {len(cases) - 1:,} more)" if len(cases) > 1 else ""
+            self.breaches.append(f"{what}: {cases[0]}{more}")
 
     def count(self, figure: str, amount: float = 1) -> None:
         self.figures[figure] = self.figures.get(figure, 0) + amount

@@ -6,14 +6,12 @@ first roster, and a rollback to the one that it knew then.
 
 from bisect import bisect_left
 from collections import defaultdict
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from frostline.audit.record import HOLDERS_MIN, FaultRow, LedgerRow, Mask, Motes
-
-if TYPE_CHECKING:
-    from frostline.audit.history import History
+from frostline.audit.timeline import Timeline
 
 _LEARNING_HOURS = 0.5
 
@@ -27,32 +25,33 @@ class SplitBrain(NamedTuple):
 
 
 class RosterKnowledge:
-    """`known` is indexed by spell, then mote."""
+    """`known` is indexed by interval, then mote."""
 
-    def __init__(self, history: "History") -> None:
-        self._history, self._versions = history, history.rosters.versions
+    def __init__(self, timeline: Timeline) -> None:
+        self._timeline = timeline
+        self._versions = timeline.rosters.versions
         self.known: list[Motes] = []
         self.split_brains: list[SplitBrain] = []
         self._losses: dict[int, list[FaultRow]] = defaultdict(list)
-        for fault in history.record.faults:
+        for fault in timeline.record.faults:
             if fault.kind in ("wipe", "rollback"):
-                self._losses[history.interval_at(fault.at)].append(fault)
+                self._losses[timeline.interval_at(fault.at)].append(fault)
         self._handed: dict[int, list[Motes]] = defaultdict(list)
-        for flight, handed in zip(history.rosters.flights, history.rosters.handed, strict=True):
-            self._handed[history.interval_at(flight.at)].append(handed)
-        known = best_ever = np.zeros(history.record.survey.deployed, dtype=np.intp)
+        for flight, handed in zip(timeline.rosters.flights, timeline.rosters.handed, strict=True):
+            self._handed[timeline.interval_at(flight.at)].append(handed)
+        known = best_ever = np.zeros(timeline.record.survey.deployed, dtype=np.intp)
         self._listened_hours = np.zeros(len(known))
-        for interval, start in enumerate(history.starts):
+        for interval, start in enumerate(timeline.starts):
             self.known.append(known := self._after_events(interval, known))
             best_ever = np.maximum(best_ever, known)
-            if (known[history.up[interval]] < history.rosters.number_at(start)).any():
+            if (known[timeline.up[interval]] < timeline.rosters.number_at(start)).any():
                 known = self._after_talking(interval, known, best_ever > known)
 
     def roster_of(self, interval: int, part: Mask) -> int:
         return int(self.known[interval][part].max(initial=0))
 
     def is_sealed_in_a_split_brain(self, row: LedgerRow) -> bool:
-        """Its round may end a little after the relapse does."""
+        """Its round may end a little after the split brain does."""
         return any(
             at <= row.sealed_at <= until + _LEARNING_HOURS and motes[row.mote]
             for at, until, motes in self.split_brains
@@ -60,7 +59,7 @@ class RosterKnowledge:
 
     def _after_events(self, interval: int, known: Motes) -> Motes:
         for fault in self._losses.get(interval, ()):
-            then = bisect_left(self._history.starts, fault.to) - 1
+            then = bisect_left(self._timeline.starts, fault.to) - 1
             known = known.copy()
             known[fault.motes] = self.known[then][fault.motes] if then >= 0 else 0
             self._listened_hours[fault.motes] = 0
@@ -69,9 +68,10 @@ class RosterKnowledge:
         return known
 
     def _after_talking(self, interval: int, known: Motes, forgot: Mask) -> Motes:
-        history = self._history
-        start, end = history.starts[interval], history.end_of(interval)
-        labels, up = history.labels(interval, history.up[interval]), history.up[interval]
+        timeline = self._timeline
+        start, end = timeline.starts[interval], timeline.end_of(interval)
+        labels = timeline.labels(interval, timeline.up[interval])
+        up = timeline.up[interval]
         best = np.zeros(len(known), dtype=np.intp)  # by part
         np.maximum.at(best, labels, known)
         for label in np.unique(labels[forgot & up]).tolist():
@@ -86,6 +86,7 @@ class RosterKnowledge:
 
     def _can_seal_unaware(self, part: Mask, number: int, at: float) -> bool:
         roster = self._versions[number].members
-        size, quorum = int(roster.sum()), self._history.record.survey.quorum
+        size = int(roster.sum())
+        quorum = self._timeline.record.survey.quorum
         is_enough = (part & roster).sum() > max(size - quorum, size // 2, HOLDERS_MIN)
         return bool(is_enough) and self._versions[number].closed_at <= at

@@ -1,4 +1,6 @@
-"""Necks, by promise 7's arithmetic. Nothing that a mote sent or spent comes into it.
+"""Necks and lasting splits, which delay sealing through no fault of the protocol.
+
+Both follow from promise 7's arithmetic. Nothing that a mote sent or spent comes into it.
 
 A *neck* is a smallest set of motes whose loss parts two sides. They are looked for by minimum cuts between
 patches at the basin's far ends and round its busiest source. One that is missed excuses nothing.
@@ -20,7 +22,6 @@ from scipy.sparse.csgraph import (
 )
 
 from frostline.audit.history import History
-from frostline.audit.obstacles import describe
 from frostline.audit.record import Mask, Motes
 from frostline.formats.survey import FRAMES_PER_HOUR
 
@@ -40,6 +41,8 @@ class Neck(NamedTuple):
 
 
 class _Cut(NamedTuple):
+    """A smallest set of motes that parts two sides, and the readings an hour that it can pass."""
+
     motes: Motes
     smaller: Mask
     larger: Mask
@@ -67,6 +70,27 @@ def binding_necks(history: History) -> list[Neck]:
     return necks
 
 
+def lasting_split(history: History) -> str | None:
+    """Living motes of the roster, too many to seal without, that are still cut off as the run ends."""
+    cut_off = history.up & history.roster & ~history.joined
+    split = 3 * cut_off.sum(axis=1) > 2 * history.record.survey.quorum
+    if not split[-1]:
+        return None
+    since = history.stretches(split)[-1][0]
+    last = len(split) - 1
+    parts = " and ".join(_describe(history, part) for part in history.parts(last, history.up[last], 2))
+    return (
+        f"a lasting split since hour {since:g}, which no roll call cures: {cut_off[-1].sum():,} living motes"
+        f" are cut off, and the largest parts are {parts}"
+    )
+
+
+def _describe(history: History, motes: Motes) -> str:
+    x_m, y_m = history.record.positions_m[motes].mean(axis=0)
+    who = f"mote {motes[0]}" if len(motes) == 1 else f"{len(motes):,} motes"
+    return f"{who} round ({x_m:.0f}, {y_m:.0f})"
+
+
 def _offers_by_hour(history: History) -> dict[int, Motes]:
     """How many readings each mote was offered while it was in the largest part."""
     offers: dict[int, Motes] = defaultdict(lambda: np.zeros(history.record.survey.deployed, dtype=np.intp))
@@ -79,7 +103,7 @@ def _judge(history: History, hour: int, cut: _Cut, offered: Motes) -> Neck:
     share = min(cut.smaller.sum() / history.record.survey.quorum, 1)
     load = float(max(offered.sum() * share, offered[cut.smaller].sum()))
     description = (
-        f"the load passes half the capacity of a neck, {describe(history, cut.motes)}, between"
+        f"the load passes half the capacity of a neck, {_describe(history, cut.motes)}, between"
         f" {cut.larger.sum():,} and {cut.smaller.sum():,} motes ({cut.capacity:,.0f} readings an hour)"
     )
     place_m = history.record.positions_m[cut.motes].mean(axis=0).tolist()
@@ -114,16 +138,24 @@ def _far_ends(graph: csr_array, busiest: int) -> list[int]:
     return ends
 
 
+def vertex_network(graph: csr_array, capacities: np.ndarray) -> csr_array:
+    """A flow network whose minimum cut is a set of motes.
+
+    Of n motes, mote m has an entrance m and an exit n + m, and only the way between the two is narrow.
+    """
+    links = (graph > 0).astype(np.int32) * int(capacities.max())
+    blocks = [[None, diags_array(capacities, dtype=np.int32)], [links, None]]
+    return csr_array(block_array(blocks), dtype=np.int32)
+
+
 def _smallest_cut(graph: csr_array, near: Motes, far: Motes, most_width: int) -> Motes:
     """Of those that part the two patches, the closest to `far`. Empty if it takes more motes than that."""
-    motes, plenty = graph.shape[0], most_width + 1
-    # Each mote is an entrance and an exit, and outside the patches the way between them is narrow.
+    motes = graph.shape[0]
     through = np.ones(motes, dtype=np.int32)
-    through[near] = through[far] = plenty
-    blocks = [[None, diags_array(through, dtype=np.int32)], [(graph > 0) * plenty, None]]
-    network = csr_array(block_array(blocks), dtype=np.int32)
-    source, sink = int(far[0]), motes + int(near[0])
-    flow = maximum_flow(network, source, sink)
+    through[near] = through[far] = most_width + 1
+    network = vertex_network(graph, through)
+    source = int(far[0])
+    flow = maximum_flow(network, source, motes + int(near[0]))
     if flow.flow_value > most_width:
         return np.empty(0, dtype=np.intp)
     reached = np.zeros(2 * motes, dtype=np.bool_)

@@ -21,6 +21,8 @@ Hours = NDArray[np.float64]  # by mote
 
 @dataclass
 class RosterVersion:
+    """One roster, from the roll call that made it until it closed."""
+
     at: float
     members: Mask
     retired: int  # how many motes were by then
@@ -72,7 +74,8 @@ class RosterHistory:
         return chosen
 
     def _fly(self, flight: FlightRow) -> Motes:
-        standing, retired = self.versions[-1], self._retired[-1]
+        standing = self.versions[-1]
+        retired = self._retired[-1]
         answered = self._mask(flight.current)
         handed = np.where(answered, len(self.versions) - 1, -1)
         called = RosterVersion(flight.at, answered & ~retired, int(retired.sum()))

@@ -19,6 +19,8 @@ _LOBES = 5
 
 
 class MoteOrder(NamedTuple):
+    """All motes in some order, and a phrase that describes the first so many."""
+
     label: str
     motes: Motes
 

@@ -3,7 +3,6 @@
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
-from frostline.audit.clocks import Clocks
 from frostline.audit.finding import Finding
 from frostline.audit.history import History
 from frostline.audit.record import LedgerRow
@@ -14,8 +13,11 @@ TIME_GOOD_TO_HOURS = 1 / 60
 
 
 class ValueCheck:
+    """Holds returned readings to the ledger. It remembers those that passed, as decodes repeat them."""
+
     def __init__(self, history: History) -> None:
-        self._clocks, self._lag_hours = Clocks(history), history.record.lag_hours
+        self._clocks = history.clocks
+        self._lag_hours = history.record.lag_hours
         self._by_id = {row.reading: row for row in history.record.ledger if row.reading}
         # A mote may have kept a reading although its reply never came.
         self._without_id: dict[tuple[int, bytes], list[LedgerRow]] = defaultdict(list)

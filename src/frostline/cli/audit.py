@@ -118,7 +118,7 @@ def torture(
     keep: Path | None,
     as_json: bool,
 ) -> None:
-    """Check every promise on seasons of storms drawn from seeds. Exits 1 on any failure.
+    """Check every promise on scenarios of faults drawn from seeds. Exits 1 on any failure.
 
     For example: frostline torture --seeds 1..8
     """
@@ -140,10 +140,13 @@ def torture(
     method = campaign.Method(
         playing, drawing, is_monitored and shrink, branches, needs_a_decode=not is_monitored
     )
-    options += f" --ground {ground} --protocol {protocol}" + " --processes" * processes
+    options += f" --ground {ground} --protocol {protocol}"
+    options += " --processes" if processes else ""
     options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""
     jobs = jobs or (1 if processes else None)
-    began_s, counted, arcs = time.monotonic(), [], set()
+    began_s = time.monotonic()
+    counted = []
+    arcs = set()
     for outcome in campaign.torture(
         seeds, method, keep or _FAILURES_FOLDER, keep is not None, jobs, scheduler
     ):
@@ -154,7 +157,8 @@ def torture(
             print_json(facts | {"folder": str(outcome.folder)})
         else:
             _print_outcome(outcome, options)
-        counted += [outcome] * outcome.counts
+        if outcome.counts:
+            counted.append(outcome)
     for branch in never_taken(arcs) if branches else ():
         click.echo(f"never both ways: {branch}", err=as_json)
     failed = sorted(outcome.seed for outcome in counted if outcome.failures)

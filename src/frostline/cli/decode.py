@@ -108,7 +108,9 @@ def inspect(survey_path: Path, hour: int | None, paths: tuple[Path, ...]) -> Non
             return None
         return generation_size, {"batch": str(name), "state": BatchState(state).name.lower()}
 
-    survey, encoder, answers = read_survey(survey_path), msgspec.json.Encoder(), 0
+    survey = read_survey(survey_path)
+    encoder = msgspec.json.Encoder()
+    answers = 0
     for path, raw in _read_files(paths):
         try:
             body = parse_answer_file(survey, raw).body

@@ -5,6 +5,7 @@ import random
 import re
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import astuple
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -28,6 +29,8 @@ _SHOWN_MAX = 8
 
 
 class Route(NamedTuple):
+    """The motes that a flight will meet."""
+
     motes: list[int]  # in the order of meeting
     flown_m: Mapping[int, float]  # by then. Empty for a random order, which is no path
 
@@ -54,27 +57,32 @@ def parse_ids(text: str, deployed: int) -> list[int]:
 
 
 def fly_and_file(
-    site: FlightSetup, link: DroneLink, route: Route, roll_call: bool, retire: Sequence[int], out: Path
+    setup: FlightSetup, link: DroneLink, route: Route, roll_call: bool, retire: Sequence[int], out: Path
 ) -> dict[str, Any]:
     """Fly, leave the drone's files in `out`, and return the facts of the flight."""
-    if roll_call and (left_out := site.survey.deployed - len({*route.motes, *retire, *site.rosters.retired})):
+    if roll_call and (
+        left_out := setup.survey.deployed - len({*route.motes, *retire, *setup.rosters.retired})
+    ):
         raise UserError(f"a roll call must cover the basin, but this route leaves out {left_out:,} motes")
     with writing(out):
         out.mkdir(parents=True, exist_ok=True)
     with open_archive(out / "archive.sqlite", create=True) as archive:
-        flight = Flight(site, link, archive)
+        flight = Flight(setup, link, archive)
         if retire:
             flight.retire(retire)
-        _fly(site, flight, route, roll_call)
+        _fly(setup, flight, route, roll_call)
         outcome = flight.land()
-        new_readings, hours = archive.flights()[flight.number].new_readings, archive.hours()
-    _add_visits(out / "visits.csv", site, flight, link)
-    visits, bill, roster = flight.visits, link.total(), flight.rosters.standing
+        new_readings = archive.flights()[flight.number].new_readings
+        hours = archive.hours()
+    _add_visits(out / "visits.csv", setup, flight, link)
+    visits = flight.visits
+    bill = link.total()
+    roster = flight.rosters.standing
     states = Counter(visit.state for visit in visits.values())
     tried = [mote for mote, visit in visits.items() if visit.state != "silent"]
-    untried = [mote for mote in range(site.survey.deployed) if mote in roster and mote not in visits]
+    untried = [mote for mote in range(setup.survey.deployed) if mote in roster and mote not in visits]
     places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
-    waypoints = where_next(site.positions_m, tried, untried, places) if untried and places else []
+    waypoints = where_next(setup.positions_m, tried, untried, places) if untried and places else []
     _write_waypoints(out / "next.csv", waypoints)
     return {
         "flight": flight.number,
@@ -88,7 +96,7 @@ def fly_and_file(
         ],
         "motes": {state: states[state] for state in ("current", "behind", "silent")},
         "motes_pulled": sum(visit.useful > 0 for visit in visits.values()),
-        "quorum": site.survey.quorum,
+        "quorum": setup.survey.quorum,
         "suspects": sorted(flight.decoder.suspects),
         "received_bytes": bill.received_bytes,
         "sent_bytes": bill.sent_bytes,
@@ -105,7 +113,9 @@ def fly_and_file(
 
 
 def lines_of(facts: Mapping[str, Any]) -> Iterator[str]:
-    motes, new, folder = facts["motes"], facts["new_readings"], Path(facts["folder"])
+    motes = facts["motes"]
+    new = facts["new_readings"]
+    folder = Path(facts["folder"])
     verdicts = Counter(hour["verdict"] for hour in facts["hours"])
     tally = ", ".join(f"{count} {verdict}" for verdict, count in sorted(verdicts.items()))
     yield f"flight {facts['flight']} at hour {facts['at']:g}: {new:,} new readings; window's hours: {tally}"
@@ -141,7 +151,8 @@ def lines_of(facts: Mapping[str, Any]) -> Iterator[str]:
 
 
 def _roll_call_line(facts: Mapping[str, Any]) -> str:
-    roster, call = facts["roster"], facts["roll_call"]
+    roster = facts["roster"]
+    call = facts["roll_call"]
     if call["stands"]:
         return f"roll call: the roster is version {roster['version']}, of {roster['motes']:,} motes"
     return (
@@ -156,19 +167,20 @@ def _some(items: Sequence[str]) -> str:
     return ", ".join(items[:_SHOWN_MAX]) + (f" and {more} more" if more > 0 else "")
 
 
-def _fly(site: FlightSetup, flight: Flight, route: Route, roll_call: bool) -> None:
+def _fly(setup: FlightSetup, flight: Flight, route: Route, roll_call: bool) -> None:
     """On a terminal, each hour is a bar that fills with its rank."""
     console = Console(stderr=True)
     with Live(console=console, transient=True) as live:
         for _ in flight.fly(route.motes, to_the_end=roll_call):
             if console.is_terminal:
-                live.update(Text(progress_of(flight, site.survey.quorum)))
+                live.update(Text(progress_of(flight, setup.survey.quorum)))
         for told, _ in enumerate(flight.call_roll() if roll_call else (), 1):
             live.update(f"handing out the roster: {told:,} motes")
 
 
 def progress_of(flight: Flight, quorum: int) -> str:
-    ranks, hours = flight.decoder.ranks(), flight.hours
+    ranks = flight.decoder.ranks()
+    hours = flight.hours
     bars = (_BARS[(len(_BARS) - 1) * have // need] for have, need in (ranks.get(h, (0, 1)) for h in hours))
     return (
         f"hour {hours.start} {''.join(bars)} {hours.stop - 1}\n{len(flight.decoder.partial):,} batches short"
@@ -176,15 +188,15 @@ def progress_of(flight: Flight, quorum: int) -> str:
     )
 
 
-def _add_visits(path: Path, site: FlightSetup, flight: Flight, link: DroneLink) -> None:
+def _add_visits(path: Path, setup: FlightSetup, flight: Flight, link: DroneLink) -> None:
     when = flight.number, round(flight.at_s / HOUR_S, 6)
     with writing(path), path.open("a", newline="") as file:
         writer = csv.writer(file, lineterminator="\n")
         writer.writerows([] if file.tell() else [_VISITS.split(",")])
-        for order, (mote, *visit) in enumerate(flight.visits.values()):
+        for order, (mote, *visit) in enumerate(map(astuple, flight.visits.values())):
             bill = link.bills[mote]
             costs = bill.received_bytes, bill.sent_bytes, round(bill.energy_mj, 3)
-            writer.writerow((*when, order, mote, *site.positions_m[mote], *visit, *costs))
+            writer.writerow((*when, order, mote, *setup.positions_m[mote], *visit, *costs))
 
 
 def _write_waypoints(path: Path, waypoints: Sequence[Point]) -> None:

@@ -31,7 +31,8 @@ class _Number(click.FloatRange):
         return number
 
 
-_COUNT, _POSITIVE = click.IntRange(1, MOTES_MAX), _Number(0, 1e9, min_open=True)
+_COUNT = click.IntRange(1, MOTES_MAX)
+_POSITIVE = _Number(0, 1e9, min_open=True)
 
 
 @click.command()
@@ -87,7 +88,7 @@ def plan(
         click.echo(json.dumps(summary(made), indent=2))
     else:
         _print_plan(made)
-    if not made.trials[0].holds:
+    if not made.runs[0].holds:
         sys.exit(OVER_BUDGET)
 
 
@@ -98,17 +99,20 @@ def _print_plan(made: "SurveyPlan") -> None:
 
     from frostline.report.page import span
 
-    season, site, trials = made.proposal.season, made.proposal.site, made.trials
+    scenario = made.proposal.scenario
+    site = made.proposal.site
+    runs = made.runs
     click.echo(
-        f"{season.name}: {len(site.basin):,} motes, k = {season.readings_per_hour:,},"
+        f"{scenario.name}: {len(site.basin):,} motes, k = {scenario.readings_per_hour:,},"
         f" range {site.range_m:,.0f} m, {made.hours} calm hours simulated"
     )
-    heads = ["as given", f"with {len(made.extra_m)} more"][: len(trials)]
+    heads = ["as given", f"with {len(made.extra_m)} more"][: len(runs)]
     table = Table("", *heads, box=box.SIMPLE_HEAD)
-    for budgets in zip(*(trial.budgets for trial in trials), strict=True):
+    for budgets in zip(*(run.budgets for run in runs), strict=True):
         cells = (f"[{'green' if one.holds else 'bold red'}]{one.verdict}[/]: {one.detail}" for one in budgets)
         table.add_row(budgets[0].name, *cells)
-    figures, lives = [trial.figures for trial in trials], filter(None, (one.energy.lives() for one in trials))
+    figures = [run.figures for run in runs]
+    lives = filter(None, (one.energy.lives() for one in runs))
     table.add_row(
         "Energy", *(f"mean {one.mean_mj:.0f} mJ, busiest 1% {one.busiest_mj:.0f}" for one in figures)
     )
@@ -116,7 +120,7 @@ def _print_plan(made: "SurveyPlan") -> None:
         "Batteries", *(f"first {span(one.first_hours)}, half {span(one.half_hours)}" for one in lives)
     )
     Console(width=None if sys.stdout.isatty() else 160).print(table)
-    for budget in trials[0].budgets:
+    for budget in runs[0].budgets:
         if not budget.holds:
             click.echo(f"for {budget.name.lower()}: {budget.mend}")
     for number, neck in enumerate(made.necks, 1):

@@ -70,6 +70,8 @@ State = Literal["current", "behind", "silent", "unvisited"]  # silent: it did no
 
 
 class MoteRow(NamedTuple):
+    """A mote as the archive knows it."""
+
     mote: int
     x: float  # metres
     y: float
@@ -78,6 +80,8 @@ class MoteRow(NamedTuple):
 
 
 class ArchivedFlight(NamedTuple):
+    """A flight as the archive knows it. One that was killed is not `finished`."""
+
     flight: int
     at_s: float
     finished: bool
@@ -125,6 +129,8 @@ def open_archive(path: Path, create: bool = False, scratch: bool = False) -> Ite
 
 
 class Archive:
+    """The queries and updates of an open archive. `open_archive` makes one."""
+
     def __init__(self, path: Path, connection: sqlite3.Connection) -> None:
         self.path = path
         self._connection = connection
@@ -159,8 +165,10 @@ class Archive:
 
     def judged(self) -> list[HourVerdict]:
         """By hour, from hour 0 to that of the last flight."""
-        chain, last = self._chain(), len(self._covers()) - 1
-        ranks, spoilt = Counter[int](), set[int]()
+        chain = self._chain()
+        last = len(self._covers()) - 1
+        ranks = Counter[int]()
+        spoilt = set[int]()
         for _, first_hour, last_hour, spoils, rank in self._run("SELECT * FROM missing"):
             for hour in range(max(first_hour, 0), min(last_hour + 1, chain.hours.stop)):
                 ranks[hour] += rank

@@ -21,7 +21,7 @@ class MeshLink(Protocol):
     def exchange(
         self, motes: Sequence[int], request_for: Callable[[int], bytes]
     ) -> Iterator[tuple[int, bytes]]:
-        """Send each mote `request_for(mote)`, made just before sending, and yield the bursts that come."""
+        """Send each mote `request_for(mote)`, made just before sending, and yield the replies that come."""
 
 
 def visit_all(
@@ -43,15 +43,15 @@ class _Lockstep(Generic[_Result]):
     def run(self, link: MeshLink) -> Iterator[_Result]:
         while called := list(self._dialogues):
             silent = dict.fromkeys(called)
-            for mote, burst in link.exchange(called, self._request_for):
+            for mote, reply in link.exchange(called, self._request_for):
                 del silent[mote]
-                yield from self._advance(mote, visit.in_pieces(burst, FRAME_BYTES))
+                yield from self._advance(mote, visit.in_pieces(reply, FRAME_BYTES))
             for mote in silent:
                 self._request_for(mote)
                 yield from self._advance(mote, [])
 
     def _request_for(self, mote: int) -> bytes:
-        """A dialogue begins only as its hail leaves, or the time that it tells would be loose."""
+        """A dialogue begins only as its first frame leaves, or the time that it tells would be loose."""
         if mote not in self._requests:
             self._requests[mote] = next(self._dialogues[mote])
         return self._requests[mote]

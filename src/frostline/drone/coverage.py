@@ -1,7 +1,7 @@
 """Which hours a series of flights is sure of (docs/drone.md, "The archive's verdicts").
 
 A quorum of motes whose horizons are all at or before X decodes every batch that was planned after X and has
-sealed, or will seal on pledges already made. A flight that took all that such a quorum could add *covers* the
+sealed, or will seal on votes already cast. A flight that took all that such a quorum could add *covers* the
 time from X to its own. A reading is in no batch planned before it was taken, but may be in one planned at any
 time later. So an hour is complete only if flights cover all the time from its start to the last flight.
 """
@@ -19,7 +19,7 @@ class Cover(NamedTuple):
 
     at_s: float
     since_s: float = inf  # X
-    in_round_s: int = 0  # the longest that a mote had been in a round in which it had yet to pledge
+    in_round_s: int = 0  # the longest that a mote had been in a round in which it had yet to vote
 
     @property
     def until_s(self) -> float:
@@ -54,8 +54,9 @@ class CoverChain:
         return range(floor(self._covers[-1].at_s / HOUR_S) + 1 if self._covers else 0)
 
     def complete_until(self, hour: int) -> int | None:
-        """The last flight before which every seal of this hour is known to be aboard, if there is one."""
-        start_s, last = hour * HOUR_S, None
+        """The last flight before which every seal of this hour is known to be archived, if there is one."""
+        start_s = hour * HOUR_S
+        last = None
         for flight, (cover, back_s) in enumerate(zip(self._covers, self.backs_s, strict=True)):
             is_at_the_same_instant = last is not None and cover.at_s == self._covers[last].at_s
             if back_s <= start_s <= cover.at_s or is_at_the_same_instant:

@@ -1,6 +1,6 @@
 """The decoder: answer files in; readings, a verdict for each hour and suspect motes out.
 
-Files are read one at a time and their codewords sorted into piles by shape. Each batch is then rebuilt by
+Files are read one at a time and their codewords sorted into sets by shape. Each batch is then rebuilt by
 itself. A reading is returned only if its source's tag verifies, and it came in a batch whose digest
 verifies or in its source's own answer. Its stamp does not matter: its source's clock may have been wrong.
 """
@@ -21,6 +21,8 @@ from frostline.formats.survey import HOUR_S, Survey
 
 
 class Recovered(NamedTuple):
+    """A reading that has verified."""
+
     reading: str
     mote: int
     at_s: float
@@ -30,6 +32,8 @@ class Recovered(NamedTuple):
 
 
 class Hour(NamedTuple):
+    """The verdict on one survey hour, with its counts of readings."""
+
     hour: int
     verdict: Verdict
     readings: int  # stamped in this hour, the pending among them
@@ -45,11 +49,15 @@ class Suspect(NamedTuple):
 
 
 class Ignored(NamedTuple):
+    """A file that is no answer of this survey."""
+
     place: int  # among the files given, from 0
     reason: str
 
 
 class Decoded(NamedTuple):
+    """All that one decode found."""
+
     readings: list[Recovered]
     hours: list[Hour]  # empty if no file was an answer
     suspects: list[Suspect]
@@ -79,28 +87,30 @@ def decode(survey: Survey, files: Iterable[bytes]) -> Decoded:
 
 
 class _Decoder:
+    """Gathers the codewords of answer files, and then rebuilds each batch."""
+
     def __init__(self, survey: Survey) -> None:
         self.answered: list[MoteReport] = []
         self.readings: dict[str, Recovered] = {}
         self._survey = survey
-        self._codeword_sets: dict[bytes, CodewordSet] = {}
+        self._sets: dict[bytes, CodewordSet] = {}
         self._polluted: Counter[int] = Counter()
         self._forged: Counter[int] = Counter()
         # The same answers always decode alike, yet no mote can foresee the search.
         self._rng = random.Random(survey.master_key)
 
     def take(self, file: AnswerFile) -> None:
-        mote, codeword_sets = file.body.mote, self._codeword_sets
+        mote = file.body.mote
         reports = [
             MoteReport(mote, file.flight, file.current, state, file.horizon_s == 0) for state in BatchState
         ]
         self.answered.append(reports[BatchState.OPEN])
         for shape, state, row in file.body.codewords():
-            codeword_set = codeword_sets.get(shape)
-            if codeword_set is None:
-                codeword_set = codeword_sets[shape] = CodewordSet(CodewordShape.unpack(shape))
-            codeword_set.rows.append(row)
-            codeword_set.reports.append(reports[state])
+            one = self._sets.get(shape)
+            if one is None:
+                one = self._sets[shape] = CodewordSet(CodewordShape.unpack(shape))
+            one.rows.append(row)
+            one.reports.append(reports[state])
         for raw, sealed in file.body.readings():
             if source_of(raw) == mote and is_authentic(self._survey, raw):
                 self._recover(raw, sealed, "")
@@ -110,10 +120,10 @@ class _Decoder:
     def rebuild_all(self) -> dict[BatchName, Failure]:
         """Recover what can be, and return what was said of each batch that cannot."""
         batches: dict[BatchName, list[CodewordSet]] = defaultdict(list)
-        for codeword_set in self._codeword_sets.values():
-            batches[codeword_set.shape.name].append(codeword_set)
+        for one in self._sets.values():
+            batches[one.shape.name].append(one)
         failed = [name for name in sorted(batches) if not self._rebuild(name, batches[name])]
-        if self._polluted:  # a liar caught late may be what stood in the way of an earlier batch
+        if self._polluted:  # a polluter caught late may be what stood in the way of an earlier batch
             failed = [name for name in failed if not self._rebuild(name, batches[name])]
         return {name: _failure_of(batches[name]) for name in failed}
 
@@ -121,17 +131,12 @@ class _Decoder:
         motes = sorted(self._polluted.keys() | self._forged.keys())
         return [Suspect(mote, self._polluted[mote], self._forged[mote]) for mote in motes]
 
-    def _rebuild(self, name: BatchName, codeword_sets: list[CodewordSet]) -> bool:
-        rebuilt = rebuild(self._survey, codeword_sets, self._polluted, self._rng)
+    def _rebuild(self, name: BatchName, sets: list[CodewordSet]) -> bool:
+        rebuilt = rebuild(self._survey, sets, self._polluted, self._rng)
         self._polluted.update(rebuilt.polluters)
         sealed = BatchState.SEALED
         for candidate in rebuilt.candidates:
-            witnesses = (
-                report.mote
-                for codeword_set in codeword_sets
-                for report in codeword_set.reports
-                if report.state is sealed
-            )
+            witnesses = (report.mote for one in sets for report in one.reports if report.state is sealed)
             self._recover_candidate(str(name), candidate, not candidate.holders.isdisjoint(witnesses))
         return rebuilt.decoded
 
@@ -144,18 +149,16 @@ class _Decoder:
 
     def _recover(self, raw: bytes, sealed: bool, batch: str) -> None:
         """Keep a reading once: sealed if anyone says so, and with a sealed batch's name if it has one."""
-        key, source, at_s, payload = describe_reading(raw)
+        key, mote, at_s, payload = describe_reading(raw)
         known = self.readings.get(key)
         if known is None:
-            self.readings[key] = Recovered(
-                key, source, at_s, payload, "sealed" if sealed else "pending", batch
-            )
+            self.readings[key] = Recovered(key, mote, at_s, payload, "sealed" if sealed else "pending", batch)
         elif sealed:
             self.readings[key] = known._replace(state="sealed", batch=batch or known.batch)
         elif not known.batch:
             self.readings[key] = known._replace(batch=batch)
 
 
-def _failure_of(codeword_sets: list[CodewordSet]) -> Failure:
-    reports = {report for codeword_set in codeword_sets for report in codeword_set.reports}
-    return Failure(reports, is_polluted=any(codeword_set.is_of_full_rank() for codeword_set in codeword_sets))
+def _failure_of(sets: list[CodewordSet]) -> Failure:
+    reports = {report for one in sets for report in one.reports}
+    return Failure(reports, is_polluted=any(one.is_of_full_rank() for one in sets))

@@ -1,8 +1,7 @@
 """A testbed's flight: a visit to every mote that takes all that it has, then perhaps the roll call.
 
-The visits are those of any flight, but many go on at once and nothing is decoded on the way.
-Every file of a flight bears the instant at which it began, so what a quorum of them owes is all that was
-sealed by then.
+The visits are those of any flight, but many go on at once and nothing is decoded on the way. Every file of a
+flight bears the instant at which it began, so a quorum of them must decode all that was sealed by then.
 """
 
 import random
@@ -39,7 +38,7 @@ from frostline.formats.survey import Survey
 from frostline.formats.visit import PAGE_BYTES, DumpRequest, IndexEntry
 
 _TRIES = 1  # a testbed's link loses nothing
-_OF_A_KIND_MAX = (1 << 16) - 1  # that the head of an answer can count
+_COUNT_MAX = (1 << 16) - 1  # that the head of an answer can count
 
 
 class MoteDump(NamedTuple):
@@ -67,7 +66,9 @@ class Drone:
         keep: Callable[[], None] = lambda: None,
     ) -> None:
         self.rosters = rosters or Rosters.at_deployment(survey.deployed)
-        self._survey, self._rng, self._keep = survey, rng, keep
+        self._survey = survey
+        self._rng = rng
+        self._keep = keep
 
     def fly(
         self, motes: Sequence[int], link: MeshLink, roll_call: bool, briefs: Collection[int] | None = None
@@ -131,30 +132,29 @@ class Drone:
 
 
 def take_all(flight: FlightId, index_cache: IndexCache, client: VisitClient) -> Dialogue[AnswerFile]:
-    """A visit's business, if it is to take all that the mote has to give."""
+    """A visit that takes all that the mote has to give."""
     index = yield from index_cache.read_index(client)
     codewords = yield from _dump_codewords(client, index)
     readings = yield from client.fetch_readings((yield from client.fetch_short_ids(sealed_too=True)))
     yield from client.close()
     version = client.freshness.roster_version
-    if max(version, len(codewords), len(readings)) > _OF_A_KIND_MAX:
+    if max(version, len(codewords), len(readings)) > _COUNT_MAX:
         raise VisitFailed
     answer = Answer(client.mote, version, codewords, readings, client.in_round_s)
     return AnswerFile(flight, client.is_current, AnswerBody(pack_body(answer)), client.horizon_s)
 
 
 def _dump_codewords(client: VisitClient, index: list[IndexEntry]) -> Dialogue[list[StoredCodeword]]:
-    """A codeword that is not in the catalogue came after the flight began, and is left out."""
+    """A codeword that is not in the index came after the flight began, and is left out."""
     entries = {entry[:2]: entry for entry in index}
     codewords: list[StoredCodeword] = []
-    first, generation_size = DumpRequest(0, 0, 0), min(client.report.generation_size, GENERATION_SIZE_MAX + 1)
+    first = DumpRequest(0, 0, 0)
+    size = min(client.report.generation_size, GENERATION_SIZE_MAX + 1)
     for _ in range(PAGES_MAX):
         page = yield from client.fetch(first)
         for start_tick, nonce, number, row in visit.parse_dump(page):
             if entry := entries.get((start_tick, nonce)):
-                codewords.append(
-                    StoredCodeword(entry.name_of(number), generation_size, row, entry.state_of(number))
-                )
+                codewords.append(StoredCodeword(entry.name_of(number), size, row, entry.state_of(number)))
         if len(page.raw) < PAGE_BYTES:
             return codewords
         first = DumpRequest(start_tick, nonce, number + 1)

@@ -1,11 +1,12 @@
 """A flight for the archive: the drone visits motes one by one, decodes as it goes, and stops when it is sure.
 
-What it owes is all that was sealed when it set out. Whatever a request brings is saved before the next is
-sent, so it can be killed at any instant. A testbed's flight (`flight.py`) makes the same visits.
+It must bring home all that was sealed when it set out. Whatever a request brings is saved before the next is
+sent, so it can be killed at any instant. A testbed's flight (`dump.py`) makes the same visits.
 """
 
 import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from functools import partial
 from math import floor
 from typing import NamedTuple, Protocol, TypeVar
@@ -22,7 +23,7 @@ from frostline.drone.visit_client import Dialogue, VisitClient, VisitContext, ru
 from frostline.errors import UserError
 from frostline.formats.answer import FlightId
 from frostline.formats.survey import Survey
-from frostline.formats.visit import short_id_of
+from frostline.formats.visit import parse_fetched, short_id_of
 from frostline.mote.protocols import PROTOCOLS
 
 # With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
@@ -51,13 +52,14 @@ class FlightSetup(NamedTuple):
     keep: Callable[[Rosters], None]  # must make them durable
 
 
-class VisitSummary(NamedTuple):
+@dataclass(slots=True)
+class VisitSummary:
     """What one flight had of one mote."""
 
     mote: int
-    state: State
-    codewords: int
-    useful: int  # of them: those that added rank
+    state: State = "silent"
+    codewords: int = 0
+    useful: int = 0  # of them: those that added rank
 
 
 class FlightResult(NamedTuple):
@@ -70,49 +72,51 @@ class FlightResult(NamedTuple):
 
 
 class Flight:
-    """Perhaps `retire`, exhaust `fly`, perhaps exhaust `call_roll`, and then `land`."""
+    """One flight. Call `retire` if need be, exhaust `fly` and perhaps `call_roll`, and then `land`."""
 
-    def __init__(self, site: FlightSetup, link: RadioLink, archive: Archive) -> None:
-        survey = site.survey
+    def __init__(self, setup: FlightSetup, link: RadioLink, archive: Archive) -> None:
+        survey = setup.survey
         if survey.protocol not in PROTOCOLS:
             raise UserError(f"the survey's protocol {survey.protocol!r} is unknown to this drone")
         self.at_s = float(link.now_s())
         self.hours = hours_in_window(survey, self.at_s)
-        self.rosters = site.rosters
+        self.rosters = setup.rosters
         self.roll_call: RollCall | None = None
         self.visits: dict[int, VisitSummary] = {}  # in the order of meeting
-        self._site, self._survey, self._link, self._archive = site, survey, link, archive
-        # The same flight always goes alike, yet no mote can foresee its checks and searches.
+        self._survey = survey
+        self._link = link
+        self._archive = archive
+        self._keep = setup.keep
+        # The same flight always goes alike, yet no mote can foresee its null vectors and searches.
         self._rng = random.Random(survey.master_key + self.at_s.hex().encode())
         self._index_cache = IndexCache()
         self._roster_versions: dict[int, int] = {}  # by mote that answered
         with archive.saving():
-            self.number = archive.begin_flight(survey, site.positions_m, self.at_s)
-        generation_size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
-        self.decoder = IncrementalDecoder(
-            survey, generation_size, archive, FlightId(self.at_s, b""), self._rng
-        )
+            self.number = archive.begin_flight(survey, setup.positions_m, self.at_s)
+        size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
+        self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
         self._context = VisitContext(
             survey, self.rosters, link.now_s, self.decoder.window_start_s, TRIES_PER_REQUEST
         )
 
     def retire(self, motes: Iterable[int]) -> None:
         self.rosters.retire(self._survey, motes, self._link.now_s())
-        self._site.keep(self.rosters)
+        self._keep(self.rosters)
 
     def fly(
         self, route: Sequence[int], to_the_end: bool = False, policy: FetchPolicy = DEFAULT_POLICY
     ) -> Iterator[VisitSummary]:
         """Meet these motes in turn."""
-        decoder, quorum = self.decoder, self._survey.quorum
+        decoder = self.decoder
+        quorum = self._survey.quorum
         for place, mote in enumerate(route, 1):
             motes_to_come = min(len(route) - place, max(quorum - len(decoder.reaching), 0))
             yield self._visit(mote, policy, motes_to_come)
             if not to_the_end and decoder.is_sure():
                 return
         yield from self._go_back(NULL_VECTORS_ONLY, lambda batch: batch.skipped_motes)
-        # A check can err. Only a mote that owes nothing counts towards a quorum; short of one, the error
-        # matters only to a batch that lacks a single rank.
+        # A null vector can err. A mote counts towards a quorum only with nothing left to fetch. Short of a
+        # quorum, the error matters only to a batch that lacks a single rank.
         most_missing = decoder.generation_size if decoder.has_heard_a_quorum() else 1
         yield from self._go_back(FETCH_ALL, partial(decoder.unfetched, most_missing=most_missing))
         with self._archive.saving():
@@ -125,26 +129,27 @@ class Flight:
 
     def call_roll(self) -> Iterator[int]:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
-        versions, old = self._roster_versions, self.rosters.standing
+        versions = self._roster_versions
+        old = self.rosters.standing
         if sum(version > old.version for version in versions.values()) >= WITNESSES_OF_A_SEAL:
             raise UserError("motes have a newer roster than the drone's, so it may not call the roll")
         self.roll_call = self.rosters.call_roll(self._survey, versions.keys(), self._link.now_s())
         if self.rosters.standing == old:
             return
-        self._site.keep(self.rosters)
+        self._keep(self.rosters)
         # The old roster closes as its members move on, and only then can the others be admitted.
         for mote in sorted(versions, key=lambda mote: mote not in old):
             self._call_on(mote, VisitClient.synchronise)  # if that fails, its neighbours will tell it
             yield mote
 
     def land(self) -> FlightResult:
-        decoder, archive, retired = self.decoder, self._archive, self.rosters.retired
-        cover = decoder.cover()
-        missing = decoder.missing(cover)
-        tried_all = len(self.visits.keys() | retired) == self._survey.deployed
+        archive = self._archive
+        cover = self.decoder.cover()
+        missing = self.decoder.missing(cover)
+        tried_all = len(self.visits.keys() | self.rosters.retired) == self._survey.deployed
         with archive.saving():
-            archive.end_flight(cover, missing, decoder.window_start_s, tried_all)
-        self._site.keep(self.rosters)
+            archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
+        self._keep(self.rosters)
         judged = archive.judged()
         ranks = {hour: one.missing_rank for hour, one in enumerate(judged) if one.missing_rank}
         short = (
@@ -165,7 +170,7 @@ class Flight:
     def _visit(
         self, mote: int, policy: FetchPolicy, motes_to_come: int, only: _Whom | None = None
     ) -> VisitSummary:
-        self.visits.setdefault(mote, VisitSummary(mote, "silent", 0, 0))
+        self.visits.setdefault(mote, VisitSummary(mote))
         health = self._call_on(mote, partial(self._pull, policy, motes_to_come, only))
         with self._archive.saving():
             self._archive.note_mote(mote, self.visits[mote].state, health)
@@ -175,31 +180,27 @@ class Flight:
     def _pull(
         self, policy: FetchPolicy, motes_to_come: int, only: _Whom | None, client: VisitClient
     ) -> Dialogue[Health]:
-        mote, opened_s = client.mote, self._link.now_s()
-        self._roster_versions[mote] = client.report.roster_version
-        self.visits[mote] = self.visits[mote]._replace(state="behind")  # until the visit's end shows better
+        opened_s = self._link.now_s()
+        self._roster_versions[client.mote] = client.report.roster_version
+        visit = self.visits[client.mote]
+        visit.state = "behind"  # until the visit's end shows better
         index = yield from self._index_cache.read_index(client)
-        fetcher = Fetcher(self.decoder, client, policy, motes_to_come, self._rng)
+        fetcher = Fetcher(self.decoder, client.mote, policy, motes_to_come, self._rng)
         for batches in self.decoder.take_index(client, index):
-            for some, null_vectors in fetcher.requests(
-                [one for one in batches if not only or mote in only(one)]
-            ):
-                rows = yield from fetcher.fetch(some, null_vectors)
+            wanted = [batch for batch in batches if not only or client.mote in only(batch)]
+            for some, request in fetcher.requests(wanted):
+                rows = list(parse_fetched((yield from client.fetch(request))))
                 with self._archive.saving():
-                    self._count(mote, *fetcher.take(some, null_vectors, rows))
+                    gains = fetcher.take(some, request, rows)
+                visit.codewords += len(gains)
+                visit.useful += sum(gains)
         if client.freshness.pending:  # which may be in no batch yet
             yield from self._pull_own(client, sealed_too=False)
         yield from client.close()
-        self.decoder.end_visit(mote, VisitEnd(client.horizon_s, client.in_round_s))
+        self.decoder.end_visit(client.mote, VisitEnd(client.horizon_s, client.in_round_s))
         if client.is_current:
-            self.visits[mote] = self.visits[mote]._replace(state="current")
+            visit.state = "current"
         return _health_of(client, opened_s, sum(entry.held.bit_count() for entry in index))
-
-    def _count(self, mote: int, codewords: int, useful: int) -> None:
-        so_far = self.visits[mote]
-        self.visits[mote] = VisitSummary(
-            mote, so_far.state, so_far.codewords + codewords, so_far.useful + useful
-        )
 
     def _pull_own(self, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
         """The mote's own readings that the archive lacks."""

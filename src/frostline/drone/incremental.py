@@ -1,9 +1,9 @@
-"""What a flight has aboard, what it still lacks, and how far back it therefore covers (`coverage.py`).
+"""Decoding during a flight: what it has, what it lacks, and how far back it covers (`coverage.py`).
 
-The decoder sees every codeword of every mote. Here a mote's catalogue stands in for its codewords of batches
-that are rebuilt or known not to have sealed, where they could add nothing that is owed. So a mote *counts*
-once its visit has come to its end and it owes no codeword of any other batch. No batch is left out of that
-for its age, so no wrong time in its name can make a flight stop too soon.
+`decode.py` sees every codeword of every mote. Here a mote's index stands in for its codewords of batches that
+are rebuilt or known not to have sealed, since those could add no sealed reading. So a mote *counts* once its
+visit has ended and its codeword of every other batch has been fetched. No batch is left out of that for its
+age, so no wrong time in its name can make a flight stop too soon.
 """
 
 import random
@@ -34,14 +34,14 @@ from frostline.formats.reading import describe_reading, is_authentic, source_of
 from frostline.formats.survey import Survey
 from frostline.formats.visit import IndexEntry
 
-_FAILED_SEARCHES_PER_VISIT = 2  # one success names the liar, and so mends the other batches for nothing
+_FAILED_SEARCHES_PER_VISIT = 2  # one success names the polluter, and so mends the other batches for nothing
 
 
 @dataclass(slots=True)
 class BatchReports:
     """What this flight's motes say of a batch."""
 
-    by_mote: dict[int, MoteReport] = field(default_factory=dict)  # by mote
+    by_mote: dict[int, MoteReport] = field(default_factory=dict)
     tally: Counter[BatchState] = field(default_factory=Counter)
     unfetched: set[int] = field(default_factory=set)  # hold a codeword that this flight has not seen
 
@@ -63,7 +63,7 @@ class VisitEnd(NamedTuple):
 
 
 class IncrementalDecoder:
-    """Its methods write to the archive, so call them inside `Archive.saving`."""
+    """Decodes batches as their rows come. It writes to the archive, so use it inside `Archive.saving`."""
 
     def __init__(
         self, survey: Survey, generation_size: int, archive: Archive, flight: FlightId, rng: random.Random
@@ -71,14 +71,15 @@ class IncrementalDecoder:
         self.partial: dict[BatchName, PartialBatch] = {}
         self.reports: dict[BatchName, BatchReports] = defaultdict(BatchReports)
         self.suspects: set[int] = set()
-        self.heard: dict[
-            int, VisitEnd | None
-        ] = {}  # those whose catalogue is in; None if the visit broke off
+        self.heard: dict[int, VisitEnd | None] = {}  # by mote that gave its index; None if it then broke off
         self.window_start_s = window_start_s(survey, flight.at_s)
         self.needed_s = min(self.window_start_s, archive.needed_s())  # how far back it should cover
         self.reaching: set[int] = set()  # the motes whose horizons are that early
         self.generation_size = generation_size
-        self._survey, self._archive, self._flight, self._rng = survey, archive, flight, rng
+        self._survey = survey
+        self._archive = archive
+        self._flight = flight
+        self._rng = rng
         self._rebuilt = archive.batches()
         self._awaiting_seal: set[BatchName] = set()  # rebuilt, or spoken of, since the last `after_visit`
         self._done: Counter[tuple[int, ...]] = Counter()  # by round: the batches rebuilt and sealed
@@ -88,17 +89,17 @@ class IncrementalDecoder:
             self._rebuilt_in.update(name.hours())
 
     def take_index(self, client: VisitClient, index: Iterable[IndexEntry]) -> list[list[PartialBatch]]:
-        """Take a mote's word. Returns the batches that it could help with, round by round."""
+        """Note what a mote holds. Returns the batches that it could help with, round by round."""
         mote = client.mote
         self.heard[mote] = None
         self.reaching.discard(mote)
-        said = mote, self._flight, client.is_current
         rounds = []
         for entry in index:
             if held := entry.held & ~self._done[entry[:3]]:
                 names = [entry.name_of(number) for number in batches_in(held)]
                 for name in names:
-                    self._note(name, MoteReport(*said, entry.state_of(name.number)))
+                    state = entry.state_of(name.number)
+                    self._note(name, MoteReport(mote, self._flight, client.is_current, state))
                 rounds.append([self.partial[name] for name in names if name in self.partial])
         return rounds
 
@@ -128,7 +129,7 @@ class IncrementalDecoder:
                 self._finish(batch, solved)
 
     def after_visit(self, at_any_cost: bool = False) -> None:
-        """After a visit: see to the batches that are spoilt, and seal what now has its witnesses."""
+        """Search the polluted batches, and mark as sealed those that enough motes now say are."""
         self._search(at_any_cost)
         for name in self._awaiting_seal:
             if self.reports[name].tally[BatchState.SEALED] >= WITNESSES_OF_A_SEAL:
@@ -151,11 +152,11 @@ class IncrementalDecoder:
         return self._survey.is_quorum(self.reaching - self._unfetched())
 
     def has_heard_a_quorum(self) -> bool:
-        """Of any horizon. If they owed nothing, the flight would cover some time."""
+        """Of any horizon. With nothing left to fetch, the flight would cover some time."""
         return quorum_horizon_s(self._survey, self._horizons_s(())) < inf
 
     def wanted(self) -> list[PartialBatch]:
-        """The batches that are short of rank, and may be owed."""
+        """The batches that are short of rank, and may have sealed."""
         return [batch for name, batch in self.partial.items() if self.reports[name].may_be_sealed]
 
     def unfetched(self, batch: PartialBatch, most_missing: int) -> set[int]:
@@ -169,22 +170,25 @@ class IncrementalDecoder:
 
     def missing(self, cover: Cover) -> list[MissingBatch]:
         """The batches that failed, with the hours that they may have held."""
-        window, found = hours_in_window(self._survey, self._flight.at_s), []
+        window = hours_in_window(self._survey, self._flight.at_s)
+        found = []
         for batch in self.wanted():
-            name, by_mote = batch.name, self.reports[batch.name].by_mote.values()
+            name = batch.name
+            reports = self.reports[name].by_mote.values()
             hours = name.hours()
             is_unexcused = cover.since_s == 0 or (cover.since_s <= self.window_start_s and batch.is_polluted)
-            if is_unexcused and was_sealed(by_mote):
-                spoilt = hours_affected(name, window)
-                first = min(hours.start, spoilt.start)
-                found.append(MissingBatch(name, first, spoilt.stop - 1, True, batch.missing_rank))
-            elif may_be_sealed(by_mote):
+            if is_unexcused and was_sealed(reports):
+                affected = hours_affected(name, window)
+                first = min(hours.start, affected.start)
+                found.append(MissingBatch(name, first, affected.stop - 1, True, batch.missing_rank))
+            elif may_be_sealed(reports):
                 found.append(MissingBatch(name, hours.start, hours.stop - 1, False, batch.missing_rank))
         return found
 
     def ranks(self) -> dict[int, tuple[int, int]]:
         """By hour: the rank in hand and the rank in all, of the known batches that may hold its readings."""
-        known, missing = self._rebuilt_in.copy(), Counter[int]()
+        known = self._rebuilt_in.copy()
+        missing = Counter[int]()
         for name, batch in self.partial.items():
             for hour in name.hours():
                 known[hour] += 1
@@ -243,5 +247,5 @@ def _recovered(readings: Iterable[bytes], batch: str) -> list[Recovered]:
 
 
 def _round_of(name: BatchName) -> tuple[int, int, int]:
-    """As a `IndexEntry` begins."""
+    """As an `IndexEntry` begins."""
     return name.start_tick, name.nonce, name.reach_hours

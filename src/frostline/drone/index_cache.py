@@ -1,4 +1,4 @@
-"""Learning exactly what each mote holds, while hardly any of them has to say it."""
+"""Learning each mote's index of codewords. Most are alike, so a digest usually stands for a bucket of it."""
 
 from collections import Counter
 
@@ -8,37 +8,37 @@ from frostline.formats.visit import BUCKETS, DIGEST_BYTES, PAGE_BYTES, IndexEntr
 
 
 class IndexCache:
-    """The slices that one flight has been told, for any number of visits at once."""
+    """The buckets that one flight has been told, for any number of visits at once."""
 
     def __init__(self) -> None:
-        self._slices: dict[bytes, list[IndexEntry]] = {}  # by a digest of our own making
-        self._outlines: Counter[bytes] = Counter()
+        self._buckets: dict[bytes, list[IndexEntry]] = {}  # by a digest of our own making
+        self._counts: Counter[bytes] = Counter()
         self._usual = b""
         self._learn([])
 
     def read_index(self, client: VisitClient) -> Dialogue[list[IndexEntry]]:
-        """Greet a mote and return its catalogue. With the commonest, it need not even give its outline."""
+        """Synchronise a mote and return its index. One with the commonest index sends no digests at all."""
         usual = self._usual
         yield from client.synchronise(usual and visit.root_digest(usual))
         digests = in_pieces(client.freshness.digests or usual, DIGEST_BYTES)
         if len(digests) != BUCKETS:
             raise VisitFailed
-        unknown = [place for place, digest in enumerate(digests) if digest not in self._slices]
+        unknown = [place for place, digest in enumerate(digests) if digest not in self._buckets]
         if unknown:
             told = self._learn((yield from _entries(client, sum(1 << place for place in unknown))))
             for place in unknown:
                 digests[place] = told[place]
-        outline = b"".join(digests)
-        self._outlines[outline] += 1
-        if self._outlines[outline] > self._outlines[self._usual]:
-            self._usual = outline
-        return [entry for digest in digests for entry in self._slices[digest]]
+        joined = b"".join(digests)
+        self._counts[joined] += 1
+        if self._counts[joined] > self._counts[self._usual]:
+            self._usual = joined
+        return [entry for digest in digests for entry in self._buckets[digest]]
 
     def _learn(self, entries: list[IndexEntry]) -> list[bytes]:
-        """Returns the digests of their slices."""
+        """Returns the digests of their buckets."""
         digests = in_pieces(visit.index_digests(entries), DIGEST_BYTES)
         for place, digest in enumerate(digests):
-            self._slices[digest] = [entry for entry in entries if entry.bucket == place]
+            self._buckets[digest] = [entry for entry in entries if entry.bucket == place]
         return digests
 
 

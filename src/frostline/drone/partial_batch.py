@@ -1,32 +1,36 @@
 """One batch on its way to full rank, during a flight.
 
-The drone takes no more rows than it needs, so it has no surplus with which to outvote a liar. It relies
-instead on the batch's digest: a false row among true ones gives a content that fails it. The batch is then
-*spoilt*, takes every row on offer, and is searched as the decoder would. Suspects' rows count for no rank.
+The drone takes no more rows than it needs, so it has no surplus with which to outvote a polluter. It relies
+instead on the batch's digest: a false row among true ones gives a content that fails it. A batch that is
+still partial at full rank therefore takes every row on offer, and is searched as in `pollution.py`. The rows
+of suspects count for no rank.
 """
 
 import random
 from collections import defaultdict
 from collections.abc import Container
-from contextlib import suppress
 from typing import NamedTuple
 
 from frostline.coding.basis import Basis, inconsistent_rows
 from frostline.drone.pollution import find_content
-from frostline.errors import Malformed
-from frostline.formats.batch import BatchName, unpack_batch
+from frostline.drone.rebuild import verified_readings
+from frostline.formats.batch import BatchName
 from frostline.formats.survey import MOTES_MAX, Survey
 
 # Every mote has the digest's key, so one that supplied all the rank of a narrow batch could make it up.
-_GIVERS_MIN = 3
+_AGREEING_MIN = 3
 
 
 class Solved(NamedTuple):
+    """A batch's readings, and the motes that gave a row which is not of it."""
+
     readings: list[bytes]
     polluters: set[int]
 
 
 class PartialBatch:
+    """The rows of a batch that is not yet decoded, and what `fetch_policy.py` remembers of it."""
+
     def __init__(
         self, name: BatchName, generation_size: int, survey: Survey, suspects: Container[int]
     ) -> None:
@@ -35,11 +39,13 @@ class PartialBatch:
         self.has_missed = False  # some mote had nothing new for it
         self.skipped_until = MOTES_MAX  # it is not asked for while more motes than this are to come
         self.skipped_motes: set[int] = set()  # the motes that were not asked
-        self._width, self._survey, self._suspects = generation_size, survey, suspects
-        # By the length of a row, which differs between batches and is all that a liar may choose of a shape.
+        self._generation_size = generation_size
+        self._survey = survey
+        self._suspects = suspects
+        # By the length of a row, which differs between batches and which a polluter may choose.
         self._rows: dict[int, dict[int, list[bytes]]] = defaultdict(dict)
         self._bases: dict[int, Basis] = defaultdict(lambda: Basis(generation_size))
-        self._search_at = max(generation_size + 1, _GIVERS_MIN)
+        self._search_at = max(generation_size + 1, _AGREEING_MIN)
 
     @property
     def rank(self) -> int:
@@ -47,23 +53,22 @@ class PartialBatch:
 
     @property
     def is_full_rank(self) -> bool:
-        return self.rank == self._width
+        return self.rank == self._generation_size
 
     @property
     def missing_rank(self) -> int:
-        return max(self._width - self.rank, 1)
+        return max(self._generation_size - self.rank, 1)
 
     @property
     def is_polluted(self) -> bool:
-        """Whether a lie may be what keeps it unfinished."""
-        return any(mote in self._suspects for mote in self.holders) or (
-            self.is_full_rank and not self.salvage()
-        )
+        """Whether a polluted row may be what keeps it from decoding."""
+        has_a_suspect = any(mote in self._suspects for mote in self.holders)
+        return has_a_suspect or (self.is_full_rank and not self.salvage())
 
     def null_vector(self, rng: random.Random) -> bytes:
         """A vector that tells whether a codeword would add rank. It overlooks one in 256 of those that do."""
-        basis = max(self._bases.values(), key=lambda basis: basis.rank, default=Basis(self._width))
-        return basis.null_vector(rng.randbytes(self._width))
+        basis = max(self._bases.values(), key=lambda basis: basis.rank, default=Basis(self._generation_size))
+        return basis.null_vector(rng.randbytes(self._generation_size))
 
     def add(self, mote: int, row: bytes) -> bool:
         """Whether it added rank."""
@@ -81,14 +86,13 @@ class PartialBatch:
                     self.add(mote, row)
 
     def solve(self) -> Solved | None:
-        contents = filter(None, (basis.solve() for basis in self._bases.values()))
-        return next(filter(None, map(self._solved_by, contents)), None)
+        return next(filter(None, (self._solved_by(basis.solve()) for basis in self._bases.values())), None)
 
     def salvage(self) -> list[bytes]:
         """The readings that verify, though too few motes agree on the batch to say that it has no more."""
-        for content in filter(None, (basis.solve() for basis in self._bases.values())):
-            with suppress(Malformed):
-                return list(filter(None, unpack_batch(self._survey, self.name, content)))
+        for basis in self._bases.values():
+            if (readings := verified_readings(self._survey, self.name, basis.solve())) is not None:
+                return list(filter(None, readings))
         return []
 
     def is_worth_a_search(self) -> bool:
@@ -96,25 +100,22 @@ class PartialBatch:
 
     def search(self, rng: random.Random) -> Solved | None:
         """Slow if it fails, so it is not worth another until the surplus has doubled."""
-        self._search_at = max(2 * self._count_rows() - self._width, self._search_at)
+        self._search_at = max(2 * self._count_rows() - self._generation_size, self._search_at)
         for given in self._rows.values():
             holders = [given[mote] for mote in sorted(given, key=self._suspects.__contains__)]
-            if content := find_content(self._width, holders, lambda it: bool(self._solved_by(it)), rng):
+            if content := find_content(self._generation_size, holders, self._solved_by, rng):
                 return self._solved_by(content)
         return None
 
     def _count_rows(self) -> int:
         return sum(len(rows) for given in self._rows.values() for rows in given.values())
 
-    def _solved_by(self, content: bytes) -> Solved | None:
-        try:
-            readings = list(filter(None, unpack_batch(self._survey, self.name, content)))
-        except Malformed:
+    def _solved_by(self, content: bytes | None) -> Solved | None:
+        if not content or (readings := verified_readings(self._survey, self.name, content)) is None:
             return None
-        given = self._rows[self._width + len(content) // self._width]
-        agreeing = {
-            mote
-            for mote, rows in given.items()
-            if not inconsistent_rows(b"".join(rows), self._width, content)
-        }
-        return Solved(readings, self.holders - agreeing) if len(agreeing) >= _GIVERS_MIN else None
+        size = self._generation_size
+        given = self._rows[size + len(content) // size]
+        agreeing = {mote for mote in given if not inconsistent_rows(b"".join(given[mote]), size, content)}
+        if len(agreeing) < _AGREEING_MIN:
+            return None
+        return Solved(list(filter(None, readings)), self.holders - agreeing)

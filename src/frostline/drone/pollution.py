@@ -2,8 +2,8 @@
 
 A guess is the solution of the first rows that reach full rank, and the batch's digest says whether it is
 right. So the search is for an order of the rows that begins with clean ones. Rows are grouped by the mote
-that gave them, because a liar is one mistake however many rows it gives. The work is bounded by the number
-of rows; journal/pollution-search.md says how much pollution that bound overcomes.
+that gave them, because a polluter is one mistake however many rows it gives. The work is bounded by the
+number of rows; journal/pollution-search.md says how much pollution that bound overcomes.
 """
 
 import random
@@ -18,22 +18,26 @@ _RANDOM_DRAWS_MAX = 30_000
 
 
 def find_content(
-    generation_size: int, holders: Sequence[Rows], verifies: Callable[[bytes], bool], rng: random.Random
+    generation_size: int,
+    holders: Sequence[Rows],
+    verify: Callable[[bytes], object | None],
+    rng: random.Random,
 ) -> bytes | None:
-    """A content that `verifies`, or None. Put the most trusted givers first."""
+    """A content for which `verify` is not None, if one is found. Put the most trusted holders first."""
     content, used = _guess(generation_size, holders)
-    if content is None or verifies(content):
+    if content is None or verify(content) is not None:
         return content
     for order in _other_orders(holders, used, rng):
         content, _ = _guess(generation_size, order)
-        if content is not None and verifies(content):
+        if content is not None and verify(content) is not None:
             return content
     return None
 
 
 def _guess(generation_size: int, holders: Iterable[Rows]) -> tuple[bytes | None, list[Rows]]:
-    """The solution of the first rows to reach full rank, and the givers that added to that rank."""
-    basis, used = Basis(generation_size), []
+    """The solution of the first rows to reach full rank, and the holders that added to that rank."""
+    basis = Basis(generation_size)
+    used = []
     for rows in holders:
         if sum(map(basis.absorb, rows)):
             used.append(rows)
@@ -43,8 +47,8 @@ def _guess(generation_size: int, holders: Iterable[Rows]) -> tuple[bytes | None,
 
 
 def _other_orders(holders: Sequence[Rows], used: list[Rows], rng: random.Random) -> Iterator[Iterable[Rows]]:
-    yield _corroborated(rng.sample(holders, len(holders)))  # shuffled, lest it see only liars that came first
-    # Certain to get past a lone liar, even where the clean rows have no rank to spare.
+    yield _corroborated(rng.sample(holders, len(holders)))  # shuffled, or it might see only polluters
+    # Certain to get past a lone polluter, even where the clean rows have no rank to spare.
     for left_out in used:
         yield (rows for rows in holders if rows is not left_out)
     yield from _random_orders(list(holders), rng)
@@ -74,7 +78,7 @@ def _corroborated(holders: Sequence[Rows]) -> list[Rows]:
 
 
 def _random_orders(holders: list[Rows], rng: random.Random) -> Iterator[Iterable[Rows]]:
-    """For liars whose errors are related. Each order is shuffled only as far as it is read."""
+    """For polluters whose errors are related. Each order is shuffled only as far as it is read."""
     draws_left = min(_RANDOM_DRAWS_PER_MOTE * len(holders), _RANDOM_DRAWS_MAX)
 
     def shuffled() -> Iterator[Rows]:

@@ -10,13 +10,14 @@ import random
 from collections import defaultdict
 from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 from frostline.coding.basis import inconsistent_rows, solve
 from frostline.drone.pollution import find_content
 from frostline.errors import Malformed
 from frostline.formats.answer import BatchState, CodewordShape, FlightId
-from frostline.formats.batch import unpack_batch
+from frostline.formats.batch import BatchName, unpack_batch
 from frostline.formats.survey import Survey
 
 
@@ -59,77 +60,65 @@ class Candidate(NamedTuple):
 
 
 class Rebuilt(NamedTuple):
+    """What came of rebuilding one batch."""
+
     candidates: list[Candidate]  # one, unless the batch is lost or someone forged another
     decoded: bool
     polluters: set[int]
 
 
-def rebuild(
-    survey: Survey, codeword_sets: list[CodewordSet], suspects: Container[int], rng: random.Random
-) -> Rebuilt:
-    """`codeword_sets` share a name. The rows of `suspects` are tried last."""
-    if len(codeword_sets) == 1 and (agreed := _unanimous(survey, codeword_sets[0])):
+def rebuild(survey: Survey, sets: list[CodewordSet], suspects: Container[int], rng: random.Random) -> Rebuilt:
+    """`sets` share a batch's name. The rows of `suspects` are tried last."""
+    if len(sets) == 1 and (agreed := _unanimous(survey, sets[0])):
         return Rebuilt([agreed], True, set())
-    given = [(codeword_set, codeword_set.by_mote()) for codeword_set in codeword_sets]
-    given.sort(key=lambda pair: -len(pair[1]))
-    candidates: list[Candidate] = []
-    best, best_shape = Candidate([], set(), set()), None
-    for codeword_set, rows in given:
-        for candidate in _candidates(survey, codeword_set, rows, suspects, rng):
-            candidates.append(candidate)
-            if len(candidate.holders) > len(best.holders):
-                best, best_shape = candidate, codeword_set.shape
-    polluters = best.dissenters.union(
-        *(rows for codeword_set, rows in given if codeword_set.shape != best_shape)
-    )
+    sets = sorted(sets, key=lambda one: -len(one.by_mote()))
+    found = [(candidate, one) for one in sets for candidate in _candidates(survey, one, suspects, rng)]
+    candidates = [candidate for candidate, _ in found]
+    nothing = Candidate([], set(), set()), None
+    best, best_set = max([nothing, *found], key=lambda pair: len(pair[0].holders))
+    polluters = best.dissenters.union(*(one.by_mote() for one in sets if one is not best_set))
     if len(polluters - best.holders) < len(best.holders):
         return Rebuilt(candidates, True, polluters)
     # With no majority nobody can be blamed, and what failed to decode may be the true batch.
-    return Rebuilt(
-        candidates, not polluters.difference(*(candidate.holders for candidate in candidates)), set()
-    )
+    unexplained = polluters.difference(*(candidate.holders for candidate in candidates))
+    return Rebuilt(candidates, not unexplained, set())
 
 
-def _unanimous(survey: Survey, codeword_set: CodewordSet) -> Candidate | None:
-    """What the search would find when nobody lies, with no work in Python for each row."""
-    name, generation_size, length = codeword_set.shape
-    rows = b"".join(codeword_set.rows)
-    content = solve(rows, generation_size, length)
-    if content is None or inconsistent_rows(rows, generation_size, content):
-        return None
+def verified_readings(survey: Survey, name: BatchName, content: bytes | None) -> list[bytes | None] | None:
+    """The readings of a content whose digest verifies, with None for each forgery. Otherwise None."""
     try:
-        return Candidate(
-            unpack_batch(survey, name, content), {report.mote for report in codeword_set.reports}, set()
-        )
+        return None if content is None else unpack_batch(survey, name, content)
     except Malformed:
         return None
 
 
+def _unanimous(survey: Survey, codewords: CodewordSet) -> Candidate | None:
+    """What the search would find when no row is polluted, with no work in Python for each row."""
+    name, generation_size, length = codewords.shape
+    rows = b"".join(codewords.rows)
+    content = solve(rows, generation_size, length)
+    if content is None or inconsistent_rows(rows, generation_size, content):
+        return None
+    readings = verified_readings(survey, name, content)
+    holders = {report.mote for report in codewords.reports}
+    return None if readings is None else Candidate(readings, holders, set())
+
+
 def _candidates(
-    survey: Survey,
-    codeword_set: CodewordSet,
-    given: dict[int, list[bytes]],
-    suspects: Container[int],
-    rng: random.Random,
+    survey: Survey, codewords: CodewordSet, suspects: Container[int], rng: random.Random
 ) -> Iterator[Candidate]:
-    name, generation_size, _ = codeword_set.shape
-
-    def verifies(content: bytes) -> bool:
-        try:
-            unpack_batch(survey, name, content)
-        except Malformed:
-            return False
-        return True
-
+    name, generation_size, _ = codewords.shape
+    given = codewords.by_mote()
+    verify = partial(verified_readings, survey, name)
     unexplained = sorted(given, key=suspects.__contains__)
     most_holders = 1
     while len(unexplained) >= most_holders:
-        content = find_content(generation_size, [given[mote] for mote in unexplained], verifies, rng)
+        content = find_content(generation_size, [given[mote] for mote in unexplained], verify, rng)
         if content is None:
             return
         candidate = Candidate(unpack_batch(survey, name, content), set(), set())
-        wrong = set(inconsistent_rows(b"".join(codeword_set.rows), generation_size, content))
-        for place, report in enumerate(codeword_set.reports):
+        wrong = set(inconsistent_rows(b"".join(codewords.rows), generation_size, content))
+        for place, report in enumerate(codewords.reports):
             (candidate.dissenters if place in wrong else candidate.holders).add(report.mote)
         yield candidate
         most_holders = max(most_holders, len(candidate.holders))

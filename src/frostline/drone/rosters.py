@@ -63,7 +63,8 @@ class Rosters:
 
     def call_roll(self, survey: Survey, answered: Collection[int], now_s: float) -> RollCall:
         """Those who answered become the roster. One that falls short writes nobody off."""
-        old, heard = self.standing, set(answered) - self.retired
+        old = self.standing
+        heard = set(answered) - self.retired
         members = old.size - sum(mote in old for mote in self.retired)
         members_heard = sum(mote in old for mote in heard)
         stands = (2 * members_heard > members or not members) and survey.is_quorum(heard)

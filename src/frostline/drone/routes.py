@@ -27,7 +27,8 @@ def met_along(path: Sequence[Point], positions_m: Sequence[Point], reach_m: floa
     flown = np.full(len(positions), np.inf)
     before_m = 0.0
     for start, end in pairwise([*path, path[-1]]):
-        length_m, offsets = dist(start, end), positions - start
+        length_m = dist(start, end)
+        offsets = positions - start
         along = offsets @ (np.subtract(end, start) / (length_m or 1))
         half_chord_squared = reach_m**2 - ((offsets**2).sum(axis=1) - along**2)
         half_chord = np.sqrt(np.maximum(half_chord_squared, 0))

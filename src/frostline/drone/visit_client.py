@@ -1,5 +1,5 @@
 """The drone's side of a visit (formats/visit.py), with no I/O: a `Dialogue` yields each frame to send, and is
-sent the frames that came back. So one code serves a drone with one radio and a testbed with many sockets."""
+sent the frames that came back. So it serves both a drone with one radio and a testbed with many sockets."""
 
 import secrets
 from collections.abc import Callable, Generator
@@ -27,9 +27,9 @@ from frostline.formats.visit import (
 from frostline.mote.storage.roster import parts_of
 from frostline.mote.time.clock import LAST_S
 
-ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old hail replayed
-PAGES_MAX = 128  # more than a flash can fill, so that a liar cannot keep the drone for ever
-_SPOILT_BURSTS_MAX = 3
+ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old `OpenRequest` replayed
+PAGES_MAX = 128  # more than a flash can fill, so that a captured mote cannot keep the drone for ever
+_BAD_REPLIES_MAX = 3
 
 _Result = TypeVar("_Result")
 _Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data)
@@ -53,7 +53,7 @@ class VisitContext:
 
 
 class VisitClient:
-    """One visit to one mote, from `synchronise` to `close`. Every dialogue may raise `VisitFailed`."""
+    """One visit to one mote, from `open` to `close`. Every dialogue may raise `VisitFailed`."""
 
     report: OpenReply
     freshness: FreshnessReport
@@ -61,7 +61,8 @@ class VisitClient:
     def __init__(self, context: VisitContext, mote: int) -> None:
         self.mote = mote
         self.horizon_s = inf  # to be relied on only after `close`
-        self._context, self._own_key = context, context.survey.key_of(mote)
+        self._context = context
+        self._own_key = context.survey.key_of(mote)
         self._challenge = b""
         self._bracket_s = 0, 0
         self._has_data = False
@@ -82,14 +83,15 @@ class VisitClient:
         self._challenge = self.report.challenge
 
     def synchronise(self, expected: bytes = b"") -> Dialogue[None]:
-        """After the hail: the standing roster if the mote lacks it, and the time."""
-        context, rosters = self._context, self._context.rosters
+        """Hand over the standing roster if the mote lacks it, and the time."""
+        context = self._context
+        rosters = self._context.rosters
         if self.report.roster_version < rosters.standing.version:
             for part in parts_of(rosters.standing):
                 yield from self._ask(part, Data)
         admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) else 0
-        brief = visit.TimeSync(*self._bracket_s, admitted, expected)
-        self.freshness = yield from self._ask(brief, FreshnessReport)
+        sync = visit.TimeSync(*self._bracket_s, admitted, expected)
+        self.freshness = yield from self._ask(sync, FreshnessReport)
         rosters.note_version(context.survey, self.mote, self.freshness.roster_version, context.now_s())
         self.horizon_s = rosters.horizon_s(self.mote, self.freshness)
 
@@ -109,21 +111,21 @@ class VisitClient:
         return readings
 
     def close(self) -> Dialogue[None]:
-        """Reading may have come upon damage. A mote that has rebooted since the hail does not answer this."""
+        """Ask again how fresh it is, since reading may have found damage. After a reboot it is silent."""
         if self._has_data:
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
             self.horizon_s = max(self.horizon_s, self._context.rosters.horizon_s(self.mote, told))
 
     def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
         exchange = Exchange(self._own_key, self._challenge, request)
-        for _ in range(_SPOILT_BURSTS_MAX):
+        for _ in range(_BAD_REPLIES_MAX):
             with suppress(Malformed):
                 if isinstance(reply := (yield from self._gather(exchange)), kind):
                     return reply
         raise VisitFailed
 
     def _gather(self, exchange: Exchange) -> Dialogue[object]:
-        """Repeat a request until its whole burst is in."""
+        """Repeat a request until every fragment of its reply is in."""
         parts: dict[int, bytes] = {}
         fruitless = 0
         while (reply := exchange.join(parts)) is None:
@@ -136,14 +138,15 @@ class VisitClient:
                 except Malformed:
                     continue
                 if place not in parts:
-                    parts[place], fruitless = part, 0
+                    parts[place] = part
+                    fruitless = 0
         return reply
 
 
 def visit_mote(
     context: VisitContext, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]
 ) -> Dialogue[_Result | None]:
-    """Hail the mote and do `work`, afresh if it breaks off. None if it never got to the end."""
+    """Open a visit and do `work`, afresh if it breaks off. None if it never got to the end."""
     for _ in range(ATTEMPTS_PER_VISIT):
         client = VisitClient(context, mote)
         try:

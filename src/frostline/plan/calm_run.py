@@ -1,4 +1,4 @@
-"""A short calm run in the simulator, and what it says of a whole season's budgets."""
+"""A short calm run in the simulator, and what it says of a whole scenario's budgets."""
 
 import math
 from collections.abc import Callable
@@ -40,16 +40,18 @@ class Budget(NamedTuple):
 
 
 def play(
-    season: ResolvedScenario, site: Site, hours: int, out: Path, on_progress: Callable[[float], None]
+    scenario: ResolvedScenario, site: Site, hours: int, out: Path, on_progress: Callable[[float], None]
 ) -> None:
-    Simulator(replace(season, basin=site.basin, hours=hours), out, DEFAULT_PROTOCOL).run(None, on_progress)
+    Simulator(replace(scenario, basin=site.basin, hours=hours), out, DEFAULT_PROTOCOL).run(None, on_progress)
 
 
 class CalmRun:
     """Reads what `play` left."""
 
     def __init__(self, site: Site, run: Path) -> None:
-        self.site, self.record, self.figures = site, read_record(run), figures_of(run)
+        self.site = site
+        self.record = read_record(run)
+        self.figures = figures_of(run)
         if not self.record.radio:
             raise UserError("every battery is empty from the start; give them some charge")
         self.energy = Energy(self.record)
@@ -99,6 +101,7 @@ class CalmRun:
         return Budget("Sealing", percent >= PERCENT_IN_TIME, detail, "add motes, or lower k")
 
     def _quorum(self) -> Budget:
-        left, quorum = len(self.joined) * _SURVIVING_PERCENT // 100, self.record.survey.quorum
+        left = len(self.joined) * _SURVIVING_PERCENT // 100
+        quorum = self.record.survey.quorum
         detail = f"{left:,} for {quorum:,} after losing 40%"
         return Budget("Quorum", left >= quorum, detail, "add motes, or lower k")

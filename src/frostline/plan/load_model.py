@@ -1,9 +1,8 @@
-"""A sketch of the rounds, far quicker than the simulator, that says where load cannot be shared.
+"""A model of the rounds, far quicker than the simulator, that says where load cannot be shared.
 
 Each round grows the cheapest tree from a random root, as motes do (mote/round/relay_cost.py), and a relay
-sends
-what the motes beyond it need. No frame is followed. *Strain* is a mote's energy an hour in units of sending
-an hour's batches whole. The sketch only proposes: every figure of a plan comes from the simulator.
+sends what the motes beyond it need. No frame is followed. *Load* is a mote's energy an hour, in units of
+sending an hour's batches whole. The model only proposes: every figure of a plan comes from the simulator.
 """
 
 from collections.abc import Iterator
@@ -22,8 +21,8 @@ Amounts = NDArray[np.float64]  # by mote
 
 ROUNDS = 48
 GOOD_DELIVERY = 0.5
-_STEEPNESS = 6  # a mote with twice the strain is 2⁶ times as dear
-_RELAY_COST_MIN = 0.02  # of the mean price, so that no path wanders for nothing
+_STEEPNESS = 6  # a mote with twice the load costs 2⁶ times as much
+_RELAY_COST_MIN = 0.02  # of the mean cost, so that no path wanders for nothing
 _CONTROL = 0.006  # what every mote sends besides codewords
 _EDGE_RELAY = 0.03  # one row of each batch, which is the least that a relay sends
 _WHOLE_AT_QUORUMS = 0.8  # so many motes beyond a link need every row (mote/disseminate/guided.py)
@@ -50,8 +49,9 @@ class LinkGraph:
 
     def relay_costs(self, load: Amounts) -> Amounts:
         """What each node's relaying costs the motes that hear it. Nodes past the end of `load` are vacant
-        spots, where a mote would be as strained as its neighbours."""
-        motes, level = len(load), load / load.max()
+        spots, where a mote would be as loaded as its neighbours."""
+        motes = len(load)
+        level = load / load.max()
         heard_by = self.cost[:, :motes]
         relay_costs = heard_by @ level**_STEEPNESS
         if len(relay_costs) > motes:
@@ -62,6 +62,8 @@ class LinkGraph:
 
 
 class RoutingTree(NamedTuple):
+    """The cheapest paths from one root."""
+
     costs: Amounts  # of the path from the root; infinite if there is none
     parents: Motes  # negative for the root and for those not reached
 
@@ -73,7 +75,8 @@ class RoutingTree(NamedTuple):
 
     def beyond(self, counted: Mask) -> Amounts:
         """How many of the counted motes are in each subtree."""
-        sizes, parents = counted.astype(float).tolist(), self.parents.tolist()
+        sizes = counted.astype(float).tolist()
+        parents = self.parents.tolist()
         for mote in np.argsort(-self.costs).tolist():
             if parents[mote] >= 0:
                 sizes[parents[mote]] += sizes[mote]
@@ -83,7 +86,9 @@ class RoutingTree(NamedTuple):
 def sent(beyond: Amounts, motes: int, quorum: int) -> Amounts:
     """A relay passes on whole what was read beyond it, and of the rest what those beyond it need."""
     inward = beyond / motes
-    outward = np.minimum(_EDGE_RELAY + (beyond - 1) / (_WHOLE_AT_QUORUMS * quorum), 1) * (beyond > 1)
+    outward = np.where(
+        beyond > 1, np.minimum(_EDGE_RELAY + (beyond - 1) / (_WHOLE_AT_QUORUMS * quorum), 1), 0
+    )
     frames: Amounts = inward + (1 - inward) * outward
     return frames
 

@@ -1,11 +1,11 @@
-"""Necks: places whose load the sketch cannot share out, with what hangs on each."""
+"""Necks: places whose load the load model cannot share out, with what hangs on each."""
 
 from typing import NamedTuple
 
 import numpy as np
-from scipy.sparse import block_array, csr_array, diags_array
 from scipy.sparse.csgraph import maximum_flow
 
+from frostline.audit.necks import vertex_network
 from frostline.audit.record import Mask
 from frostline.audit.subsets import distances_m
 from frostline.plan.load_model import estimate_load
@@ -33,8 +33,9 @@ class BusyNeck(NamedTuple):
 
 
 def find_necks(site: Site, quorum: int) -> list[BusyNeck]:
-    """The most strained first."""
-    load, joined = estimate_load(site.graph, quorum), site.graph.largest_part()
+    """The most loaded first."""
+    load = estimate_load(site.graph, quorum)
+    joined = site.graph.largest_part()
     unclaimed = joined & (load >= _LOAD_MIN * load[joined].mean())
     necks: list[BusyNeck] = []
     while unclaimed.any() and len(necks) < _NECKS_MAX:
@@ -55,8 +56,6 @@ def _cut(site: Site, inside: Mask, joined: Mask, quorum: int) -> tuple[int, int]
     far = graph.largest_part(joined & ~inside & ~near)
     if 6 * far.sum() <= quorum:
         return None
-    # Each mote is an entrance and an exit, and only inside is the way between them narrow.
     motes = len(joined)
-    through = diags_array(np.where(inside, 1, motes), dtype=np.int32)
-    network = csr_array(block_array([[None, through], [(graph.good > 0) * motes, None]]), dtype=np.int32)
+    network = vertex_network(graph.good, np.where(inside, 1, motes))
     return int(maximum_flow(network, motes + near.argmax(), far.argmax()).flow_value), int(far.sum())

@@ -1,4 +1,4 @@
-"""A plan on paper: the page with its map, the list of extra motes, a scenario to go on with, and JSON."""
+"""A plan's outputs: the page with its map, the list of extra motes, a scenario to go on with, and JSON."""
 
 import numpy as np
 
@@ -18,22 +18,23 @@ _ROLES = (
     Style("cut off", PURPLE, "ring"),
     Style("extra", TEAL, "diamond"),
 )
-_SEASON_HOURS = DEFAULT_WINDOW_HOURS + 2
+_SCENARIO_HOURS = DEFAULT_WINDOW_HOURS + 2
 
 
 def write_outputs(plan: SurveyPlan) -> None:
-    season, run = plan.proposal.season, RUNS[len(plan.trials) - 1]
-    scenario = {
-        "name": season.name,
-        "seed": season.seed,
-        "hours": _SEASON_HOURS,
-        "readings_per_hour": season.readings_per_hour,
+    scenario = plan.proposal.scenario
+    run = RUNS[len(plan.runs) - 1]
+    table = {
+        "name": scenario.name,
+        "seed": scenario.seed,
+        "hours": _SCENARIO_HOURS,
+        "readings_per_hour": scenario.readings_per_hour,
         "basin": {"layout": f"{run}/motes.csv"},
         "radio": {"links": f"{run}/links.csv"},
-        "flight": [{"at": _SEASON_HOURS - 0.1}],
+        "flight": [{"at": _SCENARIO_HOURS - 0.1}],
     }
     with writing(plan.out):
-        write_scenario(plan.out / "scenario.toml", scenario)
+        write_scenario(plan.out / "scenario.toml", table)
         if extra := extra_motes(plan):
             write_rows(
                 plan.out / "extra-motes.csv", ",".join(extra[0]), [list(one.values()) for one in extra]
@@ -43,7 +44,8 @@ def write_outputs(plan: SurveyPlan) -> None:
 
 def extra_motes(plan: SurveyPlan) -> list[dict[str, float]]:
     """The most useful chain first, with degrees if the site is on the Earth."""
-    origin, motes = plan.proposal.origin, []
+    origin = plan.proposal.origin
+    motes = []
     places = [(number, *place) for number, chain in enumerate(plan.chains_m, 1) for place in chain.tolist()]
     for mote, (chain, x_m, y_m) in enumerate(places, len(plan.proposal.site.basin)):
         degrees = dict(zip(("longitude", "latitude"), origin.locate(x_m, y_m), strict=True)) if origin else {}
@@ -52,7 +54,7 @@ def extra_motes(plan: SurveyPlan) -> list[dict[str, float]]:
 
 
 def summary(plan: SurveyPlan) -> dict[str, object]:
-    trials = [_trial_summary(trial) for trial in plan.trials]
+    runs = [_run_summary(run) for run in plan.runs]
     necks = [
         {
             "place_m": neck.place_m,
@@ -66,35 +68,36 @@ def summary(plan: SurveyPlan) -> dict[str, object]:
         "map": str(plan.out / "plan.html"),
         "hours": plan.hours,
         "range_m": plan.proposal.site.range_m,
-        "as_given": trials[0],
-        "with_extra": trials[1] if len(trials) > 1 else None,
+        "as_given": runs[0],
+        "with_extra": runs[1] if len(runs) > 1 else None,
         "necks": necks,
         "extra_motes": extra_motes(plan),
         "gain": plan.gain,
     }
 
 
-def _trial_summary(trial: CalmRun) -> dict[str, object]:
-    lives = trial.energy.lives()
+def _run_summary(run: CalmRun) -> dict[str, object]:
+    lives = run.energy.lives()
     return {
-        "motes": len(trial.joined),
-        "covered": trial.site.covered,
-        "holds": trial.holds,
-        "budgets": [budget._asdict() for budget in trial.budgets],
-        "figures": trial.figures.for_json(),
+        "motes": len(run.joined),
+        "covered": run.site.covered,
+        "holds": run.holds,
+        "budgets": [budget._asdict() for budget in run.budgets],
+        "figures": run.figures.for_json(),
         "batteries": lives and lives._asdict(),
     }
 
 
 def _map(plan: SurveyPlan) -> BasinMap:
     """Every layer has a place for the extra motes, which are absent from those of the site as given."""
-    given, last = plan.trials[0], plan.trials[-1]
+    given, last = plan.runs[0], plan.runs[-1]
     extra = (0, len(plan.extra_m))
     energies_mj = [
         np.pad(np.nan_to_num(given.energy.mean_mj), extra, constant_values=np.nan),
         last.energy.mean_mj,
     ]
-    ramp, life = energy_ramp(energies_mj), given.energy.life_layer(1)
+    ramp = energy_ramp(energies_mj)
+    life = given.energy.life_layer(1)
     note = "Radio energy an hour, as given. Idle listening is left out."
     layers = [
         Layer("Energy", note, ramp, energies_mj[0], absent=_ROLES[-1]),

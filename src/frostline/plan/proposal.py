@@ -43,9 +43,9 @@ class Options(NamedTuple):
 
 @dataclass(frozen=True)
 class Proposal:
-    """`season` is calm: no fault and no flight. `origin` is known only from an outline."""
+    """`scenario` is calm: no fault and no flight. `origin` is known only from an outline."""
 
-    season: ResolvedScenario
+    scenario: ResolvedScenario
     site: Site
     origin: Origin | None
 
@@ -53,19 +53,22 @@ class Proposal:
 def read_proposal(path: Path, options: Options) -> Proposal:
     if path.suffix == ".toml":
         _refuse(options, Options._fields, "the scenario settles that")
-        season, named = load_scenario(path), read_scenario(path).basin.outline
-        season, outline = replace(season, faults=[], flights=[]), path.parent / named if named else None
+        scenario = load_scenario(path)
+        named = read_scenario(path).basin.outline
+        scenario = replace(scenario, faults=[], flights=[])
+        outline = path.parent / named if named else None
     else:
         if options.readings_per_hour is None:
             raise UserError("-k is missing; give the readings an hour that the survey is sized for")
-        outline, seed = None if path.suffix == ".csv" else path, 1 if options.seed is None else options.seed
-        season = ResolvedScenario(
+        outline = None if path.suffix == ".csv" else path
+        seed = 1 if options.seed is None else options.seed
+        scenario = ResolvedScenario(
             path.stem, seed, 0, options.readings_per_hour, _basin(path, outline, seed, options)
         )
     if outline is None:
-        return Proposal(season, Site.of(season.basin, None, options.range_m), None)
-    site = Site.of(season.basin, placement.read_outline(outline, ""), options.range_m)
-    return Proposal(season, site, placement.locate_outline(outline, "")[1])
+        return Proposal(scenario, Site.of(scenario.basin, None, options.range_m), None)
+    site = Site.of(scenario.basin, placement.read_outline(outline, ""), options.range_m)
+    return Proposal(scenario, site, placement.locate_outline(outline, "")[1])
 
 
 def _basin(path: Path, outline: Path | None, seed: int, options: Options) -> Basin:

@@ -27,7 +27,8 @@ class Site:
     @classmethod
     def of(cls, basin: Basin, ground: shapely.Geometry | None, range_m: float | None = None) -> "Site":
         """What is not given is read off the motes: the ground that they cover, and their good links."""
-        good, points = LinkGraph(basin.links).good, np.array(basin.positions_m)
+        good = LinkGraph(basin.links).good
+        points = np.array(basin.positions_m)
         if not good.nnz:
             raise UserError("no link delivers half both ways; give more motes, more range or less loss")
         range_m = range_m or max(range_for(points, (good.nnz - 1) / len(basin)), 1)
@@ -52,7 +53,8 @@ class Site:
 
     def with_motes(self, places_m: Points) -> "Site":
         """The same site with more motes, which take the next ids and the usual battery."""
-        basin, first = self.basin, len(self.basin)
+        basin = self.basin
+        first = len(self.basin)
         points = np.concatenate([self.points, places_m])
         links = [list(heard) for heard in basin.links] + [[] for _ in places_m]
         for new, near in enumerate(KDTree(points).query_ball_point(places_m, self.range_m), first):

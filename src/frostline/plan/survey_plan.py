@@ -29,7 +29,7 @@ class PeakLoad(NamedTuple):
 
 
 class SurveyPlan:
-    """`trials` has the site as given and then, if any motes are advised, the site with them."""
+    """`runs` has the site as given and then, if any motes are advised, the site with them."""
 
     def __init__(
         self,
@@ -42,12 +42,15 @@ class SurveyPlan:
     ) -> None:
         if out.exists() and (not out.is_dir() or any(out.iterdir())):
             raise UserError(f"{out} is in use; choose another --out")
-        _refuse_idle_hours(proposal.season, hours)
+        _refuse_idle_hours(proposal.scenario, hours)
         with writing(out):
             out.mkdir(parents=True, exist_ok=True)
-        self.proposal, self.out, self.hours = proposal, out, hours
-        season, site = proposal.season, proposal.site
-        self.quorum = quorum_of(season.readings_per_hour)
+        self.proposal = proposal
+        self.out = out
+        self.hours = hours
+        scenario = proposal.scenario
+        site = proposal.site
+        self.quorum = quorum_of(scenario.readings_per_hour)
         say("looking for necks")
         self.necks = find_necks(site, self.quorum)
         self.chains_m = advise(site, self.quorum, extra, lambda done: say(f"placed {done} of {extra} motes"))
@@ -60,33 +63,33 @@ class SurveyPlan:
                 if jobs == 1 or number == 0:  # side by side, one speaks for both
                     say(f"simulating {RUNS[number] if jobs == 1 else 'both'}: hour {hour:.1f} of {hours}")
 
-            play(season, sites[number], hours, out / RUNS[number], on_progress)
+            play(scenario, sites[number], hours, out / RUNS[number], on_progress)
 
         share_out(simulate, range(len(sites)), jobs)
-        self.trials = [CalmRun(one, out / run) for one, run in zip(sites, RUNS, strict=False)]
+        self.runs = [CalmRun(one, out / name) for one, name in zip(sites, RUNS, strict=False)]
 
     def loads(self, motes: Mask) -> list[PeakLoad]:
-        """For each trial, among these motes of the site as given."""
+        """For each run, among these motes of the site as given."""
         chosen = np.flatnonzero(motes)
         return [
             PeakLoad(
-                float(np.nan_to_num(trial.energy.mean_mj[chosen]).max()),
-                int(np.nan_to_num(trial.energy.peak_frames[:, chosen]).max()),
+                float(np.nan_to_num(run.energy.mean_mj[chosen]).max()),
+                int(np.nan_to_num(run.energy.peak_frames[:, chosen]).max()),
             )
-            for trial in self.trials
+            for run in self.runs
         ]
 
     @property
     def gain(self) -> float | None:
         """The share by which the advised motes lowered the busiest 1%."""
-        before_mj, after_mj = self.trials[0].figures.busiest_mj, self.trials[-1].figures.busiest_mj
-        return 1 - after_mj / before_mj if len(self.trials) > 1 and before_mj else None
+        before_mj, after_mj = self.runs[0].figures.busiest_mj, self.runs[-1].figures.busiest_mj
+        return 1 - after_mj / before_mj if len(self.runs) > 1 and before_mj else None
 
     def advice(self) -> str:
         """What the second run showed, which may be that the motes are not worth placing."""
         if self.gain is None:
             return "No extra motes are advised."
-        before, after = self.trials
+        before, after = self.runs
         change = (
             f"With {counted(len(self.extra_m), 'extra mote')}, the busiest 1% spent"
             f" {after.figures.busiest_mj:,.0f} mJ an hour instead of {before.figures.busiest_mj:,.0f}"
@@ -99,9 +102,9 @@ class SurveyPlan:
         return f"{change}." if self.gain > 0 else f"{change}. Do not place them."
 
 
-def _refuse_idle_hours(season: ResolvedScenario, hours: int) -> None:
+def _refuse_idle_hours(scenario: ResolvedScenario, hours: int) -> None:
     """Hours after a scenario's own readings end would pass for a cheap survey."""
-    busy_hours = hours if season.traffic is None else max(season.traffic, default=-1) + 1
+    busy_hours = hours if scenario.traffic is None else max(scenario.traffic, default=-1) + 1
     if hours > busy_hours:
         raise UserError(
             f"the scenario's readings last {counted(busy_hours, 'hour')}, and --hours is {hours};"

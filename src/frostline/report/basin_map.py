@@ -50,18 +50,24 @@ class Layer(NamedTuple):
 
 
 class Pin(NamedTuple):
+    """A label on the map, shown at some moments."""
+
     label: str
     place_m: Sequence[float]
     moments: Sequence[int] = (0,)
 
 
 class Moment(NamedTuple):
+    """A stop of the map's slider."""
+
     hour: float
     caption: str
 
 
 @dataclass(frozen=True)
 class BasinMap:
+    """The motes' places, the ground under them, and all that can be painted on them."""
+
     positions_m: Points
     ground: shapely.Geometry
     layers: Sequence[Layer]

@@ -63,12 +63,16 @@ class Curve(NamedTuple):
 
 
 class Limit(NamedTuple):
+    """A labelled line across a chart."""
+
     label: str
     value: float
 
 
 @dataclass(frozen=True)
 class Chart:
+    """Some curves on a pair of axes."""
+
     title: str
     x: Axis
     y: Axis
@@ -78,7 +82,8 @@ class Chart:
 
     def path(self, line: Curve) -> str:
         """SVG path data. A lone point is drawn as a dot."""
-        steps, last = [], (math.nan, math.nan)
+        steps = []
+        last = (math.nan, math.nan)
         points = list(zip(self.x.percent(line.x).tolist(), self.y.percent(line.y).tolist(), strict=True))
         for number, (x, y) in enumerate(points, 1):
             if math.isnan(y):

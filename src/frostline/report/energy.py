@@ -9,8 +9,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.audit.history import DEATHS
 from frostline.audit.record import Mask, Record
+from frostline.audit.timeline import DEATHS
 from frostline.errors import UserError
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
 from frostline.record.figures import rows_of
@@ -60,7 +60,8 @@ class Energy:
         self._record = record
         shape = max((row.hour + 1 for row in record.radio), default=0), record.survey.deployed
         cells = [row.hour for row in record.radio], [row.mote for row in record.radio]
-        self.hourly_mj, self.peak_frames = np.full(shape, math.nan), np.full(shape, math.nan)
+        self.hourly_mj = np.full(shape, math.nan)
+        self.peak_frames = np.full(shape, math.nan)
         self.hourly_mj[cells] = [row.energy_mj for row in record.radio]
         self.peak_frames[cells] = [row.peak_frames for row in record.radio]
         self.mean_mj = _mean(self.hourly_mj, axis=0)
@@ -77,8 +78,9 @@ class Energy:
         return Lives(*np.quantile(known, (0, 0.01, 0.5), method="lower").tolist()) if len(known) else None
 
     def purposes(self) -> list[Purpose]:
-        """The dearest first. Empty for a folder from before kinds were recorded."""
-        path, mote_hours = self._record.path / "kinds.csv", len(self._record.radio)
+        """The most costly first. Empty for a folder from before kinds were recorded."""
+        path = self._record.path / "kinds.csv"
+        mote_hours = len(self._record.radio)
         if not mote_hours or not path.exists():
             return []
         purpose_of = {kind: purpose for purpose, kinds in _PURPOSES.items() for kind in kinds}
@@ -97,7 +99,8 @@ class Energy:
     def hourly_charts(self) -> list[Chart]:
         if not self._record.radio:
             return []
-        hours, middles = hours_axis(self._record.hours), np.arange(len(self.hourly_mj)) + 0.5
+        hours = hours_axis(self._record.hours)
+        middles = np.arange(len(self.hourly_mj)) + 0.5
         most_mj, most_frames = (np.fmax.reduce(table, axis=1) for table in (self.hourly_mj, self.peak_frames))
         energy = [
             Curve("that hour's busiest mote", ORANGE, middles, most_mj),

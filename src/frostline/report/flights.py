@@ -40,14 +40,16 @@ def summarise_flight(evidence: FlightEvidence) -> FlightSummary:
     batches = _owed_batches(evidence)
     if not batches:
         return FlightSummary(evidence.flight, len(evidence.owed), returned, [], None)
-    motes, quorum = np.array(list(evidence.flight.current)), evidence.record.survey.quorum
+    motes = np.array(list(evidence.flight.current))
+    quorum = evidence.record.survey.quorum
     points = evidence.record.positions_m[motes]
     ways = {
         ("at random", BLUE): [np.random.default_rng(evidence.flight.number).random(len(motes))],
         ("from a side", TEAL): [*points.T, *-points.T],
         ("from a corner", ORANGE): [distances_m(points, corner) for corner in corners_of(points)],
     }
-    lines, needed = [], []
+    lines = []
+    needed = []
     for (label, colour), keys in ways.items():
         curves = (_rank_shares(batches, evidence.places(motes[np.argsort(key)]), len(motes)) for key in keys)
         shares = max(curves, key=lambda curve: int((curve < 1).sum()))
@@ -80,7 +82,8 @@ def _owed_batches(evidence: FlightEvidence) -> list[BatchMatrix]:
 
 def _rank_shares(batches: Iterable[BatchMatrix], places: Motes, motes: int) -> NDArray[np.float64]:
     """The share of full rank after each mote."""
-    gains, full = np.zeros(motes), 0
+    gains = np.zeros(motes)
+    full = 0
     for batch in batches:
         np.add.at(gains, batch.gains(places), 1)
         full += batch.vectors.shape[1]

@@ -26,7 +26,7 @@ def number(value: float, decimals: int = 0) -> str:
 
 
 def counted(count: int, noun: str) -> str:
-    return f"{count:,} {noun}{'s' * (count != 1)}"
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"
 
 
 def write_page(path: Path, template: str, **context: object) -> None:

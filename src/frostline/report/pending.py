@@ -12,11 +12,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from frostline.audit.history import DEATHS, History
-from frostline.audit.necks import Neck
-from frostline.audit.obstacles import lasting_split
+from frostline.audit.history import History
+from frostline.audit.necks import Neck, lasting_split
 from frostline.audit.promises.p7_liveness import FAST_TIER, SLOW_TIER
 from frostline.audit.record import LedgerRow
+from frostline.audit.timeline import DEATHS
 from frostline.mote.seal_bound import fewest_holders
 
 

@@ -39,7 +39,8 @@ class Readings:
         sealed = self.sealed_at < math.inf
         if not sealed.any():
             return []
-        waits, hour_of = (self.sealed_at - self.at)[sealed], self.at[sealed].astype(int)
+        waits = (self.sealed_at - self.at)[sealed]
+        hour_of = self.at[sealed].astype(int)
         unit, scale = ("minutes", 60) if waits.max() <= _MINUTES_UP_TO_HOURS else ("hours", 1)
         axis = Axis.holding(unit, scale * max(waits.max(), FAST_TIER.hours))
         limit = Limit("90 min", scale * FAST_TIER.hours)

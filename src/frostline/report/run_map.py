@@ -8,10 +8,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.audit.history import DEATHS, History
+from frostline.audit.history import History
 from frostline.audit.necks import Neck
 from frostline.audit.promises.p7_liveness import FAST_TIER
 from frostline.audit.record import Mask, Record
+from frostline.audit.timeline import DEATHS
 from frostline.drone.archive import open_archive
 from frostline.errors import UserError
 from frostline.report.basin_map import BasinMap, Layer, Moment, Pin, Ramp, Style, ground_under
@@ -71,6 +72,8 @@ _DEEDS = {
 
 
 class TimelineEvent(NamedTuple):
+    """A fault or a flight, as marked under the map."""
+
     hour: float
     label: str
     is_flight: bool
@@ -155,7 +158,8 @@ def _dead(history: History, hour: float) -> Mask:
 
 def _states(history: History, readings: Readings, hour: float) -> NDArray[np.intp]:
     """The last of `_STATES` that fits each mote."""
-    interval, pending = history.interval_at(hour), readings.pending(hour)
+    interval = history.interval_at(hour)
+    pending = readings.pending(hour)
     fits = np.array(
         [
             np.ones_like(history.up[interval]),
@@ -190,6 +194,7 @@ def _archive_layer(path: Path, motes: int, moments: int) -> Layer:
 
 
 def _caption(history: History, readings: Readings, hour: float) -> str:
-    sealed, pending = int((readings.sealed_at <= hour).sum()), readings.pending(hour).sum()
+    sealed = int((readings.sealed_at <= hour).sum())
+    pending = readings.pending(hour).sum()
     ledger = f"{counted(sealed, 'reading')} sealed, {pending:,} pending; " if history.record.ledger else ""
     return f"{ledger}{counted(history.silent[history.interval_at(hour)], 'mote')} silent"

@@ -8,9 +8,7 @@ from pathlib import Path
 from frostline.audit.check import check_history
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
-from frostline.audit.necks import Neck, binding_necks
-from frostline.audit.obstacles import lasting_split
-from frostline.audit.promises.p4_archive import ArchiveIntegrity
+from frostline.audit.necks import Neck, binding_necks, lasting_split
 from frostline.audit.record import read_record, read_unfinished
 from frostline.record.figures import figures_of
 from frostline.report.energy import IDLE_MJ_PER_HOUR, Energy
@@ -38,27 +36,27 @@ class RunReport:
         self.is_quick = quick and bool(record.flights)
         self._history = history = History(record)
         self._necks = binding_necks(history)
-        self.pulls: dict[int, FlightSummary] = {}
+        self.flights: dict[int, FlightSummary] = {}
         recovered: set[str] = set()
-        archived = ArchiveIntegrity(history, jobs)
 
         def on_evidence(evidence: FlightEvidence) -> None:
-            archived.examine(evidence)
-            self.pulls[evidence.flight.number] = summarise_flight(evidence)
+            self.flights[evidence.flight.number] = summarise_flight(evidence)
             recovered.update(evidence.everyone.returned)
 
         flights = [] if quick else record.flights
-        findings = check_history(history, flights, jobs, on_evidence, say) if self.is_finished else {}
-        archived.conclude()
-        self.findings = [*findings.values(), archived.finding] if self.is_finished else []
+        findings = check_history(history, flights, jobs, say, None, on_evidence) if self.is_finished else {}
+        self.findings = list(findings.values())
         say("drawing")
-        self.figures, self.energy = figures_of(run), Energy(record)
+        self.figures = figures_of(run)
+        self.energy = Energy(record)
         self.waiting = why_pending(history, self._necks, recovered)
         self.gaps = list(gaps_of(record))
         self.obstacles = [*filter(None, [lasting_split(history)]), *_name_necks(self._necks)]
 
     def write(self) -> Path:
-        record, readings, path = self.record, Readings(self.record), self.record.path / "report.html"
+        record = self.record
+        readings = Readings(self.record)
+        path = self.record.path / "report.html"
         write_page(
             path,
             "report.html",
@@ -68,7 +66,7 @@ class RunReport:
             events=events_of(record),
             outcomes=Counter(row.outcome for row in record.ledger),
             seal_charts=readings.seal_charts(),
-            rank_charts=[pull.chart for pull in self.pulls.values() if pull.chart][-_RANK_CHARTS_MAX:],
+            rank_charts=[one.chart for one in self.flights.values() if one.chart][-_RANK_CHARTS_MAX:],
             idle_mj=IDLE_MJ_PER_HOUR,
         )
         return path
@@ -94,7 +92,7 @@ def _name_necks(necks: Sequence[Neck]) -> list[str]:
     for neck in necks:
         hours[neck.description].append(str(neck.hour))
     named = [
-        f"in hour{'s' * (len(when) > 1)} {', '.join(when)} {description}"
+        f"in hour{'s' if len(when) > 1 else ''} {', '.join(when)} {description}"
         for description, when in sorted(hours.items(), key=lambda entry: -len(entry[1]))
     ]
     if len(named) > _NECKS_NAMED_MAX + 1:

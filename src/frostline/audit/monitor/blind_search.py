@@ -1,14 +1,12 @@
 """The sealed readings of the window, and the search for a quorum that could not decode one of them.
 
-Readings in the same batches are one *debt*. A debt remembers the largest blind set found, and among which
+Readings in the same batches are one group. A group remembers the largest blind set found, and among which
 motes. Each mote that joins those, or gives up a codeword, adds one to it at most, so the search is repeated
 only when so many have that it could have become a quorum.
 """
 
 import random
 from dataclasses import dataclass, field
-
-import numpy as np
 
 from frostline.audit.adversary import blind_set
 from frostline.audit.monitor.holdings import Holdings, StoredBatch
@@ -18,6 +16,8 @@ from frostline.formats.survey import Survey
 
 @dataclass(eq=False)
 class WatchedReadings:
+    """Sealed readings that lie in the same batches, and the last search for a set that is blind to them."""
+
     batches: tuple[StoredBatch, ...]
     readings: list[LedgerRow] = field(default_factory=list)
     searched: int = 0  # the motes among which the search was made, and that still hold what they did
@@ -29,9 +29,11 @@ class BlindSetSearch:
 
     def __init__(self, survey: Survey, positions_m: Points, holdings: Holdings) -> None:
         self.open: dict[tuple[StoredBatch, ...], WatchedReadings] = {}
-        self.searches, self.least_margin = 0, survey.stripe_quorum
-        self._survey, self._positions_m, self._holdings = survey, positions_m, holdings
-        self._stripes = np.array([survey.stripe_of(mote) for mote in range(survey.deployed)])
+        self.searches = 0
+        self.least_margin = survey.stripe_quorum
+        self._survey = survey
+        self._positions_m = positions_m
+        self._holdings = holdings
         self._rng = random.Random(0)
 
     def add(self, row: LedgerRow) -> WatchedReadings:
@@ -64,7 +66,7 @@ class BlindSetSearch:
         return unsearched > 0 and group.blind + unsearched >= self._survey.stripe_quorum
 
     def blind_among(self, group: WatchedReadings, pool: Mask) -> Mask:
-        """A large set that is blind to every batch of the debt. A source may hand over its own reading."""
+        """A large set that is blind to every batch of the group. A source may hand over its own reading."""
         self.searches += 1
         blind = pool
         for stored in sorted(group.batches, key=lambda stored: -stored.holders.bit_count()):
@@ -73,6 +75,3 @@ class BlindSetSearch:
             blind = blind.copy()
             blind[group.readings[0].mote] = False
         return blind
-
-    def size_of(self, motes: Mask) -> int:
-        return int(np.bincount(self._stripes[motes], minlength=self._survey.stripes).min())

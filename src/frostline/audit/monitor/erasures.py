@@ -25,7 +25,8 @@ class Erasures:
         """Of a reading in several batches, nobody outside can tell which one sealed."""
         batches = list(self._holdings.symbols[row.reading])
         if len(batches) == 1 and batches[0] not in self._sealed:
-            self._sealed[batches[0]], self._held_since[batches[0]] = row, batches[0].holders
+            self._sealed[batches[0]] = row
+            self._held_since[batches[0]] = batches[0].holders
 
     def note_loss(self, mote: int, given_up: list[StoredBatch]) -> None:
         for stored in self._held_since.keys() & given_up:

@@ -38,6 +38,8 @@ class StoredBatch:
 
 @dataclass
 class _FlashView:
+    """What was last read of one mote's flash."""
+
     blocks: Snapshot = BLANK
     ends: dict[int, int] = field(default_factory=dict)  # by block
     codewords: dict[int, list[bytes]] = field(default_factory=lambda: defaultdict(list))  # by block
@@ -55,7 +57,7 @@ class Holdings:
         self._shape = PROTOCOLS[survey.protocol].shape(survey.config_of(0))
         self._batches: dict[tuple[bytes, int], StoredBatch] = {}  # by name and length of a row
         self._given_up: list[StoredBatch] = []
-        self._chips = [_FlashView() for _ in range(survey.deployed)]
+        self._flashes = [_FlashView() for _ in range(survey.deployed)]
 
     def update(self, mote: int, blocks: Snapshot, listed: Collection[RoundKey] | None) -> list[StoredBatch]:
         """Returns the batches of which the mote no longer has a codeword to give."""
@@ -65,28 +67,29 @@ class Holdings:
         return [stored for stored in self._given_up if not stored.holders >> mote & 1]
 
     def _read(self, mote: int, blocks: Snapshot) -> None:
-        chip, gone = self._chips[mote], []
-        for index, (old, new) in enumerate(zip(chip.blocks, blocks, strict=True)):
+        flash = self._flashes[mote]
+        gone = []
+        for index, (old, new) in enumerate(zip(flash.blocks, blocks, strict=True)):
             if old is new:
                 continue
-            end = chip.ends.get(index, 0)
+            end = flash.ends.get(index, 0)
             if not end or old[:end] != new[:end]:
                 end = 0
-                gone += chip.codewords.pop(index, [])
-            records, chip.ends[index] = records_in(new.ljust(BLOCK_BYTES, ERASED), index, end)
+                gone += flash.codewords.pop(index, [])
+            records, flash.ends[index] = records_in(new.ljust(BLOCK_BYTES, ERASED), index, end)
             for codeword in _codewords_in(records):
-                chip.codewords[index].append(codeword)
+                flash.codewords[index].append(codeword)
                 self._count(mote, codeword, 1)
-        chip.blocks = blocks
+        flash.blocks = blocks
         for codeword in gone:  # last, so that one that was only moved is never missed
             self._count(mote, codeword, -1)
 
     def _note_listed(self, mote: int, listed: Collection[RoundKey] | None) -> None:
         """The rounds that the mote would give the drone. Of a mote that is off, only its flash speaks."""
-        chip = self._chips[mote]
-        withheld = set() if listed is None else chip.rounds.keys() - listed
-        changed, chip.withheld = withheld ^ chip.withheld, withheld
-        for stored in (stored for key in changed for stored in chip.rounds[key]):
+        flash = self._flashes[mote]
+        withheld = set() if listed is None else flash.rounds.keys() - listed
+        changed, flash.withheld = withheld ^ flash.withheld, withheld
+        for stored in (stored for key in changed for stored in flash.rounds[key]):
             self._settle(mote, stored)
 
     def mixers(self, reading: str) -> int:
@@ -111,17 +114,18 @@ class Holdings:
     def _count(self, mote: int, codeword: bytes, change: int) -> None:
         generation_size = self._shape.coefficient_bytes
         for row in self._shape.gf256_rows(codeword[NAME_BYTES:]):
-            stored, vector = self._stored_of(codeword[:NAME_BYTES], row), row[:generation_size]
+            stored = self._stored_of(codeword[:NAME_BYTES], row)
+            vector = row[:generation_size]
             vectors = stored.vectors[mote]
             vectors[vector] += change
             if not vectors[vector]:
                 del vectors[vector]
                 self._weaken(mote, stored)
-            self._chips[mote].rounds[stored.name[:2]].add(stored)
+            self._flashes[mote].rounds[stored.name[:2]].add(stored)
             self._settle(mote, stored)
 
     def _settle(self, mote: int, stored: StoredBatch) -> None:
-        if stored.vectors[mote] and stored.name[:2] not in self._chips[mote].withheld:
+        if stored.vectors[mote] and stored.name[:2] not in self._flashes[mote].withheld:
             stored.holders |= 1 << mote
         elif stored.holders >> mote & 1:
             stored.holders ^= 1 << mote

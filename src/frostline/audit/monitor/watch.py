@@ -14,13 +14,14 @@ from pathlib import Path
 import numpy as np
 
 from frostline.audit.finding import Finding
-from frostline.audit.history import BOOTS, History
+from frostline.audit.history import History
 from frostline.audit.monitor.blind_search import BlindSetSearch, WatchedReadings
 from frostline.audit.monitor.erasures import Erasures
 from frostline.audit.monitor.holdings import Holdings, StoredBatch
 from frostline.audit.monitor.probe import is_full, rounds_listed, would_be_current
 from frostline.audit.promises.p1_durability import Quarters, bits_of
 from frostline.audit.record import HOLDERS_MIN, FaultRow, LedgerRow, Mask, planned_record, read_flights
+from frostline.audit.timeline import BOOTS
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import MoteFactory, ReadingEvent
 from frostline.testbed.ledger import Ledger, Outcome
@@ -32,7 +33,7 @@ _LOOKS_PER_HOUR = 50
 _JUST_AFTER_HOURS = 1e-9
 _STRUCK = (-1, 0)  # what was last seen of a flash that a fault has just hit
 _FEW = f"promise 1: sealed on fewer than {HOLDERS_MIN} other motes"
-_HUDDLED = "promise 1: holders huddled in one quarter of the basin"
+_CONCENTRATED = "promise 1: holders concentrated in one quarter of the basin"
 _BLIND = "promise 2: a quorum could not decode"
 _ERASED = "promise 2: sealed data erased, but not the oldest or not for room"
 _FALSE_COMPLETE = "promise 4: a quorum of current motes lacks a sealed reading"
@@ -128,7 +129,7 @@ class MonitoredSimulator(Simulator):
         self._finding.count("seals")
         self._finding.least("fewest_holders", holders.bit_count())
         self._note(_FEW, [row] * (holders.bit_count() < HOLDERS_MIN), f"is on {holders.bit_count()}")
-        self._note(_HUDDLED, [row] * (2 * outside < HOLDERS_MIN), f"has {outside} outside {quarter}")
+        self._note(_CONCENTRATED, [row] * (2 * outside < HOLDERS_MIN), f"has {outside} outside {quarter}")
         if len(group.readings) == 1 or group.blind >= self.survey.stripe_quorum - 1:
             self._search(group, self._counted())
 
@@ -145,7 +146,7 @@ class MonitoredSimulator(Simulator):
                     self._search(group, counted)
 
     def _read_flash(self) -> None:
-        """What a fault does to a chip is no operation of it."""
+        """What a fault does to a flash is no operation of it."""
         while self._faults and self._faults[-1].at < self.hour - _JUST_AFTER_HOURS / 2:
             self._note_fault(self._faults.pop())
         for fault in takewhile(lambda one: one.at < self.hour + _JUST_AFTER_HOURS, reversed(self._faults)):
@@ -189,7 +190,7 @@ class MonitoredSimulator(Simulator):
         """Promise 2 is owed for the window, and `complete` for all of its oldest hour."""
         blind_sets, quorum = self._blind_sets, self.survey.stripe_quorum
         blind = blind_sets.blind_among(group, counted)
-        group.searched, group.blind = bits_of(counted), blind_sets.size_of(blind)
+        group.searched, group.blind = bits_of(counted), self._history.least_in_a_stripe(blind)
         self._pool &= group.searched
         if owed := [row for row in group.readings if row.at >= self.hour - self.survey.window_hours]:
             blind_sets.least_margin = min(blind_sets.least_margin, quorum - group.blind)
@@ -199,7 +200,7 @@ class MonitoredSimulator(Simulator):
             _BLIND, [row for row in owed if not blind[row.mote]], f"has {group.blind} motes blind to it"
         )
         blind = blind_sets.blind_among(group, self._current_among(counted))
-        if (size := blind_sets.size_of(blind)) >= quorum:
+        if (size := self._history.least_in_a_stripe(blind)) >= quorum:
             lacking = [row for row in group.readings if not blind[row.mote]]
             self._note(_FALSE_COMPLETE, lacking, f"has {size} current motes blind to it")
 

@@ -1,4 +1,4 @@
-"""What every checker is: it is shown each flight's haul in turn, and then asked to conclude."""
+"""What every checker is: it is shown each flight's evidence in turn, and then asked to conclude."""
 
 from typing import ClassVar
 
@@ -8,11 +8,15 @@ from frostline.audit.history import History
 
 
 class Checker:
+    """The base of each promise's checker, which writes what it finds in `finding`."""
+
     promise: ClassVar[str]
     title: ClassVar[str]
 
     def __init__(self, history: History, jobs: int) -> None:
-        self.history, self.record, self.jobs = history, history.record, jobs
+        self.history = history
+        self.record = history.record
+        self.jobs = jobs
         self.finding = Finding(self.promise, self.title)
 
     def examine(self, evidence: FlightEvidence) -> None:

@@ -1,8 +1,8 @@
 """Who is a surviving mote: `behind` has to have a reason and an end, and `current` has to be earned.
 
-A *setback* is any time outside the largest part, any boot, a corruption or a skew. Without one a mote is
-current. After one it refills within 3 hours if it is alone in that, and is current again once the lost
-hours have left the window. A mote that booted is not current while it lacks what was sealed in those hours.
+A *disruption* is any time outside the largest part, any boot, a corruption or a skew. Without one a mote is
+current. After one it refills within 3 hours if it is alone in that, and is current again once the lost hours
+have left the window. A mote that booted is not current while it lacks what was sealed in those hours.
 
 One limit is allowed for. A mote whose own clock jumped cannot date a boot or a loss, since a set-back while
 it was down, followed by creep, looks the same as a set-back alone. It must date it at the drone's next visit.
@@ -14,11 +14,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from frostline.audit.clocks import Clocks
 from frostline.audit.evidence import FlightEvidence
-from frostline.audit.history import BOOTS
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import Mask
+from frostline.audit.timeline import BOOTS
 from frostline.formats.answer import BatchState
 
 _REFILL_HOURS = 3
@@ -35,6 +34,8 @@ class _Disruption(NamedTuple):
 
 
 class CatchingUp(Checker):
+    """Checks that each `behind` has a reason and an end, and that each `current` is earned."""
+
     promise = "+"
     title = "Stale motes catch up"
 
@@ -52,10 +53,6 @@ class CatchingUp(Checker):
                     disruptions[mote].append(_Disruption(kind, at, until if kind in BOOTS else at, lost_from))
         return disruptions
 
-    @cached_property
-    def _clocks(self) -> Clocks:
-        return Clocks(self.history)
-
     def _disruptions_by(self, mote: int, at: float) -> list[_Disruption]:
         return [disruption for disruption in self._disruptions[mote] if disruption.at <= at]
 
@@ -69,18 +66,21 @@ class CatchingUp(Checker):
         if figures.get("answers"):
             self.finding.margin = (
                 f"{figures['behind']:,} of {figures['answers']:,} answers behind, at most"
-                f" {figures.get('longest_behind_hours', 0):.1f} hours after a setback;"
+                f" {figures.get('longest_behind_hours', 0):.1f} hours after a disruption;"
                 f" {figures.get('refills', 0):,} lone refills checked"
             )
 
     def _check_reasons(self, evidence: FlightEvidence) -> None:
-        history, at = self.history, evidence.flight.at
+        history = self.history
+        at = evidence.flight.at
         behind = [mote for mote, current in evidence.flight.current.items() if not current]
         self.finding.count("behind", len(behind))
-        groundless, lingering = [], []
-        off_until, first_hour = history.rosters.off_until(at), math.floor(evidence.window_start)
+        groundless = []
+        lingering = []
+        off_until = history.rosters.off_until(at)
+        first_hour = math.floor(evidence.window_start)
         for mote in behind:
-            written_off = [float(off_until[mote])] * bool(off_until[mote] > -math.inf)
+            written_off = [float(off_until[mote])] if off_until[mote] > -math.inf else []
             disruptions = self._disruptions_by(mote, evidence.drone_at + self.record.lag_hours)
             ends = written_off + [disruption.until for disruption in disruptions]
             if not ends:
@@ -101,11 +101,13 @@ class CatchingUp(Checker):
 
     def _is_undated(self, mote: int, loss: float, first_hour: int, at: float) -> bool:
         """Whether the mote's clock was wrong at the first visit after the loss, and that is in the window."""
-        visit = min(self._clocks.next_setting(mote, loss), at)
-        return first_hour <= visit and sum(self._clocks.error(mote, visit)) > _SOUND_CLOCK_HOURS
+        visit = min(self.history.clocks.next_setting(mote, loss), at)
+        return first_hour <= visit and sum(self.history.clocks.error(mote, visit)) > _SOUND_CLOCK_HOURS
 
     def _check_refills(self, evidence: FlightEvidence) -> None:
-        history, at, current = self.history, evidence.flight.at, evidence.flight.current
+        history = self.history
+        at = evidence.flight.at
+        current = evidence.flight.current
         interval = history.interval_at(at)
         graph = history.graph(interval, history.up[interval])
         if self.record.survey.stripes > 1:  # a neighbour may fetch from its own
@@ -121,12 +123,13 @@ class CatchingUp(Checker):
         def sealed_during(disruption: _Disruption) -> Mask:
             return (disruption.lost_from <= sealed_at) & (sealed_at <= disruption.until)
 
-        # By mote, when its last setback ended.
+        # By mote, when its last disruption ended.
         recovering = [
             max((disruption.until for disruption in self._disruptions_by(mote, at)), default=-math.inf)
             for mote in range(self.record.survey.deployed)
         ]
-        unearned, unfilled = [], []
+        unearned = []
+        unfilled = []
         for mote in current:
             if not (disruptions := self._disruptions_by(mote, at)):
                 continue
@@ -155,12 +158,13 @@ class CatchingUp(Checker):
         )
 
     def _owing(self, evidence: FlightEvidence) -> Mask:
-        """By debt, then mote. A stripe need not copy a failed batch whose readings sealed in another.
+        """By group, then mote. A stripe need not copy a failed batch whose readings sealed in another.
 
         Outcomes are the motes' own word, so that other batch must also be on some mote of every quorum of
         its stripe.
         """
-        stripes, survey = self.history.stripes, self.record.survey
+        stripes = self.history.stripes
+        survey = self.record.survey
         counted = self.history.mask(evidence.counted)
 
         @cache

@@ -50,6 +50,8 @@ class Quarters:
 
 
 class Durability(Checker):
+    """Counts the motes that may hold each sealed reading."""
+
     promise = "1"
     title = "Sealed means saved"
 
@@ -60,7 +62,8 @@ class Durability(Checker):
         self._within_reach = cache(self._find_within_reach)
 
     def examine(self, evidence: FlightEvidence) -> None:
-        history, survey = self.history, self.record.survey
+        history = self.history
+        survey = self.record.survey
         in_stripe = [bits_of(history.stripes == one) for one in range(survey.stripes)]
         legible = bits_of(_legible(evidence))
         losses = [
@@ -78,7 +81,8 @@ class Durability(Checker):
             masks[symbols, batch.holders[rows]] = True
             return [bits_of(mask) for mask in masks]
 
-        few, huddled = [], []
+        few = []
+        concentrated = []
         for row in evidence.owed:
             places = evidence.symbols[row.reading].items()
             holders = reduce(or_, (mixers(batch)[one] for batch, symbols in places for one in symbols), 0)
@@ -94,9 +98,11 @@ class Durability(Checker):
             if possible.bit_count() < HOLDERS_MIN:
                 few.append(f"{row.reading} is on {possible.bit_count()} at most")
             if 2 * outside < HOLDERS_MIN:
-                huddled.append(f"{row.reading} has {outside} at most outside {quarter}")
+                concentrated.append(f"{row.reading} has {outside} at most outside {quarter}")
         self.finding.breach(f"{evidence.name}: sealed on fewer than {HOLDERS_MIN} other motes", few)
-        self.finding.breach(f"{evidence.name}: holders huddled in one quarter of the basin", huddled)
+        self.finding.breach(
+            f"{evidence.name}: holders concentrated in one quarter of the basin", concentrated
+        )
         self._check_durable(evidence)
 
     def conclude(self) -> None:
@@ -131,7 +137,7 @@ class Durability(Checker):
         return up & ~(1 << row.mote)
 
     def _find_within_reach(self, first: int, stop: int) -> tuple[int, list[int]]:
-        """The motes that were up in any of these spells, and one side of each partition through all."""
+        """The motes that were up in any of these intervals, and one side of each partition through all."""
         history = self.history
         start, end = history.starts[first], min(history.end_of(stop - 1), self.record.hours)
         sides = [

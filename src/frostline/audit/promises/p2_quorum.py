@@ -1,7 +1,7 @@
 """Promise 2: any quorum of surviving motes gives back every sealed reading of the window.
 
 Rank finds the candidates and the public decoder has the last word: a breach is a real quorum whose real
-decode lacks a reading. Every debt meets every shape and one greedy adversary; the weakest then meet
+decode lacks a reading. Every group meets every shape and one greedy adversary; the weakest then meet
 adversaries that restart and swap. The margin is the quorum less the largest blind set found.
 
 With stripes, shapes are tried as they come, and the adversary may pick freely but for a stripe's quorum of
@@ -31,11 +31,15 @@ _ROWS_WORTH_FORKING = 200_000
 
 
 class _Blind(NamedTuple):
+    """Motes that together cannot decode these readings."""
+
     group: DueReadings
     motes: Motes
 
 
 class QuorumDecoding(Checker):
+    """Looks for a quorum that cannot decode, and runs the decoder on the worst that it finds."""
+
     promise = "2"
     title = "Any quorum decodes"
 
@@ -65,7 +69,8 @@ class QuorumDecoding(Checker):
         self._try(evidence, label, self._first_quorum([*blind.motes.tolist(), *others]))
 
     def _first_quorum(self, motes: list[int]) -> list[int]:
-        survey, taken = self.record.survey, Counter[int]()
+        survey = self.record.survey
+        taken = Counter[int]()
 
         def is_spare(mote: int) -> bool:
             taken[stripe := self.history.stripes[mote]] += 1
@@ -84,18 +89,22 @@ class QuorumDecoding(Checker):
         self.finding.count("quorums_decoded", not missing)
 
     def conclude(self) -> None:
-        figures, survey = self.finding.figures, self.record.survey
+        figures = self.finding.figures
+        survey = self.record.survey
         if split_brains := self.history.knowledge.split_brains:
-            unsafe = sum(row.sealed_at < math.inf for row in self.record.ledger) - len(
-                self.history.safely_sealed
-            )
+            sealed = sum(row.sealed_at < math.inf for row in self.record.ledger)
+            unsafe = sealed - len(self.history.safely_sealed)
             self.finding.notes.append(
                 f"from hour {split_brains[0].at:g},"
                 " motes that forgot or missed a roll call were enough to seal,"
                 f" and cut off from all who knew better; safety is not owed for {unsafe:,} of their readings"
             )
         if figures:
-            striped = f", {survey.stripe_quorum:,} in each of {survey.stripes} stripes" * (survey.stripes > 1)
+            striped = (
+                f", {survey.stripe_quorum:,} in each of {survey.stripes} stripes"
+                if survey.stripes > 1
+                else ""
+            )
             figures["margin"] = survey.stripe_quorum - figures["largest_blind_set"]
             self.finding.margin = (
                 f"{figures['margin']:+,} motes: quorum {survey.quorum:,}{striped},"
@@ -111,10 +120,11 @@ class QuorumDecoding(Checker):
 
 
 class _Attack:
-    """`needed` is indexed by debt, then order."""
+    """`needed` is indexed by group, then order."""
 
     def __init__(self, evidence: FlightEvidence, jobs: int) -> None:
         self._evidence = evidence
+        self.size_of = evidence.history.least_in_a_stripe
         self._pool = pool = evidence.history.mask(evidence.counted)
         self._jobs = (
             jobs if sum(len(batch.holders) for batch in evidence.batches) > _ROWS_WORTH_FORKING else 1
@@ -147,10 +157,6 @@ class _Attack:
             ]
         )
 
-    def size_of(self, motes: Motes) -> int:
-        stripes = self._evidence.history.stripes[motes]
-        return int(np.bincount(stripes, minlength=self._evidence.record.survey.stripes).min())
-
     def strongest(self) -> _Blind:
         groups = range(len(self._evidence.groups))
         first = share_out(lambda group: self._grow(group, 0, None), groups, self._jobs)
@@ -165,8 +171,9 @@ class _Attack:
         return max(blind, key=lambda one: self.size_of(one.motes))
 
     def _grow(self, group: int, swaps: int, start: Motes | None) -> Motes:
-        """Blind to each of the debt's batches in turn, the most widely held first."""
-        evidence, blind = self._evidence, self._pool
+        """Blind to each of the group's batches in turn, the most widely held first."""
+        evidence = self._evidence
+        blind = self._pool
         rng = random.Random(f"{group}/{swaps}")
         batches = [evidence.batches[number] for number in evidence.groups[group].batches]
         for batch in sorted(batches, key=lambda batch: -len(batch.holders)):
@@ -174,7 +181,7 @@ class _Attack:
         return np.flatnonzero(blind)
 
     def _without_a_source(self, group: int, motes: Motes) -> _Blind:
-        """A source may hand over its own reading, so one of the debt's sources has to stay out."""
+        """A source may hand over its own reading, so one of the group's sources has to stay out."""
         owed = self._evidence.groups[group]
         if np.isin([row.mote for row in owed.readings], motes).all():
             motes = motes[motes != owed.readings[0].mote]

@@ -2,9 +2,7 @@
 
 import math
 from collections import Counter
-from functools import cached_property
 
-from frostline.audit.clocks import Clocks
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import LedgerRow
@@ -14,6 +12,8 @@ _REPORT_HOURS = 1  # a reading may be kept pending until its whole epoch has lef
 
 
 class NoLoss(Checker):
+    """Follows each accepted reading to its seal, its expiry or the drone."""
+
     promise = "3"
     title = "Never silently dropped"
 
@@ -34,7 +34,8 @@ class NoLoss(Checker):
         self.finding.breach(f"{evidence.name}: pending, and its source answered, yet not returned", dropped)
 
     def conclude(self) -> None:
-        finding, ledger = self.finding, self.record.ledger
+        finding = self.finding
+        ledger = self.record.ledger
         accepted = [row for row in ledger if row.outcome == "accepted"]
         uses = Counter(row.reading for row in accepted)
         finding.breach(
@@ -56,15 +57,11 @@ class NoLoss(Checker):
                 f" {finding.figures.get('pending_at_flights', 0):,} pending ones sought at flights"
             )
 
-    @cached_property
-    def _clocks(self) -> Clocks:
-        return Clocks(self.history)
-
     def _is_early(self, row: LedgerRow) -> bool:
         """Only the creep of its source's own clock may bring an expiry on, and no one long jump."""
         if row.expired_at == math.inf:
             return False
-        crept = self._clocks.crept(row.mote, row.at, row.expired_at)
+        crept = self.history.clocks.crept(row.mote, row.at, row.expired_at)
         slack = TIME_GOOD_TO_HOURS + self.record.lag_hours
         return row.expired_at + crept + slack < row.at + self.record.survey.window_hours
 
@@ -75,7 +72,8 @@ class NoLoss(Checker):
         if end - row.at <= allowed or self.history.may_have_lost(row.mote, row.at, end):
             return False
         return (
-            self._hours_up(row.mote, row.at, end) > allowed + self._clocks.jumps(row.mote, row.at, end).back
+            self._hours_up(row.mote, row.at, end)
+            > allowed + self.history.clocks.jumps(row.mote, row.at, end).back
         )
 
     def _hours_up(self, mote: int, start: float, end: float) -> float:

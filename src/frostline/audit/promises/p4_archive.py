@@ -23,6 +23,8 @@ from frostline.testbed.replayed_motes import fly_again
 
 
 class _Export(NamedTuple):
+    """An archive as its CSV files show it."""
+
     at: float  # of the last flight that finished
     verdicts: dict[int, str]
     readings: list[Recovered]
@@ -33,17 +35,23 @@ class _Export(NamedTuple):
 
 
 class ArchiveIntegrity(Checker):
+    """Judges the scratch archive after each flight, or else the present state of one that is `given`."""
+
     promise = "A"
     title = "The archive is never wrong"
 
-    def __init__(self, history: History, jobs: int) -> None:
+    def __init__(self, history: History, jobs: int, given: Path | None) -> None:
         super().__init__(history, jobs)
         self._values = ValueCheck(history)
         self._scratch = tempfile.TemporaryDirectory(prefix="frostline-check-")
-        self._last = _Export(-math.inf, {}, [])
+        self._is_given = given is not None
+        self._last = self._judge(given, str(given)) if given else _Export(-math.inf, {}, [])
 
     def examine(self, evidence: FlightEvidence) -> None:
-        path, label = Path(self._scratch.name) / "archive.sqlite", f"the archive after {evidence.name}"
+        if self._is_given:
+            return
+        path = Path(self._scratch.name) / "archive.sqlite"
+        label = f"the archive after {evidence.name}"
         says_all_is_well = not fly_again(self.record.path, evidence.flight.number, path).gaps
         export = self._judge(path, label)
         self._check_complete(evidence, export, label)
@@ -58,10 +66,6 @@ class ArchiveIntegrity(Checker):
             found = [f"hour {hour}" for hour in sorted(export.gaps)]
             self.finding.breach(f"{label}: the flight would exit 0 with a gap", found)
         self._last = export
-
-    def examine_given(self, path: Path) -> None:
-        """An archive that was made elsewhere. Only what it shows at its end can be judged."""
-        self._last = self._judge(path, str(path))
 
     def conclude(self) -> None:
         self._scratch.cleanup()

@@ -15,11 +15,14 @@ _FEW_MOTES = 24  # about a batch's width, so that some batches decode and some d
 
 
 class Integrity(Checker):
+    """Holds every decode's values and verdicts to the ledger."""
+
     promise = "4"
     title = "Never wrong"
 
     def examine(self, evidence: FlightEvidence) -> None:
-        answered, quorum = list(evidence.flight.current), self.record.survey.quorum
+        answered = list(evidence.flight.current)
+        quorum = self.record.survey.quorum
         if not answered:
             return
         positions_m = self.record.positions_m
@@ -80,7 +83,8 @@ class Integrity(Checker):
         """Readings that verify are returned whatever the verdict. Pollution may rightly stand in the way."""
         if evidence.everyone.decoded.suspects:
             return
-        places, size = evidence.places(attempt.motes), len(attempt.motes)
+        places = evidence.places(attempt.motes)
+        size = len(attempt.motes)
         withheld = [
             row.reading
             for batches, readings in evidence.groups

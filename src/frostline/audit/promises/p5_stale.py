@@ -13,11 +13,14 @@ _OLDER_FLIGHTS = 2  # the first and the latest
 
 
 class StaleAnswers(Checker):
+    """Decodes a sound quorum with and without stale answers and junk, and compares the two."""
+
     promise = "5"
     title = "Stale motes cannot poison"
 
     def examine(self, evidence: FlightEvidence) -> None:
-        at, current = evidence.flight.at, evidence.flight.current
+        at = evidence.flight.at
+        current = evidence.flight.current
         kinds = ("crash", "wipe", "rollback", "corrupt", "skew")
         stale = {mote for mote in current if not current[mote] or self.history.faults_of(mote, kinds, at)}
         spread = [
@@ -60,7 +63,9 @@ class StaleAnswers(Checker):
 
     def _junk(self, evidence: FlightEvidence, mote: int) -> Iterator[bytes]:
         """Noise, a real answer cut, padded, flipped and repeated, and the same from another survey."""
-        real, rng, survey = self.record.answer(evidence.flight, mote), evidence.rng, self.record.survey
+        real = self.record.answer(evidence.flight, mote)
+        rng = evidence.rng
+        survey = self.record.survey
         flipped = bytearray(real)
         if flipped:
             flipped[rng.randrange(len(real))] ^= 1 << rng.randrange(8)

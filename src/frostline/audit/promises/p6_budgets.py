@@ -3,7 +3,6 @@ from outside."""
 
 import math
 
-from frostline.audit.clocks import Clocks
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import RadioHour
 from frostline.audit.values import TIME_GOOD_TO_HOURS
@@ -11,18 +10,20 @@ from frostline.formats.survey import FLASH_BYTES, FRAME_BYTES, FRAMES_PER_HOUR
 
 
 class Budgets(Checker):
+    """Holds each metered hour of each mote to the budgets."""
+
     promise = "6"
     title = "Fixed budgets"
 
     def conclude(self) -> None:
-        radio, finding = self.record.radio, self.finding
+        radio = self.record.radio
+        finding = self.finding
         if not radio:
             return
         frames = [max(row.peak_frames, row.tx_frames) for row in radio]
         flash = [row.flash_bytes for row in radio]
-        clocks = Clocks(self.history)
         budgets = [
-            FRAMES_PER_HOUR * (self._budgets_in(row, clocks) if sent > FRAMES_PER_HOUR else 1)
+            FRAMES_PER_HOUR * (self._budgets_in(row) if sent > FRAMES_PER_HOUR else 1)
             for row, sent in zip(radio, frames, strict=True)
         ]
         for what, amounts, limits in (
@@ -46,12 +47,13 @@ class Budgets(Checker):
             f" {FLASH_BYTES - max(flash):+,} bytes on the fullest flash"
         )
 
-    def _budgets_in(self, row: RadioHour, clocks: Clocks) -> int:
+    def _budgets_in(self, row: RadioHour) -> int:
         """One for each hour of the mote's own clock, and another after a wipe or rollback, but no reboot.
 
         The busiest 60 minutes of a row may have begun in the hour before it.
         """
         start, end = row.hour - 1, row.hour + 1
         losses = self.history.faults_of(row.mote, ["wipe", "rollback"], end)
-        own_hours = math.ceil(1 + max(clocks.jumps(row.mote, start, end).forward - TIME_GOOD_TO_HOURS, 0))
+        jumped_hours = self.history.clocks.jumps(row.mote, start, end).forward
+        own_hours = math.ceil(1 + max(jumped_hours - TIME_GOOD_TO_HOURS, 0))
         return own_hours + sum(start <= fault.until <= end for fault in losses)

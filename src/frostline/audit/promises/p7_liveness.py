@@ -12,8 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from frostline.audit.necks import Neck, binding_necks
-from frostline.audit.obstacles import lasting_split
+from frostline.audit.necks import Neck, binding_necks, lasting_split
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import LedgerRow
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -24,6 +23,8 @@ _BACKLOG_HOURS = 6
 
 
 class Tier(NamedTuple):
+    """A deadline for sealing, which applies while at most so many motes are silent."""
+
     figure: str
     hours: float
     silent_sixths: int  # of a quorum
@@ -34,11 +35,14 @@ SLOW_TIER = Tier("3_hours", 3, 4)
 
 
 class Liveness(Checker):
+    """Holds the ledger's seal times to the tiers, the backlogs' deadlines and the necks' capacities."""
+
     promise = "7"
     title = "Sealing goes on"
 
     def conclude(self) -> None:
-        survey, finding = self.record.survey, self.finding
+        survey = self.record.survey
+        finding = self.finding
         finding.figures.update(most_silent=max(self.history.silent), silent_at_end=self.history.silent[-1])
         stopped = {mote for fault, _ in self.history.stoppages for mote in fault.motes}
         finding.figures["motes_excused_for_a_stopped_clock"] = len(stopped)
@@ -62,14 +66,16 @@ class Liveness(Checker):
     @cached_property
     def _load(self) -> Counter[int]:
         """The readings offered in each hour to motes that were up."""
-        up, interval = self.history.up, self.history.interval_at
-        return Counter(int(row.at) for row in self.record.ledger if up[interval(row.at), row.mote])
+        history = self.history
+        offered = (row for row in self.record.ledger if history.up[history.interval_at(row.at), row.mote])
+        return Counter(int(row.at) for row in offered)
 
     def _is_quiet(self, tier: Tier, silent: int) -> bool:
         return 6 * silent <= tier.silent_sixths * self.record.survey.quorum
 
     def _is_in(self, tier: Tier, row: LedgerRow) -> bool:
-        history, deadline = self.history, row.at + tier.hours
+        history = self.history
+        deadline = row.at + tier.hours
         return (
             deadline <= self.record.hours
             and self._is_quiet(tier, max(history.may_be_silent[history.intervals(row.at, deadline)]))
@@ -90,7 +96,8 @@ class Liveness(Checker):
                 self.finding.count("delays_excused_by_a_neck")
                 continue
             offered[int(row.at)] += 1
-            late[int(row.at)] += [row] * is_late
+            if is_late:
+                late[int(row.at)].append(row)
         k = self.record.survey.readings_per_hour
         owed = {hour: count * k // max(k, self._load[hour]) for hour, count in offered.items()}
         missed = {hour: max(0, owed[hour] - offered[hour] + len(late[hour])) for hour in offered}
@@ -99,10 +106,12 @@ class Liveness(Checker):
 
     def _is_excused_by_a_neck(self, row: LedgerRow, deadline: float) -> bool:
         """What waited for a neck is a backlog from the end of the neck's hour, and is due as one."""
-        due, is_held = deadline, False
+        due = deadline
+        is_held = False
         for neck in self._necks:
             if row.at - 1 < neck.hour < due:
-                freed, is_held = neck.hour + 1, True
+                freed = neck.hour + 1
+                is_held = True
                 due = max(due, freed + max(_BACKLOG_HOURS, 2 * (freed - row.at)))
         return is_held and (
             row.sealed_at <= due
@@ -113,7 +122,8 @@ class Liveness(Checker):
 
     def _check_necks_pass_some(self) -> None:
         """Over each run of hours in which a neck binds, a third of its capacity seals, or at most k."""
-        history, record = self.history, self.record
+        history = self.history
+        record = self.record
         tiers = (FAST_TIER, SLOW_TIER) if record.survey.protocol == DEFAULT_PROTOCOL else (FAST_TIER,)
 
         def due(neck: Neck) -> float | None:

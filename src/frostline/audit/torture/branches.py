@@ -37,7 +37,8 @@ def tracing(taken: Arcs) -> Iterator[None]:
 
 def never_taken(taken: Arcs) -> Iterator[str]:
     """A line for each way out of a test that none took, if some seed came to that test."""
-    measure, by_file = _coverage(), defaultdict(set)
+    measure = _coverage()
+    by_file = defaultdict(set)
     for file, start, end in taken:
         by_file[str(_MOTE / file)].add((start, end))
     measure.get_data().add_arcs(by_file)

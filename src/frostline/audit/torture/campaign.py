@@ -30,6 +30,8 @@ _SPARE_SEEDS = 10  # and a tenth of those asked for: a vault that never seals is
 
 @dataclass(frozen=True)
 class SeedResult:
+    """What came of one seed."""
+
     seed: int
     name: str
     hours: float
@@ -68,7 +70,8 @@ class Method:
 
 
 def try_seed(method: Method, parent: Path, keep: bool, seed: int) -> SeedResult:
-    folder, arcs = _new_folder(parent, seed), Arcs()
+    folder = _new_folder(parent, seed)
+    arcs = Arcs()
     try:
         drawn = method.draw(seed, folder)
         with tracing(arcs) if method.traces else nullcontext():
@@ -100,7 +103,8 @@ def torture(
 def _new_folder(parent: Path, seed: int) -> Path:
     """An earlier failure of the same seed is never overwritten."""
     parent.mkdir(parents=True, exist_ok=True)
-    folder, attempts = parent / f"seed-{seed}", itertools.count(2)
+    folder = parent / f"seed-{seed}"
+    attempts = itertools.count(2)
     while True:
         try:
             folder.mkdir()

@@ -1,7 +1,7 @@
-"""From a seed to a plain scenario: a quiet start, a storm, then a roll call and a healed phase.
+"""From a seed to a plain scenario: a quiet start, a period of faults, a roll call and a healed phase.
 
-A season longer than the window has a storm at each end. Ground and deaths are drawn again until the survivors
-hold together, so that sealing is owed again after the last roll call.
+A scenario longer than the window has a period of faults at each end. Ground and deaths are drawn again until
+the survivors hold together, so that sealing is owed again after the last roll call.
 """
 
 import math
@@ -28,6 +28,8 @@ _SEAL_FLIGHTS = 2
 
 
 class DrawnScenario(NamedTuple):
+    """A scenario as the tables of its file, and what the torture adds to it."""
+
     table: Table
     seal_flights: list[float]  # after each of these hours, a flight is to follow the next seal at once
     healed_at: float
@@ -39,7 +41,9 @@ def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: boo
     motes = fewest_motes * rng.choice((20, 20, 21, 22)) // 20
     motes = min(motes, max(fewest_motes, PACED_MOTES))  # promise 7 sets no pace beyond
     k = 4 * motes // 15
-    ground, grey, traffic = rng.choice(GROUNDS), rng.random() < 0.4, rng.choice(TRAFFIC)
+    ground = rng.choice(GROUNDS)
+    grey = rng.random() < 0.4
+    traffic = rng.choice(TRAFFIC)
     grade: GradeName = "harsh" if grey else "rough"
     radio = grade if shadowed else "grey" if grey else "lossy"
     ground = "square" if shadowed and ground == "camps" else ground

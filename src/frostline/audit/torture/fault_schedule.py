@@ -1,7 +1,7 @@
-"""Storms: a fault of every kind, a few calamities, and flights that arrive at bad moments.
+"""The first torture's faults: one of every kind, a few large ones, and flights that come at bad moments.
 
 Most faults are small, so that sealing has to go on through them. Faults and flights are tables of a scenario
-file. Every fault that ends does so within its storm.
+file. Every fault that ends does so within the period for which it was drawn.
 """
 
 import random
@@ -26,12 +26,15 @@ _LANDSLIDE_CHANCE = 0.3
 
 
 class FaultSchedule:
+    """The faults and flights of one seed, as they are drawn."""
+
     def __init__(self, positions_m: Points, frail: set[int], rng: random.Random, fades: bool = False) -> None:
         """The batteries of `frail` motes will run out, which counts towards the dead."""
         self.faults: list[Table] = []
         self.flights: list[Table] = []
         self.dead = set(frail)
-        self._positions_m, self._rng = positions_m, rng
+        self._positions_m = positions_m
+        self._rng = rng
         self._start = self._end = 0.0
         self._fades = fades
 
@@ -73,7 +76,8 @@ class FaultSchedule:
         return round(self._rng.uniform(self._start, self._end - 0.3), 5)
 
     def _some(self, share: float, together: bool = False) -> list[int]:
-        motes, count = len(self._positions_m), round(share * len(self._positions_m))
+        motes = len(self._positions_m)
+        count = round(share * len(self._positions_m))
         if not together and self._rng.random() < 0.5:
             return sorted(self._rng.sample(range(motes), count))
         away_m = distances_m(self._positions_m, self._positions_m[self._rng.randrange(motes)])
@@ -140,7 +144,8 @@ class FaultSchedule:
 
     def _clocks_jump(self) -> None:
         """Half of the time the patch reboots too, with nothing but its wrong clocks to go by."""
-        at, patch = self._instant(), self._some(self._rng.uniform(0.1, 0.35), together=True)
+        at = self._instant()
+        patch = self._some(self._rng.uniform(0.1, 0.35), together=True)
         if self._rng.random() < 0.5:
             self._fault("crash", at, patch)
         self._fault("skew", at, patch)

@@ -5,7 +5,7 @@ from itertools import groupby
 
 from frostline.audit.torture.fault_schedule import Table
 
-_TRIES_MAX = 60  # each plays the season, and a creeping clock has a thousand faults
+_TRIES_MAX = 60  # each plays the scenario, and a creeping clock has a thousand faults
 
 
 def fewest_faults(faults: list[Table], still_fails: Callable[[list[Table]], bool]) -> list[Table]:
@@ -31,5 +31,6 @@ def fewest_faults(faults: list[Table], still_fails: Callable[[list[Table]], bool
         fewer = without_needless([faults[at : at + size] for at in range(0, len(faults), size)])
         if size == 1 and fewer == faults:
             break
-        faults, size = fewer, max(size // 2, 1)
+        faults = fewer
+        size = max(size // 2, 1)
     return faults

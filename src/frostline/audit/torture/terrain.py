@@ -56,12 +56,15 @@ GROUNDS = tuple(_GROUNDS)
 
 
 class Terrain(NamedTuple):
+    """Where the motes stand, and how well each hears the others."""
+
     positions_m: Points
     deliveries: Deliveries
 
     def stranded(self, dead: set[int]) -> int:
         """The living motes outside the largest part that is joined by good links."""
-        motes, links = len(self.positions_m), self.deliveries
+        motes = len(self.positions_m)
+        links = self.deliveries
         good = [
             pair
             for pair in links

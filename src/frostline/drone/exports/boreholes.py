@@ -23,6 +23,8 @@ LeftOut = Counter[Literal["other_payloads", "clashing"]]
 
 
 class Borehole(NamedTuple):
+    """One mote's temperature profiles."""
+
     name: str
     place: tuple[float, float] | None  # longitude and latitude
     depths_m: tuple[float, ...]

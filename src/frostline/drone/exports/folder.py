@@ -15,6 +15,8 @@ from frostline.errors import UserError
 
 
 class Exported(NamedTuple):
+    """What an export holds, in counts."""
+
     readings: int
     motes: int
     hours: dict[str, int]  # by verdict

@@ -8,6 +8,8 @@ from frostline.formats.probe import ProbeLayout
 
 
 class SurveyMetadata(NamedTuple):
+    """Each part is None if it was not declared."""
+
     start: datetime | None = None
     origin: Origin | None = None
     probe: ProbeLayout | None = None

@@ -3,8 +3,9 @@
 from dataclasses import replace
 from pathlib import Path
 
-from frostline.audit.history import DEATHS, History
+from frostline.audit.history import History
 from frostline.audit.record import FlightRow, planned_record
+from frostline.audit.timeline import DEATHS
 from frostline.audit.torture.fault_schedule import Table
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -14,10 +15,11 @@ from frostline.testbed.scenario.resolve import resolve_scenario
 def keeps_the_assumptions(table: Table, folder: Path) -> bool:
     """Only dead motes are retired, and none that forgot a roll call can seal as if there had been none."""
     ground = {key: table[key] for key in table if key != "traffic"}
-    season = resolve_scenario(ground, folder / "scenario.toml")
-    record = planned_record(season, season.survey(DEFAULT_PROTOCOL, bytes(32)))
-    unflown, flights = History(record), []
-    for flight in season.flights:
+    scenario = resolve_scenario(ground, folder / "scenario.toml")
+    record = planned_record(scenario, scenario.survey(DEFAULT_PROTOCOL, bytes(32)))
+    unflown = History(record)
+    flights = []
+    for flight in scenario.flights:
         at = flight.at_s / HOUR_S
         if not all(unflown.faults_of(mote, DEATHS, at) for mote in flight.retire):
             return False

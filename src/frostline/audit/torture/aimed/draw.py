@@ -1,4 +1,4 @@
-"""From a seed to a plain scenario: a small basin, a stack of faults, and more than a window of flights."""
+"""From a seed to a plain scenario: a small basin, a few large faults, and more than a window of flights."""
 
 import math
 import random
@@ -48,10 +48,10 @@ def draw(
     window = window_hours or (DEFAULT_WINDOW_HOURS if seed % _WHOLE_WINDOW_EVERY == 1 else short)
     ground, terrain = _draw_ground(motes, k, shadowed, rng)
     write_terrain(folder, terrain, {})
-    roll_calls = draw_roll_calls(window, _LOADED_HOURS * is_loaded, rng)
+    roll_calls = draw_roll_calls(window, _LOADED_HOURS if is_loaded else 0, rng)
     hours = round(roll_calls[-1] + rng.uniform(0.01, 0.5), 2)
     table = {
-        "name": f"{ground}-{motes}-w{window}" + "-loaded" * is_loaded,
+        "name": f"{ground}-{motes}-w{window}" + ("-loaded" if is_loaded else ""),
         "seed": seed,
         "hours": hours,
         "readings_per_hour": k,
@@ -79,7 +79,8 @@ def draw(
 
 
 def _draw_ground(motes: int, k: int, shadowed: bool, rng: random.Random) -> tuple[str, Terrain]:
-    ground, grey = rng.choice(_GROUNDS), rng.random() < 0.15
+    ground = rng.choice(_GROUNDS)
+    grey = rng.random() < 0.15
     if shadowed:
         ground = "square" if ground == "camps" else ground
         grade = rng.choice(_GRADES)
@@ -95,7 +96,8 @@ def _draw_offers(
 ) -> Offers:
     """One mote may take a large share of them. Sensors may be stuck, and give one payload for ever."""
     offers = draw_traffic(rng.choice(("even", "even", "instant", "lull")), positions_m, k, hours, rng)
-    busy, share = schedule.single_mote, rng.choice((0, 0.05, 0.2))
+    busy = schedule.single_mote
+    share = rng.choice((0, 0.05, 0.2))
     stuck = bytes(PAYLOAD_BYTES).hex() if rng.random() < 0.2 else None
     return [(at, busy if rng.random() < share else mote, stuck or payload) for at, mote, payload in offers]
 
@@ -106,10 +108,8 @@ def _with_a_fault_at_a_step(
     """One more fault, or a roll call. It comes last in the file, so that all before it plays as it did."""
     after, until = min(schedule.when(), schedule.when())
     at = min(hour_of_a_step(table, folder, protocol, after, rng), math.floor(table["hours"]))
-    kind, motes = (
-        rng.choice(("roll call", "roll call", "crash", "freeze", "partition", "wipe", "rollback")),
-        schedule.whom(),
-    )
+    kind = rng.choice(("roll call", "roll call", "crash", "freeze", "partition", "wipe", "rollback"))
+    motes = schedule.whom()
     if kind == "roll call":
         flight = {"at": at} | rng.choice(({}, {"briefs": motes}))
         return table | {"flight": [*table["flight"], flight]}

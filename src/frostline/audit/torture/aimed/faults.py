@@ -16,19 +16,21 @@ from frostline.audit.torture.fault_schedule import Table
 
 _YEAR_HOURS = 8_766
 _SECOND = 1 / 3_600
-_QUIET_START_HOURS = 1.2  # so that something is sealed before the first blow
+_QUIET_START_HOURS = 1.2  # so that something is sealed before the first fault
 _BOOTS_MAX = (200, 600, 2_400)  # of one reboot loop, over all its motes, since each takes time to simulate
 _STEPS_MAX = (12_000, 12_000, 90_000)  # of one creeping clock, likewise
 _FADE_HOURS_MAX = 6  # the checker follows a fade minute by minute
 
 
 class Period(NamedTuple):
+    """From one survey hour to another."""
+
     at: float
     until: float
 
 
 class AimedFaults:
-    """`periods` has each blow's time, and `faults` its tables."""
+    """One seed's faults. `periods` has the time of each that was drawn, and `faults` their tables."""
 
     def __init__(
         self,
@@ -41,8 +43,11 @@ class AimedFaults:
     ) -> None:
         self.faults: list[Table] = []
         self.periods: list[Period] = []
-        self._positions_m, self._roll_calls, self._rng = positions_m, roll_calls, rng
-        self._window, self._hours = window, hours
+        self._positions_m = positions_m
+        self._roll_calls = roll_calls
+        self._rng = rng
+        self._window = window
+        self._hours = hours
         self._everyone = list(range(len(positions_m)))
         # Most often both sides are a quorum, and the rest alone can hold a roll call.
         least = quorum / len(positions_m)
@@ -173,7 +178,8 @@ class AimedFaults:
                 self._loss_of_state(call + self._moment(), calls[:number])
 
     def _loss_of_state(self, at: float, earlier_calls: list[float]) -> None:
-        rng, until = self._rng, at + self._moment()
+        rng = self._rng
+        until = at + self._moment()
         kind = rng.choice(("rollback", "rollback", "rollback", "wipe", "destroy"))
         if kind == "rollback":
             to = rng.choice(earlier_calls[-2:]) + rng.choice((-1, 1)) * self._moment()

@@ -17,8 +17,9 @@ def draw_roll_calls(window: int, least_hours: float, rng: random.Random) -> list
     end = max(window + max(rng.uniform(0.2, 1) * min(window, 16), 4), least_hours) + every
     calls = [every * (number + 1) - rng.random() * every / 8 for number in range(int(end / every))]
     if rng.random() < 0.15:
-        first_late, delay = rng.randrange(len(calls)), window * rng.uniform(0.8, 1.5)
-        calls = [at + delay * (number >= first_late) for number, at in enumerate(calls)]
+        first_late = rng.randrange(len(calls))
+        delay = window * rng.uniform(0.8, 1.5)
+        calls = [at + delay if number >= first_late else at for number, at in enumerate(calls)]
         calls = calls[: max(first_late + 2, bisect_left(calls, end))]
     return [round(at, 5) for at in calls]
 

@@ -1,6 +1,7 @@
 """Timing a fault or a roll call by a step of a round.
 
-Nobody knows beforehand when that comes, so the season is played up to it once, and the time is written down.
+Nobody knows beforehand when that comes, so the scenario is played up to it once, and the time is written
+down.
 """
 
 import random
@@ -31,9 +32,9 @@ class _Reached(Exception):
 
 def hour_of_a_step(table: Table, folder: Path, protocol: str, after: float, rng: random.Random) -> float:
     """When some frame of a step is sent, early or late in that step; `after` itself if no round comes."""
-    season = resolve_scenario(table, folder / "scenario.toml")
+    scenario = resolve_scenario(table, folder / "scenario.toml")
     step = rng.choice(_STEPS)
-    to_come = rng.choice((1, rng.randint(1, len(season.basin) // 2)))
+    to_come = rng.choice((1, rng.randint(1, len(scenario.basin) // 2)))
 
     def tap(at_s: float, _sender: int, frame: bytes, _receivers: list[int]) -> None:
         nonlocal to_come
@@ -43,7 +44,7 @@ def hour_of_a_step(table: Table, folder: Path, protocol: str, after: float, rng:
                 raise _Reached
 
     with tempfile.TemporaryDirectory(dir=folder) as scratch:
-        simulator = Simulator(season, Path(scratch), protocol, tap=tap)
-        with suppress(Exception):  # a mote that raises will do so again when the season is played
+        simulator = Simulator(scenario, Path(scratch), protocol, tap=tap)
+        with suppress(Exception):  # a mote that raises will do so again when the scenario is played
             simulator.run_until(after + _PATIENCE_HOURS)
     return after if to_come else round(simulator.hour + 5e-7, 6)

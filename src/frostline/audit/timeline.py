@@ -1,0 +1,189 @@
+"""The basin through time, worked out from links, faults and roll calls: who was up, who was in the largest
+well-joined part, who was on the roster, and so how many were silent.
+
+Time is cut into *intervals*, at every instant when any of that can change.
+"""
+
+import math
+from bisect import bisect_left, bisect_right
+from collections import defaultdict, deque
+from collections.abc import Collection, Iterator
+from functools import cached_property
+
+import numpy as np
+from scipy.sparse import coo_array, csr_array
+from scipy.sparse.csgraph import connected_components
+
+from frostline.audit.fades import Fade
+from frostline.audit.record import FaultRow, Mask, Motes, Record
+from frostline.audit.rosters import RosterHistory, stands
+
+BOOTS = ("crash", "wipe", "rollback")
+DEATHS = ("destroy", "drained")
+_HOLDS_DOWN = (*BOOTS, "freeze", *DEATHS)
+_CUTS_LINKS = ("partition", "loss", "fade")
+_GOOD_DELIVERY = 0.5 - 1e-9  # at least half, whatever the rounding of a product
+_SETTLING_HOURS = 1
+_INSTANT_HOURS = 1e-9  # a crash that ends as it begins still interrupts
+_PER_STEP_HOURS_MAX = 2 / 60  # a mote notices a longer step back at its next heartbeat, and loses no more
+_STOPPED_HOURS = 10 / 60  # lost in one hour
+
+
+class Timeline:
+    """The state of the basin in each interval.
+
+    `up`, `joined` and `roster` are indexed by interval, then mote, and `stripes` by mote.
+    """
+
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.stripes = np.array([record.survey.stripe_of(mote) for mote in range(record.survey.deployed)])
+        self._faults_of: dict[tuple[int, str], list[FaultRow]] = defaultdict(list)
+        for fault in record.faults:
+            for mote in fault.motes:
+                self._faults_of[mote, fault.kind].append(fault)
+        pairs = [pair for pair in record.links if pair[0] < pair[1] and pair[::-1] in record.links]
+        self._ends = np.array(pairs, dtype=np.intp).reshape(-1, 2).T
+        self._delivery = np.array([min(record.links[pair], record.links[pair[::-1]]) for pair in pairs])
+        spans = [(fault, max(fault.until, fault.at + _INSTANT_HOURS)) for fault in record.faults]
+        self._outages = [span for span in spans if span[0].kind in _HOLDS_DOWN]
+        self._cuts = [span for span in spans if span[0].kind in _CUTS_LINKS]
+        self._fades = {
+            fault.fading: Fade(fault, self._ends, record.hours) for fault in record.faults if fault.fading
+        }
+        cut_at = {time for fault, until in self._cuts for time in (fault.at, until)}
+        self._link_changes = sorted(cut_at.union(*(fade.changes for fade in self._fades.values())))
+        self._labels: dict[tuple[int, bytes], Motes] = {}
+        self.rosters = RosterHistory(record)
+        changes = {0.0, *self._link_changes, *(flight.at for flight in self.rosters.flights)}
+        self.stoppages = [(fault, fault.at) for fault in _stoppages(record)]
+        for fault, until in self._outages + self.stoppages:
+            changes.update((fault.at, until, until + _SETTLING_HOURS))
+        self.starts = sorted(time for time in changes if time <= record.hours)
+        self.up = self._up_for(self._outages, 0)
+        self.joined = self._largest_parts(self.up)
+        versions = self.rosters.versions
+        self.roster = np.array([versions[self.rosters.number_at(start)].members for start in self.starts])
+        self.silent: list[int] = (self.roster & ~self.joined).sum(axis=1).tolist()
+
+    @cached_property
+    def settled(self) -> Mask:
+        """As `joined`, without the motes that were down in the last hour, which may be counted silent."""
+        return self._largest_parts(self._up_for(self._outages + self.stoppages, _SETTLING_HOURS))
+
+    def interval_at(self, at: float) -> int:
+        return max(bisect_right(self.starts, at) - 1, 0)
+
+    def intervals(self, start: float, end: float) -> slice:
+        return slice(self.interval_at(start), self.interval_at(end) + 1)
+
+    def end_of(self, interval: int) -> float:
+        return self.starts[interval + 1] if interval + 1 < len(self.starts) else math.inf
+
+    def stays(self, state: Mask, mote: int, start: float, end: float) -> bool:
+        return bool(state[self.intervals(start, end), mote].all())
+
+    def stretches(self, holds: Mask) -> list[tuple[float, float]]:
+        """The longest spans of time in which something holds, given whether it does in each interval."""
+        edges = np.flatnonzero(np.diff(holds, prepend=False, append=False)).tolist()
+        return [
+            (self.starts[first], self.end_of(last - 1))
+            for first, last in zip(edges[::2], edges[1::2], strict=True)
+        ]
+
+    def faults_of(self, mote: int, kinds: Collection[str], by: float = math.inf) -> list[FaultRow]:
+        """Kind by kind."""
+        return [fault for kind in kinds for fault in self._faults_of.get((mote, kind), ()) if fault.at <= by]
+
+    def may_have_lost(self, mote: int, written: float, by: float) -> bool:
+        """Whether a fault by then could have taken what the mote put on its flash at `written`."""
+        return any(
+            (fault.at if fault.kind == "corrupt" else fault.until) >= written
+            and (fault.kind != "rollback" or fault.to <= written + self.record.lag_hours)
+            for fault in self.faults_of(mote, ("wipe", "rollback", "corrupt"), by)
+        )
+
+    def makes_a_roster(self, answered: Mask, roster: Mask) -> bool:
+        """Whether a roll call with these answers, as the run ends, would write the rest of `roster` off."""
+        retired = self.rosters.retired(math.inf)
+        return stands(self.record.survey, answered & ~retired, roster & ~retired)
+
+    def graph(self, interval: int, among: Mask) -> csr_array:
+        """The links that deliver at least half both ways, between those of `among` that are up."""
+        return (self.deliveries(interval, among) > 0).astype(float)
+
+    def deliveries(self, interval: int, among: Mask) -> csr_array:
+        """As `graph`, with the delivery of each link's worse direction."""
+        one, other = self._ends
+        living = among & self.up[interval]
+        delivery = self._delivery * (living[one] & living[other])
+        for fault in (fault for fault, until in self._cuts if fault.at <= self.starts[interval] < until):
+            hit = self.mask(fault.motes)
+            if fault.kind == "partition":
+                delivery[hit[one] != hit[other]] = 0
+            elif fault.fading:
+                delivery *= self._fades[fault.fading].factors(self.starts[interval])
+            else:
+                delivery[hit[one] | hit[other]] *= 1 - fault.loss
+        is_good = delivery >= _GOOD_DELIVERY
+        graph = coo_array(
+            (delivery[is_good], tuple(self._ends[:, is_good])), shape=(len(living), len(living))
+        )
+        return (graph + graph.T).tocsr()
+
+    def labels(self, interval: int, among: Mask) -> Motes:
+        """By mote, a number for its part of `graph`. A reboot loop asks the same thousands of times."""
+        key = bisect_right(self._link_changes, self.starts[interval]), (among & self.up[interval]).tobytes()
+        if key not in self._labels:
+            self._labels[key] = connected_components(self.graph(interval, among), directed=False)[1]
+        return self._labels[key]
+
+    def parts(self, interval: int, among: Mask, most: int) -> list[Motes]:
+        """The largest parts of `graph`, the largest first."""
+        labels = self.labels(interval, among)
+        living = among & self.up[interval]
+        sizes = np.bincount(labels[living])
+        largest = np.argsort(-sizes, kind="stable")[:most]
+        return [np.flatnonzero(living & (labels == label)) for label in largest if sizes[label]]
+
+    def mask(self, motes: Collection[int] | Motes) -> Mask:
+        chosen = np.zeros(self.record.survey.deployed, dtype=np.bool_)
+        chosen[list(motes)] = True
+        return chosen
+
+    def least_in_a_stripe(self, motes: Mask | Motes) -> int:
+        """How many of these motes are in the stripe that has fewest of them."""
+        return int(np.bincount(self.stripes[motes], minlength=self.record.survey.stripes).min())
+
+    def _up_for(self, outages: list[tuple[FaultRow, float]], hours: float) -> Mask:
+        """By interval, then mote: those that are up, and have been for so long."""
+        steps = np.zeros((len(self.starts) + 1, self.record.survey.deployed), dtype=np.int32)
+        for fault, until in outages:
+            steps[bisect_left(self.starts, fault.at), fault.motes] += 1
+            steps[bisect_left(self.starts, until + hours), fault.motes] -= 1
+        up: Mask = steps[:-1].cumsum(axis=0, dtype=np.int32) == 0
+        return up
+
+    def _largest_parts(self, among: Mask) -> Mask:
+        largest = np.zeros_like(among)
+        for interval, living in enumerate(among):
+            labels = self.labels(interval, living)
+            largest[interval] = living & (labels == np.bincount(labels[living], minlength=1).argmax())
+        return largest
+
+
+def _stoppages(record: Record) -> Iterator[FaultRow]:
+    """Each step back that leaves some motes' clocks all but stopped, with those motes alone.
+
+    The clock is a mote's only timer, so promise 7 takes this for an outage.
+    """
+    lost_hours = np.zeros(record.survey.deployed)
+    recent = deque[FaultRow]()
+    for fault in sorted((fault for fault in record.faults if fault.hours < 0), key=lambda fault: fault.at):
+        while recent and recent[0].at < fault.at - 1:
+            old = recent.popleft()
+            lost_hours[old.motes] -= min(-old.hours, _PER_STEP_HOURS_MAX)
+        recent.append(fault)
+        lost_hours[fault.motes] += min(-fault.hours, _PER_STEP_HOURS_MAX)
+        if stopped := [mote for mote in fault.motes if lost_hours[mote] > _STOPPED_HOURS]:
+            yield fault._replace(motes=stopped)
