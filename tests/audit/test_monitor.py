@@ -8,8 +8,8 @@ import pytest
 from click.testing import CliRunner
 
 from frostline.audit.check import check_run
+from frostline.audit.monitor.checker import Monitor
 from frostline.audit.monitor.probe import would_be_current
-from frostline.audit.monitor.watch import MonitoredSimulator
 from frostline.audit.record import read_record
 from frostline.cli.main import frostline
 from frostline.formats.survey import HOUR_S
@@ -36,10 +36,11 @@ WIPE = {"fault": [{"at": 2, "kind": "wipe", "until": 2.01, **HALF}]}
 
 
 def monitored(out: Path, mote: Any = None, **changes: Any) -> str:
-    simulator = MonitoredSimulator(resolve_scenario(SEASON | changes), out, DEFAULT_PROTOCOL, mote)
+    simulator = Simulator(resolve_scenario(SEASON | changes), out, DEFAULT_PROTOCOL, mote)
+    monitor = Monitor.attached_to(simulator)
     simulator.run()
-    assert simulator.finding().figures["seals"]
-    return "\n".join(simulator.finding().breaches)
+    assert monitor.finding().figures["seals"]
+    return "\n".join(monitor.finding().breaches)
 
 
 def test_a_sound_run_passes_and_has_the_bytes_that_it_has_unwatched(tmp_path: Path) -> None:
@@ -130,7 +131,7 @@ def test_codewords_let_go_after_the_window_with_room_to_spare(tmp_path: Path) ->
 
 
 def test_a_full_mote_that_does_not_erase_the_oldest(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("frostline.audit.monitor.watch.is_full", lambda *arguments: True)
+    monkeypatch.setattr("frostline.audit.monitor.checker.is_full", lambda *arguments: True)
     assert not monitored(tmp_path / "oldest", letting_go(2.1), window_hours=1, hours=6)
     assert "which kept" in monitored(tmp_path / "newer", letting_go(2.1, max), window_hours=1, hours=6)
 

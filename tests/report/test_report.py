@@ -133,7 +133,7 @@ def test_what_is_no_run_is_refused_and_the_old_page_stays(run: Path) -> None:
         RunReport(run / "flights")
     page = (run / "report.html").read_bytes()
     edit(run / "kinds.csv", 1, 3, "much")
-    with pytest.raises(UserError, match=r"kinds\.csv is damaged"):
+    with pytest.raises(UserError, match=r"kinds\.csv: line 2 is damaged"):
         RunReport(run, quick=True).write()
     assert (run / "report.html").read_bytes() == page
 

@@ -6,7 +6,8 @@ from collections import defaultdict
 from itertools import accumulate
 from typing import NamedTuple
 
-from frostline.audit.timeline import BOOTS, Timeline
+from frostline.audit.record import BOOTS
+from frostline.audit.timeline import Timeline
 
 _UNNOTICED_HOURS_MAX = 0.25  # of one step: a mote that reboots counts a short absence as time passed
 

@@ -9,7 +9,7 @@ from bisect import bisect_left, bisect_right
 
 import numpy as np
 
-from frostline.audit.record import Mask, Record
+from frostline.audit.record import DATA_LOSSES, Mask, Record
 from frostline.audit.rosters import RosterHistory
 
 
@@ -23,10 +23,9 @@ class Excuses:
         self._fault_times: list[float] = []
         self._stale_until = [never]  # by mote, after each of those faults
         for fault in sorted(record.faults, key=lambda fault: fault.at):
-            if fault.kind in ("wipe", "rollback", "corrupt", "skew"):
+            if fault.kind in (*DATA_LOSSES, "skew"):
                 until = self._stale_until[-1].copy()
-                end = fault.until if fault.kind in ("wipe", "rollback") else fault.at
-                until[fault.motes] = np.maximum(until[fault.motes], end + record.lag_hours)
+                until[fault.motes] = np.maximum(until[fault.motes], fault.end + record.lag_hours)
                 self._fault_times.append(fault.at)
                 self._stale_until.append(until)
         self._flight_times = [flight.at for flight in record.flights]

@@ -3,9 +3,8 @@
 import csv
 import json
 import math
-from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -16,10 +15,16 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.testbed.fading import Fading
-from frostline.testbed.faults import Fault
+from frostline.testbed.faults import KINDS, Fault
 from frostline.testbed.scenario.resolved import ResolvedScenario
 
 HOLDERS_MIN = 40  # of promise 1
+
+# Kinds of fault, by what they do. A battery that runs out is in the record as a fault of the kind "drained".
+BOOTS = tuple(name for name, kind in KINDS.items() if kind.reboots)
+DATA_LOSSES = tuple(name for name, kind in KINDS.items() if kind.loses_data)
+DEATHS = (*(name for name, kind in KINDS.items() if kind.is_fatal), "drained")
+OUTAGES = (*(name for name, kind in KINDS.items() if kind.takes_down), "drained")
 
 Motes = NDArray[np.intp]
 Mask = NDArray[np.bool_]  # by mote
@@ -40,6 +45,8 @@ class LedgerRow(NamedTuple):
 
 
 class FaultRow(NamedTuple):
+    """One fault, with all the motes that it hit."""
+
     kind: str
     at: float
     until: float  # infinite for a kind that has no end
@@ -49,8 +56,15 @@ class FaultRow(NamedTuple):
     fading: Fading | None = None
     hours: float = 0.0  # of a skew
 
+    @property
+    def end(self) -> float:
+        """When it stopped doing harm to a mote's flash or clock."""
+        return self.until if self.kind in BOOTS else self.at
+
 
 class FlightRow(NamedTuple):
+    """One flight, and who answered it."""
+
     number: int
     at: float
     roll_call: bool
@@ -65,6 +79,8 @@ class FlightRow(NamedTuple):
 
 
 class RadioHour(NamedTuple):
+    """What the testbed metered of one mote in one hour."""
+
     hour: int
     mote: int
     tx_frames: int
@@ -76,6 +92,8 @@ class RadioHour(NamedTuple):
 
 @dataclass(frozen=True)
 class Record:
+    """The files of one run, parsed. Answers are read only when they are asked for."""
+
     path: Path
     survey: Survey
     hours: float
@@ -86,8 +104,6 @@ class Record:
     ledger: list[LedgerRow]
     radio: list[RadioHour]
     flights: list[FlightRow]
-    # Who answered the roll calls whose files lie on another host, by time.
-    roll_calls_elsewhere: dict[float, list[int]] = field(default_factory=dict)
 
     def answer(self, flight: FlightRow, mote: int) -> bytes:
         return (self.path / "flights" / str(flight.number) / f"{mote}.bin").read_bytes()
@@ -99,7 +115,8 @@ def read_record(path: Path) -> Record:
     survey = read_survey(path / "survey.toml")
     try:
         facts = json.loads((path / "run.json").read_text())
-        hours, lag_hours = float(facts["hours"]), float(facts["lag_s"]) / HOUR_S
+        hours = float(facts["hours"])
+        lag_hours = float(facts["lag_s"]) / HOUR_S
     except (ValueError, KeyError, TypeError) as error:
         raise UserError(f"{path / 'run.json'} is damaged ({error!r}); run the scenario again") from error
     return _Reader(path, survey.deployed).record(survey, hours, lag_hours)
@@ -121,13 +138,23 @@ def read_flights(path: Path, survey: Survey) -> list[FlightRow]:
     return _Reader(path, survey.deployed).flights()
 
 
-def planned_record(season: ResolvedScenario, survey: Survey) -> Record:
+def read_table(path: Path, parse: Callable[[dict[str, str]], _Row]) -> list[_Row]:
+    """Each row of one of a run's CSV files, parsed. A row that does not parse is named to the user."""
+    with path.open(newline="") as file:
+        rows = csv.DictReader(file)
+        try:
+            return [parse(row) for row in rows]
+        except (ValueError, KeyError, TypeError, csv.Error) as error:
+            where = f"{path}: line {rows.line_num}"
+            raise UserError(f"{where} is damaged ({error!r:.80}); run the scenario again") from error
+
+
+def planned_record(scenario: ResolvedScenario, survey: Survey) -> Record:
     """What is known of a run before it is played: its ground and its faults."""
-    links = {(one, other): share for one, out in enumerate(season.basin.links) for other, share in out}
-    faults = list(map(_planned_fault, season.faults))
-    return Record(
-        Path(), survey, season.hours, 0, np.array(season.basin.positions_m), links, faults, [], [], []
-    )
+    links = {(one, other): share for one, out in enumerate(scenario.basin.links) for other, share in out}
+    faults = list(map(_planned_fault, scenario.faults))
+    positions_m = np.array(scenario.basin.positions_m)
+    return Record(Path(), survey, scenario.hours, 0, positions_m, links, faults, [], [], [])
 
 
 def _planned_fault(fault: Fault) -> FaultRow:
@@ -137,8 +164,11 @@ def _planned_fault(fault: Fault) -> FaultRow:
 
 
 class _Reader:
+    """Parses the tables of one folder, and refuses any row that names an unknown mote."""
+
     def __init__(self, path: Path, deployed: int) -> None:
-        self._path, self._deployed = path, deployed
+        self._path = path
+        self._deployed = deployed
 
     def record(self, survey: Survey, hours: float, lag_hours: float) -> Record:
         places = dict(self._rows("motes.csv", self._place))
@@ -155,20 +185,13 @@ class _Reader:
             ledger=self._rows("ledger.csv", self._offered),
             radio=self._rows("radio.csv", self._radio_hour),
             flights=self.flights(),
-            roll_calls_elsewhere=self._roll_calls(),
         )
 
     def flights(self) -> list[FlightRow]:
         return self._rows("flights.csv", self._flight)
 
     def _rows(self, name: str, parse: Callable[[dict[str, str]], _Row]) -> list[_Row]:
-        with (self._path / name).open(newline="") as file:
-            rows = csv.DictReader(file)
-            try:
-                return [parse(row) for row in rows]
-            except (ValueError, KeyError, TypeError, csv.Error) as error:
-                where = f"{self._path / name}: line {rows.line_num}"
-                raise UserError(f"{where} is damaged ({error!r:.80}); run the scenario again") from error
+        return read_table(self._path / name, parse)
 
     def _mote(self, cell: str) -> int:
         if not 0 <= int(cell) < self._deployed:
@@ -185,22 +208,14 @@ class _Reader:
         faults: dict[tuple[str, ...], FaultRow] = {}
 
         def add(row: dict[str, str]) -> None:
-            mote, cells = self._mote(row.pop("mote")), tuple(row.values())
+            mote = self._mote(row.pop("mote"))
+            cells = tuple(row.values())
             if cells not in faults:
                 faults[cells] = _fault(row)
             faults[cells].motes.append(mote)
 
         self._rows("faults.csv", add)
         return list(faults.values())
-
-    def _roll_calls(self) -> dict[float, list[int]]:
-        answered = defaultdict(list)
-        if (self._path / "roll_calls.csv").exists():
-            for at, mote in self._rows(
-                "roll_calls.csv", lambda row: (float(row["at"]), self._mote(row["mote"]))
-            ):
-                answered[at].append(mote)
-        return dict(answered)
 
     def _offered(self, row: dict[str, str]) -> LedgerRow:
         offer = float(row["at"]), self._mote(row["mote"]), bytes.fromhex(row["payload"])

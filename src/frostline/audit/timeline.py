@@ -15,12 +15,9 @@ from scipy.sparse import coo_array, csr_array
 from scipy.sparse.csgraph import connected_components
 
 from frostline.audit.fades import Fade
-from frostline.audit.record import FaultRow, Mask, Motes, Record
+from frostline.audit.record import DATA_LOSSES, OUTAGES, FaultRow, Mask, Motes, Record
 from frostline.audit.rosters import RosterHistory, stands
 
-BOOTS = ("crash", "wipe", "rollback")
-DEATHS = ("destroy", "drained")
-_HOLDS_DOWN = (*BOOTS, "freeze", *DEATHS)
 _CUTS_LINKS = ("partition", "loss", "fade")
 _GOOD_DELIVERY = 0.5 - 1e-9  # at least half, whatever the rounding of a product
 _SETTLING_HOURS = 1
@@ -46,7 +43,7 @@ class Timeline:
         self._ends = np.array(pairs, dtype=np.intp).reshape(-1, 2).T
         self._delivery = np.array([min(record.links[pair], record.links[pair[::-1]]) for pair in pairs])
         spans = [(fault, max(fault.until, fault.at + _INSTANT_HOURS)) for fault in record.faults]
-        self._outages = [span for span in spans if span[0].kind in _HOLDS_DOWN]
+        self._outages = [span for span in spans if span[0].kind in OUTAGES]
         self._cuts = [span for span in spans if span[0].kind in _CUTS_LINKS]
         self._fades = {
             fault.fading: Fade(fault, self._ends, record.hours) for fault in record.faults if fault.fading
@@ -98,9 +95,8 @@ class Timeline:
     def may_have_lost(self, mote: int, written: float, by: float) -> bool:
         """Whether a fault by then could have taken what the mote put on its flash at `written`."""
         return any(
-            (fault.at if fault.kind == "corrupt" else fault.until) >= written
-            and (fault.kind != "rollback" or fault.to <= written + self.record.lag_hours)
-            for fault in self.faults_of(mote, ("wipe", "rollback", "corrupt"), by)
+            fault.end >= written and (fault.kind != "rollback" or fault.to <= written + self.record.lag_hours)
+            for fault in self.faults_of(mote, DATA_LOSSES, by)
         )
 
     def makes_a_roster(self, answered: Mask, roster: Mask) -> bool:

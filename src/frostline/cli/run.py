@@ -122,6 +122,7 @@ def sim(
 
     For example: frostline sim scenarios/small.toml --out runs/small --hours 2
     """
+    from frostline.audit.monitor.checker import Monitor
     from frostline.testbed.pcap import capture
     from frostline.testbed.scenario.resolve import load_scenario
     from frostline.testbed.sim.simulator import Simulator
@@ -129,16 +130,12 @@ def sim(
     resolved = load_scenario(scenario)
     with capture(pcap) as sniff, progress_bar(resolved.name, resolved.last_hour(hours)) as show_hour:
         tap = (lambda at_s, sender, frame, _receivers: sniff(at_s, sender, frame)) if sniff else None
-        if monitor:
-            from frostline.audit.monitor.watch import MonitoredSimulator
-
-            monitored = MonitoredSimulator(resolved, out, protocol, tap=tap)
-            monitored.run(hours, show_hour)
-        else:
-            Simulator(resolved, out, protocol, tap=tap).run(hours, show_hour)
+        simulator = Simulator(resolved, out, protocol, tap=tap)
+        checker = Monitor.attached_to(simulator) if monitor else None
+        simulator.run(hours, show_hour)
     print_summary(out, as_json)
-    if monitor:
-        print_findings([monitored.finding()], as_json)
+    if checker:
+        print_findings([checker.finding()], as_json)
 
 
 @click.command()

@@ -3,17 +3,13 @@
 import math
 from collections import defaultdict
 from collections.abc import Sequence
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.audit.record import Mask, Record
-from frostline.audit.timeline import DEATHS
-from frostline.errors import UserError
+from frostline.audit.record import DEATHS, Mask, Record, read_table
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
-from frostline.record.figures import rows_of
 from frostline.report.basin_map import Layer, Ramp, Style
 from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Curve, Limit, hours_axis
 from frostline.report.page import unit_for
@@ -23,6 +19,7 @@ from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J
 Amounts = NDArray[np.float64]
 
 IDLE_MJ_PER_HOUR = IDLE_MJ_PER_S * HOUR_S
+_COSTS = "tx_frames", "tx_mj", "rx_mj"  # columns of kinds.csv
 _PURPOSES = {
     "Spreading codewords": ("Coded",),
     "Asking for missed ones": ("Probe", "RankReport", "Detour"),
@@ -65,7 +62,8 @@ class Energy:
         self.hourly_mj[cells] = [row.energy_mj for row in record.radio]
         self.peak_frames[cells] = [row.peak_frames for row in record.radio]
         self.mean_mj = _mean(self.hourly_mj, axis=0)
-        self._batteries_mj = 1_000 * _read_batteries_j(record.path / "motes.csv", shape[1])
+        batteries = sorted(read_table(record.path / "motes.csv", _battery_of))
+        self._batteries_mj = 1_000 * np.array([joules for _, joules in batteries])
         self.life_hours: Amounts = self._batteries_mj / (self.mean_mj + IDLE_MJ_PER_HOUR)
         for fault in record.faults:
             if fault.kind in DEATHS:
@@ -86,13 +84,10 @@ class Energy:
         purpose_of = {kind: purpose for purpose, kinds in _PURPOSES.items() for kind in kinds}
         sums: dict[str, Amounts] = defaultdict(lambda: np.zeros(3))
         kinds = defaultdict(set)
-        try:
-            for row in rows_of(path):
-                purpose = purpose_of.get(row["kind"], "Other")
-                sums[purpose] += [float(row[column]) for column in ("tx_frames", "tx_mj", "rx_mj")]
-                kinds[purpose].add(row["kind"])
-        except (ValueError, KeyError, TypeError) as error:
-            raise _damaged(path, error) from error
+        for kind, costs in read_table(path, lambda row: (row["kind"], [float(row[key]) for key in _COSTS])):
+            purpose = purpose_of.get(kind, "Other")
+            sums[purpose] += costs
+            kinds[purpose].add(kind)
         purposes = [Purpose(name, sorted(kinds[name]), *(sums[name] / mote_hours).tolist()) for name in sums]
         return sorted(purposes, key=lambda purpose: -purpose.sent_mj - purpose.heard_mj)
 
@@ -156,15 +151,5 @@ def _mean(table: Amounts, axis: int) -> Amounts:
     return means
 
 
-def _read_batteries_j(path: Path, motes: int) -> Amounts:
-    batteries_j = np.empty(motes)
-    try:
-        for row in rows_of(path):
-            batteries_j[int(row["id"])] = float(row.get("battery_j") or DEFAULT_BATTERY_J)
-    except ValueError as error:
-        raise _damaged(path, error) from error
-    return batteries_j
-
-
-def _damaged(path: Path, error: Exception) -> UserError:
-    return UserError(f"{path} is damaged ({error!r:.80}); run the scenario again")
+def _battery_of(row: dict[str, str]) -> tuple[int, float]:
+    return int(row["id"]), float(row.get("battery_j") or DEFAULT_BATTERY_J)

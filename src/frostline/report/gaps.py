@@ -3,12 +3,10 @@
 from collections.abc import Iterator
 from math import inf
 
-from frostline.audit.record import FlightRow, Record
+from frostline.audit.record import FlightRow, Record, read_table
 from frostline.drone.archive import open_archive
 from frostline.drone.coverage import Cover, CoverChain, name_spans, quorum_horizon_s, spans_of
-from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
-from frostline.record.figures import rows_of
 
 
 def gaps_of(record: Record) -> Iterator[str]:
@@ -25,12 +23,8 @@ def gaps_of(record: Record) -> Iterator[str]:
 def _cover_of(record: Record, flight: FlightRow) -> Cover:
     """A run's flight takes all that each mote has, so the motes' horizons are enough to tell."""
     path = record.path / "flights" / str(flight.number) / "answers.csv"
-    try:
-        rows = list(rows_of(path))
-        horizons_s = {int(row["mote"]): _seconds(row["horizon"]) for row in rows}
-        in_round_s = max((int(row["in_round_s"]) for row in rows), default=0)
-    except (KeyError, TypeError, ValueError) as error:
-        raise UserError(f"{path} is damaged ({error!r:.80}); run the scenario again") from error
+    horizons_s = dict(read_table(path, lambda row: (int(row["mote"]), _seconds(row["horizon"]))))
+    in_round_s = max(read_table(path, lambda row: int(row["in_round_s"])), default=0)
     return Cover(round(flight.at * HOUR_S, 5), quorum_horizon_s(record.survey, horizons_s), in_round_s)
 
 

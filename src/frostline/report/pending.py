@@ -15,8 +15,7 @@ import numpy as np
 from frostline.audit.history import History
 from frostline.audit.necks import Neck, lasting_split
 from frostline.audit.promises.p7_liveness import FAST_TIER, SLOW_TIER
-from frostline.audit.record import LedgerRow
-from frostline.audit.timeline import DEATHS
+from frostline.audit.record import DEATHS, LedgerRow
 from frostline.mote.seal_bound import fewest_holders
 
 

@@ -11,8 +11,7 @@ from numpy.typing import NDArray
 from frostline.audit.history import History
 from frostline.audit.necks import Neck
 from frostline.audit.promises.p7_liveness import FAST_TIER
-from frostline.audit.record import Mask, Record
-from frostline.audit.timeline import DEATHS
+from frostline.audit.record import DEATHS, Mask, Record
 from frostline.drone.archive import open_archive
 from frostline.errors import UserError
 from frostline.report.basin_map import BasinMap, Layer, Moment, Pin, Ramp, Style, ground_under

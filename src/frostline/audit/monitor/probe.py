@@ -31,7 +31,8 @@ def would_be_current(simulator: Simulator, mote: int) -> bool:
     core = mesh.cores.get(mote)
     if not isinstance(core, Mote) or not mesh.is_running(mote):
         return False
-    rosters, now_s = simulator.drone.rosters, mesh.now_s()
+    rosters = simulator.drone.rosters
+    now_s = mesh.now_s()
     lost_s, missed_s = core.freshness.preview(mesh.clock_s(mote), now_s, rosters.standing)
     told = FreshnessReport(rosters.standing.version, lost_s, missed_s, in_round_s=0, pending=0, digests=b"")
     return rosters.horizon_s(mote, told) <= window_start_s(simulator.survey, now_s)

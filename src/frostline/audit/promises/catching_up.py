@@ -16,10 +16,10 @@ import numpy as np
 
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
-from frostline.audit.record import Mask
-from frostline.audit.timeline import BOOTS
+from frostline.audit.record import BOOTS, DATA_LOSSES, Mask
 from frostline.formats.answer import BatchState
 
+_LOSSES = {*BOOTS, *DATA_LOSSES}
 _REFILL_HOURS = 3
 _SOUND_CLOCK_HOURS = 0.5 / 60  # a clock that is out by no more still dates the past
 
@@ -46,11 +46,11 @@ class CatchingUp(Checker):
             [_Disruption("silence", start, end, start) for start, end in history.stretches(~joined)]
             for joined in history.joined.T
         ]
-        for kind, at, until, to, _, motes, *_ in self.record.faults:
-            if kind in (*BOOTS, "corrupt", "skew"):
-                lost_from = {"wipe": 0.0, "corrupt": 0.0, "rollback": to}.get(kind, at)
-                for mote in motes:
-                    disruptions[mote].append(_Disruption(kind, at, until if kind in BOOTS else at, lost_from))
+        for fault in self.record.faults:
+            if fault.kind in (*_LOSSES, "skew"):
+                lost_from = fault.to if fault.kind in DATA_LOSSES else fault.at  # hour 0, but for a rollback
+                for mote in fault.motes:
+                    disruptions[mote].append(_Disruption(fault.kind, fault.at, fault.end, lost_from))
         return disruptions
 
     def _disruptions_by(self, mote: int, at: float) -> list[_Disruption]:
@@ -89,9 +89,7 @@ class CatchingUp(Checker):
                 self.finding.most("longest_behind_hours", at - end)
                 if first_hour <= end:
                     continue
-                losses = [
-                    disruption.until for disruption in disruptions if disruption.kind in (*BOOTS, "corrupt")
-                ]
+                losses = [one.until for one in disruptions if one.kind in _LOSSES]
                 if any(self._is_undated(mote, loss, first_hour, at) for loss in written_off + losses):
                     self.finding.count("behind_for_a_loss_that_its_clock_cannot_date")
                 else:

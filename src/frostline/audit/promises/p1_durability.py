@@ -16,7 +16,7 @@ import numpy as np
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
-from frostline.audit.record import HOLDERS_MIN, LedgerRow, Mask, Points
+from frostline.audit.record import DATA_LOSSES, HOLDERS_MIN, LedgerRow, Mask, Points
 from frostline.audit.subsets import contiguous
 
 
@@ -67,9 +67,9 @@ class Durability(Checker):
         in_stripe = [bits_of(history.stripes == one) for one in range(survey.stripes)]
         legible = bits_of(_legible(evidence))
         losses = [
-            (fault.at if fault.kind == "corrupt" else fault.until, bits_of(history.mask(fault.motes)))
+            (fault.end, bits_of(history.mask(fault.motes)))
             for fault in self.record.faults
-            if fault.kind in ("wipe", "rollback", "corrupt") and fault.at <= evidence.flight.at
+            if fault.kind in DATA_LOSSES and fault.at <= evidence.flight.at
         ]
 
         @cache

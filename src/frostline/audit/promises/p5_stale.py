@@ -6,6 +6,7 @@ from dataclasses import replace
 
 from frostline.audit.evidence import DecodeAttempt, FlightEvidence
 from frostline.audit.promises.base import Checker
+from frostline.audit.record import BOOTS, DATA_LOSSES
 from frostline.errors import Malformed
 from frostline.formats.answer import pack_answer_file, parse_answer_file
 
@@ -21,7 +22,7 @@ class StaleAnswers(Checker):
     def examine(self, evidence: FlightEvidence) -> None:
         at = evidence.flight.at
         current = evidence.flight.current
-        kinds = ("crash", "wipe", "rollback", "corrupt", "skew")
+        kinds = {*BOOTS, *DATA_LOSSES, "skew"}
         stale = {mote for mote in current if not current[mote] or self.history.faults_of(mote, kinds, at)}
         spread = [
             f"mote {suspect.mote}"

@@ -1,5 +1,7 @@
-"""Playing a drawn season. Either way leaves scenario.toml beside the run, and `frostline sim` on that file
-repeats a simulated run byte for byte."""
+"""Playing a drawn scenario, in the simulator or on processes.
+
+Either way leaves scenario.toml beside the run. `frostline sim` on that file repeats a simulated run exactly.
+"""
 
 import subprocess
 import sys
@@ -7,7 +9,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from frostline.audit.finding import Finding
-from frostline.audit.monitor.watch import MonitoredSimulator
+from frostline.audit.monitor.checker import Monitor
 from frostline.audit.torture.draw import DrawnScenario
 from frostline.audit.torture.fault_schedule import Table
 from frostline.formats.survey import HOUR_S
@@ -16,6 +18,7 @@ from frostline.testbed.faults import BROWN_OUT_S
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import FlightPlan
 from frostline.testbed.scenario.schema import write_scenario
+from frostline.testbed.sim.simulator import Simulator
 
 _STEP_HOURS = 0.000_137  # half a second, and off the round numbers on which motes' timers fall
 
@@ -27,21 +30,20 @@ class ProcessRunFailed(Exception):
 def in_simulator(
     drawn: DrawnScenario, folder: Path, protocol: str, mote_factory: MoteFactory | None = None
 ) -> Finding:
-    """Flights are flown from here, since those that ambush a seal have no time until it happens."""
-    season = resolve_scenario(drawn.table, folder / "scenario.toml")
-    planned, seal_flights = (
-        list(zip(drawn.table["flight"], season.flights, strict=True)),
-        list(drawn.seal_flights),
-    )
-    crashes_s = [fault.at_s for fault in season.faults if fault.kind == "crash"]
+    """Flights are flown from here, since those that follow a seal at once have no time until it happens."""
+    scenario = resolve_scenario(drawn.table, folder / "scenario.toml")
+    seal_flights = list(drawn.seal_flights)
+    crashes_s = [fault.at_s for fault in scenario.faults if fault.kind == "crash"]
 
     def is_in_brown_out(at_s: float) -> bool:
         """A replay would know of the flight and cut the brown-out short, and so would differ."""
         return any(0 <= crash_s - at_s <= BROWN_OUT_S for crash_s in crashes_s)
 
-    planned = [(table, flight) for table, flight in planned if not is_in_brown_out(flight.at_s)]
+    written = zip(drawn.table["flight"], scenario.flights, strict=True)
+    planned = [(table, flight) for table, flight in written if not is_in_brown_out(flight.at_s)]
     flown: list[Table] = []
-    simulator = MonitoredSimulator(replace(season, flights=[]), folder / "run", protocol, mote_factory)
+    simulator = Simulator(replace(scenario, flights=[]), folder / "run", protocol, mote_factory)
+    monitor = Monitor.attached_to(simulator)
 
     def fly(table: Table, flight: FlightPlan) -> None:
         flown.append(table)
@@ -50,7 +52,7 @@ def in_simulator(
     try:
         while planned:
             next_hour = planned[0][0]["at"]
-            hour = round(max(simulator.hour, min(seal_flights, default=season.hours)) + _STEP_HOURS, 6)
+            hour = round(max(simulator.hour, min(seal_flights, default=scenario.hours)) + _STEP_HOURS, 6)
             if next_hour <= hour:
                 simulator.run_until(next_hour)
                 fly(*planned.pop(0))
@@ -59,31 +61,31 @@ def in_simulator(
             is_fresh = simulator.ledger.last_seal_s > (hour - _STEP_HOURS) * HOUR_S
             if is_fresh and not is_in_brown_out(hour * HOUR_S):
                 seal_flights.pop(0)
-                fly(
-                    _survey_flight(hour), FlightPlan(0, hour * HOUR_S, tuple(range(len(season.basin))), False)
-                )
-        simulator.run_until(season.hours)
+                everyone = tuple(range(len(scenario.basin)))
+                fly(_survey_flight(hour), FlightPlan(0, hour * HOUR_S, everyone, False))
+        simulator.run_until(scenario.hours)
     finally:
         write_scenario(
             folder / "scenario.toml", drawn.table | {"flight": flown + [table for table, _ in planned]}
         )
         simulator.finish()
-    return simulator.finding()
+    return monitor.finding()
 
 
 def as_written(
     drawn: DrawnScenario, folder: Path, protocol: str, mote_factory: MoteFactory | None = None
 ) -> Finding:
-    """In the simulator, for a season with no ambushes."""
+    """In the simulator, for a scenario with no flights that wait for a seal."""
     write_scenario(folder / "scenario.toml", drawn.table)
-    season = resolve_scenario(drawn.table, folder / "scenario.toml")
-    simulator = MonitoredSimulator(season, folder / "run", protocol, mote_factory)
+    scenario = resolve_scenario(drawn.table, folder / "scenario.toml")
+    simulator = Simulator(scenario, folder / "run", protocol, mote_factory)
+    monitor = Monitor.attached_to(simulator)
     simulator.run()
-    return simulator.finding()
+    return monitor.finding()
 
 
 def on_processes(drawn: DrawnScenario, folder: Path, protocol: str, hour_seconds: float | None) -> None:
-    """Nobody can know here when a seal will come, so the ambushes are plain flights."""
+    """Nobody can know here when a seal will come, so the flights after seals come at fixed times."""
     flights = drawn.table["flight"] + [_survey_flight(hour) for hour in drawn.seal_flights]
     write_scenario(folder / "scenario.toml", drawn.table | {"flight": flights})
     command = [sys.executable, "-m", "frostline", "run", str(folder / "scenario.toml")]

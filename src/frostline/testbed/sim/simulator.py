@@ -5,6 +5,7 @@ The same scenario, protocol and code give the same bytes. Here alone the survey'
 
 from collections.abc import Callable
 from pathlib import Path
+from typing import Protocol
 
 from frostline.drone.dump import Drone
 from frostline.formats.survey import HOUR_S
@@ -19,6 +20,19 @@ from frostline.testbed.script import Script, fly_planned, new_run_folder
 from frostline.testbed.sim.mesh import Mesh, Tap
 
 _PROGRESS_HOURS = 0.02
+
+
+class Inspector(Protocol):
+    """Something that looks into the mesh while it runs, and changes nothing."""
+
+    def next_look(self) -> float:
+        """The hour at which the simulator is to stop and call `look`."""
+
+    def look(self) -> None:
+        """Also called just before each flight."""
+
+    def see_flight(self) -> None:
+        """Called just after each flight."""
 
 
 class Simulator:
@@ -36,6 +50,7 @@ class Simulator:
         queue = EventQueue()
         meter = Meter(scenario.basin.batteries_j)
         self.scenario = scenario
+        self.inspector: Inspector | None = None
         self.survey = scenario.survey(protocol, keys.randbytes(32))
         self.drone = Drone(self.survey, stream(scenario.seed, "drone"))
         self.folder = new_run_folder(out, scenario, self.survey, "sim")
@@ -51,11 +66,19 @@ class Simulator:
 
     def run_until(self, hour: float) -> None:
         """Play all up to and at this hour, or to the scenario's end if that comes first."""
-        self.runner.run_until(self.scenario.last_hour(hour) * HOUR_S)
+        end = self.scenario.last_hour(hour)
+        while self.inspector and (stop := self.inspector.next_look()) <= end:
+            self.runner.run_until(stop * HOUR_S)
+            self.inspector.look()
+        self.runner.run_until(end * HOUR_S)
 
     def fly(self, flight: FlightPlan) -> None:
         """Fly now. The scenario's own flights need no call."""
+        if self.inspector:
+            self.inspector.look()
         fly_planned(flight, self.survey, self.drone, self.mesh, self.folder)
+        if self.inspector:
+            self.inspector.see_flight()
 
     def finish(self) -> None:
         self.folder.finish(self.mesh.now_s())

@@ -4,8 +4,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from frostline.audit.history import History
-from frostline.audit.record import FlightRow, planned_record
-from frostline.audit.timeline import DEATHS
+from frostline.audit.record import DEATHS, FlightRow, planned_record
 from frostline.audit.torture.fault_schedule import Table
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL

@@ -1,0 +1,63 @@
+"""What the motes themselves say of a delay, from their events (`mote/events.py`).
+
+A source knows that its readings did not seal in a round, but only that round's root knows why. So the two
+events are joined by the round's nonce.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from frostline.mote.events import (
+    DeferReason,
+    FlashFailed,
+    LeaveReason,
+    MoteEvent,
+    Obstacle,
+    RoundDecided,
+    RoundDeferred,
+    RoundEnded,
+    RoundLeft,
+)
+
+_OBSTACLES = {
+    Obstacle.TOO_FEW_MOTES: "too few motes joined its round",
+    Obstacle.TOO_FEW_VOTES: "too few motes voted for a batch of its round",
+    Obstacle.RELAY_BUDGET: "a relay had too few frames left for all of its round",
+    Obstacle.FLASH_FULL: "the motes had no room on their flash",
+    Obstacle.ROUND_FULL: "its round could take no more batches",
+}
+_LEAVINGS = {
+    LeaveReason.NO_PARENT: "it found no parent in a round's tree",
+    LeaveReason.TIMED_OUT: "its round made no progress",
+    LeaveReason.OTHER_ROUND: "it went over to another round",
+}
+
+
+class StatedReason(NamedTuple):
+    """The last trouble that a mote reported, and the hour at which it did."""
+
+    at: float
+    text: str
+
+
+def last_reasons(events: Iterable[tuple[float, int, MoteEvent]]) -> dict[int, StatedReason]:
+    """By mote, for those that reported any trouble. Each mote's events must come in order of time."""
+    events = list(events)
+    obstacles = {event.round: event.obstacle for _, _, event in events if isinstance(event, RoundDecided)}
+    return {mote: StatedReason(at, text) for at, mote, event in events if (text := _text(event, obstacles))}
+
+
+def _text(event: MoteEvent, obstacles: Mapping[int, Obstacle]) -> str | None:
+    match event:
+        case RoundLeft():
+            return _LEAVINGS.get(event.reason, "it lost its way to the root of a round")
+        case RoundEnded() if event.sealed < event.sent:
+            obstacle = obstacles.get(event.round, Obstacle.NONE)
+            return _OBSTACLES.get(obstacle, "its round did not seal all that it sent")
+        case RoundEnded() if event.held_back:
+            return "it held old readings back until a round has room"
+        case RoundDeferred(reason=DeferReason.RATE_LIMIT):
+            return "it had been in too many rounds to start another"
+        case FlashFailed():
+            return "its flash failed"
+    return None
