@@ -17,7 +17,7 @@ from frostline.formats.frames import RosterRequest
 from frostline.formats.records import ReadingState
 from frostline.formats.survey import MoteConfig
 from frostline.mote import seal_bound
-from frostline.mote.link.budget import Transceiver
+from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.repair.freshness import Freshness

@@ -54,8 +54,8 @@ def close_batch(name: BatchName, readings: list[bytes], generation_size: int) ->
     )
 
 
-def draw_batch(rng: random.Random, hour: float, generation_size: int = 8, reach_hours: int = 0) -> Batch:
-    name = BatchName(tick_of(hour * HOUR_S), rng.getrandbits(32), 0, reach_hours)
+def draw_batch(rng: random.Random, hour: float, generation_size: int = 8, max_age_hours: int = 0) -> Batch:
+    name = BatchName(tick_of(hour * HOUR_S), rng.getrandbits(32), 0, max_age_hours)
     readings = [take_reading(rng, rng.randrange(SURVEY.deployed), hour) for _ in range(generation_size)]
     return close_batch(name, readings, generation_size)
 

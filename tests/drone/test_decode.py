@@ -68,7 +68,7 @@ def test_only_distinct_current_motes_of_the_newest_flight_make_a_quorum():
     [([OPEN], [2, 3, 4]), ([OPEN, UNSEALED], []), ([SEALED, UNSEALED], [2, 3, 4])],
 )
 def test_without_a_quorum_a_batch_short_of_rank_marks_the_hours_it_may_touch(rng, states, undecodable):
-    batch = draw_batch(rng, 3.75, reach_hours=1)
+    batch = draw_batch(rng, 3.75, max_age_hours=1)
     files = [answer_file(mote, 6.5, [batch.mix(rng, state)]) for mote, state in enumerate(states)]
     decoded = decode(SURVEY, files)
     assert hours_called(decoded, "undecodable") == undecodable

@@ -40,7 +40,7 @@ def test_joins_that_nobody_answers_leave_most_of_the_budget_and_never_stop_for_l
             radio.send(join)
         host.call("handle_timer")
         assert len(host.said(Join)) > before
-    assert radio.spent() < FRAMES_PER_HOUR / 4
+    assert radio.budget.spent() < FRAMES_PER_HOUR / 4
 
 
 class FewTokens(random.Random):

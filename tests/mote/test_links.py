@@ -72,8 +72,8 @@ def test_unanswered_tries_count_against_a_report_until_they_are_old() -> None:
 
 def test_a_parent_that_hears_the_child_is_chosen_over_an_earlier_one_that_is_only_heard() -> None:
     host, deaf, sound = MoteHost(), 1, 2
-    known(host.mote.neighbours, deaf, 1, 0.2)
-    known(host.mote.neighbours, sound, 0.8, 0.8)
+    known(host.mote.radio.neighbours, deaf, 1, 0.2)
+    known(host.mote.radio.neighbours, sound, 0.8, 0.8)
     host.hear(deaf, TreeBeacon(0, 1, 0, 8))
     host.wait(30)
     host.hear(sound, TreeBeacon(0, 1, 0, 8))
@@ -84,8 +84,8 @@ def test_a_parent_that_hears_the_child_is_chosen_over_an_earlier_one_that_is_onl
 def test_a_grey_link_is_taken_when_no_other_invites() -> None:
     """A good link can look grey after a fog, and it may be the only way."""
     host, good, grey = MoteHost(), 1, 2
-    known(host.mote.neighbours, good, 1, 1)
-    known(host.mote.neighbours, grey, 1 / 6, 1 / 6)
+    known(host.mote.radio.neighbours, good, 1, 1)
+    known(host.mote.radio.neighbours, grey, 1 / 6, 1 / 6)
     host.hear(grey, TreeBeacon(0, 1, 0, 8))
     host.wait(55)
     assert not host.said(Join)
@@ -95,8 +95,8 @@ def test_a_grey_link_is_taken_when_no_other_invites() -> None:
 
 def test_a_parent_corrects_a_child_that_overrates_the_link_and_then_takes_it() -> None:
     host = MoteHost()
-    known(host.mote.neighbours, 1, 0.25, 0.9)
-    known(host.mote.neighbours, 2, 1, 1)
+    known(host.mote.radio.neighbours, 1, 0.25, 0.9)
+    known(host.mote.radio.neighbours, 2, 1, 1)
     while not host.said(TreeBeacon):
         host.wait(1)
     host.hear(1, blank(Join, token=7, hears=90, heard=80))
@@ -112,7 +112,7 @@ def test_a_parent_corrects_a_child_that_overrates_the_link_and_then_takes_it() -
 def test_a_corrected_child_turns_to_a_better_parent() -> None:
     host = MoteHost()
     for parent in 1, 2:
-        known(host.mote.neighbours, parent, 1, 1.1 - parent / 10)
+        known(host.mote.radio.neighbours, parent, 1, 1.1 - parent / 10)
         host.hear(parent, TreeBeacon(0, 1, 0, 8))
     host.wait(1)
     host.hear(1, Reject(0, 20))

@@ -55,7 +55,7 @@ def test_no_hyperplane_holds_more_guided_codewords_than_the_bound(overheard: int
         rows = outer.vectors(outer.RowRange(position // share, 1 + overheard), motes // share, width)
         vectors.append(combine(bytes(rng.randint(1, 255) for _ in range(1 + overheard)), rows))
     found = largest_blind_set(vectors)
-    assert found <= Guided.most_blind(motes, BatchShape(width, 1), share)
+    assert found <= Guided.blind_max(motes, BatchShape(width, 1), share)
     assert overheard or found == (width - 1) * share
 
 
@@ -65,9 +65,9 @@ def test_the_chosen_share_seals_with_two_thirds_of_a_quorum_silent(protocol: str
     spread, quorum = PROTOCOLS[protocol], quorum_of(k)
     shape = spread.shape(Survey("", motes, k, protocol, b"").config_of(0))
     silent = min(2 * quorum // 3, motes - fewest_holders(motes, motes))
-    share = spread.share_for(motes - silent, shape, quorum - 1 - silent)
+    share = spread.motes_per_row(motes - silent, shape, quorum - 1 - silent)
     assert (
-        backed_needed(motes, motes, quorum, spread.most_blind(motes - silent, shape, share)) <= motes - silent
+        backed_needed(motes, motes, quorum, spread.blind_max(motes - silent, shape, share)) <= motes - silent
     )
 
 
@@ -87,9 +87,9 @@ def test_a_sealing_count_leaves_no_blind_quorum_and_has_holders_beyond_any_quart
 @pytest.mark.parametrize("motes", [5_000, 30_000, 100_000])
 def test_a_wide_survey_still_seals_on_shares_with_two_thirds_of_a_quorum_silent(motes: int) -> None:
     shape, silent = Guided.shape(Survey("", motes, 800, "", b"").config_of(0)), 613
-    share = Guided.share_for(motes - silent, shape, 919 - silent)
+    share = Guided.motes_per_row(motes - silent, shape, 919 - silent)
     assert share != FULL_RANK
-    assert Guided.most_blind(motes - silent, shape, share) + silent < 920
+    assert Guided.blind_max(motes - silent, shape, share) + silent < 920
 
 
 @pytest.mark.parametrize("readings_per_hour", [10, 20, 30, 40, 60, 80, 120, 200, 400, 800])
@@ -97,7 +97,7 @@ def test_at_any_size_a_round_can_seal_with_two_thirds_of_a_quorum_silent(reading
     for deployed in range(max(100, 2 * readings_per_hour), 3_001, 100):
         config = Survey("sizes", deployed, readings_per_hour, "guided", bytes(32)).config_of(0)
         shape, heard = Guided.shape(config), deployed - 2 * config.quorum // 3
-        blind = Guided.most_blind(heard, shape, FULL_RANK)
+        blind = Guided.blind_max(heard, shape, FULL_RANK)
         assert heard >= backed_needed(deployed, deployed, config.quorum, blind), deployed
 
 

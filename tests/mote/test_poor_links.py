@@ -40,10 +40,10 @@ def test_spares_are_sent_in_a_fog_and_stop_soon_after_it() -> None:
     neighbours = NeighbourTable(0)
     for sequence in range(0, 100, 2):
         neighbours.heard(1, sequence)
-    neighbours.take_stock()
-    assert neighbours.with_spares(37, 1) > 55
-    assert neighbours.with_spares(0, 1) == 0
+    neighbours.refresh()
+    assert neighbours.with_redundancy(37, 1) > 55
+    assert neighbours.with_redundancy(0, 1) == 0
     for sequence in range(99, 115):
         neighbours.heard(1, sequence)
-    neighbours.take_stock()
-    assert neighbours.with_spares(37, 1) < 40
+    neighbours.refresh()
+    assert neighbours.with_redundancy(37, 1) < 40

@@ -103,16 +103,16 @@ def test_a_fast_clock_and_light_rounds_evict_nothing_until_the_drone_has_dated_i
     assert takes(ROUNDS_MAX) and store.has_index_room()
 
 
-@pytest.mark.parametrize("reach_hours", [0, 255])
-def test_a_backlog_is_no_evidence_that_the_rounds_before_it_are_old(reach_hours: int) -> None:
+@pytest.mark.parametrize("max_age_hours", [0, 255])
+def test_a_backlog_is_no_evidence_that_the_rounds_before_it_are_old(max_age_hours: int) -> None:
     host = MoteHost()
     store = host.mote.store
     shelve(store, 1, 1)
     host.wait(store.retention.period_s + 600)
     for tick in range(2, 12):
-        assert store.add_codeword(BatchName(tick, 0, 0, reach_hours), store.clock.timestamp(), bytes(50))
+        assert store.add_codeword(BatchName(tick, 0, 0, max_age_hours), store.clock.timestamp(), bytes(50))
         store.set_outcome(RoundName(tick, 0), (1 << BATCHES_MAX) - 1)
-    assert (store.rounds[RoundName(1, 0)] in store.protected()) == bool(reach_hours)
+    assert (store.rounds[RoundName(1, 0)] in store.protected()) == bool(max_age_hours)
 
 
 def test_a_full_index_of_the_window_takes_no_more_and_gives_up_nothing() -> None:

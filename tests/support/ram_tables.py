@@ -48,7 +48,7 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
         "neighbours": Table(
             NEIGHBOURS_MAX,
             20 + 16 + 2 + 4 + 4 * 8 + 2 * 7 + 12 + 16,
-            lambda mote: len(mote.neighbours.table),
+            lambda mote: len(mote.radio.neighbours.table),
         ),
         # Id, token, census, pledge with 29 shortfalls, seat, and when it was last heard and prodded.
         "children": Table(CHILDREN_MAX, 54 + 12 * 16 + (90 + 29 * 12) + 48 + 32, _children),

@@ -244,4 +244,4 @@ def _recovered(readings: Iterable[bytes], batch: str) -> list[Recovered]:
 
 def _round_of(name: BatchName) -> tuple[int, int, int]:
     """As a `IndexEntry` begins."""
-    return name.start_tick, name.nonce, name.reach_hours
+    return name.start_tick, name.nonce, name.max_age_hours

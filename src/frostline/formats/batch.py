@@ -32,10 +32,10 @@ class BatchName(NamedTuple):
     start_tick: int  # when its round began by the root's own clock, which may be wrong
     nonce: int
     number: int
-    reach_hours: int  # no reading in it was accepted longer than this before the round began
+    max_age_hours: int  # no reading in it was accepted longer than this before the round began
 
     def pack(self) -> bytes:
-        return self.start_tick.to_bytes(3) + self.nonce.to_bytes(4) + bytes((self.number, self.reach_hours))
+        return self.start_tick.to_bytes(3) + self.nonce.to_bytes(4) + bytes((self.number, self.max_age_hours))
 
     @classmethod
     def unpack(cls, raw: bytes) -> "BatchName":
@@ -47,10 +47,10 @@ class BatchName(NamedTuple):
         """The survey hours whose readings it may hold."""
         start_s = self.start_tick * TICK_S
         last_s = start_s + TICK_S + LATEST_READING_S
-        return range(max(0, start_s // HOUR_S - self.reach_hours), last_s // HOUR_S + 1)
+        return range(max(0, start_s // HOUR_S - self.max_age_hours), last_s // HOUR_S + 1)
 
     def __str__(self) -> str:
-        return f"{self.start_tick}-{self.nonce:08x}-{self.number}-{self.reach_hours}"
+        return f"{self.start_tick}-{self.nonce:08x}-{self.number}-{self.max_age_hours}"
 
 
 @lru_cache(maxsize=_MASKS_KEPT)

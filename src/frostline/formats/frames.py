@@ -1,8 +1,8 @@
-"""What motes say to their neighbours. docs/formats.md has the bytes.
+"""The messages that motes send to their neighbours. docs/formats.md has the bytes.
 
-Every frame ends in a tag under the mesh key that also binds its sender. The tag of a frame that belongs to a
+Every frame ends in a MAC under the mesh key that also binds its sender. The MAC of a frame that belongs to a
 round binds that round's name too, which therefore costs no bytes and cannot be replayed into another round.
-Sets of batches are bitmaps by batch number.
+Sets of batches are bitmaps by batch number. A docstring's "I" is the sender.
 """
 
 from enum import IntEnum
@@ -22,6 +22,8 @@ BATCHES_MAX = 42  # in one round; a bitmap of them takes six bytes
 
 
 class RoundName(NamedTuple):
+    """When a round began by its root's clock, and a random number."""
+
     start_tick: int
     nonce: int
 
@@ -44,28 +46,32 @@ class Hello(NamedTuple):
 
 
 HELLO_NEW = 1  # I know nobody yet: say hello back
-HELLO_REFILLED = 2  # I have just fetched codewords that you may lack too
+HELLO_REPAIRED = 2  # I have just fetched codewords that you may lack too
 HELLO_ALL = 4  # `links` leaves out nobody whom I hear
 
 
 class RoundQuery(NamedTuple):
-    """I am about to call a round. Is one due soon?"""
+    """I am about to start a round. Is one due soon?"""
 
     nonce: int
 
 
 class RoundReply(NamedTuple):
-    """The answer to an RoundQuery."""
+    """The answer to a RoundQuery."""
 
     nonce: int
     due_in_s: int
 
 
 class RosterRequest(NamedTuple):
+    """Send me your roster."""
+
     to: int
 
 
 class RosterPart(NamedTuple):
+    """One part of the bitmap of a roster's members."""
+
     version: int
     part: int
     members: bytes
@@ -91,23 +97,27 @@ class Summary(NamedTuple):
 
 
 class PeerState(IntEnum):
+    """How fit I am to be copied from."""
+
     COMPLETE = 0  # I know of nothing that I lack
     INCOMPLETE = 1
     BUSY = 2  # I have no frames to spare
 
 
 class SummaryEntry(NamedTuple):
-    """`sealed` is 0 if I missed the verdict."""
+    """One round that I hold. `sealed` is 0 if I missed its decision."""
 
     start_tick: int
     nonce: int
-    reach_hours: int
+    max_age_hours: int
     age_ticks: int
     sealed: int
     held: int
 
 
 class CopyRequest(NamedTuple):
+    """Send me your codewords of these batches of that round."""
+
     to: int
     start_tick: int
     nonce: int
@@ -125,126 +135,125 @@ class Copy(NamedTuple):
 
 
 class TreeBeacon(NamedTuple):
-    """A round has begun, and you may join it through me. Its waits are `tempo` eighths of the usual."""
+    """A round has begun, and you may join it through me. Its waits are `timeout_eighths` of the usual."""
 
     start_tick: int
     nonce: int
     roster_version: int
-    tempo: int
+    timeout_eighths: int
 
 
-# Within a round. A child goes by a random `token`, which a reboot or a change of parent renews.
+# Within a round. A child goes by a random `join_nonce`, which a reboot or a change of parent renews.
 
 
 class Join(NamedTuple):
-    """`tempo` is what my last round trip calls for.
+    """Take me as your child. `timeout_eighths` is what my last round trip calls for.
 
-    I get `hears` percent of your frames, and I think that you get `heard` percent of mine.
+    I get `prr_in` percent of your frames, and I think that you get `prr_out` percent of mine.
     """
 
     to: int
-    token: int
+    join_nonce: int
     attempt: int
-    tempo: int
+    timeout_eighths: int
     load: int
-    hears: int
-    heard: int
+    prr_in: int
+    prr_out: int
 
 
 class Phase(IntEnum):
+    """The kinds of message that an Ack can answer."""
+
     JOIN = 0
-    CENSUS = 1
-    PLAN = 2
-    PLEDGE = 3
-    VERDICT = 4
+    REPORT = 1
+    ASSIGNMENT = 2
+    VOTE = 3
+    DECISION = 4
 
 
 class Ack(NamedTuple):
-    """I have that stage's message from these children or, with no tokens, from my parent.
+    """I have that phase's message from these children or, with no nonces, from my parent.
 
     `attempt` is that of the last child's Join, so that it can time the answer.
     """
 
-    stage: int
-    attempt: int
-    tokens: tuple[int, ...]
+    phase: int
+    attempt: int = 0
+    join_nonces: tuple[int, ...] = ()
 
 
 class Reject(NamedTuple):
     """You are neither my parent nor my child.
 
-    If `hears` is not 0, that is only because I get just so many percent of your frames. You may ask again.
+    If `prr_in` is not 0, that is only because I get just so many percent of your frames. You may ask again.
     """
 
     to: int
-    hears: int = 0
+    prr_in: int = 0
 
 
 class Fragment(NamedTuple):
-    """That row of the outer code over the readings that I hand to my parent."""
+    """That row of the outer code over the readings that I forward to my parent."""
 
     number: int
     data: bytes
 
 
 class SubtreeReport(NamedTuple):
-    """My subtree: its motes, its closed batches, and the readings left over, whose checksum is `handed`.
+    """The sums over my subtree, and the readings that I forward because they fill no batch."""
 
-    `can_carry` is how many batches its relays have the frames for. The levels are those of round/effort.py.
-    `bystanders` are motes of other stripes than the round's: they relay, but store and count for nothing.
-    `unproven` are those that have just booted or rejoined, and so must hear the verdict.
-    """
-
-    token: int
+    join_nonce: int
     motes: int
-    bystanders: int
-    members: int
-    unproven: int
-    batches: int
-    can_carry: int
-    reach_hours: int
-    backlog: int
-    levels: int
-    top_level: int
+    relay_only: int  # motes of other stripes than the round's, which store nothing and are not counted
+    members: int  # motes on the round's roster
+    unproven: int  # members that have just booted or rejoined, and so must hear the decision
+    batches: int  # closed in the subtree
+    batch_budget: int  # how many batches all its relays have the frames for
+    max_age_hours: int  # of any reading in it
+    backlog: int  # old readings that go only as rounds have room for them
+    log_load_sum: int  # see mote/round/relay_cost.py
+    log_load_max: int
     readings: int
-    handed: int
+    readings_crc: int
 
     @property
-    def seats(self) -> int:
-        """The positions that it takes."""
-        return self.motes - self.bystanders
+    def indexed(self) -> int:
+        """How many of its motes take an index."""
+        return self.motes - self.relay_only
 
 
 class FragmentRequest(NamedTuple):
     """I need so many more."""
 
-    token: int
-    pieces: int
+    join_nonce: int
+    fragments: int
 
 
 class Assignment(NamedTuple):
-    """The round's terms. `children` holds (ticket, position, first batch) triples, relative to my own.
+    """The round's parameters. It is the *prepare* message of a commit in two phases.
 
-    `previous` is the nonce of the last round that could seal.
-    `share` is the way of spreading's own parameter. Batches set
-    out `slot_steps` apart, so that few are in any mote's RAM at once. `seats` is how many positions there
-    are. A bystander has none, and is given that of the next mote that has.
+    Each mote of the round's stripe has an index, in preorder of the tree. A mote that only relays is given
+    that of the next mote which has one.
     """
 
     can_seal: int
-    previous: int
-    seats: int
+    previous: int  # the nonce of the last round that could seal
+    indexed: int  # how many indices there are
     batches: int
-    share: int
-    slot_steps: int
-    reach_hours: int
-    position: int
-    first_batch: int
-    children: tuple[int, ...]
+    motes_per_row: int  # of the outer code; 0 asks every mote to reach full rank
+    slot_steps: int  # between the launches of batches, so that few are in any mote's RAM at once
+    max_age_hours: int
+    own_index: int = 0
+    first_batch: int = 0
+    children: tuple[int, ...] = ()  # (child key, index, first batch) triples, relative to my own
+
+    @property
+    def every_batch(self) -> int:
+        return (1 << self.batches) - 1
 
 
 class Coded(NamedTuple):
-    """A random mix of one batch, laid out as the way of spreading likes."""
+    """A random linear combination of one batch, laid out as the way of disseminating likes."""
 
     number: int
     body: bytes
@@ -264,54 +273,56 @@ class RankReport(NamedTuple):
 
 
 class Vote(NamedTuple):
-    """Members below me with a backed codeword on flash: `backed`, less a shortfall for each `short` batch.
+    """How many members of my subtree have a backed codeword of each batch on flash.
 
-    `witnesses` are those whose pledge before this one was in the plan's `previous` round
-    (mote/repair/freshness.py).
-    `guests` are motes off the roster that have a codeword of every batch on flash.
+    That is `backed`, less a shortfall for each batch in `short`.
     """
 
-    token: int
-    backed: int
-    witnesses: int
-    guests: int
-    short: int
-    shortfalls: tuple[int, ...]
+    join_nonce: int = 0
+    backed: int = 0
+    witnesses: int = 0  # whose vote before this one was in the `previous` round (mote/repair/freshness.py)
+    non_voting: int = 0  # motes off the roster that have a codeword of every batch on flash
+    short: int = 0
+    shortfalls: tuple[int, ...] = ()
 
 
 class Outcome(IntEnum):
-    ORPHANED = 0  # this branch lost its root; the round may go on elsewhere
-    CALLED_OFF = 1
-    SPREAD = 2  # `passed` batches are spread but not sealed
-    SEALED = 3  # `passed` batches are sealed
+    """How a round ended."""
+
+    PARENT_LOST = 0  # this branch has no way to the root; the round may go on elsewhere
+    ABORTED = 1  # before the assignment
+    STORED_UNSEALED = 2  # the `passed` batches were disseminated, but among too few motes to seal
+    SEALED = 3  # the `passed` batches are sealed
 
 
 STARVED_AT_A_NECK = 2  # a second tree found no way round the spent relays either
+FULL_SHARE = 127  # of the backlog
 
 
 class Decision(NamedTuple):
-    """How the round ended and who opens the next.
+    """How the round ended, and who starts the next. It is the *commit* message of a commit in two phases."""
 
-    `children` holds twice each token, plus one if all that child's readings are in `passed` batches.
-    `proves_continuity` says that no round sealed between the plan's `previous` and this one. The next is due
-    `due_ticks` after this one began, of which it took `took_ticks`.
+    outcome: int
+    passed: int = 0
+    proves_continuity: int = 0  # no round sealed between the assignment's `previous` and this one
+    due_ticks: int = 0  # from the start of this round to that of the next
+    took_ticks: int = 0
+    next_root: int = 0  # its index plus one, or 0 for nobody
+    backlog_share: int = 0  # out of FULL_SHARE, that may go in the next round
+    mean_log_load: int = 0
+    cost_offset: int = 0
+    starved: int = 0  # rounds in a row that turned batches away for want of frames, up to STARVED_AT_A_NECK
+    is_partial_rank: int = 0  # motes got only their row of each batch
+    children: tuple[int, ...] = ()  # twice each join nonce, plus one if all that child's readings passed
 
-    `starved` counts the rounds in a row, up to `STARVED_AT_A_NECK`, that turned batches away for want of
-    frames. `shared` says that motes got only a share of each batch, and not full rank.
-    """
+    @property
+    def follows_votes(self) -> bool:
+        """Only a round that ran to its votes says anything of batches."""
+        return self.outcome >= Outcome.STORED_UNSEALED
 
-    ending: int
-    passed: int
-    proves_continuity: int
-    due_ticks: int
-    took_ticks: int
-    next_position: int
-    backlog_share: int
-    mean_level: int
-    discount: int
-    starved: int
-    shared: int
-    children: tuple[int, ...]
+    @property
+    def sealed(self) -> int:
+        return self.passed if self.outcome == Outcome.SEALED else 0
 
 
 class Detour(NamedTuple):
@@ -390,7 +401,7 @@ def open_frame(mesh_key: bytes, round_name: bytes, sender: int, frame: bytes) ->
 
 
 def toggle_repeated(frame: bytes) -> bytes:
-    """The tag is of the frame as it was first sent."""
+    """The MAC is of the frame as it was first sent."""
     return bytes((frame[0] ^ REPEATED,)) + frame[1:]
 
 

@@ -206,7 +206,7 @@ class IndexEntry(NamedTuple):
 
     start_tick: int
     nonce: int
-    reach_hours: int
+    max_age_hours: int
     held: int  # a bitmap of batches
     outcome: int  # 0 while unknown, then 1 more than the bitmap of those that sealed
 
@@ -215,7 +215,7 @@ class IndexEntry(NamedTuple):
         return self.start_tick // _BUCKET_TICKS % BUCKETS
 
     def name_of(self, number: int) -> BatchName:
-        return BatchName(self.start_tick, self.nonce, number, self.reach_hours)
+        return BatchName(self.start_tick, self.nonce, number, self.max_age_hours)
 
     def state_of(self, number: int) -> BatchState:
         if not self.outcome:
@@ -226,7 +226,7 @@ class IndexEntry(NamedTuple):
 def parse_index(goods: Data) -> list[IndexEntry]:
     lines = [IndexEntry(*fields) for fields in in_groups(unpack_integers(goods.raw), len(IndexEntry._fields))]
     for line in lines:
-        if line.start_tick >> 24 or line.nonce >> 32 or line.reach_hours >> 8 or line.held >> BATCHES_MAX:
+        if line.start_tick >> 24 or line.nonce >> 32 or line.max_age_hours >> 8 or line.held >> BATCHES_MAX:
             raise Malformed("a line of a catalogue names no round")
     return lines
 

@@ -68,7 +68,7 @@ class BatchShape:
             return ()
         return (row,) if self.degree == 1 else gf65536.split(row, self.generation_size)
 
-    def trunk_frames(self, readings_per_hour: int) -> float:
+    def backbone_frames(self, readings_per_hour: int) -> float:
         """What it takes to pass on an hour's batches whole, over middling links."""
         return 1.5 * self.generation_size * (readings_per_hour / self.readings + 1)
 

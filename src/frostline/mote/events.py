@@ -32,6 +32,7 @@ class LeaveReason(StrEnum):
 
     NO_PARENT = auto()  # nobody accepted it as a child
     PARENT_LOST = auto()
+    ANCESTOR_LEFT = auto()  # its parent said that their branch has no way to the root
     TIMED_OUT = auto()  # the round made no progress for an hour
     OTHER_ROUND = auto()  # it went over to another round
 

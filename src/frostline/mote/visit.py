@@ -186,7 +186,7 @@ class MoteView:
         for name in sorted(rounds):
             if (index := rounds.get(name)) and index.held:
                 outcome = 0 if index.sealed is None else 1 + (index.sealed & index.held)
-                yield IndexEntry(*name, index.reach_hours, index.held, outcome)
+                yield IndexEntry(*name, index.max_age_hours, index.held, outcome)
 
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:
         index = self._store.rounds.get(name)

@@ -107,9 +107,9 @@ class AnswerStock:
         self._rows: dict[tuple[int, ...], tuple[bytes, ...]] = defaultdict(tuple)  # by round and number
         held: dict[tuple[int, int, int], int] = defaultdict(int)
         sealed: dict[tuple[int, int, int], int] = {}
-        for (start_tick, nonce, number, reach_hours), _, row, state in answer.codewords:
+        for (start_tick, nonce, number, max_age_hours), _, row, state in answer.codewords:
             self._rows[start_tick, nonce, number] += (row,)
-            key = start_tick, nonce, reach_hours
+            key = start_tick, nonce, max_age_hours
             held[key] |= 1 << number
             if state != BatchState.OPEN:
                 sealed[key] = sealed.get(key, 0) | (state == BatchState.SEALED) << number

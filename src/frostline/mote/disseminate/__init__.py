@@ -1,1 +1,1 @@
-"""Ways of spreading a batch as codewords. All stand behind `relay.Disseminator`."""
+"""Ways of disseminating a batch as codewords. Each is a `base.Disseminator`."""

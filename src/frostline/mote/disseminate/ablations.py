@@ -9,10 +9,10 @@ from frostline.mote.disseminate.guided import FULL_RANK, Guided
 
 
 class Whole(Guided):
-    """Every batch goes whole down every link of the tree. The strongest code, and dear."""
+    """Every batch goes whole down every link of the tree. The strongest code, and costly."""
 
     @staticmethod
-    def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
+    def motes_per_row(motes: int, shape: BatchShape, blind_allowed: int) -> int:
         return FULL_RANK
 
     @staticmethod
@@ -21,21 +21,25 @@ class Whole(Guided):
 
 
 class Unmixed(Guided):
-    """Each mote stores its row of the outer code as it is. Nothing is left to chance, so a share can be a
-    little larger, but nothing overheard helps the drone."""
+    """Each mote stores its row of the outer code as it is. Nothing is left to chance, so a row can serve a
+    few more motes, but nothing overheard helps the drone."""
 
     @staticmethod
-    def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
-        share = min(most_blind // max(shape.generation_size - 1, 1), motes)
-        return share if share * outer.rows_in(shape.degree) >= motes else FULL_RANK
+    def motes_per_row(motes: int, shape: BatchShape, blind_allowed: int) -> int:
+        most = min(blind_allowed // max(shape.generation_size - 1, 1), motes)
+        return most if most * outer.rows_in(shape.degree) >= motes else FULL_RANK
 
     @staticmethod
-    def most_blind(motes: int, shape: BatchShape, share: int) -> int:
-        return (shape.generation_size - 1) * share if share else Guided.most_blind(motes, shape, share)
+    def blind_max(motes: int, shape: BatchShape, motes_per_row: int) -> int:
+        return (
+            (shape.generation_size - 1) * motes_per_row
+            if motes_per_row
+            else Guided.blind_max(motes, shape, motes_per_row)
+        )
 
     def _to_store(self, basis: Basis) -> bytes:
-        own = self._run_of(self._plan.position, 1)
-        coefficients = outer.row(own.first, self._width, self._degree)
+        own = self._rows_of(self._assignment.own_index, 1)
+        coefficients = outer.row(own.first, self._generation_size, self._shape.degree)
         data = basis.express(coefficients) if own.rows else None
         return coefficients + data if data else super()._to_store(basis)
 
@@ -43,4 +47,4 @@ class Unmixed(Guided):
 class Unpriced(Guided):
     """A new shortest-path tree from a new root each round, with no regard to who has spent what."""
 
-    minds_load = False
+    is_load_aware = False

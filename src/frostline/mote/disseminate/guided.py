@@ -1,38 +1,45 @@
-"""Gossip guided by demand: a mote sends only as much rank as the motes beyond it need.
+"""Dissemination guided by demand: a mote sends only as much rank as the motes beyond it need.
 
-Motes take positions in the order of a walk around the tree, and each `share` positions in a row are due one
-row of an outer MDS code. The motes beyond any link hold a run of positions, and so need a run of rows, or
-the whole batch if that is less. A relay solves for its run and sends fresh random mixes of its neighbours'
-runs. Listeners mix in all that they overhear, and store a random mix of that and their own row.
+Motes have indices in preorder of the tree, and each `motes_per_row` indices in a row are due one row of an
+outer MDS code. The motes beyond any link hold a range of indices, and so need a range of rows, or the whole
+batch if that is less. A relay solves for its range and sends fresh random combinations of its peers' ranges.
+A listener adds all that it overhears, and stores a random combination of that and its own row.
 
-A hyperplane holds at most width - 1 rows, so at most `share` times that many motes are blind by design; the
-rest can be so only by chance. docs/seal.md has the argument.
+A hyperplane holds fewer rows than the generation size, so at most `motes_per_row` times that many motes are
+blind by design. The rest can be so only by chance. docs/seal.md has the argument.
 """
 
 from collections.abc import Hashable
 from functools import lru_cache
 from itertools import groupby
+from random import Random
 
 from frostline.coding import outer
 from frostline.coding.basis import Basis
 from frostline.coding.outer import WHOLE, RowRange
-from frostline.formats.frames import CODED_BYTES, Coded
+from frostline.formats.frames import CODED_BYTES, Assignment, Coded
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.base import Disseminator, OpenBatch
+from frostline.mote.disseminate.base import Disseminator, OpenBatch, Peers
+from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.seal_bound import (
     blind_at_full_rank,
     blind_with_shares,
     usual_slack,
     widest_batch,
 )
+from frostline.mote.time.timers import Timers
 
-_WIDEST = 38  # wider batches cost the twigs less, but the drone more motes and a relay more RAM
-_NAME_BYTES = 2  # of a mix, after its first row: rows, and seed
-FULL_RANK = 0  # the share that asks every mote to reach full rank: dear, but the strongest
+_GENERATION_SIZE_MAX = (
+    38  # wider batches cost edge relays less, but the drone more motes and a relay more RAM
+)
+_NAME_BYTES = 2  # of a combination, after its first row: rows, and seed
+FULL_RANK = 0  # as motes per row, asks every mote to reach full rank: costly, but the strongest
 
 
 class Guided(Disseminator):
+    """The default: an outer MDS code across motes, and random linear network coding on each link."""
+
     sending_means_done = True
 
     @staticmethod
@@ -40,100 +47,120 @@ class Guided(Disseminator):
         return _shape(config.stripe_motes, config.quorum, config.stripe_readings_per_hour)
 
     @staticmethod
-    def share_for(motes: int, shape: BatchShape, most_blind: int) -> int:
-        largest = min(most_blind // max(shape.generation_size - 1, 1), motes)
-        shares = range(largest, (motes - 1) // outer.rows_in(shape.degree), -1)
-        return next((s for s in shares if Guided.most_blind(motes, shape, s) <= most_blind), FULL_RANK)
+    def motes_per_row(motes: int, shape: BatchShape, blind_allowed: int) -> int:
+        largest = min(blind_allowed // max(shape.generation_size - 1, 1), motes)
+        choices = range(largest, (motes - 1) // outer.rows_in(shape.degree), -1)
+        return next((n for n in choices if Guided.blind_max(motes, shape, n) <= blind_allowed), FULL_RANK)
 
     @staticmethod
-    def most_blind(motes: int, shape: BatchShape, share: int) -> int:
-        if share == FULL_RANK:
+    def blind_max(motes: int, shape: BatchShape, motes_per_row: int) -> int:
+        if motes_per_row == FULL_RANK:
             return blind_at_full_rank(motes, shape.generation_size, shape.degree)
-        return blind_with_shares(motes, shape.generation_size, share, shape.degree)
+        return blind_with_shares(motes, shape.generation_size, motes_per_row, shape.degree)
 
     @staticmethod
     def rows_for(motes: int, config: MoteConfig) -> int:
         generation_size = Guided.shape(config).generation_size
-        return min(
-            generation_size, 1 + 5 * motes * generation_size // (4 * config.quorum)
-        )  # with a few motes silent
+        rows = 1 + 5 * motes * generation_size // (4 * config.quorum)  # with a few motes silent
+        return min(generation_size, rows)
 
-    def _prepare(self) -> None:
-        plan, rows = self._plan, outer.rows_in(self._degree)
-        self._rows_in_use = min(-(-plan.seats // plan.share), rows) if plan.share else rows
-        self._code = self._rows_in_use, self._width, self._degree
-        self._runs = {peer: self._run_of(side.position, side.seats) for peer, side in self._sides.items()}
-        # What a batch's feeder must give is what everyone but the feeder's side needs.
-        self._needs = {
-            peer: self._run_of((side.position + side.seats) % plan.seats, plan.seats - side.seats)
-            for peer, side in self._sides.items()
-        }
-        self._seed = self._parts.rng.randrange(256)
+    def __init__(
+        self,
+        shape: BatchShape,
+        rng: Random,
+        radio: Transceiver,
+        timers: Timers,
+        assignment: Assignment,
+        peers: Peers,
+    ) -> None:
+        super().__init__(shape, rng, radio, timers, assignment, peers)
+        indexed = assignment.indexed
+        self._rows_in_use = outer.rows_in(shape.degree)
+        if assignment.motes_per_row:
+            self._rows_in_use = min(-(-indexed // assignment.motes_per_row), self._rows_in_use)
+        self._code = self._rows_in_use, shape.generation_size, shape.degree
+        self._seed = rng.randrange(256)
+        self._ranges: dict[int, RowRange] = {}  # by peer: what the motes beyond it need
+        self._needs: dict[int, RowRange] = {}  # by peer: what all the others need, if it is upstream
+        for peer, branch in peers.branches.items():
+            self._ranges[peer] = self._rows_of(branch.first_index, branch.indexed)
+            after = (branch.first_index + branch.indexed) % indexed
+            self._needs[peer] = self._rows_of(after, indexed - branch.indexed)
 
-    def _run_of(self, position: int, seats: int) -> RowRange:
-        share, everyone = self._plan.share, self._plan.seats
-        if share == FULL_RANK or everyone > share * self._rows_in_use:
+    def _rows_of(self, first_index: int, motes: int) -> RowRange:
+        per_row = self._assignment.motes_per_row
+        if per_row == FULL_RANK or self._assignment.indexed > per_row * self._rows_in_use:
             return WHOLE
-        laps, last = divmod(position + max(seats, 1) - 1, everyone)
-        rows = min(laps * self._rows_in_use + last // share - position // share + 1, self._rows_in_use)
-        return WHOLE if rows >= self._width else RowRange(position // share, rows)
+        first = first_index // per_row
+        laps, last = divmod(first_index + max(motes, 1) - 1, self._assignment.indexed)
+        rows = min(laps * self._rows_in_use + last // per_row - first + 1, self._rows_in_use)
+        return WHOLE if rows >= self._generation_size else RowRange(first, rows)
 
     def _row(self, body: bytes) -> bytes | None:
         return _spelt_out(body, *self._code)
 
     def _is_enough(self, number: int, basis: Basis) -> bool:
-        return basis.rank >= (self._need(number).rows or self._width) and not self._lacks(number, basis)
+        return basis.rank >= (self._need(number).rows or self._generation_size) and not self._rank_deficit(
+            number, basis
+        )
 
     def _need(self, number: int) -> RowRange:
-        feeder = self._feeders[number]
-        return WHOLE if feeder is None else self._needs[feeder]
+        upstream = self._upstream[number]
+        return WHOLE if upstream is None else self._needs[upstream]
 
-    def _lacks(self, number: int, basis: Basis) -> int:
+    def _rank_deficit(self, number: int, basis: Basis) -> int:
         need = self._need(number)
         if need == WHOLE:
-            return self._width - basis.rank
+            return self._generation_size - basis.rank
         return basis.rank_deficit(outer.vectors(need, *self._code))
 
     def _need_of(self, peer: int) -> tuple[Hashable, int]:
-        run = self._runs[peer]
-        return run, run.rows or self._width
+        row_range = self._ranges[peer]
+        return row_range, row_range.rows or self._generation_size
 
     def _send(self, number: int, basis: Basis, peer: int, count: int) -> None:
-        self._send_mixes(number, basis, self._runs[peer], count)
+        self._send_combinations(number, basis, self._ranges[peer], count)
 
-    def _send_mixes(self, number: int, basis: Basis, run: RowRange, count: int) -> None:
+    def _send_combinations(self, number: int, basis: Basis, row_range: RowRange, count: int) -> None:
         for _ in range(count):
             self._seed = (self._seed + 1) & 0xFF
-            if data := basis.express(outer.combination(run, self._seed, *self._code)):
-                self._parts.radio.send(Coded(number, outer.name_of(run, self._seed, self._degree) + data))
+            if data := basis.express(outer.combination(row_range, self._seed, *self._code)):
+                self._radio.send(
+                    Coded(number, outer.name_of(row_range, self._seed, self._shape.degree) + data)
+                )
 
     def _pass_on(self, number: int, batch: OpenBatch) -> None:
-        peers, with_spares = list(batch.owed), self._parts.neighbours.with_spares
-        needs = tuple([self._runs[peer] for peer in peers])
-        for run, count, taker in _burst_for(needs, self._rows_in_use, self._width):
-            self._send_mixes(number, batch.basis, run, with_spares(count, peers[taker]))
+        peers = list(batch.unacked)
+        needs = tuple([self._ranges[peer] for peer in peers])
+        for row_range, count, taker in _burst_for(needs, self._rows_in_use, self._generation_size):
+            self._send_combinations(
+                number, batch.basis, row_range, self._radio.neighbours.with_redundancy(count, peers[taker])
+            )
 
-    def _learnt(self, number: int, basis: Basis) -> None:
-        pass  # a mix of half a run would need its coefficients spelt out
+    def _on_innovative(self, number: int, basis: Basis) -> None:
+        pass  # a combination of half a range would need its coefficients spelt out
 
     def _narrow(self, batch: OpenBatch) -> None:
-        runs = {self._runs[peer] for peer in batch.owed}
-        if WHOLE in runs:
+        ranges = {self._ranges[peer] for peer in batch.unacked}
+        if WHOLE in ranges:
             return
-        rows = {row for run in runs for row in outer.members(run, self._rows_in_use)}
+        rows = {row for row_range in ranges for row in outer.members(row_range, self._rows_in_use)}
         if len(rows) < batch.basis.rank // 2:
-            narrow = self._parts.shape.basis()
-            for coefficients in (outer.row(row, self._width, self._degree) for row in sorted(rows)):
+            narrow = self._shape.basis()
+            for coefficients in (
+                outer.row(row, self._generation_size, self._shape.degree) for row in sorted(rows)
+            ):
                 if data := batch.basis.express(coefficients):
                     narrow.absorb(coefficients + data)
             batch.basis = narrow
 
 
-@lru_cache(maxsize=16)  # simulated neighbours share a process, and so the work
+@lru_cache(maxsize=16)  # simulated neighbours motes_per_row a process, and so the work
 def _spelt_out(body: bytes, rows_in_use: int, generation_size: int, degree: int) -> bytes | None:
     if not (data := body[degree + _NAME_BYTES :]):
         return None
-    first, rows, seed = int.from_bytes(body[:degree]), body[degree], body[degree + 1]
+    first = int.from_bytes(body[:degree])
+    rows, seed = body[degree : degree + _NAME_BYTES]
     if rows >= generation_size or (first and not rows):
         return None
     return outer.combination(RowRange(first, rows), seed, rows_in_use, generation_size, degree) + data
@@ -145,7 +172,7 @@ def _burst_for(
 ) -> tuple[tuple[RowRange, int, int], ...]:
     """One burst for all: a row that two neighbours need goes once, and counts towards a whole batch.
 
-    Each part of it is a run, how many mixes of that run, and the place in `needs` of one who takes them.
+    Each part of it is a range, how many combinations of it, and the place in `needs` of one who takes them.
     """
     takers: dict[int, list[int]] = {}
     whole = []
@@ -172,23 +199,30 @@ def _shape(deployed: int, quorum: int, readings_per_hour: int) -> BatchShape:
     allowed = quorum - 1 - usual_slack(quorum)
     plain, larger = (
         _best_shape(
-            deployed, widest_batch(deployed, quorum, readings_per_hour, _WIDEST, degree), allowed, degree
+            deployed,
+            widest_batch(deployed, quorum, readings_per_hour, _GENERATION_SIZE_MAX, degree),
+            allowed,
+            degree,
         )
         for degree in (1, 2)
     )
-    few, many = quorum // 6, 2 * quorum // 3
+    few = quorum // 6
+    many = 2 * quorum // 3
     goes_round = (
-        deployed <= outer.rows_in(1) or Guided.share_for(deployed - few, plain, allowed - few) != FULL_RANK
+        deployed <= outer.rows_in(1)
+        or Guided.motes_per_row(deployed - few, plain, allowed - few) != FULL_RANK
     )
-    has_room = many + Guided.most_blind(max(deployed - many, 0), plain, FULL_RANK) < quorum
+    has_room = many + Guided.blind_max(max(deployed - many, 0), plain, FULL_RANK) < quorum
     return plain if goes_round and has_room else larger
 
 
 def _best_shape(deployed: int, widest: int, allowed: int, degree: int) -> BatchShape:
-    """Flow falls as width times share grows. Shares are whole motes, so a little less width may give more."""
+    """Flow falls as generation size times motes per row grows, and a smaller generation may give more."""
     symbol_bytes = (CODED_BYTES - degree - _NAME_BYTES) // degree * degree
     shapes = [
         BatchShape(generation_size, symbol_bytes, degree)
         for generation_size in range(widest, widest - 1 - widest // 10, -1)
     ]
-    return max(shapes, key=lambda shape: shape.generation_size * Guided.share_for(deployed, shape, allowed))
+    return max(
+        shapes, key=lambda shape: shape.generation_size * Guided.motes_per_row(deployed, shape, allowed)
+    )

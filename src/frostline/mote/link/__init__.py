@@ -1,1 +1,1 @@
-"""One hop: who the neighbours are, how good each link is, and the budget of frames."""
+"""The link layer: sending and receiving frames, the transmit budget, and what is known of each link."""

@@ -1,4 +1,4 @@
-"""How well the link with one neighbour works, in each direction: the share of frames that it delivers.
+"""How well the link with one neighbour works, in each direction: its packet reception ratio, or PRR.
 
 As in the four-bit link estimator, there are three kinds of evidence. Gaps in the neighbour's sequence numbers
 measure the link from it. Its reports say what it has measured of the link to it, since hearing a neighbour
@@ -13,13 +13,15 @@ _DOUBTED_FRAMES = 0.3  # taken off those heard
 _FEW_FRAMES = 8
 _SILENT_HOUR_FRAMES = 4  # taken as lost
 _FLUKE = 0.001  # a streak as unlikely as this means that the link has changed
-_SHORTEST_STREAK, _LONGEST_STREAK = 6, 15
+_STREAK_MIN = 6
+_STREAK_MAX = 15
 
 # A number that is further on than the longest gap, or behind, is out of step: a replay, a reboot or an
 # absence. It is believed only once further frames follow it, which replays seldom do.
 _SEQUENCES = 256
-_LONGEST_GAP = 16
-_CLOSE_GAP, _CLOSE_FOLLOWERS = 3, 2  # what it takes to believe a step back
+_GAP_MAX = 16
+_CLOSE_GAP = 3
+_CLOSE_FOLLOWERS = 2  # at such gaps, to believe a step back
 
 DEAF = 0.05
 _UNREPORTED = 0.7  # of the link from it, until it says
@@ -70,26 +72,28 @@ class LinkEstimator:
         """Whether the last frame was a new one, as far as its number shows."""
         return self._stray is None
 
-    def hear(self, sequence: int) -> None:
+    def note_sequence(self, sequence: int) -> None:
         gap = (sequence - self._sequence) % _SEQUENCES
-        if 0 < gap <= _LONGEST_GAP:
+        if 0 < gap <= _GAP_MAX:
             self._count(sequence, gap)
             return
         step = (sequence - self._stray) % _SEQUENCES if self._stray is not None else 0
         self._followers = self._followers + 1 if 0 < step <= _CLOSE_GAP else 0
         self._stray = sequence
-        if 0 < gap < _SEQUENCES // 2 and 0 < step <= _LONGEST_GAP:
+        if 0 < gap < _SEQUENCES // 2 and 0 < step <= _GAP_MAX:
             self._count(sequence, max(step, _FEW_FRAMES))
         elif self._followers >= _CLOSE_FOLLOWERS:
-            self._sequence, self._stray = sequence, None
+            self._sequence = sequence
+            self._stray = None
 
     def _count(self, sequence: int, gap: int) -> None:
-        self._sequence, self._stray = sequence, None
+        self._sequence = sequence
+        self._stray = None
         self._heard += 1
         self.sent += gap
         self._streak = streak = self._streak + 1 if gap == 1 else 0
-        if _SHORTEST_STREAK <= streak <= _LONGEST_STREAK and self.prr_in**streak < _FLUKE:
-            self._heard = self.sent = float(streak)  # the weather has cleared
+        if _STREAK_MIN <= streak <= _STREAK_MAX and self.prr_in**streak < _FLUKE:
+            self._heard = self.sent = float(streak)  # the link has become better
         if self.sent > _MEMORY_FRAMES:
             self._heard *= _MEMORY_KEPT
             self.sent *= _MEMORY_KEPT
@@ -101,41 +105,41 @@ class LinkEstimator:
         told = _UNREPORTED * self.prr_in if self._reported is None else self._reported
         return (_REPORT_TRIES * told + self._arrived) / (_REPORT_TRIES + self._tries)
 
-    def take_report(self, quality: float) -> None:
+    def take_report(self, prr: float) -> None:
         """The neighbour has counted those of our tries that it heard, so they are not counted again."""
-        self._reported = min(max(quality, DEAF), 1.0)
+        self._reported = min(max(prr, DEAF), 1.0)
         self._tries = self._arrived = 0.0
 
     def note_tries(self, tries: int, was_answered: bool) -> None:
-        """Of a question. Some that went unanswered did arrive, and it was the answer that was lost."""
-        prr_out, prr_in = self.prr_out, self.prr_in
-        answer_lost = prr_out * (1 - prr_in) / (1 - prr_out * prr_in)
+        """Count the tries of a question. Some went unanswered only because the answer was lost."""
+        answer_lost = self.prr_out * (1 - self.prr_in) / (1 - self.prr_round_trip)
         self._tries += tries
         self._arrived += 1 + (tries - 1) * answer_lost if was_answered else 0
 
     # Both ways
 
     @property
-    def both_ways(self) -> float:
+    def prr_round_trip(self) -> float:
+        """The inverse of the link's ETX."""
         return self.prr_in * self.prr_out
 
     @property
-    def worse_way(self) -> float:
+    def prr_min(self) -> float:
         return min(self.prr_in, self.prr_out)
 
     @property
     def is_known(self) -> bool:
         """Whether there is more to go by than a first few frames, which may follow a long absence."""
-        return self._reported is not None or self.sent > _FEW_FRAMES + _LONGEST_GAP
+        return self._reported is not None or self.sent > _FEW_FRAMES + _GAP_MAX
 
     @property
-    def doubt(self) -> float:
+    def standard_error(self) -> float:
         """The standard error of either estimate, if the neighbour has heard as much as we have."""
-        quality = self.worse_way
-        return sqrt(quality * (1 - quality) / self.sent)
+        prr = self.prr_min
+        return sqrt(prr * (1 - prr) / self.sent)
 
     def age(self) -> None:
-        """Hourly. A link that has delivered only a frame or two and then nothing is a poor one."""
+        """Call this hourly. A link that has delivered only a frame or two and then nothing is a poor one."""
         if not self.frames and self._heard < _FEW_FRAMES:
             self.sent = min(self.sent + _SILENT_HOUR_FRAMES, _MEMORY_FRAMES)
         self.frames //= 2

@@ -16,23 +16,27 @@ _NEWS = 0.15  # a change in a link that is worth telling
 _WORTH_TELLING = 0.15  # a neighbour that is left out of a whole list knows that it is heard worse than this
 
 # Judging a link
-_POOREST_USUAL, _BEST_USUAL = 0.45, 0.9  # bounds on what a mote takes for a usual link
-_GOOD, _USABLE, _GREY = 0.66, 0.42, 0.35  # of a usual link
+_TYPICAL_MIN = 0.45  # bounds on the PRR that a mote takes for typical
+_TYPICAL_MAX = 0.9
+_GOOD = 0.66  # of a typical link's PRR
+_USABLE = 0.42
+_GREY = 0.35
 _GREY_HOPS = 900
 _WARY = 0.5  # standard errors, taken off an estimate in choosing a parent
 
 # Trying again
-_LEAST_TRIES, _MOST_TRIES = 16, 40
+_TRIES_MIN = 16
+_TRIES_MAX = 40
 _LOG_BAD_LUCK = -14  # that every try to a living neighbour is lost: about one in a million
 _TRUSTED = 0.9  # of a link's estimate, in reckoning that
 _ANSWERS_EXPECTED = 8  # to a question that any neighbour can answer
-_LEAST_ASKS = 3
+_ASKS_MIN = 3
 
-_STRANGER = LinkEstimator(0)
+_UNKNOWN = LinkEstimator(0)
 
 
-def percent(quality: float) -> int:
-    return max(round(100 * quality), 1)
+def percent(prr: float) -> int:
+    return max(round(100 * prr), 1)
 
 
 class NeighbourTable:
@@ -40,19 +44,19 @@ class NeighbourTable:
 
     def __init__(self, mote: int) -> None:
         self.table: dict[int, LinkEstimator] = {}
-        self.usual = _BEST_USUAL
+        self.typical_prr = _TYPICAL_MAX
         self._mote = mote
 
     def __getitem__(self, mote: int) -> LinkEstimator:
-        return self.table.get(mote, _STRANGER)
+        return self.table.get(mote, _UNKNOWN)
 
-    def heard(self, mote: int, sequence: int) -> None:
+    def note_frame(self, mote: int, sequence: int) -> None:
         """`sequence` is negative for a frame that has none."""
         link = self.table.get(mote)
         if link is not None:
             link.frames += 1
             if sequence >= 0:
-                link.hear(sequence)
+                link.note_sequence(sequence)
         elif sequence >= 0 and self._make_room():
             # Numbers start at one. But after a boot, the others show how long this mote has been listening.
             listened = max((other.sent for other in self.table.values()), default=0.0)
@@ -68,7 +72,7 @@ class NeighbourTable:
 
     # Reports
 
-    def hear_hello(self, sender: int, hello: Hello) -> None:
+    def on_hello(self, sender: int, hello: Hello) -> None:
         link = self.table.get(sender)
         if link and link.is_in_step:
             heard = {pair[0]: pair[1] for pair in in_groups(hello.links, 2)}.get(self._mote)
@@ -91,25 +95,24 @@ class NeighbourTable:
     def is_mistaken(self, mote: int) -> bool:
         """Whether that neighbour takes a poor link to this mote for a much better one."""
         link = self[mote]
-        return link.prr_in < min(link.told - _NEWS, _GOOD * self.usual)
+        return link.prr_in < min(link.told - _NEWS, _GOOD * self.typical_prr)
 
     # Judging
 
-    def take_stock(self) -> None:
+    def refresh(self) -> None:
+        """Work out the typical PRR afresh, from the better links. Faint ones say nothing of it."""
         links = sorted((link.prr_in for link in self.table.values()), reverse=True)
-        links = [
-            quality for quality in links if 2 * quality >= links[0]
-        ]  # faint ones say nothing of the weather
+        links = [prr for prr in links if 2 * prr >= links[0]]
         better = links[: len(links) // 2 + 1]
-        self.usual = min(max(sum(better) / max(len(better), 1), _POOREST_USUAL), _BEST_USUAL)
+        self.typical_prr = min(max(sum(better) / max(len(better), 1), _TYPICAL_MIN), _TYPICAL_MAX)
 
     @property
     def tries_factor(self) -> float:
         """How many times more tries a question and its answer take here than over good links."""
-        return (_BEST_USUAL / self.usual) ** 2
+        return (_TYPICAL_MAX / self.typical_prr) ** 2
 
     def _grade(self, mote: int) -> float:
-        return self[mote].worse_way / self.usual
+        return self[mote].prr_min / self.typical_prr
 
     def is_usable(self, mote: int) -> bool:
         return self._grade(mote) >= _USABLE
@@ -120,44 +123,47 @@ class NeighbourTable:
     def is_grey(self, mote: int) -> bool:
         """Surely too poor, and not just too little known."""
         link = self[mote]
-        return link.is_known and link.worse_way + link.doubt < _GREY * self.usual
+        return link.is_known and link.prr_min + link.standard_error < _GREY * self.typical_prr
 
     def usable(self) -> list[int]:
         return list(filter(self.is_usable, self.table))
 
-    def penalty(self, mote: int) -> float:
-        """What this link costs beyond a usual one, in hops. A grey link is a last resort."""
+    def link_cost(self, mote: int) -> float:
+        """What this link costs beyond a typical one, in hops. It is like ETX, but weighs the way in more.
+
+        A grey link is a last resort.
+        """
         link = self[mote]
-        frames = self.usual * sqrt(self.usual) / (link.prr_in * sqrt(link.prr_out))
-        wary_grade = (link.worse_way - _WARY * link.doubt) / self.usual
+        frames = self.typical_prr * sqrt(self.typical_prr) / (link.prr_in * sqrt(link.prr_out))
+        wary_grade = (link.prr_min - _WARY * link.standard_error) / self.typical_prr
         return max(frames - 1, 0) + max(_GOOD - wary_grade, 0) ** 2 * _GREY_HOPS
 
-    def delivery(self, mote: int) -> float:
+    def likely_prr_out(self, mote: int) -> float:
         """A fair guess at the link to it, where `prr_out` is a wary one."""
-        return max(self[mote].prr_out, self.usual if self.is_good(mote) else _POOREST_USUAL)
+        return max(self[mote].prr_out, self.typical_prr if self.is_good(mote) else _TYPICAL_MIN)
 
-    def with_spares(self, count: int, mote: int) -> int:
+    def with_redundancy(self, count: int, mote: int) -> int:
         """On a poor link asking again costs several frames, so most of the likely loss is sent unasked."""
-        delivery = self.delivery(mote)
-        loss = 1 - delivery
-        spares_each = max(0.75 * loss / delivery - 0.06, 0)  # none on a good link
+        prr = self.likely_prr_out(mote)
+        loss = 1 - prr
+        extra_each = max(0.75 * loss / prr - 0.06, 0)  # none on a good link
         for_bad_luck = 4 * loss**2  # which matters most to a short burst
-        return count + int(count * spares_each + for_bad_luck) if count else 0
+        return count + int(count * extra_each + for_bad_luck) if count else 0
 
-    def patience(self, mote: int) -> RetryPolicy:
+    def retry_policy(self, mote: int) -> RetryPolicy:
         """Enough tries to make a death likelier than bad luck. On a poor link they come faster."""
-        both_ways = self[mote].both_ways
-        most = max(_MOST_TRIES, round(_LEAST_TRIES * self.tries_factor))
-        enough = round(_LOG_BAD_LUCK / log(1 - _TRUSTED * both_ways))
-        wait_steps = min(max(1.4 * both_ways, 0.3), 1)
-        return RetryPolicy(min(max(enough, _LEAST_TRIES), most), STEP_S * wait_steps)
+        prr_round_trip = self[mote].prr_round_trip
+        most = max(_TRIES_MAX, round(_TRIES_MIN * self.tries_factor))
+        enough = round(_LOG_BAD_LUCK / log(1 - _TRUSTED * prr_round_trip))
+        wait_steps = min(max(1.4 * prr_round_trip, 0.3), 1)
+        return RetryPolicy(min(max(enough, _TRIES_MIN), most), STEP_S * wait_steps)
 
     def tries_to_reach_any(self) -> int:
         """Enough that a question which any neighbour can answer is all but sure of an answer."""
-        answers = sum(link.both_ways for link in self.table.values())
-        return min(max(round(_ANSWERS_EXPECTED / max(answers, 0.1)), _LEAST_ASKS), _LEAST_TRIES)
+        answers = sum(link.prr_round_trip for link in self.table.values())
+        return min(max(round(_ANSWERS_EXPECTED / max(answers, 0.1)), _ASKS_MIN), _TRIES_MIN)
 
     def age(self) -> None:
-        """Hourly."""
+        """Call this hourly."""
         for link in self.table.values():
             link.age()

@@ -28,9 +28,9 @@ from frostline.formats.reading import TICK_S
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import RepairEnded, RepairStarted, Telemetry
-from frostline.mote.link.budget import Transceiver
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
+from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.proxy import RepairProxy
 from frostline.mote.repair.server import COPIES_PER_REQUEST, RepairServer, has_frames_to_spare
 from frostline.mote.repair.states import TRANSITIONS, RepairState, RepairTrigger
@@ -138,7 +138,7 @@ class AntiEntropy:
     def _peer_cost(self, mote: int) -> tuple[bool, bool, float]:
         is_silent = not self._neighbours[mote].frames
         needs_proxy = self._config.stripe_of(mote) != self._config.stripe
-        return is_silent, needs_proxy, self._neighbours.penalty(mote) + self._rng.random()
+        return is_silent, needs_proxy, self._neighbours.link_cost(mote) + self._rng.random()
 
     # Listing
 
@@ -257,7 +257,7 @@ class AntiEntropy:
     def _store_copy(self, entry: SummaryEntry, number: int, row: bytes) -> bool:
         if number not in self._lacking(entry):
             return True  # a copy must never replace a backed codeword that has arrived meanwhile
-        name = BatchName(*_name(entry), number, entry.reach_hours)
+        name = BatchName(*_name(entry), number, entry.max_age_hours)
         created = self._store.clock.timestamp(entry.age_ticks * TICK_S)
         fits = self._shape.coefficient_bytes < len(row) <= self._shape.row_bytes
         return fits and self._store.add_codeword(name, created, row)
@@ -296,4 +296,4 @@ def _name(entry: SummaryEntry) -> RoundName:
 
 
 def _is_valid(entry: SummaryEntry) -> bool:
-    return _name(entry).is_valid() and entry.reach_hours <= AGE_HOURS_MAX
+    return _name(entry).is_valid() and entry.max_age_hours <= AGE_HOURS_MAX

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from frostline.formats.frames import Copy, CopyRequest, Summary, SummaryRequest
 from frostline.formats.survey import MoteConfig
-from frostline.mote.link.budget import Transceiver
 from frostline.mote.link.neighbours import NeighbourTable
+from frostline.mote.link.transceiver import Transceiver
 
 _SESSIONS_MAX = 8
 

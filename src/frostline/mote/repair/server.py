@@ -17,7 +17,7 @@ from frostline.formats.frames import (
 )
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S, MoteConfig
-from frostline.mote.link.budget import Transceiver
+from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.proxy import RepairProxy
 from frostline.mote.storage.store import Store
 
@@ -29,7 +29,7 @@ _UNDECIDED_S = 30 * 60  # a round with no decision is listed only once it must b
 
 def has_frames_to_spare(radio: Transceiver) -> bool:
     """Rounds have the first claim on the transmit budget."""
-    return radio.bulk_left() > radio.trunk_frames / 2 + _RESERVE_FRAMES
+    return radio.budget.bulk_left() > radio.budget.backbone_frames / 2 + _RESERVE_FRAMES
 
 
 class RepairServer:
@@ -61,7 +61,7 @@ class RepairServer:
             may_be_sealed = age_s > _UNDECIDED_S if index.sealed is None else index.sealed != 0
             if name > after and may_be_sealed and age_s < self._config.window_s + HOUR_S:
                 sealed = (index.sealed or 0) % (1 << BATCHES_MAX)  # a false one must not overfill a frame
-                yield SummaryEntry(*name, index.reach_hours, int(age_s // TICK_S), sealed, index.held)
+                yield SummaryEntry(*name, index.max_age_hours, int(age_s // TICK_S), sealed, index.held)
 
     def send_copies(self, sender: int, request: CopyRequest) -> None:
         stripe = request.nonce % self._config.stripes

@@ -1,1 +1,1 @@
-"""One round: grow a tree, gather readings into batches, spread them, count the holders, seal."""
+"""A round: one run of the commit in two phases that seals readings. Begin with states.py and round.py."""

@@ -1,245 +1,312 @@
-"""Which round a mote is in, and who opens the next.
+"""Which round a mote is in, and who is the root of the next.
 
-Each verdict names the next root and its time. If that fails, all motes fall due and a contest of random
-delays lets very few of them speak; of rounds that meet while still growing, the earlier name wins. Motes
-share no clock, so every wait is relative, and a replayed invitation is known by its name. Rounds may overlap
-or be missed, and each seals on its own count or not at all. One rule here bears on safety (freshness.py): a
-mote never joins a round of an older roster than its own.
+Each decision names the next root and its time. If that fails, there is an election by random back-off, in
+which very few motes speak before they hear a beacon. Of rounds that meet while their trees still grow, the
+earlier name wins. Motes share no clock, so every wait is relative, and a replay is known by its name.
+
+Rounds may overlap or be missed, since each seals on its own votes or not at all. Only two rules here bear on
+safety (repair/freshness.py). A mote never joins a round of an older roster than its own, and never returns to
+a round that it has left or holds codewords of.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from math import inf, log
+from random import Random
 
-from frostline.formats.frames import STARVED_AT_A_NECK, Decision, Outcome, Phase, RoundName, TreeBeacon
+from frostline.formats.frames import (
+    STARVED_AT_A_NECK,
+    Decision,
+    Outcome,
+    RoundName,
+    RoundQuery,
+    RoundReply,
+    TreeBeacon,
+)
 from frostline.formats.reading import TICK_S, tick_of
-from frostline.mote.disseminate.base import Disseminator
-from frostline.mote.parts import Parts
-from frostline.mote.round.ration import RoundRation
+from frostline.formats.survey import MoteConfig
+from frostline.mote.events import DeferReason, RoundDeferred, RoundStarted, StartReason, Telemetry
+from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.round.query import RoundQueries
+from frostline.mote.round.rate_limit import RoundRateLimit
 from frostline.mote.round.round import ROUND_LIMIT_S, Round
-from frostline.mote.time.timers import STEP_S, Action
+from frostline.mote.round.states import RoundState
+from frostline.mote.source import Source
+from frostline.mote.storage.roster import RosterStore
+from frostline.mote.storage.store import Store
+from frostline.mote.time.timers import STEP_S, Action, Timers
 
 _FIRST_ROUND_S = 25 * 60  # after a boot, once links are measured
-_JOINABLE_S = 25 * 60  # after a round was first heard of; a later invitation to it is a replay
-_BUSY_S = 45 * 60  # at the usual tempo; a round older than this is given up for any other
-_GRACE_S = 8 * 60  # for the named root's invitation to arrive
-_CONTEST_S = 8 * 60
+_JOINABLE_S = 25 * 60  # after a round was first heard of; a later beacon of it is a replay
+_BUSY_S = 45 * 60  # at the usual timeout scale; a round older than this is given up for any other
+_GRACE_S = 8 * 60  # for the named root's beacon to arrive
+_BACKOFF_S = 8 * 60
 _RETRY_S = 2 * 60
-_ORPHAN_S = 35 * 60  # beyond the likely end of a round: a root that has lost a branch comes back by then
-_SETTLING_S = 5 * 60  # beyond that end, before even an overdue reading calls another
+_PARENT_LOST_S = 35 * 60  # beyond the likely end of a round: a root that has lost a branch comes back by then
+_SETTLING_S = 5 * 60  # beyond that end, before even an overdue reading starts another
 _ASKING_S = 12 * STEP_S
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02  # of an hour's readings
 _NONCE_BITS = 32
-_MOST_EXPECTED = 16
-_MOST_REMEMBERED = 40  # rounds, besides those on flash
+_NEWCOMERS_MAX = 16
+_REMEMBERED_MAX = 40  # rounds, besides those on flash
 
 
 class RootElection:
+    """Enters and starts rounds. It calls `on_missed` after one from which the mote may lack codewords."""
+
     def __init__(
-        self, parts: Parts, spread: type[Disseminator], ask: Action, ended: Callable[[Round], None]
+        self,
+        config: MoteConfig,
+        rng: Random,
+        timers: Timers,
+        radio: Transceiver,
+        store: Store,
+        roster: RosterStore,
+        source: Source,
+        telemetry: Telemetry,
+        new_round: Callable[[TreeBeacon, Decision | None, Iterable[int]], Round],
+        on_missed: Action,
     ) -> None:
         self.round: Round | None = None  # kept after its end, to answer stragglers
-        self._parts, self._spread, self._ask, self._tell_ended = parts, spread, ask, ended
+        self.queries = RoundQueries(radio, timers, rng)
+        self._config = config
+        self._rng = rng
+        self._timers = timers
+        self._radio = radio
+        self._store = store
+        self._clock = store.clock
+        self._roster = roster
+        self._source = source
+        self._telemetry = telemetry
+        self._new_round = new_round
+        self._on_missed = on_missed
+        self._rate_limit = RoundRateLimit(store.clock, config.stripes)
         self._last: Decision | None = None
         self._expected: set[int] | None = None  # the last tree joined everyone, so its links can again
         self._newcomers: set[int] = set()
         self._declined: tuple[int, TreeBeacon] | None = None
         self._heard_s: dict[RoundName, float] = {}  # when each was first heard of; -inf once it is left
-        self._due_s: float | None = None  # in lived time, if anyone has said
-        self._insist = False
-        self._quiet_until_s = 0.0  # overdue readings call no round before this
-        self._ration = RoundRation(parts.clock, parts.config.stripes)
-
-    def await_first_round(self) -> None:
-        self._contest_after(_FIRST_ROUND_S)
+        self._due_s: float | None = None  # in monotonic time, if anyone has said
+        self._is_forced = False  # by overdue readings, so that only a round under way puts this one off
+        self._quiet_until_s = 0.0  # overdue readings start no round before this
 
     @property
     def running(self) -> Round | None:
-        return self.round if self.round and self.round.stage < Phase.VERDICT else None
+        return self.round if self.round and not self.round.has_ended else None
 
     @property
     def _is_busy(self) -> bool:
         """Whether this mote is in a round that it has no reason to think is over."""
         running = self.running
-        if not running or running.stale or running.is_idle or not running.joining.has_prospects:
+        if not running or running.is_stale or running.is_idle or not running.has_prospects:
             return False
-        return self._parts.clock.monotonic_s - running.joined_s < _BUSY_S * running.timers.timeout_scale
+        return running.participant.elapsed_s < _BUSY_S * running.timers.timeout_scale
 
-    def due_in_s(self) -> int:
-        """For a neighbour that is about to call a round: how long to wait, or 0 if unknown."""
-        if self._is_busy:
-            return _RETRY_S
-        due_in_s = self._due_s - self._parts.clock.monotonic_s if self._due_s else 0.0
-        return int(max(due_in_s, self._ration.wait_s()))
+    def in_round_s(self) -> int:
+        """For the drone: how long the mote can have been in a round in which it has yet to vote, or 0."""
+        running = self.running
+        return running.participant.elapsed_max_s() if running and running.state is not RoundState.VOTED else 0
 
-    def hear_due(self, due_in_s: int) -> None:
-        if not due_in_s or self._is_busy:
-            return
-        if not self._insist:
-            self._contest_after(min(due_in_s, ROUND_LIMIT_S) + _GRACE_S)
-        elif due_in_s <= _RETRY_S:
-            self._parts.timers.cancel(self._call)
-            self._parts.timers.after(due_in_s, self._ask_first)
+    def await_first_round(self) -> None:
+        self._back_off(_FIRST_ROUND_S)
 
-    def expect(self, mote: int) -> None:
-        if len(self._newcomers) < _MOST_EXPECTED:
-            self._newcomers.add(mote)
-
-    def slept(self) -> None:
-        """The clock had a gap, so whatever this mote was waiting for may be long past."""
+    def on_clock_gap(self) -> None:
+        """Whatever this mote was waiting for may be long past."""
         self._due_s = None
-        self._parts.timers.cancel(self._take_turn)
+        self._timers.cancel(self._take_turn)
         if running := self.running:
             running.tree.doubt_parent()
         else:
             self.await_first_round()
 
-    def hear_invite(self, sender: int, invite: TreeBeacon) -> None:
-        name = RoundName(invite.start_tick, invite.nonce)
-        if not self.round or name != self.round.name:
-            if not self._is_joinable(name, invite):
-                return
-            if self._is_stray(sender):
-                self.expect(sender)
-                return
-            if self.round and not self._prefers(name, sender):
-                self._declined = sender, invite
-                self.expect(sender)
-                self.round.tree.doubt_parent()
-                return
-            self._enter(invite)
-        assert self.round
-        self.round.notice(sender)
-        self.round.joining.hear_invite(sender)
+    def expect(self, mote: int) -> None:
+        """Make sure that this neighbour hears of the next round."""
+        if len(self._newcomers) < _NEWCOMERS_MAX:
+            self._newcomers.add(mote)
 
-    def _is_joinable(self, name: RoundName, invite: TreeBeacon) -> bool:
-        parts = self._parts
-        is_outdated = invite.roster_version < parts.freshness.roster.version
-        if not name.is_valid() or is_outdated or name in parts.store.rounds:
+    # Entering a round
+
+    def on_beacon(self, sender: int, beacon: TreeBeacon) -> None:
+        name = RoundName(beacon.start_tick, beacon.nonce)
+        current = self.round
+        if current and name == current.name:
+            current.receive(sender, beacon)
+        elif not self._is_joinable(name, beacon):
+            return
+        elif self._is_stray(sender):
+            self.expect(sender)
+        elif current and not self._prefers(name, sender):
+            self._declined = sender, beacon
+            self.expect(sender)
+            current.tree.doubt_parent()
+        else:
+            self._enter(beacon).receive(sender, beacon)
+
+    def _is_joinable(self, name: RoundName, beacon: TreeBeacon) -> bool:
+        if not name.is_valid() or beacon.roster_version < self._roster.version or name in self._store.rounds:
             return False
         if name not in self._heard_s:
-            self._remember(name, parts.clock.monotonic_s)
-        return parts.clock.monotonic_s - self._heard_s[name] < _JOINABLE_S
+            self._remember(name, self._clock.monotonic_s)
+        return self._clock.monotonic_s - self._heard_s[name] < _JOINABLE_S
 
     def _remember(self, name: RoundName, heard_s: float) -> None:
         self._heard_s.pop(name, None)
         self._heard_s[name] = heard_s
-        if len(self._heard_s) > _MOST_REMEMBERED:
+        if len(self._heard_s) > _REMEMBERED_MAX:
             del self._heard_s[next(iter(self._heard_s))]
 
     def _is_stray(self, sender: int) -> bool:
         """An island's round, heard over a grey link, must not draw a mote from rounds that seal on time."""
-        is_sealing = self._last is not None and self._last.ending == Outcome.SEALED
-        is_early = self._due_s is not None and self._parts.clock.monotonic_s < self._due_s - _RETRY_S
-        return is_sealing and (is_early or self._is_busy) and self._parts.neighbours.is_grey(sender)
+        is_sealing = self._last is not None and self._last.outcome == Outcome.SEALED
+        is_early = self._due_s is not None and self._clock.monotonic_s < self._due_s - _RETRY_S
+        return is_sealing and (is_early or self._is_busy) and self._radio.neighbours.is_grey(sender)
 
     def _prefers(self, name: RoundName, sender: int) -> bool:
         running = self.running
         if not running or not self._is_busy or sender == running.tree.parent:
             return True
-        return running.stage <= Phase.CENSUS and name < running.name
+        return running.ranges is None and name < running.name
 
-    def _enter(self, invite: TreeBeacon) -> Round:
-        parts = self._parts
-        if self.round:
-            self.round.timers.clear()
-            self._remember_tree(self.round)
-            self._remember(self.round.name, -inf)
-        for action in self._ask_first, self._call, self._take_turn:
-            parts.timers.cancel(action)
-        self._insist, self._declined = False, None
-        parts.neighbours.take_stock()
-        expected = parts.neighbours.usable() if self._expected is None else self._expected | self._newcomers
+    def _enter(self, beacon: TreeBeacon) -> Round:
+        if before := self.round:
+            before.abandon()
+            self._remember(before.name, -inf)
+            if before.ranges:
+                self._expected = set(before.tree.heard_s)
+        for action in self._ask_first, self._start_unnamed, self._take_turn:
+            self._timers.cancel(action)
+        self._is_forced = False
+        self._declined = None
+        neighbours = self._radio.neighbours
+        neighbours.refresh()
+        expected = neighbours.usable() if self._expected is None else self._expected | self._newcomers
         self._newcomers = set()
-        self.round = Round(parts, self._spread, invite, self._last, expected, self._ended)
-        parts.radio.round_name = self.round.name.pack()
-        return self.round
+        self.round = entered = self._new_round(beacon, self._last, expected)
+        self._radio.round_name = entered.name.pack()
+        entered.start(self._on_end)
+        return entered
 
     def _reconsider(self) -> None:
         if self._declined:
-            self.hear_invite(*self._declined)
+            self.on_beacon(*self._declined)
 
-    def _remember_tree(self, ended: Round) -> None:
-        if ended.seating:
-            self._expected = set(ended.tree.heard_s)
+    # After a round
 
-    def _ended(self, ended: Round) -> None:
-        parts, verdict = self._parts, ended.verdict
-        assert verdict
-        monotonic_s = parts.clock.monotonic_s
+    def _on_end(self, ended: Round, decision: Decision) -> None:
         self._due_s = None
-        if ended.has_reported:
-            self._ration.draw()
-        if verdict.ending == Outcome.ORPHANED:
-            left_s = max(ended.ends_s - monotonic_s, 0)
-            self._quiet_until_s = max(
-                self._quiet_until_s, monotonic_s + left_s + _SETTLING_S * ended.timers.timeout_scale
-            )
-            parts.source.note_orphaned()
-            self._contest_after(left_s + _ORPHAN_S / parts.config.stripes)
-            parts.timers.after(0, self._reconsider)
-        elif verdict.ending == Outcome.CALLED_OFF:
-            wait_s = min(max(verdict.due_ticks * TICK_S, self._ration.wait_s()), ROUND_LIMIT_S)
-            self._contest_after(wait_s + _GRACE_S)
-            if ended.tree.parent is None:
-                parts.timers.after(wait_s, self._take_turn)
+        if ended.report:
+            self._rate_limit.draw()
+        if decision.outcome == Outcome.PARENT_LOST:
+            self._after_leaving(ended)
+        elif decision.outcome == Outcome.ABORTED:
+            self._after_abort(ended, decision)
         else:
-            left_ticks = verdict.due_ticks - verdict.took_ticks
-            due_in_s = min(max(left_ticks * TICK_S, 60, self._ration.wait_s()), ROUND_LIMIT_S)
-            self._due_s = monotonic_s + due_in_s
-            self._quiet_until_s = self._due_s if verdict.starved >= STARVED_AT_A_NECK else 0.0
-            self._contest_after(due_in_s + _GRACE_S)
-            if ended.seating and ended.seating.is_next_root(verdict):
-                parts.timers.after(due_in_s, self._take_turn)
-        if verdict.ending != Outcome.ORPHANED:
-            self._last = verdict
-        if verdict.ending == Outcome.SPREAD:
-            parts.source.note_stall()
-        self._tell_ended(ended)
+            self._after_votes(ended, decision)
+        if ended.participant.missed_something:
+            self._on_missed()
+
+    def _after_leaving(self, ended: Round) -> None:
+        now_s = self._clock.monotonic_s
+        left_s = max(ended.ends_s - now_s, 0)
+        settled_s = now_s + left_s + _SETTLING_S * ended.timers.timeout_scale
+        self._quiet_until_s = max(self._quiet_until_s, settled_s)
+        self._source.note_orphaned()
+        self._back_off(left_s + _PARENT_LOST_S / self._config.stripes)
+        self._timers.after(0, self._reconsider)
+
+    def _after_abort(self, ended: Round, decision: Decision) -> None:
+        self._last = decision
+        wait_s = min(max(decision.due_ticks * TICK_S, self._rate_limit.wait_s()), ROUND_LIMIT_S)
+        self._back_off(wait_s + _GRACE_S)
+        if ended.tree.parent is None:
+            self._timers.after(wait_s, self._take_turn)
+
+    def _after_votes(self, ended: Round, decision: Decision) -> None:
+        self._last = decision
+        left_ticks = decision.due_ticks - decision.took_ticks
+        due_in_s = min(max(left_ticks * TICK_S, 60, self._rate_limit.wait_s()), ROUND_LIMIT_S)
+        self._due_s = self._clock.monotonic_s + due_in_s
+        self._quiet_until_s = self._due_s if decision.starved >= STARVED_AT_A_NECK else 0.0
+        self._back_off(due_in_s + _GRACE_S)
+        if ended.ranges and ended.ranges.is_next_root(decision):
+            self._timers.after(due_in_s, self._take_turn)
+        if decision.outcome == Outcome.STORED_UNSEALED:
+            self._source.note_stall()
+
+    # Starting a round
 
     def mind_deadlines(self) -> None:
         """A round can seal and yet leave a branch out, whose readings would be late if they just waited.
 
-        So their sources call a round themselves. A few readings are not worth one, and a branch's are: each
-        has one chance, such that about a fiftieth of an hour's readings bring a call. With stripes a round is
-        never far off, and a reading this old is waiting for frames, which a call would only use up. So
-        it is at a neck.
+        So their sources start a round themselves. A few readings are not worth one, and a branch's are: each
+        has one chance, such that about a fiftieth of an hour's readings bring a round. With stripes a round
+        is never far off, and a reading this old is waiting for frames, which another round would only use up.
+        The same holds at a neck.
         """
-        parts = self._parts
-        if self._is_busy or parts.config.stripes > 1 or parts.clock.monotonic_s < self._quiet_until_s:
+        if self._is_busy or self._config.stripes > 1 or self._clock.monotonic_s < self._quiet_until_s:
             return
-        overdue = parts.source.newly_overdue(_OVERDUE_S)
-        can_seal = self._last is None or self._last.ending != Outcome.SPREAD
-        chance = overdue / (_WORTH_A_ROUND * parts.config.readings_per_hour)
-        if can_seal and overdue and parts.rng.random() < chance:
-            self._insist = True
+        overdue = self._source.newly_overdue(_OVERDUE_S)
+        can_seal = self._last is None or self._last.outcome != Outcome.STORED_UNSEALED
+        chance = overdue / (_WORTH_A_ROUND * self._config.readings_per_hour)
+        if can_seal and overdue and self._rng.random() < chance:
+            self._is_forced = True
             self._ask_first()
 
-    def _contest_after(self, delay_s: float) -> None:
+    def _back_off(self, delay_s: float) -> None:
         """However many motes contend, the first is soon and the crowd late."""
-        parts = self._parts
-        early = -log(1 - parts.rng.random()) / log(parts.config.deployed + 1)
-        parts.timers.cancel(self._call)
-        parts.timers.after(delay_s + _CONTEST_S * max(1 - early, 0), self._ask_first)
+        early = -log(1 - self._rng.random()) / log(self._config.deployed + 1)
+        self._timers.cancel(self._start_unnamed)
+        self._timers.after(delay_s + _BACKOFF_S * max(1 - early, 0), self._ask_first)
 
     def _ask_first(self) -> None:
-        """One mote that missed a verdict should not stir the whole mesh."""
-        if wait_s := self._ration.wait_s():
-            self._contest_after(wait_s)
+        if wait_s := self._rate_limit.wait_s():
+            self._telemetry.report(RoundDeferred(DeferReason.RATE_LIMIT, int(wait_s)))
+            self._back_off(wait_s)
             return
-        self._ask()
-        self._parts.timers.after(_ASKING_S, self._call)
+        self.queries.ask()
+        self._timers.after(_ASKING_S, self._start_unnamed)
+
+    def due_in_s(self) -> int:
+        """For a neighbour that is about to start a round: how long to wait, or 0 if unknown."""
+        if self._is_busy:
+            return _RETRY_S
+        due_in_s = self._due_s - self._clock.monotonic_s if self._due_s else 0.0
+        return int(max(due_in_s, self._rate_limit.wait_s()))
+
+    def on_query(self, sender: int, query: RoundQuery) -> None:
+        self.expect(sender)
+        self.queries.answer(sender, query, self.due_in_s)
+
+    def on_reply(self, sender: int, reply: RoundReply) -> None:
+        if not self.queries.take_reply(reply) or not reply.due_in_s or self._is_busy:
+            return
+        if self._is_forced and reply.due_in_s > _RETRY_S:
+            return
+        if self._timers.is_set(self._start_unnamed):
+            self._telemetry.report(RoundDeferred(DeferReason.ROUND_IS_COMING, reply.due_in_s))
+        if self._is_forced:
+            self._timers.cancel(self._start_unnamed)
+            self._timers.after(reply.due_in_s, self._ask_first)
+        else:
+            self._back_off(min(reply.due_in_s, ROUND_LIMIT_S) + _GRACE_S)
 
     def _take_turn(self) -> None:
-        """As the named root, whom no neighbour's word can put off."""
-        self._call()
+        """No neighbour's word can put off the root that a decision named."""
+        self._start_round(StartReason.ITS_TURN)
 
-    def _call(self) -> None:
-        parts = self._parts
-        stripes = parts.config.stripes
-        stripe = (self.round.stripe + 1) % stripes if self.round else parts.config.stripe  # they take turns
-        draw = parts.rng.getrandbits(_NONCE_BITS) % ((1 << _NONCE_BITS) // stripes)
-        nonce = draw * stripes + stripe  # so that the round's name tells its stripe
-        start_tick = tick_of(parts.clock.wall_s)
-        invite = TreeBeacon(start_tick, nonce, parts.freshness.roster.version, parts.tempo.eighths)
-        self._enter(invite).joining.lead()
+    def _start_unnamed(self) -> None:
+        self._start_round(StartReason.READINGS_OVERDUE if self._is_forced else StartReason.ELECTED)
+
+    def _start_round(self, reason: StartReason) -> None:
+        stripes = self._config.stripes
+        stripe = (self.round.participant.stripe + 1) % stripes if self.round else self._config.stripe
+        draw = self._rng.getrandbits(_NONCE_BITS) % ((1 << _NONCE_BITS) // stripes)
+        beacon = TreeBeacon(
+            start_tick=tick_of(self._clock.wall_s),
+            nonce=draw * stripes + stripe,  # so that the name tells the stripe whose turn it is
+            roster_version=self._roster.version,
+            timeout_eighths=self._radio.rtt.timeout_eighths,
+        )
+        started = self._enter(beacon)
+        self._telemetry.report(RoundStarted(beacon.nonce, reason))
+        started.lead()

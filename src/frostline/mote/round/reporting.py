@@ -1,79 +1,158 @@
-"""Up the tree: the census and then the pledge, each as a child sends it and as its parent takes it.
+"""The phases before the assignment: a mote collects its children's reports, and sends their sum upwards.
 
-A parent takes one of each from a child, and only under the token with which that child joined.
+A parent takes one report from a child, and only under the nonce with which that child joined.
 """
 
-from functools import partial
+from math import ceil
+from zlib import crc32
 
-from frostline.formats.frames import FragmentRequest, Phase, SubtreeReport, Vote
-from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
-from frostline.mote.parts import Parts
-from frostline.mote.round.collect import Gather
-from frostline.mote.round.tally import is_sane, is_within
-from frostline.mote.round.tree import LAZY_S, Tree
-from frostline.mote.time.timers import Action, Timers
+from frostline.formats.batch import AGE_HOURS_MAX
+from frostline.formats.frames import Coded, Fragment, FragmentRequest, Phase, SubtreeReport
+from frostline.formats.reading import READING_BYTES
+from frostline.formats.survey import HOUR_S
+from frostline.mote.events import DropReason
+from frostline.mote.link.transceiver import COALESCE_S
+from frostline.mote.round.aggregate import add_reports, is_plausible
+from frostline.mote.round.collect import Collector
+from frostline.mote.round.participant import Participant, Role
+from frostline.mote.round.phase import NOTHING_YET, RoundPhase
+from frostline.mote.round.relay_cost import RelayCost
+from frostline.mote.round.transport import Convergecast
+from frostline.mote.round.tree import Tree
+from frostline.mote.time.timers import STEP_S
+
+WATCHED_MOTES_MIN = 12  # a subtree this large and its parent watch over each other
 
 
-class Reporting:
-    """Calls `unanswered` if the parent never shows that it heard."""
+class Collecting(RoundPhase):
+    """The phase in which a mote takes its children's reports, and the readings that they forward."""
 
-    def __init__(self, parts: Parts, timers: Timers, tree: Tree, unanswered: Action) -> None:
-        self._parts, self._tree, self._unanswered = parts, tree, unanswered
-        self._nag = Retransmitter(timers)
+    def __init__(self, participant: Participant, tree: Tree, collector: Collector, cost: RelayCost) -> None:
+        self.collector = collector
+        self._participant = participant
+        self._tree = tree
+        self._cost = cost
 
-    # As a child
+    def awaited(self) -> list[int]:
+        return self._tree.unreported()
 
-    def send_census(self, census: SubtreeReport, gather: Gather, pieces: int) -> None:
-        """After so many pieces of the readings that it hands over."""
-        assert self._tree.parent is not None
-        for piece in gather.pieces(self._tree.parent, pieces):
-            self._parts.radio.send(piece)
-        self._repeat(Phase.CENSUS, census, LAZY_S if census.motes == 1 else 0)
+    def on_fragment(self, sender: int, fragment: Fragment) -> None:
+        child = self._tree.children.get(sender)
+        if child and not child.report:
+            self.collector.hold(child, fragment, self._tree.children.values())
 
-    def send_pledge(self, pledge: Vote, is_leaf: bool) -> None:
-        if is_leaf:
-            self._parts.radio.send(pledge)  # its parent will prod if this is lost
-        else:
-            self._repeat(Phase.PLEDGE, pledge, 0)
+    def on_report(self, sender: int, report: SubtreeReport) -> bool:
+        is_new = not self._tree.children[sender].report
+        if is_new and not self._take(sender, report):
+            return False
+        _acknowledge(self._tree, sender, report)
+        return is_new
+
+    def _take(self, sender: int, report: SubtreeReport) -> bool:
+        """Return False if the report is invalid, or if more of its readings have been asked for."""
+        tree = self._tree
+        child = tree.children[sender]
+        is_valid = is_plausible(report, self._participant.config.deployed, self.collector.batch_readings)
+        if report.join_nonce != child.join_nonce or not is_valid:
+            tree.drop(sender, DropReason.INVALID_MESSAGE)  # it has another parent after all
+            return False
+        child.report_tries += 1
+        # Its readings are left out if they take too long to come.
+        is_in_time = child.report_tries < tree.radio.neighbours.retry_policy(sender).tries
+        if is_in_time and (missing := self.collector.collect(sender, child, report)):
+            tree.radio.send(FragmentRequest(child.join_nonce, missing))
+            return False
+        child.report = report
+        return True
+
+    def release(self) -> None:
+        """The round is over, so the readings of others need no longer be kept in RAM."""
+        self.collector = self.collector.emptied()
+
+    def aggregate(self) -> SubtreeReport:
+        """Close this mote's batches, and add its own report to its children's."""
+        below = [child.report for child in self._tree.children.values() if child.report]
+        report = add_reports(self._own_report(), below)
+        heavy = [
+            mote
+            for mote, child in self._tree.living_children()
+            if child.report and 4 * child.report.motes > report.motes
+        ]
+        budgets = [self._cost.batch_budget(report, heavy), *(each.batch_budget for each in below)]
+        return report._replace(batch_budget=min(budgets))
+
+    def _own_report(self) -> SubtreeReport:
+        participant = self._participant
+        participant.take_role()
+        own, backlog = participant.choose_readings()
+        self.collector.close_batches(own, is_root=self._tree.parent is None)
+        oldest_s = max((participant.clock.age_s(reading.created) for reading in own), default=0)
+        log_load = self._cost.log_load()
+        return SubtreeReport(
+            join_nonce=self._tree.join_nonce,
+            motes=1,
+            relay_only=int(participant.role is Role.RELAY_ONLY),
+            members=int(participant.role is Role.MEMBER),
+            unproven=int(participant.is_unproven),
+            batches=self.collector.batches,
+            batch_budget=0,
+            max_age_hours=min(max(ceil(oldest_s / HOUR_S), 0), AGE_HOURS_MAX),
+            backlog=backlog,
+            log_load_sum=log_load,
+            log_load_max=log_load,
+            readings=len(self.collector.forwarded) // READING_BYTES,
+            readings_crc=crc32(self.collector.forwarded),
+        )
+
+
+class Reported(RoundPhase):
+    """The phase in which a mote sends its report and its leftover readings, and awaits the assignment."""
+
+    def __init__(
+        self, tree: Tree, convergecast: Convergecast, collector: Collector, report: SubtreeReport
+    ) -> None:
+        self._tree = tree
+        self._convergecast = convergecast
+        self._collector = collector
+        self._report = report
+        self._is_waiting = True
+
+    def send(self) -> None:
+        self._send(self._collector.batch_readings)
+
+    def _send(self, fragments: int) -> None:
+        tree = self._tree
+        assert tree.parent is not None
+        needed = min(fragments, self._collector.fragments_needed)
+        for _ in range(tree.radio.neighbours.with_redundancy(needed, tree.parent)):
+            tree.radio.send(self._collector.next_fragment())
+        self._convergecast.send_report(self._report)
+
+    def awaited(self) -> list[int]:
+        parent = self._tree.parent
+        return [parent] if parent is not None and self._report.motes >= WATCHED_MOTES_MIN else []
+
+    def on_fragment_request(self, sender: int, request: FragmentRequest) -> None:
+        if sender == self._tree.parent and request.join_nonce == self._tree.join_nonce:
+            self._send(request.fragments)
+
+    def on_report(self, sender: int, report: SubtreeReport) -> bool:
+        _acknowledge(self._tree, sender, report)
+        return False
+
+    def on_coded(self, sender: int, coded: Coded) -> None:
+        if sender == self._tree.parent:
+            self._tree.timers.within(STEP_S / 4, self._ask_for_assignment)
+
+    def _ask_for_assignment(self) -> None:
+        if self._is_waiting:
+            self._tree.radio.send(NOTHING_YET)
 
     def stop(self) -> None:
-        self._nag.stop()
+        self._is_waiting = False
+        self._convergecast.stop()
 
-    def _repeat(self, stage: Phase, message: SubtreeReport | Vote, slack_s: float) -> None:
-        assert self._tree.parent is not None
-        self._tree.forget_acks(stage)  # the children will overhear this, which says as much
-        tries, wait_s = self._parts.neighbours.patience(self._tree.parent)
-        say = partial(self._say, message, self._tree.parent)
-        self._nag.start(say, RetryPolicy(tries, wait_s + slack_s), self._unanswered)
 
-    def _say(self, message: SubtreeReport | Vote, parent: int) -> None:
-        self._parts.radio.send(message)
-        self._tree.detours.note_question(parent)
-
-    # As a parent
-
-    def take_census(self, mote: int, census: SubtreeReport, gather: Gather) -> bool:
-        """A child's first. False if it is unsound, or if more of its readings have been asked for."""
-        child = self._tree.children[mote]
-        if census.token != child.token or not is_sane(census, self._parts):
-            self._tree.lose(mote)  # it has another parent after all
-            return False
-        child.censuses += 1
-        # Its readings are left out if they take too long to come.
-        in_time = child.censuses < self._parts.neighbours.patience(mote).tries
-        if in_time and (missing := gather.collect(mote, child, census)):
-            self._parts.radio.send(FragmentRequest(child.token, missing))
-            return False
-        child.census = census
-        return True
-
-    def take_pledge(self, mote: int, pledge: Vote) -> bool:
-        """False if it is unsound."""
-        child = self._tree.children[mote]
-        if pledge.token != child.token or not child.census or not is_within(pledge, child.census):
-            self._tree.lose(mote)
-            return False
-        child.pledge = child.pledge or pledge
-        if child.census.motes > 1:
-            self._tree.ack(Phase.PLEDGE, child.token, 0)
-        return True
+def _acknowledge(tree: Tree, child: int, report: SubtreeReport) -> None:
+    tree.answered(child)
+    tree.ack(Phase.REPORT, tree.children[child].join_nonce, 0 if report.motes > 1 else COALESCE_S)

@@ -1,442 +1,339 @@
-"""One mote's part in one round. Messages run up and down the tree in turn:
+"""One mote's part in one round. Messages run down and up a tree in turn:
 
-    TreeBeacon, Join   down   the tree grows                                   joining.py
-    SubtreeReport         up     who attends; readings meet and close as batches  gather.py, tally.py
-    Assignment           down   each mote gets a position, each batch a number   root.py, seating.py
-    Coded          out    batches spread; each mote stores a mix           holding.py, ../spread/
-    Vote         up     backed codewords are on flash, and counted       tally.py
-    Decision        down   sources seal; the next root is named             root.py, closing.py
+    TreeBeacon      down  the tree grows                               parent_selection.py, tree_builder.py
+    SubtreeReport   up    who is here; readings are closed as batches  reporting.py, collect.py
+    Assignment      down  each mote gets an index, each batch a number root.py, ranges.py
+    Coded           out   each mote stores a codeword of each batch    commit.py, ../disseminate/
+    Vote            up    motes with codewords on flash are counted    commit.py, aggregate.py
+    Decision        down  sources seal their readings                  root.py, commit.py
 
-This module is only the order of those stages. reporting.py sees messages up the tree, and telling.py down.
-detour.py carries them round a link that has faded.
-A mote pledges to one parent, once, under a token that a reboot forgets, so no count can hold it twice.
+This module makes the transitions that states.py lists, and hands each message to the current phase.
+participant.py has all that a round writes to the mote's flash.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
+from typing import Any
 
 from frostline.formats import frames
-from frostline.formats.frames import (
-    Ack,
-    Assignment,
-    Decision,
-    Outcome,
-    Phase,
-    RankReport,
-    Reject,
-    SubtreeReport,
-    Vote,
-)
-from frostline.formats.reading import TICK_S
+from frostline.formats.frames import Ack, Assignment, Decision, Outcome, Phase, Reject, SubtreeReport
 from frostline.formats.survey import HOUR_S
-from frostline.mote.disseminate.base import Disseminator
-from frostline.mote.link.neighbours import NEIGHBOURS_MAX
-from frostline.mote.link.rtt import stretch_of
-from frostline.mote.parts import Parts
-from frostline.mote.round.closing import Closing, passed_for
-from frostline.mote.round.collect import Gather
-from frostline.mote.round.detour import Helper
-from frostline.mote.round.holding import STALLED_S, Holding, every_batch
-from frostline.mote.round.joining import Joining
-from frostline.mote.round.relay_cost import Load
-from frostline.mote.round.reporting import Reporting
-from frostline.mote.round.root import FULL_SHARE, Root
-from frostline.mote.round.seating import Seating, has_stake, seat_in
-from frostline.mote.round.tally import Role, count_backed, is_doomed, pledge_of, role_in, take_census
-from frostline.mote.round.telling import Telling
-from frostline.mote.round.tree import LAZY_S, Tree
-from frostline.mote.time.timers import STEP_S, Timers
+from frostline.mote.disseminate.base import Disseminator, Peers
+from frostline.mote.events import DropReason, LeaveReason, RoundJoined, RoundLeft, Telemetry
+from frostline.mote.round.commit import STALLED_S, Disseminating, Ended, passed_for
+from frostline.mote.round.parent_selection import SeekingParent
+from frostline.mote.round.participant import Participant
+from frostline.mote.round.phase import RoundPhase
+from frostline.mote.round.ranges import IndexRanges, has_data, own_assignment
+from frostline.mote.round.reporting import Collecting, Reported
+from frostline.mote.round.root import Root, SealRule
+from frostline.mote.round.states import TRANSITIONS, RoundState, RoundTrigger
+from frostline.mote.round.transport import Broadcast, Convergecast
+from frostline.mote.round.tree import Tree
+from frostline.mote.round.tree_builder import TreeBuilder
+from frostline.mote.state_machine import StateMachine
+from frostline.mote.time.timers import STEP_S
 
 ROUND_LIMIT_S = HOUR_S  # with no progress
-_BRANCH_MOTES = 12  # a subtree this large and its parent watch over each other
-_ORPHANED = Decision(Outcome.ORPHANED, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ())
-_NO_PLEDGE = Vote(0, 0, 0, 0, 0, ())
-_NOTHING_YET = RankReport(0, ())
 
 
 class Round:
+    """The state machine of a round. It does nothing until `start` is called."""
+
     def __init__(
         self,
-        parts: Parts,
-        spread: type[Disseminator],
-        invite: frames.TreeBeacon,
-        last: Decision | None,
-        expected: Iterable[int],
-        ended: Callable[["Round"], None],
+        participant: Participant,
+        tree: Tree,
+        builder: TreeBuilder,
+        seeking: SeekingParent,
+        collecting: Collecting,
+        seal_rule: SealRule,
+        new_root: Callable[[SubtreeReport, float], Root],
+        new_disseminator: Callable[[Assignment, Peers], Disseminator],
+        telemetry: Telemetry,
     ) -> None:
-        self.name = frames.RoundName(invite.start_tick, invite.nonce)
-        self.stripe = invite.nonce % parts.config.stripes
-        self.stage = Phase.JOIN  # the last message that this mote has sent or passed on
-        self.seating: Seating | None = None
-        self.verdict: Decision | None = None
-        self.stale = False  # the rest of the mesh has probably finished
-        self.missed_something = False
-        self.joined_s = self.progress_s = self.ends_s = parts.clock.monotonic_s
-        self.joined_gap_s, self.joined_correction_s = parts.clock.gap_s, parts.clock.correction_s
-        self.timers = Timers(parts.clock, parts.timers, stretch_of(invite.tempo))
-        self._began_s = self.timers.now_s
-        self.tree = Tree(parts, self.timers, self._awaited, self._lost)
-        self.helper = Helper(parts, self.timers)
-        self._load = Load(parts, last, spread.minds_load)
-        is_cut_off = last is not None and last.ending == Outcome.SPREAD
-        self.joining = Joining(
-            parts,
-            self.timers,
-            self.tree,
-            invite,
-            self._load,
-            expected,
-            is_cut_off,
-            self._report,
-            self._orphan,
-        )
-        self._parts, self._spread, self._last, self._ended = parts, spread, last, ended
-        self._electorate = parts.freshness.roster.electorate(self.stripe)
-        self._membership = parts.freshness.membership_in(
-            invite.nonce, invite.roster_version
-        )  # again at the census
-        self._role = Role.BYSTANDER  # until the census
+        self.name = participant.name
+        self.participant = participant
+        self.tree = tree
+        self.timers = tree.timers
+        self.report: SubtreeReport | None = None  # once it is sent
+        self.ranges: IndexRanges | None = None  # once the assignment has come
+        self.is_stale = False  # the rest of the mesh has probably finished
+        self.ends_s = participant.joined_s  # when it will probably be over, in monotonic time
+        self._machine = StateMachine(TRANSITIONS)
+        self._phase: RoundPhase = seeking
+        self._seeking = seeking  # which also times the answers that come after its phase
+        self._collecting = collecting
+        self._builder = builder
+        self._convergecast = Convergecast(tree)
+        self._broadcast = Broadcast(tree)
         self._root: Root | None = None
-        self._gather = Gather(parts)
-        self._census: SubtreeReport | None = None
-        self._holding: Holding | None = None
-        self._finished = self._agrees_with_root = False
-        self._pledge = _NO_PLEDGE
-        self._upwards = Reporting(parts, self.timers, self.tree, self._orphan)
-        self._downwards = Telling(parts, self.timers, self.tree)
-        self.timers.after(ROUND_LIMIT_S, self._give_up_if_stuck)
+        self._seal_rule = seal_rule
+        self._new_root = new_root
+        self._new_disseminator = new_disseminator
+        self._telemetry = telemetry
+        self._progress_s = participant.joined_s
+
+    def start(self, on_end: Callable[["Round", Decision], None]) -> None:
+        self._on_end = on_end
+        self.tree.start(self._awaited, self._on_child_lost, self._leave)
+        self.timers.after(ROUND_LIMIT_S, self._leave_if_stuck)
+
+    @property
+    def state(self) -> RoundState:
+        return self._machine.state
+
+    @property
+    def has_ended(self) -> bool:
+        return isinstance(self._phase, Ended)
 
     @property
     def is_idle(self) -> bool:
         """Whether this mote has nothing left to give to the round or to get from it."""
-        return self.stage == Phase.PLEDGE and self._census is not None and not has_stake(self._census)
+        return self.state is RoundState.VOTED and self.report is not None and not has_data(self.report)
 
     @property
-    def has_reported(self) -> bool:
-        return self._census is not None
+    def has_prospects(self) -> bool:
+        """Whether this mote has a place in the tree, or somebody to ask for one."""
+        return self.state is not RoundState.SEEKING_PARENT or self._seeking.has_candidates
 
-    # Keeping in touch
+    # The transitions, in their order
 
-    def _note_progress(self) -> None:
-        self.progress_s = self._parts.clock.monotonic_s
+    def _enter(self, trigger: RoundTrigger, phase: RoundPhase) -> None:
+        self._machine.fire(trigger)
+        self._phase = phase
 
-    def _give_up_if_stuck(self) -> None:
-        """A limit on the whole round would let one mote with a fast clock end it for all below."""
-        left_s = ROUND_LIMIT_S - (self._parts.clock.monotonic_s - self.progress_s) / self.timers.timeout_scale
-        if left_s > STEP_S and not self.verdict and not self.is_idle:
-            self.timers.after(left_s, self._give_up_if_stuck)
+    def lead(self) -> None:
+        """Be the root."""
+        self._enter(RoundTrigger.STARTED_AS_ROOT, self._collecting)
+        self._builder.start_as_root(self._report_if_ready)
+
+    def _join(self, parent: int) -> None:
+        self._enter(RoundTrigger.ACCEPTED_BY_PARENT, self._collecting)
+        self._telemetry.report(RoundJoined(self.name.nonce, parent))
+        self.tree.attach(parent)
+        self._builder.start(self._seeking.unserved_s(parent), self._report_if_ready)
+
+    def _report_if_ready(self) -> None:
+        """Report once no more children can join and all have reported."""
+        if self.state is not RoundState.COLLECTING or self._builder.is_open or self.tree.unreported():
+            return
+        self.report = report = self._collecting.aggregate()
+        reported = Reported(self.tree, self._convergecast, self._collecting.collector, report)
+        self._enter(RoundTrigger.CHILDREN_REPORTED, reported)
+        if self.tree.parent is not None:
+            reported.send()
+            return
+        self._root = root = self._new_root(report, self._builder.age_s)
+        if assignment := root.assignment():
+            self._disseminate(assignment, report)
         else:
-            self._orphan()
+            self._decide(root.abort())
 
-    def wants(self, sender: int, number: int) -> bool:
-        """Whether a codeword of that batch could tell this mote anything."""
-        holding = self._holding
-        lacks = holding is not None and not holding.relay.done >> number & 1
-        return lacks or sender in self.tree.heard_s or sender in self.helper.ends
+    def _disseminate(self, assignment: Assignment, report: SubtreeReport) -> None:
+        collector = self._collecting.collector
+        self._phase.stop()
+        self.participant.take_assignment(assignment)
+        self.ranges = ranges = IndexRanges(assignment, self.tree, collector.batches, self.participant)
+        disseminator = self._new_disseminator(assignment, ranges.peers())
+        phase = Disseminating(self.participant, self.tree, self._broadcast, ranges, disseminator, report)
+        self._enter(RoundTrigger.ASSIGNMENT, phase)
+        self._note_progress()
+        self.ends_s = phase.start(collector, self._builder.age_s, self._vote_if_ready)
 
-    def notice(self, sender: int) -> None:
-        """The sender is alive, and in this round."""
-        if sender in self.tree.heard_s:
-            self.tree.heard_s[sender] = self.timers.now_s
-            self.tree.detours.unanswered.pop(sender, None)
-        if self.stage == Phase.JOIN and sender in self._parts.neighbours.table:
-            if len(self.joining.heard) >= 2 * NEIGHBOURS_MAX:  # in a crowd that table turns over
-                self.joining.heard.intersection_update(self._parts.neighbours.table)
-            self.joining.heard.add(sender)
+    def _vote_if_ready(self) -> None:
+        phase = self._phase
+        if self.state is not RoundState.DISSEMINATING:
+            return
+        assert isinstance(phase, Disseminating)
+        if not phase.is_ready_to_vote(self._seal_rule):
+            return
+        self._enter(RoundTrigger.VOTE_READY, phase)
+        self._note_progress()
+        count = phase.cast_vote()
+        if self._root:
+            took_s = self.participant.elapsed_s
+            self._decide(self._root.decision(phase.assignment, count, took_s), forwarded_passed=True)
+        elif phase.vote:
+            self._convergecast.send_vote(phase.vote, is_leaf=phase.report.motes == 1)
+
+    def _decide(self, decision: Decision, forwarded_passed: bool = False) -> None:
+        """`forwarded_passed` says whether all the readings that went to the parent passed."""
+        if decision.outcome == Outcome.PARENT_LOST:
+            self._telemetry.report(RoundLeft(self.name.nonce, self.state.name, LeaveReason.ANCESTOR_LEFT))
+            self._end(RoundTrigger.GAVE_UP, decision, forwarded_passed)
+        else:
+            self._end(RoundTrigger.DECISION, decision, forwarded_passed)
+
+    def _leave(self, reason: LeaveReason) -> None:
+        if not self.has_ended:
+            self._telemetry.report(RoundLeft(self.name.nonce, self.state.name, reason))
+            self._end(RoundTrigger.GAVE_UP, Decision(Outcome.PARENT_LOST), forwarded_passed=False)
+
+    def _end(self, trigger: RoundTrigger, decision: Decision, forwarded_passed: bool) -> None:
+        if self.ranges:
+            decision = self.ranges.with_sound_next_root(decision)
+        self._phase.stop()
+        self._convergecast.stop()
+        self._builder.stop()
+        self.tree.stop_probing()
+        passed_here = self.ranges.own_passed(decision) if self.ranges else 0
+        passed = self._collecting.collector.passed(passed_here, forwarded_passed)
+        self._collecting.release()
+        ended = Ended(self.tree, decision, passed.children)
+        self._enter(trigger, ended)
+        ended.tell_children(self._broadcast, self.ranges)
+        try:
+            self.participant.take_decision(decision, passed.own)
+        finally:
+            self._on_end(self, ended.decision)
+
+    def abandon(self) -> None:
+        """The mote goes over to another round, and says no more in this one."""
+        self.timers.clear()
+        if not self.has_ended:
+            self._telemetry.report(RoundLeft(self.name.nonce, self.state.name, LeaveReason.OTHER_ROUND))
+            self._enter(RoundTrigger.GAVE_UP, RoundPhase())
+
+    # Silence
 
     def _awaited(self) -> list[int]:
-        if self.stage == Phase.JOIN:
-            return self.tree.unreported()
-        if self.verdict or not self._census:
-            return []
-        awaited = [mote for mote in self.tree.unpledged() if self._finished or self._is_branch(mote)]
-        if self.tree.parent is not None and self._census.motes >= _BRANCH_MOTES:
-            awaited.append(self.tree.parent)
-        return awaited
+        return self._phase.awaited()
 
-    def _is_branch(self, child: int) -> bool:
-        return self.seating is not None and self.seating.sides[child].motes >= _BRANCH_MOTES
+    def _on_child_lost(self, child: int) -> None:
+        self._broadcast.confirm(child)
+        self._phase.on_child_lost(child)
+        self._report_if_ready()
+        self._vote_if_ready()
 
-    def _lost(self, peer: int) -> None:
-        if peer == self.tree.parent:
-            self._orphan()
-            return
-        if self._holding:
-            self._holding.relay.release(peer)
-        self._downwards.heard_by(peer)
-        self._report()
-        self._pledge_if_ready()
+    def _note_progress(self) -> None:
+        self._progress_s = self.participant.clock.monotonic_s
 
-    def _orphan(self) -> None:
-        if not self.verdict:
-            self._conclude(_ORPHANED)
-
-    def hear_disown(self, sender: int, disown: Reject) -> None:
-        if disown.to == self._parts.config.mote:
-            self.joining.refused_by(sender, disown.hears)
-            if not disown.hears:
-                self.tree.lose(sender)
-
-    def hear_detour(self, sender: int, detour: frames.Detour) -> None:
-        mote = self._parts.config.mote
-        if detour.one == detour.other:
-            return
-        if mote not in (detour.one, detour.other):
-            self.helper.hear(sender, detour)
-            return
-        peer = detour.one if mote == detour.other else detour.other
-        if sender == detour.helper != peer and peer in self.tree.heard_s:
-            self.tree.detours.hear_offer(detour, peer)
-
-    def hear_ack(self, sender: int, ack: Ack) -> None:
-        if not ack.tokens:
-            if ack.stage >= (Phase.VERDICT if self.verdict else Phase.PLAN):
-                self._downwards.heard_by(sender)
-            return
-        if ack.stage == Phase.JOIN:
-            self.joining.time_answer(ack.tokens[-1], ack.attempt)
-        if self.joining.token in ack.tokens:
-            self.joining.accepted_by(sender)
-            if sender == self.tree.parent and ack.stage == self.stage:
-                self._upwards.stop()
-
-    def hear_prod(self, sender: int, prod: frames.Probe) -> None:
-        if self._parts.config.mote not in prod.motes:
-            return
-        radio = self._parts.radio
-        if sender not in self.tree.heard_s or (self.verdict and sender == self.tree.parent):
-            radio.send(Reject(sender))
-        elif self.verdict:
-            self._downwards.tell([sender])
-        elif self.stage == Phase.PLEDGE and sender == self.tree.parent:
-            radio.send(self._pledge)
+    def _leave_if_stuck(self) -> None:
+        """A limit on the whole round would let one mote with a fast clock end it for all below."""
+        stuck_s = (self.participant.clock.monotonic_s - self._progress_s) / self.timers.timeout_scale
+        if ROUND_LIMIT_S - stuck_s > STEP_S and not self.has_ended and not self.is_idle:
+            self.timers.after(ROUND_LIMIT_S - stuck_s, self._leave_if_stuck)
         else:
-            radio.send(self._holding.relay.status() if self._holding else _NOTHING_YET)
+            self._leave(LeaveReason.TIMED_OUT)
 
-    def hear_status(self, sender: int, status: RankReport) -> None:
-        self.tree.answered(sender)
-        if self._holding and self.seating:
-            if sender in self.seating.children and status == _NOTHING_YET:
-                self._downwards.tell([sender])  # it may never have heard the plan
-            self._holding.relay.hear_status(sender, status)
+    # Messages
 
-    # The census
+    def wants_codeword(self, sender: int, number: int) -> bool:
+        """Whether a codeword of that batch could tell this mote anything."""
+        return self._phase.lacks(number) or sender in self.tree.heard_s or sender in self.tree.helper.ends
 
-    def hear_join(self, sender: int, join: frames.Join) -> None:
-        self.joining.hear_join(sender, join)
+    def receive(self, sender: int, message: frames.Message) -> None:
+        self.tree.note_alive(sender)
+        if self.report is None:
+            self._builder.note_in_round(sender)
+        HANDLERS[type(message)](self, sender, message)
 
-    def hear_piece(self, sender: int, piece: frames.Fragment) -> None:
-        child = self.tree.children.get(sender)
-        if child and not child.census:
-            self._gather.hold(child, piece, self.tree.children.values())
+    def _on_beacon(self, sender: int, beacon: frames.TreeBeacon) -> None:
+        self._phase.on_beacon(sender)
 
-    def hear_census(self, sender: int, census: SubtreeReport) -> None:
-        if sender == self.tree.parent and self.stage == Phase.CENSUS:
-            self._upwards.stop()
-        child = self.tree.children.get(sender)
-        if not child or sender not in self.tree.heard_s or self.verdict:
+    def _on_join(self, sender: int, join: frames.Join) -> None:
+        self._builder.on_join(sender, join)
+
+    def _on_ack(self, sender: int, ack: Ack) -> None:
+        if not ack.join_nonces:
+            if ack.phase >= (Phase.DECISION if self.has_ended else Phase.ASSIGNMENT):
+                self._broadcast.confirm(sender)
             return
-        if not child.census:
-            if not self._upwards.take_census(sender, census, self._gather):
-                return
+        if ack.phase == Phase.JOIN:
+            self._seeking.time_answer(ack.join_nonces[-1], ack.attempt)
+        if self.tree.join_nonce in ack.join_nonces:
+            if self._seeking.take_acceptance(sender):
+                self._join(sender)
+            self._convergecast.confirm(sender, ack.phase)
+
+    def _on_reject(self, sender: int, reject: Reject) -> None:
+        if reject.to == self.tree.radio.mote:
+            self._seeking.on_reject(sender, reject.prr_in)
+            if not reject.prr_in:
+                self.tree.drop(sender, DropReason.REJECTED)
+
+    def _on_detour(self, sender: int, detour: frames.Detour) -> None:
+        self.tree.on_detour(sender, detour)
+
+    def _on_probe(self, sender: int, probe: frames.Probe) -> None:
+        radio = self.tree.radio
+        if radio.mote in probe.motes:
+            radio.send(self._phase.answer_to_probe(sender) if sender in self.tree.heard_s else Reject(sender))
+
+    def _on_fragment(self, sender: int, fragment: frames.Fragment) -> None:
+        self._phase.on_fragment(sender, fragment)
+
+    def _on_fragment_request(self, sender: int, request: frames.FragmentRequest) -> None:
+        self._phase.on_fragment_request(sender, request)
+
+    def _on_report(self, sender: int, report: SubtreeReport) -> None:
+        self._convergecast.confirm(sender, Phase.REPORT)  # a parent reports only when it has ours
+        if self.tree.is_living_child(sender) and self._phase.on_report(sender, report):
             self._note_progress()
-        elif self.seating:
-            self._downwards.tell([sender])
-            return
-        self.tree.answered(sender)
-        self.tree.ack(Phase.CENSUS, child.token, 0 if census.motes > 1 else LAZY_S)
-        self._report()
+            self._report_if_ready()
 
-    def hear_want_pieces(self, sender: int, want: frames.FragmentRequest) -> None:
-        if sender == self.tree.parent and want.token == self.joining.token and self.stage == Phase.CENSUS:
-            assert self._census
-            self._upwards.send_census(self._census, self._gather, want.pieces)
-
-    def _report(self) -> None:
-        """Once no more children can join and all have reported."""
-        if self.stage != Phase.JOIN or not self.joining.closed or self._awaited():
-            return
-        self.stage = Phase.CENSUS
-        parts, last = self._parts, self._last
-        can_seal = last is None or last.ending == Outcome.SEALED
-        own, backlog = parts.source.choose(can_seal, last.backlog_share / FULL_SHARE if last else 0)
-        self._gather.close(own, is_root=self.tree.parent is None)
-        self._membership = parts.freshness.membership_in(self.name.nonce, self._membership.roster_version)
-        self._role = role_in(parts, self.stripe, self._membership)
-        census = take_census(parts, self._spread, self.tree, self._gather, self._role, backlog, self._load)
-        self._census = census._replace(token=self.joining.token)
-        if self.tree.parent is None:
-            self._decide_plan(self._census)
-        else:
-            self._upwards.send_census(self._census, self._gather, parts.shape.readings)
-
-    # The plan, and the spreading
-
-    def _decide_plan(self, census: SubtreeReport) -> None:
-        grew_s = self.timers.now_s - self._began_s
-        self._root = Root(self._parts, self._spread, census, self._electorate, self._last, grew_s)
-        if plan := self._root.plan(self.stripe):
-            self._begin(plan)
-        else:
-            self._conclude(self._root.call_off())
-
-    def hear_plan(self, sender: int, plan: Assignment) -> None:
+    def _on_assignment(self, sender: int, assignment: Assignment) -> None:
+        report = self.report
         if sender != self.tree.parent:
-            if not self.verdict:
-                self._downwards.heard_by(sender)
-        elif self._census and (seat := seat_in(plan, self._census, self._parts.config)):
-            is_first = self.stage == Phase.CENSUS
+            if not self.has_ended:
+                self._broadcast.confirm(sender)
+        elif report and (own := own_assignment(assignment, report, self.participant.config)):
+            is_first = self.state is RoundState.REPORTED
             if is_first:
-                self._begin(seat)
-            # Passing the plan on says that it came. A leaf with no batch of its own holds nobody up.
-            must_ack = not is_first if self._census.motes > 1 else self._census.batches > 0
+                self._disseminate(own, report)
+            # Passing the assignment on shows that it came. A leaf with no batch of its own holds nobody up.
+            must_ack = not is_first if report.motes > 1 else report.batches > 0
             if must_ack:
-                self._parts.radio.send(Ack(Phase.PLAN, 0, ()))
+                self.tree.radio.send(Ack(Phase.ASSIGNMENT))
 
-    def _begin(self, plan: Assignment) -> None:
-        parts, tree = self._parts, self.tree
-        self.stage = Phase.PLAN
-        self._note_progress()
-        self._upwards.stop()
-        is_seated = self._role != Role.BYSTANDER
-        self.seating = seating = Seating(plan, tree, self._gather.batches, is_seated, parts.config.stripes)
-        parts.clock.note_root_time(self.name.start_tick * TICK_S, self.joined_s)
-        if plan.can_seal:
-            self._note_succession(plan)
-        crossing_s = self.timers.now_s - self._began_s
-        self._holding = Holding(
-            parts, self._spread, self.timers, tree, self.name, seating, self._gather, crossing_s, self._finish
-        )
-        self.ends_s = self._holding.ends_s * self.timers.timeout_scale
-        for mote in tree.children.keys() - tree.heard_s.keys():
-            self._holding.relay.release(mote)
-        if seated := list(seating.children):
-            self._downwards.start(seating.plan_for, seated, list(filter(seating.passes_on, seated)))
+    def _on_coded(self, sender: int, coded: frames.Coded) -> None:
+        self._phase.on_coded(sender, coded)
 
-    def _note_succession(self, plan: Assignment) -> None:
-        freshness, store = self._parts.freshness, self._parts.store
-        if self._role == Role.BYSTANDER:
-            freshness.note_relayed(self.name.nonce)
+    def _on_rank_report(self, sender: int, report: frames.RankReport) -> None:
+        self.tree.answered(sender)
+        self._phase.on_rank_report(sender, report)
+
+    def _on_vote(self, sender: int, vote: frames.Vote) -> None:
+        self._convergecast.confirm(sender, Phase.VOTE)
+        if sender in self.tree.heard_s and self._phase.on_vote(sender, vote):
+            self._vote_if_ready()
+
+    def _on_decision(self, sender: int, decision: Decision) -> None:
+        if decision.outcome > Outcome.SEALED:
             return
-        if not freshness.is_counted(self._membership):
-            self._role = Role.GUEST
-        if plan.previous not in (0, store.last_vote):
-            self.missed_something = all(name.nonce != plan.previous for name in store.rounds)
-        self._agrees_with_root = plan.previous == store.last_vote != 0
+        if self.has_ended:
+            self._broadcast.confirm(sender)
+        forwarded_passed = passed_for(self.tree.join_nonce, decision)
+        if sender == self.tree.parent and forwarded_passed is not None:
+            if self.has_ended or not self.tree.living_children():
+                self.tree.radio.send(Ack(Phase.DECISION))
+            if not self.has_ended:
+                self._decide(decision, forwarded_passed)
+        elif not self.has_ended and decision.outcome != Outcome.PARENT_LOST:
+            self._overhear_decision(decision)
 
-    def _may_have_missed_a_round(self, verdict: Decision) -> bool:
-        """One that its root missed too. Where rounds stay unproven, only the first of them is a sign."""
-        was_unvouched = (
-            self._last is not None
-            and self._last.ending == Outcome.SEALED
-            and not self._last.proves_continuity
-        )
-        is_unvouched = verdict.ending == Outcome.SEALED and not verdict.proves_continuity
-        return self._agrees_with_root and is_unvouched and not was_unvouched
+    def _overhear_decision(self, decision: Decision) -> None:
+        """One that is addressed to others seals nothing here, but shows that the round is over."""
+        self.is_stale = True
+        if self.is_idle and self.ranges and not self.ranges.is_next_root(decision):
+            self._decide(decision)
+        elif self.tree.parent is not None:
+            self.tree.probe(self.tree.parent, STALLED_S)
 
-    def hear_coded(self, sender: int, coded: frames.Coded) -> None:
-        if self._holding:
-            self._holding.relay.hear_coded(sender, coded)
-        elif self.stage == Phase.CENSUS and sender == self.tree.parent:
-            self.timers.within(STEP_S / 4, self._ask_for_plan)
 
-    def _ask_for_plan(self) -> None:
-        if self.stage == Phase.CENSUS:
-            self._parts.radio.send(_NOTHING_YET)
-
-    # The count
-
-    def _finish(self) -> None:
-        self._finished = True
-        for mote in self.tree.unpledged():
-            if self.seating and self.seating.sides[mote].motes == 1:
-                self.tree.prod(mote, LAZY_S)  # a leaf pledges just once unless it is asked again
-        self._pledge_if_ready()
-
-    def hear_pledge(self, sender: int, pledge: Vote) -> None:
-        if not self._holding or sender not in self.tree.heard_s:
-            return
-        self._holding.relay.release(sender)
-        if sender == self.tree.parent:
-            self._upwards.stop()
-        elif self._upwards.take_pledge(sender, pledge):
-            self._downwards.heard_by(sender)
-            self._pledge_if_ready()
-
-    def _pledge_if_ready(self) -> None:
-        if self.stage != Phase.PLAN:
-            return
-        assert self._holding and self.seating and self._census
-        is_ready = self._finished and not self.tree.unpledged()
-        plan = self.seating.plan
-        if not is_ready and not is_doomed(self._parts, self._spread, plan, self.tree, self._electorate):
-            return
-        self.stage = Phase.PLEDGE
-        self._note_progress()
-        pledges = [child.pledge for child in self.tree.children.values() if child.pledge]
-        pledges.append(self._own_pledge(plan, self._holding.stored))
-        counts = count_backed(plan.batches, pledges)
-        witnesses = sum(pledge.witnesses for pledge in pledges)
-        guests = sum(pledge.guests for pledge in pledges)
-        self._pledge = pledge_of(self.joining.token, counts, witnesses, guests)
-        if self._root:
-            took_s = self._parts.clock.monotonic_s - self.joined_s
-            self._conclude(self._root.verdict(plan, counts, witnesses, guests, took_s), handed_passed=True)
-        else:
-            self._upwards.send_pledge(self._pledge, is_leaf=self._census.motes == 1)
-
-    def _own_pledge(self, plan: Assignment, stored: int) -> Vote:
-        """What this mote alone may be counted for."""
-        freshness = self._parts.freshness
-        if not plan.can_seal or self._role == Role.BYSTANDER:
-            return _NO_PLEDGE
-        is_witness = freshness.note_vote(self._membership, plan.previous)
-        lacking = every_batch(plan) & ~stored
-        if not freshness.make_durable():
-            return _NO_PLEDGE
-        if self._role == Role.GUEST:
-            return _NO_PLEDGE._replace(guests=not lacking)
-        return _NO_PLEDGE._replace(backed=1, witnesses=is_witness, short=lacking)
-
-    # The verdict
-
-    def hear_verdict(self, sender: int, verdict: Decision) -> None:
-        if verdict.ending > Outcome.SEALED:
-            return
-        if self.verdict:
-            self._downwards.heard_by(sender)
-        handed_passed = passed_for(self.joining.token, verdict)
-        if sender == self.tree.parent and handed_passed is not None:
-            if self.verdict or not self.tree.living_children():
-                self._parts.radio.send(Ack(Phase.VERDICT, 0, ()))
-            if not self.verdict:
-                self._conclude(verdict, handed_passed)
-        elif not self.verdict and verdict.ending != Outcome.ORPHANED:
-            self.stale = True
-            if self.is_idle and self.seating and not self.seating.is_next_root(verdict):
-                self._conclude(verdict)
-            elif self.tree.parent is not None:
-                self.tree.prod(self.tree.parent, STALLED_S)
-
-    def _conclude(self, verdict: Decision, handed_passed: bool = False) -> None:
-        if self.seating:
-            verdict = self.seating.with_sound_successor(
-                verdict, self._parts.neighbours, self._parts.radio.is_weary
-            )
-        self.verdict = verdict = verdict._replace(children=())
-        holding, gather = self._holding, self._gather
-        if holding:
-            holding.relay.close()
-        self.stage, self._holding, self._gather = Phase.VERDICT, None, Gather(self._parts)
-        self._upwards.stop()
-        self.joining.stop()
-        self.tree.stop_prodding()
-        closing = Closing(verdict, handed_passed, self.tree, self.seating, gather)
-        closing.tell_children(self._downwards)
-        if holding and self.seating and self.seating.plan.can_seal and self.seating.is_seated:
-            self.missed_something |= closing.missed_any(holding.stored) or self._may_have_missed_a_round(
-                verdict
-            )
-        try:
-            closing.record(self._parts, self.name, holding.stored if holding else 0)
-        finally:
-            self._ended(self)
+HANDLERS: dict[type, Callable[[Round, int, Any], None]] = {
+    frames.TreeBeacon: Round._on_beacon,
+    frames.Join: Round._on_join,
+    frames.Ack: Round._on_ack,
+    frames.Reject: Round._on_reject,
+    frames.Detour: Round._on_detour,
+    frames.Probe: Round._on_probe,
+    frames.Fragment: Round._on_fragment,
+    frames.FragmentRequest: Round._on_fragment_request,
+    frames.SubtreeReport: Round._on_report,
+    frames.Assignment: Round._on_assignment,
+    frames.Coded: Round._on_coded,
+    frames.RankReport: Round._on_rank_report,
+    frames.Vote: Round._on_vote,
+    frames.Decision: Round._on_decision,
+}

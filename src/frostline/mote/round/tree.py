@@ -1,148 +1,196 @@
 """A mote's links in one round's tree, and noticing when one of them has gone.
 
 Waits in a round last as long as the far side of the basin takes, so silence alone means nothing. A mote
-prods a peer that it has awaited for a while, and gives it up only when many prods go unanswered.
+probes a peer that it has awaited for a while, and gives it up only when many probes go unanswered.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from frostline.formats.frames import Ack, Phase, Probe, SubtreeReport, Vote
+from frostline.formats.frames import Ack, Detour, Phase, Probe, SubtreeReport, Vote
+from frostline.mote.events import DropReason, LeaveReason, LinkDropped, Telemetry
 from frostline.mote.link.retransmit import RetryPolicy
-from frostline.mote.parts import Parts
-from frostline.mote.round.detour import Detours
+from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.round.detour import DetourEnd, DetourHelper
 from frostline.mote.time.timers import STEP_S, Timers
 
 CHILDREN_MAX = 48
-LAZY_S = 3 * STEP_S  # answers to leaves wait this long to share a frame
 _QUIET_S = 48 * STEP_S
 _NAMES_PER_FRAME = 20
 
 
-def ticket_of(mote: int, token: int) -> int:
-    """What a plan calls a child.
+def child_key(mote: int, join_nonce: int) -> int:
+    """What an assignment calls a child.
 
-    A mote that draws a sibling's token may take the sibling's answer for its own, unknown to the parent. It
-    must not take the seat too, or it would seal readings that nobody collected.
+    A mote that draws a sibling's nonce may take the sibling's answer for its own, unknown to the parent. It
+    must not take the sibling's index too, or it would seal readings that nobody collected.
     """
-    return token + mote
+    return join_nonce + mote
 
 
 @dataclass(slots=True)
 class Child:
-    token: int
-    census: SubtreeReport | None = None
-    censuses: int = 0  # heard while pieces were missing
-    pledge: Vote | None = None
-    pieces: dict[int, bytes] = field(default_factory=dict)
+    """What a parent has had from one child."""
+
+    join_nonce: int
+    report: SubtreeReport | None = None
+    report_tries: int = 0  # heard while fragments were missing
+    vote: Vote | None = None
+    fragments: dict[int, bytes] = field(default_factory=dict)
 
 
 class Tree:
-    def __init__(
-        self, parts: Parts, timers: Timers, awaited: Callable[[], Iterable[int]], lost: Callable[[int], None]
-    ) -> None:
+    """A mote's parent and children, which are its *peers*, with the radio and the timers of their round."""
+
+    def __init__(self, radio: Transceiver, timers: Timers, telemetry: Telemetry) -> None:
+        self.radio = radio
+        self.timers = timers
         self.parent: int | None = None
+        self.join_nonce = 0  # by which the parent knows this mote
         self.children: dict[int, Child] = {}
-        self.heard_s: dict[int, float] = {}  # by peer; a lost one is struck out
-        self.detours = Detours(parts, timers)
-        self._parts, self._timers, self._awaited, self._lost = parts, timers, awaited, lost
-        self._prods: dict[int, tuple[int, float]] = {}  # by peer: tries so far, and when the next is due
+        self.heard_s: dict[int, float] = {}  # by peer; one that is dropped is struck out
+        self.detours = DetourEnd(radio, timers)
+        self.helper = DetourHelper(radio, timers)
+        self._telemetry = telemetry
+        self._probes: dict[int, tuple[int, float]] = {}  # by peer: tries so far, and when the next is due
+        self._doubts_parent = False
         self._acks: dict[Phase, list[int]] = {}
-        self._hasty = False
-        self._attempt = 0
-        timers.after(_QUIET_S, self._watch)
+        self._join_attempt = 0
+
+    def start(
+        self,
+        awaited: Callable[[], list[int]],
+        on_child_lost: Callable[[int], None],
+        leave: Callable[[LeaveReason], None],
+    ) -> None:
+        """`leave` is called when this mote has no way to the root."""
+        self._awaited = awaited
+        self._on_child_lost = on_child_lost
+        self.leave = leave
+        self.timers.after(_QUIET_S, self._watch)
+
+    def is_living_child(self, mote: int) -> bool:
+        return mote in self.children and mote in self.heard_s
 
     def living_children(self) -> list[tuple[int, Child]]:
         return [(mote, child) for mote, child in self.children.items() if mote in self.heard_s]
 
     def unreported(self) -> list[int]:
-        return [mote for mote, child in self.living_children() if not child.census]
+        return [mote for mote, child in self.living_children() if not child.report]
 
-    def unpledged(self) -> list[int]:
-        return [mote for mote, child in self.living_children() if child.census and not child.pledge]
+    def yet_to_vote(self) -> list[int]:
+        return [mote for mote, child in self.living_children() if child.report and not child.vote]
 
     def attach(self, parent: int) -> None:
         self.parent = parent
-        self.heard_s[parent] = self._timers.now_s
+        self.heard_s[parent] = self.timers.now_s
 
-    def adopt(self, mote: int, token: int) -> bool:
-        """False if that would confuse two children, or two lives of one."""
+    def adopt(self, mote: int, join_nonce: int) -> bool:
+        """Return False if that would confuse two children, or two boots of one."""
         if mote in self.children:
-            return self.children[mote].token == token
-        taken = any(
-            child.token == token or ticket_of(other, child.token) == ticket_of(mote, token)
+            return self.children[mote].join_nonce == join_nonce
+        key = child_key(mote, join_nonce)
+        is_taken = any(
+            child.join_nonce == join_nonce or child_key(other, child.join_nonce) == key
             for other, child in self.children.items()
         )
-        if taken or mote == self.parent or len(self.children) >= CHILDREN_MAX:
+        if is_taken or mote == self.parent or len(self.children) >= CHILDREN_MAX:
             return False
-        self.children[mote] = Child(token)
-        self.heard_s[mote] = self._timers.now_s
+        self.children[mote] = Child(join_nonce)
+        self.heard_s[mote] = self.timers.now_s
         return True
 
-    def ack(self, stage: Phase, token: int, delay_s: float, attempt: int = 0) -> None:
-        tokens = self._acks.setdefault(stage, [])
-        if token not in tokens:
-            tokens.append(token)
-            self._attempt = attempt if stage == Phase.JOIN else self._attempt
-        self._timers.within(delay_s, self._send_acks)
+    def drop(self, peer: int, reason: DropReason) -> None:
+        if self.heard_s.pop(peer, None) is None:
+            return
+        self._telemetry.report(LinkDropped(peer, peer == self.parent, reason))
+        self.answered(peer)
+        if peer == self.parent:
+            self.leave(LeaveReason.PARENT_LOST)
+        else:
+            self._on_child_lost(peer)
 
-    def forget_acks(self, stage: Phase) -> None:
-        self._acks.pop(stage, None)
+    def on_detour(self, sender: int, detour: Detour) -> None:
+        mote = self.radio.mote
+        if detour.one == detour.other:
+            return
+        if mote not in (detour.one, detour.other):
+            self.helper.on_detour(sender, detour)
+            return
+        peer = detour.one if mote == detour.other else detour.other
+        if sender == detour.helper != peer and peer in self.heard_s:
+            self.detours.on_offer(detour, peer)
+
+    # Acknowledgements, several to a frame
+
+    def ack(self, phase: Phase, join_nonce: int, delay_s: float, attempt: int = 0) -> None:
+        nonces = self._acks.setdefault(phase, [])
+        if join_nonce not in nonces:
+            nonces.append(join_nonce)
+            if phase == Phase.JOIN:
+                self._join_attempt = attempt
+        self.timers.within(delay_s, self._send_acks)
+
+    def forget_acks(self, phase: Phase) -> None:
+        self._acks.pop(phase, None)
 
     def _send_acks(self) -> None:
-        for stage, tokens in self._acks.items():
-            attempt = self._attempt if stage == Phase.JOIN else 0
-            for at in range(0, len(tokens), _NAMES_PER_FRAME):
-                self._parts.radio.send(Ack(stage, attempt, tuple(tokens[at : at + _NAMES_PER_FRAME])))
+        for phase, nonces in self._acks.items():
+            attempt = self._join_attempt if phase == Phase.JOIN else 0
+            for at in range(0, len(nonces), _NAMES_PER_FRAME):
+                self.radio.send(Ack(phase, attempt, tuple(nonces[at : at + _NAMES_PER_FRAME])))
         self._acks.clear()
 
-    def prod(self, peer: int, delay_s: float = 0.0) -> None:
-        """Keep asking for this peer's RankReport until it is `answered` or lost."""
-        if peer in self.heard_s and peer not in self._prods:
-            self._prods[peer] = 0, self._timers.now_s + delay_s
-            self._timers.within(delay_s, self._send_prods)
+    # Liveness
+
+    def note_alive(self, mote: int) -> None:
+        if mote in self.heard_s:
+            self.heard_s[mote] = self.timers.now_s
+            self.detours.unanswered.pop(mote, None)
+
+    def probe(self, peer: int, delay_s: float) -> None:
+        """Keep asking for this peer's `RankReport` until it has `answered` or is dropped."""
+        if peer in self.heard_s and peer not in self._probes:
+            self._probes[peer] = 0, self.timers.now_s + delay_s
+            self.timers.within(delay_s, self._send_probes)
 
     def doubt_parent(self) -> None:
-        """There is a sign that the round may be long over: find out quickly."""
-        if self.parent in self.heard_s and self.parent not in self._prods:
-            self.prod(self.parent)
-            self._hasty = True
+        """There is a sign that the round may be long over, so find out quickly."""
+        if self.parent in self.heard_s and self.parent not in self._probes:
+            self.probe(self.parent, 0)
+            self._doubts_parent = True
 
     def answered(self, peer: int) -> None:
-        self._prods.pop(peer, None)
-        self._hasty &= peer != self.parent
+        self._probes.pop(peer, None)
+        if peer == self.parent:
+            self._doubts_parent = False
 
-    def _patience(self, peer: int) -> RetryPolicy:
-        patience = self._parts.neighbours.patience(peer)
-        return patience.short() if self._hasty and peer == self.parent else patience
+    def stop_probing(self) -> None:
+        self._probes.clear()
+        self.timers.cancel(self._watch)
 
-    def stop_prodding(self) -> None:
-        self._prods.clear()
-        self._timers.cancel(self._watch)
+    def _retry_policy(self, peer: int) -> RetryPolicy:
+        policy = self.radio.neighbours.retry_policy(peer)
+        return policy.short() if self._doubts_parent and peer == self.parent else policy
 
-    def lose(self, peer: int) -> None:
-        if self.heard_s.pop(peer, None) is not None:
-            self.answered(peer)
-            self._lost(peer)
-
-    def _send_prods(self) -> None:
-        now_s = self._timers.now_s
-        due = [peer for peer, (_, due_s) in self._prods.items() if due_s < now_s + STEP_S / 8]
-        gone = [peer for peer in due if self._prods[peer][0] >= self._patience(peer).tries]
+    def _send_probes(self) -> None:
+        now_s = self.timers.now_s
+        due = [peer for peer, (_, due_s) in self._probes.items() if due_s < now_s + STEP_S / 8]
+        gone = [peer for peer in due if self._probes[peer][0] >= self._retry_policy(peer).tries]
         if asked := tuple(peer for peer in due if peer not in gone)[:_NAMES_PER_FRAME]:
-            self._parts.radio.send(Probe(asked))
+            self.radio.send(Probe(asked))
         for peer in asked:
             self.detours.note_question(peer)
-            tries = self._prods[peer][0]
-            self._prods[peer] = tries + 1, now_s + self._patience(peer).wait_s(tries)
+            tries = self._probes[peer][0]
+            self._probes[peer] = tries + 1, now_s + self._retry_policy(peer).wait_s(tries)
         for peer in gone:
-            self.lose(peer)
-        if self._prods:
-            self._timers.after(min(due_s for _, due_s in self._prods.values()) - now_s, self._send_prods)
+            self.drop(peer, DropReason.SILENT)
+        if self._probes:
+            self.timers.after(min(due_s for _, due_s in self._probes.values()) - now_s, self._send_probes)
 
     def _watch(self) -> None:
-        long_ago_s = self._timers.now_s - _QUIET_S * self._parts.neighbours.tries_factor
+        long_ago_s = self.timers.now_s - _QUIET_S * self.radio.neighbours.tries_factor
         for peer in self._awaited():
             if self.heard_s.get(peer, long_ago_s) < long_ago_s:
-                self.prod(peer)
-        self._timers.after(_QUIET_S / 3, self._watch)
+                self.probe(peer, 0)
+        self.timers.after(_QUIET_S / 3, self._watch)

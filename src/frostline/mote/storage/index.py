@@ -41,7 +41,7 @@ class RoundIndex:
     """Where one round's codewords are on flash, and which of its batches sealed."""
 
     created: Timestamp
-    reach_hours: int
+    max_age_hours: int
     footprint: int = 0  # of its longest codeword
     addresses: dict[int, int] = field(default_factory=dict)  # by batch number
     held: int = 0  # the same numbers, as a bitmap
@@ -132,7 +132,7 @@ class LogIndex:
             raise Malformed("no round has so many batches")
         round_name = RoundName(name.start_tick, name.nonce)
         if (index := self.rounds.get(round_name)) is None:
-            index = self.rounds[round_name] = RoundIndex(record.created, name.reach_hours)
+            index = self.rounds[round_name] = RoundIndex(record.created, name.max_age_hours)
         index.created = max(index.created, record.created)  # a copy's age is only a neighbour's word
         index.addresses[name.number] = address
         index.held |= 1 << name.number

@@ -54,7 +54,7 @@ class Retention(NamedTuple):
     def _a_window_of_readings_ago(self, rounds: Collection[RoundIndex]) -> Timestamp:
         """This goes by the sealed rounds. The readings of a backlog were taken long before their round."""
         sealed = [
-            (index.created - index.reach_hours * HOUR_S, index.sealed.bit_count())
+            (index.created - index.max_age_hours * HOUR_S, index.sealed.bit_count())
             for index in rounds
             if index.sealed
         ]

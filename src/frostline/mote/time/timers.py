@@ -48,6 +48,9 @@ class Timers:
     def cancel(self, action: Action) -> None:
         self._deadlines.pop(action, None)
 
+    def is_set(self, action: Action) -> bool:
+        return action in self._deadlines
+
     def clear(self) -> None:
         self._deadlines.clear()
 

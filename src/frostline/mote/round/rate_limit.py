@@ -1,4 +1,4 @@
-"""How often a mote may call a round. docs/stability.md says why failures must not be able to raise that."""
+"""How often a mote may start a round. docs/stability.md says why failures must not be able to raise that."""
 
 from frostline.mote.time.clock import Clock
 
@@ -6,12 +6,13 @@ _ROUNDS_AT_ONCE = 5  # so that a few retries can follow one another closely
 _ROUND_EVERY_S = 15 * 60  # for each stripe
 
 
-class RoundRation:
-    """A bucket that fills steadily. Every round that a mote has a place in draws on it, whoever called it."""
+class RoundRateLimit:
+    """A token bucket. Every round in which a mote reports draws on it, whoever started that round."""
 
     def __init__(self, clock: Clock, stripes: int) -> None:
-        self._clock, self._each_s = clock, _ROUND_EVERY_S / stripes
-        self._full_s = 0.0  # in lived time
+        self._clock = clock
+        self._each_s = _ROUND_EVERY_S / stripes
+        self._full_s = 0.0  # in monotonic time
 
     def draw(self) -> None:
         """An empty bucket runs up no debt, so a wait is never longer than one round's share."""
@@ -19,5 +20,5 @@ class RoundRation:
         self._full_s = min(max(self._full_s, now_s) + self._each_s, now_s + _ROUNDS_AT_ONCE * self._each_s)
 
     def wait_s(self) -> float:
-        """Until there is a round in it."""
+        """How long it is until the bucket holds a round."""
         return max(self._full_s - self._clock.monotonic_s - (_ROUNDS_AT_ONCE - 1) * self._each_s, 0)

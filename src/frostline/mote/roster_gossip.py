@@ -1,0 +1,52 @@
+"""Passing a new roster from mote to mote. Hellos and beacons carry its version, and any mote may ask."""
+
+from functools import partial
+
+from frostline.formats.frames import RosterPart, RosterRequest
+from frostline.mote.link.discovery import Discovery
+from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
+from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.repair.freshness import Freshness
+from frostline.mote.time.timers import STEP_S, Timers
+
+_RETRIES = RetryPolicy(12)
+
+
+class RosterGossip:
+    """Fetches a newer roster from the neighbour that told of it, and serves this mote's own."""
+
+    def __init__(
+        self, radio: Transceiver, timers: Timers, discovery: Discovery, freshness: Freshness
+    ) -> None:
+        self._radio = radio
+        self._timers = timers
+        self._discovery = discovery
+        self._freshness = freshness
+        self._retransmitter = Retransmitter(timers)
+        self._wanted_version = 0
+
+    def note_version(self, sender: int, version: int) -> None:
+        own_version = self._freshness.roster.version
+        if version < own_version:
+            self._discovery.say_hello()
+        elif version > max(own_version, self._wanted_version):
+            self._wanted_version = version
+            self._retransmitter.start(partial(self._radio.send, RosterRequest(sender)), _RETRIES, self._stop)
+
+    def _stop(self) -> None:
+        self._wanted_version = 0
+        self._retransmitter.stop()
+
+    def on_request(self, sender: int, request: RosterRequest) -> None:
+        if request.to == self._radio.mote:
+            self._timers.within(STEP_S / 2, self._send_roster)
+
+    def _send_roster(self) -> None:
+        for part in self._freshness.roster.parts():
+            self._radio.send(part)
+
+    def on_part(self, sender: int, part: RosterPart) -> None:
+        if roster := self._freshness.roster.take(part):
+            self._stop()
+            self._freshness.adopt(roster)
+            self._discovery.say_hello(2)

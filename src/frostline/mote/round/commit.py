@@ -1,0 +1,200 @@
+"""The phases of the commit: a mote stores codewords, votes, and passes the decision on.
+
+A parent takes one vote from a child, and only under the nonce with which that child joined. A child is told
+whether *all* the readings that it forwarded passed, so no reading needs a name on the air.
+"""
+
+from functools import partial
+from math import sqrt
+
+from frostline.formats.frames import Coded, Decision, Message, Phase, RankReport, Reject, SubtreeReport, Vote
+from frostline.mote.disseminate.base import Disseminator
+from frostline.mote.events import DropReason
+from frostline.mote.link.transceiver import COALESCE_S
+from frostline.mote.round.aggregate import VoteCount, add_votes, is_within
+from frostline.mote.round.collect import Collector
+from frostline.mote.round.participant import Participant
+from frostline.mote.round.phase import NOTHING_YET, RoundPhase
+from frostline.mote.round.ranges import IndexRanges
+from frostline.mote.round.reporting import WATCHED_MOTES_MIN
+from frostline.mote.round.root import SealRule
+from frostline.mote.round.transport import Broadcast
+from frostline.mote.round.tree import Tree
+from frostline.mote.time.timers import STEP_S, Action
+
+STALLED_S = 60 * STEP_S
+_CROSSING_S = 2 * STEP_S  # for each mote across the basin, since a batch is repaired at every hop
+
+
+class Disseminating(RoundPhase):
+    """The phase in which a mote stores a codeword of each batch, and takes its children's votes.
+
+    It goes on after the mote's own vote, since its peers may still need codewords from it.
+    """
+
+    def __init__(
+        self,
+        participant: Participant,
+        tree: Tree,
+        broadcast: Broadcast,
+        ranges: IndexRanges,
+        disseminator: Disseminator,
+        report: SubtreeReport,
+    ) -> None:
+        self.assignment = ranges.assignment
+        self.report = report
+        self.disseminator = disseminator
+        self.vote: Vote | None = None  # once it is cast
+        self._participant = participant
+        self._tree = tree
+        self._timers = tree.timers
+        self._broadcast = broadcast
+        self._ranges = ranges
+        self._deadline_s = 0.0
+        self._is_finished = False  # every batch has come, or those still missing seem unlikely to
+
+    def start(self, collector: Collector, crossing_s: float, on_finished: Action) -> float:
+        """Return when the batches should all have come, in monotonic time."""
+        self._on_finished = on_finished
+        ranges = self._ranges
+        slot_steps = self.assignment.slot_steps
+        for number in ranges.own_batches:
+            self._timers.after((number + 1) * slot_steps * STEP_S, partial(self._launch, collector, number))
+        crossing_s = max(crossing_s, _CROSSING_S * sqrt(self._participant.config.deployed))
+        wait_s = self.assignment.batches * slot_steps * STEP_S + max(STALLED_S, crossing_s)
+        self._deadline_s = self._timers.now_s + wait_s
+        self._timers.after(0 if self._has_every_batch else wait_s, self._finish)
+        for child in self._tree.children.keys() - self._tree.heard_s.keys():
+            self.disseminator.release(child)
+        if children := list(ranges.children):
+            self._broadcast.start(ranges.assignment_for, children, list(filter(ranges.passes_on, children)))
+        return self._deadline_s * self._timers.timeout_scale
+
+    def stop(self) -> None:
+        self.disseminator.close()
+
+    # Codewords
+
+    @property
+    def _has_every_batch(self) -> bool:
+        return self.disseminator.done == self.assignment.every_batch
+
+    def lacks(self, number: int) -> bool:
+        return not self.disseminator.done >> number & 1
+
+    def _launch(self, collector: Collector, number: int) -> None:
+        readings = collector.readings_of(number - self.assignment.first_batch)
+        self._store(number, self.disseminator.launch(number, self._participant.pack(number, readings)))
+
+    def on_coded(self, sender: int, coded: Coded) -> None:
+        if row := self.disseminator.on_coded(sender, coded):
+            self._store(coded.number, row)
+
+    def _store(self, number: int, row: bytes) -> None:
+        self._participant.store_codeword(number, row)
+        if self._has_every_batch:
+            self._timers.after(0, self._finish)
+        elif self._timers.now_s + STALLED_S > self._deadline_s:
+            self._timers.after(STALLED_S, self._finish)
+
+    def _finish(self) -> None:
+        self._is_finished = True
+        for child in self._tree.yet_to_vote():
+            if self._ranges.branches[child].motes == 1:
+                self._tree.probe(child, COALESCE_S)  # a leaf votes just once unless it is asked again
+        self._on_finished()
+
+    # Peers
+
+    def awaited(self) -> list[int]:
+        branches = self._ranges.branches
+        awaited = [
+            child
+            for child in self._tree.yet_to_vote()
+            if self._is_finished or branches[child].motes >= WATCHED_MOTES_MIN
+        ]
+        if self._tree.parent is not None and self.report.motes >= WATCHED_MOTES_MIN:
+            awaited.append(self._tree.parent)
+        return awaited
+
+    def answer_to_probe(self, sender: int) -> Message:
+        return self.vote if self.vote and sender == self._tree.parent else self.disseminator.rank_report()
+
+    def on_report(self, sender: int, report: SubtreeReport) -> bool:
+        self._broadcast.send_to([sender])  # it has not heard the assignment
+        return False
+
+    def on_rank_report(self, sender: int, report: RankReport) -> None:
+        if sender in self._ranges.children and report == NOTHING_YET:
+            self._broadcast.send_to([sender])  # it may never have heard the assignment
+        self.disseminator.on_rank_report(sender, report)
+
+    def on_child_lost(self, child: int) -> None:
+        self.disseminator.release(child)
+
+    # Votes
+
+    def on_vote(self, sender: int, vote: Vote) -> bool:
+        self.disseminator.release(sender)
+        if sender == self._tree.parent:
+            return False
+        child = self._tree.children[sender]
+        if vote.join_nonce != child.join_nonce or not child.report or not is_within(vote, child.report):
+            self._tree.drop(sender, DropReason.INVALID_MESSAGE)
+            return False
+        child.vote = child.vote or vote
+        if child.report.motes > 1:
+            self._tree.ack(Phase.VOTE, child.join_nonce, 0)
+        self._broadcast.confirm(sender)
+        return True
+
+    def is_ready_to_vote(self, rule: SealRule) -> bool:
+        """It votes early if its subtree alone has lost so many that nothing can seal, to end the round."""
+        if self._is_finished and not self._tree.yet_to_vote():
+            return True
+        lost = sum(
+            child.report.members - (child.vote.backed if child.vote else 0)
+            for mote, child in self._tree.children.items()
+            if child.report and (child.vote or mote not in self._tree.heard_s)
+        )
+        return rule.cannot_seal(self.assignment, lost)
+
+    def cast_vote(self) -> VoteCount:
+        """Add this mote's own vote to its children's."""
+        votes = [child.vote for child in self._tree.children.values() if child.vote]
+        count = add_votes(self.assignment.batches, [*votes, self._participant.vote()])
+        self.vote = count.as_vote(self._tree.join_nonce)
+        return count
+
+
+class Ended(RoundPhase):
+    """The last phase, in which a mote tells its children how the round ended."""
+
+    def __init__(self, tree: Tree, decision: Decision, passed_children: set[int]) -> None:
+        self.decision = decision._replace(children=())
+        self._tree = tree
+        self._passed_children = passed_children
+
+    def tell_children(self, broadcast: Broadcast, ranges: IndexRanges | None) -> None:
+        """Those that have nothing at stake are left to overhear it."""
+        children = [mote for mote, _ in self._tree.living_children()]
+        if not children:
+            return
+        if ranges and self.decision.follows_votes:
+            children = [child for child in children if ranges.concerns(child, self.decision)]
+        broadcast.start(self._decision_for, children, children)
+
+    def answer_to_probe(self, sender: int) -> Message:
+        return Reject(sender) if sender == self._tree.parent else self._decision_for([sender])
+
+    def _decision_for(self, children: list[int]) -> Decision:
+        entries = (
+            2 * self._tree.children[child].join_nonce + int(child in self._passed_children)
+            for child in children
+        )
+        return self.decision._replace(children=tuple(entries))
+
+
+def passed_for(join_nonce: int, decision: Decision) -> bool | None:
+    """Whether all that this child forwarded passed. None if the decision is not addressed to it."""
+    return next((bool(entry & 1) for entry in decision.children if entry >> 1 == join_nonce), None)

@@ -1,0 +1,75 @@
+"""Putting a round together. This is the one place that knows which of the mote's parts each piece uses."""
+
+from collections.abc import Iterable
+from functools import partial
+from random import Random
+from typing import NamedTuple
+
+from frostline.formats.frames import Decision, Outcome, SubtreeReport, TreeBeacon
+from frostline.formats.survey import MoteConfig
+from frostline.mote.batch_shape import BatchShape
+from frostline.mote.disseminate.base import Disseminator
+from frostline.mote.events import Telemetry
+from frostline.mote.link.rtt import timeout_scale
+from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.repair.freshness import Freshness
+from frostline.mote.round.collect import Collector
+from frostline.mote.round.pacing import Pacing, flash_batches
+from frostline.mote.round.parent_selection import SeekingParent
+from frostline.mote.round.participant import Participant
+from frostline.mote.round.relay_cost import RelayCost, own_load
+from frostline.mote.round.reporting import Collecting
+from frostline.mote.round.root import Root, SealRule
+from frostline.mote.round.round import Round
+from frostline.mote.round.tree import Tree
+from frostline.mote.round.tree_builder import TreeBuilder
+from frostline.mote.source import Source
+from frostline.mote.storage.store import Store
+from frostline.mote.time.timers import Timers
+
+
+class RoundFactory(NamedTuple):
+    """Builds rounds. It is never handed to what it builds."""
+
+    config: MoteConfig
+    shape: BatchShape
+    strategy: type[Disseminator]
+    rng: Random
+    timers: Timers
+    radio: Transceiver
+    store: Store
+    freshness: Freshness
+    source: Source
+    telemetry: Telemetry
+
+    def new_round(self, beacon: TreeBeacon, last: Decision | None, expected: Iterable[int]) -> Round:
+        clock = self.store.clock
+        timers = Timers(clock, self.timers, timeout_scale(beacon.timeout_eighths))
+        participant = Participant(
+            self.config, self.shape, self.store, self.freshness, self.source, self.telemetry, beacon, last
+        )
+        electorate = self.freshness.roster.electorate(participant.stripe)
+        rule = SealRule(self.config.quorum, electorate, self.shape, self.strategy)
+        tree = Tree(self.radio, timers, self.telemetry)
+        load = own_load(self.radio, has_just_booted=last is None)
+        cost = RelayCost(self.config, self.strategy, self.rng, self.radio, load, last)
+        is_cut_off = last is not None and last.outcome == Outcome.STORED_UNSEALED
+        return Round(
+            participant=participant,
+            tree=tree,
+            builder=TreeBuilder(tree, cost, beacon, expected, is_cut_off),
+            seeking=SeekingParent(tree, clock, self.rng, load, self.store.is_first_boot),
+            collecting=Collecting(participant, tree, Collector(self.store, self.shape.readings), cost),
+            seal_rule=rule,
+            new_root=partial(self.new_root, beacon.nonce, rule, last),
+            new_disseminator=partial(self.strategy, self.shape, self.rng, self.radio, timers),
+            telemetry=self.telemetry,
+        )
+
+    def new_root(
+        self, nonce: int, rule: SealRule, last: Decision | None, report: SubtreeReport, grew_s: float
+    ) -> Root:
+        room = flash_batches(self.store, self.shape)
+        pacing = Pacing(self.config, self.shape, self.rng, self.radio.neighbours, room, last, report, grew_s)
+        previous = self.freshness.last_round_of(nonce % self.config.stripes)
+        return Root(nonce, previous, rule, pacing, self.telemetry)

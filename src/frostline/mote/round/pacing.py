@@ -1,0 +1,166 @@
+"""What a root says of the next round: when it begins, at which root, and how much of the backlog it takes.
+
+None of this bears on the safety of a seal.
+"""
+
+from math import log, sqrt
+from random import Random
+
+from frostline.formats.frames import BATCHES_MAX, FULL_SHARE, Assignment, Decision, Outcome, SubtreeReport
+from frostline.formats.reading import TICK_S
+from frostline.formats.survey import HOUR_S, MoteConfig
+from frostline.mote.batch_shape import BatchShape
+from frostline.mote.link.neighbours import NeighbourTable
+from frostline.mote.round.relay_cost import LOAD_PER_E_FOLD, seconds_to_fill_backbone
+from frostline.mote.seal_bound import usual_slack
+from frostline.mote.storage.store import Store
+
+_SEAL_WITHIN_S = 88 * 60  # promise 7 gives 90 minutes
+_ROUNDS_TO_SEAL = 2.7  # a reading must outlast a round that fails slowly, and the one that follows
+_PERIOD_MAX_S = 57 * 60
+_PERIOD_MIN_S = 25 * 60  # for want of frames; any closer, and growing trees would eat the gain
+_WARY_PERIOD_S = 35 * 60  # no closer, or three rounds would draw on one hour's frames
+_PERIOD_GROWTH = 1.4  # from one calm period to the next
+_UNSEALED_PERIOD_S = (
+    25 * 60,
+    50 * 60,
+)  # drawn at random, or the sides of a healed partition might never meet
+_REST_S = 90  # after a round, while its decision travels
+_REST_SHARE = 6  # and longer by one part in so many of what the round took
+_YIELD_S = 10 * 60  # at most, to a rival round that had more of the mesh
+_SLOT_STEPS = 5  # between batches, were no frame ever lost
+_GROWTH_MIN_S = 120  # to grow the tree and collect the reports,
+_GROWTH_PER_MOTE_S = 5.5  # and more for each mote across the basin
+_BUSIEST_LOAD_MIN = LOAD_PER_E_FOLD  # no offset makes the busiest neighbourhood cheaper than this
+_COST_OFFSET_MAX = 1 << 12
+_CALM = Decision(Outcome.SEALED, passed=1, due_ticks=_PERIOD_MAX_S // TICK_S)  # assumed after a boot
+
+
+def flash_batches(store: Store, shape: BatchShape) -> int:
+    """Batches that fit now and still leave room, in every hour to come, for the survey's usual rate.
+
+    Stripes take turns, so the root's own flash stands for that of any.
+    """
+    if not store.has_index_room():
+        return 0
+    retention_s = store.retention.period_s
+    bytes_per_s = store.retention.flash_bytes / retention_s
+    room = least = store.room_bytes()
+    expiries = sorted(
+        (max(retention_s - store.clock.age_s(index.created), 0), index.pinned_bytes)
+        for index in store.protected()
+    )
+    for left_s, freed in expiries:
+        least = min(least, int(room - left_s * bytes_per_s))
+        room += freed
+    least = min(least, int(room - retention_s * bytes_per_s))
+    usual = min(int(HOUR_S * bytes_per_s), store.room_bytes())
+    return max(least, usual, 0) // shape.footprint
+
+
+class Pacing:
+    """Works from the whole tree's `report`, the `last` decision, and how long the tree took to grow."""
+
+    def __init__(
+        self,
+        config: MoteConfig,
+        shape: BatchShape,
+        rng: Random,
+        neighbours: NeighbourTable,
+        flash_batches: int,
+        last: Decision | None,
+        report: SubtreeReport,
+        grew_s: float,
+    ) -> None:
+        self.report = report
+        self.last = last or _CALM
+        self.flash_batches = flash_batches
+        self._config = config
+        self._shape = shape
+        self._rng = rng
+        self._neighbours = neighbours
+        self._grew_s = grew_s
+
+    def slot_steps(self) -> int:
+        return round(_SLOT_STEPS / self._neighbours.typical_prr**2)
+
+    def after_abort(self, decision: Decision, absent: float) -> Decision:
+        """Of two rounds that split the mesh, the one from which fewer are `absent` should retry first."""
+        wait_s = _REST_S + absent * self._rng.uniform(0, _YIELD_S)
+        return self._with_costs(decision._replace(due_ticks=int(wait_s // TICK_S)))
+
+    def after_votes(
+        self, decision: Decision, assignment: Assignment, backed: list[int], took_s: float
+    ) -> Decision:
+        soonest_s = took_s + (_REST_S + took_s / _REST_SHARE)
+        backlog_share = 0
+        if decision.outcome != Outcome.SEALED:
+            period_s = max(self._period_unsealed_s(soonest_s), soonest_s)
+        elif decision.passed != assignment.every_batch:
+            period_s = soonest_s
+        else:
+            period_s = max(self._period_sealed_s(assignment, backed, took_s), soonest_s)
+            backlog_share = self._backlog_share(period_s)
+        return self._with_costs(decision)._replace(
+            due_ticks=int(period_s // TICK_S),
+            took_ticks=round(took_s / TICK_S),
+            next_root=1 + self._rng.randrange(assignment.indexed),
+            backlog_share=backlog_share,
+        )
+
+    def _with_costs(self, decision: Decision) -> Decision:
+        """Relay costs are paid in time. Where they make the tree slow to grow, all are lowered alike."""
+        target_s = _GROWTH_MIN_S + _GROWTH_PER_MOTE_S * sqrt(self._config.deployed)
+        offset = self.last.cost_offset + round(LOAD_PER_E_FOLD * log(max(self._grew_s, 1) / target_s))
+        mean = self.report.log_load_sum // self.report.motes
+        offset_max = min(self.report.log_load_max - mean - _BUSIEST_LOAD_MIN, _COST_OFFSET_MAX)
+        return decision._replace(mean_log_load=mean, cost_offset=max(min(offset, offset_max), 0))
+
+    def _period_unsealed_s(self, soonest_s: float) -> float:
+        """The trouble may be brief, so the first rounds that cannot seal come soon after one another."""
+        before_s = self.last.due_ticks * TICK_S if self.last.outcome == Outcome.STORED_UNSEALED else 0
+        soon_s = max(2 * before_s, soonest_s) + self._rng.uniform(0, _YIELD_S / 2)
+        return min(soon_s, self._rng.uniform(*_UNSEALED_PERIOD_S) / self._config.stripes)
+
+    def _period_sealed_s(self, assignment: Assignment, backed: list[int], took_s: float) -> float:
+        report = self.report
+        stripes = self._config.stripes
+        if report.backlog and self.last.outcome == Outcome.STORED_UNSEALED:
+            return 0.0
+        filling_s = seconds_to_fill_backbone(self._config, self._shape, self._neighbours.typical_prr)
+        period_s = min(
+            _SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s,
+            self._period_max_s(backed) / stripes,
+            max(filling_s, _PERIOD_MIN_S / stripes),
+        )
+        if report.backlog > self._shape.readings or report.batches > assignment.batches:
+            return max(min(period_s, _WARY_PERIOD_S / stripes), self._back_off_s())
+        return period_s
+
+    def _back_off_s(self) -> float:
+        """With stripes, rounds come so close that their trees alone would use up a spent neck's frames."""
+        usual = self._config.stripe_readings_per_hour / self._shape.readings
+        is_starved = 2 * self.report.batch_budget < min(self.report.batches, usual)
+        return min(2 * self.last.due_ticks * TICK_S, _PERIOD_MIN_S) if is_starved else 0
+
+    def _period_max_s(self, backed: list[int]) -> float:
+        """For one stripe. Trouble seldom comes alone: after any, rounds come closer, so that two may fail."""
+        members = self.report.members
+        troubled = max(self.report.unproven, members - min(backed, default=members))
+        if self.last.outcome != Outcome.SEALED or 2 * troubled > usual_slack(self._config.quorum):
+            return _WARY_PERIOD_S
+        last_s = self.last.due_ticks * TICK_S * self._config.stripes
+        return min(max(_PERIOD_GROWTH * last_s, _WARY_PERIOD_S), _PERIOD_MAX_S)
+
+    def _backlog_share(self, period_s: float) -> int:
+        """At a neck any two rounds in a row draw on one budget, so each may take half of it."""
+        report = self.report
+        two_rounds = report.batch_budget + self.last.passed.bit_count()
+        batches = min(two_rounds / 2, self.flash_batches, BATCHES_MAX)
+        size = self._shape.readings
+        # Room is kept for as many new readings as this round met, or a narrow neck would have none to spare.
+        met = report.batches * size - report.backlog * self.last.backlog_share / FULL_SHARE
+        fresh = min(self._config.readings_per_hour * period_s / HOUR_S, max(met, 0))
+        # Some always goes, or the last few readings, too few to hurry for, could wait for ever.
+        spare = max(batches * size - fresh, size)
+        return min(max(int(FULL_SHARE * spare / max(report.backlog, 1)), 0), FULL_SHARE)

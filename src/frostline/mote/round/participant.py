@@ -1,0 +1,178 @@
+"""A mote as a participant in the commit: all that a round takes from its flash, and all that it puts there.
+
+The order of the writes is what makes a seal safe. Codewords are synced before the vote that stands for them,
+and a reading is marked sealed only by a decision that says so. A reboot forgets this object, and with it
+which codewords were stored, so the next boot cannot vote for them.
+"""
+
+from enum import Enum, auto
+
+from frostline.formats.batch import BatchName, pack_batch
+from frostline.formats.frames import FULL_SHARE, Assignment, Decision, Outcome, RoundName, TreeBeacon, Vote
+from frostline.formats.reading import TICK_S
+from frostline.formats.records import ReadingState
+from frostline.formats.survey import MoteConfig
+from frostline.mote.batch_shape import BatchShape
+from frostline.mote.events import RoundEnded, Telemetry
+from frostline.mote.repair.freshness import Freshness
+from frostline.mote.source import Source
+from frostline.mote.storage.index import OwnReading
+from frostline.mote.storage.store import Store
+from frostline.mote.time.clock import LAST_S, NEVER
+
+
+class Role(Enum):
+    """What a mote does for one round."""
+
+    RELAY_ONLY = auto()  # it is of another stripe, and stores nothing
+    NON_VOTING = auto()  # it stores codewords, but is not on the round's roster
+    MEMBER = auto()
+
+
+class Participant:
+    """One mote's own stake in one round. `last` is the last decision that it heard since its boot."""
+
+    def __init__(
+        self,
+        config: MoteConfig,
+        shape: BatchShape,
+        store: Store,
+        freshness: Freshness,
+        source: Source,
+        telemetry: Telemetry,
+        beacon: TreeBeacon,
+        last: Decision | None,
+    ) -> None:
+        self.config = config
+        self.clock = store.clock
+        self.name = RoundName(beacon.start_tick, beacon.nonce)
+        self.stripe = beacon.nonce % config.stripes
+        self.role = Role.RELAY_ONLY  # until it reports
+        self.joined_s = self.clock.monotonic_s
+        self.missed_something = False  # so that it should ask its neighbours for codewords
+        self._joined_gap_s = self.clock.gap_s
+        self._joined_correction_s = self.clock.correction_s
+        self._shape = shape
+        self._store = store
+        self._freshness = freshness
+        self._source = source
+        self._telemetry = telemetry
+        self._last = last
+        self._membership = freshness.membership_in(beacon.nonce, beacon.roster_version)
+        self._sent: list[OwnReading] = []
+        self._held_back = 0
+        self._assignment: Assignment | None = None
+        self._agrees_with_root = False  # on which round came before
+        self._assigned = NEVER  # the timestamp of this round's codewords
+        self._room = 0  # for codewords
+        self._stored = 0  # the batches of which a codeword has been written
+
+    @property
+    def elapsed_s(self) -> float:
+        return self.clock.monotonic_s - self.joined_s
+
+    def elapsed_max_s(self) -> int:
+        """How long ago it can have entered the round in true time, allowing for gaps in its clock."""
+        slept_s = self.clock.gap_s - self._joined_gap_s
+        if slept_s:  # its clock may have lost time meanwhile, as far as the drone has since put it forward
+            slept_s += max(self.clock.correction_s - self._joined_correction_s, 0)
+        return int(min(self.elapsed_s + max(slept_s, 0), LAST_S)) + 1
+
+    # Reporting
+
+    def take_role(self) -> None:
+        self._membership = self._freshness.membership_in(self.name.nonce, self._membership.roster_version)
+        if self.stripe == self.config.stripe:
+            self.role = Role.MEMBER if self._membership.is_member else Role.NON_VOTING
+
+    @property
+    def is_unproven(self) -> bool:
+        """Whether it is a member that has just booted or rejoined, and so must hear the decision."""
+        return self.role is Role.MEMBER and self._freshness.awaits_continuity
+
+    def choose_readings(self) -> tuple[list[OwnReading], int]:
+        """Its own readings for this round, and the size of its backlog."""
+        last = self._last
+        can_seal = last is None or last.outcome == Outcome.SEALED
+        self._sent, backlog = self._source.choose(can_seal, last.backlog_share / FULL_SHARE if last else 0)
+        self._held_back = max(len(self._store.pending) - len(self._sent), 0)
+        return self._sent, backlog
+
+    # Preparing
+
+    def take_assignment(self, assignment: Assignment) -> None:
+        self._assignment = assignment
+        self.clock.note_root_time(self.name.start_tick * TICK_S, self.joined_s)
+        self._assigned = self.clock.timestamp()
+        if self.role is not Role.RELAY_ONLY:
+            self._room = self._store.room_bytes() // self._shape.footprint
+        if assignment.can_seal:
+            self._note_previous(assignment.previous)
+
+    def _note_previous(self, previous: int) -> None:
+        if self.role is Role.RELAY_ONLY:
+            self._freshness.note_relayed(self.name.nonce)
+            return
+        if not self._freshness.is_counted(self._membership):
+            self.role = Role.NON_VOTING
+        if previous not in (0, self._store.last_vote):
+            self.missed_something = all(name.nonce != previous for name in self._store.rounds)
+        self._agrees_with_root = previous == self._store.last_vote != 0
+
+    def _batch_name(self, number: int) -> BatchName:
+        assert self._assignment
+        return BatchName(*self.name, number, self._assignment.max_age_hours)
+
+    def pack(self, number: int, readings: list[bytes]) -> bytes:
+        """The content of a batch that was closed here."""
+        name = self._batch_name(number)
+        return pack_batch(self.config.mesh_key, name, readings, self._shape.coefficient_bytes)
+
+    def store_codeword(self, number: int, row: bytes) -> None:
+        if self._room > 0 and self._store.add_codeword(self._batch_name(number), self._assigned, row):
+            self._room -= 1
+            self._stored |= 1 << number
+
+    def vote(self) -> Vote:
+        """What this mote alone may be counted for. That is nothing until its flash is synced."""
+        assert self._assignment
+        if not self._assignment.can_seal or self.role is Role.RELAY_ONLY:
+            return Vote()
+        is_witness = self._freshness.note_vote(self._membership, self._assignment.previous)
+        lacking = self._assignment.every_batch & ~self._stored
+        if not self._freshness.make_durable():
+            return Vote()
+        if self.role is Role.NON_VOTING:
+            return Vote(non_voting=0 if lacking else 1)
+        return Vote(backed=1, witnesses=int(is_witness), short=lacking)
+
+    # Committing
+
+    def take_decision(self, decision: Decision, passed: list[OwnReading]) -> None:
+        """Put the outcome on flash, and seal the own readings that `passed`. May raise OSError."""
+        assignment = self._assignment
+        holds_all = decision.follows_votes and not decision.sealed & ~self._stored
+        if assignment and assignment.can_seal and self.role is not Role.RELAY_ONLY:
+            self.missed_something |= not holds_all or self._may_have_missed_a_round(decision)
+        sealed: list[OwnReading] = []
+        if assignment and decision.follows_votes:
+            for reading in self._sent if decision.outcome == Outcome.SEALED else passed:
+                reading.was_sent = True
+            sealed = passed if decision.sealed else []
+            self._store.set_outcome(self.name, decision.sealed)
+            self._source.finalise(sealed, ReadingState.SEALED)
+            if decision.proves_continuity:
+                self._freshness.confirm_continuity(self.name.nonce, holds_all)
+        if decision.outcome != Outcome.PARENT_LOST:
+            outcome = Outcome(decision.outcome).name
+            event = RoundEnded(self.name.nonce, outcome, len(self._sent), len(sealed), self._held_back)
+            self._telemetry.report(event)
+
+    def _may_have_missed_a_round(self, decision: Decision) -> bool:
+        """One that its root missed too. Of many rounds that prove no continuity, only the first is a sign."""
+        was_unproven = self._last is not None and _lacks_continuity(self._last)
+        return self._agrees_with_root and _lacks_continuity(decision) and not was_unproven
+
+
+def _lacks_continuity(decision: Decision) -> bool:
+    return decision.outcome == Outcome.SEALED and not decision.proves_continuity

@@ -1,0 +1,57 @@
+"""Asking the neighbours whether a round is due, so that one mote which missed a decision starts none."""
+
+from collections.abc import Callable
+from math import inf
+from random import Random
+
+from frostline.formats.frames import RoundQuery, RoundReply
+from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
+from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.time.timers import STEP_S, Timers
+
+_ASKING_STEPS = 3
+_FRESH_S = 60  # a reply later than this may be a replay
+_QUERIES_MAX = 8  # that await a reply
+
+
+class RoundQueries:
+    """Sends this mote's queries, and replies to those of its neighbours."""
+
+    def __init__(self, radio: Transceiver, timers: Timers, rng: Random) -> None:
+        self._radio = radio
+        self._timers = timers
+        self._rng = rng
+        self._retransmitter = Retransmitter(timers)
+        self._nonce = 0
+        self._asked_s = -inf
+        self._unanswered: dict[int, RoundQuery] = {}  # by sender
+
+    def ask(self) -> None:
+        self._nonce = self._rng.getrandbits(28)
+        self._asked_s = self._timers.now_s
+        tries = self._radio.neighbours.tries_to_reach_any()
+        policy = RetryPolicy(tries, STEP_S * _ASKING_STEPS / tries)
+        self._retransmitter.start(self._send_query, policy, self._retransmitter.stop)
+
+    def _send_query(self) -> None:
+        self._radio.send(RoundQuery(self._nonce))
+
+    def take_reply(self, reply: RoundReply) -> bool:
+        """Return whether it answers this mote's last query."""
+        is_fresh = reply.nonce == self._nonce and self._timers.now_s - self._asked_s <= _FRESH_S
+        if is_fresh:
+            self._retransmitter.stop()
+        return is_fresh
+
+    def answer(self, sender: int, query: RoundQuery, due_in_s: Callable[[], int]) -> None:
+        """Reply after a random delay, unless `due_in_s` then gives 0."""
+        if len(self._unanswered) < _QUERIES_MAX:
+            self._unanswered[sender] = query
+            self._due_in_s = due_in_s
+            self._timers.within(self._rng.uniform(0, STEP_S / 2), self._send_replies)
+
+    def _send_replies(self) -> None:
+        if due_in_s := self._due_in_s():
+            for query in self._unanswered.values():
+                self._radio.send(RoundReply(query.nonce, due_in_s))
+        self._unanswered.clear()

@@ -1,0 +1,93 @@
+"""Reliable delivery over one link of the tree: a message is retransmitted until it is seen to have arrived.
+
+The sign is an `Ack`, or else the peer's own next message, which this mote overhears.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from frostline.formats.frames import Message, Phase, SubtreeReport, Vote
+from frostline.mote.events import DropReason, LeaveReason
+from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
+from frostline.mote.link.transceiver import COALESCE_S
+from frostline.mote.round.tree import Tree
+
+_CHILDREN_PER_FRAME = 8
+
+
+class Convergecast:
+    """Sends the report, and later the vote, to the parent. If it never answers, the mote leaves the round."""
+
+    def __init__(self, tree: Tree) -> None:
+        self._tree = tree
+        self._retransmitter = Retransmitter(tree.timers)
+        self._phase = Phase.REPORT  # of the message that it sent last
+
+    def send_report(self, report: SubtreeReport) -> None:
+        self._start(Phase.REPORT, report, COALESCE_S if report.motes == 1 else 0)
+
+    def send_vote(self, vote: Vote, is_leaf: bool) -> None:
+        if is_leaf:
+            self._tree.radio.send(vote)  # its parent will probe if this is lost
+        else:
+            self._start(Phase.VOTE, vote, 0)
+
+    def confirm(self, sender: int, phase: int) -> None:
+        if sender == self._tree.parent and phase == self._phase:
+            self.stop()
+
+    def stop(self) -> None:
+        self._retransmitter.stop()
+
+    def _start(self, phase: Phase, message: Message, slack_s: float) -> None:
+        tree = self._tree
+        assert tree.parent is not None
+        self._phase = phase
+        tree.forget_acks(phase)  # the children will overhear this, which says as much
+        tries, wait_s = tree.radio.neighbours.retry_policy(tree.parent)
+        send = partial(self._send, message, tree.parent)
+        give_up = partial(tree.leave, LeaveReason.PARENT_LOST)
+        self._retransmitter.start(send, RetryPolicy(tries, wait_s + slack_s), give_up)
+
+    def _send(self, message: Message, parent: int) -> None:
+        self._tree.radio.send(message)
+        self._tree.detours.note_question(parent)
+
+
+class Broadcast:
+    """Sends the assignment, and later the decision, to the children. One that never answers is dropped."""
+
+    def __init__(self, tree: Tree) -> None:
+        self._tree = tree
+        self._retransmitter = Retransmitter(tree.timers)
+        self._unconfirmed: list[int] = []
+        self._first: list[int] | None = None  # those to whom the first transmission goes
+
+    def start(
+        self, message_for: Callable[[list[int]], Message], children: list[int], must_hear: list[int]
+    ) -> None:
+        self._message_for = message_for
+        self._first = children
+        self._unconfirmed = list(must_hear)
+        policy = max(map(self._tree.radio.neighbours.retry_policy, must_hear), default=RetryPolicy(1))
+        self._retransmitter.start(self._transmit, policy, self._give_up)
+
+    def _transmit(self) -> None:
+        self.send_to(self._unconfirmed if self._first is None else self._first)
+        self._first = None
+        for child in self._unconfirmed:
+            self._tree.detours.note_question(child)
+
+    def send_to(self, children: list[int]) -> None:
+        for at in range(0, max(len(children), 1), _CHILDREN_PER_FRAME):
+            self._tree.radio.send(self._message_for(children[at : at + _CHILDREN_PER_FRAME]))
+
+    def confirm(self, child: int) -> None:
+        if child in self._unconfirmed:
+            self._unconfirmed.remove(child)
+            if not self._unconfirmed:
+                self._retransmitter.stop()
+
+    def _give_up(self) -> None:
+        for child in list(self._unconfirmed):
+            self._tree.drop(child, DropReason.SILENT)

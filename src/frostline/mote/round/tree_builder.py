@@ -1,0 +1,131 @@
+"""Extending the tree: a mote that has a place in it sends beacons, and accepts children for a while.
+
+It first waits in proportion to its cost as a relay. A mote with few neighbours left outside the tree waits
+longer, so that few motes relay at all. It begins only once its parent has answered, so every link of the tree
+has worked both ways.
+"""
+
+from collections.abc import Iterable
+
+from frostline.formats.frames import Join, Phase, Reject, TreeBeacon
+from frostline.mote.link.neighbours import NEIGHBOURS_MAX, percent
+from frostline.mote.round.relay_cost import RelayCost
+from frostline.mote.round.tree import Tree
+from frostline.mote.time.timers import STEP_S, Action
+
+HOP_S = 0.4 * STEP_S  # the wait that stands for a cost of one hop
+ANSWER_S = HOP_S / 4  # so that one answer serves all who ask at once
+LINK_WAIT_MAX_S = 30 * STEP_S  # before a mote answers a beacon
+JOIN_NONCES = 1 << 34  # so that no reboot draws a nonce of an earlier boot; twice a nonce fits five bytes
+_DOUBLING_NEIGHBOURS = 4.0  # with so many left outside the tree, a mote's cost is doubled
+_RELAY_WAIT_MAX_S = 30 * STEP_S
+_FIRST_REPEAT_S = 12 * STEP_S
+_REPEAT_S = 2 * STEP_S
+_REPEATS_MAX = 10
+_REPEATS_WHEN_CUT_OFF = 6  # with the first beacon, 99% cross a link that delivers half
+# Children may join for this long. It adds to a round once, not at every hop, so it can be generous.
+OPEN_S = _FIRST_REPEAT_S + _REPEATS_MAX * _REPEAT_S + LINK_WAIT_MAX_S
+
+
+class TreeBuilder:
+    """A mote as a parent. It repeats its beacon until it has heard the `expected` neighbours in the round."""
+
+    def __init__(
+        self, tree: Tree, cost: RelayCost, beacon: TreeBeacon, expected: Iterable[int], is_cut_off: bool
+    ) -> None:
+        self.is_open = False  # to new children
+        self._tree = tree
+        self._radio = tree.radio
+        self._timers = tree.timers
+        self._cost = cost
+        self._beacon = beacon
+        self._expected = set(expected)
+        self._in_round: set[int] = set()  # neighbours
+        # A part too small to seal cannot know which of its motes has a way to the rest, so all repeat.
+        self._repeats_min = _REPEATS_WHEN_CUT_OFF if is_cut_off else 0
+        self._repeats = 0
+        self._began_s = tree.timers.now_s
+        self._earliest_s = 0.0  # for its beacon
+        self._cost_s = 0.0
+        self._penalty_s = 0.0
+
+    @property
+    def age_s(self) -> float:
+        """How long ago this mote first heard of the tree, in the round's time."""
+        return self._timers.now_s - self._began_s
+
+    def start_as_root(self, on_closed: Action) -> None:
+        self.is_open = True
+        self._on_closed = on_closed
+        self._send_first_beacon()
+
+    def start(self, delay_s: float, on_closed: Action) -> None:
+        self.is_open = True
+        self._on_closed = on_closed
+        self._cost_s = self._cost.relay_cost() * HOP_S
+        self._penalty_s = self._cost.budget_penalty(self._timers.timeout_scale) * HOP_S
+        self._earliest_s = self._timers.now_s + delay_s
+        self._await_turn()
+
+    def stop(self) -> None:
+        self.is_open = False
+        self._timers.cancel(self._await_turn)
+        self._timers.cancel(self._repeat)
+
+    def note_in_round(self, mote: int) -> None:
+        table = self._radio.neighbours.table
+        if mote in table:
+            if len(self._in_round) >= 2 * NEIGHBOURS_MAX:  # in a crowd that table turns over
+                self._in_round.intersection_update(table)
+            self._in_round.add(mote)
+
+    def _await_turn(self) -> None:
+        neighbours = self._radio.neighbours
+        outside = sum(
+            1 if neighbours.is_usable(mote) else 0.2
+            for mote, link in neighbours.table.items()
+            if mote not in self._in_round and link.frames
+        )
+        if not outside and not self._repeats_min and self._expected <= self._in_round:
+            self._close()
+            return
+        wait_s = self._cost_s * (1 + _DOUBLING_NEIGHBOURS / max(outside, 0.5)) + self._penalty_s
+        left_s = self._earliest_s + min(wait_s, _RELAY_WAIT_MAX_S) - self._timers.now_s
+        if left_s > HOP_S / 20:
+            self._timers.after(left_s, self._await_turn)
+        else:
+            self._send_first_beacon()
+
+    def _send_first_beacon(self) -> None:
+        self._radio.send(self._beacon)
+        self._timers.after(_FIRST_REPEAT_S, self._repeat)
+        self._timers.after(OPEN_S, self._close)
+
+    def _repeat(self) -> None:
+        if self._repeats < (_REPEATS_MAX if self._expected - self._in_round else self._repeats_min):
+            self._repeats += 1
+            self._radio.send(self._beacon)
+            self._timers.after(_REPEAT_S, self._repeat)
+
+    def _close(self) -> None:
+        self.is_open = False
+        self._on_closed()
+
+    def on_join(self, sender: int, join: Join) -> None:
+        radio = self._radio
+        if link := radio.neighbours.table.get(sender):
+            link.load = join.load
+            radio.rtt.note_measurement(join.timeout_eighths)
+        if join.to != radio.mote:
+            return
+        if link:
+            link.take_report(join.prr_in / 100)
+            link.told = min(join.prr_out / 100, 1.0)
+        is_child = sender in self._tree.children
+        may_join = (self.is_open or is_child) and join.join_nonce < JOIN_NONCES
+        if link and self.is_open and not is_child and radio.neighbours.is_mistaken(sender):
+            radio.send(Reject(sender, percent(link.prr_in)))
+        elif may_join and self._tree.adopt(sender, join.join_nonce):
+            self._tree.ack(Phase.JOIN, join.join_nonce, ANSWER_S, join.attempt & 0x7F)
+        else:
+            radio.send(Reject(sender))
