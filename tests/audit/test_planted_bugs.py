@@ -17,7 +17,7 @@ from frostline.formats.frames import RosterRequest
 from frostline.formats.records import ReadingState
 from frostline.formats.survey import MoteConfig
 from frostline.mote import seal_bound
-from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.link.budget import TxBudget
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.repair.freshness import Freshness
@@ -36,7 +36,7 @@ class Rotten(Mote):
     def __init__(self, config: MoteConfig, *rest: Any) -> None:
         super().__init__(config, *rest)
         if config.mote in ROTTEN:
-            stock, rows, readings = self._stock, self._stock.rows, self._stock.readings
+            stock, rows, readings = self._view, self._view.rows, self._view.readings
             stock.rows = lambda *which: tuple(map(flipped, rows(*which)))
             stock.readings = lambda which: (own._replace(raw=flipped(own.raw)) for own in readings(which))
 
@@ -128,7 +128,7 @@ def trust_the_first_codewords(patch: Patch) -> None:
 
 
 def keep_no_frame_budget(patch: Patch) -> None:
-    patch.setattr(Transceiver, "spent", lambda radio: 0)
+    patch.setattr(TxBudget, "spent", lambda budget: 0)
 
 
 def never_seal(patch: Patch) -> None:

@@ -57,7 +57,7 @@ class _Siege:
         real_per_hostile = rng.choice([0.1, 1, 4])
         for _ in range(cases):
             running = host.mote.election.running
-            self._reached[f"at {running.stage.name}" if running else "between rounds"] += 1
+            self._reached[f"at {running.state.name}" if running else "between rounds"] += 1
             self._play(Input("receive_frame", self._hostile_frame(), host.clock_s))
             assert_within_caps(host.mote)
             self._go_on(int(rng.random() + real_per_hostile))
@@ -82,7 +82,7 @@ class _Siege:
                 self._desk.wait(1)
 
     def _play(self, event: Input) -> None:
-        """Also eavesdrop both ways, for the tokens and nonces that the mote will ask for."""
+        """Also eavesdrop both ways, for the nonces that the mote will ask for."""
         host = self._desk
         host.sent.clear()
         with suppress(Refused):

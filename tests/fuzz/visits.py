@@ -49,13 +49,13 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
     host = trace.boot()
     host.play(trace.events[: rng.randrange(len(trace.events))])
     key = host.config.own_key
-    lines = list(host.mote._stock.index())
+    lines = list(host.mote._view.index())
     likely = [0, 1, 255, *(field for line in lines for field in line)]
     for _ in range(cases):
         assert host.call(
             "handle_request", visit.Exchange(key, b"", visit.OpenRequest(rng.randbytes(8))).request_frame(0)
         )
-        challenge = host.mote._serving._challenge
+        challenge = host.mote._visit_server._challenge
         request = invent(rng, rng.choice(get_args(visit.Request)), likely)
         if isinstance(request, visit.FetchRequest | visit.DumpRequest) and lines and rng.random() < 0.7:
             line = rng.choice(lines)

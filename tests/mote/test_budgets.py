@@ -57,7 +57,7 @@ def test_a_crowd_of_children_with_readings_fits() -> None:
         host.wait(1)
     for child in range(1, 1_000):
         host.hear(child, blank(Hello))
-        host.hear(child, blank(Join, token=child))
+        host.hear(child, blank(Join, join_nonce=child))
         for number in range(18):
             host.hear(child, Fragment(number, bytes(FRAGMENT_BYTES)))
     assert len(host.mote.election.round.tree.children) == CHILDREN_MAX
@@ -80,7 +80,7 @@ def test_huge_numbers_from_neighbours_overfill_no_frame() -> None:
     while not host.said(TreeBeacon):
         host.wait(1)
     for child in range(1, 30):
-        host.hear(child, blank(Join, token=huge - child))
+        host.hear(child, blank(Join, join_nonce=huge - child))
     host.wait(HOUR_S)
 
 

@@ -18,15 +18,15 @@ class Stuck(random.Random):
         return 0
 
 
-def test_two_parents_never_know_a_mote_by_one_token() -> None:
-    """Or both would take its census and its pledge, and its whole subtree would be counted twice."""
+def test_two_parents_never_know_a_mote_by_one_nonce() -> None:
+    """Or both would take its report and its vote, and its whole subtree would be counted twice."""
     host = MoteHost(rng=Stuck(1))
     for parent in 1, 2:
         host.hear(parent, TreeBeacon(0, 1, 0, 8))
         host.wait(65)
         host.hear(parent, Reject(0))
-    tokens = {join.to: join.token for join in host.said(Join)}
-    assert tokens[1] != tokens[2]
+    nonces = {join.to: join.join_nonce for join in host.said(Join)}
+    assert nonces[1] != nonces[2]
 
 
 def test_joins_that_nobody_answers_leave_most_of_the_budget_and_never_stop_for_long() -> None:
@@ -43,18 +43,18 @@ def test_joins_that_nobody_answers_leave_most_of_the_budget_and_never_stop_for_l
     assert radio.budget.spent() < FRAMES_PER_HOUR / 4
 
 
-class FewTokens(random.Random):
-    """Tokens from so few that siblings often draw the same. A mote's own lie a multiple of 64 apart."""
+class FewNonces(random.Random):
+    """Nonces from so few that siblings often draw the same. A mote's own lie a multiple of 64 apart."""
 
     def randrange(self, *bounds: int) -> int:
         return 64 * super().randrange(8) if bounds == (1 << 20,) else super().randrange(*bounds)
 
 
-def test_a_mote_that_draws_a_siblings_token_seals_nothing_falsely(tmp_path: Path) -> None:
+def test_a_mote_that_draws_a_siblings_nonce_seals_nothing_falsely(tmp_path: Path) -> None:
     """Its parent's answer to the sibling looks like one to it, and the parent may never have heard it."""
 
     def unlucky(config: MoteConfig, flash: Flash, rng: random.Random, *rest: Any) -> Mote:
-        return Mote(config, flash, FewTokens(rng.random()), *rest)
+        return Mote(config, flash, FewNonces(rng.random()), *rest)
 
     season = {"hours": 12, "radio": {"neighbours": 10, "loss": 0.4}, "flight": [{"at": 12}]}
     simulator = small_mesh(tmp_path, DEFAULT_PROTOCOL, unlucky, **season)

@@ -12,22 +12,22 @@ from tests.support.mote_host import MoteHost, blank
 
 def known(neighbours: NeighbourTable, mote: int, prr_in: float, prr_out: float) -> None:
     for frame in range(1, 41):
-        neighbours.heard(mote, round(frame / prr_in) % 256)
+        neighbours.note_frame(mote, round(frame / prr_in) % 256)
     neighbours[mote].take_report(prr_out)
 
 
 def test_the_frames_missed_before_the_first_count() -> None:
     neighbours = NeighbourTable(0)
     known(neighbours, 1, 1, 1)
-    neighbours.heard(2, 1)
-    neighbours.heard(3, 12)
+    neighbours.note_frame(2, 1)
+    neighbours.note_frame(3, 12)
     assert neighbours[3].prr_in < 0.1 < 0.3 < neighbours[2].prr_in
 
 
 def test_a_mote_that_has_just_booted_missed_nothing() -> None:
     neighbours = NeighbourTable(0)
     for sequence in range(100, 108):
-        neighbours.heard(1, sequence)
+        neighbours.note_frame(1, sequence)
     assert neighbours[1].prr_in > 0.8
 
 
@@ -35,8 +35,8 @@ def test_a_report_is_believed_and_a_replayed_one_is_not() -> None:
     neighbours = NeighbourTable(0)
     known(neighbours, 1, 0.5, 0.5)
     for sequence, percent in (81, 30), (20, 90):
-        neighbours.heard(1, sequence)
-        neighbours.hear_hello(1, blank(Hello, flags=HELLO_ALL, links=(0, percent)))
+        neighbours.note_frame(1, sequence)
+        neighbours.on_hello(1, blank(Hello, flags=HELLO_ALL, links=(0, percent)))
     assert neighbours[1].prr_out == pytest.approx(0.3)
 
 
@@ -44,9 +44,9 @@ def test_replays_of_any_age_do_not_make_a_good_link_look_grey() -> None:
     link, rng = LinkEstimator(0), random.Random(1)
     estimates = []
     for sequence in range(1, 2_000):
-        link.hear(sequence % 256)
+        link.note_sequence(sequence % 256)
         if rng.random() < 0.1:
-            link.hear(rng.randrange(256))
+            link.note_sequence(rng.randrange(256))
         estimates.append(link.prr_in)
     assert min(estimates[50:]) > 0.55
 
@@ -55,7 +55,7 @@ def test_replays_of_any_age_do_not_make_a_good_link_look_grey() -> None:
 def test_the_count_is_taken_up_again_and_little_is_held_against_the_link(resumes_at: int) -> None:
     link = LinkEstimator(0)
     for sequence in *range(1, 100), *range(resumes_at, resumes_at + 3):
-        link.hear(sequence)
+        link.note_sequence(sequence)
     assert link.is_in_step
     assert link.prr_in > 0.85
 
@@ -99,12 +99,12 @@ def test_a_parent_corrects_a_child_that_overrates_the_link_and_then_takes_it() -
     known(host.mote.radio.neighbours, 2, 1, 1)
     while not host.said(TreeBeacon):
         host.wait(1)
-    host.hear(1, blank(Join, token=7, hears=90, heard=80))
+    host.hear(1, blank(Join, join_nonce=7, prr_in=90, prr_out=80))
     host.wait(1)
     (correction,) = host.said(Reject)
-    assert correction.hears == pytest.approx(25, abs=5)
+    assert correction.prr_in == pytest.approx(25, abs=5)
     assert not host.said(Ack)
-    host.hear(1, blank(Join, token=7, hears=90, heard=correction.hears))
+    host.hear(1, blank(Join, join_nonce=7, prr_in=90, prr_out=correction.prr_in))
     host.wait(1)
     assert host.said(Ack) == [Ack(Phase.JOIN, 0, (7,))]
 

@@ -5,14 +5,13 @@ from pathlib import Path
 
 import pytest
 
-from frostline.formats.frames import Decision, Outcome, SubtreeReport
+from frostline.formats.frames import FULL_SHARE, Decision, Outcome, SubtreeReport
 from frostline.formats.survey import Survey
 from frostline.mote.disseminate.guided import Guided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.round.root import FULL_SHARE, Root
-from frostline.mote.storage.roster import Electorate
 from frostline.testbed.scenario.csv_inputs import write_rows
-from tests.support.mote_host import MoteHost, blank
+from tests.support.mote_host import blank
+from tests.support.roots import decide, root_of
 from tests.support.small_mesh import breaches, small_mesh
 
 SIDE = 7  # of the smaller lobe, which alone cannot seal
@@ -35,7 +34,7 @@ def write_lobes(folder: Path) -> dict[str, dict[str, str]]:
 
 @pytest.mark.parametrize(("seed", "parts_hour"), [(1, 2), (2, 2), (3, 2), (6, 0), (7, 0)])
 def test_lobes_meet_again_across_one_poor_link(tmp_path: Path, seed: int, parts_hour: int) -> None:
-    """Each of these breaches promise 7 unless a part that cannot seal repeats its invitations."""
+    """Each of these breaches promise 7 unless a part that cannot seal repeats its beacons."""
     partition = {"at": parts_hour, "until": HEALS_HOUR, "kind": "partition", "motes": list(range(SIDE**2))}
     season = {"seed": seed, "hours": HEALS_HOUR + 4, "readings_per_hour": 90, "fault": [partition]}
     small_mesh(tmp_path / "run", DEFAULT_PROTOCOL, **season, **write_lobes(tmp_path)).run()
@@ -46,16 +45,10 @@ def test_lobes_meet_again_across_one_poor_link(tmp_path: Path, seed: int, parts_
 def test_a_backlog_gets_the_room_at_a_neck_that_new_readings_leave(
     new_batches: int, least: float, most: float
 ) -> None:
-    parts = MoteHost(config=Survey("neck", 1_200, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)).mote.parts
-    census = blank(SubtreeReport, motes=1_200, members=1_200, batches=new_batches, can_carry=7, backlog=1_000)
-    root = Root(
-        parts,
-        Guided,
-        census,
-        Electorate(1_200, 1_200),
-        blank(Decision, ending=Outcome.SEALED, passed=2**7 - 1),
-        100,
+    config = Survey("neck", 1_200, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)
+    report = blank(
+        SubtreeReport, motes=1_200, members=1_200, batches=new_batches, batch_budget=7, backlog=1_000
     )
-    plan = root.plan(0)
-    share = root.verdict(plan, [1_200] * plan.batches, 0, 0, 100).backlog_share / FULL_SHARE
-    assert least < share * census.backlog / parts.shape.readings < most
+    root = root_of(config, 1_200, report, Decision(Outcome.SEALED, passed=2**7 - 1))
+    share = decide(root, 1_200).backlog_share / FULL_SHARE
+    assert least < share * report.backlog / Guided.shape(config).readings < most

@@ -39,11 +39,11 @@ def test_with_half_of_all_frames_lost_asking_again_costs_less_than_the_codewords
 def test_spares_are_sent_in_a_fog_and_stop_soon_after_it() -> None:
     neighbours = NeighbourTable(0)
     for sequence in range(0, 100, 2):
-        neighbours.heard(1, sequence)
+        neighbours.note_frame(1, sequence)
     neighbours.refresh()
     assert neighbours.with_redundancy(37, 1) > 55
     assert neighbours.with_redundancy(0, 1) == 0
     for sequence in range(99, 115):
-        neighbours.heard(1, sequence)
+        neighbours.note_frame(1, sequence)
     neighbours.refresh()
     assert neighbours.with_redundancy(37, 1) < 40

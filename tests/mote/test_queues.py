@@ -6,11 +6,12 @@ from collections import Counter, deque
 from functools import partial
 from pathlib import Path
 
-from frostline.formats.frames import Coded, Phase, kind_of
+from frostline.formats.frames import Coded, kind_of
 from frostline.formats.survey import MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.round.states import RoundState
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 
@@ -25,7 +26,7 @@ SEASON = {
 
 
 class Queued:
-    """A mote that hears late, but only while batches spread, so that the round's tempo cannot foresee it."""
+    """A mote that hears late, but only while batches spread, so that the timeout scale cannot foresee it."""
 
     def __init__(
         self,
@@ -51,7 +52,7 @@ class Queued:
 
     def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         running = self._mote.election.running
-        is_spreading = running is not None and running.stage == Phase.PLAN
+        is_spreading = running is not None and running.state is RoundState.DISSEMINATING
         self._queue.append((clock_s + self._delay_s * is_spreading, sender, frame))
 
     def handle_timer(self, clock_s: float) -> None:

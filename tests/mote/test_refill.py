@@ -53,6 +53,6 @@ def test_a_mote_that_was_cut_off_through_its_first_passes_refills_once_it_is_not
 
 def spreading_root(simulator: Simulator) -> int | None:
     for mote, core in simulator.mesh.cores.items():
-        if (running := core.election.running) and running.seating and running.tree.parent is None:
+        if (running := core.election.running) and running.ranges and running.tree.parent is None:
             return mote
     return None

@@ -9,14 +9,12 @@ from frostline.audit.check import check_run
 from frostline.drone.decode import decode
 from frostline.formats.frames import Decision, Outcome, SubtreeReport
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.mote.disseminate.guided import Guided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.round.root import Root
-from frostline.mote.storage.roster import Electorate
 from frostline.testbed.sim.simulator import Simulator
 from tests.drone.flights import fly, real
-from tests.support.mote_host import MoteHost, blank, pull
+from tests.support.mote_host import blank, pull
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
+from tests.support.roots import decide, root_of
 from tests.support.small_mesh import breaches, small_mesh
 
 STRIPED = {"basin": {"motes": 300}, "readings_per_hour": 135, "radio": {"neighbours": 8, "loss": 0.1}}
@@ -117,11 +115,11 @@ def test_a_flight_in_frames_goes_on_until_it_has_enough_of_every_stripe(tmp_path
     assert sealed and sealed <= {reading.reading for reading in flown.readings}
 
 
-@pytest.mark.parametrize(("can_carry", "backs_off"), [(0, True), (14, False)])
-def test_rounds_that_a_spent_neck_starves_come_further_apart(can_carry: int, backs_off: bool) -> None:
-    parts = MoteHost(config=Survey("neck", 300, 135, DEFAULT_PROTOCOL, bytes(32)).config_of(0)).mote.parts
-    census = blank(SubtreeReport, motes=300, bystanders=200, members=100, batches=40, can_carry=can_carry)
-    last = blank(Decision, ending=Outcome.SEALED, passed=1, due_ticks=35)
-    root = Root(parts, Guided, census, Electorate(100, 100), last, 100)
-    plan = root.plan(0)
-    assert (root.verdict(plan, [100] * plan.batches, 0, 0, 100).due_ticks > last.due_ticks) == backs_off
+@pytest.mark.parametrize(("batch_budget", "backs_off"), [(0, True), (14, False)])
+def test_rounds_that_a_spent_neck_starves_come_further_apart(batch_budget: int, backs_off: bool) -> None:
+    config = Survey("neck", 300, 135, DEFAULT_PROTOCOL, bytes(32)).config_of(0)
+    report = blank(
+        SubtreeReport, motes=300, relay_only=200, members=100, batches=40, batch_budget=batch_budget
+    )
+    last = Decision(Outcome.SEALED, passed=1, due_ticks=35)
+    assert (decide(root_of(config, 100, report, last), 100).due_ticks > last.due_ticks) == backs_off

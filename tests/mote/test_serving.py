@@ -101,7 +101,7 @@ def test_a_reply_is_read_from_flash_as_its_frames_leave() -> None:
     row_of = store.row_of
     store.row_of = lambda *which: reads.append(which) or row_of(*which)
     request = Exchange(
-        host.config.own_key, host.mote._serving._challenge, DumpRequest(0, 0, 0)
+        host.config.own_key, host.mote._visit_server._challenge, DumpRequest(0, 0, 0)
     ).request_frame(0)
     read_by_frame = [len(reads) for _ in host.mote.handle_request(request, host.clock_s)]
     assert len(read_by_frame) > 50 and all(read <= sent + 3 for sent, read in enumerate(read_by_frame))

@@ -7,52 +7,54 @@ import pytest
 
 from frostline.formats.frames import STARVED_AT_A_NECK, Decision, Outcome, SubtreeReport, TreeBeacon
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.mote.disseminate.guided import Guided
+from frostline.mote.events import DeferReason
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.root import Root
-from frostline.mote.storage.roster import Electorate
 from tests.support.mote_host import MoteHost, blank
+from tests.support.roots import decide, root_of
 from tests.support.small_mesh import breaches, small_mesh
 
 FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)
 
 
-def root_of(missing: int, last: Decision, **census: int) -> Root:
-    attend = blank(SubtreeReport, motes=3_000 - missing, members=3_000 - missing, **census)
-    return Root(MoteHost(config=FULL_SIZE).mote.parts, Guided, attend, Electorate(3_000, 3_000), last, 100)
+def root_without(missing: int, last: Decision, **sums: int) -> Root:
+    report = blank(SubtreeReport, motes=3_000 - missing, members=3_000 - missing, **sums)
+    return root_of(FULL_SIZE, 3_000, report, last)
 
 
 def test_a_failure_does_not_send_the_next_round_to_full_rank() -> None:
-    plan = root_of(300, blank(Decision, ending=Outcome.SEALED, passed=0)).plan(0)
-    assert plan.can_seal
-    assert plan.share
+    assignment = root_without(300, Decision(Outcome.SEALED, passed=0)).assignment()
+    assert assignment.can_seal
+    assert assignment.motes_per_row
 
 
 def test_a_sudden_need_of_full_rank_is_counted_twice_before_it_is_paid_for() -> None:
-    sealed = blank(Decision, ending=Outcome.SEALED, passed=1, shared=1)
-    root = root_of(500, sealed)
-    assert root.plan(0) is None
-    for last in root.call_off(), sealed._replace(shared=0):
-        plan = root_of(500, last).plan(0)
-        assert plan.can_seal
-        assert not plan.share
+    sealed = Decision(Outcome.SEALED, passed=1, is_partial_rank=1)
+    root = root_without(500, sealed)
+    assert root.assignment() is None
+    for last in root.abort(), sealed._replace(is_partial_rank=0):
+        assignment = root_without(500, last).assignment()
+        assert assignment.can_seal
+        assert not assignment.motes_per_row
 
 
-@pytest.mark.parametrize(("can_carry", "starved"), [(5, STARVED_AT_A_NECK), (9, 0)])
-def test_a_second_starved_round_in_a_row_says_that_calling_is_useless(can_carry: int, starved: int) -> None:
-    last = blank(Decision, ending=Outcome.SEALED, passed=1, starved=1)
-    root = root_of(0, last, batches=9, can_carry=can_carry)
-    plan = root.plan(0)
-    assert root.verdict(plan, [3_000] * plan.batches, 3_000, 0, 100).starved == starved
+@pytest.mark.parametrize(("batch_budget", "starved"), [(5, STARVED_AT_A_NECK), (9, 0)])
+def test_a_second_starved_round_in_a_row_says_that_calling_is_useless(
+    batch_budget: int, starved: int
+) -> None:
+    last = Decision(Outcome.SEALED, passed=1, starved=1)
+    root = root_without(0, last, batches=9, batch_budget=batch_budget)
+    assert decide(root, 3_000, witnesses=3_000).starved == starved
 
 
-def test_a_mote_calls_no_round_while_its_ration_is_spent() -> None:
+def test_a_mote_starts_no_round_beyond_its_rate_limit() -> None:
     host = MoteHost()
     host.wait(24 * 60)
     for _ in range(9):
-        host.mote.election._ration.draw()
+        host.mote.election._rate_limit.draw()
     host.wait(14 * 60)
     assert not host.said(TreeBeacon)
+    assert host.mote.events[-1].reason == DeferReason.RATE_LIMIT
     host.wait(10 * 60)
     assert host.said(TreeBeacon)
 

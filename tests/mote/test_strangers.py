@@ -55,8 +55,8 @@ def test_echoes_of_every_frame_break_no_promise(tmp_path: Path, protocol: str, d
 def test_replays_do_not_make_a_good_link_look_bad() -> None:
     neighbours = NeighbourTable(0)
     for sequence in range(20, 200):
-        neighbours.heard(1, sequence)
-        neighbours.heard(1, sequence - 10)
+        neighbours.note_frame(1, sequence)
+        neighbours.note_frame(1, sequence - 10)
     assert neighbours[1].prr_in > 0.9
 
 
@@ -71,7 +71,7 @@ def test_a_request_under_another_key_gets_no_answer() -> None:
     host.pull()
     for key in SURVEY.key_of(1), SURVEY.mesh_key, replace(SURVEY, master_key=b"other").key_of(0):
         for request in OpenRequest(bytes(8)), TimeSync(9_000, 9_000, 0, b""), *parts_of(WITHOUT_MOTE_0):
-            assert not host.ask(Exchange(key, host.mote._serving._challenge, request).request_frame(0))
+            assert not host.ask(Exchange(key, host.mote._visit_server._challenge, request).request_frame(0))
     assert host.mote.clock.correction_s == 0
     assert host.pull().roster_version == 0
 

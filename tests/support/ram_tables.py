@@ -1,25 +1,27 @@
 """A mote's tables: for each its cap, the bits that an entry would pack into, and how full it is now.
 
-Ids take 20 bits, a token 34, a flash address 18, a moment 30, a count of motes 16 and a set of batches 42.
+Ids take 20 bits, a join nonce 34, a flash address 18, a moment 30, a count of motes 16, a set of batches 42.
 """
 
 from collections import deque
 from collections.abc import Callable, Iterator
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, get_args
 
 from frostline.formats.frames import BATCHES_MAX
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import FLASH_BYTES, MoteConfig
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.base import most_rows
+from frostline.mote.disseminate.base import rows_max
+from frostline.mote.events import QUEUED_MAX, MoteEvent
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.mote import Mote
-from frostline.mote.round.collect import MOST_COLLECTED
+from frostline.mote.round.collect import COLLECTED_MAX
+from frostline.mote.round.commit import Disseminating
 from frostline.mote.round.tree import CHILDREN_MAX
 from frostline.mote.storage.index import READINGS_MAX
 from frostline.mote.storage.retention import ROSTER_PART_BYTES, ROUNDS_MAX
 
-# Timers, minutes of the frame budget, candidate parents, welcomes, halves of copies and the like.
+# Timers, minutes of the frame budget, candidate parents, queries, halves of copies and the like.
 SMALL_TABLES_BYTES = 3_072
 _MOST_IN_A_SMALL_TABLE = 2 * (NEIGHBOURS_MAX + CHILDREN_MAX)
 
@@ -33,10 +35,10 @@ class Table(NamedTuple):
 def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
     peers = CHILDREN_MAX + 1
     return {
-        "open codewords": Table(most_rows(shape), 8 * shape.row_bytes, _open_rows),
+        "open codewords": Table(rows_max(shape), 8 * shape.row_bytes, _open_rows),
         # For each peer: whether it is owed the batch, and the size and age of its last burst.
         "open batches": Table(BATCHES_MAX, 16 + peers * (1 + 6 + 4), lambda mote: len(_open_batches(mote))),
-        "bytes of others' readings": Table(MOST_COLLECTED * READING_BYTES, 8, _gathered_bytes),
+        "bytes of others' readings": Table(COLLECTED_MAX * READING_BYTES, 8, _collected_bytes),
         # Moment, address, fate, rounds, and whether it is in this round. Its key is a digest of its record.
         "own readings": Table(READINGS_MAX, 30 + 18 + 2 + 2 + 1, lambda mote: len(mote.store.readings)),
         # Name, moment, reach, footprint, the batches held and sealed, and the outcome's address.
@@ -50,8 +52,12 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
             20 + 16 + 2 + 4 + 4 * 8 + 2 * 7 + 12 + 16,
             lambda mote: len(mote.radio.neighbours.table),
         ),
-        # Id, token, census, pledge with 29 shortfalls, seat, and when it was last heard and prodded.
-        "children": Table(CHILDREN_MAX, 54 + 12 * 16 + (90 + 29 * 12) + 48 + 32, _children),
+        # Id, join nonce, report, vote with 29 shortfalls, ranges, and when it was last heard and probed.
+        # Half of a report's twelve fields are dropped (`aggregate.without_sums`) before any vote is taken.
+        "children": Table(CHILDREN_MAX, 54 + 6 * 16 + (90 + 29 * 12) + 48 + 32, _children),
+        # The type, and the fields of the largest: a nonce, two words and five counts.
+        "events": Table(QUEUED_MAX, 5 + 32 + 2 * 3 + 5 * 16, lambda mote: len(mote.events)),
+        "counters": Table(len(get_args(MoteEvent)), 32, lambda mote: len(mote.telemetry.counters)),
         # Of the standing one and one that is arriving.
         "addresses of roster parts": Table(
             2 * (config.deployed // (8 * ROSTER_PART_BYTES) + 2),
@@ -71,7 +77,7 @@ def assert_small_tables_are_small(mote: Mote) -> None:
     """Finds every container by walking the mote, so a table that is added without a cap is caught too."""
     store, current = mote.store, mote.election.round
     counted = [store.readings, store.pending, store.rounds, mote.outbox, mote.notices]
-    counted += [current._gather] if current else []
+    counted += [current._collecting.collector] if current else []
     for path, container in _containers(mote, "mote", {id(each) for each in counted}):
         assert len(container) <= _MOST_IN_A_SMALL_TABLE, f"{len(container)} entries in {path}"
 
@@ -90,19 +96,19 @@ def _containers(thing: Any, path: str, seen: set[int]) -> Iterator[tuple[str, An
 
 
 def _open_batches(mote: Mote) -> list[Any]:
-    holding = mote.election.round and mote.election.round._holding
-    return list(holding.relay._open.values()) if holding else []
+    phase = mote.election.round and mote.election.round._phase
+    return list(phase.disseminator._open.values()) if isinstance(phase, Disseminating) else []
 
 
 def _open_rows(mote: Mote) -> int:
     return sum(batch.basis.rank for batch in _open_batches(mote))
 
 
-def _gathered_bytes(mote: Mote) -> int:
+def _collected_bytes(mote: Mote) -> int:
     if not (current := mote.election.round):
         return 0
-    pieces = [piece for child in current.tree.children.values() for piece in child.pieces.values()]
-    return sum(map(len, pieces + current._gather._collected))
+    fragments = [data for child in current.tree.children.values() for data in child.fragments.values()]
+    return sum(map(len, fragments + current._collecting.collector._collected))
 
 
 def _addresses(mote: Mote) -> int:

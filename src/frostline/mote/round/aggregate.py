@@ -24,6 +24,13 @@ def add_reports(own: SubtreeReport, below: list[SubtreeReport]) -> SubtreeReport
     )
 
 
+def without_sums(report: SubtreeReport) -> SubtreeReport:
+    """What a parent keeps of a report once it has added it up. The rest of its room goes to the vote."""
+    return report._replace(
+        batch_budget=0, max_age_hours=0, backlog=0, log_load_sum=0, log_load_max=0, readings_crc=0
+    )
+
+
 def is_plausible(report: SubtreeReport, deployed: int, batch_readings: int) -> bool:
     """A mote that changed parent can be in two reports, which wastes an index and no more."""
     return (

@@ -12,7 +12,7 @@ from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import HOUR_S
 from frostline.mote.events import DropReason
 from frostline.mote.link.transceiver import COALESCE_S
-from frostline.mote.round.aggregate import add_reports, is_plausible
+from frostline.mote.round.aggregate import add_reports, is_plausible, without_sums
 from frostline.mote.round.collect import Collector
 from frostline.mote.round.participant import Participant, Role
 from frostline.mote.round.phase import NOTHING_YET, RoundPhase
@@ -79,6 +79,8 @@ class Collecting(RoundPhase):
             if child.report and 4 * child.report.motes > report.motes
         ]
         budgets = [self._cost.batch_budget(report, heavy), *(each.batch_budget for each in below)]
+        for child in self._tree.children.values():
+            child.report = child.report and without_sums(child.report)
         return report._replace(batch_budget=min(budgets))
 
     def _own_report(self) -> SubtreeReport:

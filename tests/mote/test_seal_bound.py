@@ -17,31 +17,33 @@ from frostline.mote.seal_bound import backed_needed, blind_at_full_rank, fewest_
 
 
 def largest_blind_set(vectors: list[bytes]) -> int:
-    """By trying the span of every `width - 1` of them."""
-    width, most = len(vectors[0]), 0
-    for spanning in combinations(set(vectors), width - 1):
-        basis = Basis(width)
+    """By trying the span of every `generation_size - 1` of them."""
+    generation_size, most = len(vectors[0]), 0
+    for spanning in combinations(set(vectors), generation_size - 1):
+        basis = Basis(generation_size)
         for vector in spanning:
             basis.absorb(vector)
         most = max(most, sum(not basis.rank_deficit(vector) for vector in vectors))
     return most
 
 
-@pytest.mark.parametrize(("motes", "width"), [(600, 2), (60, 3), (24, 4)])
-def test_no_hyperplane_holds_more_random_codewords_than_the_bound(motes: int, width: int) -> None:
+@pytest.mark.parametrize(("motes", "generation_size"), [(600, 2), (60, 3), (24, 4)])
+def test_no_hyperplane_holds_more_random_codewords_than_the_bound(motes: int, generation_size: int) -> None:
     rng = random.Random(1)
-    vectors = [vector for _ in range(motes) if any(vector := rng.randbytes(width))]
-    bound = blind_at_full_rank(len(vectors), width)
+    vectors = [vector for _ in range(motes) if any(vector := rng.randbytes(generation_size))]
+    bound = blind_at_full_rank(len(vectors), generation_size)
     assert bound / 4 <= largest_blind_set(vectors) <= bound
 
 
 @pytest.mark.parametrize(
-    ("motes", "width", "degree"), [(64, 5, 1), (300, 12, 1), (3_000, 32, 1), (1_000, 35, 2)]
+    ("motes", "generation_size", "degree"), [(64, 5, 1), (300, 12, 1), (3_000, 32, 1), (1_000, 35, 2)]
 )
-def test_the_bound_fails_less_than_once_in_four_billion_by_the_exact_sum(motes: int, width: int, degree: int):
+def test_the_bound_fails_less_than_once_in_four_billion_by_the_exact_sum(
+    motes: int, generation_size: int, degree: int
+):
     field = 256**degree
-    hyperplanes = (field**width - 1) // (field - 1)
-    larger = range(blind_at_full_rank(motes, width, degree) + 1, motes + 1)
+    hyperplanes = (field**generation_size - 1) // (field - 1)
+    larger = range(blind_at_full_rank(motes, generation_size, degree) + 1, motes + 1)
     tail = Fraction(sum(comb(motes, size) * (field - 1) ** (motes - size) for size in larger), field**motes)
     assert hyperplanes * tail < Fraction(1, 2**32)
 
@@ -49,25 +51,28 @@ def test_the_bound_fails_less_than_once_in_four_billion_by_the_exact_sum(motes: 
 @pytest.mark.parametrize("overheard", [0, 1, 2])
 def test_no_hyperplane_holds_more_guided_codewords_than_the_bound(overheard: int) -> None:
     """Each mote mixes its own row with the next few that it overheard."""
-    motes, width, share, rng = 60, 3, 6, random.Random(1)
+    motes, generation_size, motes_per_row, rng = 60, 3, 6, random.Random(1)
     vectors = []
-    for position in range(motes):
-        rows = outer.vectors(outer.RowRange(position // share, 1 + overheard), motes // share, width)
+    for index in range(motes):
+        rows = outer.vectors(
+            outer.RowRange(index // motes_per_row, 1 + overheard), motes // motes_per_row, generation_size
+        )
         vectors.append(combine(bytes(rng.randint(1, 255) for _ in range(1 + overheard)), rows))
     found = largest_blind_set(vectors)
-    assert found <= Guided.blind_max(motes, BatchShape(width, 1), share)
-    assert overheard or found == (width - 1) * share
+    assert found <= Guided.blind_max(motes, BatchShape(generation_size, 1), motes_per_row)
+    assert overheard or found == (generation_size - 1) * motes_per_row
 
 
 @pytest.mark.parametrize("protocol", PROTOCOLS)
 @pytest.mark.parametrize(("motes", "k"), [(64, 40), (300, 80), (3_000, 800)])
 def test_the_chosen_share_seals_with_two_thirds_of_a_quorum_silent(protocol: str, motes: int, k: int) -> None:
-    spread, quorum = PROTOCOLS[protocol], quorum_of(k)
-    shape = spread.shape(Survey("", motes, k, protocol, b"").config_of(0))
+    strategy, quorum = PROTOCOLS[protocol], quorum_of(k)
+    shape = strategy.shape(Survey("", motes, k, protocol, b"").config_of(0))
     silent = min(2 * quorum // 3, motes - fewest_holders(motes, motes))
-    share = spread.motes_per_row(motes - silent, shape, quorum - 1 - silent)
+    motes_per_row = strategy.motes_per_row(motes - silent, shape, quorum - 1 - silent)
     assert (
-        backed_needed(motes, motes, quorum, spread.blind_max(motes - silent, shape, share)) <= motes - silent
+        backed_needed(motes, motes, quorum, strategy.blind_max(motes - silent, shape, motes_per_row))
+        <= motes - silent
     )
 
 
@@ -87,9 +92,9 @@ def test_a_sealing_count_leaves_no_blind_quorum_and_has_holders_beyond_any_quart
 @pytest.mark.parametrize("motes", [5_000, 30_000, 100_000])
 def test_a_wide_survey_still_seals_on_shares_with_two_thirds_of_a_quorum_silent(motes: int) -> None:
     shape, silent = Guided.shape(Survey("", motes, 800, "", b"").config_of(0)), 613
-    share = Guided.motes_per_row(motes - silent, shape, 919 - silent)
-    assert share != FULL_RANK
-    assert Guided.blind_max(motes - silent, shape, share) + silent < 920
+    motes_per_row = Guided.motes_per_row(motes - silent, shape, 919 - silent)
+    assert motes_per_row != FULL_RANK
+    assert Guided.blind_max(motes - silent, shape, motes_per_row) + silent < 920
 
 
 @pytest.mark.parametrize("readings_per_hour", [10, 20, 30, 40, 60, 80, 120, 200, 400, 800])
