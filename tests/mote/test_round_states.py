@@ -45,7 +45,7 @@ def test_a_transition_that_is_not_in_the_table_is_refused() -> None:
 @pytest.mark.parametrize(
     ("upset", "reason"),
     [
-        (partial(MoteHost.wait, seconds=600), LeaveReason.PARENT_LOST),
+        (partial(MoteHost.wait, seconds=900), LeaveReason.PARENT_LOST),
         (partial(MoteHost.hear, sender=1, message=TreeBeacon(0, 8, 0, 8)), LeaveReason.OTHER_ROUND),
     ],
 )
