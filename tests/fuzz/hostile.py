@@ -42,7 +42,7 @@ def recording(protocol: str) -> Recording:
         simulator.run()
         files = [path.read_bytes() for path in sorted(Path(folder).glob("flights/1/*.bin"))]
     mesh = simulator.mesh
-    offered = {(entry.offer.mote, entry.offer.payload) for entry in mesh.ledger}
+    offered = {(entry.offer.mote, entry.offer.payload) for entry in simulator.ledger}
     return Recording(simulator.survey, traces, [flash.snapshot() for flash in mesh.flashes], files, offered)
 
 

@@ -23,7 +23,6 @@ from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.time.clock import NEVER
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot
-from frostline.testbed.scenario.resolved import Offer
 from tests.support.mote_host import PAYLOAD, MoteHost, pull
 from tests.support.small_mesh import MOTES, breaches, small_mesh, with_dead_flash
 
@@ -150,11 +149,11 @@ def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, Mot
         if hour == 1:
             simulator.run_until(0.92)
             flash = mesh.flashes[WATCHED] = WatchedFlash(worn(mesh.flashes[WATCHED]), flakiness)
-            for entry in mesh.ledger:
+            for entry in simulator.ledger:
                 if entry.offer.mote == WATCHED and entry.reading:
                     flash.promised.accepted.add(entry.reading)
         simulator.run_until(hour)
-        mesh.offer(Offer(hour * HOUR_S, WATCHED, rng.randbytes(len(PAYLOAD))))
+        simulator.runner.offer(WATCHED, rng.randbytes(len(PAYLOAD)))
     simulator.run()
     return flash, simulator.survey.config_of(WATCHED)
 
@@ -195,9 +194,7 @@ def test_motes_that_lose_power_in_a_write_seal_again(tmp_path: Path, protocol: s
         flash.arm(mote + 1, random.Random(mote))
     simulator.run()
     assert all(
-        entry.sealed_at_s
-        for entry in simulator.mesh.ledger
-        if entry.reading and entry.offer.at_s < 4 * HOUR_S
+        entry.sealed_at_s for entry in simulator.ledger if entry.reading and entry.offer.at_s < 4 * HOUR_S
     )
     assert breaches(tmp_path).keys() <= {"7"}  # the record does not know that those motes were silent
 
@@ -209,6 +206,6 @@ def test_motes_whose_flash_has_failed_refuse_and_are_not_counted(
 ) -> None:
     simulator = small_mesh(tmp_path, protocol, with_dead_flash(range(MOTES // 2), operation), hours=3)
     simulator.run()
-    for entry in simulator.mesh.ledger:
+    for entry in simulator.ledger:
         assert entry.outcome == ("refused" if entry.offer.mote < MOTES // 2 else "accepted")
         assert entry.sealed_at_s is None

@@ -86,5 +86,5 @@ def test_the_root_says_why_a_round_sealed_nothing(
     decided = [event for event in reported if isinstance(event, events.RoundDecided) and event.batches]
     assert {event.obstacle for event in decided} == {obstacle}
     sealed = sum(event.sealed for event in reported if isinstance(event, events.RoundEnded))
-    assert sealed == sum(entry.sealed_at_s is not None for entry in simulator.mesh.ledger)
+    assert sealed == sum(entry.sealed_at_s is not None for entry in simulator.ledger)
     assert bool(sealed) == (obstacle == Obstacle.NONE)

@@ -34,7 +34,7 @@ def three_stripes(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def sealed_hours(simulator: Simulator) -> set[int]:
-    return {int(entry.sealed_at_s // HOUR_S) for entry in simulator.mesh.ledger if entry.sealed_at_s}
+    return {int(entry.sealed_at_s // HOUR_S) for entry in simulator.ledger if entry.sealed_at_s}
 
 
 def batches_on(simulator: Simulator, mote: int) -> set:
@@ -71,7 +71,7 @@ def test_a_quorum_picked_by_stripe_is_never_called_complete(tmp_path: Path) -> N
 
 def test_a_wiped_mote_refills_through_neighbours_of_other_stripes(tmp_path: Path) -> None:
     plain = small_mesh(tmp_path / "plain", DEFAULT_PROTOCOL, **STRIPED)
-    links, stripe_of = plain.season.basin.links, plain.survey.stripe_of
+    links, stripe_of = plain.scenario.basin.links, plain.survey.stripe_of
     lonely = [m for m, near in enumerate(links) if all(stripe_of(n) != stripe_of(m) for n, _ in near)]
     mote = max(lonely, key=lambda mote: len(links[mote]))
     wipe = {"at": 1.5, "kind": "wipe", "motes": [mote], "until": 1.55}
@@ -111,7 +111,7 @@ def test_a_flight_in_frames_goes_on_until_it_has_enough_of_every_stripe(tmp_path
     flown = fly(real(simulator), tmp_path, sorted(range(survey.deployed), key=survey.stripe_of))
     assert flown.verdicts == {"complete"}
     assert len(flown.sortie.visits) == 200 + survey.stripe_quorum
-    sealed = {entry.reading for entry in simulator.mesh.ledger if entry.sealed_at_s}
+    sealed = {entry.reading for entry in simulator.ledger if entry.sealed_at_s}
     assert sealed and sealed <= {reading.reading for reading in flown.readings}
 
 

@@ -61,7 +61,7 @@ def test_a_brown_out_tears_a_write_and_is_recorded_when_it_came(rig: Rig, tmp_pa
     torn, armed_s, cut_s = 0, 0.0, 0.0
     for block in range(64):  # three in eight tear, so that none does is out of the question
         armed_s = rig.shared.now_s()
-        rig.faults.arm(1, 1, random.Random())
+        rig.backend.arm_power_cut(1, 1, random.Random())
         with pytest.raises(LookupError):
             rig.ask(1, "write", 4096 * block, bytes(100))
         cut_s = rig.shared.now_s()
@@ -70,6 +70,7 @@ def test_a_brown_out_tears_a_write_and_is_recorded_when_it_came(rig: Rig, tmp_pa
         if torn := rig.ask(1, "flash", "read", 4096 * block, 100) not in (bytes(100), b"\xff" * 100):
             break
     assert torn
+    rig.folder.refresh()
     assert armed_s <= float(rows(tmp_path, "faults.csv")[-1]["at"]) * HOUR_S <= cut_s
 
 
@@ -101,12 +102,12 @@ def test_a_starved_mote_hears_waiting_frames_before_its_overdue_timer(rig: Rig) 
 
 
 def test_wipe_and_rollback_replace_the_flash(rig: Rig) -> None:
-    rollback = rig.fault("rollback", 2)
+    rollback = rig.fault("rollback", 2, to=0.0)
     for mote in (1, 2):
         rig.ask(mote, "write", 0, b"old")
-    rig.faults.take_snapshots(rollback)
+    rollback.prepare(rig.backend, seed=1)
     rig.ask(2, "write", 3, b"new")
-    rig.faults.begin(rollback)
+    rig.faults.inject(rollback)
     rig.faults.end(rollback)
     rig.faults.end(rig.begin("wipe", 1))
     assert [rig.ask(mote, "flash", "read", 0, 6) for mote in (1, 2)] == [b"\xff" * 6, b"old\xff\xff\xff"]
@@ -124,7 +125,7 @@ def test_corruption_reaches_a_running_mote_and_outlasts_its_next_write(rig: Rig)
 
 def test_skew_moves_one_clock_for_good_and_rings_its_alarm(rig: Rig) -> None:
     rig.ask(1, "set_alarm", 1e8)
-    rig.begin("skew", 1, skew_s=2e8)
+    rig.begin("skew", 1, hours=2e8 / HOUR_S)
     wait_until(lambda: rig.ask(1, "diary") == [b"woke"])
     rig.faults.end(rig.begin("crash", 1))
     assert rig.ask(0, "clocks")[1] < 2e8 < rig.ask(1, "clocks")[0]
@@ -136,7 +137,7 @@ def test_an_alarm_that_a_skew_rings_is_not_lag(rig: Rig) -> None:
     rig.ask(1, "set_alarm", 1e8)
     shared.run_to(shared.now_s() + 100, RATE)
     wait_until(lambda: shared.held)
-    rig.begin("skew", 1, skew_s=2e8)
+    rig.begin("skew", 1, hours=2e8 / HOUR_S)
     wait_until(lambda: shared.due_s[1] == math.inf)
     assert rig.ask(1, "diary") == [b"woke"]
     assert shared.late_s[1] == 0
@@ -154,7 +155,7 @@ def test_partition_and_loss_stop_frames_until_they_end(rig: Rig) -> None:
 
 
 def test_an_echo_outlives_its_sender(rig: Rig) -> None:
-    rig.begin("echo", 0, chance=1.0, delay_s=500.0)
+    rig.begin("echo", 0, chance=1.0, delay=500 / HOUR_S)
     rig.say(0, b"again")
     rig.begin("destroy", 0)
     wait_until(lambda: rig.ask(1, "diary") == [b"again", b"again"])
@@ -219,7 +220,7 @@ def test_nothing_is_delivered_while_the_clock_is_held(rig: Rig) -> None:
     rig.say(0, b"held")
     assert rig.ask(1, "diary") == []
     rig.shared.run_to(1e9, RATE)
-    rig.pool.ask_shards(ChannelShard.hand_over)
+    rig.pool.ask_shards(ChannelShard.take_tally)
     assert rig.ask(1, "diary") == [b"held"]
 
 

@@ -1,26 +1,82 @@
-"""`frostline run`: play a scenario with one process a mote."""
+"""The commands that play a scenario: `sim`, `run`, `demo` and `ledger`, and options that others share."""
 
 import signal
+import sys
+from collections.abc import Callable
+from itertools import count
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 import click
 
-from frostline.cli.options import json_option
+from frostline.cli.findings import print_findings
+from frostline.cli.options import json_option, print_json
 from frostline.cli.progress import progress_bar
-from frostline.cli.running import pcap_option, print_summary, scenario_arguments
 from frostline.errors import UserError
+from frostline.formats.survey import quorum_of
+from frostline.logs import start_logging
 
 if TYPE_CHECKING:
     from frostline.testbed.scenario.resolved import ResolvedScenario
 
-_LONGEST_HOUR_S = 86_400
+_DEMO = Path(__file__).with_name("demo.toml")
+_HOUR_WALL_S_MAX = 86_400
 _STOP_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
+_Command = TypeVar("_Command", bound=Callable[..., None])
+
+
+def _check_hours(_context: click.Context, _option: click.Parameter, hours: float | None) -> float | None:
+    if hours is not None and not hours > 0:
+        raise UserError(f"--hours is {hours:g}; make it a number above 0")
+    return hours
+
+
+def _pick_protocol(_context: click.Context, _option: click.Parameter, name: str | None) -> str:
+    from frostline.mote import protocols
+
+    if name is not None and name not in protocols.PROTOCOLS:
+        raise UserError(f"unknown --protocol {name!r}; use one of {', '.join(protocols.PROTOCOLS)}")
+    return name or protocols.DEFAULT_PROTOCOL
+
+
+hours_option = click.option(
+    "--hours", type=float, metavar="H", callback=_check_hours, help="Stop at this hour."
+)
+protocol_option = click.option(
+    "--protocol",
+    metavar="NAME",
+    callback=_pick_protocol,
+    help="The way of disseminating codewords, such as guided or gossip.",
+)
+pcap_option = click.option(
+    "--pcap",
+    type=click.Path(path_type=Path),
+    metavar="FILE",
+    help="Capture every frame sent as IEEE 802.15.4, with a Wireshark dissector in FILE.lua.",
+)
+
+
+def scenario_arguments(command: _Command) -> _Command:
+    """Gives a command `scenario`, `out`, `protocol` and `hours`."""
+    path = click.Path(path_type=Path)
+    out_option = click.option(
+        "--out", type=path, metavar="RUN", required=True, help="A new folder for the run."
+    )
+    return click.argument("scenario", type=path)(out_option(protocol_option(hours_option(command))))
+
+
+def print_summary(run: Path, as_json: bool = False) -> None:
+    from frostline.record.figures import figures_of
+
+    if as_json:
+        print_json(figures_of(run))
+    else:
+        click.echo("\n".join([f"run: {run}", *figures_of(run).lines()]))
 
 
 def check_pace(_context: click.Context, _option: click.Parameter, seconds: float | None) -> float | None:
-    if seconds is not None and not 0.01 <= seconds <= _LONGEST_HOUR_S:
-        raise UserError(f"--hour-seconds is {seconds:g}; make it a number from 0.01 to {_LONGEST_HOUR_S}")
+    if seconds is not None and not 0.01 <= seconds <= _HOUR_WALL_S_MAX:
+        raise UserError(f"--hour-seconds is {seconds:g}; make it a number from 0.01 to {_HOUR_WALL_S_MAX}")
     return seconds
 
 
@@ -33,11 +89,111 @@ hour_seconds_option = click.option(
 )
 
 
+verbose_option = click.option(
+    "-v",
+    "--verbose",
+    count=True,
+    expose_value=False,
+    callback=lambda _context, _option, times: start_logging(("", "INFO", "DEBUG")[min(times, 2)]),
+    help="Log faults, and what the motes do and why. Twice adds each mote's part in every round.",
+)
+
+
+@click.command()
+@scenario_arguments
+@pcap_option
+@click.option(
+    "--monitor",
+    is_flag=True,
+    help="Hold the motes' flash to promises 1 and 2 meanwhile. Exits 1 on a breach.",
+)
+@verbose_option
+@json_option
+def sim(
+    scenario: Path,
+    out: Path,
+    protocol: str,
+    hours: float | None,
+    pcap: Path | None,
+    monitor: bool,
+    as_json: bool,
+) -> None:
+    """Run SCENARIO in the simulator. The same seed gives the same bytes.
+
+    For example: frostline sim scenarios/small.toml --out runs/small --hours 2
+    """
+    from frostline.testbed.pcap import capture
+    from frostline.testbed.scenario.resolve import load_scenario
+    from frostline.testbed.sim.simulator import Simulator
+
+    resolved = load_scenario(scenario)
+    with capture(pcap) as sniff, progress_bar(resolved.name, resolved.last_hour(hours)) as show_hour:
+        tap = (lambda at_s, sender, frame, _receivers: sniff(at_s, sender, frame)) if sniff else None
+        if monitor:
+            from frostline.audit.monitor.watch import MonitoredSimulator
+
+            monitored = MonitoredSimulator(resolved, out, protocol, tap=tap)
+            monitored.run(hours, show_hour)
+        else:
+            Simulator(resolved, out, protocol, tap=tap).run(hours, show_hour)
+    print_summary(out, as_json)
+    if monitor:
+        print_findings([monitored.finding()], as_json)
+
+
+@click.command()
+@click.option(
+    "--out", type=click.Path(path_type=Path), metavar="RUN", help="A new folder. By default, runs/demo-N."
+)
+@hour_seconds_option
+@verbose_option
+def demo(out: Path | None, hour_seconds: float | None) -> None:
+    """Run a small survey through a landslide, fly the drone, and check what it brings back.
+
+    Exits 1 unless every sealed reading comes back exact.
+
+    For example: frostline demo --out runs/demo
+    """
+    from frostline.mote.protocols import DEFAULT_PROTOCOL
+    from frostline.report.run_report import RunReport
+    from frostline.testbed.recovery import recover
+    from frostline.testbed.scenario.resolve import load_scenario
+
+    out = out or next(path for number in count(1) if not (path := Path(f"runs/demo-{number}")).exists())
+    resolved = load_scenario(_DEMO)
+    click.echo(f"{len(resolved.basin):,} mote processes, {resolved.hours:g} survey hours")
+    _play_on_processes(resolved, out, DEFAULT_PROTOCOL, hour_seconds=hour_seconds)
+    print_summary(out)
+
+    motes = len(resolved.basin)
+    slide, others = (len(fault.motes) for fault in resolved.faults)
+    click.echo(
+        f"\nA landslide destroyed {slide} of the {motes} motes, and {others} more died elsewhere: "
+        f"{(slide + others) / motes:.0%} in all. Then the drone flew."
+    )
+    answers = sorted(
+        (out / "flights" / "0").glob("*.bin"),
+        key=lambda path: -sum(resolved.basin.positions_m[int(path.stem)]),
+    )
+    quorum = quorum_of(resolved.readings_per_hour)
+    recoveries = {
+        f"all {len(answers)} motes that answered": recover(out, answers),
+        f"only the {len(answers[:quorum])} in the north-east, a quorum": recover(out, answers[:quorum]),
+    }
+    for source, (exact, sealed) in recoveries.items():
+        click.echo(f"{exact} of {sealed} sealed readings came back exact from {source}.")
+    click.echo(f"\nSee what happened, hour by hour: open {RunReport(out).write().resolve().as_uri()}")
+    if not all(0 < exact == sealed for exact, sealed in recoveries.values()):
+        click.echo("frostline: the demo failed: sealed readings are missing, or none sealed", err=True)
+        sys.exit(1)
+
+
 @click.command()
 @scenario_arguments
 @hour_seconds_option
 @click.option("--port", type=int, help="The first of the UDP ports to use. By default, any free ones.")
 @pcap_option
+@verbose_option
 @json_option
 def run(
     scenario: Path,
@@ -55,8 +211,20 @@ def run(
     """
     from frostline.testbed.scenario.resolve import load_scenario
 
-    run_on_processes(load_scenario(scenario), out, protocol, hours, hour_seconds, port, pcap)
+    _play_on_processes(load_scenario(scenario), out, protocol, hours, hour_seconds, port, pcap)
     print_summary(out, as_json)
+
+
+@click.command()
+@click.argument("folder", metavar="RUN", type=Path)
+def ledger(folder: Path) -> None:
+    """Print the ledger from a run's log of events, even if the run was killed or is still going on.
+
+    For example: frostline ledger runs/killed > ledger.csv
+    """
+    from frostline.record.run_folder import write_ledger
+
+    write_ledger(folder, sys.stdout)
 
 
 def _stop(_number: int, _frame: object) -> None:
@@ -66,8 +234,8 @@ def _stop(_number: int, _frame: object) -> None:
     raise KeyboardInterrupt
 
 
-def run_on_processes(
-    season: "ResolvedScenario",
+def _play_on_processes(
+    resolved: "ResolvedScenario",
     out: Path,
     protocol: str,
     hours: float | None = None,
@@ -77,17 +245,17 @@ def run_on_processes(
 ) -> None:
     from frostline.mote.mote import Mote
     from frostline.testbed.pcap import capture
-    from frostline.testbed.process.conductor import conduct
+    from frostline.testbed.process.run import run_on_processes
     from frostline.testbed.process.worker import RunFailed
 
-    hours = season.last_hour(hours)
+    hours = resolved.last_hour(hours)
     for number in _STOP_SIGNALS:
         if signal.getsignal(number) is not signal.SIG_IGN:
             signal.signal(number, _stop)
-    title = f"{season.name}: {len(season.basin):,} mote processes"
+    title = f"{resolved.name}: {len(resolved.basin):,} mote processes"
     try:
         with capture(pcap) as sniff, progress_bar(title, hours) as show_hour:
-            lag = conduct(season, out, protocol, Mote, hour_seconds, hours, port, show_hour, sniff)
+            lag = run_on_processes(resolved, out, protocol, Mote, hour_seconds, hours, port, show_hour, sniff)
     except RunFailed as failure:
         raise click.ClickException(f"the run failed: {failure}") from failure
     if warning := lag.warning():

@@ -1,0 +1,239 @@
+"""The commands of a live mesh. Each is a thin face of `LiveMesh`."""
+
+import os
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, get_args
+
+import click
+
+from frostline.cli.options import json_option, print_json
+from frostline.cli.progress import status_line
+from frostline.cli.run import verbose_option
+from frostline.errors import UserError
+from frostline.testbed import faults
+from frostline.testbed.live import Injected, LiveMesh, NotAccepted, Status
+
+DOWN = 1
+NOT_SEALED = 1
+
+
+mesh_argument = click.argument("mesh", metavar="RUN", type=LiveMesh)
+wait_option = click.option("--wait", is_flag=True, help="Wait for the seal, and exit 1 if none comes.")
+timeout_option = click.option(
+    "--timeout", type=click.FloatRange(min=0), metavar="S", help="As --wait, for S real seconds at most."
+)
+
+
+def print_status(mesh: LiveMesh, status: Status, as_json: bool) -> None:
+    if as_json:
+        print_json(status)
+        return
+    if status.running:
+        state = f"up at hour {status.hour:.2f}; an hour takes {status.hour_seconds:g} s or more"
+    else:
+        state = f"down at hour {status.hour:.2f}; `frostline up {mesh.run}` resumes it"
+    counts = ", ".join(f"{count:,} {fate}" for fate, count in status.readings.items() if count)
+    lines = {
+        str(mesh.run): state,
+        "why": status.failure,
+        "motes": f"{status.motes_up:,} of {status.motes:,} up, {status.motes_destroyed:,} destroyed;"
+        f" {status.roster:,} on the roster, and a quorum is {status.quorum:,}",
+        "retired": status.retired,
+        "readings": counts or "none yet",
+        "faults": "; ".join(map(describe_fault, status.faults)),
+        "snapshots": ", ".join(f"hour {hour:.3f}" for hour in status.snapshots),
+        "flights": status.flights,
+    }
+    click.echo("\n".join(f"{label}: {text}" for label, text in lines.items() if text))
+
+
+def describe_fault(fault: Injected) -> str:
+    who = f"mote {fault.motes[0]}" if len(fault.motes) == 1 else f"{len(fault.motes):,} motes"
+    until = "" if fault.until is None else f", until {fault.until:.2f}"
+    return f"{fault.kind} of {who} at hour {fault.at:.2f}{until}"
+
+
+def follow_reading(mesh: LiveMesh, reading_id: str, wait: bool, timeout: float | None, as_json: bool) -> None:
+    waits = wait or timeout is not None
+    if waits:
+        with status_line() as say:
+            say(f"waiting for {reading_id} to seal")
+            reading = mesh.wait(reading_id, float("inf") if timeout is None else timeout)
+    else:
+        reading = mesh.reading(reading_id)
+    if as_json:
+        print_json(reading)
+    elif reading.settled_at is not None:
+        minutes = 60 * (reading.settled_at - reading.at)
+        click.echo(
+            f"{reading.id} {reading.state} at hour {reading.settled_at:.2f}, after {minutes:.0f} minutes"
+        )
+    else:
+        hopeless = "; its source is destroyed, so it cannot seal" if reading.source_destroyed else ""
+        click.echo(f"{reading.id} pending since hour {reading.at:.2f}{hopeless}")
+    if waits and reading.state != "sealed":
+        sys.exit(NOT_SEALED)
+
+
+@click.command()
+@mesh_argument
+@click.option(
+    "--scenario",
+    type=Path,
+    metavar="FILE",
+    help="Take the basin, radio and k of a new mesh from here, and nothing else. By default, 120 motes.",
+)
+@click.option(
+    "--hour-seconds",
+    type=float,
+    metavar="S",
+    help="Real seconds to a survey hour, if this machine can follow: 60 at first, then as last time.",
+)
+@click.option("--protocol", metavar="NAME", help="A new mesh's way of disseminating codewords.")
+@verbose_option
+@json_option
+def up(
+    mesh: LiveMesh, scenario: Path | None, hour_seconds: float | None, protocol: str | None, as_json: bool
+) -> None:
+    """Start a live mesh in the folder RUN, or resume the one there.
+
+    Its motes are processes that keep running in the background until `frostline down`.
+
+    For example: frostline up runs/live --scenario scenarios/small.toml
+    """
+    with status_line() as say:
+        say("booting the motes")
+        status = mesh.up(scenario, hour_seconds=hour_seconds, protocol=protocol)
+    print_status(mesh, status, as_json)
+
+
+@click.command()
+@mesh_argument
+@json_option
+def status(mesh: LiveMesh, as_json: bool) -> None:
+    """Show a live mesh's time, motes, readings and faults. Exits 1 if it is down.
+
+    For example: frostline status runs/live
+    """
+    found = mesh.status()
+    print_status(mesh, found, as_json)
+    if not found.running:
+        sys.exit(DOWN)
+
+
+@click.command()
+@mesh_argument
+@click.argument("mote", type=int)
+@click.argument("payload")
+@click.option("--hex", "in_hex", is_flag=True, help="PAYLOAD is hex digits, not text.")
+@wait_option
+@timeout_option
+@json_option
+def submit(
+    mesh: LiveMesh, mote: int, payload: str, in_hex: bool, wait: bool, timeout: float | None, as_json: bool
+) -> None:
+    """Give a reading to a mote of a live mesh, and print its id.
+
+    Zeros fill PAYLOAD up to 64 bytes. Exits 1 if the mote does not accept it.
+
+    For example: frostline submit runs/live 7 "frost at 0.4 m" --wait
+    """
+    try:
+        raw = bytes.fromhex(payload) if in_hex else os.fsencode(payload)
+    except ValueError as error:
+        raise UserError("the payload is not hex; give two digits a byte, or leave --hex out") from error
+    try:
+        reading = mesh.submit(mote, raw)
+    except NotAccepted as error:
+        raise click.ClickException(f"{error}; try again later, or another mote") from error
+    follow_reading(mesh, reading.id, wait, timeout, as_json)
+
+
+@click.command()
+@mesh_argument
+@click.argument("reading_id", metavar="ID")
+@wait_option
+@timeout_option
+@json_option
+def reading(mesh: LiveMesh, reading_id: str, wait: bool, timeout: float | None, as_json: bool) -> None:
+    """Say whether a submitted reading is pending, sealed or expired.
+
+    For example: frostline reading runs/live 7-000012-3f1c09a4e77 --timeout 60
+    """
+    follow_reading(mesh, reading_id, wait, timeout, as_json)
+
+
+def _parse_motes(_context: click.Context, _option: click.Parameter, text: str | None) -> list[int] | None:
+    try:
+        return None if text is None else [int(mote) for mote in text.replace(",", " ").split()]
+    except ValueError as error:
+        raise UserError(f"--motes is {text!r:.40}; give ids, as in 3,17") from error
+
+
+def _options_of_kinds(command: Callable[..., None]) -> Callable[..., None]:
+    """An option for each key in the table of faults, with the help of every kind that has that key."""
+    for key, annotation in reversed(faults.KEYS.items()):
+        kinds = [(name, kind.keys()[key]) for name, kind in faults.KINDS.items() if key in kind.columns()]
+        helps = [f"{name}: {get_args(described)[-1].title}." for name, described in kinds]
+        command = click.option(f"--{key}", type=get_args(annotation)[0], help=" ".join(helps))(command)
+    return command
+
+
+def _kinds(lasting: bool) -> str:
+    return ", ".join(name for name, kind in faults.KINDS.items() if kind.lasts == lasting)
+
+
+@click.command(epilog=f"KIND is one of {_kinds(False)}; or, with --for, one of {_kinds(True)}.")
+@mesh_argument
+@click.argument("kind", type=click.Choice(list(faults.KINDS)), metavar="KIND")
+@click.option("--motes", metavar="ID,ID,...", callback=_parse_motes, help="Hit these motes.")
+@click.option("--fraction", type=float, metavar="F", help="Hit this share of all motes, at random.")
+@click.option("--disc", type=float, nargs=3, metavar="X Y F", help="Hit this share, nearest to the point.")
+@click.option("--all", "everyone", is_flag=True, help="Hit every mote.")
+@click.option("--for", "for_hours", type=float, metavar="H", help="How many survey hours it lasts.")
+@_options_of_kinds
+@json_option
+def fault(mesh: LiveMesh, kind: str, everyone: bool, as_json: bool, **options: Any) -> None:
+    """Begin a fault on some motes of a live mesh, now.
+
+    For example, a landslide: frostline fault runs/live destroy --disc 0 0 0.25
+    """
+    given = {key: value for key, value in options.items() if value is not None}
+    if everyone + len(given.keys() & {"motes", "fraction", "disc"}) != 1:
+        raise UserError("say who is hit with one of --motes, --fraction, --disc and --all")
+    injected = mesh.inject(kind, **given)
+    if as_json:
+        print_json(injected)
+    else:
+        click.echo(describe_fault(injected))
+
+
+@click.command()
+@mesh_argument
+@json_option
+def snapshot(mesh: LiveMesh, as_json: bool) -> None:
+    """Copy a live mesh's flash, so that a later fault can roll motes back to it.
+
+    For example: frostline snapshot runs/live
+    """
+    hour = mesh.snapshot()
+    if as_json:
+        print_json({"hour": hour})
+    else:
+        click.echo(f"motes can now be rolled back --to {hour:.3f}")
+
+
+@click.command()
+@mesh_argument
+@json_option
+def down(mesh: LiveMesh, as_json: bool) -> None:
+    """Stop a live mesh, and leave a run that can be checked or resumed.
+
+    For example: frostline down runs/live && frostline check runs/live
+    """
+    with status_line() as say:
+        say("stopping the motes")
+        status = mesh.down()
+    print_status(mesh, status, as_json)
