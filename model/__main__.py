@@ -13,8 +13,8 @@ from typing import NamedTuple
 from model.configurations import CONFIGURATIONS, Configuration
 
 _SOURCES = Path(__file__).parent
-_MOST_MEMORY_MB = 6000  # for one search
-_MOST_DEPTH = 2_000_000
+_MEMORY_MB_MAX = 6000  # for one search
+_DEPTH_MAX = 2_000_000
 _CUT_SHORT = ("search depth too small", "Search not completed")
 
 
@@ -38,7 +38,7 @@ def _build(configuration: Configuration, folder: Path) -> None:
     shutil.copytree(_SOURCES, folder, ignore=shutil.ignore_patterns("*.py", "__pycache__"))
     macros = [f"-D{macro}" for macro in configuration.macros.split()]
     _run(folder, "spin", "-o2", *macros, "-a", "world.pml")
-    options = ["-DSAFETY", "-DNOREDUCE", f"-DMEMLIM={_MOST_MEMORY_MB}"]
+    options = ["-DSAFETY", "-DNOREDUCE", f"-DMEMLIM={_MEMORY_MB_MAX}"]
     if configuration.story:
         # Breadth first, for the shortest trail. Spin forbids that where there are hidden variables, in case
         # one carries a value from step to step. Ours are scratch, or are read only when a trail is told.
@@ -66,7 +66,7 @@ def _complaint(configuration: Configuration, folder: Path, log: str) -> str:
 def search(configuration: Configuration, out: Path) -> Outcome:
     folder, began_s = out / configuration.name, time.monotonic()
     _build(configuration, folder)
-    log = _run(folder, "./pan", "-n", "-E", "-w25", f"-m{_MOST_DEPTH}")
+    log = _run(folder, "./pan", "-n", "-E", "-w25", f"-m{_DEPTH_MAX}")
     (folder / "search.txt").write_text(log)
     stored = re.search(r"(\S+) states, stored", log)
     states = int(float(stored[1])) if stored else 0

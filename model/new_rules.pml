@@ -1,18 +1,18 @@
 /* The rules of the code as it stands. Each MUTANT_ breaks one, to show that the search would notice.
  *
- * A moment is a bit (state.pml), so the later of two is their `||`, and NEVER is 0.
+ * A timestamp is a bit (state.pml), so the later of two is their `||`, and NEVER is 0.
  */
 
 #define RULES_RAM \
-    bit is_witness; \
+    bit is_on_every_roster; /* that can still seal, and it knows this */ \
     bit is_admitted; \
     bit is_first_boot; \
-    bit was_admitted;   /* when it gave its census */ \
-    bit follows;        /* its pledge before this one was in the plan's `previous` */ \
-    unsigned reported : 2;  /* by round; so that the mutant which counts at the census counts nobody twice */ \
-    bit doubt;          /* a moment, which the flash has as lost, and a verdict may lift */ \
-    bit missed_before;  /* a moment */ \
-    bit lost            /* a moment: what the flash has, but for the doubt */
+    bit was_admitted;   /* when it sent its subtree report */ \
+    bit follows;        /* its vote before this one was in the assignment's `previous` */ \
+    unsigned reported : 2;  /* by round; so that the mutant which counts at the report counts nobody twice */ \
+    bit suspect_until;          /* a timestamp, which the flash has as lost, and a decision may clear */ \
+    bit missed_before;  /* a timestamp */ \
+    bit lost_until            /* a timestamp: what the flash has, but for the suspicion */
 
 #include "state.pml"
 
@@ -20,34 +20,34 @@
 
 inline deploy(m) {
     M.is_first_boot = true;
-    M.is_witness = true
+    M.is_on_every_roster = true
 }
 
 inline boot(m) {
     M.is_first_boot = false;
-    M.is_witness = false;
+    M.is_on_every_roster = false;
     M.is_admitted = false;
-    M.doubt = 0;
-#ifdef MUTANT_VOUCHED_BOOT_IN_RAM
-    M.flash.vouched_boot = 0;
+    M.suspect_until = 0;
+#ifdef MUTANT_CLEARED_BOOT_IN_RAM
+    M.flash.cleared_boot = 0;
 #endif
-    M.lost = M.flash.lost;
+    M.lost_until = M.flash.lost_until;
     M.booted = present;
-    M.missed = present
+    M.missed_until = present
 }
 
 inline boot_blank(m) {
 #ifdef MUTANT_BLANK_IS_DEPLOYMENT
     deploy(m);
     M.booted = 0;
-    M.missed = 0
+    M.missed_until = 0
 #else
     skip
 #endif
 }
 
 inline save_state(m) {
-    M.flash.lost = M.lost || M.doubt
+    M.flash.lost_until = M.lost_until || M.suspect_until
 }
 
 #ifdef MUTANT_SKIPS_IGNORED
@@ -65,10 +65,10 @@ inline save_state(m) {
 inline adopt(m, v) {
     if
     :: IS_NEXT(m, v) && IS_ON(m, M.flash.version) && IS_ON(m, v) && IS_NEWS(m)
-    :: else -> M.is_witness = false; M.is_admitted = false
+    :: else -> M.is_on_every_roster = false; M.is_admitted = false
     fi;
-#ifndef MUTANT_OLD_ROSTER_VOUCHES
-    M.lost = M.lost || M.flash.vouched_boot;
+#ifndef MUTANT_OLD_ROSTER_CLEARS
+    M.lost_until = M.lost_until || M.flash.cleared_boot;
     save_state(m);
 #endif
     M.flash.version = v
@@ -81,7 +81,7 @@ inline erase(m) {
     printf("  the power fails before it saves its horizon\n");
     reboot(m)
 #else
-    M.lost = 1;
+    M.lost_until = 1;
     save_state(m)
 #endif
 }
@@ -96,20 +96,21 @@ inline erase(m) {
 #define HAS_ROSTER_OF(m, r) (mote[m].flash.version == rounds[r].version)
 
 #ifdef MUTANT_ONE_WITNESS_FEWER
-#define FEWEST_WITNESSES (QUORUM - 1)
+#define WITNESSES_MIN (QUORUM - 1)
 #else
-#define FEWEST_WITNESSES QUORUM
+#define WITNESSES_MIN QUORUM
 #endif
-#define IS_VOUCHED(r) (rounds[r].witnesses >= FEWEST_WITNESSES)
+#define PROVES_CONTINUITY(r) (rounds[r].witnesses >= WITNESSES_MIN)
 
 /* The count stops once it is enough, which saves states. */
-#define IS_WITNESS_TO(m, r) (mote[m].is_member && mote[m].is_witness && FOLLOWS(m, r) && !IS_VOUCHED(r))
+#define IS_WITNESS_TO(m, r) (mote[m].is_member && mote[m].is_on_every_roster && FOLLOWS(m, r) \
+                             && !PROVES_CONTINUITY(r))
 
-inline give_census(m, r) {
+inline send_report(m, r) {
     M.is_member = HAS_ROSTER_OF(m, r) && IS_ON(m, R.version);
     M.was_admitted = M.is_admitted;
-#ifdef MUTANT_CENSUS_WITNESSES
-    R.previous = (R.witnesses -> R.previous : M.flash.last_pledge);
+#ifdef MUTANT_WITNESSES_BY_REPORT
+    R.previous = (R.witnesses -> R.previous : M.flash.last_vote);
     if
     :: IS_WITNESS_TO(m, r) && !(M.reported >> r & 1) -> R.witnesses++; M.reported = M.reported | 1 << r
     :: else
@@ -117,66 +118,66 @@ inline give_census(m, r) {
 #endif
 }
 
-inline plan(m, r) {
+inline assign(m, r) {
     R.name = NEW_NAME;
-#ifdef MUTANT_CENSUS_WITNESSES
+#ifdef MUTANT_WITNESSES_BY_REPORT
     for (i : 0 .. MOTES - 1) { mote[i].reported = mote[i].reported & ~(1 << r) }
 #else
-    R.previous = M.flash.last_pledge
+    R.previous = M.flash.last_vote
 #endif
 }
 
-inline take_seat(m, r) {
-#ifdef MUTANT_MEMBER_BY_CENSUS
+inline take_assignment(m, r) {
+#ifdef MUTANT_MEMBER_BY_REPORT
     skip
 #else
     M.is_member = M.is_member && HAS_ROSTER_OF(m, r)
 #endif
 }
 
-#define MAY_PLEDGE(r) true
+#define MAY_VOTE(r) true
 
-inline pledge(m, r, stored) {
+inline note_vote(m, r, stored) {
     M.follows = FOLLOWS(m, r);
-#ifndef MUTANT_CENSUS_WITNESSES
+#ifndef MUTANT_WITNESSES_BY_REPORT
     R.witnesses = R.witnesses + IS_WITNESS_TO(m, r);
 #endif
-    M.missed_before = M.missed || !stored;
-    M.missed = present;
-    M.lost = M.lost || M.doubt;
-    M.doubt = M.booted;
+    M.missed_before = M.missed_until || !stored;
+    M.missed_until = present;
+    M.lost_until = M.lost_until || M.suspect_until;
+    M.suspect_until = M.booted;
     M.booted = 0;
-    M.is_witness = M.is_witness || (M.was_admitted && M.is_member && HAS_ROSTER_OF(m, r));
+    M.is_on_every_roster = M.is_on_every_roster || (M.was_admitted && M.is_member && HAS_ROSTER_OF(m, r));
     M.was_admitted = false;
-    M.flash.last_pledge = R.name;
+    M.flash.last_vote = R.name;
     save_state(m)
 }
 
-inline vouch(m, r) {
+inline confirm_continuity(m, r) {
     if
     :: M.flash.version <= R.version ->
-        M.is_witness = M.is_witness || M.is_member;
-        M.missed = (M.follows -> M.missed_before : M.missed);
+        M.is_on_every_roster = M.is_on_every_roster || M.is_member;
+        M.missed_until = (M.follows -> M.missed_before : M.missed_until);
         if
-        :: M.follows && M.doubt -> M.flash.vouched_boot = 1; M.doubt = 0; save_state(m)
+        :: M.follows && M.suspect_until -> M.flash.cleared_boot = 1; M.suspect_until = 0; save_state(m)
         :: else
         fi
     :: else
     fi
 }
 
-/* What only the round needed. A doubt that it did not lift is never lifted. */
+/* What only the round needed. A suspicion that it did not clear is never cleared. */
 inline forget_round(m) {
-    M.lost = M.lost || M.doubt;
-    M.doubt = 0;
+    M.lost_until = M.lost_until || M.suspect_until;
+    M.suspect_until = 0;
     M.was_admitted = false;
     M.follows = false;
     M.missed_before = 0
 }
 
-inline forget_moments(m) {
-    M.flash.lost = 0; M.lost = 0; M.doubt = 0; M.booted = 0; M.flash.vouched_boot = 0;
-    M.missed = 0; M.missed_before = 0
+inline forget_timestamps(m) {
+    M.flash.lost_until = 0; M.lost_until = 0; M.suspect_until = 0; M.booted = 0; M.flash.cleared_boot = 0;
+    M.missed_until = 0; M.missed_before = 0
 }
 
 /* The drone. It hears of each adoption, and admits each mote, as soon as it may. */
@@ -196,14 +197,14 @@ inline find_closed() {
 }
 
 #define MAY_ADMIT(m) (HAS_STANDING(m) && (WITHOUT(m) & ~closed) == 0 && !mote[m].is_admitted \
-                      && !(mote[m].is_first_boot && mote[m].is_witness))   /* to which it means nothing */
+                      && !(mote[m].is_first_boot && mote[m].is_on_every_roster))   /* which needs none */
 
 inline admit(m) {
     M.is_admitted = true;
-    M.flash.vouched_boot = 0
+    M.flash.cleared_boot = 0
 }
 
-#define HAS_LOST(m) (mote[m].lost || mote[m].doubt || mote[m].booted)
-#define HAS_MISSED(m) (!mote[m].is_witness || mote[m].missed)
+#define HAS_LOST(m) (mote[m].lost_until || mote[m].suspect_until || mote[m].booted)
+#define HAS_MISSED(m) (!mote[m].is_on_every_roster || mote[m].missed_until)
 #define WAS_OFF(m) (WITHOUT(m) & ~closed_in_time)
 #define IS_CURRENT(m) (HAS_STANDING(m) && !HAS_LOST(m) && !(WAS_OFF(m) && HAS_MISSED(m)))

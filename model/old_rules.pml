@@ -5,11 +5,11 @@
 
 #define RULES_RAM \
     bit is_steady; \
-    bit rejoined    /* a moment, until a round shows that it missed none while off the roster */
+    bit rejoined    /* a timestamp, until a round shows that it missed none while off the roster */
 
 #include "state.pml"
 
-#define MOST_SERIAL 6   /* the search goes no further */
+#define SERIAL_MAX 6   /* the search goes no further */
 
 inline deploy(m) {
     M.is_steady = true
@@ -19,14 +19,14 @@ inline boot(m) {
     M.is_steady = false;
     M.rejoined = 0;
     M.booted = present;
-    M.missed = present
+    M.missed_until = present
 }
 
 inline adopt(m, v) {
     if
     :: !IS_ON(m, M.flash.version) || v != M.flash.version + 1 ->
         printf("  it rejoins\n");
-        M.flash.lost = M.flash.lost || M.missed;
+        M.flash.lost_until = M.flash.lost_until || M.missed_until;
         M.rejoined = present
     :: else
     fi;
@@ -39,13 +39,13 @@ inline adopt(m, v) {
 byte highest_serial;
 
 /* One more than the last if enough steady motes attend, else a number that follows nobody's. */
-inline plan(m, r) {
+inline assign(m, r) {
     for (i : 0 .. MOTES - 1) {
         if
         :: mote[i].stage == JOINED ->
             R.holders = R.holders + IS_MEMBER(i, r);
             R.witnesses = R.witnesses + (IS_MEMBER(i, r) && mote[i].is_steady);
-            R.previous = (mote[i].flash.last_pledge > R.previous -> mote[i].flash.last_pledge : R.previous)
+            R.previous = (mote[i].flash.last_vote > R.previous -> mote[i].flash.last_vote : R.previous)
         :: else
         fi
     }
@@ -57,39 +57,39 @@ inline plan(m, r) {
     :: else -> R.name = highest_serial + 2
     fi;
     highest_serial = (R.name > highest_serial -> R.name : highest_serial);
-    is_over = highest_serial > MOST_SERIAL;
+    is_over = highest_serial > SERIAL_MAX;
     R.holders = 0
 }
 
-inline take_seat(m, r) {
+inline take_assignment(m, r) {
     M.is_member = IS_MEMBER(m, r)
 }
 
-#define MAY_PLEDGE(r) (rounds[r].name != 0)
+#define MAY_VOTE(r) (rounds[r].name != 0)
 
-inline pledge(m, r, stored) {
+inline note_vote(m, r, stored) {
     if
-    :: R.name != M.flash.last_pledge + 1 ->
-        M.missed = present;
-        M.flash.lost = M.flash.lost || M.rejoined || M.booted
+    :: R.name != M.flash.last_vote + 1 ->
+        M.missed_until = present;
+        M.flash.lost_until = M.flash.lost_until || M.rejoined || M.booted
     :: else
     fi;
     M.is_steady = true;
     M.booted = 0;
     M.rejoined = 0;
-    M.flash.last_pledge = R.name
+    M.flash.last_vote = R.name
 }
 
 /* What only the new rules have. */
-#define IS_VOUCHED(r) false
+#define PROVES_CONTINUITY(r) false
 #define MAY_ADMIT(m) false
 #define admit(m) skip
-#define give_census(m, r) skip
-#define vouch(m, r) skip
+#define send_report(m, r) skip
+#define confirm_continuity(m, r) skip
 #define forget_round(m) skip
-#define forget_moments(m) skip
+#define forget_timestamps(m) skip
 #define find_closed() closed = 0
 
 #define ROLL_CALL_STANDS (2 * of_roster > size[standing] && of_roster >= QUORUM)
 
-#define IS_CURRENT(m) (HAS_STANDING(m) && !mote[m].flash.lost && !mote[m].booted && !mote[m].rejoined)
+#define IS_CURRENT(m) (HAS_STANDING(m) && !mote[m].flash.lost_until && !mote[m].booted && !mote[m].rejoined)

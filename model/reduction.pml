@@ -8,7 +8,7 @@ c_code {
     enum { ALONE = 254, NAMES_A_MOTE = 1 + SNAPSHOTS };
 
     static uchar *name_at(int m, int which) {
-        return which ? &now.mote[m].snapshot[which - 1].last_pledge : &now.mote[m].flash.last_pledge;
+        return which ? &now.mote[m].snapshot[which - 1].last_vote : &now.mote[m].flash.last_vote;
     }
 
     static void swap(void *a, void *b, size_t bytes) {
@@ -30,27 +30,28 @@ c_code {
 
 #ifndef OLD_RULES
 c_code {
-    /* Of a mote that is not observed, the last pledge matters only if it is a witness, or may become one. */
+    /* Of a mote that is not observed, the last vote matters only if it may be a witness. */
     static int is_read(int m) {
-        return now.mote[m].is_observed || now.mote[m].is_witness || now.mote[m].stage == PLEDGED;
+        return now.mote[m].is_observed || now.mote[m].is_on_every_roster || now.mote[m].stage == VOTED;
     }
 
-    /* A name that fewer than a quorum of witnesses still have can never be vouched for, so who else has it
-     * makes no difference. A mote becomes a witness only with the name of a round that is under way.
+    /* A name that fewer than a quorum of witnesses still have can never be part of a proof of continuity,
+     * so who else has it makes no difference. A mote becomes a witness only with the name of a round
+     * that is under way.
      */
     static void part_dead_names(void) {
-        uchar witnesses[256] = {[NO_PLEDGE] = QUORUM};
+        uchar witnesses[256] = {[NO_VOTE] = QUORUM};
         for (int r = 0; r < ROUNDS; r++)
             witnesses[now.rounds[r].name] = witnesses[now.rounds[r].previous] = QUORUM;
-        for (int m = 0; m < MOTES; m++) witnesses[*name_at(m, 0)] += now.mote[m].is_witness;
+        for (int m = 0; m < MOTES; m++) witnesses[*name_at(m, 0)] += now.mote[m].is_on_every_roster;
         for (int m = 0; m < MOTES; m++)
             for (int which = 0; which < (now.mote[m].is_observed ? NAMES_A_MOTE : 1); which++)
-                if (witnesses[*name_at(m, which)] < FEWEST_WITNESSES || !is_read(m))
+                if (witnesses[*name_at(m, which)] < WITNESSES_MIN || !is_read(m))
                     *name_at(m, which) = ALONE;
     }
 
     static void shrink(uchar *name, uchar *renamed, uchar *used) {
-        if (*name == ALONE || (*name != NO_PLEDGE && !renamed[*name])) renamed[*name] = ++*used;
+        if (*name == ALONE || (*name != NO_VOTE && !renamed[*name])) renamed[*name] = ++*used;
         *name = renamed[*name];
     }
 
@@ -77,13 +78,13 @@ c_code {
 
 inline normalise() {
 #ifndef GOAL
-    /* No rule lets one mote's moments bear on another. So they are kept only where a check may read them. */
+    /* No rule lets one mote's timestamps bear on another, so they are kept only if a check reads them. */
     n = 0;
     for (i : 0 .. MOTES - 1) {
         if
         :: MATTERS(i) && MAY_BE_BLIND(i) -> n++
         :: else ->
-            forget_moments(i);
+            forget_timestamps(i);
             mote[i].flash.holds = mote[i].flash.holds && mote[i].is_observed;
             mote[i].is_excused = mote[i].is_excused && mote[i].is_observed
         fi

@@ -12,12 +12,12 @@ inline join(m, r) {
     M.stage = JOINED;
     M.round = r;
     M.has_relapsed = M.newest > R.version;
-    give_census(m, r)
+    send_report(m, r)
 }
 
-inline make_plan(m, r, has_batch) {
-    printf("%c plans a round under roster %d; the newest is %d\n", WHO, R.version, standing);
-    R.is_planned = true;
+inline make_assignment(m, r, has_batch) {
+    printf("%c assigns a round under roster %d; the newest is %d\n", WHO, R.version, standing);
+    R.is_assigned = true;
     R.is_watched = has_batch;
     if
     :: has_batch ->
@@ -28,7 +28,7 @@ inline make_plan(m, r, has_batch) {
         for (i : 0 .. MOTES - 1) { mote[i].is_excused = IS_ON(i, R.version) }
     :: else
     fi;
-    plan(m, r)
+    assign(m, r)
 }
 
 /* Assumption 4: no batch seals on a count that needs members which have lost a later roster. */
@@ -38,10 +38,10 @@ inline make_plan(m, r, has_batch) {
 #define MAY_BE_NEEDED(m, r) (!mote[m].has_relapsed)
 #endif
 
-inline store_and_pledge(m, r, stored) {
+inline store_and_vote(m, r, stored) {
     if
-    :: M.is_member -> printf("  %c pledges\n", WHO)
-    :: else -> printf("  %c pledges as a guest\n", WHO)
+    :: M.is_member -> printf("  %c votes\n", WHO)
+    :: else -> printf("  %c votes, but is off the roster\n", WHO)
     fi;
     if
     :: R.is_watched && stored ->
@@ -50,18 +50,18 @@ inline store_and_pledge(m, r, stored) {
         R.holders = R.holders + (M.is_member && MAY_BE_NEEDED(m, r))
     :: else
     fi;
-    M.stage = PLEDGED;
-    pledge(m, r, stored)
+    M.stage = VOTED;
+    note_vote(m, r, stored)
 }
 
-/* A root counts when it chooses, and misses any pledge that is lost. So a round may seal, or be vouched,
- * from the moment that enough have pledged. A verdict that does not vouch changes nothing here.
+/* A root counts when it chooses, and misses any vote that is lost. So a round may seal, or prove
+ * continuity, from the instant that enough have voted. Any other decision changes nothing here.
  */
-#define MAY_HEAR_VOUCHED(m) (mote[m].stage == PLEDGED && IS_VOUCHED(mote[m].round))
+#define MAY_HEAR_PROOF(m) (mote[m].stage == VOTED && PROVES_CONTINUITY(mote[m].round))
 
-inline hear_verdict(m, r) {
-    printf("  %c hears that the round is vouched\n", WHO);
-    vouch(m, r)
+inline hear_decision(m, r) {
+    printf("  %c hears that the round proves continuity\n", WHO);
+    confirm_continuity(m, r)
 }
 
 inline end_rounds() {
@@ -89,13 +89,13 @@ inline end_rounds() {
     printf("%c opens round %d\n", WHO, r); rounds[r].is_open = true; rounds[r].version = M.flash.version; \
     join(m, r) END
 
-#define IS_GROWING(r) (rounds[r].is_open && !rounds[r].is_planned)
+#define IS_GROWING(r) (rounds[r].is_open && !rounds[r].is_assigned)
 #define JOIN(r) STEP(M.stage == IDLE && IS_GROWING(r) && MAY_JOIN(m, rounds[r].version)) \
     printf("  %c joins round %d\n", WHO, r); join(m, r) END
 
-#define HAS_PLAN (rounds[M.round].is_planned)
+#define IS_ASSIGNED (rounds[M.round].is_assigned)
 
-/* `slot` is the mote's round. Any mote in the census may be the one that plans. */
+/* `slot` is the mote's round. Any mote in the tree may be the one that assigns. */
 inline take_part(m) {
     if
     :: OPEN(0)
@@ -104,14 +104,14 @@ inline take_part(m) {
     :: OPEN(1)
     :: JOIN(1)
 #endif
-    :: STEP(M.stage == JOINED && !HAS_PLAN) make_plan(m, slot, false) END
-    :: STEP(M.stage == JOINED && !HAS_PLAN && !present) make_plan(m, slot, true) END
-    :: STEP(M.stage == JOINED && HAS_PLAN)
-        printf("  %c hears its plan\n", WHO); M.stage = SEATED; take_seat(m, slot) END
-    :: STEP(M.stage == SEATED) store_and_pledge(m, slot, true) END
-    :: STEP(M.stage == SEATED && rounds[M.round].is_watched)
-        printf("  %c fails to store the batch\n", WHO); store_and_pledge(m, slot, false) END
-    :: STEP(MAY_HEAR_VOUCHED(m)) hear_verdict(m, slot); leave(m) END
+    :: STEP(M.stage == JOINED && !IS_ASSIGNED) make_assignment(m, slot, false) END
+    :: STEP(M.stage == JOINED && !IS_ASSIGNED && !present) make_assignment(m, slot, true) END
+    :: STEP(M.stage == JOINED && IS_ASSIGNED)
+        printf("  %c hears its assignment\n", WHO); M.stage = ASSIGNED; take_assignment(m, slot) END
+    :: STEP(M.stage == ASSIGNED) store_and_vote(m, slot, true) END
+    :: STEP(M.stage == ASSIGNED && rounds[M.round].is_watched)
+        printf("  %c fails to store the batch\n", WHO); store_and_vote(m, slot, false) END
+    :: STEP(MAY_HEAR_PROOF(m)) hear_decision(m, slot); leave(m) END
     :: STEP(M.stage != IDLE) printf("  %c leaves its round\n", WHO); leave(m) END
     fi
 }
@@ -121,7 +121,7 @@ inline take_part(m) {
 #define FOR_EACH(condition, action) for (k : 0 .. MOTES - 1) { if :: condition -> action :: else fi }
 #define ATTENDS(k) ((2 * others + 1) >> (k + MOTES - m) % MOTES & 1 && !mote[k].is_retired)
 
-/* Mote m is the root, and any others attend. All hear the verdict, since that makes the most current. */
+/* Mote m is the root, and any others attend. All hear the decision, since that makes the most current. */
 inline take_part(m) {
     atomic {
         !is_over && !M.is_retired ->
@@ -133,9 +133,10 @@ inline take_part(m) {
         d_step {
             rounds[0].version = M.flash.version;
             FOR_EACH(ATTENDS(k) && MAY_JOIN(k, rounds[0].version), join(k, 0));
-            make_plan(m, 0, watched);
-            FOR_EACH(mote[k].stage == JOINED && MAY_PLEDGE(0), take_seat(k, 0); store_and_pledge(k, 0, true));
-            FOR_EACH(MAY_HEAR_VOUCHED(k), hear_verdict(k, 0));
+            make_assignment(m, 0, watched);
+            FOR_EACH(mote[k].stage == JOINED && MAY_VOTE(0),
+                     take_assignment(k, 0); store_and_vote(k, 0, true));
+            FOR_EACH(MAY_HEAR_PROOF(k), hear_decision(k, 0));
             for (k : 0 .. MOTES - 1) { leave(k) }
             others = 0;
             watched = false;

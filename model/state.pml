@@ -1,8 +1,8 @@
 /* The bounds, and every variable. docs/model.md explains the model.
  *
  * There are no clocks. The search picks any one round, and watches one batch of it. That batch is owed
- * for as long as the window begins before its plan, and the latest such beginning makes the most motes
- * current. So a moment is one bit: whether it came after the watched batch was planned.
+ * for as long as the window begins before its assignment, and the latest such beginning makes the most motes
+ * current. So a timestamp is one bit: whether it came after the watched batch was assigned.
  */
 
 #ifndef MOTES
@@ -31,7 +31,7 @@
 #endif
 
 /* Other switches: OLD_RULES; OBSERVED, GOAL and ONLY_PROMISE_4 (promises.pml); WITHOUT_ASSUMPTION_4
- * (rounds.pml); BRIEFS_ALL, with which no roll call is cut short; and the mutants of new_rules.pml.
+ * (rounds.pml); TELLS_ALL, with which no roll call is cut short; and the mutants of new_rules.pml.
  */
 
 #if OVERLAP
@@ -40,21 +40,21 @@
 #define ROUNDS 1
 #endif
 
-#define NO_PLEDGE 0     /* the name, or serial, on the flash of a mote that never pledged */
+#define NO_VOTE 0     /* the name, or serial, on the flash of a mote that never voted */
 #define NEW_NAME 255    /* one that no other round has; reduction.pml then makes it small */
 
 /* A mote's stage in its round. */
 #define IDLE 0
 #define JOINED 1
-#define SEATED 2
-#define PLEDGED 3
+#define ASSIGNED 2
+#define VOTED 3
 
 typedef Flash {
     unsigned version : 2;   /* of its roster */
     bit holds;              /* a codeword of the watched batch */
-    bit lost;               /* a moment; the old rules call it `doubt` */
-    bit vouched_boot;       /* a moment */
-    byte last_pledge        /* a round's name; under the old rules its serial */
+    bit lost_until;               /* a timestamp */
+    bit cleared_boot;       /* a timestamp */
+    byte last_vote        /* a round's name; under the old rules its serial */
 }
 
 typedef Mote {
@@ -68,14 +68,14 @@ typedef Mote {
     bit has_relapsed;       /* when it joined its round, it had lost a later roster */
     bit is_excused;         /* the seal allowed for it: it is on that roster, and was not counted */
     bit seen_blind;         /* a flight could have found it current, and without the sealed batch */
-    bit has_rebooted;       /* since the watched batch was planned; kept only for goals */
+    bit has_rebooted;       /* since the watched batch was assigned; kept only for goals */
     bit was_wiped;          /* kept only for goals */
     /* RAM, which a boot clears. */
     unsigned stage : 2;
     bit round;
-    bit is_member;          /* in that round, and no guest */
-    bit booted;             /* a moment */
-    bit missed;             /* a moment */
+    bit is_member;          /* in that round, and on its roster */
+    bit booted;             /* a timestamp */
+    bit missed_until;             /* a timestamp */
     RULES_RAM;
     Flash flash;
     Flash snapshot[SNAPSHOTS]
@@ -83,13 +83,13 @@ typedef Mote {
 
 typedef Round {
     bit is_open;
-    bit is_planned;
+    bit is_assigned;
     bit is_watched;
     unsigned version : 2;
     byte name;
     byte previous;
-    byte holders;           /* members that have pledged the watched batch */
-    byte witnesses          /* under the old rules, the steady members in the census */
+    byte holders;           /* members that have voted the watched batch */
+    byte witnesses          /* under the old rules, the steady members in the tree */
 }
 
 Mote mote[MOTES];
@@ -97,9 +97,9 @@ Round rounds[ROUNDS];
 byte standing;              /* the drone's newest roster */
 byte size[4];               /* of each roster */
 byte retired;               /* how many motes are */
-bit present;                /* the moment that it is now */
+bit present;                /* the timestamp of the present */
 bit is_sealed;              /* the watched batch */
-byte closed_in_time;        /* a bit for each roster that was closed before the watched batch was planned */
+byte closed_in_time;        /* a bit for each roster that was closed before the watched batch was assigned */
 bit is_over;                /* the watched batch cannot seal, or cannot be lost, so the search stops */
 
 /* Scratch, which is no part of a state. */
@@ -112,7 +112,7 @@ hidden byte label[MOTES];   /* for trails: which mote is where, since reduction.
 #define WHO label[m]
 #define R rounds[r]
 #define IS_ON(m, v) (mote[m].rosters >> (v) & 1)
-#define FOLLOWS(m, r) (mote[m].flash.last_pledge == rounds[r].previous)
+#define FOLLOWS(m, r) (mote[m].flash.last_vote == rounds[r].previous)
 #define HAS_STANDING(m) (mote[m].flash.version == standing && IS_ON(m, standing))
 #define WITHOUT(m) (~mote[m].rosters & (2 << standing) - 1)    /* the rosters that lack it */
 

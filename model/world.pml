@@ -1,8 +1,8 @@
 /* Everything that can happen, in any order.
  *
  * No step is ever forced. A mote that is frozen, cut off or destroyed is one that takes no step for a
- * while or for good, and a lost frame is a step not taken. A repeated frame is a step taken late: a plan
- * or a verdict stays on the air while any mote waits for it, and a roster for ever.
+ * while or for good, and a lost frame is a step not taken. A repeated frame is a step taken late: an
+ * assignment or a decision stays on the air while any mote waits for it, and a roster for ever.
  */
 
 #ifdef OLD_RULES
@@ -45,9 +45,9 @@ inline reboot(m) {
 inline copy(from, to) {
     to.version = from.version;
     to.holds = from.holds;
-    to.lost = from.lost;
-    to.vouched_boot = from.vouched_boot;
-    to.last_pledge = from.last_pledge
+    to.lost_until = from.lost_until;
+    to.cleared_boot = from.cleared_boot;
+    to.last_vote = from.last_vote
 }
 
 inline restore(m, image) {
@@ -129,7 +129,7 @@ inline make_roster() {
         fi
     }
     printf(".\n");
-#ifdef BRIEFS_ALL
+#ifdef TELLS_ALL
     for (i : 0 .. MOTES - 1) {
         if
         :: ANSWERS(i) -> hear_roster(i, standing)

@@ -62,9 +62,9 @@ def native_kernels():
     return pytest.importorskip("frostline.coding.native", reason="the native kernels were not built")
 
 
-@pytest.fixture(params=["plain", "native"], scope="module")
+@pytest.fixture(params=["reference", "native"], scope="module")
 def kernels(request):
-    chosen = reference if request.param == "plain" else native_kernels()
+    chosen = reference if request.param == "reference" else native_kernels()
     with pytest.MonkeyPatch.context() as patch:
         for name in ("absorb", "combine", "rank_deficit"):
             patch.setattr(basis_module, name, getattr(chosen, name))
@@ -101,7 +101,7 @@ def test_a_basis_agrees_with_textbook_elimination(kernels, width, size, count, s
 
 
 @pytest.mark.parametrize("width", [1, 28, 64])
-def test_content_survives_remixing_by_a_chain_of_relays(kernels, width):
+def test_content_survives_recoding_by_a_chain_of_relays(kernels, width):
     rng = random.Random(width)
     content = rng.randbytes(width * 77)
     sender = full_rank(width, content)
@@ -152,7 +152,7 @@ def test_misuse_raises(kernels):
             misuse()
 
 
-def test_the_twins_give_the_same_bytes_at_every_row_length():
+def test_native_and_reference_give_the_same_bytes_at_every_row_length():
     native, rng = native_kernels(), random.Random(1)
     for length in range(1, 140):
         width = rng.randint(1, min(length, 64))

@@ -1,4 +1,4 @@
-"""GF(65,536) is a field, its outer code is MDS, and its codewords are pairs of plain ones."""
+"""GF(65,536) is a field, its outer code is MDS, and its codewords are pairs over GF(256)."""
 
 import random
 
@@ -12,7 +12,7 @@ WIDTH = 6
 CONTENT = random.Random(1).randbytes(2 * WIDTH * 11)
 
 
-def test_no_plain_element_is_a_root_so_it_is_a_field() -> None:
+def test_no_element_of_gf256_is_a_root_so_it_is_a_field() -> None:
     assert all(multiply(x, x) ^ x != gf65536.Y_SQUARED_LESS_Y for x in range(256))
 
 
@@ -26,17 +26,17 @@ def test_any_width_rows_are_independent(width: int) -> None:
         assert all(basis.absorb(outer.row(row, width, 2)) for row in rows)
 
 
-def test_mixes_of_a_run_span_that_run_and_no_more() -> None:
-    run, mixes = outer.RowRange(first=998, rows=4), gf65536.Gf65536Basis(WIDTH)
+def test_combinations_of_a_range_span_that_range_and_no_more() -> None:
+    run, combinations = outer.RowRange(first=998, rows=4), gf65536.Gf65536Basis(WIDTH)
     wanted = outer.vectors(run, 1_000, WIDTH, 2)
-    assert mixes.rank_deficit(wanted) == 4
+    assert combinations.rank_deficit(wanted) == 4
     for seed in range(256):
-        mixes.absorb(outer.combination(run, seed, 1_000, WIDTH, 2))
-    assert (mixes.rank, mixes.rank_deficit(wanted)) == (4, 0)
-    assert mixes.express(outer.row(2, WIDTH, 2)) is None
+        combinations.absorb(outer.combination(run, seed, 1_000, WIDTH, 2))
+    assert (combinations.rank, combinations.rank_deficit(wanted)) == (4, 0)
+    assert combinations.express(outer.row(2, WIDTH, 2)) is None
 
 
-def test_remixed_codewords_split_into_plain_ones_that_decode() -> None:
+def test_recoded_codewords_split_into_ones_over_gf256_that_decode() -> None:
     rng, source, plain = random.Random(2), gf65536.full_rank(WIDTH, CONTENT), Basis(2 * WIDTH)
     assert source.solve() == CONTENT
     for _ in range(WIDTH):
@@ -50,5 +50,5 @@ def test_remixed_codewords_split_into_plain_ones_that_decode() -> None:
 
 
 def test_a_row_that_cannot_be_halved_is_refused() -> None:
-    with pytest.raises(ValueError, match="no pair of twins"):
+    with pytest.raises(ValueError, match="no codeword over"):
         gf65536.Gf65536Basis(WIDTH).absorb(bytes(range(2 * WIDTH + 5)))

@@ -1,4 +1,4 @@
-"""The outer code is MDS, and a mix's three bytes name its coefficients."""
+"""The outer code is MDS, and a combination's three bytes name its coefficients."""
 
 import random
 from collections.abc import Iterable
@@ -31,12 +31,12 @@ def test_any_width_rows_are_independent(width: int) -> None:
         assert span(rows, width).rank == width
 
 
-def test_mixes_of_a_run_that_wraps_span_that_run_and_no_more() -> None:
-    run, mixes = outer.RowRange(first=38, rows=5), Basis(32)
+def test_combinations_of_a_range_that_wraps_span_that_range_and_no_more() -> None:
+    run, combinations = outer.RowRange(first=38, rows=5), Basis(32)
     for seed in range(256):
-        mixes.absorb(outer.combination(run, seed, 40, 32))
-    assert mixes.rank == 5
-    assert not any(mixes.rank_deficit(outer.row(row, 32)) for row in (38, 39, 0, 1, 2))
+        combinations.absorb(outer.combination(run, seed, 40, 32))
+    assert combinations.rank == 5
+    assert not any(combinations.rank_deficit(outer.row(row, 32)) for row in (38, 39, 0, 1, 2))
 
 
 def test_every_row_has_weight_on_every_symbol() -> None:

@@ -1,4 +1,4 @@
-"""Frames and flash records: they come back as they went, and a frame's tag binds all that it should."""
+"""Frames and flash records: they come back as they went, and a frame's MAC binds all that it should."""
 
 import random
 from typing import get_args
@@ -55,10 +55,10 @@ def test_a_frame_with_any_bit_flipped_or_any_end_cut_is_not_opened() -> None:
 
 
 def test_a_frame_belongs_to_its_key_its_sender_and_its_round() -> None:
-    verdict, hello = (pack_frame(KEY, ROUND, 7, 0, blank(kind)) for kind in (Decision, Hello))
-    assert not open_frame(b"another key", ROUND, 7, verdict)
-    assert not open_frame(KEY, ROUND, 8, verdict)
-    assert not open_frame(KEY, b"round 2", 7, verdict)
+    decision, hello = (pack_frame(KEY, ROUND, 7, 0, blank(kind)) for kind in (Decision, Hello))
+    assert not open_frame(b"another key", ROUND, 7, decision)
+    assert not open_frame(KEY, ROUND, 8, decision)
+    assert not open_frame(KEY, b"round 2", 7, decision)
     assert open_frame(KEY, b"round 2", 7, hello)
 
 

@@ -1,4 +1,4 @@
-"""A seeded fuzzer for visits, both ways. A case is one hostile request or reply, most with a valid tag.
+"""A seeded fuzzer for visits, both ways. A case is one hostile request or reply, most with a valid MAC.
 
 A real mote at some stage of a real season takes hostile requests, as from a drone gone mad. Then the real
 drone flies over that season's motes, of which one is captured and bends its replies.

@@ -60,7 +60,7 @@ def test_codewords_outlast_the_window_while_there_is_room() -> None:
 
 
 @pytest.mark.parametrize("rebooted", [False, True])
-def test_a_long_sleep_counts_once_the_drone_vouches_for_it(rebooted: bool) -> None:
+def test_a_long_sleep_counts_once_the_drone_has_dated_it(rebooted: bool) -> None:
     host = desk_with_data()
     host.wait(10)
     host.tell_time(host.clock_s)
@@ -86,7 +86,7 @@ def test_a_jump_back_that_a_later_jump_undoes_expires_nothing() -> None:
     assert not host.notices
 
 
-def test_a_reading_stamped_by_a_slow_clock_does_not_expire_when_the_drone_sets_it() -> None:
+def test_a_reading_dated_by_a_slow_clock_does_not_expire_when_the_drone_sets_it() -> None:
     host = MoteHost(clock_s=0)
     host.offer()
     for _ in range(2):
@@ -107,7 +107,7 @@ def test_reboots_put_off_an_expiry_by_little_more_than_they_last(up_s: int) -> N
 
 @pytest.mark.parametrize("lie_s", [-5 * HOUR_S, 200, 5 * HOUR_S])
 @pytest.mark.parametrize("rebooted", [False, True])
-def test_no_neighbour_moves_a_stamp(lie_s: float, rebooted: bool) -> None:
+def test_no_neighbour_moves_the_wall_time(lie_s: float, rebooted: bool) -> None:
     host = MoteHost(clock_s=10 * HOUR_S)
     host = host.reboot() if rebooted else host
     host.hear(1, TreeBeacon(tick_of(host.clock_s + lie_s), 7, 0, 8))
@@ -123,7 +123,7 @@ def test_the_drones_setting_outlives_the_power() -> None:
     assert stamp_of_a_new_reading(host.reboot(down_s=40)) == HOUR_S + 40
 
 
-def test_a_moment_is_undated_until_a_visit_follows_it() -> None:
+def test_a_timestamp_is_undated_until_a_visit_follows_it() -> None:
     clock = Clock(0, 100)
     clock.synchronise(clock.sample(), 0, 0)
     assert clock.latest_s(clock.timestamp()) == LAST_S
@@ -169,13 +169,13 @@ def test_a_root_whom_the_drone_bears_out_dates_the_boot_of_a_spare() -> None:
 
 @pytest.mark.parametrize("creeps", [False, True])
 @pytest.mark.parametrize("seed", range(20))
-def test_no_history_of_jumps_sleeps_and_visits_makes_a_moment_older_than_it_is(
+def test_no_history_of_jumps_sleeps_and_visits_makes_a_timestamp_older_than_it_is(
     seed: int, creeps: bool
 ) -> None:
     """By its age, which needs a clock that does not creep; and by its date, which needs nothing."""
     rng, clock = random.Random(seed), Clock(0, 0)
     true_s = skew_s = 0.0
-    moments = []
+    timestamps = []
     for _ in range(200):
         true_s += rng.uniform(0, HEARTBEAT_S)
         match rng.randrange(8):
@@ -192,6 +192,6 @@ def test_no_history_of_jumps_sleeps_and_visits_makes_a_moment_older_than_it_is(
             case 1:
                 wrong_s = rng.choice([0, rng.uniform(-YEAR_S, YEAR_S)])
                 clock.note_root_time(true_s - rng.uniform(0, 600) + wrong_s, clock.monotonic_s)
-        moments.append((true_s, clock.timestamp()))
-        assert creeps or all(clock.age_s(moment) <= true_s - at_s + 1e-3 for at_s, moment in moments)
-        assert all(clock.latest_s(moment) >= at_s for at_s, moment in moments)
+        timestamps.append((true_s, clock.timestamp()))
+        assert creeps or all(clock.age_s(timestamp) <= true_s - at_s + 1e-3 for at_s, timestamp in timestamps)
+        assert all(clock.latest_s(timestamp) >= at_s for at_s, timestamp in timestamps)

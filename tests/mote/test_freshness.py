@@ -19,7 +19,7 @@ REJOINED = Roster.of(2, range(MOTES), MOTES)
 WITHOUT_ANOTHER = Roster.of(1, range(MOTES - 1), MOTES)
 
 
-def pledge_in(host: MoteHost, nonce: int) -> bool:
+def vote_in(host: MoteHost, nonce: int) -> bool:
     """Round n follows round n - 1. True if the mote is a witness to that."""
     host.wait(60)
     host.call("handle_timer")
@@ -31,7 +31,7 @@ def pledge_in(host: MoteHost, nonce: int) -> bool:
 
 
 def go_through_round(host: MoteHost, nonce: int, holds_all: bool = True) -> bool:
-    is_witness = pledge_in(host, nonce)
+    is_witness = vote_in(host, nonce)
     host.mote.freshness.confirm_continuity(nonce, holds_all)
     return is_witness
 
@@ -59,7 +59,7 @@ def test_a_boot_is_behind_until_a_round_shows_that_nothing_was_missed() -> None:
     assert host.visit().current
     host = host.reboot()
     assert not host.visit().current
-    pledge_in(host, 2)
+    vote_in(host, 2)
     assert not host.visit().current
     host.mote.freshness.confirm_continuity(2, holds_all=True)
     assert host.visit().current
@@ -89,19 +89,19 @@ def test_lost_rounds_keep_a_mote_behind_through_reboots_until_they_leave_the_win
     assert host.visit().current
 
 
-def test_a_pledge_that_no_verdict_vouches_for_leaves_the_boot_in_doubt_for_good() -> None:
+def test_a_vote_with_no_proof_of_continuity_leaves_the_boot_suspect_for_good() -> None:
     host = MoteHost(clock_s=HOUR_S).reboot()
-    pledge_in(host, 1)
+    vote_in(host, 1)
     for later in host, MoteHost(MemoryFlash(host.flash.snapshot()), host.clock_s + 1):
         go_through_round(later, 2)
         assert lost_s(later) >= HOUR_S
 
 
-def test_a_verdict_does_not_undo_a_loss_that_came_after_the_pledge() -> None:
+def test_a_decision_does_not_undo_a_loss_that_came_after_the_vote() -> None:
     host = MoteHost()
     go_through_round(host, 1)
     host = host.reboot()
-    pledge_in(host, 2)
+    vote_in(host, 2)
     rot(host.flash)
     host.mote.store.scrub()
     host.mote.freshness.confirm_continuity(2, holds_all=True)
@@ -110,7 +110,7 @@ def test_a_verdict_does_not_undo_a_loss_that_came_after_the_pledge() -> None:
 
 @pytest.mark.parametrize("boots", [0, 1])
 @pytest.mark.parametrize("was_the_newest", [False, True])
-def test_a_round_of_an_old_roster_cannot_vouch_for_a_rollback_from_a_newer(
+def test_a_round_of_an_old_roster_cannot_clear_a_rollback_from_a_newer(
     was_the_newest: bool, boots: int
 ) -> None:
     host = MoteHost(clock_s=HOUR_S).reboot()
@@ -193,7 +193,7 @@ def test_erasing_a_rotten_block_does_not_erase_the_doubt() -> None:
     assert not host.visit().current
 
 
-def test_only_a_mote_that_pledged_in_both_rounds_in_one_life_is_a_witness() -> None:
+def test_only_a_mote_that_voted_in_both_rounds_in_one_life_is_a_witness() -> None:
     host = MoteHost()
     assert go_through_round(host, 1)
     assert not go_through_round(host, 3)
@@ -208,7 +208,7 @@ def test_the_drone_makes_a_witness_only_from_the_next_round_on() -> None:
     membership = freshness.membership_in(1, 0)
     freshness.admit(0)
     freshness.note_vote(membership, 0)
-    assert [pledge_in(host, nonce) for nonce in (2, 3)] == [False, True]
+    assert [vote_in(host, nonce) for nonce in (2, 3)] == [False, True]
 
 
 def test_a_mote_that_has_moved_to_a_newer_roster_is_not_counted_under_the_old() -> None:
@@ -229,7 +229,7 @@ def test_a_mote_that_rejoins_has_missed_nothing_once_a_round_shows_it() -> None:
     assert missed_s(host) == 0
 
 
-@pytest.mark.parametrize("how", ["absent", "no verdict", "a batch short"])
+@pytest.mark.parametrize("how", ["absent", "no decision", "a batch short"])
 @pytest.mark.parametrize("missed", [1, 2], ids=["an earlier round", "the last round"])
 def test_a_mote_that_missed_a_round_while_off_the_roster_says_so(missed: int, how: str) -> None:
     """That round's seal took no account of it."""
@@ -240,8 +240,8 @@ def test_a_mote_that_missed_a_round_while_off_the_roster_says_so(missed: int, ho
             go_through_round(host, nonce)
         elif how == "absent":
             host.wait(60)
-        elif how == "no verdict":
-            pledge_in(host, nonce)
+        elif how == "no decision":
+            vote_in(host, nonce)
         else:
             go_through_round(host, nonce, holds_all=False)
     host.mote.freshness.adopt(REJOINED)

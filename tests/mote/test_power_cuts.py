@@ -35,7 +35,7 @@ CUTS_PER_OPERATION = 3
 class Promised:
     accepted: set[str] = field(default_factory=set)
     sealed: set[str] = field(default_factory=set)
-    pledged: set[tuple[BatchName, bytes]] = field(default_factory=set)
+    voted: set[tuple[BatchName, bytes]] = field(default_factory=set)
     roster_version: int = 0
 
 
@@ -104,7 +104,7 @@ class WatchedMote(Mote):
             opened = open_frame(self.config.mesh_key, self.radio.round_name, WATCHED, frame)
             if opened and isinstance(opened[0], Vote) and opened[0].backed:
                 codewords = pull(self, self.config, clock_s).codewords
-                promised.pledged.update((held.name, held.row) for held in codewords)
+                promised.voted.update((held.name, held.row) for held in codewords)
 
 
 def worn(flash: MemoryFlash) -> Snapshot:
@@ -164,7 +164,7 @@ def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, Mot
 def test_no_power_cut_takes_back_a_promise(tmp_path: Path, protocol: str, flakiness: float) -> None:
     flash, config = watch(tmp_path, protocol, flakiness)
     assert flash.done["erase"] >= 2
-    assert flash.promised.sealed and flash.promised.pledged and flash.promised.roster_version == 2
+    assert flash.promised.sealed and flash.promised.voted and flash.promised.roster_version == 2
     assert bool(flash.done["failure"]) == bool(flakiness)
     latest = dict(flash.cuts)  # which has promised the most
     for snapshot, promised in latest.items():
@@ -181,7 +181,7 @@ def assert_kept(host: MoteHost, promised: Promised) -> None:
     assert promised.accepted <= {reading_id(own.raw) for own in answer.readings}
     assert promised.sealed <= {reading_id(own.raw) for own in answer.readings if own.sealed}
     assert promised.sealed <= {notice.reading for notice in host.notices}
-    assert promised.pledged <= {(held.name, held.row) for held in answer.codewords}
+    assert promised.voted <= {(held.name, held.row) for held in answer.codewords}
     assert promised.roster_version <= answer.roster_version
     assert not file.current
 

@@ -136,14 +136,14 @@ def test_a_mote_that_cannot_write_gives_what_it_has_though_it_cannot_take_a_rost
     assert (len(file.body.unpack().codewords), file.body.roster_version, file.current) == (3, 0, False)
 
 
-def test_a_visit_ends_with_the_next_hail() -> None:
+def test_a_visit_ends_with_the_next_opening() -> None:
     host, trace = MoteHost(), []
     call_on(traced(host.ask, trace), host.config, 0)
-    hail, *others = trace
-    assert host.ask(hail) and all(map(host.ask, others))
+    opening, *others = trace
+    assert host.ask(opening) and all(map(host.ask, others))
     host.visit()
     assert not any(map(host.ask, others))
-    assert host.ask(hail) and not any(map(host.ask, others))
+    assert host.ask(opening) and not any(map(host.ask, others))
 
 
 def test_a_replayed_visit_cannot_turn_the_clock_back() -> None:
@@ -160,20 +160,20 @@ def test_a_replayed_visit_cannot_turn_the_clock_back() -> None:
 @pytest.mark.parametrize("is_asleep", [False, True])
 def test_a_time_that_was_held_back_cannot_turn_the_clock_back_or_date_anything_early(is_asleep: bool) -> None:
     host = MoteHost(clock_s=9 * HOUR_S)
-    clock, moments = host.mote.clock, []
+    clock, timestamps = host.mote.clock, []
 
     def ask(frame: bytes) -> list[bytes]:
         if kind_of(frame) is TimeSync:
             (host.jump if is_asleep else host.wait)(10 * HOUR_S)
             host.call("handle_timer")
-            moments.append(clock.timestamp())
+            timestamps.append(clock.timestamp())
         return host.ask(frame)
 
     call_on(ask, host.config, HOUR_S)
     assert clock.wall_s == pytest.approx(11 * HOUR_S, abs=1)
     host.wait(60)
     host.visit(11 * HOUR_S + 60)
-    assert clock.latest_s(moments[0]) >= 11 * HOUR_S
+    assert clock.latest_s(timestamps[0]) >= 11 * HOUR_S
 
 
 @pytest.mark.parametrize("lost_hours", [0, 4, 9])

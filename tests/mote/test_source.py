@@ -1,4 +1,4 @@
-"""A reading from its offer to its fate (promise 3), on a lone mote."""
+"""A reading from its submission to its final state (promise 3), on a lone mote."""
 
 import random
 
@@ -7,6 +7,7 @@ import pytest
 from frostline.formats.reading import reading_id
 from frostline.formats.records import ReadingState
 from frostline.formats.survey import HOUR_S, WINDOW_S
+from frostline.mote.events import FlashFailed, ReadingRefused, ReadingsExpired
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.testbed.flash import MemoryFlash
@@ -62,6 +63,7 @@ def test_a_lone_reading_is_pending_for_48_hours_and_then_reported() -> None:
     assert held(host) == {reading: False} and not host.notices
     host.wait(HOUR_S / 4)
     assert host.notices == [ReadingEvent(reading, "expired")]
+    assert ReadingsExpired(readings=1, sent=1) in host.mote.events
     assert not held(host)
 
 
@@ -78,8 +80,9 @@ def test_a_reading_that_the_flash_did_not_take_is_refused_and_not_spread(operati
     host = MoteHost()
     reading = host.offer()
     host = MoteHost(FailingFlash(host.flash, operation), clock_s=1)
-    with pytest.raises(Refused, match="flash failed"):
+    with pytest.raises(Refused, match="flash failed") as refusal:
         host.offer()
+    assert list(host.mote.events)[-2:] == [FlashFailed(operation), ReadingRefused(str(refusal.value))]
     assert held(host) == {reading: False}
 
 

@@ -23,7 +23,7 @@ ROW_BYTES = 140
 LAP = FLASH_BYTES // codeword_footprint(ROW_BYTES)
 
 
-def shelve(store: Store, tick: int, sealed: int | None) -> set[bytes]:
+def store_round(store: Store, tick: int, sealed: int | None) -> set[bytes]:
     rows = [random.Random(f"{tick}/{number}").randbytes(ROW_BYTES) for number in range(BATCHES_MAX)]
     for number, row in enumerate(rows):
         assert store.add_codeword(BatchName(tick, 0, number, 0), store.clock.timestamp(), row)
@@ -34,23 +34,23 @@ def shelve(store: Store, tick: int, sealed: int | None) -> set[bytes]:
 
 def test_a_crowded_flash_gives_up_only_what_did_not_seal() -> None:
     host = MoteHost()
-    store, firm, tick = host.mote.store, set(), 1
+    store, pinned, tick = host.mote.store, set(), 1
     host.offer()
     rosters = Rosters(Roster.of(1, range(MOTES - 1), MOTES))
     host.visit(0, rosters)
     while store.room_bytes() > BATCHES_MAX * codeword_footprint(ROW_BYTES):
-        firm |= shelve(store, tick, None if tick % 2 else (1 << BATCHES_MAX) - 1)
+        pinned |= store_round(store, tick, None if tick % 2 else (1 << BATCHES_MAX) - 1)
         tick += 1
     for unsealed in range(tick, tick + 40):
-        shelve(store, unsealed, 0)
+        store_round(store, unsealed, 0)
     store.sync()
     assert host.visit(0, rosters).current
     answer = host.reboot().pull()
-    assert firm <= {held.row for held in answer.codewords}
+    assert pinned <= {held.row for held in answer.codewords}
     assert answer.readings and answer.roster_version == 1
 
 
-def test_a_verdict_for_a_round_that_is_evicted_as_it_is_written_is_harmless() -> None:
+def test_a_decision_for_a_round_that_is_evicted_as_it_is_written_is_harmless() -> None:
     host = MoteHost()
     host.tell_time(2 * SURVEY.window_s)
     store = host.mote.store
@@ -76,8 +76,8 @@ def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(h
             rebooted = Store(MemoryFlash(host.flash.snapshot()), 0, store.retention, Telemetry())
             for life in store, rebooted:
                 whole = {name.start_tick for name, index in life.rounds.items() if len(index.addresses) == 16}
-                vouched_for = {one for one in range(tick + 1) if created[one] > life.lost_until}
-                assert vouched_for <= whole and len(vouched_for) >= min(tick + 1, 80)
+                claimed = {one for one in range(tick + 1) if created[one] > life.lost_until}
+                assert claimed <= whole and len(claimed) >= min(tick + 1, 80)
     assert store.lost_until > created[100]
 
 
@@ -107,7 +107,7 @@ def test_a_fast_clock_and_light_rounds_evict_nothing_until_the_drone_has_dated_i
 def test_a_backlog_is_no_evidence_that_the_rounds_before_it_are_old(reach_hours: int) -> None:
     host = MoteHost()
     store = host.mote.store
-    shelve(store, 1, 1)
+    store_round(store, 1, 1)
     host.wait(store.retention.period_s + 600)
     for tick in range(2, 12):
         assert store.add_codeword(BatchName(tick, 0, 0, reach_hours), store.clock.timestamp(), bytes(50))
@@ -136,7 +136,7 @@ def test_a_scrub_cut_short_by_the_chip_still_finds_the_damage_next_time() -> Non
 
     flash = Hiccup()
     store = MoteHost(flash).mote.store
-    shelve(store, 1, None)
+    store_round(store, 1, None)
     store.sync()
     addresses = store.rounds[RoundName(1, 0)].addresses
     flash.program(addresses[7] + 20, bytes(20))

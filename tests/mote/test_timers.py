@@ -3,7 +3,7 @@
 import random
 
 from frostline.formats.records import RECORDS, StateRecord
-from frostline.mote.events import Telemetry
+from frostline.mote.events import DamageFound, Telemetry
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.storage.retention import Retention
 from frostline.mote.storage.store import Store
@@ -33,7 +33,7 @@ def test_a_deadline_at_the_edge_of_rounding_does_not_spin() -> None:
         outer.fire()
 
 
-def test_inner_seconds_are_stretched() -> None:
+def test_inner_seconds_are_scaled() -> None:
     clock = Clock(0, 0)
     outer, fired = Timers(clock), []
     Timers(clock, outer, 0.25).after(8, lambda: fired.append(clock.monotonic_s))
@@ -49,6 +49,7 @@ def test_a_state_too_old_for_timers_counts_as_damage() -> None:
     list(log.replay())
     log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0, 0, 0, ())))
     log.sync()
-    store = Store(flash, 0.0, Retention(3_600, 0, 0, 1), Telemetry())
+    telemetry = Telemetry()
+    store = Store(flash, 0.0, Retention(3_600, 0, 0, 1), telemetry)
     assert store.clock.monotonic_s == store.retention.period_s
-    assert store.is_damaged
+    assert store.is_damaged and DamageFound(is_at_boot=True) in telemetry.events

@@ -1,6 +1,6 @@
 """A mote's tables: for each its cap, the bits that an entry would pack into, and how full it is now.
 
-Ids take 20 bits, a token 34, a flash address 18, a moment 30, a count of motes 16 and a set of batches 42.
+Ids take 20 bits, a join nonce 34, a flash address 18, a timestamp 30, a count of motes 16 and a set of batches 42.
 """
 
 from collections import deque
@@ -37,9 +37,9 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
         # For each peer: whether it is owed the batch, and the size and age of its last burst.
         "open batches": Table(BATCHES_MAX, 16 + peers * (1 + 6 + 4), lambda mote: len(_open_batches(mote))),
         "bytes of others' readings": Table(MOST_COLLECTED * READING_BYTES, 8, _gathered_bytes),
-        # Moment, address, fate, rounds, and whether it is in this round. Its key is a digest of its record.
+        # Timestamp, address, state, rounds, and whether it is in this round. Its key is a digest of its record.
         "own readings": Table(READINGS_MAX, 30 + 18 + 2 + 2 + 1, lambda mote: len(mote.store.readings)),
-        # Name, moment, reach, footprint, the batches held and sealed, and the outcome's address.
+        # Name, timestamp, reach, footprint, the batches held and sealed, and the outcome's address.
         "shelves": Table(ROUNDS_MAX, 56 + 30 + 8 + 8 + 42 + 43 + 18, lambda mote: len(mote.store.rounds)),
         # The flash is the cap: all of a round's batches are full but the last.
         "codeword addresses": Table(FLASH_BYTES // shape.footprint + ROUNDS_MAX, 18, _addresses),
@@ -50,7 +50,7 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
             20 + 16 + 2 + 4 + 4 * 8 + 2 * 7 + 12 + 16,
             lambda mote: len(mote.neighbours.table),
         ),
-        # Id, token, census, pledge with 29 shortfalls, seat, and when it was last heard and prodded.
+        # Id, nonce, report, vote with 29 shortfalls, index, and when it was last heard and probed.
         "children": Table(CHILDREN_MAX, 54 + 12 * 16 + (90 + 29 * 12) + 48 + 32, _children),
         # Of the standing one and one that is arriving.
         "addresses of roster parts": Table(

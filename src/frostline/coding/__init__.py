@@ -1,1 +1,1 @@
-"""Linear algebra over GF(256), with no knowledge of motes."""
+"""Random linear network coding (RLNC) and an outer code, with no knowledge of motes."""

@@ -1,4 +1,5 @@
-/* The row kernels of plain.py, which defines them, in C. They keep no state and give the same bytes. */
+/* The row kernels of reference.py, which defines them, in C. They keep no state and give the same bytes.
+ * `width` is the generation size: the number of coefficients in a row. */
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -217,16 +218,16 @@ static PyObject *solve(PyObject *Py_UNUSED(module), PyObject *args) {
 }
 
 static PyObject *list_misfits(const uint8_t *rows, size_t size, size_t width, const uint8_t *content, size_t symbol) {
-    uint8_t *mix = PyMem_Malloc(symbol);
-    PyObject *places = mix ? PyList_New(0) : PyErr_NoMemory();
+    uint8_t *sum = PyMem_Malloc(symbol);
+    PyObject *places = sum ? PyList_New(0) : PyErr_NoMemory();
     for (size_t place = 0; places && place < size / (width + symbol); place++, rows += width + symbol) {
-        add_rows(memset(mix, 0, symbol), rows, width, content, symbol);
-        if (memcmp(mix, rows + width, symbol) == 0) continue;
+        add_rows(memset(sum, 0, symbol), rows, width, content, symbol);
+        if (memcmp(sum, rows + width, symbol) == 0) continue;
         PyObject *number = PyLong_FromSize_t(place);
         if (!number || PyList_Append(places, number)) Py_CLEAR(places);
         Py_XDECREF(number);
     }
-    PyMem_Free(mix);
+    PyMem_Free(sum);
     return places;
 }
 

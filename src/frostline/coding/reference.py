@@ -1,8 +1,8 @@
-"""The row kernels in plain Python: the definition of what `native.c` must do, and its stand-in.
+"""The reference implementation of the row kernels, which defines `native.c` and is its fallback.
 
 A matrix is rows of one length, concatenated. An echelon is a matrix in reduced row echelon form together
 with `pivots`, the ascending columns of its leading ones, a byte for each row. Pivots lie in the first
-`generation_size` columns, which are the coefficients.
+`size` columns, which are the coefficients: `size` is the generation size.
 """
 
 from bisect import bisect
@@ -25,13 +25,13 @@ def combine(weights: bytes, rows: bytes | bytearray, /) -> bytes:
     return total.to_bytes(length)
 
 
-def absorb(rows: bytearray, pivots: bytearray, generation_size: int, row: bytes, /) -> bool:
+def absorb(rows: bytearray, pivots: bytearray, size: int, row: bytes, /) -> bool:
     """Add `row` to the echelon, unless its coefficients are already in the span."""
     length = len(row)
     if pivots:
         row = _add(row, combine(bytes(row[pivot] for pivot in pivots), rows))
     pivot = length - len(row.lstrip(b"\0"))
-    if pivot >= generation_size:
+    if pivot >= size:
         return False
     row = row.translate(PRODUCTS[inverse(row[pivot])])
     rows[:] = _add(rows, b"".join([row.translate(PRODUCTS[factor]) for factor in rows[pivot::length]]))
@@ -41,43 +41,38 @@ def absorb(rows: bytearray, pivots: bytearray, generation_size: int, row: bytes,
     return True
 
 
-def rank_deficit(rows: bytearray, pivots: bytearray, generation_size: int, vectors: bytes, /) -> int:
+def rank_deficit(rows: bytearray, pivots: bytearray, size: int, vectors: bytes, /) -> int:
     """How much the echelon's rank would grow with these coefficient vectors."""
-    length = len(rows) // len(pivots) if pivots else generation_size
-    grown = bytearray().join(rows[start : start + generation_size] for start in range(0, len(rows), length))
+    length = len(rows) // len(pivots) if pivots else size
+    grown = bytearray().join(rows[start : start + size] for start in range(0, len(rows), length))
     grown_pivots = pivots.copy()
     return sum(
-        absorb(grown, grown_pivots, generation_size, vectors[start : start + generation_size])
-        for start in range(0, len(vectors), generation_size)
+        absorb(grown, grown_pivots, size, vectors[start : start + size])
+        for start in range(0, len(vectors), size)
     )
 
 
-def solve(rows: bytes | bytearray, generation_size: int, length: int, /) -> bytes | None:
+def solve(rows: bytes | bytearray, size: int, length: int, /) -> bytes | None:
     """The source symbols that the first codewords to reach full rank give, or None if they never do."""
-    echelon, pivots = bytearray(), bytearray()
-    for row in _codewords(rows, generation_size, length):
-        if absorb(echelon, pivots, generation_size, row) and len(pivots) == generation_size:
-            return b"".join(
-                solved[generation_size:] for solved in _codewords(echelon, generation_size, length)
-            )
+    echelon = bytearray()
+    pivots = bytearray()
+    for row in _codewords(rows, size, length):
+        if absorb(echelon, pivots, size, row) and len(pivots) == size:
+            return b"".join(solved[size:] for solved in _codewords(echelon, size, length))
     return None
 
 
-def inconsistent_rows(rows: bytes | bytearray, generation_size: int, content: bytes, /) -> list[int]:
-    """The places of the codewords that are not mixes of these source symbols."""
-    if generation_size < 1 or len(content) % generation_size:
+def inconsistent_rows(rows: bytes | bytearray, size: int, content: bytes, /) -> list[int]:
+    """The places of the codewords that are not combinations of these source symbols."""
+    if size < 1 or len(content) % size:
         raise ValueError("the content is not whole symbols")
-    codewords = _codewords(rows, generation_size, generation_size + len(content) // generation_size)
-    return [
-        place
-        for place, row in enumerate(codewords)
-        if combine(row[:generation_size], content) != row[generation_size:]
-    ]
+    codewords = _codewords(rows, size, size + len(content) // size)
+    return [place for place, row in enumerate(codewords) if combine(row[:size], content) != row[size:]]
 
 
-def _codewords(rows: bytes | bytearray, generation_size: int, length: int) -> Iterator[bytes]:
-    if not 1 <= generation_size <= min(length, GENERATION_SIZE_MAX) or len(rows) % length:
-        raise ValueError("these are not whole codewords of this width")
+def _codewords(rows: bytes | bytearray, size: int, length: int) -> Iterator[bytes]:
+    if not 1 <= size <= min(length, GENERATION_SIZE_MAX) or len(rows) % length:
+        raise ValueError("these are not whole codewords of this generation size")
     return (bytes(rows[start : start + length]) for start in range(0, len(rows), length))
 
 

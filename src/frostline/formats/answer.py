@@ -1,9 +1,9 @@
 """All that a mote has to give the drone, and the file in which the drone keeps it.
 
 An answer's body is a head, a table with an entry of fixed size for each codeword, the codewords' rows, and
-the mote's own readings. The table lets a reader check and walk a
-thousand codewords without making an object for each. The drone puts the body together from a visit, and
-files it with its own time and judgement under a key that no mote has.
+the mote's own readings. The table lets a reader check and walk a thousand codewords without making an object
+for each. The drone puts the body together from a visit, and files it with its own time and judgement under a
+key that no mote has.
 """
 
 import struct
@@ -30,12 +30,16 @@ _FILE_HEAD = struct.Struct(f">{len(_MAGIC)}sd{NONCE_BYTES}s?d")
 
 
 class BatchState(IntEnum):
+    """What one mote knows of whether a batch sealed."""
+
     OPEN = 0  # this mote does not know the outcome
     SEALED = 1
     UNSEALED = 2
 
 
 class StoredCodeword(NamedTuple):
+    """A codeword as a mote holds it."""
+
     name: BatchName
     generation_size: int
     row: bytes
@@ -55,11 +59,13 @@ class SourceReading(NamedTuple):
 
 
 class Answer(NamedTuple):
+    """All that one mote has to give."""
+
     mote: int
     roster_version: int
     codewords: list[StoredCodeword]
     readings: list[SourceReading]
-    in_round_s: int = 0  # how long it had been in a round in which it had yet to pledge
+    in_round_s: int = 0  # how long it had been in a round in which it had yet to vote
 
 
 class CodewordShape(NamedTuple):
@@ -88,24 +94,23 @@ class AnswerBody:
         self.mote, self.roster_version, self.in_round_s, held, own = _HEAD.unpack_from(raw)
         self._rows_start = _HEAD.size + held * _ENTRY.size
         self._table = raw[_HEAD.size : self._rows_start]
-        widths, self._lengths, states = (self._table[NAME_BYTES + n :: _ENTRY.size] for n in range(3))
+        sizes, self._lengths, states = (self._table[NAME_BYTES + n :: _ENTRY.size] for n in range(3))
         self._own_start = self._rows_start + sum(self._lengths)
         if len(raw) != self._own_start + own * _OWN.size:
             raise Malformed("the answer's size is not what its table says")
         # A table has a thousand entries and only a few values in each column.
-        widest, shortest = max(set(widths), default=0), min(set(self._lengths), default=1)
-        if (
-            0 in widths
-            or widest > GENERATION_SIZE_MAX
-            or (shortest <= widest and any(map(le, self._lengths, widths)))
-        ):
-            raise Malformed("a codeword's width is impossible")
+        largest = max(set(sizes), default=0)
+        shortest = min(set(self._lengths), default=1)
+        lacks_data = shortest <= largest and any(map(le, self._lengths, sizes))
+        if 0 in sizes or largest > GENERATION_SIZE_MAX or lacks_data:
+            raise Malformed("a codeword's generation size is impossible")
         if states.translate(None, bytes(BatchState)):
             raise Malformed("a codeword's state is unknown")
 
     def codewords(self) -> Iterator[tuple[bytes, int, bytes]]:
         """Each codeword's packed `CodewordShape`, state and row."""
-        raw, start = self.raw, self._rows_start
+        raw = self.raw
+        start = self._rows_start
         for (shape, state), length in zip(_ENTRY.iter_unpack(self._table), self._lengths, strict=True):
             yield shape, state, raw[start : start + length]
             start += length
@@ -122,15 +127,19 @@ class AnswerBody:
 
 
 class FlightId(NamedTuple):
+    """Tells one flight from all others."""
+
     at_s: float  # when it began, by true time
     nonce: bytes
 
 
 class AnswerFile(NamedTuple):
+    """An answer, with the drone's time and its judgement of the mote."""
+
     flight: FlightId
     current: bool  # as the drone judged it
     body: AnswerBody
-    horizon_s: float  # likewise: it lacks nothing of the rounds planned after this. It may be infinite
+    horizon_s: float  # likewise: it lacks nothing of the rounds assigned after this. It may be infinite
 
 
 def pack_body(answer: Answer) -> bytes:

@@ -1,9 +1,9 @@
-"""A batch: readings closed under a name, never to change, and the only thing that is ever coded.
+"""A batch: readings closed under a name, never to change. It is one generation of the network code.
 
-Its content is a count, the readings without their tags, the syndromes of those tags, a keyed digest of the
-name and all that, then zeros up to a multiple of the width. A byte that is the same in every reading, such as
-the top of the stamp, is written once. So a symbol is as short as the content allows, and differs in length
-between batches.
+Its content is a count, the readings without their MACs, the syndromes of those MACs, a keyed digest of the
+name and all that, then zeros up to a multiple of the generation size. A byte that is the same in every
+reading, such as the top of its time, is written once. So a symbol is as short as the content allows, and
+differs in length between batches.
 """
 
 from collections.abc import Sequence
@@ -24,11 +24,13 @@ LATEST_READING_S = 30 * 60  # after its round began
 _MASK_BYTES = -(-BODY_BYTES // 8)  # a bit for each byte of a reading: set if all readings share it
 _HEAD_BYTES = 1 + _MASK_BYTES
 _DIGEST_BYTES = 8
-_MOST_READINGS = 255  # the count is a byte
+_READINGS_MAX = 255  # the count is a byte
 _MASKS_KEPT = 16  # the batches of a survey share much the same bytes
 
 
 class BatchName(NamedTuple):
+    """Names a batch for all time: its round, and its number in that round."""
+
     start_tick: int  # when its round began by the root's own clock, which may be wrong
     nonce: int
     number: int
@@ -57,7 +59,7 @@ class BatchName(NamedTuple):
 def batch_capacity(generation_size: int, symbol_bytes: int) -> int:
     """How many readings fit in `generation_size` symbols of this size."""
     room = generation_size * symbol_bytes - _HEAD_BYTES - _DIGEST_BYTES
-    counts = range(1, _MOST_READINGS + 1)
+    counts = range(1, _READINGS_MAX + 1)
     return sum(count * BODY_BYTES + syndrome_bytes(count) <= room for count in counts)
 
 
@@ -75,11 +77,13 @@ def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], gene
 
 
 def unpack_batch(survey: Survey, name: BatchName, content: bytes) -> list[bytes | None]:
-    """Its readings, each vouched for by its source's tag, with None in the place of a forgery."""
-    count, shared = int.from_bytes(content[:1]), _shared_in(content)
+    """Its readings, each verified by its source's MAC, with None in the place of a forgery."""
+    count = int.from_bytes(content[:1])
+    shared = _shared_in(content)
     macs_start = _HEAD_BYTES + len(shared) + count * (BODY_BYTES - len(shared))
     end = macs_start + syndrome_bytes(count)
-    digest, padding = content[end : end + _DIGEST_BYTES], content[end + _DIGEST_BYTES :]
+    digest = content[end : end + _DIGEST_BYTES]
+    padding = content[end + _DIGEST_BYTES :]
     if any(padding) or not compare_digest(digest, _digest(survey.mesh_key, name, content[:end])):
         raise Malformed("a batch does not match its digest")
     bodies = _bodies_in(content, count, shared, macs_start)
@@ -92,7 +96,8 @@ def unpack_batch(survey: Survey, name: BatchName, content: bytes) -> list[bytes 
 
 def _bodies_in(content: bytes, count: int, shared: tuple[int, ...], end: int) -> list[bytes]:
     start = _HEAD_BYTES + len(shared)
-    shared_start, own_bytes = _HEAD_BYTES, BODY_BYTES - len(shared)
+    shared_start = _HEAD_BYTES
+    own_bytes = BODY_BYTES - len(shared)
     columns = []  # each is one stretch of every reading
     for is_shared, size in _stretches(shared):
         if is_shared:

@@ -1,4 +1,4 @@
-"""The envelope of all that passes to or from the drone: a body, then a 16-byte tag."""
+"""The envelope of the drone's files: a body, then a MAC of 16 bytes."""
 
 from hmac import compare_digest
 

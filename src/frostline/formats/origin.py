@@ -9,6 +9,8 @@ _ECCENTRICITY_SQUARED = 0.006_694_38
 
 
 class Origin(NamedTuple):
+    """The place of x = y = 0, and the length of a degree there."""
+
     longitude: float
     latitude: float
     east_degree_m: float

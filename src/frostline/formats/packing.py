@@ -11,7 +11,7 @@ from frostline.errors import Malformed
 
 Item = TypeVar("Item", bound=tuple[Any, ...])
 
-_MOST_BITS = 49
+_BITS_MAX = 49
 
 
 def pack_integers(values: Sequence[int]) -> bytes:
@@ -32,7 +32,7 @@ def _take_integers(raw: bytes, at: int, most: int) -> tuple[list[int], int]:
     values: list[int] = []
     value = shift = 0
     for byte in raw[at:]:
-        if len(values) == most or shift >= _MOST_BITS:
+        if len(values) == most or shift >= _BITS_MAX:
             break
         at += 1
         if byte < 0x80:

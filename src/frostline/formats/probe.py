@@ -22,27 +22,29 @@ _VALUE_BYTES = 3
 DEPTHS_MAX = (PAYLOAD_BYTES - _CHECK_BYTES - _TIME_BYTES) // _VALUE_BYTES
 _STEPS_PER_DEGREE = 10_000  # finer than any thermistor, so that a logger's decimals come back as they were
 _MISSING = -(1 << 23)
-_MOST_DEGREES = 800  # either side of zero; three bytes hold a little more
-_MOST_DEPTH_M = 10_000
+_DEGREES_MAX = 800  # either side of zero; three bytes hold a little more
+_DEPTH_M_MAX = 10_000
 _DEPTH_DECIMALS = 4
 
 
 class Profile(NamedTuple):
+    """What one payload says."""
+
     temperatures_c: tuple[float | None, ...]  # by depth; None where the sensor gave none
     time: datetime | None  # by the sensor's own clock, to the second
 
 
 @dataclass(frozen=True, slots=True)
 class ProbeLayout:
+    """Packs and unpacks the payloads of a probe with sensors at these depths."""
+
     depths_m: tuple[float, ...]  # below the surface, in increasing order
 
     def __init__(self, depths_m: Sequence[float]) -> None:
         depths = tuple(round(depth, _DEPTH_DECIMALS) + 0.0 for depth in depths_m)  # 0, 0.0 and -0.0 are one
         if not 1 <= len(depths) <= DEPTHS_MAX:
             raise ValueError(f"a payload holds from 1 to {DEPTHS_MAX} depths, not {len(depths)}")
-        if not all(abs(depth) < _MOST_DEPTH_M for depth in depths) or any(
-            a >= b for a, b in pairwise(depths)
-        ):
+        if not all(abs(depth) < _DEPTH_M_MAX for depth in depths) or any(a >= b for a, b in pairwise(depths)):
             raise ValueError("depths must be in metres, each deeper than the one before")
         object.__setattr__(self, "depths_m", depths)
 
@@ -74,8 +76,8 @@ class ProbeLayout:
 def _steps(temperature_c: float | None) -> int:
     if temperature_c is None or math.isnan(temperature_c):
         return _MISSING
-    if abs(temperature_c) > _MOST_DEGREES:
-        raise ValueError(f"{temperature_c} °C is beyond ±{_MOST_DEGREES}; give None for a missing value")
+    if abs(temperature_c) > _DEGREES_MAX:
+        raise ValueError(f"{temperature_c} °C is beyond ±{_DEGREES_MAX}; give None for a missing value")
     return round(temperature_c * _STEPS_PER_DEGREE)
 
 

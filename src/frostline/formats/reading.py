@@ -1,6 +1,6 @@
-"""A reading as it travels and is stored: who took it, when, the payload, and its source's tag.
+"""A reading as it travels and is stored: who took it, when, the payload, and its source's MAC.
 
-The tag is under the source's own key, so other motes carry a reading without being able to check or
+The MAC is under the source's own key, so other motes carry a reading without being able to check or
 forge it. Only the drone checks it.
 """
 
@@ -39,7 +39,7 @@ def reading_id(raw: bytes) -> str:
 def describe_reading(raw: bytes) -> tuple[str, int, float, bytes]:
     """Its id, source, time and payload, in one pass, for a decode does this by the ten thousand.
 
-    The id is the source, then stamp, salt and tag in hex.
+    The id is the source, then time, salt and MAC in hex.
     """
     head, tick, payload, source_mac = _FIELDS.unpack(raw)
     source, salt = divmod(int.from_bytes(head), 1 << SALT_BITS)

@@ -1,5 +1,4 @@
-"""What a mote writes to its log. docs/formats.md has the bytes; a `created` is a moment of
-mote/time/clock.py."""
+"""What a mote writes to its log. docs/formats.md has the bytes, and mote/time/clock.py the timestamps."""
 
 from enum import IntEnum
 from typing import NamedTuple, get_args
@@ -8,16 +7,20 @@ from frostline.formats.frames import RosterPart
 from frostline.formats.packing import Codec
 
 KEY_BYTES = 6  # enough of a reading's digest to tell it from its mote's others
-_MOST_SIGNED = 1 << 47
+_SIGNED_MAX = 1 << 47
 
 
 class ReadingState(IntEnum):
+    """What has become of a reading. Only a pending one can change."""
+
     PENDING = 0
     SEALED = 1
     EXPIRED = 2
 
 
 class CodewordRecord(NamedTuple):
+    """One codeword, after the name of its batch."""
+
     created: int
     name_and_row: bytes
 
@@ -31,6 +34,8 @@ class OutcomeRecord(NamedTuple):
 
 
 class ReadingRecord(NamedTuple):
+    """One of the mote's own readings."""
+
     created: int
     state: int
     raw: bytes
@@ -52,12 +57,12 @@ class StateRecord(NamedTuple):
     lost_until: int
     cleared_boot: int
     last_vote: int
-    known_damage: int  # the log's `damage_sum`, of which `lost` takes account
+    known_damage: int  # the log's `damage_sum`, of which `lost_until` takes account
     frames: tuple[int, ...]  # mote/link/budget.py
 
 
 class SyncRecord(NamedTuple):
-    """The `Span`s of mote/time/clock.py, flattened. Only the newest counts."""
+    """The clock's `SyncInterval`s, flattened. Only the newest counts."""
 
     fields: tuple[int, ...]
 
@@ -83,7 +88,7 @@ RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 
 def to_unsigned(value: int) -> int:
     """Zigzag coding: 0, -1, 1, -2 become 0, 1, 2, 3. A wrong clock can say anything, so it is clamped."""
-    value = min(max(value, -_MOST_SIGNED), _MOST_SIGNED)
+    value = min(max(value, -_SIGNED_MAX), _SIGNED_MAX)
     return 2 * value if value >= 0 else -2 * value - 1
 
 

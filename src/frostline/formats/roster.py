@@ -6,6 +6,8 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True, slots=True)
 class Roster:
+    """One membership view."""
+
     version: int
     members: bytes  # mote m is bit m % 8 of byte m // 8, the lowest bit first
     retired: int = 0  # how many of the motes deployed. Promise 1's quarter is of the others

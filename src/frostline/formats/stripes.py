@@ -10,13 +10,17 @@ from math import exp, lgamma, log
 
 READINGS_PER_STRIPE = 800  # an hour; half as many again still fit
 _WIDE_MOTES = 6_000  # more may need GF(65,536), whose coefficients take twice the flash,
-_MOST_PER_WIDE_STRIPE = 1_000  # so that only this many readings an hour fit
+_WIDE_STRIPE_READINGS_MAX = 1_000  # so that only this many readings an hour fit
 _RISK = 2**-20  # that a quorum picked without the key has too few of some one stripe
 
 
 def stripes_for(readings_per_hour: int, deployed: int = 0) -> int:
     stripes = max((2 * readings_per_hour + READINGS_PER_STRIPE) // (2 * READINGS_PER_STRIPE), 1)
-    return max(stripes, -(-readings_per_hour // _MOST_PER_WIDE_STRIPE)) if deployed > _WIDE_MOTES else stripes
+    return (
+        max(stripes, -(-readings_per_hour // _WIDE_STRIPE_READINGS_MAX))
+        if deployed > _WIDE_MOTES
+        else stripes
+    )
 
 
 def stripe_of(mesh_key: bytes, stripes: int, mote: int) -> int:
@@ -43,7 +47,8 @@ def stripe_quorum(quorum: int, stripes: int) -> int:
     """The motes of one stripe that a quorum all but surely has. Dealing varies less than this binomial."""
     if stripes == 1:
         return quorum
-    count, tail = -1, 0.0
+    count = -1
+    tail = 0.0
     while tail <= _RISK:
         count += 1
         ways = lgamma(quorum + 1) - lgamma(count + 1) - lgamma(quorum - count + 1)

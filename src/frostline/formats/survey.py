@@ -25,7 +25,7 @@ def quorum_of(readings_per_hour: int) -> int:
 
 
 def mac(key: bytes, purpose: bytes, message: bytes, size: int) -> bytes:
-    """A keyed digest. `purpose` (8 bytes at most) keeps a tag made for one use from serving another."""
+    """A message authentication code. `purpose` (8 bytes at most) keeps one use from serving another."""
     return blake2s(message, key=key, person=purpose, digest_size=size).digest()
 
 
@@ -41,7 +41,7 @@ def _mesh_key_of(master_key: bytes) -> bytes:
 
 @dataclass(frozen=True, slots=True)
 class MoteConfig:
-    """All that a mote is born with. It holds no other mote's key."""
+    """All that a mote is provisioned with, in its ROM. It holds no other mote's key."""
 
     mote: int
     deployed: int
@@ -110,6 +110,14 @@ class Survey:
         return _key_of(self.master_key, mote)
 
     def config_of(self, mote: int) -> MoteConfig:
-        keys, stripes = (self.mesh_key, self.key_of(mote)), (self.stripes, self.stripe_of(mote))
-        sizes = self.deployed, self.readings_per_hour
-        return MoteConfig(mote, *sizes, *keys, *stripes, self.stripe_quorum, self.window_s)
+        return MoteConfig(
+            mote=mote,
+            deployed=self.deployed,
+            readings_per_hour=self.readings_per_hour,
+            mesh_key=self.mesh_key,
+            own_key=self.key_of(mote),
+            stripes=self.stripes,
+            stripe=self.stripe_of(mote),
+            quorum=self.stripe_quorum,
+            window_s=self.window_s,
+        )

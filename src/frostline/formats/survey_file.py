@@ -10,7 +10,7 @@ from frostline.errors import UserError
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import MOTES_MAX, PAYLOAD_BYTES, Survey
 
-_MOST_KEY_BYTES = 32  # BLAKE2s takes no more
+_KEY_BYTES_MAX = 32  # BLAKE2s takes no more
 # Written for outside readers. A file that disagrees was made for other formats than these.
 _FIXED = {
     "field_polynomial": POLYNOMIAL,
@@ -60,8 +60,8 @@ def _parse(values: dict[str, Any]) -> Survey:
         raise ValueError(f"deployed must be from 1 to {MOTES_MAX}, and readings_per_hour at least 1")
     if survey.window_hours < 1:
         raise ValueError("window_hours must be at least 1")
-    if not 1 <= len(survey.master_key) <= _MOST_KEY_BYTES:
-        raise ValueError(f"master_key must be at most {_MOST_KEY_BYTES} bytes in hex, and not empty")
+    if not 1 <= len(survey.master_key) <= _KEY_BYTES_MAX:
+        raise ValueError(f"master_key must be at most {_KEY_BYTES_MAX} bytes in hex, and not empty")
     for key, expected in (_FIXED | _derived(survey)).items():
         if _take(values, key, int) != expected:
             raise ValueError(f"{key} must be {expected}")

@@ -1,9 +1,9 @@
-"""Five words that stand for all the source tags of a batch.
+"""Five words that stand for all the source MACs of a batch.
 
-The drone can compute every reading's tag for itself, so a batch need not carry them. It carries their
+The drone can compute every reading's MAC for itself, so a batch need not carry them. It carries their
 syndromes under a Reed-Solomon code, and the drone compares those with its own. Any five columns of that code
-are independent, so up to two false tags are located, and a forger must still guess a whole tag: two guesses
-that both passed would make five columns dependent. Five tags or fewer are carried as they are.
+are independent, so up to two false MACs are located, and a forger must still guess a whole MAC: two guesses
+that both passed would make five columns dependent. Five MACs or fewer are carried as they are.
 """
 
 from collections.abc import Sequence
@@ -15,8 +15,8 @@ from frostline.coding.basis import Basis, combine
 from frostline.errors import Malformed
 from frostline.formats.reading import MAC_BYTES
 
-_MOST_FALSE = 2
-_WORDS = 2 * _MOST_FALSE + 1
+_FALSE_MAX = 2
+_WORDS = 2 * _FALSE_MAX + 1
 
 
 def syndrome_bytes(macs: int) -> int:
@@ -29,7 +29,7 @@ def syndromes_of(macs: Sequence[bytes]) -> bytes:
 
 
 def false_places(true_macs: Sequence[bytes], syndromes: bytes) -> Sequence[int]:
-    """Where the tags that gave these syndromes differed from the true ones. Malformed if in too many."""
+    """Where the MACs that gave these syndromes differed from the true ones. Malformed if in too many."""
     expected = syndromes_of(true_macs)
     if expected == syndromes:
         return ()
@@ -38,7 +38,7 @@ def false_places(true_macs: Sequence[bytes], syndromes: bytes) -> Sequence[int]:
     if len(true_macs) <= _WORDS:
         return [place for place in places if any(error[place * MAC_BYTES : (place + 1) * MAC_BYTES])]
     lanes = b"".join(error[lane::MAC_BYTES] for lane in range(MAC_BYTES))
-    for count in range(1, _MOST_FALSE + 1):
+    for count in range(1, _FALSE_MAX + 1):
         for suspects in combinations(places, count):
             span = Basis(_WORDS)
             for place in suspects:

@@ -1,16 +1,16 @@
 """What the drone and one mote say to each other in frames, under that mote's own key (docs/drone.md).
 
-The drone asks in one frame, and the mote replies with a *burst*: one message, cut into numbered frames. To
-mend a loss the drone asks the same again, with a bitmap of the frames that it has, so the mote keeps nothing
-between requests. A visit opens with a `OpenRequest`, whose reply carries a challenge, and every later tag
-binds it.
+The drone sends a request in one frame, and the mote's reply is one message, cut into numbered *fragments*. To
+mend a loss the drone repeats the request with a bitmap of the fragments that it has, so the mote keeps
+nothing between requests. A visit begins with an `OpenRequest`, whose reply carries a challenge that every
+later MAC binds.
 
-What may be too long for a burst comes in *pages*. A page ends with the item that brings it to `PAGE_BYTES`,
+What may be too long for one reply comes in *pages*. A page ends with the item that brings it to `PAGE_BYTES`,
 and the drone then asks for what follows that item.
 
-A mote's *catalogue* is a line for each round of which it holds codewords. It is cut into slices by the
-rounds' names, and a slice is told by its digest until the drone asks for more. Most motes hold the same, so
-few are asked.
+A mote's *index* has an entry for each round of which it holds codewords. The entries are hashed into buckets
+by the rounds' names, as in a Merkle tree of two levels, and the drone asks only for buckets whose digests it
+has not seen. Most motes hold the same, so few are asked.
 """
 
 import struct
@@ -18,47 +18,47 @@ from collections.abc import Iterable, Iterator, Mapping
 from hashlib import blake2s
 from hmac import compare_digest
 from itertools import chain
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 from frostline.errors import Malformed
 from frostline.formats.answer import BatchState, SourceReading
 from frostline.formats.batch import BatchName
-from frostline.formats.frames import BATCHES_MAX, RosterPart, in_groups
+from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName, in_groups
 from frostline.formats.packing import Codec, pack_integers, unpack_integers
-from frostline.formats.reading import READING_BYTES, TICK_S
+from frostline.formats.reading import MAC_BYTES, READING_BYTES, TICK_S
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, mac
 
 CHALLENGE_BYTES = 8
 DIGEST_BYTES = 8
 BUCKETS = 8
-SHORT_ID_BYTES = 4  # a reading's tag, which tells it from its mote's others
-FETCHED_MAX = 24  # batches in one request, so that their codewords fit a burst
-PAGE_BYTES = 6_400  # with the longest item after it, this still fits a burst
+SHORT_ID_BYTES = MAC_BYTES  # a reading's short id is its MAC
+FETCHED_MAX = 24  # batches in one request, so that their codewords fit a reply
+PAGE_BYTES = 6_400  # with the longest item after it, this still fits a reply
 
-_BUCKET_TICKS = 7 * HOUR_S // TICK_S  # so that few slices change between two flights
-_MOST_FRAMES = 64
-_MOST_BITMAP_BYTES = _MOST_FRAMES // 8
+_BUCKET_TICKS = 7 * HOUR_S // TICK_S  # so that few buckets change between two flights
+_FRAGMENTS_MAX = 64
+_BITMAP_BYTES_MAX = _FRAGMENTS_MAX // 8
 _REQUEST_MAC_BYTES = 8
 _REPLY_MAC_BYTES = 4  # on each frame, and again on the whole message
 _PART_BYTES = FRAME_BYTES - 1 - _REPLY_MAC_BYTES
 _LAST = 0x80
-_PLACE = struct.Struct(">QB")  # a codeword's place in a sweep, and the length of its row
-TAIL_BYTES = FRAME_BYTES - 1 - _MOST_BITMAP_BYTES - _REQUEST_MAC_BYTES - 16  # room after a request's numbers
+_PLACE = struct.Struct(">QB")  # a codeword's place in a dump, and the length of its row
+TAIL_BYTES = FRAME_BYTES - 1 - _BITMAP_BYTES_MAX - _REQUEST_MAC_BYTES - 16  # room after a request's numbers
 
 
 # Requests
 
 
 class OpenRequest(NamedTuple):
-    """The reply is a `OpenReply`."""
+    """Opens a visit. The reply is an `OpenReply`."""
 
     nonce: bytes
 
 
 class TimeSync(NamedTuple):
-    """The true time of the hail lay between the first two. The reply is a `FreshnessReport`.
+    """The true time at which the visit opened lay between the first two. The reply is a `FreshnessReport`.
 
-    It speaks of the hail and not of now, so it stays true however late or often it arrives.
+    It speaks of the opening and not of now, so it stays true however late or often it arrives.
     """
 
     earliest_s: int
@@ -68,7 +68,7 @@ class TimeSync(NamedTuple):
 
 
 class IndexRequest(NamedTuple):
-    """The reply is a page of `Data`: the lines of these slices, a bitmap, from that round's name on."""
+    """The reply is a page of `Data`: the entries of these buckets, a bitmap, from that round's name on."""
 
     buckets: int
     start_tick: int
@@ -78,9 +78,8 @@ class IndexRequest(NamedTuple):
 class FetchRequest(NamedTuple):
     """The reply is `Data`: the codewords of these batches of a round, a bitmap.
 
-    `null_vectors` is empty, or has a vector for each batch. A codeword whose coefficients are orthogonal to
-    its
-    check would add no rank, and is not sent.
+    `null_vectors` is empty, or has for each batch a vector from the null space of what the drone holds.
+    A codeword whose coefficients are orthogonal to it would add no rank, and is not sent.
     """
 
     start_tick: int
@@ -98,15 +97,15 @@ class DumpRequest(NamedTuple):
 
 
 class ShortIdsRequest(NamedTuple):
-    """The reply is `Data`: the marks of the mote's own pending readings, and perhaps of the sealed too."""
+    """The reply is `Data`: the short ids of the mote's own pending readings, and perhaps of the sealed."""
 
     sealed_too: int = 0
 
 
 class ReadingsRequest(NamedTuple):
-    """The reply is `Data`: the mote's own readings with these marks, and whether each is sealed."""
+    """The reply is `Data`: the mote's own readings with these short ids, and whether each is sealed."""
 
-    marks: bytes
+    short_ids: bytes
 
 
 class FreshnessRequest(NamedTuple):
@@ -132,7 +131,7 @@ Request = (
 
 
 class OpenReply(NamedTuple):
-    """Stamp, room and neighbours mean nothing unless `has_health`."""
+    """A mote's particulars. Its wall time, room and neighbours mean nothing unless `has_health`."""
 
     roster_version: int
     generation_size: int  # of its batches
@@ -144,36 +143,26 @@ class OpenReply(NamedTuple):
 
 
 class FreshnessReport(NamedTuple):
-    """What the drone needs to judge a mote (drone/rosters.py). An expected outline is left out."""
+    """What the drone needs to judge a mote (drone/rosters.py). Digests that it expects are left out."""
 
     roster_version: int
-    lost_s: int  # it may lack what it pledged in rounds planned by then
-    missed_s: int  # and what sealed by then without its pledge
-    in_round_s: int  # how long it has been in a round in which it has yet to pledge; 0 if in none
+    lost_s: int  # it may lack what it voted for in rounds assigned by then
+    missed_s: int  # and what sealed by then without its vote
+    in_round_s: int  # how long it has been in a round in which it has yet to vote; 0 if in none
     pending: int  # its own readings that await a seal
     digests: bytes
 
 
 class Data(NamedTuple):
+    """Items of one kind, joined. The functions below pack and parse them."""
+
     raw: bytes
 
 
 Reply = OpenReply | FreshnessReport | Data
 
-REQUESTS: Codec[Request] = Codec(
-    (
-        OpenRequest,
-        RosterPart,
-        TimeSync,
-        IndexRequest,
-        FetchRequest,
-        DumpRequest,
-        ShortIdsRequest,
-        ReadingsRequest,
-        FreshnessRequest,
-    )
-)
-_REPLIES: Codec[Reply] = Codec((OpenReply, FreshnessReport, Data))
+REQUESTS: Codec[Request] = Codec(get_args(Request))
+_REPLIES: Codec[Reply] = Codec(get_args(Reply))
 
 
 def pack_reply(reply: Reply) -> Iterator[bytes]:
@@ -198,7 +187,7 @@ def in_pieces(raw: bytes, size: int) -> list[bytes]:
     return [raw[at : at + size] for at in range(0, len(raw), size)]
 
 
-# Goods
+# The items of `Data`
 
 
 class IndexEntry(NamedTuple):
@@ -223,19 +212,20 @@ class IndexEntry(NamedTuple):
         return BatchState.SEALED if self.outcome - 1 >> number & 1 else BatchState.UNSEALED
 
 
-def parse_index(goods: Data) -> list[IndexEntry]:
-    lines = [IndexEntry(*fields) for fields in in_groups(unpack_integers(goods.raw), len(IndexEntry._fields))]
-    for line in lines:
-        if line.start_tick >> 24 or line.nonce >> 32 or line.reach_hours >> 8 or line.held >> BATCHES_MAX:
-            raise Malformed("a line of a catalogue names no round")
-    return lines
+def parse_index(data: Data) -> list[IndexEntry]:
+    groups = in_groups(unpack_integers(data.raw), len(IndexEntry._fields))
+    entries = [IndexEntry(*fields) for fields in groups]
+    for entry in entries:
+        if not RoundName(*entry[:2]).is_valid() or entry.reach_hours >> 8 or entry.held >> BATCHES_MAX:
+            raise Malformed("an entry of an index names no round")
+    return entries
 
 
-def index_digests(lines: Iterable[IndexEntry]) -> bytes:
-    """The digests of all slices. The lines come in the order of their names."""
+def index_digests(entries: Iterable[IndexEntry]) -> bytes:
+    """The digests of all buckets. The entries come in the order of their names."""
     digests = [blake2s(person=b"slice", digest_size=DIGEST_BYTES) for _ in range(BUCKETS)]
-    for line in lines:
-        digests[line.bucket].update(pack_integers(line))
+    for entry in entries:
+        digests[entry.bucket].update(pack_integers(entry))
     return b"".join(digest.digest() for digest in digests)
 
 
@@ -248,9 +238,9 @@ def pack_codeword(start_tick: int, nonce: int, number: int, row: bytes) -> bytes
     return _PLACE.pack(start_tick << 40 | nonce << 8 | number, len(row)) + row
 
 
-def parse_dump(goods: Data) -> Iterator[tuple[int, int, int, bytes]]:
+def parse_dump(data: Data) -> Iterator[tuple[int, int, int, bytes]]:
     """What `pack_codeword` was given."""
-    for head, row in _entries(goods.raw, _PLACE.size):
+    for head, row in _entries(data.raw, _PLACE.size):
         place = int.from_bytes(head)
         yield place >> 40, place >> 8 & 0xFFFFFFFF, place & 0xFF, row
 
@@ -259,9 +249,9 @@ def pack_fetched(number: int, row: bytes) -> bytes:
     return bytes((number, len(row))) + row
 
 
-def parse_fetched(goods: Data) -> Iterator[tuple[int, bytes]]:
+def parse_fetched(data: Data) -> Iterator[tuple[int, bytes]]:
     """Each codeword's batch number and row."""
-    return ((head[0], row) for head, row in _entries(goods.raw, 2))
+    return ((head[0], row) for head, row in _entries(data.raw, 2))
 
 
 def _entries(raw: bytes, head_bytes: int) -> Iterator[tuple[bytes, bytes]]:
@@ -275,14 +265,14 @@ def _entries(raw: bytes, head_bytes: int) -> Iterator[tuple[bytes, bytes]]:
         at = end
 
 
-def pack_reading(own: SourceReading) -> bytes:
-    return own.raw + bytes([own.sealed])
+def pack_reading(reading: SourceReading) -> bytes:
+    return reading.raw + bytes([reading.sealed])
 
 
-def parse_readings(goods: Data) -> list[SourceReading]:
-    if len(goods.raw) % (READING_BYTES + 1):
+def parse_readings(data: Data) -> list[SourceReading]:
+    if len(data.raw) % (READING_BYTES + 1):
         raise Malformed("a reading is cut short")
-    return [SourceReading(piece[:-1], bool(piece[-1])) for piece in in_pieces(goods.raw, READING_BYTES + 1)]
+    return [SourceReading(piece[:-1], bool(piece[-1])) for piece in in_pieces(data.raw, READING_BYTES + 1)]
 
 
 def short_id_of(reading_id: str) -> bytes:
@@ -293,28 +283,26 @@ def short_id_of(reading_id: str) -> bytes:
 
 
 def parse_request_frame(own_key: bytes, challenge: bytes, frame: bytes) -> tuple["Exchange", int]:
-    """The exchange, and the bitmap of its frames that the drone has. With no challenge only a hail passes."""
-    if not 0 < len(frame) <= FRAME_BYTES or frame[0] > _MOST_BITMAP_BYTES:
+    """The exchange, and a bitmap of the fragments that the drone has. Only an opening needs no challenge."""
+    if not 0 < len(frame) <= FRAME_BYTES or frame[0] > _BITMAP_BYTES_MAX:
         raise Malformed("it is no frame of a visit")
     had = int.from_bytes(frame[1 : 1 + frame[0]])
     request = REQUESTS.unpack(frame[1 + frame[0] : -_REQUEST_MAC_BYTES])
     exchange = Exchange(own_key, challenge, request)
-    if not (challenge or isinstance(request, OpenRequest)) or not compare_digest(
-        frame, exchange.request_frame(had)
-    ):
+    is_in_a_visit = bool(challenge) or isinstance(request, OpenRequest)
+    if not is_in_a_visit or not compare_digest(frame, exchange.request_frame(had)):
         raise Malformed("a request is forged, damaged or of another visit")
     return exchange, had
 
 
 class Exchange:
-    """One request and its burst, under a key of their own."""
+    """One request and the fragments of its reply, under a key of their own."""
 
     def __init__(self, own_key: bytes, challenge: bytes, request: Request) -> None:
         self.request = request
         self._packed = REQUESTS.pack(request)
-        self._key = mac(
-            own_key, b"visit", self._packed + (b"" if type(request) is OpenRequest else challenge), 32
-        )
+        bound = b"" if type(request) is OpenRequest else challenge
+        self._key = mac(own_key, b"visit", self._packed + bound, 32)
         self._frame_digest = blake2s(key=self._key, person=b"frame", digest_size=_REPLY_MAC_BYTES)
         self._message_digest = blake2s(key=self._key, person=b"message", digest_size=_REPLY_MAC_BYTES)
 
@@ -324,24 +312,26 @@ class Exchange:
         return signed + mac(self._key, b"request", signed, _REQUEST_MAC_BYTES)
 
     def fragments(self, message: Iterable[bytes], had: int) -> Iterator[bytes]:
-        """The frames not yet had. It holds one frame and one piece of the message at a time."""
-        place, waiting = 0, b""
+        """The fragments that the drone lacks. It holds one and one piece of the message at a time."""
+        place = 0
+        waiting = b""
         for piece in self._with_mac(message):
             waiting += piece
             while len(waiting) > _PART_BYTES:
                 if not had >> place & 1:
                     yield self._frame(place, waiting[:_PART_BYTES])
-                place, waiting = place + 1, waiting[_PART_BYTES:]
-                if place == _MOST_FRAMES:
-                    raise Malformed("the reply does not fit a burst")
+                place += 1
+                waiting = waiting[_PART_BYTES:]
+                if place == _FRAGMENTS_MAX:
+                    raise Malformed("the reply has too many fragments")
         if not had >> place & 1:
             yield self._frame(place | _LAST, waiting)
 
     def open_frame(self, frame: bytes) -> tuple[int, bytes]:
-        """A frame's place in the burst, and what `join` needs of it."""
+        """A fragment's place in the reply, and what `join` needs of it."""
         part = self._verify(self._frame_digest, frame)
-        if not part or part[0] & ~_LAST >= _MOST_FRAMES:
-            raise Malformed("a frame has no place in a burst")
+        if not part or part[0] & ~_LAST >= _FRAGMENTS_MAX:
+            raise Malformed("a frame has no place in a reply")
         return part[0] & ~_LAST, part
 
     def join(self, parts: Mapping[int, bytes]) -> Reply | None:
@@ -359,12 +349,14 @@ class Exchange:
         yield digest.digest()
 
     def _frame(self, place: int, part: bytes) -> bytes:
-        body, digest = bytes((place,)) + part, self._frame_digest.copy()
+        body = bytes((place,)) + part
+        digest = self._frame_digest.copy()
         digest.update(body)
         return body + digest.digest()
 
     def _verify(self, keyed: blake2s, raw: bytes) -> bytes:
-        body, digest = raw[:-_REPLY_MAC_BYTES], keyed.copy()
+        body = raw[:-_REPLY_MAC_BYTES]
+        digest = keyed.copy()
         digest.update(body)
         if not compare_digest(raw[-_REPLY_MAC_BYTES:], digest.digest()):
             raise Malformed("a reply is forged, damaged or of another request")

@@ -12,10 +12,10 @@ from frostline.formats.survey import MoteConfig
 from frostline.mote.link.budget import Transceiver
 from frostline.mote.link.neighbours import NeighbourTable
 
-_SESSIONS_MAX = 8
+_PAIRINGS_MAX = 8
 
 
-class _Session(NamedTuple):
+class _Pairing(NamedTuple):
     """The mote that asks, the peer that answers, and the copies that were last asked for."""
 
     client: int
@@ -34,32 +34,32 @@ class RepairProxy:
         self._rng = rng
         self._radio = radio
         self._neighbours = neighbours
-        self._sessions: dict[int, _Session] = {}  # by stripe
+        self._pairings: dict[int, _Pairing] = {}  # by stripe
 
     def forward_summary_request(self, client: int, request: SummaryRequest) -> None:
         """The peer is drawn afresh each time, so that a dead one does not stand in the way."""
         others = (mote for mote in self._neighbours.usable() if mote != client)
         if peers := [mote for mote in others if self._config.stripe_of(mote) == request.stripe]:
-            self._sessions.pop(request.stripe, None)
-            if len(self._sessions) >= _SESSIONS_MAX:
-                del self._sessions[next(iter(self._sessions))]
-            session = self._sessions[request.stripe] = _Session(client, self._rng.choice(peers))
-            self._radio.send(request._replace(to=session.peer))
+            self._pairings.pop(request.stripe, None)
+            if len(self._pairings) >= _PAIRINGS_MAX:
+                del self._pairings[next(iter(self._pairings))]
+            pairing = self._pairings[request.stripe] = _Pairing(client, self._rng.choice(peers))
+            self._radio.send(request._replace(to=pairing.peer))
 
     def forward_copy_request(self, client: int, request: CopyRequest) -> None:
         stripe = request.nonce % self._config.stripes
-        if (session := self._sessions.get(stripe)) and session.peer != client:
-            self._sessions[stripe] = _Session(client, session.peer, request.nonce, request.batches)
-            self._radio.send(request._replace(to=session.peer))
+        if (pairing := self._pairings.get(stripe)) and pairing.peer != client:
+            self._pairings[stripe] = _Pairing(client, pairing.peer, request.nonce, request.batches)
+            self._radio.send(request._replace(to=pairing.peer))
 
     def return_summary(self, sender: int, summary: Summary) -> None:
-        session = self._sessions.get(summary.stripe)
-        if session and session.peer == sender:
-            self._radio.send(summary._replace(to=session.client))
+        pairing = self._pairings.get(summary.stripe)
+        if pairing and pairing.peer == sender:
+            self._radio.send(summary._replace(to=pairing.client))
 
     def return_copy(self, sender: int, copy: Copy) -> None:
-        session = self._sessions.get(copy.nonce % self._config.stripes)
-        if not session or session.peer != sender or session.nonce != copy.nonce:
+        pairing = self._pairings.get(copy.nonce % self._config.stripes)
+        if not pairing or pairing.peer != sender or pairing.nonce != copy.nonce:
             return
-        if session.batches >> copy.number & 1:
+        if pairing.batches >> copy.number & 1:
             self._radio.send(copy)
