@@ -1,6 +1,7 @@
 """A mote's tables: for each its cap, the bits that an entry would pack into, and how full it is now.
 
-Ids take 20 bits, a join nonce 34, a flash address 18, a timestamp 30, a count of motes 16 and a set of batches 42.
+Ids take 20 bits, a join nonce 34, a flash address 18, a timestamp 30, a count of motes 16 and
+a set of batches 42.
 """
 
 from collections import deque
@@ -37,7 +38,7 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
         # For each peer: whether it is owed the batch, and the size and age of its last burst.
         "open batches": Table(BATCHES_MAX, 16 + peers * (1 + 6 + 4), lambda mote: len(_open_batches(mote))),
         "bytes of others' readings": Table(MOST_COLLECTED * READING_BYTES, 8, _gathered_bytes),
-        # Timestamp, address, state, rounds, and whether it is in this round. Its key is a digest of its record.
+        # Timestamp, address, state, rounds, and whether it is in this round. Its key is its digest.
         "own readings": Table(READINGS_MAX, 30 + 18 + 2 + 2 + 1, lambda mote: len(mote.store.readings)),
         # Name, timestamp, reach, footprint, the batches held and sealed, and the outcome's address.
         "shelves": Table(ROUNDS_MAX, 56 + 30 + 8 + 8 + 42 + 43 + 18, lambda mote: len(mote.store.rounds)),
