@@ -16,6 +16,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.testbed.fading import Fading
+from frostline.testbed.faults import Fault
 from frostline.testbed.scenario.resolved import ResolvedScenario
 
 HOLDERS_MIN = 40  # of promise 1
@@ -123,22 +124,16 @@ def read_flights(path: Path, survey: Survey) -> list[FlightRow]:
 def planned_record(season: ResolvedScenario, survey: Survey) -> Record:
     """What is known of a run before it is played: its ground and its faults."""
     links = {(one, other): share for one, out in enumerate(season.basin.links) for other, share in out}
-    faults = [
-        FaultRow(
-            fault.kind,
-            fault.at_s / HOUR_S,
-            math.inf if fault.until_s is None else fault.until_s / HOUR_S,
-            fault.to_s / HOUR_S,
-            fault.loss,
-            list(fault.motes),
-            Fading(fault.chance, fault.spell_s, fault.seed) if fault.kind == "fade" else None,
-            fault.skew_s / HOUR_S,
-        )
-        for fault in season.faults
-    ]
+    faults = list(map(_planned_fault, season.faults))
     return Record(
         Path(), survey, season.hours, 0, np.array(season.basin.positions_m), links, faults, [], [], []
     )
+
+
+def _planned_fault(fault: Fault) -> FaultRow:
+    until = "" if fault.until_s is None else fault.until_s / HOUR_S
+    cells = {"kind": fault.kind, "at": fault.at_s / HOUR_S, "until": until, **fault.began(fault.at_s).keys}
+    return _fault({key: str(cell) for key, cell in cells.items()})._replace(motes=list(fault.motes))
 
 
 class _Reader:
@@ -230,7 +225,7 @@ class _Reader:
 
 def _fault(row: dict[str, str]) -> FaultRow:
     """With no mote yet."""
-    to, loss, hours = (float(row[key] or 0) for key in ("to", "loss", "hours"))
+    to, loss, hours = (float(row.get(key) or 0) for key in ("to", "loss", "hours"))
     fading = None
     if row["kind"] == "fade":
         fading = Fading(float(row["chance"]), 60 * float(row["minutes"]), int(row["seed"]))

@@ -13,8 +13,7 @@ import click
 from frostline.cli.findings import BREACH, print_findings
 from frostline.cli.options import jobs_option, json_option, print_json, scheduler_option, seeds_option
 from frostline.cli.progress import status_line
-from frostline.cli.run import hour_seconds_option
-from frostline.cli.running import protocol_option
+from frostline.cli.run import hour_seconds_option, protocol_option
 from frostline.errors import UserError
 
 if TYPE_CHECKING:

@@ -6,7 +6,6 @@ erasure or a change of standing is undone only by a refill or a round, which tak
 
 import math
 from bisect import bisect_right
-from collections.abc import Callable
 from dataclasses import replace
 from itertools import takewhile
 from pathlib import Path
@@ -23,9 +22,9 @@ from frostline.audit.promises.p1_durability import Quarters, bits_of
 from frostline.audit.record import HOLDERS_MIN, FaultRow, LedgerRow, Mask, planned_record, read_flights
 from frostline.audit.timeline import BOOTS
 from frostline.formats.survey import HOUR_S
-from frostline.mote.ports import MoteFactory, ReadingEvent
-from frostline.testbed.ledger import Ledger, Outcome
-from frostline.testbed.scenario.resolved import FlightPlan, Offer, ResolvedScenario
+from frostline.mote.ports import MoteFactory
+from frostline.record.ledger import LedgerEntry
+from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
 from frostline.testbed.sim.mesh import Tap
 from frostline.testbed.sim.simulator import Simulator
 
@@ -37,23 +36,6 @@ _CONCENTRATED = "promise 1: holders concentrated in one quarter of the basin"
 _BLIND = "promise 2: a quorum could not decode"
 _ERASED = "promise 2: sealed data erased, but not the oldest or not for room"
 _FALSE_COMPLETE = "promise 4: a quorum of current motes lacks a sealed reading"
-
-
-class _TellingLedger(Ledger):
-    def __init__(self, on_seal: Callable[[LedgerRow], None]) -> None:
-        super().__init__()
-        self._on_seal = on_seal
-        self._pending: dict[str, Offer] = {}
-
-    def offered(self, offer: Offer, outcome: Outcome, reading: str = "") -> None:
-        super().offered(offer, outcome, reading)
-        self._pending[reading] = offer
-
-    def noticed(self, mote: int, notice: ReadingEvent, now_s: float) -> None:
-        super().noticed(mote, notice, now_s)
-        if (offer := self._pending.pop(notice.reading, None)) and notice.state == "sealed":
-            what = offer.at_s / HOUR_S, mote, offer.payload, "accepted", notice.reading
-            self._on_seal(LedgerRow(*what, now_s / HOUR_S, math.inf))
 
 
 class MonitoredSimulator(Simulator):
@@ -68,7 +50,7 @@ class MonitoredSimulator(Simulator):
         tap: Tap | None = None,
     ) -> None:
         super().__init__(season, out, protocol, mote_factory, tap)
-        self.mesh.ledger = _TellingLedger(self._see_seal)
+        self.ledger.on_seal = self._see_seal
         self._record = replace(planned_record(season, self.survey), path=out)
         self._see_flights()
         self._holdings = Holdings(self.survey)
@@ -85,7 +67,7 @@ class MonitoredSimulator(Simulator):
         self._holes: dict[str, dict[LedgerRow, str]] = {}  # by kind, each reading's first
 
     def run_until(self, hour: float) -> None:
-        end = self.season.last_hour(hour)
+        end = self.scenario.last_hour(hour)
         while True:
             tick = (math.floor(self.hour * _LOOKS_PER_HOUR + 1e-6) + 1) / _LOOKS_PER_HOUR
             stop = min(tick, self._stops[bisect_right(self._stops, self.hour + _JUST_AFTER_HOURS / 2)])
@@ -120,7 +102,9 @@ class MonitoredSimulator(Simulator):
         self._history = History(self._record)
         self._quarters = Quarters(self._record.positions_m, self._history.rosters.retired(math.inf))
 
-    def _see_seal(self, row: LedgerRow) -> None:
+    def _see_seal(self, entry: LedgerEntry) -> None:
+        at_s, mote, payload = entry.offer
+        row = LedgerRow(at_s / HOUR_S, mote, payload, "accepted", entry.reading, self.hour, math.inf)
         self._read_flash()
         group = self._blind_sets.add(row)
         self._erasures.note_seal(row)
@@ -178,7 +162,7 @@ class MonitoredSimulator(Simulator):
         """The motes that count towards a quorum, those that are down among them."""
         counted = ~self._history.excuses.at(self.hour + _JUST_AFTER_HOURS / 2)
         counted |= self._current_among(~counted)
-        counted[list(self.mesh.dead)] = False
+        counted[list(self.runner.faults.dead)] = False
         return counted
 
     def _current_among(self, motes: Mask) -> Mask:

@@ -12,8 +12,7 @@ import numpy as np
 from frostline.audit.record import Points
 from frostline.audit.subsets import distances_m
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS
-from frostline.testbed.scenario.resolved import FaultKind
-from frostline.testbed.scenario.schema import KEYS_OF_KIND
+from frostline.testbed.faults import KINDS
 
 Table = dict[str, Any]
 
@@ -43,7 +42,7 @@ class FaultSchedule:
         self._start, self._end = start, end
         if rng.random() < _LANDSLIDE_CHANCE:
             self._landslide()
-        for kind in (kind for kind in KEYS_OF_KIND if kind != "fade"):
+        for kind in (kind for kind in KINDS if kind != "fade"):
             share = rng.choice((0.1, 0.3, 1) if kind == "echo" else _SHARES)
             fault = self._fault(kind, self._instant(), self._some(share, together=kind == "partition"))
             if kind in ("wipe", "rollback") and rng.random() < 0.5:
@@ -83,7 +82,7 @@ class FaultSchedule:
         away_m = distances_m(self._positions_m, self._positions_m[self._rng.randrange(motes)])
         return sorted(np.argsort(away_m)[:count].tolist())
 
-    def _fault(self, kind: FaultKind, at: float, motes: list[int], **given: float) -> Table:
+    def _fault(self, kind: str, at: float, motes: list[int], **given: float) -> Table:
         rng = self._rng
         if kind == "destroy":
             room = int(_DEAD_SHARE_MAX * len(self._positions_m)) - len(self.dead)
@@ -104,7 +103,7 @@ class FaultSchedule:
             {
                 "at": at,
                 "kind": kind,
-                **{key: drawn[key] for key in KEYS_OF_KIND[kind] if key in drawn},
+                **{key: drawn[key] for key in KINDS[kind].needs() if key in drawn},
                 **given,
                 "motes": motes,
             }
@@ -123,7 +122,7 @@ class FaultSchedule:
         self.fly(at + _AT_ONCE_HOURS, fraction=1.0)
 
     def _blackout(self) -> None:
-        kind: FaultKind = self._rng.choice(("crash", "crash", "freeze", "wipe"))
+        kind = self._rng.choice(("crash", "crash", "freeze", "wipe"))
         share = 0.25 if kind == "wipe" else self._rng.choice((0.3, 0.6, 1))
         self._fly_mid_repair(self._fault(kind, self._instant(), self._some(share, together=True)))
 

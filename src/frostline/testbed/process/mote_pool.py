@@ -17,6 +17,7 @@ from typing import Any
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.mote.ports import MoteFactory
+from frostline.record.mote_events import MOTE_EVENTS
 from frostline.testbed.process import machine
 from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.flash_file import BLANK_IMAGE, deployed_image, is_image, put_image
@@ -24,7 +25,7 @@ from frostline.testbed.process.fork_server import ForkServer
 from frostline.testbed.process.mote_process import MoteSlot
 from frostline.testbed.process.shared_state import OFF, SharedState
 from frostline.testbed.process.wire import Address
-from frostline.testbed.process.worker import Worker
+from frostline.testbed.process.worker import MoteKilled, Worker
 from frostline.testbed.scenario.resolved import Basin
 
 
@@ -34,6 +35,7 @@ class MotePool(ExitStack):
     ) -> None:
         super().__init__()
         self._basin, self._folder = basin, folder
+        self.on_killed: Callable[[int], None] | None = None  # for a mote that is killed from outside
         self._boots = 0
         self._shards: list[Worker] = []
         motes = share or range(len(basin))
@@ -73,9 +75,10 @@ class MotePool(ExitStack):
         survey: Survey,
         factory: MoteFactory,
         frames_to: Mapping[int, Address],
-        clients: Sequence[Address] = (),
+        clients: Collection[Address] = (),
     ) -> None:
-        """Start the relays, and be ready to `wake` motes on their flash. `clients` may call them too."""
+        """Start the relays, and be ready to `wake` motes on the flash that is there. They obey `clients`
+        too."""
         shared, own = self.shared.descriptor, self._mote_links
         self._fork_server = self.spawn("nursery", [link.fileno() for link in own.values()])
         self._shards = [self.spawn("relay", [link.fileno()]) for link in self._shard_links]
@@ -84,12 +87,14 @@ class MotePool(ExitStack):
         hubs = frozenset([client, *clients, *self.shard_of.values(), *frames_to.values()])
         for relay, link in zip(self._shards, self._shard_links, strict=True):
             relay.ask(ChannelShard, shared, link.fileno(), links, self.addresses, hubs)
+        events = self._folder.with_name(MOTE_EVENTS)
         slots = {
             mote: MoteSlot(
                 survey.config_of(mote),
                 survey.protocol,
                 link.fileno(),
                 self.flash_of(mote),
+                events,
                 frames_to[mote],
                 hubs,
             )
@@ -137,9 +142,12 @@ class MotePool(ExitStack):
         return [relay.result() for relay in self._shards]
 
     def watch(self) -> None:
-        """Raise if a mote has died by itself."""
-        if failure := self._fork_server.ask(ForkServer.failure):
-            raise failure
+        """Raise if a mote has died by itself, unless it was killed and `on_killed` takes care of that."""
+        while failure := self._fork_server.ask(ForkServer.failure):
+            if not (self.on_killed and isinstance(failure, MoteKilled)):
+                raise failure
+            self.shared.switch_off(failure.mote)
+            self.on_killed(failure.mote)
 
     def dropped(self) -> int:
         """Datagrams lost to a full socket, on top of the scenario's own loss."""

@@ -8,8 +8,8 @@ from typing import Any
 import pytest
 
 from frostline.errors import UserError
-from frostline.testbed.process.conductor import conduct
 from frostline.testbed.process.lag import Lag
+from frostline.testbed.process.run import run_on_processes
 from frostline.testbed.process.worker import RunFailed
 from frostline.testbed.scenario.resolve import resolve_scenario
 from tests.testbed.toys import Beacon, rows, scenario, traffic
@@ -24,7 +24,7 @@ class Doomed(Beacon):
 
 def run(folder: Path, mote: Any = Beacon, pace: float = 0.3, port: int | None = None, **changes: Any) -> Lag:
     season = resolve_scenario(scenario(**changes), folder / "toy.toml")
-    return conduct(season, folder / "run", "toy", mote, pace, first_port=port)
+    return run_on_processes(season, folder / "run", "toy", mote, pace, first_port=port)
 
 
 def facts(folder: Path) -> dict[str, Any]:
