@@ -195,7 +195,7 @@ class IndexEntry(NamedTuple):
 
     start_tick: int
     nonce: int
-    reach_hours: int
+    max_age_hours: int
     held: int  # a bitmap of batches
     outcome: int  # 0 while unknown, then 1 more than the bitmap of those that sealed
 
@@ -204,7 +204,7 @@ class IndexEntry(NamedTuple):
         return self.start_tick // _BUCKET_TICKS % BUCKETS
 
     def name_of(self, number: int) -> BatchName:
-        return BatchName(self.start_tick, self.nonce, number, self.reach_hours)
+        return BatchName(self.start_tick, self.nonce, number, self.max_age_hours)
 
     def state_of(self, number: int) -> BatchState:
         if not self.outcome:
@@ -216,7 +216,7 @@ def parse_index(data: Data) -> list[IndexEntry]:
     groups = in_groups(unpack_integers(data.raw), len(IndexEntry._fields))
     entries = [IndexEntry(*fields) for fields in groups]
     for entry in entries:
-        if not RoundName(*entry[:2]).is_valid() or entry.reach_hours >> 8 or entry.held >> BATCHES_MAX:
+        if not RoundName(*entry[:2]).is_valid() or entry.max_age_hours >> 8 or entry.held >> BATCHES_MAX:
             raise Malformed("an entry of an index names no round")
     return entries
 
