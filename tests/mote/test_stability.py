@@ -1,12 +1,14 @@
 """Failures must not raise the load, and a faded link must not end a round (docs/stability.md)."""
 
 from collections import Counter
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
 
 from frostline.formats.frames import STARVED_AT_A_NECK, Decision, Outcome, SubtreeReport, TreeBeacon
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.mote.disseminate.guided import Guided, _layout
 from frostline.mote.events import DeferReason
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.root import Root
@@ -28,14 +30,24 @@ def test_a_failure_does_not_send_the_next_round_to_full_rank() -> None:
     assert assignment.motes_per_row
 
 
-def test_a_sudden_need_of_full_rank_is_counted_twice_before_it_is_paid_for() -> None:
-    sealed = Decision(Outcome.SEALED, passed=1, is_partial_rank=1)
+def test_a_sudden_need_of_far_more_rank_is_counted_twice_before_it_is_paid_for() -> None:
+    sealed = Decision(Outcome.SEALED, passed=1, motes_per_row=23)
     root = root_without(500, sealed)
     assert root.assignment() is None
-    for last in root.abort(), sealed._replace(is_partial_rank=0):
-        assignment = root_without(500, last).assignment()
+    for last in root.abort(), sealed._replace(motes_per_row=8):
+        assert root_without(500, last).assignment().can_seal
+
+
+def test_the_rank_to_send_rises_by_steps_as_motes_fall_silent() -> None:
+    """Two thirds of a quorum is the most that promise 7 allows."""
+    shape = Guided.shape(FULL_SIZE)
+    rows_each = []
+    for missing in range(0, 614, 17):
+        assignment = root_without(missing, Decision(Outcome.SEALED, passed=1)).assignment()
         assert assignment.can_seal
-        assert not assignment.motes_per_row
+        rows_each.append(_layout(assignment.indexed, assignment.motes_per_row, shape)[1])
+    assert rows_each[0] == 1 < rows_each[-1] < shape.generation_size
+    assert max(after - before for before, after in pairwise(rows_each)) <= 4
 
 
 @pytest.mark.parametrize(("batch_budget", "starved"), [(5, STARVED_AT_A_NECK), (9, 0)])

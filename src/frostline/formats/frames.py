@@ -10,14 +10,18 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from frostline.errors import Malformed
-from frostline.formats.packing import Codec
+from frostline.formats.packing import Codec, pack_integers, split_integers
 from frostline.formats.survey import FRAME_BYTES, mac
 
 MAC_BYTES = 4
 CODED = 0x80  # with a batch number, the first byte of a codeword
-REPEATED = 0x40  # set in the first byte by a helper that repeats the frame of another (mote/round/detour.py)
+REPEATED = 0x40  # set there too by a helper that passes on the codeword of another (mote/round/detour.py)
+BATCH_BITS = 0x3F
 CODED_BYTES = FRAME_BYTES - MAC_BYTES - 1  # the room in a Coded frame
-FRAGMENT_BYTES = FRAME_BYTES - MAC_BYTES - 3  # the room in a Fragment
+HELPERS_MAX = 6  # on a detour
+DETOUR_BYTES = FRAME_BYTES - MAC_BYTES - 8  # the room in a Detour, for its route and its message
+FRAGMENT_BYTES = DETOUR_BYTES - 2 * (HELPERS_MAX + 1) - 2  # the room in a Fragment, which must fit there
+_FADED_MIN = 4  # motes that have needed a detour; fewer may just have poor links
 BATCHES_MAX = 42  # in one round; a bitmap of them takes six bytes
 
 
@@ -141,6 +145,7 @@ class TreeBeacon(NamedTuple):
     nonce: int
     roster_version: int
     timeout_eighths: int
+    is_fading: int = 0  # as the last decision said
 
 
 # Within a round. A child goes by a random `join_nonce`, which a reboot or a change of parent renews.
@@ -213,8 +218,13 @@ class SubtreeReport(NamedTuple):
     backlog: int  # old readings that go only as rounds have room for them
     log_load_sum: int  # see mote/round/relay_cost.py
     log_load_max: int
+    faded: int  # motes that have lately needed a detour
     readings: int
     readings_crc: int
+
+    @property
+    def is_fading(self) -> bool:
+        return self.faded >= _FADED_MIN
 
     @property
     def indexed(self) -> int:
@@ -240,9 +250,10 @@ class Assignment(NamedTuple):
     previous: int  # the nonce of the last round that could seal
     indexed: int  # how many indices there are
     batches: int
-    motes_per_row: int  # of the outer code; 0 asks every mote to reach full rank
+    motes_per_row: int  # of the outer code (mote/disseminate/guided.py); 0 asks every mote to reach full rank
     slot_steps: int  # between the launches of batches, so that few are in any mote's RAM at once
     max_age_hours: int
+    is_fading: int = 0  # links come and go, so silence should be waited out
     own_index: int = 0
     first_batch: int = 0
     children: tuple[int, ...] = ()  # (child key, index, first batch) triples, relative to my own
@@ -257,6 +268,7 @@ class Coded(NamedTuple):
 
     number: int
     body: bytes
+    is_repeated: bool = False
 
 
 class Probe(NamedTuple):
@@ -269,6 +281,7 @@ class RankReport(NamedTuple):
     """The batches of which I have all I need, and (batch, codewords missing) pairs for those begun."""
 
     done: int
+    refused: int  # batches for which I have no room yet
     missing: tuple[int, ...]
 
 
@@ -312,7 +325,8 @@ class Decision(NamedTuple):
     mean_log_load: int = 0
     cost_offset: int = 0
     starved: int = 0  # rounds in a row that turned batches away for want of frames, up to STARVED_AT_A_NECK
-    is_partial_rank: int = 0  # motes got only their row of each batch
+    motes_per_row: int = 0  # as it was assigned
+    is_fading: int = 0
     children: tuple[int, ...] = ()  # twice each join nonce, plus one if all that child's readings passed
 
     @property
@@ -326,11 +340,24 @@ class Decision(NamedTuple):
 
 
 class Detour(NamedTuple):
-    """From `one`: who will repeat frames between us? From `helper`: I will. From `other`: please do."""
+    """Another message of the round, on its way to `target` along a route that begins with its origin."""
 
-    one: int
-    other: int
-    helper: int
+    number: int  # of its origin's detours
+    target: int
+    ring: int  # how many helpers a search may take, or 0 if the route is already whole
+    route_length: int
+    body: bytes  # the ids of the route's motes, and then the message
+
+    @staticmethod
+    def along(number: int, target: int, ring: int, route: tuple[int, ...], inner: bytes) -> "Detour":
+        return Detour(number, target, ring, len(route), pack_integers(route) + inner)
+
+    def opened(self) -> tuple[tuple[int, ...], bytes]:
+        """The route and the packed message. The route is empty if it is malformed."""
+        try:
+            return split_integers(self.body, min(self.route_length, HELPERS_MAX + 1))
+        except Malformed:
+            return (), b""
 
 
 _BETWEEN = (
@@ -367,13 +394,13 @@ _CODEC: Codec[Message] = Codec(KINDS)
 
 def kind_of(frame: bytes) -> type:
     """What an eavesdropper without keys can tell of a well-formed frame."""
-    return Coded if frame[0] & CODED else KINDS[frame[0] & ~REPEATED]
+    return Coded if frame[0] & CODED else KINDS[frame[0]]
 
 
 def pack_frame(mesh_key: bytes, round_name: bytes, sender: int, sequence: int, message: Message) -> bytes:
-    """`sequence` counts the sender's frames, Coded and Fragment aside. Listeners measure links by it."""
+    """Listeners measure links by the gaps in `sequence` (mote/link/transceiver.py)."""
     if isinstance(message, Coded):
-        body = bytes((CODED | message.number,)) + message.body
+        body = bytes((CODED | (REPEATED if message.is_repeated else 0) | message.number,)) + message.body
     else:
         body = _CODEC.pack(message) + bytes((sequence & 0xFF,))
     return sign_frame(mesh_key, round_name, sender, body)
@@ -393,16 +420,25 @@ def open_frame(mesh_key: bytes, round_name: bytes, sender: int, frame: bytes) ->
     if not body or len(frame) > FRAME_BYTES or sign_frame(mesh_key, round_name, sender, body) != frame:
         return None
     if body[0] & CODED:
-        return Coded(body[0] ^ CODED, body[1:]), -1
+        return Coded(body[0] & BATCH_BITS, body[1:], body[0] & REPEATED != 0), -1
     try:
         return _CODEC.unpack(body[:-1]), body[-1]
     except Malformed:
         return None
 
 
-def toggle_repeated(frame: bytes) -> bytes:
-    """The MAC is of the frame as it was first sent."""
-    return bytes((frame[0] ^ REPEATED,)) + frame[1:]
+def pack_inner(message: Message) -> bytes:
+    """For a Detour, whose own MAC covers it."""
+    return _CODEC.pack(message)
+
+
+def unpack_inner(inner: bytes) -> Message | None:
+    """None unless it is a message between peers."""
+    try:
+        message = _CODEC.unpack(inner)
+    except Malformed:
+        return None
+    return message if type(message) in _WITHIN and not isinstance(message, Join | Detour) else None
 
 
 def batches_in(bitmap: int) -> list[int]:

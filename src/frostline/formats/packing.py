@@ -28,6 +28,12 @@ def unpack_integers(raw: bytes) -> tuple[int, ...]:
     return tuple(_take_integers(raw, 0, len(raw))[0])
 
 
+def split_integers(raw: bytes, count: int) -> tuple[tuple[int, ...], bytes]:
+    """So many integers, and the bytes after them."""
+    values, at = _take_integers(raw, 0, count)
+    return tuple(values), raw[at:]
+
+
 def _take_integers(raw: bytes, at: int, most: int) -> tuple[list[int], int]:
     values: list[int] = []
     value = shift = 0

@@ -16,7 +16,7 @@ from typing import Any
 
 from frostline.errors import Malformed
 from frostline.formats import frames
-from frostline.formats.frames import CODED, REPEATED
+from frostline.formats.frames import BATCH_BITS, CODED, REPEATED
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.events import ClockGap, Telemetry
 from frostline.mote.link.budget import TxBudget
@@ -57,7 +57,7 @@ class Mote:
         self._timers = timers = Timers(store.clock)
         budget = TxBudget(store, shape.backbone_frames(config.stripe_readings_per_hour), telemetry)
         budget.recall()
-        self.radio = radio = Transceiver(config, budget)
+        self.radio = radio = Transceiver(config, budget, strategy.numbers_overheard)
         self.source = source = Source(config, store, rng, telemetry)
         self.freshness = freshness = Freshness(config, store, telemetry)
         self._discovery = discovery = Discovery(radio, timers, rng, freshness.roster)
@@ -127,16 +127,12 @@ class Mote:
             self._finish_call()
         current = self.election.round
         first = frame[0] if frame else 0
-        if first & REPEATED:
-            origin = current.tree.detours.origins.get(sender) if current else None
-            message = self.radio.receive_repeated(origin, frame)
-            if origin is not None and message is not None and type(message) not in self._handlers:
-                self._dispatch(origin, message)
-        elif first & CODED and not (current and current.wants_codeword(sender, first ^ CODED)):
+        is_repeated = first & REPEATED != 0
+        if first & CODED and not (
+            current and current.wants_codeword(sender, first & BATCH_BITS, is_repeated)
+        ):
             self.radio.skip(sender, frame)  # most frames are codewords for others
         elif (message := self.radio.receive(sender, frame)) is not None:
-            if current and sender in current.tree.helper.ends and type(message) not in self._handlers:
-                current.tree.helper.overhear(sender, message, frame)
             self._dispatch(sender, message)
 
     def handle_timer(self, clock_s: float) -> None:

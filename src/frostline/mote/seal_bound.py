@@ -63,19 +63,21 @@ def blind_at_full_rank(motes: int, generation_size: int, degree: int = 1) -> int
 
 
 @lru_cache(maxsize=64)
-def blind_with_shares(motes: int, generation_size: int, share: int, degree: int) -> int:
-    """The largest blind set when each `share` motes mix one row of an MDS code into what they store."""
-    rows = -(-motes // share)
+def blind_with_rows(motes: int, generation_size: int, group: int, rows_each: int, degree: int) -> int:
+    """The largest blind set when each `group` of motes mixes its rows of an MDS code into what it stores.
+
+    A group's `rows_each` rows are consecutive, and the next group's begin one row later. It is blind by
+    design only to a hyperplane that holds them all.
+    """
+    rows = -(-motes // group)
     most = 0
     for held in range(min(generation_size - 1, rows) + 1):
         hyperplanes = (
             log_choose(rows, held) + log_hyperplanes(generation_size - held, degree) + log(generation_size)
         )
-        most = max(
-            most,
-            held * share
-            + most_by_chance(max(motes - (held - 1) * share, 0), hyperplanes, generation_size, degree),
-        )
+        groups = held if held == rows else max(held - rows_each + 1, 0)
+        others = max(motes - (groups - 1) * group, 0)
+        most = max(most, groups * group + most_by_chance(others, hyperplanes, generation_size, degree))
     return most
 
 

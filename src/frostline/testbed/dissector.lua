@@ -15,14 +15,11 @@ frostline:register_heuristic("wpan", function(bytes, packet, root)
         return false
     end
     local first = bytes(1, 1):uint()
-    if first % coded >= repeated then
-        first = first - repeated
-    end
     local name = first >= coded and "Coded" or kinds[first + 1] or "Unknown"
     local tree = root:add(frostline, bytes())
     tree:add(kind, bytes(1, 1), name)
     if first >= coded then
-        tree:add(batch, bytes(1, 1), first - coded)
+        tree:add(batch, bytes(1, 1), first % repeated)
     end
     tree:add(body, bytes(2, body_bytes))
     tree:add(tag, bytes(2 + body_bytes))

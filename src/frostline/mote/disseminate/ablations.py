@@ -48,3 +48,9 @@ class Unpriced(Guided):
     """A new shortest-path tree from a new root each round, with no regard to who has spent what."""
 
     is_load_aware = False
+
+
+class BeaconsOnly(Guided):
+    """Links are estimated from beacons and from answers alone, as on a radio that overhears nothing."""
+
+    numbers_overheard = False

@@ -4,16 +4,19 @@ The tree is used without regard to its root. A batch starts at the mote that clo
 each mote has one *upstream* peer for it, and passes it to all its other peers. A mote is *done* with a batch
 when it has all the rank that it needs. It then stores one fresh random combination of all that it heard.
 Every codeword sent is a fresh combination too, so a NACK says only how many are missing, never which.
+
+A batch is usually *pushed*: sent unasked as soon as the mote is done with it. Where that may be in vain, as
+over a link that may have faded, it is *pulled*: the peer is probed, and its answer says what to send.
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Container, Hashable
 from dataclasses import dataclass, field
 from random import Random
 from typing import ClassVar, NamedTuple
 
 from frostline.coding.basis import Basis
-from frostline.formats.frames import Assignment, Coded, RankReport, in_groups
+from frostline.formats.frames import Assignment, Coded, Message, RankReport, in_groups
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.link.transceiver import COALESCE_S, Transceiver
@@ -27,6 +30,8 @@ _CROSSING_S = STEP_S / 6  # a request this soon after a burst was sent before th
 _NACK_AGAIN_S = STEP_S / 2
 _NACKS_MAX = 6
 _LULL_SLOTS = 5
+_LONG_BURST = 8  # codewords, which are worth a probe first where links fade
+_FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
 _DRAWS_MAX = 32  # what a mote is due spans a dense row, so that over nine draws in ten are dense
 _MISSING_MAX = 24
 _REQUESTS_MAX = 64  # for one batch, so that no confused neighbour can spend the whole budget
@@ -52,6 +57,8 @@ class Peers(NamedTuple):
     is_leaf: bool
     probe: Callable[[int, float], None]  # after that delay, keep asking the peer for its RankReport
     stop_probing: Callable[[int], None]
+    send: Callable[[Message, int], None]
+    detoured: Container[int]  # the peers that are out of direct reach just now
 
 
 @dataclass(slots=True)
@@ -70,6 +77,7 @@ class Disseminator(ABC):
 
     sending_means_done: ClassVar[bool]
     is_load_aware: ClassVar[bool] = True
+    numbers_overheard: ClassVar[bool] = True  # see link/transceiver.py
 
     @staticmethod
     @abstractmethod
@@ -106,8 +114,8 @@ class Disseminator(ABC):
     def _send(self, number: int, basis: Basis, peer: int, count: int) -> None: ...
 
     @abstractmethod
-    def _pass_on(self, number: int, batch: OpenBatch) -> None:
-        """This mote has just become done with a batch."""
+    def _push(self, number: int, basis: Basis, peers: list[int]) -> None:
+        """This mote has just become done with a batch that these peers need."""
 
     @abstractmethod
     def _on_innovative(self, number: int, basis: Basis) -> None:
@@ -140,6 +148,8 @@ class Disseminator(ABC):
             for number in range(assignment.batches)
         ]
         self._open: dict[int, OpenBatch] = {}
+        self._full: set[int] = set()  # peers that last said they had no room
+        self.is_closed = False
         self._rows = 0
         self._rows_max = rows_max(shape)
         self._awaited = 0  # the batch of which a codeword last came from upstream
@@ -152,6 +162,21 @@ class Disseminator(ABC):
     def _is_enough(self, number: int, basis: Basis) -> bool:
         return not self._rank_deficit(number, basis)
 
+    def refused(self) -> int:
+        """Back-pressure: the batches that must wait upstream while a fade holds up those that are here.
+
+        The last place in RAM is kept for the first batch that is missing, so flows that meet cannot deadlock.
+        """
+        two_batches = 2 * self._generation_size
+        if not self._assignment.is_fading or self._rows + two_batches <= self._rows_max:
+            return 0
+        free = self._rows_max - sum(batch.basis.rank for batch in self._open.values() if batch.unacked)
+        if free >= two_batches:
+            return 0
+        missing = self._assignment.every_batch & ~self.done
+        all_but_first = missing & (missing - 1)
+        return all_but_first if free >= self._generation_size else missing
+
     def launch(self, number: int, content: bytes) -> bytes:
         """Send a batch that was closed here, and return the codeword to store."""
         self._open[number] = batch = OpenBatch(self._shape.full_rank(content))
@@ -161,21 +186,22 @@ class Disseminator(ABC):
     def on_coded(self, sender: int, coded: Coded) -> bytes | None:
         """Return the codeword to store, if this makes the mote done with the batch."""
         number = coded.number
+        is_done_there = self.sending_means_done and not coded.is_repeated
         if self.done >> number & 1:
             batch = self._open.get(number)
-            if batch and sender in batch.unacked and self.sending_means_done:
+            if batch and sender in batch.unacked and is_done_there:
                 self._take_ack(sender, 1 << number)
             return None
         if number >= self._assignment.batches or self._upstream[number] is None:
             return None
-        if (row := self._row(coded.body)) is None:
+        if self.refused() >> number & 1 or (row := self._row(coded.body)) is None:
             return None
         batch = self._open.get(number) or self._open.setdefault(number, OpenBatch(self._shape.basis()))
         try:
             is_innovative = batch.basis.absorb(row)
         except ValueError:  # of another length than the batch's other codewords
             return None
-        if self.sending_means_done and sender in self._branches:
+        if is_done_there and sender in self._branches:
             batch.ahead.add(sender)
         if is_innovative:
             self._rows += 1
@@ -184,7 +210,9 @@ class Disseminator(ABC):
             self._on_innovative(number, batch.basis)
             self._make_room()
         # A leaf holds nobody up, so it waits to be asked and tells of all its losses in one frame.
-        if sender == self._upstream[number] and not self._peers.is_leaf:
+        upstream = self._upstream[number]
+        is_from_upstream = upstream in self._peers.detoured if coded.is_repeated else sender == upstream
+        if is_from_upstream and not self._peers.is_leaf:
             self._timers.after(_BURST_OVER_S, self._send_nack)
             self._awaited = number
             self._nacks = 0
@@ -192,9 +220,10 @@ class Disseminator(ABC):
 
     def _send_nack(self) -> None:
         """Repeat it until codewords come. That takes one frame to get through, where a probe takes two."""
-        if not self.done >> self._awaited & 1 and self._nacks < _NACKS_MAX:
+        upstream = self._upstream[self._awaited]
+        if upstream is not None and not self.done >> self._awaited & 1 and self._nacks < _NACKS_MAX:
             self._nacks += 1
-            self._radio.send(self.rank_report())
+            self._peers.send(self.rank_report(), upstream)
             self._timers.after(_NACK_AGAIN_S, self._send_nack)
 
     def rank_report(self) -> RankReport:
@@ -202,7 +231,7 @@ class Disseminator(ABC):
         for number, batch in self._open.items():
             if not self.done >> number & 1 and len(missing) < 2 * _MISSING_MAX:
                 missing += number, self._rank_deficit(number, batch.basis)
-        return RankReport(self.done, tuple(missing))
+        return RankReport(self.done, self.refused(), tuple(missing))
 
     def on_rank_report(self, sender: int, report: RankReport) -> None:
         self._take_ack(sender, report.done)
@@ -210,10 +239,15 @@ class Disseminator(ABC):
             self.release(sender)  # better that the round seals the batches which got through
         if sender not in self._branches:
             return
+        self._full.discard(sender)
+        if report.refused:
+            self._full.add(sender)
         need, most = self._need_of(sender)
         missing = {pair[0]: pair[1] for pair in in_groups(report.missing, 2)}
         for number, batch in self._open.items():
-            if sender in batch.unacked and batch.requests < _REQUESTS_MAX:
+            if sender in batch.unacked and report.refused >> number & 1:
+                self._peers.probe(sender, _FULL_S)
+            elif sender in batch.unacked and batch.requests < _REQUESTS_MAX:
                 batch.requests += 1
                 self._repair(number, batch, sender, need, min(missing.get(number, most), most))
                 self._await_ack(sender)
@@ -237,6 +271,8 @@ class Disseminator(ABC):
 
     def close(self) -> None:
         """The round is over, so nobody needs anything more."""
+        self.is_closed = True
+        self._timers.cancel(self._send_nack)
         self._open.clear()
         self._rows = 0
 
@@ -250,16 +286,29 @@ class Disseminator(ABC):
         batch.unacked = self._branches.keys() - self._released - batch.ahead - {self._upstream[number]}
         row = self._to_store(batch.basis)
         self._pass_on(number, batch)
-        for peer in batch.unacked:
-            need, count = self._need_of(peer)
-            batch.bursts[need] = self._timers.now_s, count if self.sending_means_done else 0
-            if self._branches[peer].motes > 1:
-                self._await_ack(peer)
         self._shrink(number, batch)
         self._make_room()
         # Leaves are asked at the end. If the next batch is held up, that would be after they have voted.
         self._timers.after(_LULL_SLOTS * self._assignment.slot_steps * STEP_S, self._probe_unacked)
         return row
+
+    def _pass_on(self, number: int, batch: OpenBatch) -> None:
+        pushed = [peer for peer in batch.unacked if not self._must_pull(peer)]
+        self._push(number, batch.basis, pushed)
+        for peer in batch.unacked:
+            is_relay = self._branches[peer].motes > 1
+            if peer in pushed:
+                need, count = self._need_of(peer)
+                batch.bursts[need] = self._timers.now_s, count if self.sending_means_done else 0
+                if is_relay:
+                    self._await_ack(peer)
+            elif is_relay:
+                self._peers.probe(peer, 0)
+
+    def _must_pull(self, peer: int) -> bool:
+        if peer in self._peers.detoured or peer in self._full:
+            return True
+        return self._assignment.is_fading > 0 and self._need_of(peer)[1] >= _LONG_BURST
 
     def _await_ack(self, peer: int) -> None:
         """Leave time for the peer's own NACKs first."""

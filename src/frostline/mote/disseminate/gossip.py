@@ -59,8 +59,8 @@ class Gossip(Disseminator):
         if self._rng.random() * (len(self._radio.neighbours.table) + 1) < _VOICES:
             self._radio.send(Coded(number, self._recode(basis)))
 
-    def _pass_on(self, number: int, batch: OpenBatch) -> None:
-        for peer in batch.unacked:
+    def _push(self, number: int, basis: Basis, peers: list[int]) -> None:
+        for peer in peers:
             self._peers.probe(peer, 0)
 
     def _narrow(self, batch: OpenBatch) -> None:

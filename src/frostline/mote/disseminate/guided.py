@@ -24,15 +24,13 @@ from frostline.mote.disseminate.base import Disseminator, OpenBatch, Peers
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.seal_bound import (
     blind_at_full_rank,
-    blind_with_shares,
+    blind_with_rows,
     usual_slack,
     widest_batch,
 )
 from frostline.mote.time.timers import Timers
 
-_GENERATION_SIZE_MAX = (
-    38  # wider batches cost edge relays less, but the drone more motes and a relay more RAM
-)
+_GENERATION_SIZE_MAX = 38  # wider batches cost edge relays less, but the drone more motes and relays more RAM
 _NAME_BYTES = 2  # of a combination, after its first row: rows, and seed
 FULL_RANK = 0  # as motes per row, asks every mote to reach full rank: costly, but the strongest
 
@@ -49,14 +47,15 @@ class Guided(Disseminator):
     @staticmethod
     def motes_per_row(motes: int, shape: BatchShape, blind_allowed: int) -> int:
         largest = min(blind_allowed // max(shape.generation_size - 1, 1), motes)
-        choices = range(largest, (motes - 1) // outer.rows_in(shape.degree), -1)
+        choices = range(largest, FULL_RANK, -1)
         return next((n for n in choices if Guided.blind_max(motes, shape, n) <= blind_allowed), FULL_RANK)
 
     @staticmethod
     def blind_max(motes: int, shape: BatchShape, motes_per_row: int) -> int:
         if motes_per_row == FULL_RANK:
             return blind_at_full_rank(motes, shape.generation_size, shape.degree)
-        return blind_with_shares(motes, shape.generation_size, motes_per_row, shape.degree)
+        group, rows_each = _layout(motes, motes_per_row, shape)
+        return blind_with_rows(motes, shape.generation_size, group, rows_each, shape.degree)
 
     @staticmethod
     def rows_for(motes: int, config: MoteConfig) -> int:
@@ -75,9 +74,8 @@ class Guided(Disseminator):
     ) -> None:
         super().__init__(shape, rng, radio, timers, assignment, peers)
         indexed = assignment.indexed
-        self._rows_in_use = outer.rows_in(shape.degree)
-        if assignment.motes_per_row:
-            self._rows_in_use = min(-(-indexed // assignment.motes_per_row), self._rows_in_use)
+        self._group, self._rows_each = _layout(indexed, assignment.motes_per_row, shape)
+        self._rows_in_use = -(-indexed // self._group)
         self._code = self._rows_in_use, shape.generation_size, shape.degree
         self._seed = rng.randrange(256)
         self._ranges: dict[int, RowRange] = {}  # by peer: what the motes beyond it need
@@ -88,12 +86,13 @@ class Guided(Disseminator):
             self._needs[peer] = self._rows_of(after, indexed - branch.indexed)
 
     def _rows_of(self, first_index: int, motes: int) -> RowRange:
-        per_row = self._assignment.motes_per_row
-        if per_row == FULL_RANK or self._assignment.indexed > per_row * self._rows_in_use:
+        if self._rows_each == self._generation_size:
             return WHOLE
-        first = first_index // per_row
+        first = first_index // self._group
         laps, last = divmod(first_index + max(motes, 1) - 1, self._assignment.indexed)
-        rows = min(laps * self._rows_in_use + last // per_row - first + 1, self._rows_in_use)
+        rows = min(
+            laps * self._rows_in_use + last // self._group - first + self._rows_each, self._rows_in_use
+        )
         return WHOLE if rows >= self._generation_size else RowRange(first, rows)
 
     def _row(self, body: bytes) -> bytes | None:
@@ -129,12 +128,11 @@ class Guided(Disseminator):
                     Coded(number, outer.name_of(row_range, self._seed, self._shape.degree) + data)
                 )
 
-    def _pass_on(self, number: int, batch: OpenBatch) -> None:
-        peers = list(batch.unacked)
+    def _push(self, number: int, basis: Basis, peers: list[int]) -> None:
         needs = tuple([self._ranges[peer] for peer in peers])
         for row_range, count, taker in _burst_for(needs, self._rows_in_use, self._generation_size):
             self._send_combinations(
-                number, batch.basis, row_range, self._radio.neighbours.with_redundancy(count, peers[taker])
+                number, basis, row_range, self._radio.neighbours.with_redundancy(count, peers[taker])
             )
 
     def _on_innovative(self, number: int, basis: Basis) -> None:
@@ -155,7 +153,19 @@ class Guided(Disseminator):
             batch.basis = narrow
 
 
-@lru_cache(maxsize=16)  # simulated neighbours motes_per_row a process, and so the work
+def _layout(motes: int, motes_per_row: int, shape: BatchShape) -> tuple[int, int]:
+    """How many motes in a row are due the same rows, and how many rows each of them is due.
+
+    The field has only so many rows. If `motes_per_row` would need more, then each mote is due several, so
+    that no more are blind by design. So the cost rises by steps to that of full rank, and does not jump.
+    """
+    group = max(-(-motes // outer.rows_in(shape.degree)), 1)
+    if motes_per_row >= group:
+        return motes_per_row, 1
+    return group, shape.generation_size - (shape.generation_size - 1) * motes_per_row // group
+
+
+@lru_cache(maxsize=16)  # simulated neighbours share a process, and so the work
 def _spelt_out(body: bytes, rows_in_use: int, generation_size: int, degree: int) -> bytes | None:
     if not (data := body[degree + _NAME_BYTES :]):
         return None
@@ -208,10 +218,8 @@ def _shape(deployed: int, quorum: int, readings_per_hour: int) -> BatchShape:
     )
     few = quorum // 6
     many = 2 * quorum // 3
-    goes_round = (
-        deployed <= outer.rows_in(1)
-        or Guided.motes_per_row(deployed - few, plain, allowed - few) != FULL_RANK
-    )
+    served = outer.rows_in(1) * Guided.motes_per_row(deployed - few, plain, allowed - few)
+    goes_round = deployed <= outer.rows_in(1) or served >= deployed - few
     has_room = many + Guided.blind_max(max(deployed - many, 0), plain, FULL_RANK) < quorum
     return plain if goes_round and has_room else larger
 

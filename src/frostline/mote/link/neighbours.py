@@ -28,9 +28,11 @@ _WARY = 0.5  # standard errors, taken off an estimate in choosing a parent
 _TRIES_MIN = 16
 _TRIES_MAX = 40
 _LOG_BAD_LUCK = -14  # that every try to a living neighbour is lost: about one in a million
+_LOG_BAD_RUN = -5  # that the first few are: under one in a hundred
 _TRUSTED = 0.9  # of a link's estimate, in reckoning that
 _ANSWERS_EXPECTED = 8  # to a question that any neighbour can answer
 _ASKS_MIN = 3
+_FADE_MEMORY_HOURS = 2
 
 _UNKNOWN = LinkEstimator(0)
 
@@ -45,6 +47,7 @@ class NeighbourTable:
     def __init__(self, mote: int) -> None:
         self.table: dict[int, LinkEstimator] = {}
         self.typical_prr = _TYPICAL_MAX
+        self.faded_hours = 0  # for which it still remembers that a link has faded
         self._mote = mote
 
     def __getitem__(self, mote: int) -> LinkEstimator:
@@ -158,6 +161,14 @@ class NeighbourTable:
         wait_steps = min(max(1.4 * prr_round_trip, 0.3), 1)
         return RetryPolicy(min(max(enough, _TRIES_MIN), most), STEP_S * wait_steps)
 
+    def tries_before_search(self, mote: int) -> int:
+        """Enough tries to make a faded link likelier than bad luck."""
+        enough = round(_LOG_BAD_RUN / log(1 - _TRUSTED * self[mote].prr_round_trip))
+        return min(max(enough, _ASKS_MIN), self.retry_policy(mote).tries // 2)
+
+    def note_fade(self) -> None:
+        self.faded_hours = _FADE_MEMORY_HOURS
+
     def tries_to_reach_any(self) -> int:
         """Enough that a question which any neighbour can answer is all but sure of an answer."""
         answers = sum(link.prr_round_trip for link in self.table.values())
@@ -165,5 +176,6 @@ class NeighbourTable:
 
     def age(self) -> None:
         """Call this hourly."""
+        self.faded_hours = max(self.faded_hours - 1, 0)
         for link in self.table.values():
             link.age()

@@ -4,20 +4,31 @@ from typing import NamedTuple
 
 from frostline.mote.time.timers import STEP_S, Action, Timers
 
+_SLOW_TRIES = 45
+
 
 class RetryPolicy(NamedTuple):
     """How many times to send, and how long to wait for an answer."""
 
     tries: int
     first_wait_s: float = STEP_S
+    slow_tries: int = 0  # the last of `tries`, which are far apart
+    slow_wait_s: float = 0.0
 
     def short(self) -> "RetryPolicy":
         """For when there is somewhere else to turn."""
         return self._replace(tries=self.tries * 2 // 5)
 
+    def outlasting(self, spell_s: float) -> "RetryPolicy":
+        """For when the link may be dead for so long, and then come back."""
+        return RetryPolicy(self.tries + _SLOW_TRIES, self.first_wait_s, _SLOW_TRIES, spell_s / _SLOW_TRIES)
+
     def wait_s(self, tries: int) -> float:
         """The wait after that many tries. It grows, in case the silence is only a slow neighbour."""
-        return self.first_wait_s + STEP_S * tries * 3 / max(self.tries, 18)
+        quick_tries = self.tries - self.slow_tries
+        if tries >= quick_tries:
+            return self.slow_wait_s
+        return self.first_wait_s + STEP_S * tries * 3 / max(quick_tries, 18)
 
 
 class _Attempt(NamedTuple):

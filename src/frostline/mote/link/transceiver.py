@@ -5,14 +5,16 @@ lost, delayed or repeated. This implementation is always listening, and sends at
 """
 
 from frostline.formats.frames import (
+    KINDS,
     Coded,
     Fragment,
+    Hello,
     Join,
     Message,
-    kind_of,
+    RoundQuery,
+    TreeBeacon,
     open_frame,
     pack_frame,
-    toggle_repeated,
 )
 from frostline.formats.survey import MoteConfig
 from frostline.mote.link.budget import TxBudget
@@ -23,12 +25,18 @@ from frostline.mote.time.timers import STEP_S
 COALESCE_S = 3 * STEP_S  # a message to a leaf waits this long, to share a frame with those to others
 _OVERHEAD_BYTES = 17  # of the MAC and PHY layers
 _NO_SEQUENCE = -1
+_BEACONS: frozenset[type] = frozenset((Hello, RoundQuery, TreeBeacon))
+_SHORT_KINDS: frozenset[type] = frozenset(KINDS) - {Fragment}
 
 
 class Transceiver:
-    """Authenticates, meters and queues frames, and measures links by those that arrive."""
+    """Authenticates, meters and queues frames, and measures links by those that arrive.
 
-    def __init__(self, config: MoteConfig, budget: TxBudget) -> None:
+    Sequence numbers count the beacons, which are meant for all. Where motes `overhear`, they count the other
+    short frames too, which makes for better estimates.
+    """
+
+    def __init__(self, config: MoteConfig, budget: TxBudget, overhear: bool) -> None:
         self.mote = config.mote  # its own address
         self.budget = budget
         self.neighbours = NeighbourTable(config.mote)
@@ -38,23 +46,17 @@ class Transceiver:
         self.air_bytes = 0.0  # sent and heard: the mote's own estimate of its energy
         self._mesh_key = config.mesh_key
         self._sequence = 0
+        self._numbered = _SHORT_KINDS if overhear else _BEACONS
 
     def send(self, message: Message) -> None:
         """Past the budget a frame is dropped, which to the rest of the protocol is just loss."""
         kind = type(message)
-        is_bulk = _is_bulk(kind)
+        is_bulk = kind is Coded or kind is Fragment
         if not self.budget.allows(is_bulk) or (kind is Join and not self.budget.take_join()):
             return
-        if not is_bulk:
+        if kind in self._numbered:
             self._sequence += 1
-        self._emit(pack_frame(self._mesh_key, self.round_name, self.mote, self._sequence, message))
-
-    def repeat(self, frame: bytes) -> None:
-        """Send a neighbour's frame again."""
-        if self.budget.allows(_is_bulk(kind_of(frame))):
-            self._emit(toggle_repeated(frame))
-
-    def _emit(self, frame: bytes) -> None:
+        frame = pack_frame(self._mesh_key, self.round_name, self.mote, self._sequence, message)
         self.budget.charge()
         self.air_bytes += len(frame) + _OVERHEAD_BYTES
         self.outbox.append(frame)
@@ -66,22 +68,10 @@ class Transceiver:
         if opened is None:
             return None
         message, sequence = opened
-        self.neighbours.note_frame(sender, _NO_SEQUENCE if type(message) is Fragment else sequence)
+        self.neighbours.note_frame(sender, sequence if type(message) in self._numbered else _NO_SEQUENCE)
         return message
-
-    def receive_repeated(self, origin: int | None, frame: bytes) -> Message | None:
-        """The message that a helper repeats for `origin`. It says nothing of the link from that mote."""
-        self.air_bytes += len(frame) + _OVERHEAD_BYTES
-        if origin is None:
-            return None
-        opened = open_frame(self._mesh_key, self.round_name, origin, toggle_repeated(frame))
-        return opened[0] if opened else None
 
     def skip(self, sender: int, frame: bytes) -> None:
         """Count a codeword that is not worth opening."""
         self.air_bytes += len(frame) + _OVERHEAD_BYTES
         self.neighbours.note_frame(sender, _NO_SEQUENCE)
-
-
-def _is_bulk(kind: type) -> bool:
-    return kind is Coded or kind is Fragment

@@ -21,13 +21,14 @@ def add_reports(own: SubtreeReport, below: list[SubtreeReport]) -> SubtreeReport
         backlog=sum(report.backlog for report in reports),
         log_load_sum=sum(report.log_load_sum for report in reports),
         log_load_max=max(report.log_load_max for report in reports),
+        faded=sum(report.faded for report in reports),
     )
 
 
 def without_sums(report: SubtreeReport) -> SubtreeReport:
     """What a parent keeps of a report once it has added it up. The rest of its room goes to the vote."""
     return report._replace(
-        batch_budget=0, max_age_hours=0, backlog=0, log_load_sum=0, log_load_max=0, readings_crc=0
+        batch_budget=0, max_age_hours=0, backlog=0, log_load_sum=0, log_load_max=0, faded=0, readings_crc=0
     )
 
 
@@ -35,6 +36,7 @@ def is_plausible(report: SubtreeReport, deployed: int, batch_readings: int) -> b
     """A mote that changed parent can be in two reports, which wastes an index and no more."""
     return (
         report.unproven <= report.members <= report.indexed
+        and report.faded <= report.motes
         and 0 < report.motes <= 2 * deployed
         and report.readings < batch_readings
         and max(report.batches, report.backlog, report.log_load_sum, report.log_load_max) < _SUM_MAX

@@ -23,6 +23,7 @@ from frostline.mote.round.tree import Tree
 from frostline.mote.time.timers import STEP_S, Action
 
 STALLED_S = 60 * STEP_S
+_NO_ROOM_S = 5 * STEP_S  # until a batch that did not fit in RAM is tried again
 _CROSSING_S = 2 * STEP_S  # for each mote across the basin, since a batch is repaired at every hop
 
 
@@ -61,7 +62,9 @@ class Disseminating(RoundPhase):
         for number in ranges.own_batches:
             self._timers.after((number + 1) * slot_steps * STEP_S, partial(self._launch, collector, number))
         crossing_s = max(crossing_s, _CROSSING_S * sqrt(self._participant.config.deployed))
-        wait_s = self.assignment.batches * slot_steps * STEP_S + max(STALLED_S, crossing_s)
+        wait_s = (
+            self.assignment.batches * slot_steps * STEP_S + max(STALLED_S, crossing_s) + self._tree.fade_s
+        )
         self._deadline_s = self._timers.now_s + wait_s
         self._timers.after(0 if self._has_every_batch else wait_s, self._finish)
         for child in self._tree.children.keys() - self._tree.heard_s.keys():
@@ -83,6 +86,11 @@ class Disseminating(RoundPhase):
         return not self.disseminator.done >> number & 1
 
     def _launch(self, collector: Collector, number: int) -> None:
+        if self.disseminator.is_closed:
+            return
+        if self.disseminator.refused() >> number & 1:
+            self._timers.after(_NO_ROOM_S, partial(self._launch, collector, number))
+            return
         readings = collector.readings_of(number - self.assignment.first_batch)
         self._store(number, self.disseminator.launch(number, self._participant.pack(number, readings)))
 
@@ -92,10 +100,11 @@ class Disseminating(RoundPhase):
 
     def _store(self, number: int, row: bytes) -> None:
         self._participant.store_codeword(number, row)
+        stalled_s = STALLED_S + self._tree.fade_s
         if self._has_every_batch:
             self._timers.after(0, self._finish)
-        elif self._timers.now_s + STALLED_S > self._deadline_s:
-            self._timers.after(STALLED_S, self._finish)
+        elif self._timers.now_s + stalled_s > self._deadline_s:
+            self._timers.after(stalled_s, self._finish)
 
     def _finish(self) -> None:
         self._is_finished = True
@@ -144,7 +153,7 @@ class Disseminating(RoundPhase):
             return False
         child.vote = child.vote or vote
         if child.report.motes > 1:
-            self._tree.ack(Phase.VOTE, child.join_nonce, 0)
+            self._tree.ack(Phase.VOTE, sender, 0)
         self._broadcast.confirm(sender)
         return True
 

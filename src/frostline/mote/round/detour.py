@@ -1,101 +1,224 @@
-"""Going round a tree link that has faded, through a neighbour of both its ends.
+"""Reaching a peer whose link has faded, by source routing over a few other motes, the *helpers*.
 
-The tree stays as it is. The *helper* only repeats each end's frames, MACs and all, so to the round a detour
-is a slower link, and to a seal's safety it is a replay. One message sets it up, and is sent three times:
+This is the route discovery of Dynamic Source Routing, kept local. A question that has gone unanswered a few
+times is flooded as a *search*, over one helper at first and then over more. Each helper adds itself to the
+route, and the peer answers along the route of the first copy that it hears. Both ends keep that route until
+they hear each other directly, or until it fails and they search again.
 
-    one end      asks, when its peer has left several questions unanswered
-    helpers      offer, if they have links to both that are not grey
-    the other    accepts the first offer that it hears
+The tree stays as it is. To the round a detour is a slower link, and to a seal's safety it is a replay.
+
+A codeword fills a frame and has no room for a route. It follows the trail of the request for it instead, as
+in directed diffusion.
 """
 
-from frostline.formats.frames import Coded, Detour, Join, Message, RankReport, in_groups
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from math import ceil, log
+from typing import NamedTuple
+
+from frostline.formats.frames import (
+    DETOUR_BYTES,
+    HELPERS_MAX,
+    Coded,
+    Detour,
+    Message,
+    RankReport,
+    pack_inner,
+    unpack_inner,
+)
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.time.timers import STEP_S, Timers
 
-_ASK_EVERY = 2  # unanswered questions
-_HELPERS_MAX = 8  # whose offers are remembered
-_OFFER_WITHIN_S = STEP_S / 2
-_REPAIR_S = STEP_S / 2  # codewords that come this soon after a RankReport answer it
-_MANY_ROWS = 12
+_RINGS = 1, 2, 2, 3, 3, HELPERS_MAX  # how many helpers each search in turn may take
+_WIDE_RING = 3  # from here on, a search also takes links that are poor but not grey
+_SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
+_DEAD_LINK_WAIT_S = STEP_S / 4  # a search waits longer after a poorer link, so the best route arrives first
+_FADED_STREAK = 4  # so many messages in a row by a detour, and none directly, are no bad luck
+_HOP_LOSS_MAX = 0.15
+_COPIES_MAX = 3
+_ROUTES_MAX = 16
+_REMEMBERED_MAX = 24  # frames, so that a flood passes each mote once
+_NUMBERS = 128  # as many as one byte can name
+_TRAIL_S = STEP_S / 2
+_BURST_GAP_S = STEP_S / 8  # a trail lasts for as long as codewords come this closely
+_TRAIL_FRAMES = 160  # a few whole batches, after which a trail that has closed into a loop dies out
+_TRAILS_MAX = 4
+
+MessageFor = Callable[[list[int]], Message]  # what to say to these peers, in one frame
 
 
-class DetourEnd:
-    """A mote as an end of links that may fade."""
+class Route(NamedTuple):
+    """The helpers on the way to a peer, nearest first, and how many messages in a row have come by some."""
 
-    def __init__(self, radio: Transceiver, timers: Timers) -> None:
-        self.origins: dict[int, int] = {}  # by helper: the peer whose frames it may repeat
-        self.unanswered: dict[int, int] = {}  # by peer: questions since it was last heard
+    helpers: tuple[int, ...]
+    streak: int
+
+
+class Router:
+    """Sends a round's messages to peers, directly or by a detour."""
+
+    def __init__(self, radio: Transceiver) -> None:
+        self.routes: dict[int, Route] = {}  # by peer
+        self._unanswered: dict[int, int] = {}  # by peer: questions since it was last heard
         self._radio = radio
-        self._timers = timers
-        self._accepted_s = -STEP_S
+        self._number = 0
 
-    def note_question(self, peer: int) -> None:
-        asked = self.unanswered[peer] = self.unanswered.get(peer, 0) + 1
-        beyond = asked - self._radio.neighbours.retry_policy(peer).short().tries
-        if beyond >= 0 and beyond % _ASK_EVERY == 0:
-            self._radio.send(Detour(one=self._radio.mote, other=peer, helper=self._radio.mote))
+    def send(self, message: Message, peer: int) -> None:
+        if route := self.routes.get(peer):
+            _forward(self._radio, route.helpers[0], self._wrap(message, peer, route.helpers, 0))
+        else:
+            self._radio.send(message)
 
-    def on_offer(self, offer: Detour, peer: int) -> None:
-        self.origins.pop(offer.helper, None)
-        self.origins[offer.helper] = peer
-        if len(self.origins) > _HELPERS_MAX:
-            del self.origins[next(iter(self.origins))]
-        if peer == offer.one and self._timers.now_s > self._accepted_s + STEP_S / 2:
-            self._accepted_s = self._timers.now_s
-            self._radio.send(offer)
+    def send_all(self, message_for: MessageFor, peers: Sequence[int]) -> None:
+        """Those that are in direct reach share a frame. With no peers, it is sent to be overheard."""
+        direct = [peer for peer in peers if peer not in self.routes]
+        if direct or not peers:
+            self._radio.send(message_for(direct))
+        for peer in peers:
+            if peer in self.routes:
+                self.send(message_for([peer]), peer)
+
+    def ask(self, message_for: MessageFor, peers: Sequence[int]) -> None:
+        """Send a message that these peers should answer, and search for any that has long been silent."""
+        in_reach = []
+        for peer in peers:
+            asked = self._unanswered.get(peer, 0)
+            self._unanswered[peer] = asked + 1
+            searches = asked - self._radio.neighbours.tries_before_search(peer)
+            if searches < 0:
+                in_reach.append(peer)
+            else:
+                ring = _RINGS[searches % len(_RINGS)]
+                _send_if_it_fits(self._radio, self._wrap(message_for([peer]), peer, (), ring))
+        if in_reach:
+            self.send_all(message_for, in_reach)
+
+    def _wrap(self, message: Message, peer: int, helpers: tuple[int, ...], ring: int) -> Detour:
+        self._number = (self._number + 1) % _NUMBERS
+        return Detour.along(self._number, peer, ring, (self._radio.mote, *helpers), pack_inner(message))
+
+    def note_heard(self, peer: int, helpers: tuple[int, ...]) -> bool:
+        """A message has come over these helpers, or directly. Return whether the link has surely faded."""
+        self._unanswered.pop(peer, None)
+        before = self.routes.pop(peer, None)
+        if not helpers:
+            return False
+        self.routes[peer] = route = Route(helpers, before.streak + 1 if before else 1)
+        if len(self.routes) > _ROUTES_MAX:
+            del self.routes[next(iter(self.routes))]
+        return route.streak >= _FADED_STREAK
 
 
-class _Needs:
-    """What a helper knows of the codewords that one end needs."""
+class Arrival(NamedTuple):
+    """A message that has reached its target, and the helpers that lead back to its origin."""
 
-    def __init__(self) -> None:
-        self.done = 0
-        self.asked_s = -STEP_S
-        self.needs_many = False
+    origin: int
+    helpers: tuple[int, ...]
+    message: Message
+
+
+@dataclass(slots=True)
+class Trail:
+    """A request for codewords has just passed this helper, and they will come back the same way."""
+
+    until_s: float
+    done: int  # the batches that whoever asked does not need
+    frames_left: int = _TRAIL_FRAMES
 
 
 class DetourHelper:
-    """A mote as the helper of one link at most."""
+    """Passes on the detours of other motes, and unwraps those that end here."""
 
     def __init__(self, radio: Transceiver, timers: Timers) -> None:
-        self.ends: dict[int, _Needs] = {}  # empty until an offer is accepted
         self._radio = radio
         self._timers = timers
-        self._offer: Detour | None = None
+        self._seen: deque[tuple[int, int]] = deque(maxlen=_REMEMBERED_MAX)  # origins and numbers
+        self._trails: dict[tuple[int, bool], Trail] = {}  # by the next hop, and whether that is a helper
+        self._searches = 0
 
-    def on_detour(self, sender: int, detour: Detour) -> None:
-        pair = detour.one, detour.other
-        if sender == detour.other and detour == self._offer:
-            self.ends = {end: self.ends.get(end) or _Needs() for end in pair}
-        elif sender == detour.one and self._can_help(pair):
-            self._offer = detour._replace(helper=self._radio.mote)
-            prr = min(self._radio.neighbours[end].prr_min for end in pair)
-            self._timers.after((1 - prr) * _OFFER_WITHIN_S, self._send_offer)  # the best is first
+    def on_detour(self, sender: int, detour: Detour) -> Arrival | None:
+        mote = self._radio.mote
+        route, inner = detour.opened()
+        if sender not in route or route[0] == mote or (route[0], detour.number) in self._seen:
+            return None
+        behind = route[: route.index(sender) + 1]
+        ahead = (*route[len(behind) :], detour.target)
+        if mote == detour.target:
+            is_last_hop = self._is_fit(sender, detour) if detour.ring else len(ahead) == 1
+            if not (is_last_hop or sender == route[0]) or not (message := unpack_inner(inner)):
+                return None
+            self._seen.append((route[0], detour.number))
+            return Arrival(route[0], tuple(reversed(behind[1:])), message)
+        if mote == ahead[0] and self._radio.budget.bulk_left():
+            self._seen.append((route[0], detour.number))
+            self._lay_trail(ahead[1], len(ahead) > 2, inner)
+            _forward(self._radio, ahead[1], detour)
+        elif mote not in route and self._can_extend(sender, detour):
+            self._seen.append((route[0], detour.number))
+            longer = Detour.along(detour.number, detour.target, detour.ring, (*route, mote), inner)
+            self._extend(sender, longer)
+        return None
 
-    def _can_help(self, pair: tuple[int, int]) -> bool:
+    # Searches
+
+    def _is_fit(self, neighbour: int, search: Detour) -> bool:
         neighbours = self._radio.neighbours
-        is_free = self.ends.keys() <= set(pair) and self._radio.budget.bulk_left() > 0
-        return is_free and all(end in neighbours.table and not neighbours.is_grey(end) for end in pair)
+        if search.ring < _WIDE_RING:
+            return neighbours.is_usable(neighbour)
+        return neighbour in neighbours.table and not neighbours.is_grey(neighbour)
 
-    def _send_offer(self) -> None:
-        assert self._offer
-        self._radio.send(self._offer)
+    def _can_extend(self, sender: int, search: Detour) -> bool:
+        helpers_after = min(search.ring, HELPERS_MAX) - search.route_length
+        if helpers_after < 0 or self._searches >= _SEARCHES_MAX or not self._radio.budget.bulk_left():
+            return False
+        return self._is_fit(sender, search) and (helpers_after > 0 or self._is_fit(search.target, search))
 
-    def overhear(self, sender: int, message: Message, frame: bytes) -> None:
-        """Take a frame of the round that one of the ends sent."""
-        if self._is_wanted(sender, message):
-            self._radio.repeat(frame)
+    def _extend(self, sender: int, search: Detour) -> None:
+        self._searches += 1
+        neighbours = self._radio.neighbours
+        prr = neighbours[sender].prr_min
+        if self._is_fit(search.target, search):
+            prr *= neighbours[search.target].prr_min
+        self._timers.after((1 - prr) * _DEAD_LINK_WAIT_S, partial(_send_if_it_fits, self._radio, search))
 
-    def _is_wanted(self, sender: int, message: Message) -> bool:
-        """An edge relay needs few of a backbone relay's codewords, so it gets only those that it asks for."""
-        end = self.ends[sender]
-        if isinstance(message, RankReport):
-            end.done = message.done
-            end.asked_s = self._timers.now_s
-            end.needs_many |= any(pair[1] >= _MANY_ROWS for pair in in_groups(message.missing, 2))
-        elif isinstance(message, Coded):
-            end.done |= 1 << message.number
-            other = next(other for other in self.ends.values() if other is not end)
-            is_asking = other.needs_many or self._timers.now_s < other.asked_s + _REPAIR_S
-            return is_asking and not other.done >> message.number & 1
-        return not isinstance(message, Detour | Join)
+    # Codewords
+
+    def _lay_trail(self, next_hop: int, is_helper: bool, inner: bytes) -> None:
+        request = unpack_inner(inner)
+        if not isinstance(request, RankReport):
+            return
+        now_s = self._timers.now_s
+        other = self._trails.pop((next_hop, is_helper), None)
+        done = request.done & other.done if other and now_s < other.until_s else request.done
+        self._trails[next_hop, is_helper] = Trail(now_s + _TRAIL_S, done)
+        if len(self._trails) > _TRAILS_MAX:
+            del self._trails[next(iter(self._trails))]
+
+    def awaits(self, sender: int, number: int, is_repeated: bool) -> bool:
+        """Whether a codeword of that batch from that sender is on a trail."""
+        trail = self._trails.get((sender, is_repeated)) if self._trails else None
+        if trail is None:
+            return False
+        return self._timers.now_s < trail.until_s and trail.frames_left > 0 and not trail.done >> number & 1
+
+    def on_coded(self, sender: int, coded: Coded) -> None:
+        if self.awaits(sender, coded.number, coded.is_repeated):
+            trail = self._trails[sender, coded.is_repeated]
+            trail.frames_left -= 1
+            trail.until_s = max(trail.until_s, self._timers.now_s + _BURST_GAP_S)
+            self._radio.send(coded._replace(is_repeated=True))
+
+
+def _forward(radio: Transceiver, next_hop: int, detour: Detour) -> None:
+    """No hop acknowledges, so a poor one gets several copies."""
+    loss = min(max(1 - radio.neighbours[next_hop].prr_out, 0.01), 0.9)
+    for _ in range(min(ceil(log(_HOP_LOSS_MAX) / log(loss)), _COPIES_MAX)):
+        _send_if_it_fits(radio, detour)
+
+
+def _send_if_it_fits(radio: Transceiver, detour: Detour) -> None:
+    """The longest messages do not, on the longest routes among the largest ids."""
+    if len(detour.body) <= DETOUR_BYTES:
+        radio.send(detour)

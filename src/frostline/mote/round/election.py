@@ -100,7 +100,7 @@ class RootElection:
         running = self.running
         if not running or running.is_stale or running.is_idle or not running.has_prospects:
             return False
-        return running.participant.elapsed_s < _BUSY_S * running.timers.timeout_scale
+        return running.participant.elapsed_s < _BUSY_S * running.limit_scale
 
     def in_round_s(self) -> int:
         """For the drone: how long the mote can have been in a round in which it has yet to vote, or 0."""
@@ -306,6 +306,7 @@ class RootElection:
             nonce=draw * stripes + stripe,  # so that the name tells the stripe whose turn it is
             roster_version=self._roster.version,
             timeout_eighths=self._radio.rtt.timeout_eighths,
+            is_fading=self._last.is_fading if self._last else 0,
         )
         started = self._enter(beacon)
         self._telemetry.report(RoundStarted(beacon.nonce, reason))

@@ -23,6 +23,7 @@ from frostline.mote.round.root import Root, SealRule
 from frostline.mote.round.round import Round
 from frostline.mote.round.tree import Tree
 from frostline.mote.round.tree_builder import TreeBuilder
+from frostline.mote.seal_bound import usual_slack
 from frostline.mote.source import Source
 from frostline.mote.storage.store import Store
 from frostline.mote.time.timers import Timers
@@ -50,7 +51,7 @@ class RoundFactory(NamedTuple):
         )
         electorate = self.freshness.roster.electorate(participant.stripe)
         rule = SealRule(self.config.quorum, electorate, self.shape, self.strategy)
-        tree = Tree(self.radio, timers, self.telemetry)
+        tree = Tree(self.radio, timers, self.telemetry, usual_slack(self.config.quorum), beacon.is_fading > 0)
         load = own_load(self.radio, has_just_booted=last is None)
         cost = RelayCost(self.config, self.strategy, self.rng, self.radio, load, last)
         is_cut_off = last is not None and last.outcome == Outcome.STORED_UNSEALED

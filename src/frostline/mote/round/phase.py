@@ -10,7 +10,7 @@ from frostline.formats.frames import (
     Vote,
 )
 
-NOTHING_YET = RankReport(done=0, missing=())
+NOTHING_YET = RankReport(done=0, refused=0, missing=())
 
 
 class RoundPhase:

@@ -42,8 +42,11 @@ class IndexRanges:
             )
 
     def peers(self) -> Peers:
+        router = self._tree.router
         is_leaf = len(self.branches) == 1 and self._tree.parent is not None
-        return Peers(self.branches, is_leaf, self._tree.probe, self._tree.answered)
+        return Peers(
+            self.branches, is_leaf, self._tree.probe, self._tree.answered, router.send, router.routes
+        )
 
     def assignment_for(self, children: list[int]) -> Assignment:
         entries = tuple(value for mote in children for value in self.children.get(mote, ()))

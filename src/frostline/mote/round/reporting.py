@@ -60,7 +60,7 @@ class Collecting(RoundPhase):
         # Its readings are left out if they take too long to come.
         is_in_time = child.report_tries < tree.radio.neighbours.retry_policy(sender).tries
         if is_in_time and (missing := self.collector.collect(sender, child, report)):
-            tree.radio.send(FragmentRequest(child.join_nonce, missing))
+            tree.router.send(FragmentRequest(child.join_nonce, missing), sender)
             return False
         child.report = report
         return True
@@ -102,6 +102,7 @@ class Collecting(RoundPhase):
             backlog=backlog,
             log_load_sum=log_load,
             log_load_max=log_load,
+            faded=int(self._tree.radio.neighbours.faded_hours > 0),
             readings=len(self.collector.forwarded) // READING_BYTES,
             readings_crc=crc32(self.collector.forwarded),
         )
@@ -127,7 +128,7 @@ class Reported(RoundPhase):
         assert tree.parent is not None
         needed = min(fragments, self._collector.fragments_needed)
         for _ in range(tree.radio.neighbours.with_redundancy(needed, tree.parent)):
-            tree.radio.send(self._collector.next_fragment())
+            tree.router.send(self._collector.next_fragment(), tree.parent)
         self._convergecast.send_report(self._report)
 
     def awaited(self) -> list[int]:
@@ -143,12 +144,12 @@ class Reported(RoundPhase):
         return False
 
     def on_coded(self, sender: int, coded: Coded) -> None:
-        if sender == self._tree.parent:
+        if sender == self._tree.parent and not coded.is_repeated:
             self._tree.timers.within(STEP_S / 4, self._ask_for_assignment)
 
     def _ask_for_assignment(self) -> None:
-        if self._is_waiting:
-            self._tree.radio.send(NOTHING_YET)
+        if self._is_waiting and self._tree.parent is not None:
+            self._tree.router.send(NOTHING_YET, self._tree.parent)
 
     def stop(self) -> None:
         self._is_waiting = False
@@ -157,4 +158,4 @@ class Reported(RoundPhase):
 
 def _acknowledge(tree: Tree, child: int, report: SubtreeReport) -> None:
     tree.answered(child)
-    tree.ack(Phase.REPORT, tree.children[child].join_nonce, 0 if report.motes > 1 else COALESCE_S)
+    tree.ack(Phase.REPORT, child, 0 if report.motes > 1 else COALESCE_S)

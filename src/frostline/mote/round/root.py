@@ -18,7 +18,8 @@ from frostline.mote.round.pacing import Pacing
 from frostline.mote.seal_bound import backed_needed, fewest_holders, usual_slack
 from frostline.mote.storage.roster import Electorate
 
-_SLACK_AFTER_FAILURE = 0.2  # of a quorum, besides the usual
+_SLACK_IN_TROUBLE = 0.2  # of a quorum, besides the usual
+_FADING_COST = 3  # times the usual frames, for a relay to pass on a batch over links that fade
 
 
 class SealRule(NamedTuple):
@@ -61,7 +62,7 @@ class Root:
     def assignment(self) -> Assignment | None:
         """Return None to abort the round, since one relay that dies meanwhile can hide half the basin.
 
-        A second tree costs far less than a round that cannot seal, or than one at full rank.
+        A second tree costs far less than a round that cannot seal, or than one that sends far more rank.
         """
         rule = self._rule
         report = self._report
@@ -69,8 +70,8 @@ class Root:
         blind_allowed = rule.quorum - 1 - (rule.electorate.members - report.members)
         motes_per_row = self._motes_per_row(indexed, blind_allowed)
         can_seal = self._has_enough_members() and rule.blind_max(indexed, motes_per_row) <= blind_allowed
-        is_newly_full_rank = not motes_per_row and self._last.is_partial_rank
-        if self._last.outcome == Outcome.SEALED and (is_newly_full_rank or not can_seal):
+        is_suddenly_costly = 2 * motes_per_row < self._last.motes_per_row
+        if self._last.outcome == Outcome.SEALED and (is_suddenly_costly or not can_seal):
             return None
         if not can_seal:
             motes_per_row = rule.strategy.motes_per_row(indexed, rule.shape, min(rule.quorum, indexed // 2))
@@ -78,11 +79,17 @@ class Root:
             can_seal=can_seal,
             previous=self._previous,
             indexed=indexed,
-            batches=min(report.batches, report.batch_budget, self._pacing.flash_batches, BATCHES_MAX),
+            batches=min(report.batches, self._batch_budget, self._pacing.flash_batches, BATCHES_MAX),
             motes_per_row=motes_per_row,
             slot_steps=self._pacing.slot_steps(),
             max_age_hours=report.max_age_hours,
+            is_fading=report.is_fading,
         )
+
+    @property
+    def _batch_budget(self) -> int:
+        budget = self._report.batch_budget
+        return -(-budget // _FADING_COST) if self._report.is_fading else budget
 
     def _has_enough_members(self) -> bool:
         members, in_service = self._rule.electorate
@@ -91,21 +98,23 @@ class Root:
         return self._report.members >= fewest_holders(in_service, members, spare, non_voting)
 
     def _motes_per_row(self, indexed: int, blind_allowed: int) -> int:
-        """After a failure more motes may fail unnoticed, but only as many as do not take full rank."""
+        """In trouble more motes may fail unnoticed, but not so many as would double the rank to send."""
         rule = self._rule
         last = self._last
         has_failed = last.outcome == Outcome.ABORTED or (last.outcome == Outcome.SEALED and not last.passed)
-        extra = int(rule.quorum * _SLACK_AFTER_FAILURE) if has_failed else 0
+        extra = int(rule.quorum * _SLACK_IN_TROUBLE) if has_failed or self._report.is_fading else 0
+        blind_allowed -= usual_slack(rule.quorum)
+        usual = rule.strategy.motes_per_row(indexed, rule.shape, blind_allowed)
         while True:
-            slack = usual_slack(rule.quorum) + extra
-            motes_per_row = rule.strategy.motes_per_row(indexed, rule.shape, blind_allowed - slack)
-            if motes_per_row or not extra:
+            motes_per_row = rule.strategy.motes_per_row(indexed, rule.shape, blind_allowed - extra)
+            if 2 * motes_per_row >= usual:
                 return motes_per_row
             extra //= 2
 
     def abort(self) -> Decision:
         absent = max(1 - self._report.members / max(self._rule.electorate.members, 1), 0)
-        decision = self._pacing.after_abort(Decision(Outcome.ABORTED, starved=self._last.starved), absent)
+        decision = Decision(Outcome.ABORTED, starved=self._last.starved, is_fading=self._report.is_fading)
+        decision = self._pacing.after_abort(decision, absent)
         self._explain(decision, Obstacle.TOO_FEW_MOTES, 0, 0)
         return decision
 
@@ -117,7 +126,8 @@ class Root:
             passed=assignment.every_batch,
             proves_continuity=count.witnesses >= self._rule.quorum,
             starved=min(self._last.starved + 1, STARVED_AT_A_NECK) if is_starved else 0,
-            is_partial_rank=assignment.motes_per_row > 0,
+            motes_per_row=assignment.motes_per_row,
+            is_fading=assignment.is_fading,
         )
         if assignment.can_seal:
             needed = self._rule.votes_needed(assignment, self._rule.shape.spare_holders, count.non_voting)
@@ -135,9 +145,7 @@ class Root:
             return Obstacle.NONE
         if assignment.batches == BATCHES_MAX:
             return Obstacle.ROUND_FULL
-        return (
-            Obstacle.RELAY_BUDGET if assignment.batches == self._report.batch_budget else Obstacle.FLASH_FULL
-        )
+        return Obstacle.RELAY_BUDGET if assignment.batches == self._batch_budget else Obstacle.FLASH_FULL
 
     def _explain(self, decision: Decision, obstacle: Obstacle, votes: int, needed: int) -> None:
         event = RoundDecided(

@@ -96,6 +96,11 @@ class Round:
         """Whether this mote has a place in the tree, or somebody to ask for one."""
         return self.state is not RoundState.SEEKING_PARENT or self._seeking.has_candidates
 
+    @property
+    def limit_scale(self) -> float:
+        """The scale of limits on how long it lasts. Waiting out fades is slow at any round trip."""
+        return max(self.timers.timeout_scale, 1.0) if self.tree.is_fading else self.timers.timeout_scale
+
     # The transitions, in their order
 
     def _enter(self, trigger: RoundTrigger, phase: RoundPhase) -> None:
@@ -133,6 +138,7 @@ class Round:
         collector = self._collecting.collector
         self._phase.stop()
         self.participant.take_assignment(assignment)
+        self.tree.is_fading |= assignment.is_fading > 0
         self.ranges = ranges = IndexRanges(assignment, self.tree, collector.batches, self.participant)
         disseminator = self._new_disseminator(assignment, ranges.peers())
         phase = Disseminating(self.participant, self.tree, self._broadcast, ranges, disseminator, report)
@@ -210,20 +216,22 @@ class Round:
 
     def _leave_if_stuck(self) -> None:
         """A limit on the whole round would let one mote with a fast clock end it for all below."""
-        stuck_s = (self.participant.clock.monotonic_s - self._progress_s) / self.timers.timeout_scale
-        if ROUND_LIMIT_S - stuck_s > STEP_S and not self.has_ended and not self.is_idle:
-            self.timers.after(ROUND_LIMIT_S - stuck_s, self._leave_if_stuck)
+        since_s = self.participant.joined_s if self.is_idle else self._progress_s
+        left_s = since_s + ROUND_LIMIT_S * self.limit_scale - self.participant.clock.monotonic_s
+        if left_s > STEP_S * self.timers.timeout_scale and not self.has_ended:
+            self.timers.after(left_s / self.timers.timeout_scale, self._leave_if_stuck)
         else:
             self._leave(LeaveReason.TIMED_OUT)
 
     # Messages
 
-    def wants_codeword(self, sender: int, number: int) -> bool:
+    def wants_codeword(self, sender: int, number: int, is_repeated: bool) -> bool:
         """Whether a codeword of that batch could tell this mote anything."""
-        return self._phase.lacks(number) or sender in self.tree.heard_s or sender in self.tree.helper.ends
+        is_on_trail = self.tree.helper.awaits(sender, number, is_repeated)
+        return is_on_trail or self._phase.lacks(number) or sender in self.tree.heard_s
 
-    def receive(self, sender: int, message: frames.Message) -> None:
-        self.tree.note_alive(sender)
+    def receive(self, sender: int, message: frames.Message, helpers: tuple[int, ...] = ()) -> None:
+        self.tree.note_alive(sender, helpers)
         if self.report is None:
             self._builder.note_in_round(sender)
         HANDLERS[type(message)](self, sender, message)
@@ -253,12 +261,13 @@ class Round:
                 self.tree.drop(sender, DropReason.REJECTED)
 
     def _on_detour(self, sender: int, detour: frames.Detour) -> None:
-        self.tree.on_detour(sender, detour)
+        if arrival := self.tree.helper.on_detour(sender, detour):
+            self.receive(arrival.origin, arrival.message, arrival.helpers)
 
     def _on_probe(self, sender: int, probe: frames.Probe) -> None:
-        radio = self.tree.radio
-        if radio.mote in probe.motes:
-            radio.send(self._phase.answer_to_probe(sender) if sender in self.tree.heard_s else Reject(sender))
+        if self.tree.radio.mote in probe.motes:
+            answer = self._phase.answer_to_probe(sender) if sender in self.tree.heard_s else Reject(sender)
+            self.tree.router.send(answer, sender)
 
     def _on_fragment(self, sender: int, fragment: frames.Fragment) -> None:
         self._phase.on_fragment(sender, fragment)
@@ -282,11 +291,13 @@ class Round:
             if is_first:
                 self._disseminate(own, report)
             # Passing the assignment on shows that it came. A leaf with no batch of its own holds nobody up.
-            must_ack = not is_first if report.motes > 1 else report.batches > 0
+            is_overheard = is_first and sender not in self.tree.router.routes
+            must_ack = not is_overheard if report.motes > 1 else report.batches > 0
             if must_ack:
-                self.tree.radio.send(Ack(Phase.ASSIGNMENT))
+                self.tree.router.send(Ack(Phase.ASSIGNMENT), sender)
 
     def _on_coded(self, sender: int, coded: frames.Coded) -> None:
+        self.tree.helper.on_coded(sender, coded)
         self._phase.on_coded(sender, coded)
 
     def _on_rank_report(self, sender: int, report: frames.RankReport) -> None:
@@ -305,8 +316,8 @@ class Round:
             self._broadcast.confirm(sender)
         forwarded_passed = passed_for(self.tree.join_nonce, decision)
         if sender == self.tree.parent and forwarded_passed is not None:
-            if self.has_ended or not self.tree.living_children():
-                self.tree.radio.send(Ack(Phase.DECISION))
+            if self.has_ended or not self.tree.living_children() or sender in self.tree.router.routes:
+                self.tree.router.send(Ack(Phase.DECISION), sender)
             if not self.has_ended:
                 self._decide(decision, forwarded_passed)
         elif not self.has_ended and decision.outcome != Outcome.PARENT_LOST:

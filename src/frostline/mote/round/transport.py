@@ -3,13 +3,13 @@
 The sign is an `Ack`, or else the peer's own next message, which this mote overhears.
 """
 
-from collections.abc import Callable
 from functools import partial
 
 from frostline.formats.frames import Message, Phase, SubtreeReport, Vote
 from frostline.mote.events import DropReason, LeaveReason
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.link.transceiver import COALESCE_S
+from frostline.mote.round.detour import MessageFor
 from frostline.mote.round.tree import Tree
 
 _CHILDREN_PER_FRAME = 8
@@ -27,8 +27,9 @@ class Convergecast:
         self._start(Phase.REPORT, report, COALESCE_S if report.motes == 1 else 0)
 
     def send_vote(self, vote: Vote, is_leaf: bool) -> None:
+        assert self._tree.parent is not None
         if is_leaf:
-            self._tree.radio.send(vote)  # its parent will probe if this is lost
+            self._tree.router.send(vote, self._tree.parent)  # its parent will probe if this is lost
         else:
             self._start(Phase.VOTE, vote, 0)
 
@@ -43,15 +44,11 @@ class Convergecast:
         tree = self._tree
         assert tree.parent is not None
         self._phase = phase
-        tree.forget_acks(phase)  # the children will overhear this, which says as much
-        tries, wait_s = tree.radio.neighbours.retry_policy(tree.parent)
-        send = partial(self._send, message, tree.parent)
+        tree.forget_acks(phase)
+        policy = tree.retry_policy(tree.parent)
+        send = partial(tree.router.ask, lambda peers: message, [tree.parent])
         give_up = partial(tree.leave, LeaveReason.PARENT_LOST)
-        self._retransmitter.start(send, RetryPolicy(tries, wait_s + slack_s), give_up)
-
-    def _send(self, message: Message, parent: int) -> None:
-        self._tree.radio.send(message)
-        self._tree.detours.note_question(parent)
+        self._retransmitter.start(send, policy._replace(first_wait_s=policy.first_wait_s + slack_s), give_up)
 
 
 class Broadcast:
@@ -63,24 +60,24 @@ class Broadcast:
         self._unconfirmed: list[int] = []
         self._first: list[int] | None = None  # those to whom the first transmission goes
 
-    def start(
-        self, message_for: Callable[[list[int]], Message], children: list[int], must_hear: list[int]
-    ) -> None:
+    def start(self, message_for: MessageFor, children: list[int], must_hear: list[int]) -> None:
         self._message_for = message_for
         self._first = children
         self._unconfirmed = list(must_hear)
-        policy = max(map(self._tree.radio.neighbours.retry_policy, must_hear), default=RetryPolicy(1))
+        policy = max(map(self._tree.retry_policy, must_hear), default=RetryPolicy(1))
         self._retransmitter.start(self._transmit, policy, self._give_up)
 
     def _transmit(self) -> None:
-        self.send_to(self._unconfirmed if self._first is None else self._first)
-        self._first = None
-        for child in self._unconfirmed:
-            self._tree.detours.note_question(child)
+        if self._first is None:
+            for group in _groups(self._unconfirmed):
+                self._tree.router.ask(self._message_for, group)
+        else:
+            self.send_to(self._first)
+            self._first = None
 
     def send_to(self, children: list[int]) -> None:
-        for at in range(0, max(len(children), 1), _CHILDREN_PER_FRAME):
-            self._tree.radio.send(self._message_for(children[at : at + _CHILDREN_PER_FRAME]))
+        for group in _groups(children):
+            self._tree.router.send_all(self._message_for, group)
 
     def confirm(self, child: int) -> None:
         if child in self._unconfirmed:
@@ -91,3 +88,9 @@ class Broadcast:
     def _give_up(self) -> None:
         for child in list(self._unconfirmed):
             self._tree.drop(child, DropReason.SILENT)
+
+
+def _groups(children: list[int]) -> list[list[int]]:
+    """Those that fit a frame together. There is always one group."""
+    starts = range(0, max(len(children), 1), _CHILDREN_PER_FRAME)
+    return [children[at : at + _CHILDREN_PER_FRAME] for at in starts]

@@ -2,21 +2,25 @@
 
 Waits in a round last as long as the far side of the basin takes, so silence alone means nothing. A mote
 probes a peer that it has awaited for a while, and gives it up only when many probes go unanswered.
+
+Where links are *fading*, which is to say that they die and come back, it goes on probing for minutes.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 
-from frostline.formats.frames import Ack, Detour, Phase, Probe, SubtreeReport, Vote
+from frostline.formats.frames import Ack, Phase, Probe, SubtreeReport, Vote
 from frostline.mote.events import DropReason, LeaveReason, LinkDropped, Telemetry
 from frostline.mote.link.retransmit import RetryPolicy
 from frostline.mote.link.transceiver import Transceiver
-from frostline.mote.round.detour import DetourEnd, DetourHelper
+from frostline.mote.round.detour import DetourHelper, Router
 from frostline.mote.time.timers import STEP_S, Timers
 
 CHILDREN_MAX = 48
 _QUIET_S = 48 * STEP_S
 _NAMES_PER_FRAME = 20
+_FADE_S = 6 * 60  # promise 7 counts a link as absent once it has been dead for five minutes
 
 
 def child_key(mote: int, join_nonce: int) -> int:
@@ -42,16 +46,21 @@ class Child:
 class Tree:
     """A mote's parent and children, which are its *peers*, with the radio and the timers of their round."""
 
-    def __init__(self, radio: Transceiver, timers: Timers, telemetry: Telemetry) -> None:
+    def __init__(
+        self, radio: Transceiver, timers: Timers, telemetry: Telemetry, slack: int, is_fading: bool
+    ) -> None:
+        """`slack` is how many motes the round can afford to lose."""
         self.radio = radio
         self.timers = timers
         self.parent: int | None = None
         self.join_nonce = 0  # by which the parent knows this mote
         self.children: dict[int, Child] = {}
         self.heard_s: dict[int, float] = {}  # by peer; one that is dropped is struck out
-        self.detours = DetourEnd(radio, timers)
+        self.is_fading = is_fading
+        self.router = Router(radio)
         self.helper = DetourHelper(radio, timers)
         self._telemetry = telemetry
+        self._slack = slack
         self._probes: dict[int, tuple[int, float]] = {}  # by peer: tries so far, and when the next is due
         self._doubts_parent = False
         self._acks: dict[Phase, list[int]] = {}
@@ -110,43 +119,54 @@ class Tree:
         else:
             self._on_child_lost(peer)
 
-    def on_detour(self, sender: int, detour: Detour) -> None:
-        mote = self.radio.mote
-        if detour.one == detour.other:
-            return
-        if mote not in (detour.one, detour.other):
-            self.helper.on_detour(sender, detour)
-            return
-        peer = detour.one if mote == detour.other else detour.other
-        if sender == detour.helper != peer and peer in self.heard_s:
-            self.detours.on_offer(detour, peer)
-
     # Acknowledgements, several to a frame
 
-    def ack(self, phase: Phase, join_nonce: int, delay_s: float, attempt: int = 0) -> None:
-        nonces = self._acks.setdefault(phase, [])
-        if join_nonce not in nonces:
-            nonces.append(join_nonce)
+    def ack(self, phase: Phase, child: int, delay_s: float, attempt: int = 0) -> None:
+        children = self._acks.setdefault(phase, [])
+        if child not in children:
+            children.append(child)
             if phase == Phase.JOIN:
                 self._join_attempt = attempt
         self.timers.within(delay_s, self._send_acks)
 
     def forget_acks(self, phase: Phase) -> None:
-        self._acks.pop(phase, None)
+        """The children will overhear a message that says as much, unless some are out of reach."""
+        if not self.router.routes:
+            self._acks.pop(phase, None)
 
     def _send_acks(self) -> None:
-        for phase, nonces in self._acks.items():
-            attempt = self._join_attempt if phase == Phase.JOIN else 0
-            for at in range(0, len(nonces), _NAMES_PER_FRAME):
-                self.radio.send(Ack(phase, attempt, tuple(nonces[at : at + _NAMES_PER_FRAME])))
+        for phase, children in self._acks.items():
+            for at in range(0, len(children), _NAMES_PER_FRAME):
+                self.router.send_all(partial(self._ack_for, phase), children[at : at + _NAMES_PER_FRAME])
         self._acks.clear()
+
+    def _ack_for(self, phase: Phase, children: list[int]) -> Ack:
+        attempt = self._join_attempt if phase == Phase.JOIN else 0
+        return Ack(phase, attempt, tuple(self.children[mote].join_nonce for mote in children))
 
     # Liveness
 
-    def note_alive(self, mote: int) -> None:
+    def note_alive(self, mote: int, helpers: tuple[int, ...]) -> None:
+        """A message has come from that mote, over these helpers or directly."""
         if mote in self.heard_s:
             self.heard_s[mote] = self.timers.now_s
-            self.detours.unanswered.pop(mote, None)
+        elif not helpers:
+            return
+        if self.router.note_heard(mote, helpers):
+            self.is_fading = True
+            self.radio.neighbours.note_fade()
+
+    @property
+    def fade_s(self) -> float:
+        """How much longer than usual a silence may last, in the round's time."""
+        return _FADE_S / self.timers.timeout_scale if self.is_fading else 0.0
+
+    def retry_policy(self, peer: int) -> RetryPolicy:
+        """A fade is waited out, unless it only cuts off a few motes that hold up nobody else."""
+        policy = self.radio.neighbours.retry_policy(peer)
+        report = self.children[peer].report if peer in self.children else None
+        is_needed = report is None or report.batches > 0 or report.motes > self._slack
+        return policy.outlasting(self.fade_s) if self.is_fading and is_needed else policy
 
     def probe(self, peer: int, delay_s: float) -> None:
         """Keep asking for this peer's `RankReport` until it has `answered` or is dropped."""
@@ -158,7 +178,7 @@ class Tree:
         """There is a sign that the round may be long over, so find out quickly."""
         if self.parent in self.heard_s and self.parent not in self._probes:
             self.probe(self.parent, 0)
-            self._doubts_parent = True
+            self._doubts_parent = not self.is_fading
 
     def answered(self, peer: int) -> None:
         self._probes.pop(peer, None)
@@ -169,20 +189,20 @@ class Tree:
         self._probes.clear()
         self.timers.cancel(self._watch)
 
-    def _retry_policy(self, peer: int) -> RetryPolicy:
-        policy = self.radio.neighbours.retry_policy(peer)
-        return policy.short() if self._doubts_parent and peer == self.parent else policy
+    def _probe_policy(self, peer: int) -> RetryPolicy:
+        if self._doubts_parent and peer == self.parent:
+            return self.radio.neighbours.retry_policy(peer).short()
+        return self.retry_policy(peer)
 
     def _send_probes(self) -> None:
         now_s = self.timers.now_s
         due = [peer for peer, (_, due_s) in self._probes.items() if due_s < now_s + STEP_S / 8]
-        gone = [peer for peer in due if self._probes[peer][0] >= self._retry_policy(peer).tries]
+        gone = [peer for peer in due if self._probes[peer][0] >= self._probe_policy(peer).tries]
         if asked := tuple(peer for peer in due if peer not in gone)[:_NAMES_PER_FRAME]:
-            self.radio.send(Probe(asked))
+            self.router.ask(_probe_for, asked)
         for peer in asked:
-            self.detours.note_question(peer)
             tries = self._probes[peer][0]
-            self._probes[peer] = tries + 1, now_s + self._retry_policy(peer).wait_s(tries)
+            self._probes[peer] = tries + 1, now_s + self._probe_policy(peer).wait_s(tries)
         for peer in gone:
             self.drop(peer, DropReason.SILENT)
         if self._probes:
@@ -194,3 +214,7 @@ class Tree:
             if self.heard_s.get(peer, long_ago_s) < long_ago_s:
                 self.probe(peer, 0)
         self.timers.after(_QUIET_S / 3, self._watch)
+
+
+def _probe_for(peers: list[int]) -> Probe:
+    return Probe(tuple(peers))
