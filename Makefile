@@ -3,7 +3,7 @@ BIN := .venv/bin
 PIP := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
 PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 
-.PHONY: setup compiled demo lint test independent outsider torture torture-aimed model fuzz peers scale clean
+.PHONY: setup compiled demo lint test blackbox torture torture-aimed model fuzz peers scale clean
 
 setup: .venv/ready compiled
 
@@ -62,11 +62,9 @@ peers: setup
 scale: setup
 	$(BIN)/python -m benchmarks.scale
 
-independent: setup
-	$(BIN)/python checks/independent/main.py
-
-outsider: setup
-	OPENBLAS_NUM_THREADS=1 $(BIN)/python checks/outsider/main.py $(SEASONS)
+# SEASONS="clocks falling" plays just those. JOBS=2 plays fewer at a time.
+blackbox: setup
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks $(addprefix --jobs=,$(JOBS)) $(SEASONS)
 
 clean:
 	rm -rf .venv build runs src/*.egg-info src/frostline/coding/*.so

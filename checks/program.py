@@ -1,4 +1,4 @@
-"""The vault as an outsider meets it: a command, its CSV files and its processes."""
+"""The vault as it is met from outside: a command, its CSV files and its processes."""
 
 import contextlib
 import csv
@@ -11,8 +11,12 @@ PROGRAM = Path(sys.executable).with_name("frostline")
 PATIENCE_S = 1500
 
 
+def attempt(*words, timeout_s=PATIENCE_S):
+    return subprocess.run([PROGRAM, *map(str, words)], capture_output=True, text=True, timeout=timeout_s)
+
+
 def call(*words, exits=(0,)):
-    done = subprocess.run([PROGRAM, *map(str, words)], capture_output=True, text=True, timeout=PATIENCE_S)
+    done = attempt(*words)
     if done.returncode not in exits or "Traceback" in done.stderr:
         raise RuntimeError(f"frostline {words[0]} exited {done.returncode}: {done.stderr[-600:]}")
     return done
@@ -26,6 +30,10 @@ def start(log, *words):
 def read_table(path):
     with path.open(newline="") as file:
         return list(csv.DictReader(file))
+
+
+def read_verdicts(folder):
+    return [(int(row["hour"]), row["verdict"]) for row in read_table(folder / "hours.csv")]
 
 
 def write_table(path, header, rows):

@@ -3,24 +3,28 @@
 import dataclasses
 import json
 import math
-import threading
 import time
+from threading import Event, Lock, Thread
 
-from record import Offer
-
+from checks.record import Offer
 from frostline.testbed.live import NotAccepted
 
 SENSORS = 6
 
 
 class Clients:
+    """Six threads that offer the planned readings, and one that follows the clock and asks after them."""
+
     def __init__(self, mesh, planned):
-        self.mesh, self.offers, self.troubles, self.hour = mesh, [], [], 0
-        self.states, self.stopping, self.polling = {}, threading.Event(), threading.Lock()
-        self.threads = [
-            threading.Thread(target=self._sense, args=[planned[n::SENSORS]]) for n in range(SENSORS)
-        ]
-        self.threads.append(threading.Thread(target=self._watch))
+        self.mesh = mesh
+        self.hour = 0
+        self.offers = []
+        self.troubles = []
+        self.states = {}
+        self.stopping = Event()
+        self.polling = Lock()
+        self.threads = [Thread(target=self._sense, args=[planned[n::SENSORS]]) for n in range(SENSORS)]
+        self.threads.append(Thread(target=self._watch))
         for thread in self.threads:
             thread.start()
 
@@ -61,7 +65,7 @@ class Clients:
             offer = Offer(self.hour, mote, payload, "unknown")
             try:
                 reading = self.mesh.submit(mote, bytes.fromhex(payload))
-                offer.at, offer.outcome, offer.reading = reading.at, "accepted", reading.id
+                offer = Offer(reading.at, mote, payload, "accepted", reading.id)
             except NotAccepted as refusal:
                 offer.outcome = "refused" if refusal.refused else "unknown"
             except Exception as error:

@@ -7,14 +7,39 @@ import shutil
 import signal
 import sqlite3
 import time
+from dataclasses import dataclass, field
 
-from program import PATIENCE_S, call, read_table, start
-from record import Archive
+from checks.program import PATIENCE_S, call, read_table, read_verdicts, start
+
+LAST_FLIGHT = "SELECT coalesce(max(at_s) / 3600, -1) FROM flights"
+
+
+@dataclass
+class Archive:
+    """The export of the drone's archive, as one `fly` left it."""
+
+    label: str
+    exit: int | None  # None if it was interrupted
+    outcome: dict
+    integrity: str = "ok"
+    at: float = -1  # of the last flight that it holds, landed or not
+    readings: dict = field(default_factory=dict)  # id -> (mote, payload, state)
+    verdicts: list = field(default_factory=list)  # (hour, verdict)
+    says_gap: bool = False
+
+    @property
+    def complete(self):
+        return {hour for hour, verdict in self.verdicts if verdict == "complete"}
 
 
 class Drone:
+    """The one drone of a season, with a copy of its archive from after each flight."""
+
     def __init__(self, run):
-        self.run, self.out, self.archives = run, run.parent / "drone", []
+        self.run = run
+        self.out = run.parent / "drone"
+        self.log = run.parent / "drone.log"
+        self.archives = []
         self.stored = {}  # the readings in the archive's own table
         self.dice = random.Random(run.parent.name)
 
@@ -25,7 +50,7 @@ class Drone:
     def interrupt(self, *options, strike=None):
         """Soon after the drone first touches its folder, kills it, or calls `strike` with its process."""
         before = self._stamps()
-        process = start(self.run.parent / "drone.log", *self._command(options))
+        process = start(self.log, *self._command(options))
         while process.poll() is None and self._stamps() == before:
             time.sleep(0.001)
         time.sleep(self.dice.choice([0, 0.005, 0.02, 0.05, 0.1, 0.2]))
@@ -38,7 +63,7 @@ class Drone:
 
     def fall(self, has_called_roll, *options):
         """Kills a roll call once its new roster stands. False if it had landed by then."""
-        process = start(self.run.parent / "drone.log", *self._command(("--roll-call", *options)))
+        process = start(self.log, *self._command(("--roll-call", *options)))
         while process.poll() is None and not has_called_roll():
             time.sleep(0.001)
         process.kill()
@@ -46,12 +71,13 @@ class Drone:
         self._keep(f"fallen roll call {options}", None, {})
         return fell
 
-    def troubles(self):
-        log = self.run.parent / "drone.log"
-        if log.exists() and "Traceback" in log.read_text():
-            yield "an interrupted flight ended in a traceback: see drone.log"
+    def add_to(self, record):
+        record.archives = self.archives
+        if self.log.exists() and "Traceback" in self.log.read_text():
+            record.troubles.append("an interrupted flight ended in a traceback: see drone.log")
         if self.archives[-1].readings != self.stored:
-            yield "the export differs from the archive"
+            record.troubles.append("the export differs from the archive")
+        return record
 
     def _command(self, options):
         return "fly", self.run, "--out", self.out, "--json", "--seed", len(self.archives), *options
@@ -68,9 +94,7 @@ class Drone:
         with contextlib.closing(sqlite3.connect(copy / "archive.sqlite")) as database:
             archive.integrity = database.execute("PRAGMA integrity_check").fetchone()[0]
             if database.execute("SELECT 1 FROM sqlite_master").fetchone():
-                (archive.at,) = database.execute(
-                    "SELECT coalesce(max(at_s) / 3600, -1) FROM flights"
-                ).fetchone()
+                archive.at = database.execute(LAST_FLIGHT).fetchone()[0]
                 rows = database.execute("SELECT reading, mote, payload, state FROM readings")
                 self.stored = {name: (mote, value.hex(), state) for name, mote, value, state in rows}
         if archive.at >= 0:
@@ -78,7 +102,5 @@ class Drone:
             archive.says_gap = "GAP" in done.stdout + done.stderr
             rows = read_table(copy / "export" / "readings.csv")
             archive.readings = {r["reading"]: (int(r["mote"]), r["payload"], r["state"]) for r in rows}
-            archive.verdicts = [
-                (int(r["hour"]), r["verdict"]) for r in read_table(copy / "export" / "hours.csv")
-            ]
+            archive.verdicts = read_verdicts(copy / "export")
         self.archives.append(archive)

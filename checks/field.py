@@ -1,0 +1,54 @@
+"""Rank over GF(256), and a search for blind sets: motes that lack full rank for some batch."""
+
+import numpy as np
+
+POLYNOMIAL = 0x11D
+
+
+def _products():
+    table = np.zeros((256, 256), np.uint8)
+    shifted = np.arange(256)
+    for bit in range(8):
+        table ^= np.outer(shifted, np.arange(256) >> bit & 1).astype(np.uint8)
+        shifted = shifted << 1 ^ (shifted >> 7) * POLYNOMIAL
+    return table
+
+
+TIMES = _products()
+INVERSE = (TIMES == 1).argmax(axis=1)
+
+
+def _eliminate(rows, pivot):
+    """The rows modulo the pivot, one column shorter."""
+    column = pivot.nonzero()[0][0]
+    unit = TIMES[INVERSE[pivot[column]], pivot]
+    return np.delete(rows ^ TIMES[:, unit][rows[:, column]], column, axis=1)
+
+
+def has_full_rank(rows_of, motes):
+    rows = np.array([row for mote in motes for row in rows_of.get(mote, [])], np.uint8)
+    while rows.any():
+        rows = _eliminate(rows, rows[rows.any(axis=1).argmax()])
+    return len(rows) > 0 and rows.size == 0
+
+
+def blind_set(rows_of, motes, places, centre, wanders):
+    """Those of `motes` whose rows all lie in one hyperplane, which is grown to take in as many as it can.
+
+    Each step takes the commonest direction left, and among equals the one nearest to the centre. A search
+    that wanders moves its centre to the mote that it took last.
+    """
+    owners = np.array([mote for mote in motes for _ in rows_of.get(mote, [])], int)
+    rows = np.array([row for mote in motes for row in rows_of.get(mote, [])], np.uint8)
+    while rows.any():
+        owners = owners[rows.any(axis=1)]
+        rows = rows[rows.any(axis=1)]
+        if rows.shape[1] == 1:
+            return set(motes).difference(owners.tolist())
+        leads = rows[np.arange(len(rows)), (rows != 0).argmax(axis=1)]
+        units = np.ascontiguousarray(TIMES[INVERSE[leads][:, None], rows])
+        _, kind, counts = np.unique(units.view(f"V{rows.shape[1]}").ravel(), False, True, True)
+        best = np.lexsort((np.hypot(*(places[owners] - centre).T), -counts[kind]))[0]
+        centre = places[owners[best]] if wanders else centre
+        rows = _eliminate(rows, rows[best])
+    return set(motes)
