@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-[The list of promises](../checks/independent/PROMISES.md) says how two black-box checks hold the vault to each, and how to run them.
+There were two black-box checks, which are now [one](one-black-box-suite.md). [The list of promises](../checks/README.md) says how it holds the vault to each.
 This page has two rounds of checking, the later one first. Neither was made by anyone who wrote the vault.
 
 ## After the promises changed

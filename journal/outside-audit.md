@@ -8,7 +8,7 @@ the `frostline` command and the `frostline.live` client, and never `frostline ch
 
 Each season's folder is kept in `runs/outsider/TIME/`, with `breaches.txt`, the clients' record and every decode's list of files.
 
-The rest of this page is of the promises as they were first worded. [The list](../checks/independent/PROMISES.md) has the rules as they stand, and
+The rest of this page is of the promises as they were first worded. [The list](../checks/README.md) has the rules as they stand, and
 [independent-check.md](independent-check.md) the later runs.
 
 ## What is promised, and how it is held
