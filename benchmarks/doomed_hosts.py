@@ -17,14 +17,14 @@ from frostline.testbed.scenario.resolve import load_scenario
 _MIDDLE = 0.26, 0.33  # of the basin's width and height, as in scenarios/landslide-hosts.toml
 
 
-def main(scenario: Path, hosts: int) -> None:
-    season = load_scenario(scenario)
-    positions_m = np.array(season.basin.positions_m)
+def main(path: Path, hosts: int) -> None:
+    scenario = load_scenario(path)
+    positions_m = np.array(scenario.basin.positions_m)
     middle_m = positions_m.min(axis=0) + np.ptp(positions_m, axis=0) * _MIDDLE
-    shares = share_out(season.basin, list(range(len(season.basin))), hosts)
+    shares = share_out(scenario.basin, list(range(len(scenario.basin))), hosts)
     distances_m = [np.linalg.norm(positions_m[share].mean(axis=0) - middle_m) for share in shares]
     nearest = sorted(range(hosts), key=distances_m.__getitem__)
-    scattered = random.Random(season.seed).sample(nearest[hosts // 4 :], round(0.15 * hosts))
+    scattered = random.Random(scenario.seed).sample(nearest[hosts // 4 :], round(0.15 * hosts))
     print(*sorted(nearest[: hosts // 4] + scattered), sep="\n")
 
 

@@ -108,10 +108,10 @@ def test_a_gateway_lets_in_only_authentic_frames() -> None:
 
     shared = SharedState.create(4, 1.0)
     shared.run_to(1e9, 1.0)
-    with machine.open_port(0) as inside, machine.open_port(0) as outside, machine.open_port(0) as relay:
+    with machine.open_port(0) as inside, machine.open_port(0) as outside, machine.open_port(0) as shard:
         links, routes = (
             [inside.fileno(), outside.fileno()],
-            gateway.Routes({1: (wire.LOOPBACK, 9)}, frozenset(), {}, {3: relay.getsockname()}),
+            gateway.Routes({1: (wire.LOOPBACK, 9)}, frozenset(), {}, {3: shard.getsockname()}),
         )
         child = Worker("gateway", [shared.descriptor, *links])
         try:
@@ -124,9 +124,9 @@ def test_a_gateway_lets_in_only_authentic_frames() -> None:
                 real.replace(b"real", b"fake"),
             )
             for one in *forged, real:
-                relay.sendto(one, outside.getsockname())
-            relay.settimeout(GIVE_UP_S)
-            assert list(wire.frames_in(relay.recv(wire.DATAGRAM_BYTES))) == [(3, 1.0, b"real")]
+                shard.sendto(one, outside.getsockname())
+            shard.settimeout(GIVE_UP_S)
+            assert list(wire.frames_in(shard.recv(wire.DATAGRAM_BYTES))) == [(3, 1.0, b"real")]
             assert child.ask(gateway.Gateway.hand_over)[0].refused == len(forged)
         finally:
             child.stop()

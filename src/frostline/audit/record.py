@@ -3,9 +3,8 @@
 import csv
 import json
 import math
-from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -86,8 +85,6 @@ class Record:
     ledger: list[LedgerRow]
     radio: list[RadioHour]
     flights: list[FlightRow]
-    # Who answered the roll calls whose files lie on another host, by time.
-    roll_calls_elsewhere: dict[float, list[int]] = field(default_factory=dict)
 
     def answer(self, flight: FlightRow, mote: int) -> bytes:
         return (self.path / "flights" / str(flight.number) / f"{mote}.bin").read_bytes()
@@ -155,7 +152,6 @@ class _Reader:
             ledger=self._rows("ledger.csv", self._offered),
             radio=self._rows("radio.csv", self._radio_hour),
             flights=self.flights(),
-            roll_calls_elsewhere=self._roll_calls(),
         )
 
     def flights(self) -> list[FlightRow]:
@@ -192,15 +188,6 @@ class _Reader:
 
         self._rows("faults.csv", add)
         return list(faults.values())
-
-    def _roll_calls(self) -> dict[float, list[int]]:
-        answered = defaultdict(list)
-        if (self._path / "roll_calls.csv").exists():
-            for at, mote in self._rows(
-                "roll_calls.csv", lambda row: (float(row["at"]), self._mote(row["mote"]))
-            ):
-                answered[at].append(mote)
-        return dict(answered)
 
     def _offered(self, row: dict[str, str]) -> LedgerRow:
         offer = float(row["at"]), self._mote(row["mote"]), bytes.fromhex(row["payload"])

@@ -41,11 +41,7 @@ class RosterHistory:
     def __init__(self, record: Record) -> None:
         self._survey = record.survey
         self._nobody = np.zeros(record.survey.deployed, dtype=np.bool_)
-        elsewhere = [
-            FlightRow(-1, at, True, dict.fromkeys(motes, False))
-            for at, motes in record.roll_calls_elsewhere.items()
-        ]
-        self.flights = sorted([*record.flights, *elsewhere], key=lambda flight: flight.at)
+        self.flights = sorted(record.flights, key=lambda flight: flight.at)
         self.versions = [RosterVersion(0.0, ~self._nobody, 0)]
         self.handed: list[Motes] = []
         self._times = [flight.at for flight in self.flights]

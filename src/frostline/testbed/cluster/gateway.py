@@ -54,7 +54,7 @@ def pack_datagram(key: bytes, host: int, now_s: float, frames: bytes) -> bytes:
 
 
 class Gateway:
-    """`inside` is its socket towards this host's motes and relays, and `outside` that towards its peers."""
+    """`inside` is its socket towards this host's motes and channel, and `outside` that towards its peers."""
 
     def __init__(
         self,
@@ -154,17 +154,17 @@ class Gateway:
         self._shard(inbound)
 
     def _shard(self, datagrams: list[bytes]) -> list[tuple[int, bytes]]:
-        """Hand their frames to this host's relays. Returns each, packed, with its sender."""
+        """Hand their frames to this host's shards of the channel. Returns each, packed, with its sender."""
         frames = [
             (frame[0], wire.pack_frame(*frame))
             for datagram in datagrams
             for frame in wire.frames_in(datagram)
         ]
-        by_relay = defaultdict(list)
+        by_shard = defaultdict(list)
         for sender, packed in frames:
-            by_relay[self._routes.shard_of[sender]].append(packed)
-        for relay, waiting in by_relay.items():
-            wire.send_frames(self._inside, waiting, relay)
+            by_shard[self._routes.shard_of[sender]].append(packed)
+        for shard, waiting in by_shard.items():
+            wire.send_frames(self._inside, waiting, shard)
         return frames
 
     def _send(self, peer: int, frames: bytes) -> None:

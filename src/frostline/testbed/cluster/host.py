@@ -101,7 +101,8 @@ class Host:
                 share.backend.rpc.listen(self._patience_wall_s)
 
     def _start(self, pool: MotePool, outside: socket.socket, drone: Address, factory: MoteFactory) -> Worker:
-        cluster, index = self._cluster, self._index
+        """Start the gateway, and have the motes on the border send their frames to it."""
+        cluster = self._cluster
         hosts_of = {mote: sorted(hosts) for mote in pool.addresses if (hosts := cluster.hosts_in_range(mote))}
         hearer_of = {
             sender: receiver
@@ -110,13 +111,13 @@ class Host:
             if receiver in pool.addresses and sender not in pool.addresses
         }
         shard_of = pool.shard_of | {sender: pool.shard_of[mote] for sender, mote in hearer_of.items()}
-        peers = {peer: self._directory.addresses[peer] for peer in sorted(cluster.peers[index])}
+        peers = {peer: self._directory.addresses[peer] for peer in sorted(cluster.peers[self._index])}
         routes = Routes(peers, frozenset(pool.addresses.values()), hosts_of, shard_of)
         inside = pool.enter_context(machine.open_port(0))
         links = [inside.fileno(), outside.fileno()]
         gateway = pool.spawn("gateway", links)
-        way_out: Address = inside.getsockname()
-        border = dict.fromkeys([*hosts_of, *hearer_of.values()], way_out)
+        border = {mote: inside.getsockname() for mote in (*hosts_of, *hearer_of.values())}
         pool.prepare(cluster.survey, factory, pool.shard_of | border, [drone])
-        gateway.ask(Gateway, pool.shared.descriptor, *links, index, cluster.config, cluster.hosts_key, routes)
+        settings = self._index, cluster.config, cluster.hosts_key, routes
+        gateway.ask(Gateway, pool.shared.descriptor, *links, *settings)
         return gateway

@@ -48,7 +48,7 @@ class Unreachable(Exception):
     """No authentic reply came in time. The request may have been carried out all the same."""
 
 
-class _Session:
+class _Connection:
     """One end of an authenticated connection."""
 
     def __init__(self, link: socket.socket, hosts_key: bytes, host: int, is_client: bool) -> None:
@@ -92,29 +92,29 @@ class RpcChannel:
         self._address = address
         self._patience_wall_s = patience_wall_s
         self._opened = ExitStack()
-        self._session: _Session | None = None
+        self._connection: _Connection | None = None
 
     def connect(self) -> None:
         with self._connected():
             pass
 
     def ask(self, request: HostRequest, reply: type[_Reply]) -> _Reply:
-        with self._connected() as session:
-            session.send(request)
-            return msgspec.msgpack.decode(session.receive(), type=reply)
+        with self._connected() as connection:
+            connection.send(request)
+            return msgspec.msgpack.decode(connection.receive(), type=reply)
 
     def close(self) -> None:
         self._opened.close()
-        self._session = None
+        self._connection = None
 
     @contextmanager
-    def _connected(self) -> Iterator[_Session]:
+    def _connected(self) -> Iterator[_Connection]:
         try:
-            if not self._session:
+            if not self._connection:
                 link = socket.create_connection(self._address, self._patience_wall_s)
                 self._opened.enter_context(link)
-                self._session = _Session(link, self._hosts_key, self._host, is_client=True)
-            yield self._session
+                self._connection = _Connection(link, self._hosts_key, self._host, is_client=True)
+            yield self._connection
         except _BROKEN as error:
             self.close()
             raise Unreachable(self._host) from error
@@ -135,9 +135,9 @@ def serve(
     def converse(link: socket.socket) -> None:
         with link, suppress(*_BROKEN):
             link.settimeout(_IDLE_WALL_S)
-            session = _Session(link, hosts_key, host, is_client=False)
+            connection = _Connection(link, hosts_key, host, is_client=False)
             while True:
-                session.send(answer(msgspec.msgpack.decode(session.receive(), type=HostRequest)))
+                connection.send(answer(msgspec.msgpack.decode(connection.receive(), type=HostRequest)))
 
     def accept() -> None:
         while listener.fileno() >= 0:
