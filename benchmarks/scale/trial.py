@@ -13,7 +13,7 @@ from typing import NamedTuple
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.storage.store import retention_s
+from frostline.mote.storage.retention import retention_s
 from frostline.record.figures import figures_of, rows_of
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
@@ -55,7 +55,7 @@ def run_trial(size: Size, out: Path) -> Row:
     simulator = Simulator(resolve_scenario(scenario), out, DEFAULT_PROTOCOL)
     simulator.run()
     end_s = size.hours * HOUR_S
-    times_s = [(entry.offer.at_s, entry.sealed_at_s or math.inf) for entry in simulator.mesh.ledger]
+    times_s = [(entry.offer.at_s, entry.sealed_at_s or math.inf) for entry in simulator.ledger]
     sealed_s = [sealed for _, sealed in times_s if sealed <= end_s]
     # The runs are shorter than the window, so flash is scaled up to a full one at the survey's rate.
     windows = len(sealed_s) / (size.k * retention_s(DEFAULT_WINDOW_HOURS * HOUR_S) / HOUR_S)

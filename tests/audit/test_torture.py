@@ -3,7 +3,7 @@
 import random
 from functools import partial
 from pathlib import Path
-from typing import Any, get_args
+from typing import Any
 
 import pytest
 
@@ -12,8 +12,8 @@ from frostline.audit.torture.draw import DrawnScenario, draw
 from frostline.audit.torture.play import in_simulator
 from frostline.audit.torture.terrain import grey_pair
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.testbed.faults import KINDS
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
-from frostline.testbed.scenario.resolved import FaultKind
 from frostline.testbed.sim.simulator import Simulator
 from tests.testbed.toys import Beacon
 
@@ -45,9 +45,7 @@ def test_a_storm_has_every_fault_and_kills_no_more_than_is_promised(
 ) -> None:
     drawn = draw(seed, tmp_path, shadowed=shadowed)
     season = resolve_scenario(drawn.table, tmp_path / "scenario.toml")
-    assert {fault.kind for fault in season.faults} == set(get_args(FaultKind)) - (
-        set() if shadowed else {"fade"}
-    )
+    assert {fault.kind for fault in season.faults} == set(KINDS) - (set() if shadowed else {"fade"})
     assert sum(len(fault.motes) for fault in season.faults if fault.kind == "destroy") <= 0.4 * len(
         season.basin
     )

@@ -1,6 +1,7 @@
 """A live mesh's commands, as a person or a script meets them."""
 
 import json
+import pickle
 import stat
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,8 +9,8 @@ from pathlib import Path
 import pytest
 
 from frostline.errors import UserError
-from frostline.testbed.live import LiveMesh, orders
-from frostline.testbed.live.logbook import home_of
+from frostline.testbed.live import LiveMesh, control
+from frostline.testbed.live.folder import home_of
 from tests.live.meshes import frostline, live_mesh
 from tests.testbed.toys import rows
 
@@ -56,8 +57,8 @@ def test_only_the_owner_can_reach_the_socket_and_the_keys(mesh: LiveMesh) -> Non
 
 
 def test_a_silent_or_senseless_client_holds_nobody_up(mesh: LiveMesh) -> None:
-    with orders.connect(home_of(mesh.run)) as silent, orders.connect(home_of(mesh.run)) as senseless:
-        silent.sendall(b'{"type": ')
+    with control.connect(home_of(mesh.run)) as silent, control.connect(home_of(mesh.run)) as senseless:
+        silent.sendall(pickle.dumps(("stop", ()))[:-3])
         senseless.sendall(b"\xff\n")
         assert b"does not understand" in senseless.recv(1_000)
         mesh.wait_until(mesh.status().hour + 0.01)

@@ -16,7 +16,7 @@ import pytest
 
 from frostline.errors import UserError
 from frostline.testbed.live import LiveMesh, NotAccepted
-from frostline.testbed.live.orders import socket_address
+from frostline.testbed.live.control import socket_address
 from tests.live.meshes import kill, live_mesh, processes_of
 from tests.testbed.puppets import GIVE_UP_S, state_of, wait_until
 from tests.testbed.toys import rows

@@ -12,15 +12,15 @@ from typing import Any
 
 import pytest
 
-from frostline.audit import history
+from frostline.audit import timeline
 from frostline.audit.check import check_run
 from frostline.formats.survey import MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.sim.simulator import Simulator
-from tests.mote.camp import breaches, camp
 from tests.mote.test_seasons import BASIN, STORM
+from tests.support.small_mesh import breaches, small_mesh
 
 SPREAD = 1.2  # of a wait's logarithm, as measured on real processes
 LONGEST_IN_MEDIANS = 40
@@ -76,7 +76,7 @@ class Tardy:
 
 
 def play(out: Path, longest_s: float, **scenario: Any) -> Simulator:
-    simulator = camp(out, DEFAULT_PROTOCOL, partial(Tardy, longest_s), **BASIN | scenario)
+    simulator = small_mesh(out, DEFAULT_PROTOCOL, partial(Tardy, longest_s), **BASIN | scenario)
     simulator.run()
     return simulator
 
@@ -91,7 +91,7 @@ def test_sealing_goes_on_under_churn_on_a_busy_machine(
     ]
     play(tmp_path, 2, hours=8, fault=churn, flight=[{"at": 8}])
     # Promise 7 lets motes that were down in the last hour be counted silent, which would excuse all of this.
-    monkeypatch.setattr(history, "_SETTLING_HOURS", 0)
+    monkeypatch.setattr(timeline, "_SETTLING_HOURS", 0)
     findings = check_run(tmp_path)
     assert findings["7"].verdict == "kept"
     assert not any(finding.breaches for finding in findings.values())
@@ -104,5 +104,5 @@ def test_waits_of_twenty_seconds_break_no_promise(tmp_path: Path) -> None:
 
 def test_waits_of_minutes_cost_only_time(tmp_path: Path) -> None:
     simulator = play(tmp_path, 120, hours=5, fault=SETBACKS, flight=LOOKS)
-    assert any(entry.sealed_at_s for entry in simulator.mesh.ledger)
+    assert any(entry.sealed_at_s for entry in simulator.ledger)
     assert breaches(tmp_path).keys() <= {"7"}

@@ -1,6 +1,6 @@
 """The power goes at every write, erase and sync of a real mote's work, on a log that has wrapped.
 
-One mote of the camp lives through seven hours and a roll call on a chip that, after each operation, lets
+One mote of a small mesh lives through seven hours and a roll call on a chip that, after each operation, lets
 copies of itself lose power. A mote booted from each copy must hold all that the first had promised by then.
 """
 
@@ -23,8 +23,8 @@ from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.time.clock import NEVER
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot
-from frostline.testbed.scenario.resolved import Offer
-from tests.mote.camp import MOTES, PAYLOAD, Desk, breaches, camp, pull, with_dead_flash
+from tests.support.mote_host import PAYLOAD, MoteHost, pull
+from tests.support.small_mesh import MOTES, breaches, small_mesh, with_dead_flash
 
 WATCHED = 5
 CUTS_PER_OPERATION = 3
@@ -34,7 +34,7 @@ CUTS_PER_OPERATION = 3
 class Promised:
     accepted: set[str] = field(default_factory=set)
     sealed: set[str] = field(default_factory=set)
-    pledged: set[tuple[BatchName, bytes]] = field(default_factory=set)
+    voted: set[tuple[BatchName, bytes]] = field(default_factory=set)
     roster_version: int = 0
 
 
@@ -103,7 +103,7 @@ class WatchedMote(Mote):
             opened = open_frame(self.config.mesh_key, self.radio.round_name, WATCHED, frame)
             if opened and isinstance(opened[0], Vote) and opened[0].backed:
                 codewords = pull(self, self.config, clock_s).codewords
-                promised.pledged.update((held.name, held.row) for held in codewords)
+                promised.voted.update((held.name, held.row) for held in codewords)
 
 
 def worn(flash: MemoryFlash) -> Snapshot:
@@ -143,17 +143,17 @@ def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, Mot
         {"at": 0.9, "kind": "crash", "motes": [WATCHED], "until": 0.95},
         {"at": 1.7, "kind": "destroy", "motes": [1]},
     ]
-    simulator = camp(out, protocol, factory, hours=7.8, fault=faults, flight=[{"at": 0.8}, {"at": 1.9}])
+    simulator = small_mesh(out, protocol, factory, hours=7.8, fault=faults, flight=[{"at": 0.8}, {"at": 1.9}])
     mesh, rng = simulator.mesh, random.Random(1)
     for hour in 0.2, 0.85, *(1 + step / 5 for step in range(24)):
         if hour == 1:
             simulator.run_until(0.92)
             flash = mesh.flashes[WATCHED] = WatchedFlash(worn(mesh.flashes[WATCHED]), flakiness)
-            for entry in mesh.ledger:
+            for entry in simulator.ledger:
                 if entry.offer.mote == WATCHED and entry.reading:
                     flash.promised.accepted.add(entry.reading)
         simulator.run_until(hour)
-        mesh.offer(Offer(hour * HOUR_S, WATCHED, rng.randbytes(len(PAYLOAD))))
+        simulator.runner.offer(WATCHED, rng.randbytes(len(PAYLOAD)))
     simulator.run()
     return flash, simulator.survey.config_of(WATCHED)
 
@@ -163,24 +163,24 @@ def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, Mot
 def test_no_power_cut_takes_back_a_promise(tmp_path: Path, protocol: str, flakiness: float) -> None:
     flash, config = watch(tmp_path, protocol, flakiness)
     assert flash.done["erase"] >= 2
-    assert flash.promised.sealed and flash.promised.pledged and flash.promised.roster_version == 2
+    assert flash.promised.sealed and flash.promised.voted and flash.promised.roster_version == 2
     assert bool(flash.done["failure"]) == bool(flakiness)
     latest = dict(flash.cuts)  # which has promised the most
     for snapshot, promised in latest.items():
-        desk = Desk(MemoryFlash(snapshot), 8 * HOUR_S, config, protocol)
-        assert not desk.mote.store.damaged, "a power cut is not damage"
-        assert_kept(desk, promised)
-        reading = desk.offer()
-        assert_kept(desk.reboot(), replace(promised, accepted={reading, *promised.accepted}))
+        host = MoteHost(MemoryFlash(snapshot), 8 * HOUR_S, config, protocol)
+        assert not host.mote.store.is_damaged, "a power cut is not damage"
+        assert_kept(host, promised)
+        reading = host.offer()
+        assert_kept(host.reboot(), replace(promised, accepted={reading, *promised.accepted}))
 
 
-def assert_kept(desk: Desk, promised: Promised) -> None:
-    file = desk.visit()
+def assert_kept(host: MoteHost, promised: Promised) -> None:
+    file = host.visit()
     answer = file.body.unpack()
     assert promised.accepted <= {reading_id(own.raw) for own in answer.readings}
     assert promised.sealed <= {reading_id(own.raw) for own in answer.readings if own.sealed}
-    assert promised.sealed <= {notice.reading for notice in desk.notices}
-    assert promised.pledged <= {(held.name, held.row) for held in answer.codewords}
+    assert promised.sealed <= {notice.reading for notice in host.notices}
+    assert promised.voted <= {(held.name, held.row) for held in answer.codewords}
     assert promised.roster_version <= answer.roster_version
     assert not file.current
 
@@ -189,14 +189,12 @@ def assert_kept(desk: Desk, promised: Promised) -> None:
 def test_motes_that_lose_power_in_a_write_seal_again(tmp_path: Path, protocol: str) -> None:
     """Mote m loses power in its (m + 1)-th operation, so between them they cover the first rounds."""
     crash = {"at": 2.0, "kind": "crash", "until": 2.05}
-    simulator = camp(tmp_path, protocol, hours=6, fault=[crash], flight=[{"at": 2.1}, {"at": 5.9}])
+    simulator = small_mesh(tmp_path, protocol, hours=6, fault=[crash], flight=[{"at": 2.1}, {"at": 5.9}])
     for mote, flash in enumerate(simulator.mesh.flashes):
         flash.arm(mote + 1, random.Random(mote))
     simulator.run()
     assert all(
-        entry.sealed_at_s
-        for entry in simulator.mesh.ledger
-        if entry.reading and entry.offer.at_s < 4 * HOUR_S
+        entry.sealed_at_s for entry in simulator.ledger if entry.reading and entry.offer.at_s < 4 * HOUR_S
     )
     assert breaches(tmp_path).keys() <= {"7"}  # the record does not know that those motes were silent
 
@@ -206,8 +204,8 @@ def test_motes_that_lose_power_in_a_write_seal_again(tmp_path: Path, protocol: s
 def test_motes_whose_flash_has_failed_refuse_and_are_not_counted(
     tmp_path: Path, protocol: str, operation: str
 ) -> None:
-    simulator = camp(tmp_path, protocol, with_dead_flash(range(MOTES // 2), operation), hours=3)
+    simulator = small_mesh(tmp_path, protocol, with_dead_flash(range(MOTES // 2), operation), hours=3)
     simulator.run()
-    for entry in simulator.mesh.ledger:
+    for entry in simulator.ledger:
         assert entry.outcome == ("refused" if entry.offer.mote < MOTES // 2 else "accepted")
         assert entry.sealed_at_s is None

@@ -1,4 +1,4 @@
-"""A mote that does what a test tells it, and a rig that steps a pool of them without an queue."""
+"""A mote that does what a test tells it, and a rig that steps a pool of them by hand."""
 
 import os
 import pickle
@@ -13,15 +13,19 @@ from typing import Any
 from frostline.formats.survey import MoteConfig, Survey
 from frostline.mote.events import MoteEvent
 from frostline.mote.ports import Flash, ReadingEvent
+from frostline.record.run_folder import RunFolder
+from frostline.testbed.event_queue import EventQueue
+from frostline.testbed.faults import KINDS, Fault
+from frostline.testbed.injector import FaultInjector
 from frostline.testbed.meter import Meter, Tally
 from frostline.testbed.process import wire
+from frostline.testbed.process.backend import ProcessBackend
 from frostline.testbed.process.channel_shard import ChannelShard
-from frostline.testbed.process.faults import Faults
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.rpc import RpcClient
-from frostline.testbed.run_folder import RunFolder
+from frostline.testbed.process.time_scale import TimeScale
 from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import Fault, FaultKind
+from frostline.testbed.script import new_run_folder
 from tests.testbed.toys import scenario
 
 RATE = 1_000.0
@@ -82,8 +86,14 @@ class Puppet:
 
 
 class Rig:
-    def __init__(self, pool: MotePool, faults: Faults) -> None:
-        self.pool, self.shared, self.faults = pool, pool.shared, faults
+    """A `ProcessBackend` and its injector. A fault lasts until the test ends it."""
+
+    def __init__(self, pool: MotePool, folder: RunFolder, meter: Meter) -> None:
+        self.pool = pool
+        self.shared = pool.shared
+        self.folder = folder
+        self.backend = ProcessBackend(pool, meter, folder, TimeScale(None))
+        self.faults = FaultInjector(self.backend, EventQueue(), meter, folder, seed=1)
         self.notices: list[bytes] = []
         self.rpc = RpcClient(pool.client_link, pool.shared, pool.addresses, self.notices.append)
         self._faults = 0
@@ -98,28 +108,28 @@ class Rig:
         """Returns once the frame is in its receivers' sockets, with what was metered."""
         self.ask(mote, "say", frame)
         self.ask(mote, "process")
-        [tally] = self.pool.ask_shards(ChannelShard.hand_over)
+        [tally] = self.pool.ask_shards(ChannelShard.take_tally)
         return tally
 
-    def begin(self, kind: FaultKind, *motes: int, **details: Any) -> Fault:
+    def begin(self, kind: str, *motes: int, **details: Any) -> Fault:
         fault = self.fault(kind, *motes, **details)
-        self.faults.begin(fault)
+        self.faults.inject(fault)
         return fault
 
-    def fault(self, kind: FaultKind, *motes: int, **details: Any) -> Fault:
+    def fault(self, kind: str, *motes: int, **details: Any) -> Fault:
         self._faults += 1
-        until_s = None if kind in ("destroy", "corrupt", "skew") else 1e9
-        return Fault(self._faults, kind, 0.0, motes, until_s, **details)
+        until_s = 1e9 if KINDS[kind].lasts else None
+        return KINDS[kind](number=self._faults, at_s=0.0, motes=motes, until_s=until_s, **details)
 
 
 @contextmanager
 def puppet_rig(folder: Path) -> Iterator[Rig]:
     """Four puppets that all hear each other. The clock runs."""
-    season = resolve_scenario(scenario())
+    resolved = resolve_scenario(scenario())
     survey = Survey("toy", 4, 4, "toy", bytes(32))
-    with MotePool(season.basin, folder / "run" / "flash", RATE, None) as pool:
-        run = RunFolder(folder / "run", season, survey)
-        rig = Rig(pool, Faults(pool, Meter(season.basin.batteries_j), run, season.seed))
+    with MotePool(resolved.basin, folder / "run" / "flash", RATE, None) as pool:
+        run = new_run_folder(folder / "run", resolved, survey, "rig")
+        rig = Rig(pool, run, Meter(resolved.basin.batteries_j))
         pool.start(survey, Puppet)
         for mote in range(4):
             rig.ask(mote, "process")

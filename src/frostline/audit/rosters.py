@@ -21,6 +21,8 @@ Hours = NDArray[np.float64]  # by mote
 
 @dataclass
 class RosterVersion:
+    """One roster, from the roll call that made it until it closed."""
+
     at: float
     members: Mask
     retired: int  # how many motes were by then
@@ -39,11 +41,7 @@ class RosterHistory:
     def __init__(self, record: Record) -> None:
         self._survey = record.survey
         self._nobody = np.zeros(record.survey.deployed, dtype=np.bool_)
-        elsewhere = [
-            FlightRow(-1, at, True, dict.fromkeys(motes, False))
-            for at, motes in record.roll_calls_elsewhere.items()
-        ]
-        self.flights = sorted([*record.flights, *elsewhere], key=lambda flight: flight.at)
+        self.flights = sorted(record.flights, key=lambda flight: flight.at)
         self.versions = [RosterVersion(0.0, ~self._nobody, 0)]
         self.handed: list[Motes] = []
         self._times = [flight.at for flight in self.flights]
@@ -72,7 +70,8 @@ class RosterHistory:
         return chosen
 
     def _fly(self, flight: FlightRow) -> Motes:
-        standing, retired = self.versions[-1], self._retired[-1]
+        standing = self.versions[-1]
+        retired = self._retired[-1]
         answered = self._mask(flight.current)
         handed = np.where(answered, len(self.versions) - 1, -1)
         called = RosterVersion(flight.at, answered & ~retired, int(retired.sum()))

@@ -26,10 +26,10 @@ from frostline.formats.visit import FreshnessReport, IndexEntry, OpenReply, Time
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import VisitServer
 from frostline.record.figures import rows_of
+from frostline.record.run_folder import ROSTERS
 from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.run_folder import ROSTERS
+from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.csv_inputs import read_layout
-from frostline.testbed.scenario.resolved import stream
 
 
 def fly_again(
@@ -107,9 +107,9 @@ class AnswerStock:
         self._rows: dict[tuple[int, ...], tuple[bytes, ...]] = defaultdict(tuple)  # by round and number
         held: dict[tuple[int, int, int], int] = defaultdict(int)
         sealed: dict[tuple[int, int, int], int] = {}
-        for (start_tick, nonce, number, reach_hours), _, row, state in answer.codewords:
+        for (start_tick, nonce, number, max_age_hours), _, row, state in answer.codewords:
             self._rows[start_tick, nonce, number] += (row,)
-            key = start_tick, nonce, reach_hours
+            key = start_tick, nonce, max_age_hours
             held[key] |= 1 << number
             if state != BatchState.OPEN:
                 sealed[key] = sealed.get(key, 0) | (state == BatchState.SEALED) << number

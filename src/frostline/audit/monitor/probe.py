@@ -8,7 +8,7 @@ from frostline.formats.survey import FLASH_BYTES
 from frostline.formats.visit import FreshnessReport
 from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteProtocol
-from frostline.mote.storage.store import ROUNDS_MAX
+from frostline.mote.storage.retention import ROUNDS_MAX
 from frostline.testbed.sim.simulator import Simulator
 
 _FULL = 0.85  # the log keeps a few blocks spare
@@ -31,7 +31,8 @@ def would_be_current(simulator: Simulator, mote: int) -> bool:
     core = mesh.cores.get(mote)
     if not isinstance(core, Mote) or not mesh.is_running(mote):
         return False
-    rosters, now_s = simulator.drone.rosters, mesh.now_s()
+    rosters = simulator.drone.rosters
+    now_s = mesh.now_s()
     lost_s, missed_s = core.freshness.preview(mesh.clock_s(mote), now_s, rosters.standing)
     told = FreshnessReport(rosters.standing.version, lost_s, missed_s, in_round_s=0, pending=0, digests=b"")
     return rosters.horizon_s(mote, told) <= window_start_s(simulator.survey, now_s)

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 from frostline.audit.evidence import DecodeAttempt, FlightEvidence
 from frostline.audit.promises.base import Checker
+from frostline.audit.record import BOOTS, DATA_LOSSES
 from frostline.errors import Malformed
 from frostline.formats.answer import pack_answer_file, parse_answer_file
 
@@ -13,12 +14,15 @@ _OLDER_FLIGHTS = 2  # the first and the latest
 
 
 class StaleAnswers(Checker):
+    """Decodes a sound quorum with and without stale answers and junk, and compares the two."""
+
     promise = "5"
     title = "Stale motes cannot poison"
 
     def examine(self, evidence: FlightEvidence) -> None:
-        at, current = evidence.flight.at, evidence.flight.current
-        kinds = ("crash", "wipe", "rollback", "corrupt", "skew")
+        at = evidence.flight.at
+        current = evidence.flight.current
+        kinds = {*BOOTS, *DATA_LOSSES, "skew"}
         stale = {mote for mote in current if not current[mote] or self.history.faults_of(mote, kinds, at)}
         spread = [
             f"mote {suspect.mote}"
@@ -60,7 +64,9 @@ class StaleAnswers(Checker):
 
     def _junk(self, evidence: FlightEvidence, mote: int) -> Iterator[bytes]:
         """Noise, a real answer cut, padded, flipped and repeated, and the same from another survey."""
-        real, rng, survey = self.record.answer(evidence.flight, mote), evidence.rng, self.record.survey
+        real = self.record.answer(evidence.flight, mote)
+        rng = evidence.rng
+        survey = self.record.survey
         flipped = bytearray(real)
         if flipped:
             flipped[rng.randrange(len(real))] ^= 1 << rng.randrange(8)

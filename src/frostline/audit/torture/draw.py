@@ -1,7 +1,7 @@
-"""From a seed to a plain scenario: a quiet start, a storm, then a roll call and a healed phase.
+"""From a seed to a plain scenario: a quiet start, a period of faults, a roll call and a healed phase.
 
-A season longer than the window has a storm at each end. Ground and deaths are drawn again until the survivors
-hold together, so that sealing is owed again after the last roll call.
+A scenario longer than the window has a period of faults at each end. Ground and deaths are drawn again until
+the survivors hold together, so that sealing is owed again after the last roll call.
 """
 
 import math
@@ -14,8 +14,9 @@ from frostline.audit.torture.fault_schedule import FaultSchedule, Table
 from frostline.audit.torture.terrain import GROUNDS, Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import TRAFFIC, draw_traffic
 from frostline.formats.survey import quorum_of
+from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J, write_rows
-from frostline.testbed.scenario.resolved import GradeName, stream
+from frostline.testbed.scenario.resolved import GradeName
 
 USUAL_MOTES = 300
 _LONG_EVERY = 25
@@ -28,6 +29,8 @@ _SEAL_FLIGHTS = 2
 
 
 class DrawnScenario(NamedTuple):
+    """A scenario as the tables of its file, and what the torture adds to it."""
+
     table: Table
     seal_flights: list[float]  # after each of these hours, a flight is to follow the next seal at once
     healed_at: float
@@ -39,7 +42,9 @@ def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: boo
     motes = fewest_motes * rng.choice((20, 20, 21, 22)) // 20
     motes = min(motes, max(fewest_motes, PACED_MOTES))  # promise 7 sets no pace beyond
     k = 4 * motes // 15
-    ground, grey, traffic = rng.choice(GROUNDS), rng.random() < 0.4, rng.choice(TRAFFIC)
+    ground = rng.choice(GROUNDS)
+    grey = rng.random() < 0.4
+    traffic = rng.choice(TRAFFIC)
     grade: GradeName = "harsh" if grey else "rough"
     radio = grade if shadowed else "grey" if grey else "lossy"
     ground = "square" if shadowed and ground == "camps" else ground

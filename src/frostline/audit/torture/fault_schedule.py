@@ -1,7 +1,7 @@
-"""Storms: a fault of every kind, a few calamities, and flights that arrive at bad moments.
+"""The first torture's faults: one of every kind, a few large ones, and flights that come at bad moments.
 
 Most faults are small, so that sealing has to go on through them. Faults and flights are tables of a scenario
-file. Every fault that ends does so within its storm.
+file. Every fault that ends does so within the period for which it was drawn.
 """
 
 import random
@@ -12,8 +12,7 @@ import numpy as np
 from frostline.audit.record import Points
 from frostline.audit.subsets import distances_m
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS
-from frostline.testbed.scenario.resolved import FaultKind
-from frostline.testbed.scenario.schema import KEYS_OF_KIND
+from frostline.testbed.faults import KINDS
 
 Table = dict[str, Any]
 
@@ -26,12 +25,15 @@ _LANDSLIDE_CHANCE = 0.3
 
 
 class FaultSchedule:
+    """The faults and flights of one seed, as they are drawn."""
+
     def __init__(self, positions_m: Points, frail: set[int], rng: random.Random, fades: bool = False) -> None:
         """The batteries of `frail` motes will run out, which counts towards the dead."""
         self.faults: list[Table] = []
         self.flights: list[Table] = []
         self.dead = set(frail)
-        self._positions_m, self._rng = positions_m, rng
+        self._positions_m = positions_m
+        self._rng = rng
         self._start = self._end = 0.0
         self._fades = fades
 
@@ -40,7 +42,7 @@ class FaultSchedule:
         self._start, self._end = start, end
         if rng.random() < _LANDSLIDE_CHANCE:
             self._landslide()
-        for kind in (kind for kind in KEYS_OF_KIND if kind != "fade"):
+        for kind in (kind for kind in KINDS if kind != "fade"):
             share = rng.choice((0.1, 0.3, 1) if kind == "echo" else _SHARES)
             fault = self._fault(kind, self._instant(), self._some(share, together=kind == "partition"))
             if kind in ("wipe", "rollback") and rng.random() < 0.5:
@@ -73,13 +75,14 @@ class FaultSchedule:
         return round(self._rng.uniform(self._start, self._end - 0.3), 5)
 
     def _some(self, share: float, together: bool = False) -> list[int]:
-        motes, count = len(self._positions_m), round(share * len(self._positions_m))
+        motes = len(self._positions_m)
+        count = round(share * len(self._positions_m))
         if not together and self._rng.random() < 0.5:
             return sorted(self._rng.sample(range(motes), count))
         away_m = distances_m(self._positions_m, self._positions_m[self._rng.randrange(motes)])
         return sorted(np.argsort(away_m)[:count].tolist())
 
-    def _fault(self, kind: FaultKind, at: float, motes: list[int], **given: float) -> Table:
+    def _fault(self, kind: str, at: float, motes: list[int], **given: float) -> Table:
         rng = self._rng
         if kind == "destroy":
             room = int(_DEAD_SHARE_MAX * len(self._positions_m)) - len(self.dead)
@@ -100,7 +103,7 @@ class FaultSchedule:
             {
                 "at": at,
                 "kind": kind,
-                **{key: drawn[key] for key in KEYS_OF_KIND[kind] if key in drawn},
+                **{key: drawn[key] for key in KINDS[kind].needs() if key in drawn},
                 **given,
                 "motes": motes,
             }
@@ -119,7 +122,7 @@ class FaultSchedule:
         self.fly(at + _AT_ONCE_HOURS, fraction=1.0)
 
     def _blackout(self) -> None:
-        kind: FaultKind = self._rng.choice(("crash", "crash", "freeze", "wipe"))
+        kind = self._rng.choice(("crash", "crash", "freeze", "wipe"))
         share = 0.25 if kind == "wipe" else self._rng.choice((0.3, 0.6, 1))
         self._fly_mid_repair(self._fault(kind, self._instant(), self._some(share, together=True)))
 
@@ -140,7 +143,8 @@ class FaultSchedule:
 
     def _clocks_jump(self) -> None:
         """Half of the time the patch reboots too, with nothing but its wrong clocks to go by."""
-        at, patch = self._instant(), self._some(self._rng.uniform(0.1, 0.35), together=True)
+        at = self._instant()
+        patch = self._some(self._rng.uniform(0.1, 0.35), together=True)
         if self._rng.random() < 0.5:
             self._fault("crash", at, patch)
         self._fault("skew", at, patch)

@@ -54,7 +54,7 @@ def pack_datagram(key: bytes, host: int, now_s: float, frames: bytes) -> bytes:
 
 
 class Gateway:
-    """`inside` is its socket towards this host's motes and relays, and `outside` that towards its peers."""
+    """`inside` is its socket towards this host's motes and channel, and `outside` that towards its peers."""
 
     def __init__(
         self,
@@ -100,13 +100,12 @@ class Gateway:
                 answer(parent, self)
 
     def hand_over(self) -> tuple[Traffic, list[Silence]]:
-        """All since the last time."""
+        """All the traffic so far, and the silences since the last time."""
         now_s = self._shared.now_s()
         ongoing = filter(None, (self._silence_of(peer, now_s) for peer in self._routes.peers))
-        handed = self._traffic, [*self._silences, *ongoing]
-        self._traffic = Traffic()
-        self._silences = []
-        return handed
+        silences = [*self._silences, *ongoing]
+        self._silences.clear()
+        return self._traffic, silences
 
     def _locate_peers(self) -> None:
         """A name may be unknown until its machine is up, and may come back with another address."""
@@ -155,17 +154,17 @@ class Gateway:
         self._shard(inbound)
 
     def _shard(self, datagrams: list[bytes]) -> list[tuple[int, bytes]]:
-        """Hand their frames to this host's relays. Returns each, packed, with its sender."""
+        """Hand their frames to this host's shards of the channel. Returns each, packed, with its sender."""
         frames = [
             (frame[0], wire.pack_frame(*frame))
             for datagram in datagrams
             for frame in wire.frames_in(datagram)
         ]
-        by_relay = defaultdict(list)
+        by_shard = defaultdict(list)
         for sender, packed in frames:
-            by_relay[self._routes.shard_of[sender]].append(packed)
-        for relay, waiting in by_relay.items():
-            wire.send_frames(self._inside, waiting, relay)
+            by_shard[self._routes.shard_of[sender]].append(packed)
+        for shard, waiting in by_shard.items():
+            wire.send_frames(self._inside, waiting, shard)
         return frames
 
     def _send(self, peer: int, frames: bytes) -> None:

@@ -6,7 +6,7 @@ A host never calls the observer and never waits for it, so it need not know wher
 import socket
 import time
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import suppress
 from threading import Lock
 
 from frostline.mote.ports import MoteFactory
@@ -17,7 +17,7 @@ from frostline.testbed.cluster.disk import Disk
 from frostline.testbed.cluster.events import Failed
 from frostline.testbed.cluster.gateway import Gateway, Routes
 from frostline.testbed.cluster.outbox import Outbox
-from frostline.testbed.cluster.steward import Steward
+from frostline.testbed.cluster.share import Share
 from frostline.testbed.process import machine, wire
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.rpc import RpcClient
@@ -77,32 +77,32 @@ class Host:
         cluster = self._cluster
         interface = self._directory.interface
         _, port = self._directory.addresses[self._index]
-        share = cluster.shares[self._index]
-        with MotePool(cluster.scenario.basin, self._disk.flash, cluster.config.rate, None, share) as pool:
+        motes = cluster.shares[self._index]
+        with MotePool(cluster.scenario.basin, self._disk.flash, cluster.config.rate, None, motes) as pool:
             outside = pool.enter_context(machine.open_port(port, interface))
             listener = pool.enter_context(rpc.listen(interface, port))
             drone_link = pool.enter_context(machine.open_port(0))
             self._disk.make_folders()
-            outbox = pool.enter_context(closing(Outbox(self._disk.outbox, self._index)))
+            outbox = Outbox(self._disk.outbox, self._index)
             gateway = self._start(pool, outside, drone_link.getsockname(), factory)
-            steward = Steward(cluster, self._index, pool, gateway, self._disk, outbox)
+            share = Share(cluster, pool, gateway, self._disk, outbox)
             service = ObserverService(
                 outbox, RpcClient(drone_link, pool.shared, pool.addresses, lambda _: None)
             )
             rpc.serve(listener, cluster.hosts_key, self._index, service.answer)
             try:
-                steward.boot()
-                steward.run(on_progress)
+                share.run(on_progress)
             except RunFailed as failure:  # or a bug in the mote would pass for a machine that died
-                outbox.append(Failed(cluster.config.now_s(), str(failure)))
+                outbox.add(Failed(cluster.config.now_s(), str(failure)))
                 outbox.wait_until_empty(self._patience_wall_s)
                 raise
             service.asked_wall_s = time.monotonic()
             while time.monotonic() < service.asked_wall_s + _LINGER_PATIENCES * self._patience_wall_s:
-                steward.listen(self._patience_wall_s)
+                share.backend.rpc.listen(self._patience_wall_s)
 
     def _start(self, pool: MotePool, outside: socket.socket, drone: Address, factory: MoteFactory) -> Worker:
-        cluster, index = self._cluster, self._index
+        """Start the gateway, and have the motes on the border send their frames to it."""
+        cluster = self._cluster
         hosts_of = {mote: sorted(hosts) for mote in pool.addresses if (hosts := cluster.hosts_in_range(mote))}
         hearer_of = {
             sender: receiver
@@ -111,13 +111,13 @@ class Host:
             if receiver in pool.addresses and sender not in pool.addresses
         }
         shard_of = pool.shard_of | {sender: pool.shard_of[mote] for sender, mote in hearer_of.items()}
-        peers = {peer: self._directory.addresses[peer] for peer in sorted(cluster.peers[index])}
+        peers = {peer: self._directory.addresses[peer] for peer in sorted(cluster.peers[self._index])}
         routes = Routes(peers, frozenset(pool.addresses.values()), hosts_of, shard_of)
         inside = pool.enter_context(machine.open_port(0))
         links = [inside.fileno(), outside.fileno()]
         gateway = pool.spawn("gateway", links)
-        way_out: Address = inside.getsockname()
-        border = dict.fromkeys([*hosts_of, *hearer_of.values()], way_out)
+        border = {mote: inside.getsockname() for mote in (*hosts_of, *hearer_of.values())}
         pool.prepare(cluster.survey, factory, pool.shard_of | border, [drone])
-        gateway.ask(Gateway, pool.shared.descriptor, *links, index, cluster.config, cluster.hosts_key, routes)
+        settings = self._index, cluster.config, cluster.hosts_key, routes
+        gateway.ask(Gateway, pool.shared.descriptor, *links, *settings)
         return gateway

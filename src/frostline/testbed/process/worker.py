@@ -14,6 +14,8 @@ from collections.abc import Callable, Collection
 from multiprocessing.connection import Connection, Pipe
 from typing import Any, Protocol
 
+from frostline.logs import start_logging
+
 _PR_SET_PDEATHSIG = 1
 _prctl = ctypes.CDLL(None).prctl
 _MAIN = f"from {__name__} import main; main()"
@@ -100,6 +102,7 @@ def answer(parent: Connection, service: Service) -> None:
 def main() -> None:
     descriptor, parent_id = map(int, sys.argv[1:])
     die_with(parent_id)
+    start_logging()
     parent = Connection(descriptor)
     try:
         make, arguments = parent.recv()

@@ -1,4 +1,4 @@
-"""From a seed to a plain scenario: a small basin, a stack of faults, and more than a window of flights."""
+"""From a seed to a plain scenario: a small basin, a few large faults, and more than a window of flights."""
 
 import math
 import random
@@ -15,8 +15,9 @@ from frostline.audit.torture.terrain import Terrain, draw_shadowed_terrain, draw
 from frostline.audit.torture.traffic import draw_traffic
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, PAYLOAD_BYTES, quorum_of
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.csv_inputs import write_rows
-from frostline.testbed.scenario.resolved import GradeName, stream
+from frostline.testbed.scenario.resolved import GradeName
 
 # Motes, and k. Under half of them are a quorum, and a batch has more than one symbol, as in a real basin.
 _SIZES = ((90, 30), (90, 32), (96, 32), (100, 32), (100, 36), (110, 36), (120, 40), (150, 45))
@@ -48,10 +49,10 @@ def draw(
     window = window_hours or (DEFAULT_WINDOW_HOURS if seed % _WHOLE_WINDOW_EVERY == 1 else short)
     ground, terrain = _draw_ground(motes, k, shadowed, rng)
     write_terrain(folder, terrain, {})
-    roll_calls = draw_roll_calls(window, _LOADED_HOURS * is_loaded, rng)
+    roll_calls = draw_roll_calls(window, _LOADED_HOURS if is_loaded else 0, rng)
     hours = round(roll_calls[-1] + rng.uniform(0.01, 0.5), 2)
     table = {
-        "name": f"{ground}-{motes}-w{window}" + "-loaded" * is_loaded,
+        "name": f"{ground}-{motes}-w{window}" + ("-loaded" if is_loaded else ""),
         "seed": seed,
         "hours": hours,
         "readings_per_hour": k,
@@ -79,7 +80,8 @@ def draw(
 
 
 def _draw_ground(motes: int, k: int, shadowed: bool, rng: random.Random) -> tuple[str, Terrain]:
-    ground, grey = rng.choice(_GROUNDS), rng.random() < 0.15
+    ground = rng.choice(_GROUNDS)
+    grey = rng.random() < 0.15
     if shadowed:
         ground = "square" if ground == "camps" else ground
         grade = rng.choice(_GRADES)
@@ -95,7 +97,8 @@ def _draw_offers(
 ) -> Offers:
     """One mote may take a large share of them. Sensors may be stuck, and give one payload for ever."""
     offers = draw_traffic(rng.choice(("even", "even", "instant", "lull")), positions_m, k, hours, rng)
-    busy, share = schedule.single_mote, rng.choice((0, 0.05, 0.2))
+    busy = schedule.single_mote
+    share = rng.choice((0, 0.05, 0.2))
     stuck = bytes(PAYLOAD_BYTES).hex() if rng.random() < 0.2 else None
     return [(at, busy if rng.random() < share else mote, stuck or payload) for at, mote, payload in offers]
 
@@ -106,10 +109,8 @@ def _with_a_fault_at_a_step(
     """One more fault, or a roll call. It comes last in the file, so that all before it plays as it did."""
     after, until = min(schedule.when(), schedule.when())
     at = min(hour_of_a_step(table, folder, protocol, after, rng), math.floor(table["hours"]))
-    kind, motes = (
-        rng.choice(("roll call", "roll call", "crash", "freeze", "partition", "wipe", "rollback")),
-        schedule.whom(),
-    )
+    kind = rng.choice(("roll call", "roll call", "crash", "freeze", "partition", "wipe", "rollback"))
+    motes = schedule.whom()
     if kind == "roll call":
         flight = {"at": at} | rng.choice(({}, {"briefs": motes}))
         return table | {"flight": [*table["flight"], flight]}

@@ -1,0 +1,199 @@
+"""The monitor, which stops the simulator to look at the motes' flash, and changes nothing by it.
+
+It looks at every seal, as each fault begins and ends, round each flight, and every 72 seconds between. An
+erasure or a change of freshness is undone only by a refill or a round, which take longer than that.
+"""
+
+import math
+from bisect import bisect_right
+from dataclasses import replace
+from itertools import takewhile
+
+import numpy as np
+
+from frostline.audit.finding import Finding
+from frostline.audit.history import History
+from frostline.audit.monitor.blind_search import BlindSetSearch, WatchedReadings
+from frostline.audit.monitor.erasures import Erasures
+from frostline.audit.monitor.holdings import Holdings, StoredBatch
+from frostline.audit.monitor.probe import is_full, rounds_listed, would_be_current
+from frostline.audit.promises.p1_durability import Quarters, bits_of
+from frostline.audit.record import (
+    BOOTS,
+    DATA_LOSSES,
+    HOLDERS_MIN,
+    FaultRow,
+    LedgerRow,
+    Mask,
+    planned_record,
+    read_flights,
+)
+from frostline.formats.survey import HOUR_S
+from frostline.record.ledger import LedgerEntry
+from frostline.testbed.sim.simulator import Simulator
+
+_LOOKS_PER_HOUR = 50
+_JUST_AFTER_HOURS = 1e-9
+_STRUCK = (-1, 0)  # what was last seen of a flash that a fault has just hit
+_FEW = f"promise 1: sealed on fewer than {HOLDERS_MIN} other motes"
+_CONCENTRATED = "promise 1: holders concentrated in one quarter of the basin"
+_BLIND = "promise 2: a quorum could not decode"
+_ERASED = "promise 2: sealed data erased, but not the oldest or not for room"
+_FALSE_COMPLETE = "promise 4: a quorum of current motes lacks a sealed reading"
+
+
+class Monitor:
+    """Make it with `attached_to`, play the simulator, and then ask for the `finding`."""
+
+    def __init__(self, simulator: Simulator) -> None:
+        self._simulator = simulator
+        self._survey = simulator.survey
+        self._record = replace(planned_record(simulator.scenario, self._survey), path=simulator.folder.path)
+        self._see_flights()
+        self._holdings = Holdings(self._survey)
+        self._blind_sets = BlindSetSearch(self._survey, self._record.positions_m, self._holdings)
+        self._erasures = Erasures(self._holdings)
+        times = {at for fault in self._record.faults for at in (fault.at, fault.until)}
+        self._stops = sorted(at + _JUST_AFTER_HOURS for at in {math.inf, *times})
+        self._faults = self._record.faults[::-1]  # those to come, the next one last
+        self._seen = [_STRUCK] * self._survey.deployed  # by mote: its flash's operations, and rounds listed
+        self._corrupted: set[int] = set()
+        self._unscrubbed: set[int] = set()  # those of them that the drone has not visited since
+        self._pool = 0
+        self._first_hour = 0
+        self._finding = Finding("M", "The flash holds what is sealed")
+        self._breaches: dict[str, dict[LedgerRow, str]] = {}  # by kind, each reading's first
+
+    @classmethod
+    def attached_to(cls, simulator: Simulator) -> "Monitor":
+        monitor = cls(simulator)
+        simulator.inspector = monitor
+        simulator.ledger.on_seal = monitor._see_seal
+        return monitor
+
+    @property
+    def _hour(self) -> float:
+        return self._simulator.hour
+
+    def next_look(self) -> float:
+        tick = (math.floor(self._hour * _LOOKS_PER_HOUR + 1e-6) + 1) / _LOOKS_PER_HOUR
+        return min(tick, self._stops[bisect_right(self._stops, self._hour + _JUST_AFTER_HOURS / 2)])
+
+    def see_flight(self) -> None:
+        self._see_flights()
+        self._unscrubbed.difference_update(self._record.flights[-1].current)
+        self.look()
+
+    def finding(self) -> Finding:
+        finding = replace(self._finding, breaches=[])
+        for kind, cases in sorted(self._breaches.items()):
+            unexcused = (row for row in cases if not self._history.knowledge.is_sealed_in_a_split_brain(row))
+            finding.breach(kind, [cases[row] for row in unexcused])
+        if "seals" in (figures := finding.figures):
+            figures.update(searches=self._blind_sets.searches, margin=self._blind_sets.least_margin)
+            finding.margin = (
+                f"{figures['seals']:,} seals on at least {figures['fewest_holders']:,} holders;"
+                f" {figures['margin']:+,} motes to a blind quorum in {figures['searches']:,} searches"
+            )
+        return finding
+
+    def _see_flights(self) -> None:
+        self._record = replace(self._record, flights=read_flights(self._record.path, self._survey))
+        self._history = History(self._record)
+        self._quarters = Quarters(self._record.positions_m, self._history.rosters.retired(math.inf))
+
+    def _see_seal(self, entry: LedgerEntry) -> None:
+        at_s, mote, payload = entry.offer
+        row = LedgerRow(at_s / HOUR_S, mote, payload, "accepted", entry.reading, self._hour, math.inf)
+        self._read_flash()
+        group = self._blind_sets.add(row)
+        self._erasures.note_seal(row)
+        holders = self._holdings.mixers(row.reading) & ~(1 << row.mote)
+        outside, quarter = self._quarters.fewest_outside(holders)
+        self._finding.count("seals")
+        self._finding.least("fewest_holders", holders.bit_count())
+        if holders.bit_count() < HOLDERS_MIN:
+            self._note(_FEW, [row], f"is on {holders.bit_count()}")
+        if 2 * outside < HOLDERS_MIN:
+            self._note(_CONCENTRATED, [row], f"has {outside} outside {quarter}")
+        if len(group.readings) == 1 or group.blind >= self._survey.stripe_quorum - 1:
+            self._search(group, self._counted())
+
+    def look(self) -> None:
+        self._read_flash()
+        if self._first_hour < (first_hour := math.floor(self._hour - self._survey.window_hours)):
+            self._first_hour = first_hour
+            self._blind_sets.forget_before(first_hour)
+        counted = self._counted()
+        has_grown = bits_of(counted) & ~self._pool
+        self._pool = bits_of(counted)
+        if self._blind_sets.note_losses() or has_grown:
+            for group in self._blind_sets.open.values():
+                if self._blind_sets.is_at_risk(group, self._pool):
+                    self._search(group, counted)
+
+    def _read_flash(self) -> None:
+        """A fault may change a flash without adding to its count of operations."""
+        while self._faults and self._faults[-1].at < self._hour - _JUST_AFTER_HOURS / 2:
+            self._note_fault(self._faults.pop())
+        for fault in takewhile(lambda one: one.at < self._hour + _JUST_AFTER_HOURS, reversed(self._faults)):
+            self._note_fault(fault)  # it may be of this very instant, and yet to come
+        mesh = self._simulator.mesh
+        seen = self._seen
+        for mote, flash in enumerate(mesh.flashes):
+            listed = rounds_listed(mesh.cores.get(mote))
+            if seen[mote] != (now := (flash.operations, -1 if listed is None else len(listed))):
+                if given_up := self._holdings.update(mote, flash.snapshot(), listed):
+                    self._see_losses(mote, given_up)
+                seen[mote] = now
+
+    def _see_losses(self, mote: int, given_up: list[StoredBatch]) -> None:
+        if self._seen[mote] != _STRUCK and mote not in self._corrupted:
+            self._finding.count("codewords_erased", len(given_up))
+            for row, flaw in self._erasures.flaws(mote, given_up, is_full(self._simulator, mote)):
+                self._note(_ERASED, [row], flaw)
+            self._finding.figures["copies_erased_in_any_order"] = self._erasures.copies
+        self._erasures.note_loss(mote, given_up)
+
+    def _note_fault(self, fault: FaultRow) -> None:
+        if fault.kind == "corrupt":
+            self._corrupted.update(fault.motes)
+            self._unscrubbed.update(fault.motes)
+        for mote in fault.motes if fault.kind in (*BOOTS, *DATA_LOSSES) else ():
+            self._seen[mote] = _STRUCK
+
+    def _counted(self) -> Mask:
+        """The motes that count towards a quorum, those that are down among them."""
+        counted = ~self._history.excuses.at(self._hour + _JUST_AFTER_HOURS / 2)
+        counted |= self._current_among(~counted)
+        counted[list(self._simulator.runner.faults.dead)] = False
+        return counted
+
+    def _current_among(self, motes: Mask) -> Mask:
+        """A visit would find any damage to a mote's flash, so it is taken for behind until one has looked."""
+        asked = (mote for mote in np.flatnonzero(motes).tolist() if mote not in self._unscrubbed)
+        return self._history.mask([mote for mote in asked if would_be_current(self._simulator, mote)])
+
+    def _search(self, group: WatchedReadings, counted: Mask) -> None:
+        """Promise 2 is owed for the window, and `complete` for all of its oldest hour."""
+        blind_sets = self._blind_sets
+        quorum = self._survey.stripe_quorum
+        blind = blind_sets.blind_among(group, counted)
+        group.searched = bits_of(counted)
+        group.blind = self._history.least_in_a_stripe(blind)
+        self._pool &= group.searched
+        if owed := [row for row in group.readings if row.at >= self._hour - self._survey.window_hours]:
+            blind_sets.least_margin = min(blind_sets.least_margin, quorum - group.blind)
+        if group.blind < quorum:
+            return
+        lacking = [row for row in owed if not blind[row.mote]]
+        self._note(_BLIND, lacking, f"has {group.blind} motes blind to it")
+        blind = blind_sets.blind_among(group, self._current_among(counted))
+        if (size := self._history.least_in_a_stripe(blind)) >= quorum:
+            lacking = [row for row in group.readings if not blind[row.mote]]
+            self._note(_FALSE_COMPLETE, lacking, f"has {size} current motes blind to it")
+
+    def _note(self, kind: str, rows: list[LedgerRow], what: str) -> None:
+        for row in rows:
+            case = f"at hour {self._hour:.4f}, {row.reading}, sealed at hour {row.sealed_at:.3f}, {what}"
+            self._breaches.setdefault(kind, {}).setdefault(row, case)

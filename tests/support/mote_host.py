@@ -1,0 +1,212 @@
+"""One real mote, driven by hand or by a recorded trace of its inputs.
+
+A mote is a function of its flash, its randomness and its inputs. So a trace recorded in a small mesh takes a
+new mote to any state of a real round, with no need of the other 63.
+"""
+
+import random
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import Any, NamedTuple
+
+from frostline.drone.dump import take_all
+from frostline.drone.index_cache import IndexCache
+from frostline.drone.rosters import Rosters
+from frostline.drone.verdicts import window_start_s
+from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
+from frostline.formats.answer import NONCE_BYTES, Answer, AnswerFile, FlightId
+from frostline.formats.frames import Message, open_frame, pack_frame
+from frostline.formats.roster import Roster
+from frostline.formats.survey import FRAME_BYTES, MoteConfig
+from frostline.formats.visit import in_pieces
+from frostline.mote.mote import Mote
+from frostline.mote.ports import Flash, MoteFactory, ReadingEvent
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.time.clock import LAST_S
+from frostline.testbed.flash import MemoryFlash, deployed
+from tests.support.small_mesh import SURVEY
+
+PAYLOAD = bytes(range(64))
+
+
+def blank(kind: Any, **fields: object) -> Any:
+    """A message that is all zeros but for these fields."""
+    return kind(**{name: annotation() for name, annotation in kind.__annotations__.items()} | fields)
+
+
+class _OneKey(NamedTuple):
+    """As much of a survey as a visit needs."""
+
+    config: MoteConfig
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.config, name)
+
+    def key_of(self, mote: int) -> bytes:
+        return self.config.own_key
+
+
+def call_on(
+    ask: Callable[[bytes], list[bytes]],
+    config: MoteConfig,
+    now_s: float,
+    rosters: Rosters | None = None,
+    tries: int = 1,
+) -> Any:
+    """A visit at that true time. It takes all, and returns the `AnswerFile` if the mote answers."""
+    survey: Any = _OneKey(config)
+    rosters = rosters or Rosters.at_deployment(config.deployed)
+    context = VisitContext(survey, rosters, lambda: now_s, window_start_s(survey, now_s), tries)
+    business = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), IndexCache())
+    return run_dialogue(visit_mote(context, config.mote, business), ask)
+
+
+def pull(mote: Mote, config: MoteConfig, clock_s: float) -> Answer:
+    """Like any visit it tells the time, which is taken to be the mote's own."""
+    file = call_on(lambda frame: list(mote.handle_request(frame, clock_s)), config, max(clock_s, 0))
+    assert file, "the mote did not answer the drone"
+    return file.body.unpack()
+
+
+class MoteHost:
+    """Hosts one mote, and fails the test if it overfills a frame or leaves its timer in the past."""
+
+    def __init__(
+        self,
+        flash: Flash | None = None,
+        clock_s: float = 0.0,
+        config: MoteConfig | None = None,
+        protocol: str = DEFAULT_PROTOCOL,
+        rng: random.Random | None = None,
+    ) -> None:
+        self.flash = flash or MemoryFlash(deployed())
+        self.clock_s = clock_s
+        self.config = config or SURVEY.config_of(0)
+        self.mote = Mote(self.config, self.flash, rng or random.Random(clock_s), clock_s, protocol)
+        self.sent: list[bytes] = []
+        self.notices: list[ReadingEvent] = []
+        self._protocol = protocol
+        self._collect()
+
+    def reboot(self, down_s: float = 1.0) -> "MoteHost":
+        self.flash.cut_power(random.Random(self.clock_s))
+        return MoteHost(self.flash, self.clock_s + down_s, self.config, self._protocol)
+
+    def call(self, method: str, *arguments: object) -> Any:
+        try:
+            result = getattr(self.mote, method)(*arguments, self.clock_s)
+            return (b"".join(result) or None) if method == "handle_request" else result
+        finally:
+            self._collect()
+
+    def wait(self, seconds: float) -> None:
+        self.wait_until(self.clock_s + seconds)
+
+    def wait_until(self, clock_s: float) -> None:
+        rings = 0
+        while (alarm_s := self.mote.wake_at_s) < clock_s:
+            rings = rings + 1 if alarm_s <= self.clock_s else 0
+            assert rings < 5, "the alarm rings again and again at one instant"
+            self.clock_s = max(self.clock_s, alarm_s)
+            self.call("handle_timer")
+        self.clock_s = max(self.clock_s, clock_s)
+
+    def play(self, events: Iterable["Input"]) -> None:
+        for method, arguments, clock_s in events:
+            self.wait_until(clock_s)
+            self.call(method, *arguments)
+
+    def jump(self, seconds: float) -> None:
+        """The clock jumps, or the mote slept: it cannot tell which."""
+        self.clock_s += seconds
+        self.call("handle_timer")
+
+    def offer(self, payload: bytes = PAYLOAD) -> str:
+        return self.call("submit_reading", payload)
+
+    def hear(self, sender: int, message: Message) -> None:
+        self.call(
+            "receive_frame", sender, pack_frame(self.config.mesh_key, self.round_name, sender, 0, message)
+        )
+
+    def said(self, kind: type) -> list[Any]:
+        opened = (
+            open_frame(self.config.mesh_key, self.round_name, self.config.mote, frame) for frame in self.sent
+        )
+        return [message for message, _ in filter(None, opened) if isinstance(message, kind)]
+
+    def ask(self, frame: bytes) -> list[bytes]:
+        return in_pieces(self.call("handle_request", frame) or b"", FRAME_BYTES)
+
+    def visit(self, now_s: float | None = None, rosters: Rosters | None = None) -> AnswerFile:
+        """All that it has, as the drone judges it. True time is the host's clock, unless it is given."""
+        now_s = min(max(self.clock_s, 0), LAST_S - 1) if now_s is None else now_s
+        file = call_on(self.ask, self.config, now_s, rosters)
+        assert file, "the mote did not answer the drone"
+        return file
+
+    def pull(self) -> Answer:
+        return self.visit().body.unpack()
+
+    def brief(self, now_s: float, roster: Roster | None = None) -> None:
+        """A visit from a drone that knows of no roster but this."""
+        self.visit(now_s, roster and Rosters(roster))
+
+    def tell_time(self, now_s: float) -> None:
+        """What a visit does to the clock, without the visit."""
+        self.call("handle_timer")
+        self.mote.freshness.synchronise(self.mote.clock.sample(), now_s, now_s)
+
+    @property
+    def round_name(self) -> bytes:
+        return self.mote.radio.round_name
+
+    def _collect(self) -> None:
+        for frame in self.mote.outbox:
+            assert len(frame) <= FRAME_BYTES, f"a frame of {len(frame)} bytes"
+        self.sent += self.mote.outbox
+        self.notices += self.mote.notices
+        self.mote.outbox.clear()
+        self.mote.notices.clear()
+
+
+class Input(NamedTuple):
+    """One call on a mote."""
+
+    method: str
+    arguments: tuple[Any, ...]
+    clock_s: float
+
+
+class InputTrace(NamedTuple):
+    """One life of one mote."""
+
+    boot: Callable[[], MoteHost]
+    events: list[Input]
+
+
+def recorder(traces: list[InputTrace]) -> MoteFactory:
+    """Makes real motes that each add a trace to the list."""
+
+    def make(
+        config: MoteConfig, flash: MemoryFlash, rng: random.Random, clock_s: float, protocol: str
+    ) -> Mote:
+        snapshot, seed = flash.snapshot(), rng.random()
+        trace = InputTrace(
+            lambda: MoteHost(MemoryFlash(snapshot), clock_s, config, protocol, random.Random(seed)), []
+        )
+        traces.append(trace)
+        mote = Mote(config, flash, random.Random(seed), clock_s, protocol)
+
+        def recording(method: str, real: Callable[..., Any]) -> Callable[..., Any]:
+            def call(*arguments: Any) -> Any:
+                trace.events.append(Input(method, arguments[:-1], arguments[-1]))
+                return real(*arguments)
+
+            return call
+
+        for method in "receive_frame", "handle_timer", "submit_reading", "handle_request":
+            setattr(mote, method, recording(method, getattr(mote, method)))
+        return mote
+
+    return make
