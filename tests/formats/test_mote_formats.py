@@ -9,14 +9,17 @@ from frostline.errors import Malformed
 from frostline.formats.frames import (
     CODED_BYTES,
     FRAGMENT_BYTES,
+    HELPERS_MAX,
     KINDS,
     Coded,
     Decision,
+    Detour,
     Fragment,
     Hello,
     kind_of,
     open_frame,
     pack_frame,
+    pack_inner,
 )
 from frostline.formats.records import RECORDS, FlashRecord, OutcomeRecord
 from frostline.formats.survey import FRAME_BYTES
@@ -32,7 +35,7 @@ def test_a_frame_comes_back_as_it_went_unless_it_is_too_long(kind: type) -> None
     for sequence in range(300):
         message = invent(rng, kind, [0])
         if kind is Coded:
-            message = message._replace(number=message.number % 128)
+            message = message._replace(number=message.number % 64, is_repeated=message.number & 64 > 0)
         frame = pack_frame(KEY, ROUND, 7, sequence, message)
         opened = open_frame(KEY, ROUND, 7, frame)
         if len(frame) > FRAME_BYTES:
@@ -42,8 +45,10 @@ def test_a_frame_comes_back_as_it_went_unless_it_is_too_long(kind: type) -> None
             assert type(opened[0]) is kind_of(frame) is kind
 
 
-def test_full_codewords_and_pieces_fill_a_frame_exactly() -> None:
-    for message in Coded(41, bytes(CODED_BYTES)), Fragment(41, bytes(FRAGMENT_BYTES)):
+def test_a_full_codeword_fills_a_frame_exactly_and_so_does_a_fragment_on_the_longest_detour() -> None:
+    fragment = pack_inner(Fragment(41, bytes(FRAGMENT_BYTES)))
+    detour = Detour.along(127, 29_999, HELPERS_MAX, (16_383,) * (HELPERS_MAX + 1), fragment)
+    for message in Coded(41, bytes(CODED_BYTES)), detour:
         assert len(pack_frame(KEY, ROUND, 7, 0, message)) == FRAME_BYTES
 
 

@@ -104,6 +104,8 @@ class _Siege:
             return sender, {"random": noise, "mutated": mutate(rng, frame), "replayed": frame}[way]
         while True:
             sender, message = self._hostile_message()
+            if rng.random() < 0.1 and not isinstance(message, Coded):
+                sender, message = self._by_detour(sender, message)
             frame = pack_frame(key, name, sender, rng.randrange(256), message)
             if rng.random() < 0.1:
                 frame = sign_frame(key, name, sender, mutate(rng, frame[: -frames.MAC_BYTES]) or b"\0")
@@ -111,6 +113,17 @@ class _Siege:
                 self._reached[type(message).__name__] += 1
                 return sender, frame
             self._last = None
+
+    def _by_detour(self, origin: int, message: Message) -> tuple[int, Message]:
+        """It ends at the mote, passes through it, or is a search that it may extend."""
+        rng = self._rng
+        likely = [self._desk.config.mote] * 8 + [sender for sender, _ in self._recent]
+        target, *helpers = rng.choices(likely, k=rng.randint(1, 4))
+        route = origin, *helpers
+        inner = frames.pack_inner(message)
+        return rng.choice(route), frames.Detour.along(
+            rng.randrange(128), target, rng.randrange(8), route, inner
+        )
 
     def _hostile_message(self) -> tuple[int, Message]:
         rng, host = self._rng, self._desk
@@ -131,5 +144,5 @@ class _Siege:
 
 
 def _fit(message: Message) -> Message:
-    """A Coded frame has seven bits for its number."""
+    """A Coded frame has seven bits for its number and its flag."""
     return message._replace(number=message.number % 128) if isinstance(message, Coded) else message

@@ -110,7 +110,7 @@ def test_a_flight_in_frames_goes_on_until_it_has_enough_of_every_stripe(tmp_path
     survey = simulator.survey
     flown = fly(real(simulator), tmp_path, sorted(range(survey.deployed), key=survey.stripe_of))
     assert flown.verdicts == {"complete"}
-    assert len(flown.sortie.visits) == 200 + survey.stripe_quorum
+    assert len(flown.flight.visits) == 200 + survey.stripe_quorum
     sealed = {entry.reading for entry in simulator.ledger if entry.sealed_at_s}
     assert sealed and sealed <= {reading.reading for reading in flown.readings}
 

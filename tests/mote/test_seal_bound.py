@@ -13,7 +13,7 @@ from frostline.formats.survey import Survey, quorum_of
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.guided import FULL_RANK, Guided
 from frostline.mote.protocols import PROTOCOLS
-from frostline.mote.seal_bound import backed_needed, blind_at_full_rank, fewest_holders
+from frostline.mote.seal_bound import backed_needed, blind_at_full_rank, blind_with_rows, fewest_holders
 
 
 def largest_blind_set(vectors: list[bytes]) -> int:
@@ -61,6 +61,18 @@ def test_no_hyperplane_holds_more_guided_codewords_than_the_bound(overheard: int
     found = largest_blind_set(vectors)
     assert found <= Guided.blind_max(motes, BatchShape(generation_size, 1), motes_per_row)
     assert overheard or found == (generation_size - 1) * motes_per_row
+
+
+@pytest.mark.parametrize("rows_each", [1, 2, 3])
+def test_a_mote_that_is_due_several_rows_is_blind_by_design_in_fewer_hyperplanes(rows_each: int) -> None:
+    motes, generation_size, group, rng = 48, 4, 8, random.Random(1)
+    vectors = []
+    for index in range(motes):
+        rows = outer.vectors(outer.RowRange(index // group, rows_each), motes // group, generation_size)
+        vectors.append(combine(bytes(rng.randint(1, 255) for _ in range(rows_each)), rows))
+    by_design = (generation_size - rows_each) * group
+    bound = blind_with_rows(motes, generation_size, group, rows_each, 1)
+    assert by_design <= largest_blind_set(vectors) <= bound <= by_design + 2 * group
 
 
 @pytest.mark.parametrize("protocol", PROTOCOLS)

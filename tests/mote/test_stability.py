@@ -3,15 +3,26 @@
 from collections import Counter
 from itertools import pairwise
 from pathlib import Path
+from random import Random
 
 import pytest
 
-from frostline.formats.frames import STARVED_AT_A_NECK, Decision, Outcome, SubtreeReport, TreeBeacon
+from frostline.formats.frames import (
+    STARVED_AT_A_NECK,
+    Assignment,
+    Decision,
+    Outcome,
+    RankReport,
+    SubtreeReport,
+    TreeBeacon,
+)
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.mote.disseminate.base import Branch, Peers
 from frostline.mote.disseminate.guided import Guided, _layout
 from frostline.mote.events import DeferReason
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.root import Root
+from frostline.mote.time.timers import Timers
 from tests.support.mote_host import MoteHost, blank
 from tests.support.roots import decide, root_of
 from tests.support.small_mesh import breaches, small_mesh
@@ -71,18 +82,45 @@ def test_a_mote_starts_no_round_beyond_its_rate_limit() -> None:
     assert host.said(TreeBeacon)
 
 
-def test_harsh_ground_takes_about_one_round_an_hour(tmp_path: Path) -> None:
+@pytest.mark.parametrize("protocol", [DEFAULT_PROTOCOL, "beacons"])
+def test_harsh_ground_takes_about_one_round_an_hour(tmp_path: Path, protocol: str) -> None:
     ground = {"basin": {"motes": 600}, "radio": {"shadowing": "harsh"}, "readings_per_hour": 160}
-    simulator = small_mesh(tmp_path, DEFAULT_PROTOCOL, **ground, hours=4)
+    simulator = small_mesh(tmp_path, protocol, **ground, hours=4)
     simulator.run()
     rounds = Counter(len(core.store.rounds) for core in simulator.mesh.cores.values())
     assert rounds.most_common(1)[0][0] <= 5
     assert all(entry.sealed_at_s for entry in simulator.ledger if entry.offer.at_s < 2.5 * HOUR_S)
 
 
-def test_sealing_goes_on_while_links_fade(tmp_path: Path) -> None:
-    """Every round loses several links of its tree."""
-    fade = {"at": 0.3, "until": 6, "kind": "fade", "chance": 0.2, "minutes": 5}
-    ground = {"basin": {"motes": 300}, "radio": {"neighbours": 14, "loss": 0.1}, "readings_per_hour": 80}
+@pytest.mark.parametrize(
+    ("radio", "chance", "minutes"),
+    [({"neighbours": 14, "loss": 0.1}, 0.2, 5), ({"shadowing": "rough"}, 0.3, 1)],
+    ids=["discs", "rough"],
+)
+def test_sealing_goes_on_while_links_fade(tmp_path: Path, radio: dict, chance: float, minutes: float) -> None:
+    """Every round loses several links of its tree. On rough ground some have no short way round."""
+    fade = {"at": 0.3, "until": 6, "kind": "fade", "chance": chance, "minutes": minutes}
+    ground = {"basin": {"motes": 300}, "radio": radio, "readings_per_hour": 80}
     small_mesh(tmp_path, DEFAULT_PROTOCOL, **ground, hours=6, fault=[fade], flight=[{"at": 5.9}]).run()
     assert not breaches(tmp_path)
+
+
+def _ignore(*arguments: object) -> None:
+    pass
+
+
+def test_a_relay_whose_peer_has_faded_takes_only_the_batches_that_it_has_room_for() -> None:
+    """Batches 0 to 2 come from mote 1, and the rest are its own. Nobody acknowledges any."""
+    host, shape = MoteHost(config=FULL_SIZE), Guided.shape(FULL_SIZE)
+    assignment = blank(Assignment, indexed=3_000, batches=7, motes_per_row=23, slot_steps=5, is_fading=1)
+    branches = {1: Branch(1, 1_500, 1_500, 0b111), 2: Branch(1_501, 1_499, 1_499, 0)}
+    peers = Peers(branches, False, _ignore, _ignore, _ignore, ())
+    relay = Guided(shape, Random(1), host.mote.radio, Timers(host.mote.clock), assignment, peers)
+    refusals = []
+    for number in range(3, 7):
+        relay.launch(number, bytes(shape.generation_size * shape.symbol_bytes))
+        refusals.append(relay.rank_report().refused & 0b111)
+    assert refusals == [0, 0, 0b110, 0b111]
+    relay.on_rank_report(1, RankReport(0b1111000, 0, ()))
+    relay.on_rank_report(2, RankReport(0b0011000, 0, ()))
+    assert not relay.rank_report().refused
