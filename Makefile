@@ -3,7 +3,7 @@ BIN := .venv/bin
 PIP := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
 PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 
-.PHONY: setup compiled demo lint test blackbox torture torture-aimed model fuzz peers scale clean
+.PHONY: setup compiled demo lint quick test blackbox torture torture-aimed model fuzz peers scale clean
 
 setup: .venv/ready compiled
 
@@ -38,8 +38,11 @@ lint: .venv/ready
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: lint setup
-	$(PYTEST)
+quick: .venv/ready
+	$(PYTEST) -m "not slow"
+
+test: lint quick compiled
+	$(PYTEST) -m slow
 
 torture: setup
 	$(BIN)/frostline torture --seeds 1..1000
