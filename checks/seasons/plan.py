@@ -5,7 +5,7 @@ import json
 import math
 from dataclasses import dataclass, field
 
-from checks.program import call, write_table
+from checks.program import PATIENCE_S, call, write_table
 from checks.record import read_run
 
 SPACING_M = 50
@@ -88,5 +88,6 @@ class Plan:
         return folder / "scenario.toml"
 
     def play(self, folder, command, *options):
-        call(command, self.write(folder), "--out", folder / "run", *options)
+        timeout_s = 3600 if self.is_large else PATIENCE_S
+        call(command, self.write(folder), "--out", folder / "run", *options, timeout_s=timeout_s)
         return read_run(folder / "run", self)
