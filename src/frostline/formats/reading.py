@@ -47,10 +47,6 @@ def describe_reading(raw: bytes) -> tuple[str, int, float, bytes]:
     return name, source, float(int.from_bytes(tick) * TICK_S), payload
 
 
-def stamp_of(raw: bytes) -> int:
-    return int.from_bytes(raw[_HEAD_BYTES:_PAYLOAD_START]) * TICK_S
-
-
 def source_of(raw: bytes) -> int:
     return int.from_bytes(raw[:_HEAD_BYTES]) >> SALT_BITS
 

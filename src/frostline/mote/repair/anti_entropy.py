@@ -114,14 +114,14 @@ class AntiEntropy:
         else:
             self._sweep.is_outdated = True
 
-    def hear_neighbour_gained(self) -> None:
+    def on_neighbour_gained(self) -> None:
         if not self.is_complete:
             self.start(_SWEEP_GAP_S / 3)  # others nearby may be about to finish too
 
-    def hear_summary_request(self, sender: int, request: SummaryRequest) -> None:
+    def on_summary_request(self, sender: int, request: SummaryRequest) -> None:
         self._server.send_summary(sender, request, self.is_complete)
 
-    def hear_copy_request(self, sender: int, request: CopyRequest) -> None:
+    def on_copy_request(self, sender: int, request: CopyRequest) -> None:
         self._server.send_copies(sender, request)
 
     def _begin_sweep(self) -> None:
@@ -160,7 +160,7 @@ class AntiEntropy:
         self._sweep.peers.remove(self._peer)
         self._request_page()
 
-    def hear_summary(self, sender: int, summary: Summary) -> None:
+    def on_summary(self, sender: int, summary: Summary) -> None:
         if summary.to != self._config.mote:
             return
         if summary.stripe != self._config.stripe:
@@ -226,7 +226,7 @@ class AntiEntropy:
     def _send_copy_request(self) -> None:
         self._radio.send(CopyRequest(self._peer, *_name(self._page[0]), self._requested))
 
-    def hear_copy(self, sender: int, copy: Copy) -> None:
+    def on_copy(self, sender: int, copy: Copy) -> None:
         if has_frames_to_spare(self._radio):
             self._proxy.return_copy(sender, copy)
         if self._machine.state is not RepairState.COPYING or sender != self._peer:
