@@ -108,5 +108,5 @@ def test_at_any_size_a_round_can_seal_with_two_thirds_of_a_quorum_silent(reading
 
 def test_guests_count_towards_forty_holders_but_towards_no_majority_and_no_quorum() -> None:
     assert backed_needed(90, 50, 37, 10) == 43
-    assert backed_needed(90, 50, 37, 10, guests=40) == 26
-    assert backed_needed(90, 50, 37, 20, guests=40) == 34
+    assert backed_needed(90, 50, 37, 10, non_voting=40) == 26
+    assert backed_needed(90, 50, 37, 20, non_voting=40) == 34

@@ -5,7 +5,7 @@ members without a backed codeword and the largest blind set of those with one ar
 A field of some `degree` has 256 to that power elements.
 
 A codeword holds a reading only if it has weight on its symbols, and a random coefficient may be zero.
-So a mote draws its stored mix until it is *dense*, with no zero, where that costs the bound next to nothing.
+So a mote recodes until its codeword is *dense*, with no zero, where that costs the bound next to nothing.
 Elsewhere a seal takes a few spare holders.
 """
 
@@ -37,7 +37,7 @@ def spare_holders(generation_size: int, degree: int) -> int:
 def most_by_chance(motes: int, log_hyperplanes: float, generation_size: int, degree: int) -> int:
     """How many motes fall in the best of so many hyperplanes, when each does so once in the field's size.
 
-    To draw again until a mix is dense makes any hyperplane likelier, by at most the share of draws refused.
+    To draw again until a row is dense makes any hyperplane likelier, by at most the share of draws refused.
     """
     log_odds = degree * _FIELD + (
         log(1 - generation_size / 256**degree) if is_dense(generation_size, degree) else 0
@@ -54,7 +54,7 @@ def log_hyperplanes(dimensions: int, degree: int) -> float:
 
 @lru_cache(maxsize=64)
 def blind_at_full_rank(motes: int, generation_size: int, degree: int = 1) -> int:
-    """The largest blind set when each mote stores its own random mix of the whole batch."""
+    """The largest blind set when each mote stores its own random combination of the whole batch."""
     return (
         0
         if generation_size == 1
@@ -95,21 +95,22 @@ def widest_batch(deployed: int, quorum: int, readings_per_hour: int, most: int, 
 
 
 def usual_slack(quorum: int) -> int:
-    """How many motes may fail between a round's census and its count, and still leave it sealed."""
+    """How many motes may fail between a round's reports and its votes, and still leave it sealed."""
     return 4 + quorum // 100
 
 
-def fewest_holders(in_service: int, roster: int, spare: int = 0, guests: int = 0) -> int:
+def fewest_holders(in_service: int, roster: int, spare: int = 0, non_voting: int = 0) -> int:
     """How many members: most of the roster, so that a roll call can close it, and enough for promise 1.
 
-    That asks for forty others, twenty of them outside any quarter of the basin. Guests will do for those.
+    That asks for forty others, twenty of them outside any quarter of the basin.
+    Non-voting motes will do.
     """
     spread = max(HOLDERS_MIN + 1, in_service // 4 + HOLDERS_MIN // 2 + 1 + spare)
-    return max(roster // 2 + 1, spread - guests)
+    return max(roster // 2 + 1, spread - non_voting)
 
 
 def backed_needed(
-    in_service: int, roster: int, quorum: int, blind: int, spare: int = 0, guests: int = 0
+    in_service: int, roster: int, quorum: int, blind: int, spare: int = 0, non_voting: int = 0
 ) -> int:
     """How many members must hold a backed codeword of a batch for it to seal (promises 1 and 2)."""
-    return max(roster - quorum + blind + 1, fewest_holders(in_service, roster, spare, guests))
+    return max(roster - quorum + blind + 1, fewest_holders(in_service, roster, spare, non_voting))
