@@ -15,7 +15,7 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.faults import KINDS
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
-from tests.testbed.toys import Beacon
+from tests.support.stub_motes import Beacon
 
 PLAY = partial(in_simulator, protocol=DEFAULT_PROTOCOL)
 

@@ -9,7 +9,7 @@ from click.testing import CliRunner
 
 from frostline.cli.main import frostline
 from frostline.testbed.scenario.schema import write_scenario
-from tests.testbed.toys import scenario
+from tests.support.stub_motes import scenario
 
 
 def say(*words: object) -> str:

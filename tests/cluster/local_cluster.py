@@ -17,8 +17,8 @@ from frostline.testbed.cluster.merge import Merge
 from frostline.testbed.cluster.observer import LOG_NAME
 from frostline.testbed.scenario.resolve import load_scenario
 from frostline.testbed.scenario.schema import write_scenario
-from tests.testbed.puppets import GIVE_UP_S, wait_until
-from tests.testbed.toys import scenario
+from tests.support.process_rig import GIVE_UP_S, wait_until
+from tests.support.stub_motes import scenario
 
 OBSERVER = -1  # in place of a host's index
 

@@ -24,8 +24,8 @@ from frostline.testbed.cluster.config import make_secret
 from frostline.testbed.cluster.events import AnswersStored, Incarnation, Landed, Metered, Reported
 from frostline.testbed.scenario.schema import write_scenario
 from tests.cluster.local_cluster import OBSERVER, LocalCluster
-from tests.testbed.puppets import GIVE_UP_S, wait_until
-from tests.testbed.toys import RECORD_BYTES, Beacon, rows, scenario
+from tests.support.process_rig import GIVE_UP_S, wait_until
+from tests.support.stub_motes import RECORD_BYTES, Beacon, rows, scenario
 
 FLIGHTS = "frostline.testbed.cluster.flights"
 

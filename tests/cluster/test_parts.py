@@ -16,8 +16,8 @@ from frostline.testbed.process import machine, wire
 from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.worker import Worker
 from frostline.testbed.scenario.resolve import resolve_scenario
-from tests.testbed.puppets import GIVE_UP_S
-from tests.testbed.toys import scenario
+from tests.support.process_rig import GIVE_UP_S
+from tests.support.stub_motes import scenario
 
 KEY = bytes(range(32))
 

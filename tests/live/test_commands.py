@@ -11,8 +11,8 @@ import pytest
 from frostline.errors import UserError
 from frostline.testbed.live import LiveMesh, control
 from frostline.testbed.live.folder import home_of
-from tests.live.meshes import frostline, live_mesh
-from tests.testbed.toys import rows
+from tests.support.live_mesh import frostline, live_mesh
+from tests.support.stub_motes import rows
 
 
 @pytest.fixture(scope="module")

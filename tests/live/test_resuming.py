@@ -15,11 +15,14 @@ from pathlib import Path
 import pytest
 
 from frostline.errors import UserError
+from frostline.record.events import FaultBegan
+from frostline.record.run_folder import RunFolder
 from frostline.testbed.live import LiveMesh, NotAccepted
 from frostline.testbed.live.control import socket_address
-from tests.live.meshes import kill, live_mesh, processes_of
-from tests.testbed.puppets import GIVE_UP_S, state_of, wait_until
-from tests.testbed.toys import rows
+from frostline.testbed.live.folder import read_checkpoint
+from tests.support.live_mesh import kill, live_mesh, processes_of
+from tests.support.process_rig import GIVE_UP_S, state_of, wait_until
+from tests.support.stub_motes import rows
 
 
 @pytest.mark.parametrize("stop", [LiveMesh.down, kill])
@@ -53,6 +56,18 @@ def test_time_flash_faults_and_meters_carry_on(tmp_path: Path, stop: Callable[[L
     assert [row["kind"] for row in faults] == ["destroy", "freeze", "partition", "skew", *["crash"] * 3]
     assert float(faults[1]["at"]) == pytest.approx(frozen.at)
     assert [row["outcome"] for row in rows(tmp_path, "ledger.csv")] == ["accepted", "refused", "accepted"]
+
+
+def test_a_fault_that_was_recorded_but_not_yet_applied_is_applied_on_resuming(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, hour_seconds=60) as mesh:
+        mesh.inject("wipe", motes=[0], for_hours=0)
+        for mote in 0, 1:
+            mesh.submit(mote, b"written")
+        kill(mesh)
+        saved = read_checkpoint(mesh.run)
+        RunFolder(mesh.run).add(FaultBegan(saved.horizon_s, 1, "wipe", (1,), saved.horizon_s, {}))
+        mesh.up()
+    assert [b"written" in (mesh.run / f"flash/{mote}.bin").read_bytes() for mote in (0, 1)] == [True, False]
 
 
 def test_a_battery_is_not_refilled_by_a_restart(tmp_path: Path) -> None:
@@ -102,13 +117,13 @@ def test_the_ledger_and_the_flash_agree_after_kills_under_load(tmp_path: Path) -
 
 def test_motes_that_are_killed_together_all_boot_again_even_with_no_flash_file(tmp_path: Path) -> None:
     with live_mesh(tmp_path) as mesh:
-        _warden, nursery, *motes, _shard = before = processes_of(mesh)
-        os.kill(nursery, signal.SIGSTOP)  # so that it finds them dead all at once
+        _daemon, fork_server, *motes, _shard = before = processes_of(mesh)
+        os.kill(fork_server, signal.SIGSTOP)  # so that it finds them dead all at once
         for process in motes[:3]:
             os.kill(process, signal.SIGKILL)
         wait_until(lambda: not any(map(state_of, motes[:3])))
         (tmp_path / "run" / "flash" / "0.bin").unlink()
-        os.kill(nursery, signal.SIGCONT)
+        os.kill(fork_server, signal.SIGCONT)
         wait_until(lambda: len(set(processes_of(mesh)) - set(before)) == 3)
         assert mesh.submit(0, b"again").id
         mesh.down()
@@ -116,7 +131,7 @@ def test_motes_that_are_killed_together_all_boot_again_even_with_no_flash_file(t
     assert faults == [("0", "crash"), ("0", "wipe"), ("1", "crash"), ("2", "crash")]
 
 
-def test_a_dying_warden_whose_socket_still_listens_is_not_taken_for_alive(tmp_path: Path) -> None:
+def test_a_dying_daemon_whose_socket_still_listens_is_not_taken_for_alive(tmp_path: Path) -> None:
     with live_mesh(tmp_path) as mesh, socket.socket(socket.AF_UNIX) as dying, ThreadPoolExecutor() as pool:
         kill(mesh)
         (mesh.run / "live/socket").unlink()
@@ -130,7 +145,7 @@ def test_a_dying_warden_whose_socket_still_listens_is_not_taken_for_alive(tmp_pa
         assert mesh.submit(0, b"resumed").id
 
 
-def test_a_mote_that_is_killed_boots_again_and_the_death_of_a_relay_is_told(tmp_path: Path) -> None:
+def test_a_mote_that_is_killed_boots_again_and_the_death_of_a_shard_is_told(tmp_path: Path) -> None:
     with live_mesh(tmp_path) as mesh:
         before = processes_of(mesh)
         os.kill(before[2], signal.SIGKILL)
@@ -138,18 +153,18 @@ def test_a_mote_that_is_killed_boots_again_and_the_death_of_a_relay_is_told(tmp_
         mesh.submit(0, b"back")
         os.kill(before[-1], signal.SIGKILL)
         wait_until(lambda: not state_of(before[0]))
-        assert mesh.status().failure == "the relay process was killed by SIGKILL"
+        assert mesh.status().failure == "the channel shard process was killed by SIGKILL"
         assert mesh.up().motes_up == 4
         mesh.down()
     assert [row["mote"] for row in rows(tmp_path, "faults.csv")] == ["0", "0", "1", "2", "3"]
 
 
-def test_several_ups_at_once_start_one_warden_and_sigterm_finishes_the_folder(tmp_path: Path) -> None:
+def test_several_ups_at_once_start_one_daemon_and_sigterm_finishes_the_folder(tmp_path: Path) -> None:
     with live_mesh(tmp_path) as mesh, ThreadPoolExecutor(3) as operators:
         mesh.down()
-        [warden] = {status.process for status in operators.map(lambda _: mesh.up(), range(3))}
+        [daemon] = {status.process for status in operators.map(lambda _: mesh.up(), range(3))}
         assert not (mesh.run / "run.json").exists()
-        os.kill(warden, signal.SIGTERM)
-        wait_until(lambda: not state_of(warden))
+        os.kill(daemon, signal.SIGTERM)
+        wait_until(lambda: not state_of(daemon))
         assert (mesh.run / "run.json").exists()
         assert not mesh.status().failure

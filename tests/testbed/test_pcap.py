@@ -13,7 +13,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import FRAME_BYTES, MOTES_MAX
 from frostline.testbed.pcap import capture, mac_frame
 from frostline.testbed.scenario.schema import write_scenario
-from tests.testbed.toys import rows, scenario
+from tests.support.stub_motes import rows, scenario
 
 needs_tshark = pytest.mark.skipif(not shutil.which("tshark"), reason="tshark is not installed")
 

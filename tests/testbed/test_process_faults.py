@@ -11,13 +11,15 @@ from pathlib import Path
 
 import pytest
 
-from frostline.formats.survey import FLASH_BYTES, HOUR_S
+from frostline.formats.survey import HOUR_S
+from frostline.formats.visit import PAGE_BYTES
 from frostline.mote.ports import ReadingEvent
+from frostline.record.run_folder import refresh_views
 from frostline.testbed.process import wire
 from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.worker import RunFailed
-from tests.testbed.puppets import RATE, Rig, puppet_rig, state_of, wait_until
-from tests.testbed.toys import rows
+from tests.support.process_rig import RATE, Rig, puppet_rig, state_of, wait_until
+from tests.support.stub_motes import rows
 
 
 @pytest.fixture
@@ -70,7 +72,7 @@ def test_a_brown_out_tears_a_write_and_is_recorded_when_it_came(rig: Rig, tmp_pa
         if torn := rig.ask(1, "flash", "read", 4096 * block, 100) not in (bytes(100), b"\xff" * 100):
             break
     assert torn
-    rig.folder.refresh()
+    refresh_views(tmp_path / "run")
     assert armed_s <= float(rows(tmp_path, "faults.csv")[-1]["at"]) * HOUR_S <= cut_s
 
 
@@ -188,7 +190,7 @@ def test_a_lost_reply_and_a_lost_notice_cost_only_time(rig: Rig) -> None:
     lose_next(rig, wire.NOTICE)
     wait_until(lambda: rig.rpc.listen(0.1) or (replies and rig.notices))
     assert [reply and reply.body for reply in replies] == [b"reading".hex().encode()]
-    assert wire.unpack_notice(rig.notices[0])[2] == (b"reading".hex(), "sealed")
+    assert rig.notices[0].event == (b"reading".hex(), "sealed")
     assert rig.ask(1, "diary") == [b"reading"]
 
 
@@ -203,12 +205,11 @@ def test_an_offer_is_not_repeated_to_a_mote_that_has_rebooted(rig: Rig) -> None:
     assert replies == [None]
 
 
-def test_an_answer_as_large_as_the_flash_survives_a_lost_piece(rig: Rig) -> None:
-    image = random.Random(1).randbytes(FLASH_BYTES)
-    for start in range(0, FLASH_BYTES, 32_768):
-        rig.ask(1, "write", start, image[start : start + 32_768])
+def test_the_longest_burst_for_the_drone_survives_a_lost_reply(rig: Rig) -> None:
+    image = random.Random(1).randbytes(2 * PAGE_BYTES)  # a burst is a page, one more item and its MACs
+    rig.ask(1, "write", 0, image)
     replies: list[wire.Reply] = []
-    rig.rpc.call(1, wire.SERVE, pickle.dumps(("flash", ("read", 0, FLASH_BYTES))), replies.append)
+    rig.rpc.call(1, wire.SERVE, pickle.dumps(("flash", ("read", 0, len(image)))), replies.append)
     lose_next(rig, wire.REPLY)
     wait_until(lambda: rig.rpc.listen(0.1) or replies)
     assert pickle.loads(replies[0].body) == image
@@ -236,9 +237,9 @@ def test_a_mote_killed_from_outside_fails_the_run(rig: Rig) -> None:
 
 
 def test_a_stranger_on_the_same_machine_is_not_heard(rig: Rig) -> None:
-    offer = wire.Call(1, int(rig.shared.boot[0]), 0, wire.OFFER, b"forged").pack()
+    offer = wire.pack(wire.CALL, wire.Call(1, int(rig.shared.boot[0]), wire.OFFER, b"forged"))
     air = wire.AIR + wire.pack_frame(1, rig.shared.now_s(), b"forged")
-    notice = wire.NOTICE + wire.pack_notice(0, 0.0, ReadingEvent("forged", "sealed"))
+    notice = wire.pack(wire.NOTICE, wire.Notice(0, 0.0, ReadingEvent("forged", "sealed")))
     with socket.socket(type=socket.SOCK_DGRAM) as stranger:
         for address in rig.pool.addresses[0], rig.pool.shard_of[1], rig.pool.client_link.getsockname():
             for datagram in offer, air, notice, air[:3]:

@@ -12,7 +12,7 @@ from frostline.testbed.process.lag import Lag
 from frostline.testbed.process.run import run_on_processes
 from frostline.testbed.process.worker import RunFailed
 from frostline.testbed.scenario.resolve import resolve_scenario
-from tests.testbed.toys import Beacon, rows, scenario, traffic
+from tests.support.stub_motes import Beacon, rows, scenario, traffic
 
 READING = b"r" * 64
 

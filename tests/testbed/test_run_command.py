@@ -1,6 +1,5 @@
 """`frostline run` and `frostline demo` as a person meets them, with the real mote on real processes."""
 
-import csv
 import json
 import os
 import resource
@@ -16,8 +15,8 @@ import pytest
 from frostline.formats.survey import quorum_of
 from frostline.testbed.recovery import recover
 from frostline.testbed.scenario.schema import write_scenario
-from tests.testbed.puppets import GIVE_UP_S, descendants, state_of, wait_until
-from tests.testbed.toys import rows, scenario
+from tests.support.process_rig import GIVE_UP_S, descendants, state_of, wait_until
+from tests.support.stub_motes import rows, scenario
 
 FROSTLINE = Path(sys.executable).with_name("frostline")
 
@@ -49,7 +48,7 @@ def test_no_process_outlives_the_command(
     running: tuple[subprocess.Popen[str], list[int]], number: int, tmp_path: Path
 ) -> None:
     run, others = running
-    assert len(others) == 6  # the nursery, a relay and the motes
+    assert len(others) == 6  # the fork server, a channel shard and the motes
     wait_until(lambda: run.send_signal(number) or run.poll() is not None)  # as an impatient person would
     assert run.returncode != 0
     if number != signal.SIGKILL:
@@ -62,10 +61,10 @@ def test_no_process_outlives_the_command(
 
 def test_the_ledger_outlives_a_kill(tmp_path: Path) -> None:
     def sealed() -> set[tuple[str, str, str]]:
-        printed = subprocess.run(
-            [FROSTLINE, "ledger", tmp_path / "run"], capture_output=True, text=True
-        ).stdout
-        ledger = csv.DictReader(printed.splitlines())
+        has_begun = (tmp_path / "run/flash").exists()
+        if has_begun:
+            subprocess.run([FROSTLINE, "refresh", tmp_path / "run"], check=True)
+        ledger = rows(tmp_path, "ledger.csv") if has_begun else []
         return {(row["reading"], row["payload"], row["sealed_at"]) for row in ledger if row["sealed_at"]}
 
     mesh = {"basin": {"motes": 100}, "radio": {"neighbours": 10, "loss": 0.1}, "readings_per_hour": 27}
@@ -78,7 +77,7 @@ def test_the_ledger_outlives_a_kill(tmp_path: Path) -> None:
     assert seen and seen <= sealed()
 
 
-@pytest.mark.parametrize("victim", [0, 1, 5], ids=["nursery", "mote", "relay"])
+@pytest.mark.parametrize("victim", [0, 1, 5], ids=["fork server", "mote", "shard"])
 def test_a_process_that_dies_fails_the_run(
     running: tuple[subprocess.Popen[str], list[int]], victim: int
 ) -> None:

@@ -11,7 +11,7 @@ from frostline.errors import UserError
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.scenario.resolved import Links
 from frostline.testbed.scenario.schema import write_scenario
-from tests.testbed.toys import scenario
+from tests.support.stub_motes import scenario
 
 SHIPPED = sorted((Path(__file__).parents[2] / "scenarios").glob("*.toml"))
 MESH = {"basin": {"motes": 400}, "radio": {"neighbours": 10, "loss": 0.1}}

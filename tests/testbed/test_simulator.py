@@ -21,7 +21,7 @@ from frostline.record.figures import figures_of
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.channel import OversizedFrame
 from frostline.testbed.meter import Meter, Tally
-from tests.testbed.toys import Beacon, rows, simulator, traffic
+from tests.support.stub_motes import Beacon, rows, simulator, traffic
 
 ROOT = Path(__file__).parents[2]
 PAYLOAD = b"\1" * 64
@@ -156,7 +156,7 @@ def test_the_busiest_figure_averages_each_mote_before_it_picks(tmp_path: Path) -
 def test_the_same_seed_gives_the_same_bytes_whatever_the_hash_seed(tmp_path: Path) -> None:
     for name in ("1", "2"):
         call = f"simulator(Path({str(tmp_path / name)!r}), **{STORM!r}).run()"
-        script = f"from pathlib import Path; from tests.testbed.toys import simulator; {call}"
+        script = f"from pathlib import Path; from tests.support.stub_motes import simulator; {call}"
         subprocess.run(
             [sys.executable, "-c", script], cwd=ROOT, env=os.environ | {"PYTHONHASHSEED": name}, check=True
         )

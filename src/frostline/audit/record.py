@@ -15,6 +15,8 @@ from numpy.typing import NDArray
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
+from frostline.record.log import EVENTS
+from frostline.record.run_folder import refresh_views
 from frostline.testbed.fading import Fading
 from frostline.testbed.faults import Fault
 from frostline.testbed.scenario.resolved import ResolvedScenario
@@ -106,8 +108,10 @@ def read_record(path: Path) -> Record:
 
 
 def read_unfinished(path: Path) -> Record:
-    """A run with no run.json, up to the last thing that it recorded. It is not fit to be judged: the ledger
-    may be empty, and faults still in force may be missing."""
+    """A run with no run.json, up to the last thing that it recorded. It is not fit to be judged, since the
+    motes may have done more than they had time to tell."""
+    if (path / EVENTS).exists():
+        refresh_views(path)
     survey = read_survey(path / "survey.toml")
     record = _Reader(path, survey.deployed).record(survey, 0, 0)
     times = [row.hour + 1.0 for row in record.radio] + [one.at for one in record.faults]

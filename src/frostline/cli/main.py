@@ -11,14 +11,14 @@ MISUSE = 2
 
 # A command is the function of its name, in the module that `_MODULES` gives or else in one of its own name.
 _SECTIONS = {
-    "Play a scenario": ("demo", "sim", "run", "ledger", "plan"),
+    "Play a scenario": ("demo", "sim", "run", "refresh", "plan"),
     "Keep a mesh live": ("up", "status", "submit", "reading", "fault", "snapshot", "down"),
     "Bring the readings home": ("fly", "export", "decode", "inspect"),
     "See whether the promises held": ("check", "report", "torture"),
     "Use many machines": ("key", "host", "observe", "merge"),
 }
 _MODULES = {
-    **dict.fromkeys(("demo", "sim", "ledger"), "run"),
+    **dict.fromkeys(("demo", "sim", "refresh"), "run"),
     **dict.fromkeys(_SECTIONS["Keep a mesh live"], "live"),
     "inspect": "decode",
     **dict.fromkeys(_SECTIONS["Use many machines"], "cluster"),

@@ -1,4 +1,4 @@
-"""The commands that play a scenario: `sim`, `run`, `demo` and `ledger`, and options that others share."""
+"""The commands that play a scenario: `sim`, `run`, `demo` and `refresh`, and options that others share."""
 
 import signal
 import sys
@@ -217,14 +217,14 @@ def run(
 
 @click.command()
 @click.argument("folder", metavar="RUN", type=Path)
-def ledger(folder: Path) -> None:
-    """Print the ledger from a run's log of events, even if the run was killed or is still going on.
+def refresh(folder: Path) -> None:
+    """Bring ledger.csv and faults.csv up to date, in a run that was killed or is still going on.
 
-    For example: frostline ledger runs/killed > ledger.csv
+    For example: frostline refresh runs/killed
     """
-    from frostline.record.run_folder import write_ledger
+    from frostline.record.run_folder import refresh_views
 
-    write_ledger(folder, sys.stdout)
+    refresh_views(folder)
 
 
 def _stop(_number: int, _frame: object) -> None:

@@ -33,7 +33,8 @@ class Figures:
         asked = f"{self.offered:,} offered, {self.accepted:,} accepted"
         lines = [f"readings: {asked}, {self.sealed:,} sealed, {pending:,} pending, {self.expired:,} expired"]
         if self.sealed:
-            median, p99 = self.seal_median_minutes, self.seal_p99_minutes
+            median = self.seal_median_minutes
+            p99 = self.seal_p99_minutes
             lines.append(f"seal time: median {median:.1f} min, p99 {p99:.1f} min")
         if math.isnan(self.mean_mj):
             return [*lines, "radio: no whole hour was metered"]
@@ -51,7 +52,9 @@ def figures_of(run: Path) -> Figures:
         60 * (float(row["sealed_at"]) - float(row["at"])) for row in ledger if row["sealed_at"]
     )
     energies_mj: dict[str, list[float]] = defaultdict(list)
-    frames, peak_frames, most_flash_bytes = [], 0, 0
+    frames = []
+    peak_frames = 0
+    most_flash_bytes = 0
     for row in rows_of(run / "radio.csv"):
         energies_mj[row["mote"]].append(float(row["energy_mj"]))
         frames.append(int(row["tx_frames"]))

@@ -1,18 +1,17 @@
 """A run's folder (docs/record.md): its log of events, and the CSV files that are views of that log.
 
 Events speak survey seconds, and the views survey hours. radio.csv, kinds.csv and flights.csv grow with the
-log. A row of ledger.csv or faults.csv may change later, so those two are written anew from time to time.
+log. A row of ledger.csv or faults.csv may change later, so those two are written whole, by `refresh_views`.
 run.json comes last, so a folder without it is a run that did not finish.
 """
 
 import csv
+import fcntl
 import json
 import shutil
-import time
 from collections.abc import Iterable, Iterator, Sequence
 from math import isfinite
 from pathlib import Path
-from typing import TextIO
 
 import msgspec
 
@@ -35,7 +34,6 @@ _GROWING_VIEWS = {
     "flights.csv": ("flight", "at", "roll_call", "retire", "cut_short", "briefs"),
 }
 _OTHER_FILES = "survey.toml", "motes.csv", "links.csv", "faults.csv", "ledger.csv", "run.json", "flights"
-_REFRESH_SHARE_MAX = 0.01  # of the wall time, for writing views anew while the run goes on
 _DECIMALS = 9  # of an hour, so 4 µs: events keep their order, and 20.4 comes back as 20.4
 
 Row = Sequence[object]
@@ -48,18 +46,15 @@ class RunFolder:
         """Open a folder that has a log, and write the views anew from it."""
         self.path = path
         self.state = RunState()
-        past, _ = read_events(path / EVENTS, RunEvent)
-        if not past or not isinstance(past[0], Started):
-            raise UserError(f"{path / EVENTS} has lost its beginning; restore it, or start a new run")
-        self.started = past[0]
+        self.started, past = _read_log(path)
         self._log = EventLog(path / EVENTS, durable)
         self._next_hour = 0
         self._lost_event: UserError | None = None
         for name, header in _GROWING_VIEWS.items():
-            self.write_table(name, header, [])
+            write_table(path / name, header, [])
         for event in past:
             self._apply(event)
-        self.refresh()
+        refresh_views(self.path)
 
     @classmethod
     def create(cls, path: Path, started: Started, durable: bool = False) -> "RunFolder":
@@ -79,8 +74,6 @@ class RunFolder:
             self._lost_event = error
             raise
         self._apply(event)
-        if isinstance(event, HourClosed) and time.monotonic() >= self._refresh_wall_s:
-            self.refresh()
 
     def add_flight(self, flight: Flown, rosters: Rosters, pulled: Iterable[MoteDump]) -> None:
         """Exhaust `pulled`. `rosters` are as the drone had them at take-off, and are written first."""
@@ -95,19 +88,12 @@ class RunFolder:
                 (folder / f"{mote}.bin").write_bytes(file)
             horizon = _hours(horizon_s) if isfinite(horizon_s) else ""
             answers.append((mote, len(file), "current" if current else "behind", horizon, in_round_s))
-        self.write_table(f"flights/{flight.number}/answers.csv", _ANSWERS_HEADER, sorted(answers))
+        write_table(folder / "answers.csv", _ANSWERS_HEADER, sorted(answers))
         self.add(flight)
-
-    def refresh(self) -> None:
-        """Bring ledger.csv and faults.csv up to date."""
-        began_wall_s = time.monotonic()
-        self.write_table("ledger.csv", _LEDGER_HEADER, _ledger_rows(self.state.ledger))
-        self.write_table("faults.csv", (*_FAULTS_HEADER, *self.started.fault_keys), self._fault_rows())
-        self._refresh_wall_s = began_wall_s + (time.monotonic() - began_wall_s) / _REFRESH_SHARE_MAX
 
     def finish(self, end_s: float, lag_s: float = 0.0, **more: object) -> None:
         """`lag_s` is the furthest that the runner fell behind, in survey seconds. `more` goes in run.json."""
-        self.refresh()
+        refresh_views(self.path)
         if self._lost_event:  # a record with a hole must not pass for a whole one
             raise self._lost_event
         facts = {
@@ -120,15 +106,6 @@ class RunFolder:
         }
         with writing(self.path / "run.json"):
             (self.path / "run.json").write_text(json.dumps(facts | more, indent=2) + "\n")
-
-    def write_table(self, name: str, header: Row, rows: Iterable[Row]) -> None:
-        """A reader finds the old file or the new one, and never a part."""
-        path = self.path / name
-        draft = path.with_suffix(".new")
-        with writing(path):
-            with draft.open("w", newline="") as file:
-                csv.writer(file, lineterminator="\n").writerows([header, *rows])
-            draft.replace(path)
 
     def _apply(self, event: Event) -> None:
         self.state.apply(event)
@@ -146,26 +123,47 @@ class RunFolder:
         with writing(self.path / name), (self.path / name).open("a", newline="") as file:
             csv.writer(file, lineterminator="\n").writerows(rows)
 
-    def _fault_rows(self) -> Iterator[Row]:
-        """Times are the real ones. A fault that is still in force has the end that was meant for it."""
-        state, keys = self.state, self.started.fault_keys
-        for fault in state.faults:
-            if isinstance(fault, Drained):
-                yield _hours(fault.at_s), "", "drained", fault.mote, "", *[""] * len(keys)
-                continue
-            until = _hours(state.ended_s.get(fault.number, fault.until_s))
-            cells = [round(fault.keys[key], _DECIMALS) if key in fault.keys else "" for key in keys]
-            for mote in fault.motes:
-                at_s = state.browned_out_s.get((fault.number, mote), fault.at_s)
-                yield _hours(at_s), until, fault.kind, mote, fault.number, *cells
+
+def refresh_views(run: Path) -> None:
+    """Write ledger.csv and faults.csv from the log as it is now. Anybody may, while the run goes on too."""
+    with (run / EVENTS).open("rb") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)  # so that an older view never replaces a newer
+        started, events = _read_log(run)
+        state = RunState()
+        for event in events:
+            state.apply(event)
+        keys = started.fault_keys
+        write_table(run / "ledger.csv", _LEDGER_HEADER, _ledger_rows(state.ledger))
+        write_table(run / "faults.csv", (*_FAULTS_HEADER, *keys), _fault_rows(state, keys))
 
 
-def write_ledger(run: Path, file: TextIO) -> None:
-    """The ledger as the log has it at this instant. The run may be going on, or may have been killed."""
-    state = RunState()
-    for event in read_events(run / EVENTS, RunEvent)[0]:
-        state.apply(event)
-    csv.writer(file, lineterminator="\n").writerows([_LEDGER_HEADER, *_ledger_rows(state.ledger)])
+def write_table(path: Path, header: Row, rows: Iterable[Row]) -> None:
+    """A reader finds the old file or the new one, and never a part."""
+    draft = path.with_suffix(".new")
+    with writing(path):
+        with draft.open("w", newline="") as file:
+            csv.writer(file, lineterminator="\n").writerows([header, *rows])
+        draft.replace(path)
+
+
+def _read_log(run: Path) -> tuple[Started, list[Event]]:
+    events, _ = read_events(run / EVENTS, RunEvent)
+    if not events or not isinstance(events[0], Started):
+        raise UserError(f"{run / EVENTS} has lost its beginning; restore it, or start a new run")
+    return events[0], events
+
+
+def _fault_rows(state: RunState, keys: list[str]) -> Iterator[Row]:
+    """Times are the real ones. A fault that is still in force has the end that was meant for it."""
+    for fault in state.faults:
+        if isinstance(fault, Drained):
+            yield _hours(fault.at_s), "", "drained", fault.mote, "", *[""] * len(keys)
+            continue
+        until = _hours(state.ended_s.get(fault.number, fault.until_s))
+        cells = [round(fault.keys[key], _DECIMALS) if key in fault.keys else "" for key in keys]
+        for mote in fault.motes:
+            at_s = state.browned_out_s.get((fault.number, mote), fault.at_s)
+            yield _hours(at_s), until, fault.kind, mote, fault.number, *cells
 
 
 def _ledger_rows(ledger: Ledger) -> Iterator[Row]:

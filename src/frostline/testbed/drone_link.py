@@ -35,7 +35,9 @@ class DroneLink:
     def __init__(self, serve: Serve, now_s: Callable[[], float], loss: float, rng: random.Random) -> None:
         self.now_s = now_s
         self.bills: dict[int, LinkUsage] = defaultdict(LinkUsage)  # by mote
-        self._serve, self._loss, self._rng = serve, loss, rng
+        self._serve = serve
+        self._loss = loss
+        self._rng = rng
 
     def total(self) -> LinkUsage:
         return LinkUsage(*map(sum, zip(*map(astuple, self.bills.values()), strict=True)))

@@ -43,7 +43,8 @@ class EventQueue:
 
     def run_until(self, end_s: float) -> None:
         """Make every call up to and at `end_s`."""
-        calls, thresholds = self._calls, gc.get_threshold()
+        calls = self._calls
+        thresholds = gc.get_threshold()
         gc.set_threshold(*_COLLECTOR_THRESHOLDS)
         try:
             while calls and calls[0][0] <= end_s:

@@ -62,10 +62,12 @@ class MemoryFlash:
         _check_range(offset, len(data))
         block, start = divmod(offset, BLOCK_BYTES)
         while data:
-            piece, data = bytes(data[: BLOCK_BYTES - start]), data[BLOCK_BYTES - start :]
+            piece = bytes(data[: BLOCK_BYTES - start])
+            data = data[BLOCK_BYTES - start :]
             self._note(block, start, piece)
             self._blocks[block] = _programmed(self._blocks[block], start, piece)
-            block, start = block + 1, 0
+            block = block + 1
+            start = 0
         self._count_operation()
 
     def erase(self, block: int) -> None:
@@ -92,7 +94,8 @@ class MemoryFlash:
         if not unsynced:
             return
         last = rng.randint(0, len(unsynced))
-        in_order, tears = rng.random() < 0.5, rng.random() < 0.75
+        in_order = rng.random() < 0.5
+        tears = rng.random() < 0.75
         unerased = set()
         for place, (block, start, data) in enumerate(unsynced):
             if block in unerased:

@@ -38,7 +38,9 @@ class Tally:
         self.tx_kinds[frame[:1], len(frame)] += 1
 
     def received(self, receivers: Sequence[int], frame: bytes) -> None:
-        rx_frames, rx_bytes, size = self.rx_frames, self.rx_bytes, len(frame)
+        rx_frames = self.rx_frames
+        rx_bytes = self.rx_bytes
+        size = len(frame)
         self.rx_kinds[frame[:1], size] += len(receivers)
         for receiver in receivers:
             rx_frames[receiver] += 1
@@ -91,7 +93,8 @@ class Meter:
         """The open hour so far, by kind of frame."""
         sums: dict[str, tuple[int, float, float]] = {}
         for first, size in sorted(self.tally.tx_kinds | self.tally.rx_kinds):
-            sent, heard = self.tally.tx_kinds[first, size], self.tally.rx_kinds[first, size]
+            sent = self.tally.tx_kinds[first, size]
+            heard = self.tally.rx_kinds[first, size]
             frames, tx_mj, rx_mj = sums.get(kind := _name_of_kind(first), (0, 0.0, 0.0))
             tx_mj += sent * (size + OVERHEAD_BYTES) * SEND_MJ_PER_BYTE
             rx_mj += heard * (size + OVERHEAD_BYTES) * RECEIVE_MJ_PER_BYTE
@@ -100,7 +103,8 @@ class Meter:
 
     def close_hour(self, flash_bytes_of: Callable[[int], int]) -> list[RadioRow]:
         """A row for each mote that was up at some time in the open hour. The next hour opens."""
-        tally, start_s = self.tally, self.hour * HOUR_S
+        tally = self.tally
+        start_s = self.hour * HOUR_S
         rows = []
         for mote, sent_at_s in enumerate(tally.sent_at_s):
             energy_mj = tally.energy_mj(mote)

@@ -10,6 +10,8 @@ from frostline.record.figures import rows_of
 
 
 class Recovery(NamedTuple):
+    """How many of the sealed readings came back exact."""
+
     exact: int
     sealed: int
 

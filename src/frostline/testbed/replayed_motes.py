@@ -103,7 +103,8 @@ class AnswerStock:
     """The `Stock` that an answer shows."""
 
     def __init__(self, answer: Answer, horizon_s: float) -> None:
-        self._answer, self._lost_s = answer, int(min(horizon_s, LAST_S))
+        self._answer = answer
+        self._lost_s = int(min(horizon_s, LAST_S))
         self._rows: dict[tuple[int, ...], tuple[bytes, ...]] = defaultdict(tuple)  # by round and number
         held: dict[tuple[int, int, int], int] = defaultdict(int)
         sealed: dict[tuple[int, int, int], int] = {}

@@ -9,7 +9,7 @@ from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
 from frostline.record.events import Flown, Started
 from frostline.record.ledger import Offer
-from frostline.record.run_folder import RunFolder
+from frostline.record.run_folder import RunFolder, write_table
 from frostline.testbed import faults
 from frostline.testbed.backend import Backend
 from frostline.testbed.event_queue import Priority
@@ -63,9 +63,9 @@ def new_run_folder(
         write_survey(path / "survey.toml", survey)
     basin = scenario.basin
     motes = ((mote, *position, basin.batteries_j[mote]) for mote, position in enumerate(basin.positions_m))
-    folder.write_table("motes.csv", ("id", "x", "y", "battery_j"), motes)
+    write_table(path / "motes.csv", ("id", "x", "y", "battery_j"), motes)
     links = ((sender, *link) for sender, links in enumerate(basin.links) for link in links)
-    folder.write_table("links.csv", ("src", "dst", "delivery"), links)
+    write_table(path / "links.csv", ("src", "dst", "delivery"), links)
     return folder
 
 

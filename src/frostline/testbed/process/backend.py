@@ -183,9 +183,8 @@ class ProcessBackend:
         """A file, so that it outlasts a reboot of the machine."""
         return self._pool.flash_of(mote).with_suffix(f".at-{label}")
 
-    def _take_notice(self, packed: bytes) -> None:
-        mote, at_s, notice = wire.unpack_notice(packed)
-        self._record.add(Finalised(at_s, mote, notice.reading, notice.state))
+    def _take_notice(self, notice: wire.Notice) -> None:
+        self._record.add(Finalised(notice.at_s, notice.mote, *notice.event))
 
     def _poll(self) -> None:
         self._polled_s = self.now_s()

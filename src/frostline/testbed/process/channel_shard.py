@@ -1,4 +1,4 @@
-"""One shard of the radio layer. It takes the frames of its own senders, draws who gets each, counts what
+"""One shard of the radio channel. It takes the frames of its own senders, draws who gets each, counts what
 that costs, and sends each receiver one datagram with all that is waiting for it.
 
 The busier it is, the more frames share a datagram. While the clock is held nothing is delivered, so a flight
@@ -39,7 +39,8 @@ class ChannelShard:
         self._shared = SharedState(shared)
         self._link = socket.socket(fileno=link)
         self._channel = Channel(links, random.Random())
-        self._addresses, self._friends = addresses, hubs.union(addresses.values())
+        self._addresses = addresses
+        self._trusted = hubs.union(addresses.values())
         self._motes = len(links)
         self._tally = Tally(self._motes)
         self._waiting: defaultdict[int, list[bytes]] = defaultdict(list)
@@ -56,7 +57,8 @@ class ChannelShard:
             while self._duplicates and self._duplicates[0][0] <= self._shared.now_s():
                 self._broadcast(*heapq.heappop(self._duplicates))
             if self._waiting and not self._shared.paused:
-                now_s, due_s = self._shared.now_s(), self._shared.due_s
+                now_s = self._shared.now_s()
+                due_s = self._shared.due_s
                 for receiver, packed in self._waiting.items():
                     due_s[receiver] = min(due_s[receiver], now_s)
                     wire.send_frames(self._link, packed, self._addresses[receiver])
@@ -69,12 +71,14 @@ class ChannelShard:
 
     def take_tally(self) -> Tally:
         """All that was counted since the last time."""
-        tally, self._tally = self._tally, Tally(self._motes)
+        tally = self._tally
+        self._tally = Tally(self._motes)
         return tally
 
     def take_frames(self) -> list[tuple[float, int, bytes]]:
         """The time, sender and bytes of each frame since the last call. None is kept before the first."""
-        frames, self._overheard = self._overheard or [], []
+        frames = self._overheard or []
+        self._overheard = []
         return frames
 
     def _patience_ms(self) -> int | None:
@@ -90,7 +94,7 @@ class ChannelShard:
                 datagram, source = self._link.recvfrom(wire.DATAGRAM_BYTES, socket.MSG_DONTWAIT)
             except BlockingIOError:
                 return
-            if datagram[:1] != wire.AIR or source not in self._friends:
+            if datagram[:1] != wire.AIR or source not in self._trusted:
                 continue
             for sender, sent_s, frame in wire.frames_in(datagram):
                 self._shared.sent_s[sender] = 0

@@ -1,8 +1,8 @@
 """A mote's flash as a flat file, and what faults do to that file from outside.
 
 Writes stay in the process's memory until `sync`, so SIGKILL drops whatever was not synced. A kill would
-hardly ever meet a write, so tearing one takes a brown-out: told by the shared that its power is failing, the
-flash tears one of its next operations, leaves the result in the file, and kills its own process.
+hardly ever meet a write, so tearing one takes a brown-out: told by the shared state that its power is
+failing, the flash tears one of its next operations, leaves the result in the file, and kills its own process.
 """
 
 import os
@@ -25,7 +25,8 @@ class FileFlash:
 
     def __init__(self, path: Path, shared: SharedState, mote: int) -> None:
         self._file = os.open(path, os.O_RDWR)
-        self._shared, self._mote = shared, mote
+        self._shared = shared
+        self._mote = mote
         self._unsynced: list[_Operation] = []
         self._dirty: dict[int, None] = {}  # blocks, in the order of their first unsynced write
         self._load()
@@ -53,7 +54,9 @@ class FileFlash:
         self._unsynced.append(operation)
 
     def _operate(self, operation: _Operation) -> None:
-        shared, mote, chip = self._shared, self._mote, self._fresh_chip()
+        shared = self._shared
+        mote = self._mote
+        chip = self._fresh_chip()
         if shared.power_left[mote]:
             chip.arm(int(shared.power_left[mote]), random.Random())
             shared.power_left[mote] = 0

@@ -23,11 +23,15 @@ from frostline.testbed.process.worker import MoteKilled, RunFailed, answer, die_
 
 
 class ForkServer:
+    """A `Service` that starts, signals and reaps mote processes."""
+
     def __init__(
         self, shared: int, slots: Mapping[int, MoteSlot], sensors: Address, factory: MoteFactory
     ) -> None:
         self._shared = SharedState(shared)
-        self._slots, self._sensors, self._factory = slots, sensors, factory
+        self._slots = slots
+        self._sensors = sensors
+        self._factory = factory
         self._process_of: dict[int, int] = {}
         self._crash_reports, self._crash_socket = socket.socketpair(
             type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK
@@ -47,14 +51,14 @@ class ForkServer:
 
     def boot(self, motes: Iterable[int]) -> str | None:
         """Returns why not, if the system refuses a process."""
-        nursery = os.getpid()
+        server = os.getpid()
         for mote in motes:
             try:
                 process = os.fork()
             except OSError as error:
                 return error.strerror
             if not process:
-                self._become(mote, nursery)
+                self._become(mote, server)
             self._process_of[mote] = process
         return None
 
@@ -71,8 +75,8 @@ class ForkServer:
 
     def failure(self) -> RunFailed | None:
         """What happened, if a mote ended without being told to. Each call tells of one."""
-        if words := self._read_crash_report():
-            return words
+        if report := self._read_crash_report():
+            return report
         with suppress(ChildProcessError):
             while (ended := os.waitpid(-1, os.WNOHANG))[0]:
                 mote = next(mote for mote, process in self._process_of.items() if process == ended[0])
@@ -86,17 +90,18 @@ class ForkServer:
             return RunFailed(self._crash_reports.recv(DATAGRAM_BYTES).decode(errors="replace"))
         return None
 
-    def _become(self, mote: int, nursery: int) -> NoReturn:
-        slot, crash_socket = self._slots[mote], self._crash_socket
+    def _become(self, mote: int, server: int) -> NoReturn:
+        slot = self._slots[mote]
+        crash_socket = self._crash_socket
         try:
-            die_with(nursery)
+            die_with(server)
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             _close_all_but([slot.socket, crash_socket.fileno()])
             link = socket.socket(fileno=os.dup(slot.socket))  # `select` needs a low number
             MoteProcess(self._shared, slot, link, self._sensors, self._factory).run()
         except BaseException:
-            words = f"mote {mote} died of an exception\n{traceback.format_exc(limit=-30).rstrip()}"
-            crash_socket.send(words.encode()[:DATAGRAM_BYTES])
+            report = f"mote {mote} died of an exception\n{traceback.format_exc(limit=-30).rstrip()}"
+            crash_socket.send(report.encode()[:DATAGRAM_BYTES])
         finally:
             os._exit(1)
 

@@ -7,6 +7,8 @@ _ONE_SPELL_S = 300.0  # lags this close together are told as one
 
 
 class Lag:
+    """The longest wait of a run, its spells of notable waits, and the datagrams that it dropped."""
+
     def __init__(self) -> None:
         self.worst_s = 0.0
         self.dropped = 0
@@ -19,7 +21,8 @@ class Lag:
         from_s = max(now_s - late_s, 0.0)
         while self._spells and from_s - self._spells[-1][1] < _ONE_SPELL_S:
             earlier_s, _, worst_s = self._spells.pop()
-            from_s, late_s = min(from_s, earlier_s), max(late_s, worst_s)
+            from_s = min(from_s, earlier_s)
+            late_s = max(late_s, worst_s)
         self._spells.append((from_s, now_s, late_s))
 
     def spells(self) -> list[dict[str, float]]:

@@ -12,8 +12,8 @@ from pathlib import Path
 from frostline.errors import UserError
 from frostline.testbed.process.wire import LOOPBACK
 
-_CORES_A_RELAY = 4
-_MOTES_A_RELAY = 100
+_CORES_A_SHARD = 4
+_MOTES_A_SHARD = 100
 _SPARE_DESCRIPTORS = 64
 _LAST_PORT = 65_535
 _RECEIVE_BUFFER_BYTES = 4 << 20  # the kernel grants as much of it as it may
@@ -22,7 +22,7 @@ _MEMINFO = struct.Struct("9I")  # the last counts the datagrams dropped
 
 
 def shards_for(motes: int) -> int:
-    return max(1, min(len(os.sched_getaffinity(0)) // _CORES_A_RELAY, motes // _MOTES_A_RELAY))
+    return max(1, min(len(os.sched_getaffinity(0)) // _CORES_A_SHARD, motes // _MOTES_A_SHARD))
 
 
 def allow_descriptors(sockets: int) -> None:

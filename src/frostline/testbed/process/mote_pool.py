@@ -1,9 +1,9 @@
-"""This machine's motes and relays, as the conductor sees them: things to start, signal, ask and stop.
+"""This machine's motes and channel shards, as things to start, signal, ask and stop.
 
-Making a pool takes its ports: one a mote in order of id, then one a relay, then the client's. `start` makes
+Making a pool takes its ports: one a mote in order of id, then one a shard, then the client's. `start` makes
 the processes. However the `with` ends, they are all gone and reaped when it does.
 
-A pool may be only a `share` of the basin. Its relays then also deliver the frames of other machines' motes,
+A pool may be only a `share` of the basin. Its shards then also deliver the frames of other machines' motes,
 if they are sent them.
 """
 
@@ -30,11 +30,14 @@ from frostline.testbed.scenario.resolved import Basin
 
 
 class MotePool(ExitStack):
+    """The processes and sockets of one machine. Flash files are in `folder`."""
+
     def __init__(
         self, basin: Basin, folder: Path, top_rate: float, first_port: int | None, share: Sequence[int] = ()
     ) -> None:
         super().__init__()
-        self._basin, self._folder = basin, folder
+        self._basin = basin
+        self._folder = folder
         self.on_killed: Callable[[int], None] | None = None  # for a mote that is killed from outside
         self._boots = 0
         self._shards: list[Worker] = []
@@ -49,11 +52,12 @@ class MotePool(ExitStack):
             opened.callback(os.close, self.shared.descriptor)
             self.push(opened.pop_all())
         self._mote_links = dict(zip(motes, links, strict=False))
-        self._shard_links, self.client_link = links[len(motes) : -1], links[-1]
+        self._shard_links = links[len(motes) : -1]
+        self.client_link = links[-1]
         self.addresses: dict[int, Address] = {
             mote: link.getsockname() for mote, link in self._mote_links.items()
         }
-        # In strips, so that most of what a mote hears comes through one relay and can share a datagram.
+        # In strips, so that most of what a mote hears comes through one shard and can share a datagram.
         self.shard_of: dict[int, Address] = {
             mote: self._shard_links[place * len(self._shard_links) // len(motes)].getsockname()
             for place, mote in enumerate(sorted(motes, key=basin.positions_m.__getitem__))
@@ -63,7 +67,7 @@ class MotePool(ExitStack):
         return self._folder / f"{mote}.bin"
 
     def start(self, survey: Survey, factory: MoteFactory) -> None:
-        """Start the relays, and boot every mote as newly deployed."""
+        """Start the shards, and boot every mote as newly deployed."""
         self._folder.mkdir(exist_ok=True)
         for mote in self.addresses:
             put_image(self.flash_of(mote), deployed_image(survey.protocol))
@@ -77,16 +81,16 @@ class MotePool(ExitStack):
         frames_to: Mapping[int, Address],
         clients: Collection[Address] = (),
     ) -> None:
-        """Start the relays, and be ready to `wake` motes on the flash that is there. They obey `clients`
-        too."""
-        shared, own = self.shared.descriptor, self._mote_links
-        self._fork_server = self.spawn("nursery", [link.fileno() for link in own.values()])
-        self._shards = [self.spawn("relay", [link.fileno()]) for link in self._shard_links]
+        """Start the shards, and be ready to `wake` motes on their flash. `clients` may call them too."""
+        shared = self.shared.descriptor
+        own = self._mote_links
+        self._fork_server = self.spawn("fork server", [link.fileno() for link in own.values()])
+        self._shards = [self.spawn("channel shard", [link.fileno()]) for link in self._shard_links]
         links = [[link for link in links if link[0] in own] for links in self._basin.links]
         client = self.client_link.getsockname()
         hubs = frozenset([client, *clients, *self.shard_of.values(), *frames_to.values()])
-        for relay, link in zip(self._shards, self._shard_links, strict=True):
-            relay.ask(ChannelShard, shared, link.fileno(), links, self.addresses, hubs)
+        for shard, link in zip(self._shards, self._shard_links, strict=True):
+            shard.ask(ChannelShard, shared, link.fileno(), links, self.addresses, hubs)
         events = self._folder.with_name(MOTE_EVENTS)
         slots = {
             mote: MoteSlot(
@@ -137,9 +141,9 @@ class MotePool(ExitStack):
             self.client_link.sendto(b"", self.addresses[mote])
 
     def ask_shards(self, action: Callable[..., object], *arguments: object) -> list[Any]:
-        for relay in self._shards:
-            relay.tell(action, *arguments)
-        return [relay.result() for relay in self._shards]
+        for shard in self._shards:
+            shard.tell(action, *arguments)
+        return [shard.result() for shard in self._shards]
 
     def watch(self) -> None:
         """Raise if a mote has died by itself, unless it was killed and `on_killed` takes care of that."""
@@ -154,7 +158,7 @@ class MotePool(ExitStack):
         return sum(map(machine.dropped_by, [*self._mote_links.values(), *self._shard_links]))
 
     def spawn(self, name: str, descriptors: list[int]) -> Worker:
-        """A process that is given the shared, and ends with the pool."""
-        child = Worker(name, [self.shared.descriptor, *descriptors])
-        self.callback(child.stop)
-        return child
+        """A process that is given the shared state, and ends with the pool."""
+        worker = Worker(name, [self.shared.descriptor, *descriptors])
+        self.callback(worker.stop)
+        return worker

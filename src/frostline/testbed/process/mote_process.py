@@ -19,9 +19,9 @@ from frostline.testbed.channel import OversizedFrame
 from frostline.testbed.process import wire
 from frostline.testbed.process.flash_file import FileFlash
 from frostline.testbed.process.shared_state import SharedState
-from frostline.testbed.process.wire import Address, Call, Reply, ReplyChunk
+from frostline.testbed.process.wire import Address, Call, Notice, Reply
 
-_LONGEST_SLEEP_WALL_S = 60.0
+_SLEEP_WALL_S_MAX = 60.0
 
 
 class MoteSlot(NamedTuple):
@@ -32,21 +32,27 @@ class MoteSlot(NamedTuple):
     socket: int
     flash: Path
     events: Path  # to which all motes of the machine add theirs
-    relay: Address
-    friends: frozenset[Address]  # all that it listens to
+    shard: Address
+    trusted: frozenset[Address]  # all that it listens to
 
 
 class MoteProcess:
+    """It boots the mote when it is made. `sensors` is the address to which notices go."""
+
     def __init__(
         self, shared: SharedState, slot: MoteSlot, link: socket.socket, sensors: Address, factory: MoteFactory
     ) -> None:
-        self._shared, self._link, self._shard, self._sensors = shared, link, slot.relay, sensors
-        self._mote, self._friends = slot.config.mote, slot.friends
+        self._shared = shared
+        self._link = link
+        self._shard = slot.shard
+        self._sensors = sensors
+        self._mote = slot.config.mote
+        self._trusted = slot.trusted
         self._events = slot.events
         self._boot = shared.boot[self._mote]
         self._booted_s = self._now_s = shared.now_s()
         self._offers: dict[int, Reply] = {}  # by call, so that a repeated call is not a second reading
-        self._served = 0, Reply(0.0, False, b"")  # the drone's last call
+        self._served = Reply(0, 0.0, False, b"")  # to the drone's last call
         self._unreceipted: dict[bytes, None] = {}
         self._remind_wall_s = 0.0
         self._collect_s = self._now_s + self._mote % HOUR_S  # so that not all do it at once
@@ -54,12 +60,14 @@ class MoteProcess:
         self._core = factory(slot.config, flash, random.SystemRandom(), self._clock_s(), slot.protocol)
 
     def run(self) -> NoReturn:
-        shared, core, watched = self._shared, self._core, [self._link]
+        shared = self._shared
+        core = self._core
+        watched = [self._link]
         while True:
             self._pass_on()
             due_s = max(core.wake_at_s - shared.skew_s[self._mote], self._now_s)
             shared.due_s[self._mote] = due_s
-            longest_wall_s = wire.REPEAT_WALL_S if self._unreceipted else _LONGEST_SLEEP_WALL_S
+            longest_wall_s = wire.REPEAT_WALL_S if self._unreceipted else _SLEEP_WALL_S_MAX
             if select.select(watched, (), (), min(shared.wall_s_until(due_s), longest_wall_s))[0]:
                 self._take(*self._link.recvfrom(wire.DATAGRAM_BYTES))
             elif (clock_s := self._clock_s()) >= core.wake_at_s:
@@ -79,7 +87,8 @@ class MoteProcess:
         return self._now_s + self._shared.skew_s[self._mote]
 
     def _note_lateness(self, due_s: float, is_frame: bool = False) -> None:
-        shared, mote = self._shared, self._mote
+        shared = self._shared
+        mote = self._mote
         late_s = self._now_s - max(due_s, shared.up_since_s[mote])
         if late_s > shared.late_s[mote]:
             shared.late_s[mote] = late_s
@@ -87,43 +96,43 @@ class MoteProcess:
             shared.frame_late_s[mote] = late_s
 
     def _take(self, datagram: bytes, client: Address) -> None:
-        if client not in self._friends:
+        if client not in self._trusted:
             return
         # Read for a nudge too: an alarm that a skew has brought forward is due only from now.
-        kind, clock_s = datagram[:1], self._clock_s()
+        kind = datagram[:1]
+        clock_s = self._clock_s()
         if kind == wire.AIR:
             for sender, sent_s, frame in wire.frames_in(datagram):
                 if sent_s >= self._booted_s:  # the socket outlives a crash, but a radio's buffer does not
                     self._note_lateness(sent_s, is_frame=True)
                     self._core.receive_frame(sender, frame, clock_s)
         elif kind == wire.CALL:
-            self._answer(Call.unpack(datagram), client)
+            self._answer(wire.unpack(datagram, Call), client)
         elif kind == wire.RECEIPT:
-            self._unreceipted.pop(datagram[1:], None)
+            self._unreceipted.pop(wire.NOTICE + datagram[1:], None)
 
     def _answer(self, call: Call, client: Address) -> None:
-        if call.boot != self._boot or (call.verb == wire.SERVE and call.number < self._served[0]):
+        if call.boot != self._boot or (call.verb == wire.SERVE and call.number < self._served.number):
             return
         if call.verb == wire.OFFER:
             if call.number not in self._offers:
-                self._offers[call.number] = self._offer(call.body)
+                self._offers[call.number] = self._offer(call)
             reply = self._offers[call.number]
         elif call.verb == wire.SERVE:
-            if call.number != self._served[0]:
+            if call.number != self._served.number:
                 burst = b"".join(self._core.handle_request(call.body, self._clock_s()))
-                self._served = call.number, Reply(self._now_s, bool(burst), burst)
-            reply = self._served[1]
+                self._served = Reply(call.number, self._now_s, bool(burst), burst)
+            reply = self._served
         else:
-            reply = Reply(self._now_s, not self._unreceipted, b"")
-        part = reply._replace(body=reply.body[call.offset : call.offset + wire.CHUNK_BYTES])
-        self._link.sendto(ReplyChunk(call.number, call.offset, len(reply.body), part).pack(), client)
+            reply = Reply(call.number, self._now_s, not self._unreceipted, b"")
+        self._link.sendto(wire.pack(wire.REPLY, reply), client)
 
-    def _offer(self, payload: bytes) -> Reply:
+    def _offer(self, call: Call) -> Reply:
         try:
-            reading = self._core.submit_reading(payload, self._clock_s())
+            reading = self._core.submit_reading(call.body, self._clock_s())
         except Refused as refusal:
-            return Reply(self._now_s, False, str(refusal).encode())
-        return Reply(self._now_s, True, reading.encode())
+            return Reply(call.number, self._now_s, False, str(refusal).encode())
+        return Reply(call.number, self._now_s, True, reading.encode())
 
     def _pass_on(self) -> None:
         core = self._core
@@ -131,15 +140,14 @@ class MoteProcess:
             take_events(self._events, self._mote, self._now_s, core.events)
         if core.notices:
             self._clock_s()
-            self._unreceipted |= {
-                wire.pack_notice(self._mote, self._now_s, one): None for one in core.notices
-            }
+            for event in core.notices:
+                self._unreceipted[wire.pack(wire.NOTICE, Notice(self._mote, self._now_s, event))] = None
             core.notices.clear()
             self._remind_wall_s = 0.0
         if self._unreceipted and time.monotonic() >= self._remind_wall_s:
             self._remind_wall_s = time.monotonic() + wire.REPEAT_WALL_S
             for notice in self._unreceipted:
-                self._link.sendto(wire.NOTICE + notice, self._sensors)
+                self._link.sendto(notice, self._sensors)
         if core.outbox:
             if (size := max(map(len, core.outbox))) > FRAME_BYTES:
                 raise OversizedFrame(self._mote, size)

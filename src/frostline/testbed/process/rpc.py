@@ -1,18 +1,17 @@
 """Calls to motes over a socket that may lose any datagram: the client's half of `wire`.
 
-A call is repeated until its reply is whole or the boot that it was meant for is gone. A long reply is fetched
-piece by piece, so each call has one datagram under way at most.
+A call is repeated until its reply has come, or the boot that it was meant for is gone.
 """
 
 import select
 import socket
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from frostline.testbed.process import wire
 from frostline.testbed.process.shared_state import SharedState
-from frostline.testbed.process.wire import Address, Call, Reply, ReplyChunk
+from frostline.testbed.process.wire import Address, Call, Notice, Reply
 from frostline.testbed.process.worker import RunFailed
 
 _HUNG_WALL_S = 120.0
@@ -21,11 +20,12 @@ _CALLS_MAX = 64
 
 @dataclass(slots=True)
 class _Open:
+    """A call that has had no reply yet."""
+
     mote: int
     call: Call
     done: Callable[[Reply | None], None]
     sent_wall_s: float = 0.0
-    pieces: list[bytes] = field(default_factory=list)
 
 
 class RpcClient:
@@ -36,10 +36,13 @@ class RpcClient:
         link: socket.socket,
         shared: SharedState,
         addresses: Mapping[int, Address],
-        noticed: Callable[[bytes], None],
+        noticed: Callable[[Notice], None],
     ) -> None:
-        self._link, self._shared, self._addresses, self._noticed = link, shared, addresses, noticed
-        self._friends = frozenset(addresses.values())
+        self._link = link
+        self._shared = shared
+        self._addresses = addresses
+        self._noticed = noticed
+        self._trusted = frozenset(addresses.values())
         self._poll = select.poll()
         self._poll.register(link, select.POLLIN)
         self._calls = 0
@@ -50,7 +53,7 @@ class RpcClient:
     def call(self, mote: int, verb: int, body: bytes, done: Callable[[Reply | None], None]) -> None:
         """`done` gets the reply during a later `listen`, or None once there can be none."""
         self._calls += 1
-        call = Call(self._calls, int(self._shared.boot[mote]), 0, verb, body)
+        call = Call(self._calls, int(self._shared.boot[mote]), verb, body)
         self._open[call.number] = _Open(mote, call, done)
         self._send(self._open[call.number])
 
@@ -112,7 +115,7 @@ class RpcClient:
 
     def _send(self, one: _Open) -> None:
         one.sent_wall_s = time.monotonic()
-        self._link.sendto(one.call.pack(), self._addresses[one.mote])
+        self._link.sendto(wire.pack(wire.CALL, one.call), self._addresses[one.mote])
 
     def _receive(self) -> None:
         while True:
@@ -120,22 +123,12 @@ class RpcClient:
                 datagram, source = self._link.recvfrom(wire.DATAGRAM_BYTES, socket.MSG_DONTWAIT)
             except BlockingIOError:
                 return
-            if source not in self._friends:
+            if source not in self._trusted:
                 continue
             if datagram[:1] == wire.NOTICE:
-                self._noticed(datagram[1:])
+                self._noticed(wire.unpack(datagram, Notice))
                 self._link.sendto(wire.RECEIPT + datagram[1:], source)
             elif datagram[:1] == wire.REPLY:
-                self._take(ReplyChunk.unpack(datagram))
-
-    def _take(self, piece: ReplyChunk) -> None:
-        one = self._open.get(piece.number)
-        if one is None or piece.offset != one.call.offset:
-            return
-        one.pieces.append(piece.part.body)
-        one.call = one.call._replace(offset=piece.offset + len(piece.part.body))
-        if one.call.offset < piece.total_bytes:
-            self._send(one)
-        else:
-            del self._open[piece.number]
-            one.done(piece.part._replace(body=b"".join(one.pieces)))
+                reply = wire.unpack(datagram, Reply)
+                if one := self._open.pop(reply.number, None):
+                    one.done(reply)

@@ -3,8 +3,8 @@
 Nothing of the protocol passes through it. Each cell is an aligned double, and there are no locks, so a
 process that is killed or frozen at any point blocks nobody.
 
-True survey time is the wall clock, compressed. The conductor sets it a *leg* at a time: a rate, and a stop at
-which the clock is held until the next leg. It writes the spare one of two legs and then counts it in.
+True survey time is the wall clock, compressed. The runner sets it one *segment* at a time: a rate, and a
+stop at which the clock is held until the next. It writes the spare one of two segments and then counts it in.
 """
 
 import math
@@ -30,7 +30,7 @@ _HELD_POLL_WALL_S = 0.01  # a timer that is nearly due must not spin while the c
 
 
 def _array(column: "memoryview[float]") -> "NDArray[np.float64]":
-    """For the conductor, which scans whole columns hundreds of times a second. No mote loads numpy."""
+    """For the runner, which scans whole columns hundreds of times a second. No mote loads numpy."""
     import numpy as np
 
     return np.asarray(column)
@@ -44,6 +44,8 @@ def _take_largest(column: "memoryview[float]") -> float:
 
 
 class SharedState:
+    """One process's view of that memory. Each column has a cell for each mote of the basin."""
+
     def __init__(self, descriptor: int) -> None:
         self.descriptor = descriptor
         cells = memoryview(mmap.mmap(descriptor, 0)).cast("d")
@@ -53,13 +55,13 @@ class SharedState:
         self.up_since_s = columns[0]  # the last boot or thaw, or DOWN
         self.boot = columns[1]  # the number of the boot that is running or frozen, or OFF
         self.skew_s = columns[2]  # how far the mote's clock is ahead
-        self.late_s = columns[3]  # its longest wait for a processor since the conductor last looked
+        self.late_s = columns[3]  # its longest wait for a processor since the runner last looked
         self.flash_bytes = columns[4]  # the written part of its flash
         self.flash_edits = columns[5]  # how often its flash file was changed from outside
         self.power_left = columns[6]  # in a brown-out, the flash operation in which the power goes; else 0
         self.cut_at_s = columns[7]  # when it went
         self.due_s = columns[8]  # since when a frame or a timer waits for it, or will
-        self.sent_s = columns[9]  # since when a frame of its own waits for the relay; 0 if none does
+        self.sent_s = columns[9]  # since when a frame of its own waits for the shard; 0 if none does
         self.frame_late_s = columns[10]  # as `late_s`, of frames alone
 
     @classmethod
@@ -93,7 +95,8 @@ class SharedState:
 
     def oldest_work_s(self) -> float:
         """Since when something has waited for a processor, or else when something next will."""
-        timers_s, sent_s = _array(self.due_s).clip(min=_array(self.up_since_s)), _array(self.sent_s)
+        timers_s = _array(self.due_s).clip(min=_array(self.up_since_s))
+        sent_s = _array(self.sent_s)
         return float(sent_s.min(where=sent_s != 0, initial=timers_s.min()))
 
     def forget_sent(self) -> None:
@@ -101,7 +104,7 @@ class SharedState:
 
     @property
     def paused(self) -> bool:
-        """Held for the conductor's own ends, and not just for work to catch up."""
+        """Held for the runner's own ends, and not just for work to catch up."""
         return self.now_s() >= self._clock[_PAUSE]
 
     @property
@@ -109,7 +112,7 @@ class SharedState:
         return not self._read()[1]
 
     def now_s(self) -> float:
-        """If the conductor is preempted as it slows the clock, others may see it step back a little."""
+        """If the runner is preempted as it slows the clock, others may see it step back a little."""
         return self._read()[0]
 
     def wall_s_until(self, at_s: float) -> float:
@@ -144,9 +147,10 @@ class SharedState:
         """The time, whether it is running, and its rate."""
         clock = self._clock
         while True:
-            legs = clock[_SEGMENTS]
-            at = _SEGMENT_CELLS if legs % 2 else 0
-            rate, stop_s = clock[at + 2], clock[at + 3]
+            segments = clock[_SEGMENTS]
+            at = _SEGMENT_CELLS if segments % 2 else 0
+            rate = clock[at + 2]
+            stop_s = clock[at + 3]
             now_s = clock[at + 1] + (time.monotonic() - clock[at]) * rate
-            if clock[_SEGMENTS] == legs:
+            if clock[_SEGMENTS] == segments:
                 return (now_s, True, rate) if now_s < stop_s else (stop_s, False, rate)

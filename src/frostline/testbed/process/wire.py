@@ -1,8 +1,8 @@
 """The testbed's datagrams. The first byte says what follows.
 
-AIR      frames with their senders and the true time of sending: mote to relay, relay to mote
-CALL     a client's offer or drone request, and the offset from which it wants the reply
-REPLY    one piece of that reply
+AIR      frames with their senders and the true time of sending: mote to channel shard, and shard to mote
+CALL     a sensor's offer, or a frame from the drone
+REPLY    the answer to a call; the longest burst of frames for the drone fits one datagram
 NOTICE   a reading's final state, repeated until the sensor's client sends it back as a RECEIPT
 
 Any datagram may be lost. A call is repeated until it is answered, so it is numbered, and names the boot
@@ -15,7 +15,9 @@ what comes from an address that is not of its own pool.
 import socket
 import struct
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
+
+import msgspec
 
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.ports import ReadingEvent
@@ -24,16 +26,13 @@ Address = tuple[str, int]
 
 LOOPBACK = "127.0.0.1"
 DATAGRAM_BYTES = 65_507
-CHUNK_BYTES = 60_000
 REPEAT_WALL_S = 0.25  # before an unanswered call or notice is sent again
 AIR, CALL, REPLY, NOTICE, RECEIPT = (bytes([kind]) for kind in range(5))
 OFFER, SERVE, PING = range(3)
 
 _FRAME = struct.Struct("<IdB")
-_CALL = struct.Struct("<cQIIB")
-_REPLY = struct.Struct("<cQIId?")
-_NOTICE = struct.Struct("<Id?")
-_FRAMES_MAX = CHUNK_BYTES // (_FRAME.size + FRAME_BYTES)
+_FRAMES_MAX = (DATAGRAM_BYTES - len(AIR)) // (_FRAME.size + FRAME_BYTES)
+_Message = TypeVar("_Message")
 
 
 def pack_frame(sender: int, sent_s: float, frame: bytes) -> bytes:
@@ -56,50 +55,34 @@ def send_frames(link: socket.socket, packed: list[bytes], to: Address) -> None:
 
 
 class Call(NamedTuple):
+    """`verb` is OFFER, SERVE or PING."""
+
     number: int
     boot: int
-    offset: int
     verb: int
     body: bytes
 
-    def pack(self) -> bytes:
-        return _CALL.pack(CALL, self.number, self.boot, self.offset, self.verb) + self.body
-
-    @classmethod
-    def unpack(cls, datagram: bytes) -> "Call":
-        _, number, boot, offset, verb = _CALL.unpack_from(datagram)
-        return cls(number, boot, offset, verb, datagram[_CALL.size :])
-
 
 class Reply(NamedTuple):
-    """What a mote made of a call, and when by the true clock."""
+    """What a mote made of the call of this number, and when by the true clock."""
 
+    number: int
     at_s: float
     granted: bool
     body: bytes
 
 
-class ReplyChunk(NamedTuple):
-    number: int
-    offset: int
-    total_bytes: int
-    part: Reply
+class Notice(NamedTuple):
+    """What a mote told its sensor, and when by the true clock."""
 
-    def pack(self) -> bytes:
-        at_s, granted, body = self.part
-        return _REPLY.pack(REPLY, self.number, self.offset, self.total_bytes, at_s, granted) + body
-
-    @classmethod
-    def unpack(cls, datagram: bytes) -> "ReplyChunk":
-        _, number, offset, total_bytes, at_s, granted = _REPLY.unpack_from(datagram)
-        return cls(number, offset, total_bytes, Reply(at_s, granted, datagram[_REPLY.size :]))
+    mote: int
+    at_s: float
+    event: ReadingEvent
 
 
-def pack_notice(mote: int, at_s: float, notice: ReadingEvent) -> bytes:
-    """Without the first byte, so that the same bytes can come back as a receipt."""
-    return _NOTICE.pack(mote, at_s, notice.state == "sealed") + notice.reading.encode()
+def pack(kind: bytes, message: Call | Reply | Notice) -> bytes:
+    return kind + msgspec.msgpack.encode(message)
 
 
-def unpack_notice(packed: bytes) -> tuple[int, float, ReadingEvent]:
-    mote, at_s, sealed = _NOTICE.unpack_from(packed)
-    return mote, at_s, ReadingEvent(packed[_NOTICE.size :].decode(), "sealed" if sealed else "expired")
+def unpack(datagram: bytes, kind: type[_Message]) -> _Message:
+    return msgspec.msgpack.decode(datagram[1:], type=kind)

@@ -2,7 +2,7 @@
 
 It is a fresh interpreter, so it carries none of the parent's libraries or keys. The kernel kills it when the
 parent goes, however that happens, and SIGKILL ends a frozen process too. It has a session of its own, so
-Ctrl-C reaches the conductor alone.
+Ctrl-C reaches the runner alone.
 """
 
 import ctypes
@@ -30,20 +30,25 @@ class MoteKilled(RunFailed):
 
     def __init__(self, mote: int, exit_code: int) -> None:
         super().__init__(mote, exit_code)  # so that it pickles
-        self.mote, self._exit_code = mote, exit_code
+        self.mote = mote
+        self._exit_code = exit_code
 
     def __str__(self) -> str:
         return f"mote {self.mote} {ending(self._exit_code)}"
 
 
 class Service(Protocol):
+    """The object that a worker holds."""
+
     def serve(self, parent: Connection) -> None:
         """Call `answer` whenever `parent` is readable, for ever."""
 
 
 class Worker:
+    """The parent's end of such a process."""
+
     def __init__(self, name: str, descriptors: Collection[int]) -> None:
-        """`descriptors` keep their numbers in the child."""
+        """`descriptors` keep their numbers in the worker."""
         self._name = name
         self._connection, theirs = Pipe()
         with theirs:

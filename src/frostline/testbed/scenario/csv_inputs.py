@@ -24,8 +24,11 @@ def mote_id(value: str | int, motes: int, where: str) -> int:
 
 
 class _Row:
+    """One line of a file, whose cells are checked as they are taken."""
+
     def __init__(self, cells: dict[str, str], where: str) -> None:
-        self.cells, self.where = cells, where
+        self.cells = cells
+        self.where = where
 
     def mote(self, column: str, motes: int) -> int:
         return mote_id(self.cells[column], motes, f"{self.where}`{column}`: ")
@@ -93,7 +96,8 @@ def read_waypoints(path: Path, named_by: str) -> list[tuple[float, float]]:
 def read_links(path: Path, named_by: str, motes: int) -> Links:
     links: list[dict[int, float]] = [{} for _ in range(motes)]
     for row in _rows(path, named_by, "src,dst,delivery"):
-        sender, receiver = row.mote("src", motes), row.mote("dst", motes)
+        sender = row.mote("src", motes)
+        receiver = row.mote("dst", motes)
         if sender == receiver or receiver in links[sender]:
             raise UserError(
                 f"{row.where}the link from {sender} to {receiver} is a loop or a repeat; remove it"

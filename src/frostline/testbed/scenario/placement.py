@@ -32,7 +32,8 @@ def square(motes: int) -> shapely.Geometry:
 
 def read_outline(path: Path, named_by: str) -> shapely.Geometry:
     outline, origin = locate_outline(path, named_by)
-    corner, scale_m = (origin.longitude, origin.latitude), (origin.east_degree_m, origin.north_degree_m)
+    corner = (origin.longitude, origin.latitude)
+    scale_m = (origin.east_degree_m, origin.north_degree_m)
     return shapely.transform(outline, lambda degrees: (degrees - corner) * scale_m)
 
 
@@ -89,7 +90,8 @@ def join_up(
         range_m = range_for(points, neighbours)
         if not _move_strays(points, range_m, ground, rng):
             return points, range_m
-    points, range_m = scattered.copy(), range_for(scattered, neighbours)
+    points = scattered.copy()
+    range_m = range_for(scattered, neighbours)
     while _move_strays(points, range_m, ground, rng):
         pass
     return points, range_m

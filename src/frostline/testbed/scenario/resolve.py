@@ -73,7 +73,8 @@ def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
 
 
 def _check_window(scenario: Scenario, motes: int, path: Path) -> None:
-    k, hours = scenario.readings_per_hour, scenario.window_hours
+    k = scenario.readings_per_hour
+    hours = scenario.window_hours
     config = Survey(scenario.name, motes, k, DEFAULT_PROTOCOL, b"").config_of(0)
     longest = PROTOCOLS[DEFAULT_PROTOCOL].shape(config).longest_window_hours(config)
     if hours > longest:
@@ -84,7 +85,8 @@ def _check_window(scenario: Scenario, motes: int, path: Path) -> None:
 
 
 def _basin(scenario: Scenario, path: Path) -> Basin:
-    basin, radio = scenario.basin, scenario.radio
+    basin = scenario.basin
+    radio = scenario.radio
     rng = layout_rng(scenario.seed)
     if basin.motes and radio.shadowing:
         points, links = shadowed_basin(
@@ -95,7 +97,8 @@ def _basin(scenario: Scenario, path: Path) -> Basin:
         )
     if basin.motes:
         ground = _ground(scenario, basin.motes, path)
-        points, range_m = placement.scatter(ground, basin.motes, rng), 0.0
+        points = placement.scatter(ground, basin.motes, rng)
+        range_m = 0.0
         if radio.neighbours:
             points, range_m = placement.join_up(points, ground, radio.neighbours, rng)
         batteries_j = [csv_inputs.DEFAULT_BATTERY_J] * basin.motes

@@ -20,7 +20,8 @@ from frostline.testbed.scenario.resolved import GradeName, Links
 
 _DB_PER_DECADE = 33  # of distance
 _EDGE_DB = 1.3  # the scale of the logistic curve
-_USABLE, _FAINTEST = 0.5, 0.05  # a fainter link is left out
+_USABLE = 0.5
+_FAINTEST = 0.05  # a fainter link is left out
 _CANDIDATES_PER_USABLE = 12  # so many nearest neighbours reach about 3.5 ranges, or 18 dB
 _SPARE_SHARE = 0.06  # of the motes: so many more are scattered, since some will be cut off
 _POWER_STEP_DB = 0.1
@@ -42,7 +43,8 @@ class _Channel:
     """The gain of each pair of motes near enough to matter, and the power that the grade calls for."""
 
     def __init__(self, points: Points, grade: Grade, rng: np.random.Generator) -> None:
-        self._motes, self._best = len(points), grade.best_delivery
+        self._motes = len(points)
+        self._best = grade.best_delivery
         reach_m = range_for(points, _CANDIDATES_PER_USABLE * grade.usable_neighbours)
         pairs = np.unique(KDTree(points).query_pairs(reach_m, output_type="ndarray"), axis=0)
         self._ends = ends = pairs.T

@@ -26,7 +26,7 @@ from frostline.testbed.process.rpc import RpcClient
 from frostline.testbed.process.time_scale import TimeScale
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.script import new_run_folder
-from tests.testbed.toys import scenario
+from tests.support.stub_motes import scenario
 
 RATE = 1_000.0
 GIVE_UP_S = 120  # only so that a broken test ends
@@ -91,10 +91,9 @@ class Rig:
     def __init__(self, pool: MotePool, folder: RunFolder, meter: Meter) -> None:
         self.pool = pool
         self.shared = pool.shared
-        self.folder = folder
         self.backend = ProcessBackend(pool, meter, folder, TimeScale(None))
         self.faults = FaultInjector(self.backend, EventQueue(), meter, folder, seed=1)
-        self.notices: list[bytes] = []
+        self.notices: list[wire.Notice] = []
         self.rpc = RpcClient(pool.client_link, pool.shared, pool.addresses, self.notices.append)
         self._faults = 0
 

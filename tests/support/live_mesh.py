@@ -12,8 +12,8 @@ from click.testing import CliRunner, Result
 from frostline.cli import main
 from frostline.testbed.live import LiveMesh
 from frostline.testbed.scenario.schema import write_scenario
-from tests.testbed.puppets import descendants, state_of, wait_until
-from tests.testbed.toys import scenario
+from tests.support.process_rig import descendants, state_of, wait_until
+from tests.support.stub_motes import scenario
 
 
 @contextmanager
@@ -29,9 +29,9 @@ def live_mesh(folder: Path, hour_seconds: float = 1, **changes: Any) -> Iterator
 
 
 def processes_of(mesh: LiveMesh) -> list[int]:
-    """The warden, the nursery, the motes in order of boot, and the relay."""
-    warden = mesh.status().process
-    return [warden, *descendants(warden)] if warden else []
+    """The daemon, the fork server, the motes in order of boot, and the channel shard."""
+    daemon = mesh.status().process
+    return [daemon, *descendants(daemon)] if daemon else []
 
 
 def kill(mesh: LiveMesh) -> None:
