@@ -123,6 +123,9 @@ def test_a_run_that_was_killed(landslide: RunReport, run: Path) -> None:
     assert "This run has not finished" in words_of(report)
     assert (report.record.hours, report.findings, report.figures) == (4, [], landslide.figures)
     (run / "ledger.csv").write_text("at,mote,payload,outcome,reading,sealed_at,expired_at\n")
+    assert RunReport(run).figures == landslide.figures  # the ledger comes back from the log
+    (run / "events.jsonl").unlink()
+    (run / "ledger.csv").write_text("at,mote,payload,outcome,reading,sealed_at,expired_at\n")
     words = words_of(RunReport(run))
     assert "nothing is known of its readings" in words
     assert "of 0 accepted" not in words
