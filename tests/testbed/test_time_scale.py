@@ -68,6 +68,12 @@ def test_nobody_oversleeps_while_the_clock_speeds_up(wall: Wall, ahead_s: float)
     assert ahead_s / 2 < wall.tick(ticks) < 1.02 * ahead_s
 
 
+def test_nobody_oversleeps_when_a_clock_that_was_set_goes_on_at_full_speed(wall: Wall) -> None:
+    wall.start(1.0)
+    wall.shared.set_clock(500.0)
+    assert wall.shared.wall_s_until(500.0 + 360) == pytest.approx(0.1)
+
+
 def test_lags_close_together_are_told_as_one() -> None:
     lag = Lag()
     lag.note(100.0, 5.0)

@@ -73,7 +73,7 @@ class SharedState:
         shared._clock[_TOP_RATE] = top_rate
         for mote in range(motes):
             shared.due_s[mote] = math.inf
-        shared.run_to(0.0, top_rate)
+        shared.set_clock(0.0)
         return shared
 
     def is_up(self, mote: int) -> bool:
@@ -129,8 +129,8 @@ class SharedState:
         self.run_from(self.now_s(), stop_s, rate, lookahead_s)
 
     def set_clock(self, now_s: float) -> None:
-        """It stands still there."""
-        self.run_from(now_s, now_s, 1.0)
+        """It stands still there. It may go on at any rate, so sleepers must reckon with the highest."""
+        self.run_from(now_s, now_s, self._clock[_TOP_RATE])
 
     def run_from(self, now_s: float, stop_s: float, rate: float, lookahead_s: float = math.inf) -> None:
         """As `run_to`, but set the clock first."""
