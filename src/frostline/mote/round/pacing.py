@@ -20,6 +20,7 @@ _ROUNDS_TO_SEAL = 2.7  # a reading must outlast a round that fails slowly, and t
 _PERIOD_MAX_S = 57 * 60
 _PERIOD_MIN_S = 25 * 60  # for want of frames; any closer, and growing trees would eat the gain
 _WARY_PERIOD_S = 35 * 60  # no closer, or three rounds would draw on one hour's frames
+_FADING_PERIOD_S = 20 * 60  # a round then takes few batches, and is slow
 _PERIOD_GROWTH = 1.4  # from one calm period to the next
 _UNSEALED_PERIOD_S = (
     25 * 60,
@@ -127,6 +128,8 @@ class Pacing:
         stripes = self._config.stripes
         if report.backlog and self.last.outcome == Outcome.STORED_UNSEALED:
             return 0.0
+        if assignment.is_fading:
+            return 0.0 if report.batches > assignment.batches else _FADING_PERIOD_S / stripes
         filling_s = seconds_to_fill_backbone(self._config, self._shape, self._neighbours.typical_prr)
         period_s = min(
             _SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s,

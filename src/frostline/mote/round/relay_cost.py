@@ -20,8 +20,8 @@ from frostline.mote.link.budget import BULK_BUDGET
 from frostline.mote.link.transceiver import Transceiver
 
 LOAD_PER_E_FOLD = 16  # the load that makes a mote e times as costly
-_E_FOLD_BYTES_PER_BACKBONE_FRAME = 140  # which is about a third of what a turn on the backbone costs
-_COST_MIN = 0.1  # in hops; any less is lost in the handshake
+_E_FOLD_BYTES_PER_BACKBONE_FRAME = 100  # which is about a quarter of what a turn on the backbone costs
+_COST_MIN = 0.04  # in hops; any less is lost in the handshake
 _COST_MAX = 24.0  # any more would stall the tree
 _SPENT_PENALTY = 50  # in hops, for a mote with no frames left
 _SHORT_PENALTY = 1.5  # for one without the frames for a turn on the backbone
