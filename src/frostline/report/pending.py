@@ -1,12 +1,13 @@
-"""Why each reading that is pending at the end of a run has not sealed, as far as the record can tell.
+"""Why each reading that is pending at the end of a run has not sealed.
 
-The causes are tried in order, from those that nothing will cure to mere youth, and a reading gets the first
-that fits. The last fits all, and says that the record has no reason.
+The testbed knows things that no mote can, such as who is dead. So a reading gets the first `Cause` that fits
+the testbed's record, from those that nothing will cure to its mere youth. Beside that stands the last trouble
+that its source reported since it took the reading (`reasons.py`).
 """
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Container, Sequence
+from collections.abc import Container, Mapping, Sequence
 from enum import Enum
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ from frostline.audit.necks import Neck, lasting_split
 from frostline.audit.promises.p7_liveness import FAST_TIER, SLOW_TIER
 from frostline.audit.record import DEATHS, LedgerRow
 from frostline.mote.seal_bound import fewest_holders
+from frostline.report.reasons import StatedReason
 
 
 class Cause(Enum):
@@ -33,19 +35,24 @@ class Cause(Enum):
     NECK = "A neck is out of frames", "It waits for the budget. A plan says where motes would help."
     BACKLOG = "It is in a backlog", "The way is clear again, and old readings follow new ones."
     BURST = "Its hour had more than k", "The surplus waits for spare frames and flash."
-    OVERDUE = "Overdue", "Nothing in the record explains the delay."
+    OVERDUE = "Overdue", "No fault or load explains the delay."
 
 
 class Waiting(NamedTuple):
+    """The pending readings that have one cause."""
+
     cause: str
     outlook: str
     readings: int
     motes: int
     oldest_hours: float
     recovered: int  # by some flight
+    reasons: dict[str, int]  # that their sources gave, each with its count of readings, the largest first
 
 
-def why_pending(history: History, necks: Sequence[Neck], recovered: Container[str]) -> list[Waiting]:
+def why_pending(
+    history: History, necks: Sequence[Neck], recovered: Container[str], stated: Mapping[int, StatedReason]
+) -> list[Waiting]:
     """A line for each cause that holds anything up, the largest first."""
     record, judge = history.record, _Judge(history, necks)
     rows = defaultdict(list)
@@ -59,12 +66,20 @@ def why_pending(history: History, necks: Sequence[Neck], recovered: Container[st
             motes=len({row.mote for row in held}),
             oldest_hours=record.hours - min(row.at for row in held),
             recovered=sum(row.reading in recovered for row in held),
+            reasons=_count_reasons(held, stated),
         )
         for cause, held in sorted(rows.items(), key=lambda entry: -len(entry[1]))
     ]
 
 
+def _count_reasons(rows: list[LedgerRow], stated: Mapping[int, StatedReason]) -> dict[str, int]:
+    texts = (reason.text for row in rows if (reason := stated.get(row.mote)) and reason.at >= row.at)
+    return dict(Counter(texts).most_common())
+
+
 class _Judge:
+    """Finds each reading's cause from the testbed's record alone."""
+
     def __init__(self, history: History, necks: Sequence[Neck]) -> None:
         self._history, self._survey, self._end = history, history.record.survey, history.record.hours
         self._last_neck_hour = max((neck.hour for neck in necks), default=-math.inf)

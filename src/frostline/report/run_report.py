@@ -11,12 +11,14 @@ from frostline.audit.history import History
 from frostline.audit.necks import Neck, binding_necks, lasting_split
 from frostline.audit.record import read_record, read_unfinished
 from frostline.record.figures import figures_of
+from frostline.record.mote_events import read_mote_events
 from frostline.report.energy import IDLE_MJ_PER_HOUR, Energy
 from frostline.report.flights import FlightSummary, summarise_flight
 from frostline.report.gaps import gaps_of
 from frostline.report.page import write_page
 from frostline.report.pending import why_pending
 from frostline.report.readings import Readings
+from frostline.report.reasons import last_reasons
 from frostline.report.run_map import events_of, run_map, timeline
 
 _NECKS_NAMED_MAX = 5
@@ -49,7 +51,7 @@ class RunReport:
         say("drawing")
         self.figures = figures_of(run)
         self.energy = Energy(record)
-        self.waiting = why_pending(history, self._necks, recovered)
+        self.waiting = why_pending(history, self._necks, recovered, last_reasons(read_mote_events(run)))
         self.gaps = list(gaps_of(record))
         self.obstacles = [*filter(None, [lasting_split(history)]), *_name_necks(self._necks)]
 
