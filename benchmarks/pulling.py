@@ -48,12 +48,12 @@ def measure(run: Path, route_name: str, policy: str, loss: float, seed: int) -> 
     with TemporaryDirectory() as folder, open_archive(Path(folder, "archive"), create=True) as archive:
         for flight, _ in enumerate(rows_of(run / "flights.csv")):
             motes = ReplayedMotes(run, flight)
-            places = motes.site.positions_m
+            places = motes.setup.positions_m
             route = rng.sample(range(len(places)), len(places))
             if route_name == "lawnmower":
                 route = list(met_along(lawnmower(places, REACH_M), places, REACH_M))
             link = DroneLink(motes.serve, motes.now_s, loss, rng)
-            flight = Flight(motes.site, link, archive)
+            flight = Flight(motes.setup, link, archive)
             for _ in flight.fly(route, policy=THRIFTS[policy]):
                 pass
             verdicts = list(flight.land().verdicts.values())

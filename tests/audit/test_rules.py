@@ -1,4 +1,4 @@
-"""Rosters, excuses, clocks, expiry and frames, on the records written by hand of test_sealing.py."""
+"""Rosters, excuses, clocks, expiry and frames, on records written by hand."""
 
 import math
 from dataclasses import replace
@@ -16,7 +16,7 @@ from frostline.audit.record import FaultRow, FlightRow, LedgerRow, RadioHour, Re
 from frostline.audit.values import ValueCheck
 from frostline.drone.decode import Recovered
 from frostline.formats.survey import HOUR_S
-from tests.audit.test_sealing import MOTES, SURVEY, fault, judge, record, roll_call
+from tests.audit.records import MOTES, SURVEY, fault, judge, record, roll_call
 
 WINDOW = 10
 

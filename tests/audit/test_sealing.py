@@ -4,49 +4,15 @@ import math
 from collections.abc import Callable
 from dataclasses import replace
 from itertools import islice
-from pathlib import Path
 
-import numpy as np
 import pytest
 
-from frostline.audit.finding import Finding
 from frostline.audit.history import History
-from frostline.audit.promises.base import Checker
 from frostline.audit.promises.p3_no_loss import NoLoss
 from frostline.audit.promises.p7_liveness import Liveness
 from frostline.audit.record import FaultRow, FlightRow, LedgerRow, RadioHour, Record
-from frostline.formats.survey import Survey
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.fading import Fading
-
-MOTES, K, HOURS = 60, 20, 24
-SURVEY = Survey("by hand", MOTES, K + 1, DEFAULT_PROTOCOL, b"key")
-
-
-def record(seal: Callable[[float], float], *faults: FaultRow, per_hour: int = K, **changes: object) -> Record:
-    """Motes 0 to 9 are the sources. `seal` gives the hour at which a reading of a given hour seals."""
-    times = [(place + 0.5) / per_hour for place in range(HOURS * per_hour)]
-    ledger = [
-        LedgerRow(at, n % 10, b"", "accepted", str(n), seal(at), math.inf) for n, at in enumerate(times)
-    ]
-    links = {(one, other): 0.9 for one in range(MOTES) for other in range(MOTES) if 0 < abs(one - other) <= 2}
-    positions_m = np.array([(50.0 * mote, 0) for mote in range(MOTES)])
-    plain = Record(Path(), SURVEY, HOURS, 0, positions_m, links, list(faults), ledger, [], [])
-    return replace(plain, **changes)
-
-
-def fault(kind: str, last: int, at: float = 0, until: float = math.inf, loss: float = 0) -> FaultRow:
-    return FaultRow(kind, at, until, 0, loss, list(range(MOTES - last, MOTES)))
-
-
-def roll_call(at: float, answered: int) -> FlightRow:
-    return FlightRow(0, at, True, dict.fromkeys(range(answered), True))
-
-
-def judge(run: Record, promise: type[Checker] = Liveness) -> Finding:
-    checker = promise(History(run), jobs=1)
-    checker.conclude()
-    return checker.finding
+from tests.audit.records import HOURS, MOTES, SURVEY, K, fault, judge, record, roll_call
 
 
 @pytest.mark.parametrize(

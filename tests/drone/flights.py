@@ -25,7 +25,7 @@ WIDTH = PROTOCOLS[SURVEY.protocol].shape(SURVEY.config_of(0)).coefficient_bytes
 
 
 class Basin(NamedTuple):
-    site: FlightSetup
+    setup: FlightSetup
     serve: Serve
     now_s: Any
 
@@ -38,8 +38,8 @@ def real(simulator: Simulator) -> Basin:
         return dict(mesh.exchange([mote], lambda _: frame)).get(mote)
 
     places = simulator.scenario.basin.positions_m
-    site = FlightSetup(simulator.survey, places, drone.rosters, lambda rosters: None)
-    return Basin(site, serve, mesh.now_s)
+    setup = FlightSetup(simulator.survey, places, drone.rosters, lambda rosters: None)
+    return Basin(setup, serve, mesh.now_s)
 
 
 def made_up(
@@ -61,8 +61,8 @@ def made_up(
             return None
 
     places = [(float(mote), 0.0) for mote in range(SURVEY.deployed)]
-    site = FlightSetup(SURVEY, places, Rosters.at_deployment(SURVEY.deployed), lambda rosters: None)
-    return Basin(site, serve, lambda: hour * HOUR_S)
+    setup = FlightSetup(SURVEY, places, Rosters.at_deployment(SURVEY.deployed), lambda rosters: None)
+    return Basin(setup, serve, lambda: hour * HOUR_S)
 
 
 class Flown(NamedTuple):
@@ -96,7 +96,7 @@ def fly(
     link = DroneLink(basin.serve, basin.now_s, loss, random.Random(1))
     folder.mkdir(exist_ok=True)
     with open_archive(folder / "archive.sqlite", create=True) as archive:
-        flight = Flight(basin.site, link, archive)
+        flight = Flight(basin.setup, link, archive)
         list(flight.fly(list(route), to_the_end=roll_call, **options))
         list(flight.call_roll() if roll_call else ())
         return Flown(flight, link, flight.land(), list(archive.readings()), archive.motes())

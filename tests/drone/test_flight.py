@@ -83,7 +83,7 @@ def test_a_flight_that_is_not_sure_takes_the_sources_own_copies(calm: Simulator,
 
 def test_stand_ins_give_what_the_real_motes_give(calm: Simulator, tmp_path: Path) -> None:
     motes = ReplayedMotes(calm.folder.path)
-    played = fly(Basin(motes.site, motes.serve, motes.now_s), tmp_path / "played", EVERYONE)
+    played = fly(Basin(motes.setup, motes.serve, motes.now_s), tmp_path / "played", EVERYONE)
     actual = fly(real(calm), tmp_path / "actual", EVERYONE)
     assert (played.readings, played.outcome) == (actual.readings, actual.outcome)
     assert played.flight.visits == actual.flight.visits
@@ -97,7 +97,7 @@ def test_stand_ins_know_of_a_roll_call_whose_answers_stayed_on_another_host(tmp_
     (run / "flights/1").rename(run / "flights/0")
     (run / "flights.csv").write_text("flight,at,roll_call\n0,3.0,1\n")
     motes = ReplayedMotes(run)
-    assert_true_to_ledger(fly(Basin(motes.site, motes.serve, motes.now_s), tmp_path, EVERYONE), simulator)
+    assert_true_to_ledger(fly(Basin(motes.setup, motes.serve, motes.now_s), tmp_path, EVERYONE), simulator)
 
 
 def test_the_next_flight_pulls_only_what_is_new(tmp_path: Path) -> None:
@@ -165,7 +165,7 @@ def test_a_roll_call_writes_off_the_dead_and_sealing_resumes(tmp_path: Path) -> 
     simulator.run_until(6.0)
     assert_true_to_ledger(fly(real(simulator), tmp_path, range(120)), simulator)
     forgetful = real(simulator)
-    forgetful = forgetful._replace(site=forgetful.site._replace(rosters=Rosters.at_deployment(120)))
+    forgetful = forgetful._replace(setup=forgetful.setup._replace(rosters=Rosters.at_deployment(120)))
     assert fly(forgetful, tmp_path / "other", range(120)).verdicts == {"unconfirmed"}
     with pytest.raises(UserError, match="newer roster"):
         fly(forgetful, tmp_path, range(120), roll_call=True)
@@ -183,7 +183,7 @@ def test_a_roll_call_killed_at_any_frame_puts_nobody_behind_and_loses_nothing(tm
 
     def with_kept_rosters() -> Basin:
         basin = real(simulator)
-        return basin._replace(site=basin.site._replace(rosters=deepcopy(kept), keep=keep))
+        return basin._replace(setup=basin.setup._replace(rosters=deepcopy(kept), keep=keep))
 
     for version, cut in enumerate([*range(8), 90, 95, 96, 97]):
         simulator.run_until(1.6 + version / 4)

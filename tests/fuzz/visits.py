@@ -107,9 +107,9 @@ def _mislead_the_drone(rng: random.Random, recorded: Recording, reached: Counter
             return None
 
     roster = Roster.of(max(file.body.roster_version for file in files), servings, survey.deployed)
-    site = FlightSetup(survey, [(0.0, 0.0)] * survey.deployed, Rosters(roster), lambda rosters: None)
+    setup = FlightSetup(survey, [(0.0, 0.0)] * survey.deployed, Rosters(roster), lambda rosters: None)
     with TemporaryDirectory() as folder:
-        flown = fly(Basin(site, serve, lambda: now_s), Path(folder), servings)
+        flown = fly(Basin(setup, serve, lambda: now_s), Path(folder), servings)
     found = {(reading.mote, reading.payload) for reading in flown.readings}
     whole = decode(survey, recorded.files)
     assert found <= recorded.offered

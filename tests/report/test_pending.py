@@ -4,13 +4,11 @@ import math
 from dataclasses import replace
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 from frostline.audit.history import History
 from frostline.audit.necks import binding_necks
-from frostline.audit.record import FaultRow, FlightRow, LedgerRow, Record
-from frostline.formats.survey import Survey
+from frostline.audit.record import FaultRow, FlightRow, LedgerRow
 from frostline.mote.events import (
     ClockGap,
     FlashFailed,
@@ -23,22 +21,12 @@ from frostline.mote.events import (
 from frostline.report.pending import Cause, why_pending
 from frostline.report.reasons import last_reasons
 from frostline.report.run_report import RunReport
+from tests.audit.records import strip
 from tests.report.runs import simulate
 
 MOTES, K, HOURS = 120, 21, 10
 OLD = LedgerRow(5, 0, b"", "accepted", "old", math.inf, math.inf)
-STRIP = Record(
-    path=Path(),
-    survey=Survey("by hand", MOTES, K, "guided", b"key"),
-    hours=HOURS,
-    lag_hours=0,
-    positions_m=np.array([(50.0 * mote, 0) for mote in range(MOTES)]),
-    links={(one, other): 0.9 for one in range(MOTES) for other in range(MOTES) if 0 < abs(one - other) <= 2},
-    faults=[],
-    ledger=[OLD],
-    radio=[],
-    flights=[],
-)
+STRIP = strip(MOTES, HOURS, [OLD])
 
 
 def fault(kind: str, motes: range, until: float = math.inf) -> list[FaultRow]:
@@ -92,7 +80,8 @@ def ended(nonce: int, sent: int = 1, sealed: int = 0, held_back: int = 0) -> Rou
         ([(6, 0, ended(1))], "too few motes voted"),
         ([(6, 0, ended(2))], "too few frames"),
         ([(6, 0, ended(3))], "did not seal all"),  # its root's event was lost
-        ([(6, 0, ended(1, sealed=1, held_back=1))], "held old readings back"),
+        ([(6, 0, ended(2, sent=0, held_back=1))], "too few frames"),
+        ([(6, 0, ended(3, sealed=1, held_back=1))], "held old readings back"),
         ([(6, 0, ended(1)), (7, 0, RoundLeft(2, "JOINING", LeaveReason.NO_PARENT))], "no parent"),
         ([(6, 0, FlashFailed("sync")), (7, 0, ClockGap(9))], "flash failed"),
         ([(4, 0, ended(1)), (6, 1, ended(1)), (7, 0, ended(1, sealed=1))], None),  # none is of this reading

@@ -16,7 +16,7 @@ _LONG_SPELL_S = 5 * 60
 _STEP_S = 60
 
 
-class Fade:
+class FadeEffect:
     """One fault's effect on the links between `ends`, which has a row for each end."""
 
     def __init__(self, fault: FaultRow, ends: Motes, run_hours: float) -> None:

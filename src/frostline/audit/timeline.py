@@ -14,7 +14,7 @@ import numpy as np
 from scipy.sparse import coo_array, csr_array
 from scipy.sparse.csgraph import connected_components
 
-from frostline.audit.fades import Fade
+from frostline.audit.fades import FadeEffect
 from frostline.audit.record import DATA_LOSSES, OUTAGES, FaultRow, Mask, Motes, Record
 from frostline.audit.rosters import RosterHistory, stands
 
@@ -46,7 +46,9 @@ class Timeline:
         self._outages = [span for span in spans if span[0].kind in OUTAGES]
         self._cuts = [span for span in spans if span[0].kind in _CUTS_LINKS]
         self._fades = {
-            fault.fading: Fade(fault, self._ends, record.hours) for fault in record.faults if fault.fading
+            fault.fading: FadeEffect(fault, self._ends, record.hours)
+            for fault in record.faults
+            if fault.fading
         }
         cut_at = {time for fault, until in self._cuts for time in (fault.at, until)}
         self._link_changes = sorted(cut_at.union(*(fade.changes for fade in self._fades.values())))

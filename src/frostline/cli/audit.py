@@ -160,19 +160,23 @@ def torture(
             counted.append(outcome)
     for branch in never_taken(arcs) if branches else ():
         click.echo(f"never both ways: {branch}", err=as_json)
+    _print_totals(counted, len(seeds), time.monotonic() - began_s, as_json)
+    if any(outcome.failures for outcome in counted) or len(counted) < len(seeds):
+        sys.exit(BREACH)
+
+
+def _print_totals(counted: list["SeedResult"], asked: int, took_s: float, as_json: bool) -> None:
     failed = sorted(outcome.seed for outcome in counted if outcome.failures)
     margins = [outcome.figure("2", "margin") for outcome in counted if outcome.quorums]
     click.echo(
-        f"{len(counted):,} of {len(seeds):,} seeds counted, {len(failed):,} failed;"
+        f"{len(counted):,} of {asked:,} seeds counted, {len(failed):,} failed;"
         f" {sum(outcome.sealed for outcome in counted):,} readings sealed,"
         f" {sum(outcome.quorums for outcome in counted):,} quorums decoded,"
-        f" least margin {min(margins, default=0):+} motes; {time.monotonic() - began_s:,.0f} s",
+        f" least margin {min(margins, default=0):+} motes; {took_s:,.0f} s",
         err=as_json,
     )
     if failed:
         click.echo(f"failed: {' '.join(map(str, failed))}", err=as_json)
-    if failed or len(counted) < len(seeds):
-        sys.exit(BREACH)
 
 
 def _print_outcome(outcome: "SeedResult", options: str) -> None:

@@ -81,10 +81,10 @@ def fly(
         raise UserError(f"--reach is {reach_m:g}; make it a metre or more")
     live = flight is None and is_live(run)
     with LiveMesh(run).take_off() if live else nullcontext(ReplayedMotes(run, flight)) as motes:
-        plan = plan_route(route, motes.site.positions_m, reach_m, stream(seed, "route", motes.now_s()))
+        plan = plan_route(route, motes.setup.positions_m, reach_m, stream(seed, "route", motes.now_s()))
         link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
-        retired = parse_ids(retire, motes.site.survey.deployed) if retire is not None else []
-        facts = fly_and_file(motes.site, link, plan, roll_call, retired, out or run / "drone")
+        retired = parse_ids(retire, motes.setup.survey.deployed) if retire is not None else []
+        facts = fly_and_file(motes.setup, link, plan, roll_call, retired, out or run / "drone")
     click.echo(json.dumps(facts, indent=2) if as_json else "\n".join(lines_of(facts)))
     if not facts["complete"]:
         sys.exit(INCOMPLETE)

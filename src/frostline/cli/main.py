@@ -9,23 +9,17 @@ from frostline.errors import UserError
 
 MISUSE = 2
 
-# A command is the function of its name, in the module that `_MODULES` gives or else in one of its own name.
+# By section of the help: each command, and the module that has a function of its name.
 _SECTIONS = {
-    "Play a scenario": ("demo", "sim", "run", "ledger", "plan"),
-    "Keep a mesh live": ("up", "status", "submit", "reading", "fault", "snapshot", "down"),
-    "Bring the readings home": ("fly", "export", "decode", "inspect"),
-    "See whether the promises held": ("check", "report", "torture"),
-    "Use many machines": ("key", "host", "observe", "merge"),
+    "Play a scenario": {"demo": "run", "sim": "run", "run": "run", "ledger": "run", "plan": "plan"},
+    "Keep a mesh live": dict.fromkeys(
+        ["up", "status", "submit", "reading", "fault", "snapshot", "down"], "live"
+    ),
+    "Bring the readings home": {"fly": "drone", "export": "drone", "decode": "decode", "inspect": "decode"},
+    "See whether the promises held": dict.fromkeys(["check", "report", "torture"], "audit"),
+    "Use many machines": dict.fromkeys(["key", "host", "observe", "merge"], "cluster"),
 }
-_MODULES = {
-    **dict.fromkeys(("demo", "sim", "ledger"), "run"),
-    **dict.fromkeys(_SECTIONS["Keep a mesh live"], "live"),
-    "inspect": "decode",
-    **dict.fromkeys(_SECTIONS["Use many machines"], "cluster"),
-    **dict.fromkeys(("fly", "export"), "drone"),
-    **dict.fromkeys(("check", "report", "torture"), "audit"),
-}
-_COMMANDS = [name for names in _SECTIONS.values() for name in names]
+_COMMANDS = {name: module for section in _SECTIONS.values() for name, module in section.items()}
 _WHOLE_SENTENCE = 200
 
 
@@ -49,7 +43,7 @@ class _LazyGroup(click.Group):
 
 
 def _load(name: str) -> click.Command:
-    command: click.Command = getattr(import_module(f"frostline.cli.{_MODULES.get(name, name)}"), name)
+    command: click.Command = getattr(import_module(f"frostline.cli.{_COMMANDS[name]}"), name)
     return command
 
 

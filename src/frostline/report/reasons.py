@@ -51,10 +51,11 @@ def _text(event: MoteEvent, obstacles: Mapping[int, Obstacle]) -> str | None:
     match event:
         case RoundLeft():
             return _LEAVINGS.get(event.reason, "it lost its way to the root of a round")
-        case RoundEnded() if event.sealed < event.sent:
-            obstacle = obstacles.get(event.round, Obstacle.NONE)
-            return _OBSTACLES.get(obstacle, "its round did not seal all that it sent")
-        case RoundEnded() if event.held_back:
+        case RoundEnded() if event.sealed < event.sent or event.held_back:
+            if obstacle := _OBSTACLES.get(obstacles.get(event.round, Obstacle.NONE)):
+                return obstacle
+            if event.sealed < event.sent:
+                return "its round did not seal all that it sent"
             return "it held old readings back until a round has room"
         case RoundDeferred(reason=DeferReason.RATE_LIMIT):
             return "it had been in too many rounds to start another"

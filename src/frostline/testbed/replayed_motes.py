@@ -37,11 +37,11 @@ def fly_again(
 ) -> FlightResult:
     """What `frostline fly RUN --flight N` does, into a scratch archive. That exits 1 if there are `gaps`."""
     motes = ReplayedMotes(run, number)
-    deployed = motes.site.survey.deployed
+    deployed = motes.setup.survey.deployed
     route = stream(1, "route", motes.now_s()).sample(range(deployed), deployed)
     link = DroneLink(motes.serve, motes.now_s, loss, stream(1, "drone link"))
     with open_archive(archive_path, create=True, scratch=True) as archive:
-        flight = Flight(motes.site, link, archive)
+        flight = Flight(motes.setup, link, archive)
         for _ in flight.fly(route, to_the_end):
             pass
         return flight.land()
@@ -75,7 +75,7 @@ class ReplayedMotes:
         except (KeyError, IndexError, TypeError, ValueError, FileNotFoundError, msgspec.DecodeError) as error:
             raise UserError(f"{run} is damaged ({error!r}); run its scenario again") from error
         # The horizons already allow for the older rosters.
-        self.site = FlightSetup(
+        self.setup = FlightSetup(
             survey, positions_m, Rosters(found.standing, found.retired), keep=lambda _: None
         )
         self._serving = lru_cache(maxsize=1)(self._load)  # the drone talks to one mote at a time

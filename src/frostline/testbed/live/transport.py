@@ -26,7 +26,7 @@ class LiveTransport:
         self._now_s, rosters = self._call("take_off")
         survey = read_survey(run / "survey.toml")
         positions_m, _ = read_layout(run / "motes.csv", "")
-        self.site = FlightSetup(survey, positions_m, rosters, lambda kept: self._call("keep_rosters", kept))
+        self.setup = FlightSetup(survey, positions_m, rosters, lambda kept: self._call("keep_rosters", kept))
 
     def now_s(self) -> float:
         return self._now_s
