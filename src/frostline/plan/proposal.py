@@ -4,22 +4,18 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
 
-import numpy as np
-import shapely
-
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.plan.site import Site
-from frostline.testbed.scenario import csv_inputs, placement
-from frostline.testbed.scenario.resolve import layout_rng, load_scenario
-from frostline.testbed.scenario.resolved import Basin, GradeName, Links, ResolvedScenario
-from frostline.testbed.scenario.schema import read_scenario
-from frostline.testbed.scenario.shadowing import shadowed_basin, shadowed_links
+from frostline.testbed.scenario import placement
+from frostline.testbed.scenario.resolve import load_scenario, make_basin
+from frostline.testbed.scenario.resolved import Basin, GradeName, ResolvedScenario
+from frostline.testbed.scenario.schema import BasinTable, RadioTable, read_scenario
 
 _USUAL_NEIGHBOURS = 10
 _USUAL_LOSS = 0.1
 _USUAL_GRADE: GradeName = "rough"
-_OF_DISCS = "range_m", "neighbours", "loss"
+_OF_DISCS = "range_m", "neighbours", "loss"  # any of these makes links all alike within a range
 
 
 class Options(NamedTuple):
@@ -34,11 +30,6 @@ class Options(NamedTuple):
     battery_j: float | None = None
     seed: int | None = None
     shadowing: GradeName | None = None
-
-    @property
-    def wants_discs(self) -> bool:
-        """Whether links are to be all alike within a range, and not shadowed."""
-        return any(getattr(self, name) is not None for name in _OF_DISCS)
 
 
 @dataclass(frozen=True)
@@ -73,46 +64,30 @@ def read_proposal(path: Path, options: Options) -> Proposal:
 
 def _basin(path: Path, outline: Path | None, seed: int, options: Options) -> Basin:
     """Without --range-m, an outline gets the very layout that a scenario of this seed would."""
-    rng = layout_rng(seed)
+    if outline:
+        _refuse(options, ("links",), "links need a layout, not an outline")
+        if options.motes is None:
+            raise UserError("--motes is missing; say how many are to be scattered inside the outline")
+        table = BasinTable(motes=options.motes, outline=str(outline))
+    else:
+        _refuse(options, ("motes",), "the layout settles that")
+        table = BasinTable(layout=str(path))
+    basin = make_basin(table, _radio(options), seed, None, options.range_m or 0)
+    return replace(basin, batteries_j=[options.battery_j] * len(basin)) if options.battery_j else basin
+
+
+def _radio(options: Options) -> RadioTable:
     if options.range_m:
         _refuse(options, ("neighbours",), "--range-m settles that")
     if options.shadowing:
         _refuse(options, (*_OF_DISCS, "links"), "--shadowing settles that")
-    if outline:
-        _refuse(options, ("links",), "links need a layout, not an outline")
-        points, links = _scatter(placement.read_outline(outline, ""), options, rng)
-        batteries_j = [csv_inputs.DEFAULT_BATTERY_J] * len(points)
-    else:
-        _refuse(options, ("motes",), "the layout settles that")
-        layout_m, batteries_j = csv_inputs.read_layout(path, "")
-        points = np.array(layout_m)
-        links = _links(points, options, rng)
-    if options.battery_j:
-        batteries_j = [options.battery_j] * len(points)
-    return Basin([(x, y) for x, y in points.tolist()], batteries_j, links)
-
-
-def _scatter(
-    ground: shapely.Geometry, options: Options, rng: np.random.Generator
-) -> tuple[placement.Points, Links]:
-    if options.motes is None:
-        raise UserError("--motes is missing; say how many are to be scattered inside the outline")
-    if not options.wants_discs:
-        return shadowed_basin(ground, options.motes, options.shadowing or _USUAL_GRADE, rng)
-    points = placement.scatter(ground, options.motes, rng)
-    if not options.range_m:
-        points, _ = placement.join_up(points, ground, options.neighbours or _USUAL_NEIGHBOURS, rng)
-    return points, _links(points, options, rng)
-
-
-def _links(points: placement.Points, options: Options, rng: np.random.Generator) -> Links:
     if options.links:
         _refuse(options, _OF_DISCS, "--links settles that")
-        return csv_inputs.read_links(options.links, "", len(points))
-    if not options.wants_discs:
-        return shadowed_links(points, options.shadowing or _USUAL_GRADE, rng)
-    range_m = options.range_m or placement.range_for(points, options.neighbours or _USUAL_NEIGHBOURS)
-    return placement.links_within(points, range_m, _USUAL_LOSS if options.loss is None else options.loss)
+        return RadioTable(links=str(options.links))
+    if all(getattr(options, name) is None for name in _OF_DISCS):
+        return RadioTable(shadowing=options.shadowing or _USUAL_GRADE)
+    loss = _USUAL_LOSS if options.loss is None else options.loss
+    return RadioTable(neighbours=options.neighbours or _USUAL_NEIGHBOURS, loss=loss)
 
 
 def _refuse(options: Options, names: tuple[str, ...], reason: str) -> None:

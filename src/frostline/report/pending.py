@@ -54,7 +54,8 @@ def why_pending(
     history: History, necks: Sequence[Neck], recovered: Container[str], stated: Mapping[int, StatedReason]
 ) -> list[Waiting]:
     """A line for each cause that holds anything up, the largest first."""
-    record, judge = history.record, _Judge(history, necks)
+    record = history.record
+    judge = _Judge(history, necks)
     rows = defaultdict(list)
     for row in record.ledger:
         if row.outcome == "accepted" and min(row.sealed_at, row.expired_at) == math.inf:
@@ -81,13 +82,16 @@ class _Judge:
     """Finds each reading's cause from the testbed's record alone."""
 
     def __init__(self, history: History, necks: Sequence[Neck]) -> None:
-        self._history, self._survey, self._end = history, history.record.survey, history.record.hours
+        self._history = history
+        self._survey = history.record.survey
+        self._end = history.record.hours
         self._last_neck_hour = max((neck.hour for neck in necks), default=-math.inf)
         self._is_split = lasting_split(history) is not None
         self._offered = Counter(int(row.at) for row in history.record.ledger)
         self._silent_sixths = 6 * np.array(history.silent) / self._survey.quorum
         self._is_stalled = self._silent_sixths[-1] > SLOW_TIER.silent_sixths
-        roster, joined = int(history.roster[-1].sum()), int(history.joined[-1].sum())
+        roster = int(history.roster[-1].sum())
+        joined = int(history.joined[-1].sum())
         can_write_off = history.makes_a_roster(history.up[-1], history.roster[-1])
         least_joined = fewest_holders(self._survey.deployed, min(roster, joined))
         self._are_too_few = joined < least_joined or (self._is_stalled and not can_write_off)

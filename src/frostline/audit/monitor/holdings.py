@@ -88,7 +88,8 @@ class Holdings:
         """The rounds that the mote would give the drone. Of a mote that is off, only its flash speaks."""
         flash = self._flashes[mote]
         withheld = set() if listed is None else flash.rounds.keys() - listed
-        changed, flash.withheld = withheld ^ flash.withheld, withheld
+        changed = withheld ^ flash.withheld
+        flash.withheld = withheld
         for stored in (stored for key in changed for stored in flash.rounds[key]):
             self._settle(mote, stored)
 

@@ -74,7 +74,7 @@ class ArchiveIntegrity(Checker):
             self.finding.figures.update(hours=len(verdicts), complete_hours=complete)
             self.finding.margin = (
                 f"{complete:,} of {len(verdicts):,} hours complete, {len(self._last.readings):,} readings;"
-                f" judged {self.finding.figures['exports']:,} times"
+                f" exports judged: {self.finding.figures['exports']:,}"
             )
 
     def _judge(self, path: Path, label: str) -> _Export:

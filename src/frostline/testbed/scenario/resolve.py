@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-import shapely
 
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
@@ -20,7 +19,9 @@ from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario import csv_inputs, placement
 from frostline.testbed.scenario.resolved import Basin, FlightPlan, ResolvedScenario
 from frostline.testbed.scenario.schema import (
+    BasinTable,
     FaultTable,
+    RadioTable,
     Scenario,
     Selection,
     fault_from,
@@ -50,7 +51,7 @@ def lone_fault(
 
 
 def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
-    basin = _basin(scenario, path)
+    basin = make_basin(scenario.basin, scenario.radio, scenario.seed, path)
     _check_window(scenario, len(basin), path)
     traffic = None
     if scenario.traffic and scenario.traffic.readings:
@@ -83,45 +84,40 @@ def _check_window(scenario: Scenario, motes: int, path: Path) -> None:
         )
 
 
-def _basin(scenario: Scenario, path: Path) -> Basin:
-    basin, radio = scenario.basin, scenario.radio
-    rng = layout_rng(scenario.seed)
-    if basin.motes and radio.shadowing:
-        points, links = shadowed_basin(
-            _ground(scenario, basin.motes, path), basin.motes, radio.shadowing, rng
-        )
-        return Basin(
-            [(x, y) for x, y in points.tolist()], [csv_inputs.DEFAULT_BATTERY_J] * basin.motes, links
-        )
+def make_basin(
+    basin: BasinTable, radio: RadioTable, seed: int, path: Path | None, range_m: float = 0
+) -> Basin:
+    """The motes and links of a scenario's tables. `path` is its file, if it has one.
+
+    A `range_m` takes the place of `radio.neighbours`, and scattered motes then stay where they fall.
+    """
+
+    def file_of(table: str, key: str, name: str) -> tuple[Path, str]:
+        return (path.parent / name, f"{path}: {table}: `{key}`: ") if path else (Path(name), "")
+
+    rng = np.random.default_rng(stream(seed, "layout").getrandbits(128))
     if basin.motes:
-        ground = _ground(scenario, basin.motes, path)
-        points, range_m = placement.scatter(ground, basin.motes, rng), 0.0
-        if radio.neighbours:
-            points, range_m = placement.join_up(points, ground, radio.neighbours, rng)
         batteries_j = [csv_inputs.DEFAULT_BATTERY_J] * basin.motes
+        ground = placement.square(basin.motes)
+        if basin.outline:
+            ground = placement.read_outline(*file_of("basin", "outline", basin.outline))
+        if radio.shadowing:
+            points, links = shadowed_basin(ground, basin.motes, radio.shadowing, rng)
+            return Basin([(x, y) for x, y in points.tolist()], batteries_j, links)
+        points = placement.scatter(ground, basin.motes, rng)
+        if radio.neighbours and not range_m:
+            points, range_m = placement.join_up(points, ground, radio.neighbours, rng)
     else:
-        layout_m, batteries_j = csv_inputs.read_layout(
-            path.parent / str(basin.layout), f"{path}: basin: `layout`: "
-        )
+        layout_m, batteries_j = csv_inputs.read_layout(*file_of("basin", "layout", str(basin.layout)))
         points = np.array(layout_m)
-        range_m = placement.range_for(points, radio.neighbours or 0)
+        range_m = range_m or placement.range_for(points, radio.neighbours or 0)
     if radio.links:
-        links = csv_inputs.read_links(path.parent / radio.links, f"{path}: radio: `links`: ", len(points))
+        links = csv_inputs.read_links(*file_of("radio", "links", radio.links), len(points))
     elif radio.shadowing:
         links = shadowed_links(points, radio.shadowing, rng)
     else:
         links = placement.links_within(points, range_m, radio.loss or 0.0)
     return Basin([(x, y) for x, y in points.tolist()], batteries_j, links)
-
-
-def layout_rng(seed: int) -> np.random.Generator:
-    return np.random.default_rng(stream(seed, "layout").getrandbits(128))
-
-
-def _ground(scenario: Scenario, motes: int, path: Path) -> shapely.Geometry:
-    if scenario.basin.outline:
-        return placement.read_outline(path.parent / scenario.basin.outline, f"{path}: basin: `outline`: ")
-    return placement.square(motes)
 
 
 class _Selector:
