@@ -11,7 +11,7 @@ MISUSE = 2
 
 # By section of the help: each command, and the module that has a function of its name.
 _SECTIONS = {
-    "Play a scenario": {"demo": "run", "sim": "run", "run": "run", "ledger": "run", "plan": "plan"},
+    "Play a scenario": {"demo": "run", "sim": "run", "run": "run", "refresh": "run", "plan": "plan"},
     "Keep a mesh live": dict.fromkeys(
         ["up", "status", "submit", "reading", "fault", "snapshot", "down"], "live"
     ),

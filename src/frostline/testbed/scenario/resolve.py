@@ -74,7 +74,8 @@ def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
 
 
 def _check_window(scenario: Scenario, motes: int, path: Path) -> None:
-    k, hours = scenario.readings_per_hour, scenario.window_hours
+    k = scenario.readings_per_hour
+    hours = scenario.window_hours
     config = Survey(scenario.name, motes, k, DEFAULT_PROTOCOL, b"").config_of(0)
     longest = PROTOCOLS[DEFAULT_PROTOCOL].shape(config).longest_window_hours(config)
     if hours > longest:
