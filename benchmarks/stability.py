@@ -5,7 +5,7 @@
     .venv/bin/python -m benchmarks.stability week | stripes | neck
 
 Each run prints a line, and is held to every promise by `frostline check`. docs/stability.md explains the
-figures. A survey hour of 3,000 motes takes about 15 s of one core, so all of `recovery` takes about two hours
+figures. A survey hour of 3,000 motes takes about 15 s of one core, so all of `recovery` takes about four hours
 of one.
 """
 
@@ -185,16 +185,25 @@ UPSETS: dict[str, Upset] = {
 }
 
 
-def _recovery(ground: str, upset: str, motes: int) -> str:
+def _play_upset(motes: int, case: tuple[str, str, bool]) -> tuple[tuple[str, str, bool], Result, float]:
+    ground, upset, is_upset = case
     troubled, calm, over_hour = UPSETS[upset](partial(season_on, ground, 1, RECOVERY_HOURS, motes))
-    result = play(troubled)
+    return case, play(troubled if is_upset else calm), over_hour
+
+
+def _same_survivors(upset: str) -> str:
+    """Upsets that kill nobody share one run in peace."""
+    return upset if upset in ("batteries", "landslide") else "reboots"
+
+
+def _recovery(result: Result, calm: Result, over_hour: float) -> str:
     # Readings whose sources are dead or cut off never seal, and are no backlog.
     cleared = max(over_hour, *(sealed for at, sealed in result.waits if at < over_hour and sealed < inf))
     first = min(ceil(cleared) + STRETCH_HOURS - 1, RECOVERY_HOURS - 1)
-    after_mj, usual_mj = (fmean(one.hourly_mj[first:]) for one in (result, play(calm)))
+    after_mj, usual_mj = (fmean(one.hourly_mj[first:]) for one in (result, calm))
     hours = " ".join(f"{mj:.0f}" for mj in result.hourly_mj)
     return (
-        f"{ground}, {upset}: cleared at hour {cleared:.1f}; from hour {first} on {after_mj:.0f} mJ, which is"
+        f"cleared at hour {cleared:.1f}; from hour {first} on {after_mj:.0f} mJ, which is"
         f" {after_mj / usual_mj:.2f} of the usual; by hour {hours};"
         f" {result.line()}"
     )
@@ -260,8 +269,14 @@ def week(motes: int, jobs: int | None) -> None:
 @jobs_option
 def recovery(grounds: tuple[str, ...], upsets: tuple[str, ...], motes: int, jobs: int | None) -> None:
     """Each upset on each ground, beside the same survivors with no upset."""
-    cases = product(grounds or (*GRADES, "branching"), upsets or UPSETS)
-    _run_all((partial(_recovery, ground, upset, motes) for ground, upset in cases), jobs)
+    troubled = list(product(grounds or (*GRADES, "branching"), upsets or UPSETS, [True]))
+    peaceful = sorted({(ground, _same_survivors(upset), False) for ground, upset, _ in troubled})
+    played = sweep(partial(_play_upset, motes), troubled + peaceful, jobs)
+    results = {case: (result, over_hour) for case, result, over_hour in played}
+    for ground, upset, _ in troubled:
+        result, over_hour = results[ground, upset, True]
+        calm, _ = results[ground, _same_survivors(upset), False]
+        click.echo(f"{ground}, {upset}: {_recovery(result, calm, over_hour)}")
 
 
 @stability.command()
