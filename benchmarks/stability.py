@@ -5,8 +5,8 @@
     .venv/bin/python -m benchmarks.stability week | stripes | neck
 
 Each run prints a line, and is held to every promise by `frostline check`. docs/stability.md explains the
-figures. A survey hour of 3,000 motes takes about 15 s of one core, so all of `recovery` takes about four hours
-of one.
+figures. A survey hour of 3,000 motes takes about 15 s of one core, so all of `recovery` takes about four
+hours of one.
 """
 
 import random

@@ -19,7 +19,7 @@ from frostline.mote.seal_bound import backed_needed, fewest_holders, usual_slack
 from frostline.mote.storage.roster import Electorate
 
 _SLACK_IN_TROUBLE = 0.2  # of a quorum, besides the usual
-_FADING_COST = 3  # times the usual frames, for a relay to pass on a batch over links that fade
+_FADING_COST = 2  # times the usual frames, for a relay to pass on a batch over links that fade
 
 
 class SealRule(NamedTuple):
