@@ -21,7 +21,7 @@ from frostline.mote.mote import Mote
 from frostline.record.events import Drained, Finalised
 from frostline.record.log import read_events
 from frostline.testbed.cluster.config import make_secret
-from frostline.testbed.cluster.events import AnswersStored, Incarnation, Landed, Metered, Reported
+from frostline.testbed.cluster.events import AnswersStored, Incarnation, Landed, Metered, OutboxEntry
 from frostline.testbed.scenario.schema import write_scenario
 from tests.cluster.local_cluster import OBSERVER, LocalCluster
 from tests.testbed.puppets import GIVE_UP_S, wait_until
@@ -117,9 +117,9 @@ def test_a_drained_mote_stays_dead_when_its_host_comes_back(tmp_path: Path) -> N
 
 
 def test_no_event_is_lost_when_the_observer_loses_power_and_a_host_dies_meanwhile(tmp_path: Path) -> None:
-    def waiting(host: int) -> list[Reported]:
+    def waiting(host: int) -> list[OutboxEntry]:
         [outbox] = (tmp_path / f"hosts/host-{host}").glob("outbox-*")
-        return read_events(outbox, Reported)[0]
+        return read_events(outbox, OutboxEntry)[0]
 
     with LocalCluster(tmp_path, 2, 2, Beacon) as cluster:
         cluster.start(OBSERVER, 0, 1)
@@ -135,10 +135,10 @@ def test_no_event_is_lost_when_the_observer_loses_power_and_a_host_dies_meanwhil
         cluster.wait_for_hours(1, 0, 1)
         wait_until(lambda: unfetched[-1] not in waiting(1))
     numbers = defaultdict(set)
-    for one in cluster.logged(Reported):
+    for one in cluster.logged(OutboxEntry):
         numbers[one.host, one.incarnation].add(one.number)
     assert [max(some) + 1 - len(some) for some in numbers.values()] == [0, 0, 0]
-    assert all(one in cluster.logged(Reported) for one in unfetched)
+    assert all(one in cluster.logged(OutboxEntry) for one in unfetched)
     cluster.merge()
     for ledger in "ledger.csv", "../from-outboxes/ledger.csv":
         sealed = [row["reading"] for row in rows(tmp_path, ledger) if row["sealed_at"]]

@@ -96,7 +96,7 @@ class Metered(Event):
 HostEvent = OfferMade | OfferAnswered | Finalised | Drained | Booted | Stalled | Failed | Polled | Metered
 
 
-class Reported(Struct, array_like=True, tag=True):
+class OutboxEntry(Struct, array_like=True, tag=True):
     """A host's event, with what it takes to know it again. It may be delivered more than once."""
 
     host: int
@@ -133,7 +133,7 @@ class Landed(Event):
     rosters: Rosters
 
 
-ObserverEvent = Reported | ObserverStarted | AnswersStored | Landed
+ObserverEvent = OutboxEntry | ObserverStarted | AnswersStored | Landed
 
 
 class Incarnation(NamedTuple):
@@ -149,7 +149,7 @@ class Incarnation(NamedTuple):
 
 def incarnations_in(log: Iterable[ObserverEvent]) -> list[Incarnation]:
     """For each host, they are in order of birth. One whose first event was lost with a disk is left out."""
-    reports = {(one.host, *one.id): one.event for one in log if isinstance(one, Reported)}
+    reports = {(one.host, *one.id): one.event for one in log if isinstance(one, OutboxEntry)}
     events_of = defaultdict(list)
     for (host, incarnation, _), event in sorted(reports.items()):
         events_of[host, incarnation].append(event)

@@ -6,6 +6,7 @@ Hosts' folders are not needed. They add the motes' own diagnostics, and events t
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import count
 from pathlib import Path
 from typing import TypeVar
 
@@ -42,10 +43,12 @@ class Merge:
     def __init__(self, scenario: ResolvedScenario, secret: bytes, folders: Sequence[Path]) -> None:
         self._home = _observers_home(folders)
         self._log, _ = read_events(self._home / LOG_NAME, events.ObserverEvent)
+        if not self._log:
+            raise UserError(f"the observer in {self._home} stored nothing; start it again")
         self._cluster = cluster = _cluster_of(scenario, secret, self._log[0], self._home)
         self._outboxes = {path for folder in folders for path in folder.rglob(outbox_name(cluster))}
         for outbox in self._outboxes:
-            self._log += read_events(outbox, events.Reported)[0]
+            self._log += read_events(outbox, events.OutboxEntry)[0]
         self._incarnations = events.incarnations_in(self._log)
         if not self._incarnations:
             raise UserError(f"the observer in {self._home} heard no host; had they its key and options?")
@@ -107,22 +110,25 @@ class Merge:
         return faults
 
     def _ledger(self) -> Iterator[Event]:
-        """Every offer of the scenario was made, and has the answer that a host reported, if any did."""
-        hours = range(int(self._end_s // HOUR_S) + 1)
-        offers = [offer for hour in hours for offer in self._cluster.scenario.offers_in(hour)]
-        unclaimed = defaultdict(set)
-        for number, (at_s, mote, payload) in enumerate(offers):
-            if at_s <= self._end_s:
-                unclaimed[mote, payload].add(number)
-                yield OfferMade(at_s, number, mote, payload)
+        """The offers are numbered anew. One of the scenario that no host reported has had no answer."""
+        numbers = count()
+        unreported = defaultdict(list)
+        for hour in range(int(self._end_s // HOUR_S) + 1):
+            for at_s, mote, payload in self._cluster.scenario.offers_in(hour):
+                unreported[mote, payload].append(at_s)
         for incarnation in self._incarnations:
             renumbered = {}
             for made in incarnation.of_kind(OfferMade):
-                alike = unclaimed[made.mote, made.payload]
-                _, renumbered[made.number] = min((abs(offers[one].at_s - made.at_s), one) for one in alike)
-                alike.remove(renumbered[made.number])
+                if due_s := unreported[made.mote, made.payload]:
+                    due_s.remove(min(due_s, key=lambda at_s: abs(at_s - made.at_s)))
+                renumbered[made.number] = next(numbers)
+                yield replace(made, number=renumbered[made.number])
             for answer in incarnation.of_kind(OfferAnswered):
                 yield replace(answer, number=renumbered[answer.number])
+        for (mote, payload), due_s in unreported.items():
+            yield from (
+                OfferMade(at_s, next(numbers), mote, payload) for at_s in due_s if at_s <= self._end_s
+            )
         yield from self._all(Finalised)
 
     def _close_hours(self, folder: RunFolder, faults: list[Fault]) -> None:
@@ -137,7 +143,7 @@ class Merge:
                 holds[mote] += change
                 meter.set_up(mote, not holds[mote], queue.now_s)
 
-        def count(metered: events.Metered) -> None:
+        def add_to_meter(metered: events.Metered) -> None:
             metered.add_to(meter.tally)
             flash_bytes.update(metered.flash_bytes)
 
@@ -151,7 +157,7 @@ class Merge:
                 queue.add(fault.at_s, Priority.FAULT, hold, fault.motes, 1)
                 queue.add(fault.until_s or math.inf, Priority.FAULT_END, hold, fault.motes, -1)
         for metered in self._all(events.Metered):
-            queue.add(metered.hour * HOUR_S, Priority.MOTE, count, metered)
+            queue.add(metered.hour * HOUR_S, Priority.MOTE, add_to_meter, metered)
         for hour in range(1, int(self._end_s // HOUR_S) + 1):
             queue.add(hour * HOUR_S, Priority.HOUR, close_hour)
         queue.run_until(self._end_s)
@@ -178,7 +184,7 @@ class Merge:
 
 def _observers_home(folders: Sequence[Path]) -> Path:
     where = ", ".join(map(str, folders[:3]))
-    paths = {path.resolve() for folder in folders for path in folder.rglob(LOG_NAME) if path.stat().st_size}
+    paths = {path.resolve() for folder in folders for path in folder.rglob(LOG_NAME)}
     if len(paths) != 1:
         raise UserError(f"{len(paths)} observers' logs are in {where}; give the --out of `frostline observe`")
     return paths.pop().parent

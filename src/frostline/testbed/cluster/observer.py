@@ -18,7 +18,13 @@ from frostline.record.log import EventLog, read_events, sync
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.cluster.directory import Directory
 from frostline.testbed.cluster.disk import make_folder
-from frostline.testbed.cluster.events import AnswersStored, Landed, ObserverEvent, ObserverStarted, Reported
+from frostline.testbed.cluster.events import (
+    AnswersStored,
+    Landed,
+    ObserverEvent,
+    ObserverStarted,
+    OutboxEntry,
+)
 from frostline.testbed.cluster.flights import FlightOperator
 from frostline.testbed.cluster.rpc import FetchEvents, RpcChannel, Unreachable
 from frostline.testbed.process import machine
@@ -64,7 +70,7 @@ class Observer(ExitStack):
         for event in read_events(self._log.path, ObserverEvent)[0]:
             if isinstance(event, ObserverStarted):
                 cluster.require_this_run(self._home, event.fingerprint)
-            elif not isinstance(event, Reported):
+            elif not isinstance(event, OutboxEntry):
                 last = event
         self._store(ObserverStarted(cluster.config.now_s(), cluster.config, cluster.fingerprint))
         return last
@@ -74,12 +80,12 @@ class Observer(ExitStack):
         return RpcChannel(self._cluster.hosts_key, host, address, self._patience_wall_s)
 
     def _fetch_events(self, host: int) -> None:
-        reports: list[Reported] = []
+        reports: list[OutboxEntry] = []
         with closing(self._channel_to(host)) as channel:
             while not self._stopping.is_set():
                 request = FetchEvents([report.id for report in reports], self._patience_wall_s / 2)
                 try:
-                    reports = channel.ask(request, list[Reported])
+                    reports = channel.ask(request, list[OutboxEntry])
                 except Unreachable:
                     time.sleep(_RETRY_WALL_S)
                 else:

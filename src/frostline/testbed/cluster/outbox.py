@@ -15,7 +15,7 @@ from frostline.errors import writing
 from frostline.record.events import Event
 from frostline.record.log import EventLog, read_events, sync
 from frostline.record.state import RunState
-from frostline.testbed.cluster.events import HostEvent, Reported
+from frostline.testbed.cluster.events import HostEvent, OutboxEntry
 
 _EVENTS_A_FETCH_MAX = 1_000  # so that a reply after a long absence is soon written
 
@@ -30,8 +30,8 @@ class Outbox:
         self._numbers = count()
         self._log = EventLog(path)
         sync(path.parent)
-        past, _ = read_events(path, Reported)
-        self._waiting: dict[tuple[int, int], Reported] = {one.id: one for one in past}
+        past, _ = read_events(path, OutboxEntry)
+        self._waiting: dict[tuple[int, int], OutboxEntry] = {one.id: one for one in past}
         self._changed = Condition()
 
     def add(self, event: Event) -> None:
@@ -41,13 +41,13 @@ class Outbox:
         if not self._waiting:
             os.truncate(self._log.path, 0)
             self._log = EventLog(self._log.path)
-        reported = Reported(self._host, self._incarnation, next(self._numbers), event)
+        reported = OutboxEntry(self._host, self._incarnation, next(self._numbers), event)
         self._log.append(reported)
         with self._changed:
             self._waiting[reported.id] = reported
             self._changed.notify_all()
 
-    def fetch(self, stored: Iterable[tuple[int, int]], wait_wall_s: float) -> list[Reported]:
+    def fetch(self, stored: Iterable[tuple[int, int]], wait_wall_s: float) -> list[OutboxEntry]:
         """Drop the events that are stored, and return the oldest of the rest."""
         with self._changed:
             for event_id in stored:
