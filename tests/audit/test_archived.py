@@ -7,15 +7,14 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from click.testing import CliRunner
 
 from frostline.audit.check import check_run
-from frostline.cli.main import frostline
 from frostline.drone.archive import Archive
 from frostline.drone.decode import Hour
 from frostline.drone.flight import Flight
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.replayed_motes import fly_all_again
+from tests.support.commands import frostline
 from tests.support.small_mesh import small_mesh
 
 FLIGHTS = [{"at": 1.9}, {"at": 3.8}, {"at": 5.7}, {"at": 6.9, "motes": [0]}]
@@ -72,9 +71,9 @@ def test_an_archive_that_is_given(run: Path, tmp_path: Path) -> None:
     path = tmp_path / "archive.sqlite"
     list(fly_all_again(run, path))
     command = ["check", str(run), "--jobs", "1", "--archive", str(path)]
-    assert CliRunner().invoke(frostline, command).exit_code == 0
+    assert frostline(*command).exit_code == 0
     with closing(sqlite3.connect(path)) as connection, connection:
         connection.execute("UPDATE readings SET at_s = at_s + 100 WHERE at_s < 600")
-    result = CliRunner().invoke(frostline, command)
+    result = frostline(*command)
     assert result.exit_code == 1
     assert "breach of A" in result.output

@@ -1,8 +1,6 @@
 """Each season that once broke a promise now keeps them all, by the monitor and by the checker."""
 
 import math
-import subprocess
-import sys
 from collections.abc import Callable
 from pathlib import Path
 
@@ -13,23 +11,14 @@ from frostline.audit.record import read_record
 from frostline.drone.archive import open_archive
 from frostline.testbed.replayed_motes import fly_all_again
 from tests.audit.cases import CASES, Table, grounded, stale_archive, stuck_for_good, write_case
+from tests.support.commands import program
 
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.__name__)
 def test_it_keeps_every_promise(case: Callable[[], Table], tmp_path: Path) -> None:
     run = tmp_path / "run"
     # In a process of its own, so that it may use the compiled simulator.
-    command = [
-        sys.executable,
-        "-m",
-        "frostline",
-        "sim",
-        write_case(case, tmp_path),
-        "--out",
-        run,
-        "--monitor",
-    ]
-    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    done = program("sim", write_case(case, tmp_path), "--out", run, "--monitor")
     assert done.returncode == 0, done.stdout + done.stderr
     assert [breach for finding in check_run(run).values() for breach in finding.breaches] == []
     sealed = [row for row in read_record(run).ledger if row.sealed_at < math.inf]

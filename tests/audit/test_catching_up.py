@@ -41,7 +41,7 @@ def sound_run(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return out
 
 
-def last_haul(run: Path) -> FlightEvidence:
+def last_evidence(run: Path) -> FlightEvidence:
     history = History(read_record(run))
     return FlightEvidence(history, history.record.flights[-1])
 
@@ -55,14 +55,14 @@ def is_unfilled(evidence: FlightEvidence) -> bool:
 
 
 def test_a_batch_that_failed_need_not_be_copied(sound_run: Path) -> None:
-    assert not is_unfilled(last_haul(sound_run))
+    assert not is_unfilled(last_evidence(sound_run))
 
 
 @pytest.mark.parametrize("state", [BatchState.SEALED, BatchState.UNSEALED])
 def test_it_must_unless_one_is_known_to_have_failed_and_another_to_have_sealed(
     sound_run: Path, state: BatchState
 ) -> None:
-    evidence = last_haul(sound_run)
+    evidence = last_evidence(sound_run)
     evidence.batches = [
         one._replace(state=BatchState.OPEN) if one.state == state else one for one in evidence.batches
     ]
@@ -73,7 +73,7 @@ def test_a_seal_that_too_few_motes_hold_excuses_nobody(sound_run: Path) -> None:
     def thinned(batch: BatchMatrix) -> BatchMatrix:
         return batch._replace(holders=batch.holders[:1]) if batch.state == BatchState.SEALED else batch
 
-    evidence = last_haul(sound_run)
+    evidence = last_evidence(sound_run)
     evidence.batches = list(map(thinned, evidence.batches))
     assert is_unfilled(evidence)
 
@@ -81,7 +81,7 @@ def test_a_seal_that_too_few_motes_hold_excuses_nobody(sound_run: Path) -> None:
 def test_a_mote_that_does_not_refill_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(AntiEntropy, "_lacking", lambda refill, entry: [])
     small_mesh(tmp_path, DEFAULT_PROTOCOL, **SEASON).run()
-    evidence = last_haul(tmp_path)
+    evidence = last_evidence(tmp_path)
     assert is_unfilled(evidence)
     # Also if it is judged only by readings that failed in some stripe.
     failed = {number for number, batch in enumerate(evidence.batches) if batch.state == BatchState.UNSEALED}

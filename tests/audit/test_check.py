@@ -1,6 +1,5 @@
 """Each checker can fail: a bug is planted in the mote, its answers or the decoder, and has to be caught."""
 
-import csv
 import json
 import random
 import shutil
@@ -9,11 +8,9 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from click.testing import CliRunner
 
 from frostline.audit import evidence
 from frostline.audit.check import check_run
-from frostline.cli.main import frostline
 from frostline.coding.basis import combine
 from frostline.drone.decode import Decoded, decode
 from frostline.errors import UserError
@@ -23,8 +20,9 @@ from frostline.formats.survey_file import read_survey
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from frostline.record.figures import rows_of
+from tests.support.commands import frostline
+from tests.support.small_mesh import rewrite_rows, small_mesh
 
 MOTES, QUORUM, WIPED = 200, 63, 7
 SCENARIO = {
@@ -40,7 +38,7 @@ SCENARIO = {
 
 
 def simulate(folder: Path, mote: Any = None, **changes: Any) -> Path:
-    Simulator(resolve_scenario(SCENARIO | changes), folder / "run", DEFAULT_PROTOCOL, mote).run()
+    small_mesh(folder / "run", DEFAULT_PROTOCOL, mote, **SCENARIO | changes).run()
     return folder / "run"
 
 
@@ -67,27 +65,19 @@ def rewrite_answers(run: Path, motes: Iterable[int], change: Callable[[Answer], 
         path.write_bytes(pack_answer_file(survey, file._replace(body=body)))
 
 
-def rewrite_rows(path: Path, place: int, **cells: object) -> None:
-    rows: list[dict[str, object]] = list(csv.DictReader(path.read_text().splitlines()))
-    rows[place].update(cells)
-    path.write_text(
-        "\n".join(",".join(map(str, line)) for line in [rows[0], *(row.values() for row in rows)])
-    )
-
-
 def emptied(answer: Answer) -> Answer:
     return answer._replace(codewords=[])
 
 
 def test_a_sound_run_keeps_and_tests_every_promise(sound_run: Path) -> None:
-    result = CliRunner().invoke(frostline, ["check", str(sound_run), "--json", "--jobs", "1"])
+    result = frostline("check", sound_run, "--json", "--jobs", "1")
     assert result.exit_code == 0
     assert [finding["verdict"] for finding in json.loads(result.output)["promises"]] == ["kept"] * 9
 
 
 def test_a_breach_is_printed_and_exits_1(run: Path) -> None:
     rewrite_rows(run / "radio.csv", 3, flash_bytes=262_145)
-    result = CliRunner().invoke(frostline, ["check", str(run), "--jobs", "1"])
+    result = frostline("check", run, "--jobs", "1")
     assert result.exit_code == 1
     assert "breach of 6: more than 262,144 bytes of flash" in result.output
 
@@ -114,9 +104,8 @@ def test_a_source_that_seals_on_no_evidence(tmp_path: Path) -> None:
     assert "called complete" in findings["4"].breaches[0]
 
 
-def test_holders_huddled_in_a_corner(run: Path) -> None:
-    rows = list(csv.DictReader((run / "motes.csv").read_text().splitlines()))
-    rows.sort(key=lambda row: float(row["x"]) ** 2 + float(row["y"]) ** 2)
+def test_holders_concentrated_in_a_corner(run: Path) -> None:
+    rows = sorted(rows_of(run / "motes.csv"), key=lambda row: float(row["x"]) ** 2 + float(row["y"]) ** 2)
     rewrite_answers(run, (int(row["id"]) for row in rows[60:]), emptied)
     assert "in one quarter" in breaches(run, "1")
 

@@ -5,22 +5,20 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from click.testing import CliRunner
 
 from frostline.audit.check import check_run
 from frostline.audit.monitor.checker import Monitor
 from frostline.audit.monitor.probe import would_be_current
 from frostline.audit.record import read_record
-from frostline.cli.main import frostline
 from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.store import Store
-from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.schema import write_scenario
-from frostline.testbed.sim.simulator import Simulator
+from tests.support.commands import frostline
+from tests.support.small_mesh import small_mesh
 
 SEASON = {
     "name": "monitored",
@@ -36,7 +34,7 @@ WIPE = {"fault": [{"at": 2, "kind": "wipe", "until": 2.01, **HALF}]}
 
 
 def monitored(out: Path, mote: Any = None, **changes: Any) -> str:
-    simulator = Simulator(resolve_scenario(SEASON | changes), out, DEFAULT_PROTOCOL, mote)
+    simulator = small_mesh(out, DEFAULT_PROTOCOL, mote, **SEASON | changes)
     monitor = Monitor.attached_to(simulator)
     simulator.run()
     assert monitor.finding().figures["seals"]
@@ -52,7 +50,7 @@ def test_a_sound_run_passes_and_has_the_bytes_that_it_has_unwatched(tmp_path: Pa
     ]
     changes = {"fault": faults, "flight": [{"at": 1.5}, {"at": 2.9}]}
     assert not monitored(tmp_path / "watched", **changes)
-    Simulator(resolve_scenario(SEASON | changes), tmp_path / "plain", DEFAULT_PROTOCOL).run()
+    small_mesh(tmp_path / "plain", DEFAULT_PROTOCOL, **SEASON | changes).run()
     for path in (tmp_path / "plain").rglob("*.*"):
         assert path.read_bytes() == (tmp_path / "watched" / path.relative_to(tmp_path / "plain")).read_bytes()
 
@@ -66,7 +64,7 @@ def test_it_foretells_the_drones_judgement(tmp_path: Path) -> None:
     ]
     hours = 1, 2, 3.61, 4.9, 6.1
     changes = {"hours": 7, "window_hours": 2, "fault": faults, "flight": [{"at": at} for at in hours]}
-    simulator, foretold = Simulator(resolve_scenario(SEASON | changes), tmp_path, DEFAULT_PROTOCOL), []
+    simulator, foretold = small_mesh(tmp_path, DEFAULT_PROTOCOL, **SEASON | changes), []
     for at in hours:
         simulator.run_until(at - 1e-7)
         foretold.append({mote for mote in range(90) if would_be_current(simulator, mote)})
@@ -139,8 +137,8 @@ def test_a_full_mote_that_does_not_erase_the_oldest(tmp_path: Path, monkeypatch:
 def test_the_command_exits_1_on_a_breach(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     write_scenario(tmp_path / "scenario.toml", SEASON | {"hours": 1})
     command = ["sim", str(tmp_path / "scenario.toml"), "--monitor", "--out"]
-    assert CliRunner().invoke(frostline, [*command, str(tmp_path / "sound")]).exit_code == 0
+    assert frostline(*command, tmp_path / "sound").exit_code == 0
     monkeypatch.setattr(Store, "add_codeword", lambda *arguments: True)
-    result = CliRunner().invoke(frostline, [*command, str(tmp_path / "buggy")])
+    result = frostline(*command, tmp_path / "buggy")
     assert result.exit_code == 1
     assert "breach of M: promise 1" in result.output

@@ -8,9 +8,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import pytest
-from click.testing import CliRunner
 
-from frostline.cli.main import frostline
 from frostline.drone import pollution, verdicts
 from frostline.formats import reading
 from frostline.formats.frames import RosterRequest
@@ -24,6 +22,7 @@ from frostline.mote.repair.freshness import Freshness
 from frostline.mote.source import Source
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.storage.store import Store
+from tests.support.commands import frostline
 from tests.support.small_mesh import SURVEY, small_mesh, with_dead_flash
 
 Patch = pytest.MonkeyPatch
@@ -161,7 +160,7 @@ CASES = [
 
 def play_and_check(out: Path, protocol: str, season: Season) -> tuple[int, str]:
     small_mesh(out, protocol, **season).run()
-    result = CliRunner().invoke(frostline, ["check", str(out), "--jobs", "1"], catch_exceptions=False)
+    result = frostline("check", out, "--jobs", "1")
     return result.exit_code, result.output
 
 

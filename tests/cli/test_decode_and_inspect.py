@@ -14,6 +14,7 @@ import pytest
 from frostline.formats.reading import describe_reading, reading_id
 from frostline.formats.survey_file import write_survey
 from tests.drone.synthetic import SURVEY, answer_file, draw_batch, honest_files, scramble
+from tests.support.commands import program
 
 BATCHES = [draw_batch(random.Random(hour), hour + 0.25) for hour in range(2)]
 ANSWERS = [f"{mote}.bin" for mote in range(SURVEY.quorum)]
@@ -31,17 +32,12 @@ def flight(tmp_path, monkeypatch) -> None:
         Path(name).write_bytes(file)
 
 
-def frostline(*arguments: str) -> subprocess.CompletedProcess[str]:
-    command = [Path(sys.executable).with_name("frostline"), *arguments]
-    return subprocess.run(command, capture_output=True, text=True, check=False)
-
-
 def table(name: str) -> list[list[str]]:
     return list(csv.reader(Path("out", name).read_text().splitlines()))
 
 
 def test_a_quorum_exits_0_and_writes_the_tables():
-    result = frostline(*DECODE, *ANSWERS)
+    result = program(*DECODE, *ANSWERS)
     assert (result.returncode, result.stderr) == (0, "")
     header, *readings = table("readings.csv")
     assert header == ["reading", "mote", "at", "payload", "state", "batch"]
@@ -70,7 +66,7 @@ def test_progress_shows_on_a_terminal_and_is_not_even_loaded_elsewhere():
 
 
 def test_too_few_answers_exit_1():
-    assert frostline(*DECODE, *ANSWERS[:3]).returncode == 1
+    assert program(*DECODE, *ANSWERS[:3]).returncode == 1
     assert [row[1] for row in table("hours.csv")[1:]] == ["undecodable", "undecodable", "unconfirmed"]
 
 
@@ -80,26 +76,26 @@ def test_junk_gets_a_line_each_and_is_misuse_only_by_itself(command):
     Path("folder").mkdir()
     Path("cut").write_bytes(Path(ANSWERS[0]).read_bytes()[:100])
     junk = ["missing", "folder", "/dev/zero", "empty", "cut", "survey.toml"]
-    mixed = frostline(*command, *junk, *ANSWERS)
+    mixed = program(*command, *junk, *ANSWERS)
     assert mixed.returncode == 0
     assert [line.split(": ")[1] for line in mixed.stderr.splitlines()] == [
         f"ignoring {name}" for name in junk
     ]
-    alone = frostline(*command, *junk)
+    alone = program(*command, *junk)
     assert alone.returncode == 2
     assert "no file is an answer" in alone.stderr.splitlines()[-1]
 
 
 @pytest.mark.parametrize(("survey", "out"), [("missing", "out"), ("0.bin", "out"), ("survey.toml", "0.bin")])
 def test_misuse_is_one_line(survey, out):
-    result = frostline("decode", "--survey", survey, "--out", out, *ANSWERS)
+    result = program("decode", "--survey", survey, "--out", out, *ANSWERS)
     assert (result.returncode, len(result.stderr.splitlines())) == (2, 1)
 
 
 def test_a_liar_is_named():
     rng = random.Random(2)
     Path("lie").write_bytes(answer_file(77, 2.5, [scramble(BATCHES[0].mix(rng), rng)]))
-    result = frostline(*DECODE, "lie", *ANSWERS)
+    result = program(*DECODE, "lie", *ANSWERS)
     assert result.returncode == 0
     assert "motes 77;" in result.stderr
     assert table("suspects.csv")[1:] == [["77", "1", "0"]]
@@ -112,7 +108,7 @@ def test_inspect_prints_the_coefficients_of_an_hour():
         for batch in BATCHES
     ]
     for flags, expected in [([], lines), (["--hour", "1"], lines[1:]), (["--hour", "2"], [])]:
-        assert list(map(json.loads, frostline(*INSPECT, *flags, "one").stdout.splitlines())) == expected
+        assert list(map(json.loads, program(*INSPECT, *flags, "one").stdout.splitlines())) == expected
 
 
 def test_a_decode_loads_no_heavy_library_and_no_other_command():

@@ -16,9 +16,9 @@ from frostline.drone.archive import open_archive
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import rows_of
 from frostline.testbed.replayed_motes import fly_all_again
+from tests.support.commands import PROGRAM, program
 from tests.support.small_mesh import small_mesh
 
-PROGRAM = Path(sys.executable).with_name("frostline")
 # The program itself, which is killed inside the transaction of its hundredth codeword.
 DOOMED = """
 import itertools, os, signal
@@ -40,8 +40,7 @@ def run(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 
 def fly(run: Path, out: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
-    command = [PROGRAM, "fly", run, "--out", out, *arguments]
-    return subprocess.run(command, capture_output=True, text=True, check=False)
+    return program("fly", run, "--out", out, *arguments)
 
 
 def facts(run: Path, out: Path, *arguments: str) -> dict[str, Any]:

@@ -5,18 +5,18 @@ from pathlib import Path
 
 import click
 import pytest
-from click.testing import CliRunner
 
-from frostline.cli.main import frostline
+from frostline.cli import main
 from frostline.testbed.scenario.schema import write_scenario
+from tests.support.commands import frostline
 from tests.support.stub_motes import scenario
 
 
 def say(*words: object) -> str:
-    return CliRunner().invoke(frostline, list(map(str, words)), catch_exceptions=False).stdout
+    return frostline(*words).stdout
 
 
-@pytest.mark.parametrize("name", frostline.list_commands(click.Context(frostline)))
+@pytest.mark.parametrize("name", main.frostline.list_commands(click.Context(main.frostline)))
 def test_a_command_is_listed_in_full_and_its_help_has_an_example(name: str) -> None:
     [line] = (line for line in say("--help").splitlines() if line.startswith(f"  {name} "))
     assert not line.endswith("...")

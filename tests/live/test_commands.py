@@ -11,7 +11,8 @@ import pytest
 from frostline.errors import UserError
 from frostline.testbed.live import LiveMesh, control
 from frostline.testbed.live.folder import home_of
-from tests.support.live_mesh import frostline, live_mesh
+from tests.support.commands import frostline
+from tests.support.live_mesh import live_mesh
 from tests.support.stub_motes import rows
 
 

@@ -10,7 +10,8 @@ from pathlib import Path
 
 from frostline.drone.archive import open_archive
 from frostline.testbed.live import LiveMesh
-from tests.support.live_mesh import frostline, kill, live_mesh
+from tests.support.commands import frostline
+from tests.support.live_mesh import kill, live_mesh
 from tests.support.stub_motes import rows
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "ground_temperature.py"

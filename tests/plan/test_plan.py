@@ -7,9 +7,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 import shapely
-from click.testing import CliRunner, Result
+from click.testing import Result
 
-from frostline.cli.main import frostline
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.plan.advice import advise
@@ -19,10 +18,12 @@ from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.site import Site
 from frostline.plan.survey_plan import SurveyPlan
 from frostline.record.figures import rows_of
+from frostline.testbed.scenario.csv_inputs import write_rows
 from frostline.testbed.scenario.placement import links_within
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.scenario.resolved import Basin
 from tests.report.browser import PHONE_PX, opened
+from tests.support.commands import frostline
 
 RANGE_M, QUORUM = 45, 46
 LOBE = [(30.0 * column, 30.0 * row) for column in range(7) for row in range(12)]
@@ -36,11 +37,9 @@ def site_of(places: list[tuple[float, float]], ground: shapely.Geometry | None =
 
 
 def plan(folder: Path, places: list[tuple[float, float]], *options: object) -> Result:
-    (folder / "site.csv").write_text(
-        "id,x,y\n" + "".join(f"{n},{x},{y}\n" for n, (x, y) in enumerate(places))
-    )
+    write_rows(folder / "site.csv", "id,x,y", [(mote, *place) for mote, place in enumerate(places)])
     arguments = ["plan", folder / "site.csv", "--range-m", RANGE_M, "--out", folder / "plan", "--jobs", 1]
-    return CliRunner().invoke(frostline, list(map(str, [*arguments, *options])), catch_exceptions=False)
+    return frostline(*arguments, *options)
 
 
 @pytest.fixture(scope="module")

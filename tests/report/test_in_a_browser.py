@@ -3,14 +3,13 @@
 from pathlib import Path
 
 import pytest
-from click.testing import CliRunner
 from selenium.webdriver import ActionChains, Keys
 
-from frostline.cli.main import frostline
 from frostline.drone.archive import open_archive
 from frostline.report.run_report import RunReport
 from tests.report.browser import DESK_PX, PHONE_PX, Page, opened
 from tests.report.runs import FROZEN, MOTES, SLID, simulate
+from tests.support.commands import frostline
 
 
 def drag_slider(page: Page, start: float, end: float) -> None:
@@ -73,7 +72,7 @@ def test_layers_zoom_and_asking_about_a_mote(landslide: RunReport) -> None:
 
 
 def test_whom_a_flight_of_ones_own_pulled(run: Path) -> None:
-    CliRunner().invoke(frostline, ["fly", str(run)], catch_exceptions=False)
+    frostline("fly", run)
     with open_archive(run / "drone" / "archive.sqlite") as archive:
         pulled = sum(row.state == "current" for row in archive.motes())
     with opened(RunReport(run, quick=True).write()) as page:

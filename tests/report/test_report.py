@@ -8,18 +8,18 @@ from typing import Any
 
 import numpy as np
 import pytest
-from click.testing import CliRunner
 
 from frostline.audit.check import check_run
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
-from frostline.cli.main import frostline
 from frostline.errors import UserError
 from frostline.record.figures import rows_of
 from frostline.report.charts import SHARE, Axis, Chart, Curve
 from frostline.report.flights import summarise_flight
 from frostline.report.run_report import RunReport
 from tests.report.runs import simulate
+from tests.support.commands import frostline
+from tests.support.small_mesh import rewrite_rows
 
 
 def words_of(report: RunReport) -> str:
@@ -28,12 +28,6 @@ def words_of(report: RunReport) -> str:
     assert not re.search(r"\b(nan|inf|None)\b", page[page.index("<main>") : page.index("</main>")])
     json.dumps(report.summary(), allow_nan=False)
     return words
-
-
-def edit(path: Path, line: int, column: int, cell: str) -> None:
-    rows = [row.split(",") for row in path.read_text().splitlines()]
-    rows[line][column] = cell
-    path.write_text("".join(",".join(row) + "\n" for row in rows))
 
 
 def test_the_promises_are_the_checkers_own(landslide: RunReport) -> None:
@@ -57,7 +51,7 @@ def test_the_kinds_of_frame_add_up_to_the_energy(landslide: RunReport) -> None:
 
 def test_a_battery_pays_for_frames_and_idling(run: Path) -> None:
     mote = next(iter(RunReport(run, quick=True).record.flights[-1].current))
-    edit(run / "motes.csv", 1 + mote, 3, "100")
+    rewrite_rows(run / "motes.csv", mote, battery_j=100)
     spent_mj = [float(row["energy_mj"]) for row in rows_of(run / "radio.csv") if row["mote"] == str(mote)]
     lives = RunReport(run, quick=True).energy.lives()
     assert lives.first_hours == pytest.approx(100_000 / (400 + np.mean(spent_mj)))
@@ -84,8 +78,8 @@ def test_too_few_answers_never_reach_full_rank(landslide: RunReport) -> None:
 
 
 def test_a_breach_heads_the_page(run: Path) -> None:
-    edit(run / "radio.csv", 5, 8, "1501")
-    result = CliRunner().invoke(frostline, ["report", str(run), "--quick"])
+    rewrite_rows(run / "radio.csv", 4, peak_frames=1_501)
+    result = frostline("report", run, "--quick")
     assert result.exit_code == 0
     assert "breach of 6: more than 1,500 frames" in result.output
     words = words_of(RunReport(run, quick=True))
@@ -94,7 +88,7 @@ def test_a_breach_heads_the_page(run: Path) -> None:
 
 
 def test_json(run: Path) -> None:
-    summary = json.loads(CliRunner().invoke(frostline, ["report", str(run), "--quick", "--json"]).output)
+    summary = json.loads(frostline("report", run, "--quick", "--json").output)
     figures = summary["figures"]
     assert summary["report"] == str(run / "report.html")
     assert sum(line["readings"] for line in summary["pending"]) == figures["accepted"] - figures["sealed"] > 0
@@ -135,7 +129,7 @@ def test_what_is_no_run_is_refused_and_the_old_page_stays(run: Path) -> None:
     with pytest.raises(UserError, match="holds no finished run"):
         RunReport(run / "flights")
     page = (run / "report.html").read_bytes()
-    edit(run / "kinds.csv", 1, 3, "much")
+    rewrite_rows(run / "kinds.csv", 0, tx_mj="much")
     with pytest.raises(UserError, match=r"kinds\.csv: line 2 is damaged"):
         RunReport(run, quick=True).write()
     assert (run / "report.html").read_bytes() == page

@@ -7,9 +7,6 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from click.testing import CliRunner, Result
-
-from frostline.cli import main
 from frostline.testbed.live import LiveMesh
 from frostline.testbed.scenario.schema import write_scenario
 from tests.support.process_rig import descendants, state_of, wait_until
@@ -40,8 +37,3 @@ def kill(mesh: LiveMesh) -> None:
         with suppress(ProcessLookupError):
             os.kill(process, signal.SIGKILL)
     wait_until(lambda: not any(map(state_of, processes)))
-
-
-def frostline(*arguments: object) -> Result:
-    """In this process, which is quicker. A `UserError` is raised, not printed."""
-    return CliRunner().invoke(main.frostline, list(map(str, arguments)), catch_exceptions=False)

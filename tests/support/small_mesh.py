@@ -1,5 +1,6 @@
 """A simulated mesh of 64 real motes, and flash chips that fail."""
 
+import csv
 from collections.abc import Container
 from pathlib import Path
 from typing import Any
@@ -31,6 +32,14 @@ def small_mesh(out: Path, protocol: str, factory: MoteFactory | None = None, **s
 def breaches(out: Path) -> dict[str, list[str]]:
     """By promise, for those that the run broke."""
     return {promise: finding.breaches for promise, finding in check_run(out).items() if finding.breaches}
+
+
+def rewrite_rows(path: Path, place: int, **cells: object) -> None:
+    rows: list[dict[str, object]] = list(csv.DictReader(path.read_text().splitlines()))
+    rows[place].update(cells)
+    path.write_text(
+        "\n".join(",".join(map(str, line)) for line in [rows[0], *(row.values() for row in rows)])
+    )
 
 
 def fail(*arguments: object) -> None:

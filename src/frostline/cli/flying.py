@@ -20,7 +20,7 @@ from frostline.drone.routes import Point, lawnmower, met_along, where_next
 from frostline.errors import UserError, writing
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.scenario.csv_inputs import read_waypoints
+from frostline.testbed.scenario.csv_inputs import read_waypoints, write_rows
 
 _VISITS = "flight,at,order,mote,x,y,state,codewords,useful,received_bytes,sent_bytes,energy_mj"
 _BARS = "·▁▂▃▄▅▆▇█"
@@ -202,6 +202,6 @@ def _add_visits(path: Path, setup: FlightSetup, flight: Flight, link: DroneLink)
 def _write_waypoints(path: Path, waypoints: Sequence[Point]) -> None:
     with writing(path):
         if waypoints:
-            path.write_text("".join(f"{x},{y}\n" for x, y in [("x", "y"), *waypoints]))
+            write_rows(path, "x,y", waypoints)
         else:
             path.unlink(missing_ok=True)

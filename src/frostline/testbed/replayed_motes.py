@@ -32,17 +32,15 @@ from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.csv_inputs import read_layout
 
 
-def fly_again(
-    run: Path, number: int, archive_path: Path, loss: float = 0.0, to_the_end: bool = False
-) -> FlightResult:
+def fly_again(run: Path, number: int, archive_path: Path) -> FlightResult:
     """What `frostline fly RUN --flight N` does, into a scratch archive. That exits 1 if there are `gaps`."""
     motes = ReplayedMotes(run, number)
     deployed = motes.setup.survey.deployed
     route = stream(1, "route", motes.now_s()).sample(range(deployed), deployed)
-    link = DroneLink(motes.serve, motes.now_s, loss, stream(1, "drone link"))
+    link = DroneLink(motes.serve, motes.now_s, 0.0, stream(1, "drone link"))
     with open_archive(archive_path, create=True, scratch=True) as archive:
         flight = Flight(motes.setup, link, archive)
-        for _ in flight.fly(route, to_the_end):
+        for _ in flight.fly(route):
             pass
         return flight.land()
 
@@ -54,7 +52,7 @@ def fly_all_again(run: Path, archive_path: Path) -> Iterator[FlightResult]:
 
 
 class ReplayedMotes:
-    """`site` is for a `Flight`, and `serve` and `now_s` for a `DroneLink`."""
+    """`setup` is for a `Flight`, and `serve` and `now_s` for a `DroneLink`."""
 
     def __init__(self, run: Path, flight: int | None = None) -> None:
         """The last flight, unless another is named."""
