@@ -38,6 +38,11 @@ class EventLog:
                 os.fdatasync(file)
         self._size += len(line)
 
+    def sync(self) -> None:
+        """For a writer that makes many events durable at once."""
+        with writing(self.path):
+            sync(self.path)
+
 
 def read_events(path: Path, kinds: Any, offset: int = 0) -> tuple[list[Any], int]:
     """The events from `offset` on, each of a class in the union `kinds`, and the offset of the next."""

@@ -125,7 +125,7 @@ class Gateway:
     def _carry_out(self) -> None:
         own = [datagram for datagram, source in _waiting(self._inside) if source in self._routes.motes]
         outbound: defaultdict[int, list[bytes]] = defaultdict(lambda: [b""])
-        for sender, packed in self._shard(own):
+        for sender, packed in self._deliver(own):
             for peer in self._routes.hosts_of.get(sender, ()):
                 if len(outbound[peer][-1]) + len(packed) > _LOAD_BYTES_MAX:
                     outbound[peer].append(b"")
@@ -151,9 +151,9 @@ class Gateway:
             self._traffic.received += 1
             self._traffic.delay_s += self._shared.now_s() - sent_s
             inbound.append(wire.AIR + body[_HEAD.size :])
-        self._shard(inbound)
+        self._deliver(inbound)
 
-    def _shard(self, datagrams: list[bytes]) -> list[tuple[int, bytes]]:
+    def _deliver(self, datagrams: list[bytes]) -> list[tuple[int, bytes]]:
         """Hand their frames to this host's shards of the channel. Returns each, packed, with its sender."""
         frames = [
             (frame[0], wire.pack_frame(*frame))

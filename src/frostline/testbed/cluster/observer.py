@@ -5,7 +5,6 @@ its state is that log and the flights' answers, so it may be killed at any time 
 """
 
 import fcntl
-import os
 import time
 from collections.abc import Sequence
 from concurrent.futures import FIRST_EXCEPTION, Future, ThreadPoolExecutor, wait
@@ -13,7 +12,7 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 from threading import Event, Lock
 
-from frostline.errors import UserError, writing
+from frostline.errors import UserError
 from frostline.record.log import EventLog, read_events, sync
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.cluster.directory import Directory
@@ -46,7 +45,11 @@ class Observer(ExitStack):
         self._stopping = Event()
         machine.allow_descriptors(2 * cluster.config.hosts)
         make_folder(home)
-        self.callback(os.close, _lock(home))
+        try:
+            fcntl.flock(self.enter_context((home / LOG_NAME).open("ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:  # two observers would be two drones
+            self.close()
+            raise UserError(f"another observer is using {home}; stop it first") from None
         self._log = EventLog(home / LOG_NAME)
         sync(home)
 
@@ -96,22 +99,10 @@ class Observer(ExitStack):
         with self._appending:
             for event in events:
                 self._log.append(event)
-        with writing(self._log.path):
-            sync(self._log.path)
+        self._log.sync()
 
 
 def _watch(fetchers: Sequence[Future[None]], wall_s: float) -> None:
     """Let this much time pass, but raise at once what a fetcher raises, as for a full disk."""
     for fetcher in wait(fetchers, max(wall_s, 0), FIRST_EXCEPTION).done:
         fetcher.result()
-
-
-def _lock(home: Path) -> int:
-    """Two observers would be two drones."""
-    descriptor = os.open(home, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        os.close(descriptor)
-        raise UserError(f"another observer is using {home}; stop it first") from None
-    return descriptor

@@ -11,7 +11,6 @@ from itertools import count, islice
 from pathlib import Path
 from threading import Condition
 
-from frostline.errors import writing
 from frostline.record.events import Event
 from frostline.record.log import EventLog, read_events, sync
 from frostline.record.state import RunState
@@ -61,5 +60,4 @@ class Outbox:
             self._changed.wait_for(lambda: not self._waiting, wall_s)
 
     def sync(self) -> None:
-        with writing(self._log.path):
-            sync(self._log.path)
+        self._log.sync()
