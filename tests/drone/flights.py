@@ -16,7 +16,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.visit import VisitServer
 from frostline.testbed.drone_link import DroneLink, Serve
-from frostline.testbed.replayed_motes import AnswerStock
+from frostline.testbed.replayed_motes import AnswerView
 from frostline.testbed.sim.simulator import Simulator
 from tests.drone import synthetic
 
@@ -51,7 +51,7 @@ def made_up(
     """Motes that hold these codewords, with `more` of an `Answer`. All others are silent."""
     servings = {}
     for mote, held in holdings.items():
-        stock = AnswerStock(Answer(mote, 0, list(held), [], **more), horizon_hour * HOUR_S)
+        stock = AnswerView(Answer(mote, 0, list(held), [], **more), horizon_hour * HOUR_S)
         servings[mote] = VisitServer(SURVEY.key_of(mote), stock, random.Random(mote))
 
     def serve(mote: int, frame: bytes) -> bytes | None:

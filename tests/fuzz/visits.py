@@ -21,7 +21,7 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.visit import VisitServer
-from frostline.testbed.replayed_motes import AnswerStock
+from frostline.testbed.replayed_motes import AnswerView
 from tests.drone.flights import Basin, fly
 from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
@@ -95,7 +95,7 @@ def _mislead_the_drone(rng: random.Random, recorded: Recording, reached: Counter
     files = [parse_answer_file(survey, raw) for raw in rng.sample(recorded.files, len(recorded.files))]
     now_s, lies = files[0].flight.at_s, Counter[str]()
     for file in files:
-        stock = AnswerStock(file.body.unpack(), file.horizon_s)
+        stock = AnswerView(file.body.unpack(), file.horizon_s)
         servings[file.body.mote] = VisitServer(survey.key_of(file.body.mote), stock, rng)
     liar = servings[files[rng.randrange(3)].body.mote]
     liar.__class__, liar.lies = _Captured, lies

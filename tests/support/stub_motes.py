@@ -1,6 +1,5 @@
 """A toy mote and a tiny basin, so that the testbed is tested apart from the protocol."""
 
-import csv
 import random
 from collections import deque
 from pathlib import Path
@@ -9,6 +8,7 @@ from typing import Any
 from frostline.formats.survey import MoteConfig
 from frostline.mote.events import MoteEvent
 from frostline.mote.ports import Flash, ReadingEvent, Refused
+from frostline.record.figures import rows_of
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 
@@ -92,5 +92,4 @@ def traffic(folder: Path, *offers: tuple[float, int, bytes]) -> dict[str, str]:
 
 
 def rows(folder: Path, name: str) -> list[dict[str, str]]:
-    with (folder / "run" / name).open(newline="") as file:
-        return list(csv.DictReader(file))
+    return list(rows_of(folder / "run" / name))

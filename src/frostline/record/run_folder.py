@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from frostline.atomic_write import atomic_writes
 from frostline.drone.dump import MoteDump
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError, writing
@@ -139,11 +140,8 @@ def refresh_views(run: Path) -> None:
 
 def write_table(path: Path, header: Row, rows: Iterable[Row]) -> None:
     """A reader finds the old file or the new one, and never a part."""
-    draft = path.with_suffix(".new")
-    with writing(path):
-        with draft.open("w", newline="") as file:
-            csv.writer(file, lineterminator="\n").writerows([header, *rows])
-        draft.replace(path)
+    with writing(path), atomic_writes() as draft, draft(path).open("w", newline="") as file:
+        csv.writer(file, lineterminator="\n").writerows([header, *rows])
 
 
 def _read_log(run: Path) -> tuple[Started, list[Event]]:

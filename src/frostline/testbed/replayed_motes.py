@@ -2,8 +2,7 @@
 
 The motes themselves are gone, and one booted from saved flash would rightly be `behind`. So each is played by
 the mote's own `VisitServer` over all that it gave that flight, and has the horizon that the flight found.
-Time
-stands still, a mote that gave no answer is silent, and what the drone tells a stand-in changes nothing.
+Time stands still, a mote that gave no answer is silent, and what the drone tells one changes nothing.
 """
 
 import random
@@ -95,12 +94,12 @@ class ReplayedMotes:
             file = parse_answer_file(self._survey, (self._folder / f"{mote}.bin").read_bytes())
         except (Malformed, FileNotFoundError):
             return None
-        stock = AnswerStock(file.body.unpack(), file.horizon_s)
-        return VisitServer(self._survey.key_of(file.body.mote), stock, random.Random(file.flight.nonce))
+        view = AnswerView(file.body.unpack(), file.horizon_s)
+        return VisitServer(self._survey.key_of(file.body.mote), view, random.Random(file.flight.nonce))
 
 
-class AnswerStock:
-    """The `Stock` that an answer shows."""
+class AnswerView:
+    """The view of a mote's store that its answer gives."""
 
     def __init__(self, answer: Answer, horizon_s: float) -> None:
         self._answer = answer
@@ -114,7 +113,7 @@ class AnswerStock:
             held[key] |= 1 << number
             if state != BatchState.OPEN:
                 sealed[key] = sealed.get(key, 0) | (state == BatchState.SEALED) << number
-        self._lines = [IndexEntry(*key, held[key], sealed.get(key, -1) + 1) for key in sorted(held)]
+        self._entries = [IndexEntry(*key, held[key], sealed.get(key, -1) + 1) for key in sorted(held)]
 
     def report(self) -> OpenReply:
         generation_size = self._answer.codewords[0].generation_size if self._answer.codewords else 0
@@ -126,7 +125,7 @@ class AnswerStock:
         return FreshnessReport(answer.roster_version, self._lost_s, 0, answer.in_round_s, pending, b"")
 
     def index(self) -> Iterator[IndexEntry]:
-        return iter(self._lines)
+        return iter(self._entries)
 
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:
         return self._rows.get((*name, number), ())
@@ -137,7 +136,7 @@ class AnswerStock:
     def begin_visit(self) -> None:
         pass
 
-    def take_time_sync(self, brief: TimeSync) -> None:
+    def take_time_sync(self, sync: TimeSync) -> None:
         pass
 
     def take_roster_part(self, part: RosterPart) -> None:

@@ -1,6 +1,6 @@
 """Playing a scenario: its folder, and its offers, faults and flights as commands to a `Runner`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from pathlib import Path
 
 from frostline.drone.dump import Drone
@@ -28,21 +28,22 @@ class Script:
 
     def schedule(self, fly: Callable[[FlightPlan], None]) -> None:
         """All of the scenario, from its start."""
-        self._runner.pause_at(0.0)
-        self.schedule_offers(0, lambda offer: self._runner.offer(offer.mote, offer.payload))
+        runner = self._runner
+        runner.pause_at(0.0)
+        self.schedule_offers(0, lambda offer: runner.offer(offer.mote, offer.payload), runner.faults.dead)
         for flight in self._scenario.flights:
-            self._runner.pause_at(flight.at_s)
-            self._runner.queue.add(flight.at_s, Priority.FLIGHT, fly, flight)
-        self._runner.faults.schedule(self._scenario)
+            runner.pause_at(flight.at_s)
+            runner.queue.add(flight.at_s, Priority.FLIGHT, fly, flight)
+        runner.faults.schedule(self._scenario)
 
-    def schedule_offers(self, hour: int, make: Callable[[Offer], None]) -> None:
-        """From this hour on. An hour's offers are drawn as it opens, among the motes that are then alive."""
+    def schedule_offers(self, hour: int, make: Callable[[Offer], None], dead: Container[int] = ()) -> None:
+        """From this hour on. An hour's offers are drawn as it opens, among the motes that are not then `dead`."""
         queue = self._runner.queue
 
         def open_hour() -> None:
-            for offer in self._scenario.offers_in(hour, self._runner.faults.dead):
+            for offer in self._scenario.offers_in(hour, dead):
                 queue.add(offer.at_s, Priority.OFFER, make, offer)
-            self.schedule_offers(hour + 1, make)
+            self.schedule_offers(hour + 1, make, dead)
 
         queue.add(float(hour * HOUR_S), Priority.HOUR, open_hour)
 

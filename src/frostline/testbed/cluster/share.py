@@ -126,7 +126,8 @@ class Share:
         self._runner.faults.hold(self._motes)
         self._runner.faults.destroy(self._stamp.drained)
         self._schedule_faults(-math.inf if as_of_s is None else as_of_s)
-        self._schedule_offers(self._meter.hour)
+        # Offers are drawn as if no battery were drained, since hosts do not know of each other's.
+        Script(self._cluster.scenario, self._runner).schedule_offers(self._meter.hour, self._offer)
         self._runner.queue.add(now_s + POLL_S, Priority.MOTE, self._report)
         self._catch_up(now_s)
         self.backend.settle()  # a first boot uses up the record of deployment, and no snapshot may come first
@@ -142,15 +143,9 @@ class Share:
                 if fault.loses_data and at_s > flash_as_of_s:
                     self._runner.queue.add(at_s, Priority.FAULT, self._write_stamp)
 
-    def _schedule_offers(self, hour: int) -> None:
-        """They are drawn as if no battery were drained, since hosts do not know of each other's."""
-        for offer in self._cluster.scenario.offers_in(hour):
-            if offer.mote in self._pool.addresses:
-                self._runner.queue.add(offer.at_s, Priority.OFFER, self._offer, offer)
-        self._runner.queue.add((hour + 1.0) * HOUR_S, Priority.HOUR, self._schedule_offers, hour + 1)
-
     def _offer(self, offer: Offer) -> None:
-        if offer.at_s >= self._resumed_s:  # or else it fell due while the host was away
+        """One that fell due while the host was away gets no reply."""
+        if offer.mote in self._pool.addresses and offer.at_s >= self._resumed_s:
             self._runner.offer(offer.mote, offer.payload)
 
     def _between_steps(self) -> bool:

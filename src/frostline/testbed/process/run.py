@@ -25,7 +25,7 @@ from frostline.testbed.runner import Runner
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.script import Script, fly_planned, new_run_folder
 
-_ROW_BYTES_MAX = 256  # in ledger.csv; a reading's events take as much again
+_READING_BYTES_MAX = 768  # its events, its row of ledger.csv, and its part of the other files
 
 
 def run_on_processes(
@@ -45,8 +45,9 @@ def run_on_processes(
     drone = Drone(survey, random.SystemRandom())
     meter = Meter(scenario.basin.batteries_j)
     time_scale = TimeScale(hour_seconds)
-    ledger_bytes = _ledger_bytes(scenario, end_s)
-    machine.require_disk(out, len(scenario.basin) * FLASH_BYTES + 3 * ledger_bytes)
+    machine.require_disk(
+        out, len(scenario.basin) * FLASH_BYTES + _READING_BYTES_MAX * _readings(scenario, end_s)
+    )
     with MotePool(scenario.basin, out / "flash", time_scale.top_rate, first_port) as pool:
         folder = new_run_folder(out, scenario, survey, "processes")
         backend = ProcessBackend(pool, meter, folder, time_scale, sniff)
@@ -54,21 +55,17 @@ def run_on_processes(
         script = Script(scenario, runner)
         script.schedule(lambda flight: fly_planned(flight, survey, drone, backend, folder))
         script.report_progress(on_progress)
-        reserve = out / "ledger.reserve"  # so that ledger.csv can be written even if the disk fills up
         try:
             with writing(out):
-                reserve.write_bytes(bytes(ledger_bytes))
                 pool.start(survey, factory)
             backend.settle()
             runner.run_until(end_s)
             backend.settle()
         finally:
-            reserve.unlink(missing_ok=True)
             folder.finish(backend.now_s(), hour_seconds=hour_seconds, **backend.finish())
     return backend.lag
 
 
-def _ledger_bytes(scenario: ResolvedScenario, end_s: float) -> int:
+def _readings(scenario: ResolvedScenario, end_s: float) -> int:
     listed = sum(map(len, scenario.traffic.values())) if scenario.traffic else 0
-    readings = listed or int(end_s / HOUR_S + 1) * scenario.readings_per_hour
-    return _ROW_BYTES_MAX * (readings + len(scenario.basin)) + (1 << 16)
+    return listed or int(end_s / HOUR_S + 1) * scenario.readings_per_hour
