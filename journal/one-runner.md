@@ -39,7 +39,7 @@ As a trial, a kind `mute` with a new key was added to `faults.py` alone. It work
 column in `faults.csv`, and `check` and `report` ran on the result. The torture still needs ranges for a new key.
 
 ## Wrong guesses
-- **That it would be 600 lines shorter.** It is about 330 longer, docstrings aside, in the testbed, the record, their commands and their tests,
+- **That it would be 600 lines shorter.** It is about 350 longer, docstrings aside, in the testbed, the record, their commands and their tests,
   with many hosts left out. The loops were short and shared a base, so there was little to remove. The backend's interface, typed
   events and a class for each fault state what was implicit. The motes' events, `-v`, `refresh` and their tests are new, and
   so is one assignment a line.

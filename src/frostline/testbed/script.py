@@ -37,7 +37,7 @@ class Script:
         runner.faults.schedule(self._scenario)
 
     def schedule_offers(self, hour: int, make: Callable[[Offer], None], dead: Container[int] = ()) -> None:
-        """From this hour on. An hour's offers are drawn as it opens, among the motes that are not then `dead`."""
+        """From this hour on. Each hour's are drawn as it opens, among the motes not `dead` by then."""
         queue = self._runner.queue
 
         def open_hour() -> None:
