@@ -28,17 +28,16 @@ class Script:
 
     def schedule(self, fly: Callable[[FlightPlan], None]) -> None:
         """All of the scenario, from its start."""
-        self._runner.pause_at(0.0)
-        self.schedule_offers(
-            0, lambda offer: self._runner.offer(offer.mote, offer.payload), self._runner.faults.dead
-        )
+        runner = self._runner
+        runner.pause_at(0.0)
+        self.schedule_offers(0, lambda offer: runner.offer(offer.mote, offer.payload), runner.faults.dead)
         for flight in self._scenario.flights:
-            self._runner.pause_at(flight.at_s)
-            self._runner.queue.add(flight.at_s, Priority.FLIGHT, fly, flight)
-        self._runner.faults.schedule(self._scenario)
+            runner.pause_at(flight.at_s)
+            runner.queue.add(flight.at_s, Priority.FLIGHT, fly, flight)
+        runner.faults.schedule(self._scenario)
 
-    def schedule_offers(self, hour: int, make: Callable[[Offer], None], dead: Container[int]) -> None:
-        """From this hour on. An hour's offers are drawn as it opens, among the motes that are not then `dead`."""
+    def schedule_offers(self, hour: int, make: Callable[[Offer], None], dead: Container[int] = ()) -> None:
+        """From this hour on. Each hour's are drawn as it opens, among the motes not `dead` by then."""
         queue = self._runner.queue
 
         def open_hour() -> None:

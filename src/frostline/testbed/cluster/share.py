@@ -92,7 +92,6 @@ class Share:
         self._meter.hour = int(cluster.config.now_s() // HOUR_S)
         self.backend = HostBackend(pool, self._meter, outbox, self._clock, self._stamp.spent_mj)
         self._runner = Runner(self.backend, EventQueue(), self._meter, outbox, cluster.scenario.seed)
-        self._script = Script(cluster.scenario, self._runner)
         self._resumed_s = 0.0
         self._stamped_wall_s = 0.0
 
@@ -100,7 +99,7 @@ class Share:
         """Until the run's end."""
         config = self._cluster.config
         self._boot()
-        self._script.report_progress(on_progress)
+        Script(self._cluster.scenario, self._runner).report_progress(on_progress)
         time.sleep(max(config.wall_s_until(0), 0))
         self._runner.run_until(config.end_s, self._between_steps)
         self._report()
@@ -128,7 +127,7 @@ class Share:
         self._runner.faults.destroy(self._stamp.drained)
         self._schedule_faults(-math.inf if as_of_s is None else as_of_s)
         # Offers are drawn as if no battery were drained, since hosts do not know of each other's.
-        self._script.schedule_offers(self._meter.hour, self._offer, dead=())
+        Script(self._cluster.scenario, self._runner).schedule_offers(self._meter.hour, self._offer)
         self._runner.queue.add(now_s + POLL_S, Priority.MOTE, self._report)
         self._catch_up(now_s)
         self.backend.settle()  # a first boot uses up the record of deployment, and no snapshot may come first
@@ -145,7 +144,7 @@ class Share:
                     self._runner.queue.add(at_s, Priority.FAULT, self._write_stamp)
 
     def _offer(self, offer: Offer) -> None:
-        """One that fell due while the host was away is never made."""
+        """One that fell due while the host was away gets no reply."""
         if offer.mote in self._pool.addresses and offer.at_s >= self._resumed_s:
             self._runner.offer(offer.mote, offer.payload)
 
