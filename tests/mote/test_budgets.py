@@ -16,6 +16,7 @@ from frostline.formats.frames import (
     TreeBeacon,
 )
 from frostline.formats.records import ReadingState
+from frostline.formats.reading import LAST_TICK
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, MOTES_MAX, Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.round.tree import CHILDREN_MAX
@@ -74,7 +75,7 @@ def test_huge_numbers_from_neighbours_overfill_no_frame() -> None:
             store.add_codeword(BatchName(tick, 1 << 31, number, 255), host.mote.clock.timestamp(), ROW)
         store.set_outcome(RoundName(tick, 1 << 31), huge)
     host.wait(HOUR_S)
-    host.hear(MOTES_MAX - 1, blank(SummaryRequest, after_tick=1 << 22))
+    host.hear(MOTES_MAX - 1, blank(SummaryRequest, before_tick=LAST_TICK))
     assert host.said(Summary)
     host.sent.clear()
     while not host.said(TreeBeacon):

@@ -78,30 +78,26 @@ class RosterPart(NamedTuple):
 
 
 class SummaryRequest(NamedTuple):
-    """Which sealed rounds of that stripe, after this one, do you hold?"""
+    """Which sealed rounds of that stripe, before this one, do you hold?"""
 
     to: int
     stripe: int
-    after_tick: int
-    after_nonce: int
+    before_tick: int
+    before_nonce: int
 
 
 class Summary(NamedTuple):
-    """Some `SummaryEntry`s, flattened; none at the end of the list."""
+    """Some `SummaryEntry`s, newest first and flattened. `older` is a digest of all the rest, or 0 for none.
+
+    If `is_busy`, I have no frames to spare, and say nothing else.
+    """
 
     to: int
     stripe: int
-    after_tick: int
-    peer_state: int
-    entries: tuple[int, ...]
-
-
-class PeerState(IntEnum):
-    """How fit I am to be copied from."""
-
-    COMPLETE = 0  # I know of nothing that I lack
-    INCOMPLETE = 1
-    BUSY = 2  # I have no frames to spare
+    is_busy: int
+    before_tick: int = 0
+    older: int = 0
+    entries: tuple[int, ...] = ()
 
 
 class SummaryEntry(NamedTuple):

@@ -175,16 +175,16 @@ class RosterAdopted(NamedTuple):
 
 
 class RepairStarted(NamedTuple):
-    """A sweep has begun, after so many in a row that brought nothing."""
+    """The mote has begun to compare its codewords with its neighbours'."""
 
-    idle_sweeps: int
+    is_retry: bool
 
 
 class RepairEnded(NamedTuple):
-    """A sweep has stored so many copies of sealed batches, and has left the repair in this state."""
+    """A repair has stored so many copies of sealed batches. Silent or busy peers call for a retry."""
 
-    state: str
     copies: int
+    will_retry: bool
 
 
 MoteEvent = (

@@ -196,7 +196,7 @@ class Mote:
         if hello.flags & frames.HELLO_NEW:
             self.election.expect(sender)
         if hello.flags & frames.HELLO_REPAIRED:
-            self.repair.hear_neighbour_gained()
+            self.repair.hear_neighbour_gained(sender)
 
     def _on_beacon(self, sender: int, beacon: frames.TreeBeacon) -> None:
         self._roster_gossip.note_version(sender, beacon.roster_version)

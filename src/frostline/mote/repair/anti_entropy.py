@@ -1,14 +1,15 @@
 """Anti-entropy: a mote that may lack sealed batches copies its neighbours' codewords of them.
 
-In a *sweep* it reads the summary of sealed rounds a page at a time, from each peer in turn, and fetches what
-it lacks. A mote that has gained something announces that, which starts a sweep at each neighbour that is
-still incomplete, so a region refills from its edge inwards. Copies help the drone, but no seal counts them.
+A repair ends when the mote holds all that each of a few peers holds. It reads a peer's summary a page at a
+time, newest rounds first, until a digest shows that the two agree on all the rest. No mote claims to be
+complete, since none can know that. A mote that has gained something says so, and its neighbours then compare
+themselves with it, so a region refills from its edge inwards. Copies help the drone, but no seal counts them.
 The states are in states.py, the peer's side is in server.py, and docs/repair.md describes the whole.
 """
 
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 from zlib import crc32
 
@@ -16,7 +17,6 @@ from frostline.formats.batch import AGE_HOURS_MAX, BatchName
 from frostline.formats.frames import (
     Copy,
     CopyRequest,
-    PeerState,
     RoundName,
     Summary,
     SummaryEntry,
@@ -24,7 +24,7 @@ from frostline.formats.frames import (
     batches_in,
     in_groups,
 )
-from frostline.formats.reading import TICK_S
+from frostline.formats.reading import LAST_TICK, TICK_S
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import RepairEnded, RepairStarted, Telemetry
@@ -41,28 +41,24 @@ from frostline.mote.time.timers import STEP_S, Timers
 _REQUEST_GAP_S = 24  # so that a whole window is copied in about an hour
 _SUMMARY_RETRIES = RetryPolicy(8)
 _COPY_RETRIES = RetryPolicy(16, 2 * STEP_S)
-_PEERS_IN_TURN = 6  # the other neighbours stand by in case these do not answer
+_PEERS_MIN = 3  # so that a neighbour which lacks the same hides nothing
+_PEERS_MAX = 6  # that take turns while there is something to copy
 _PEERS_ON_RETRY = 4
-_SKIPS_MAX = 2  # incomplete peers that one sweep passes over
-_IDLE_SWEEPS_MAX = 2  # that reach the end of the summary; silence is no reason to give up
-_SWEEP_GAP_S = 5 * 60
-_IDLE_GAP_S = 40 * 60  # after a sweep that brought nothing; news from a neighbour cuts it short
+_NEWS_DELAY_S = 100  # others nearby may be about to finish too
+_POSTPONE_S = 5 * 60
+_RETRY_S = 40 * 60  # news from a neighbour cuts it short
 _RESERVE_BATCHES = 60  # flash that copies leave to the rounds to come
-_SWEEPING = RepairState.LISTING, RepairState.COMPARING, RepairState.COPYING
 _BEFORE_ALL_ROUNDS = RoundName(0, 0)
+_AFTER_ALL_ROUNDS = RoundName(LAST_TICK, (1 << 32) - 1)
 
 
 @dataclass(slots=True)
-class _Sweep:
-    """How far one pass through the summary has come, and what it has found."""
+class _Plan:
+    """Whom the next repair will ask."""
 
-    peers: list[int]
-    skips_left: int
-    cursor: RoundName = _BEFORE_ALL_ROUNDS  # the last round that was compared
-    copies: int = 0  # stored, of batches that are known to have sealed
-    found_all: bool = True
-    was_cut_short: bool = False  # by silent or busy peers, or for want of frames
-    is_outdated: bool = False  # a new gap was suspected after it began
+    named: list[int] = field(default_factory=list)  # peers that have, or may have, something to give
+    peers_min: int = 0
+    is_retry: bool = False
 
 
 class AntiEntropy:
@@ -93,47 +89,65 @@ class AntiEntropy:
         self._retransmitter = Retransmitter(timers)
         self._proxy = RepairProxy(config, rng, radio, neighbours)
         self._server = RepairServer(config, radio, store, self._proxy)
-        self._sweep = _Sweep([], 0)  # the current one, or else the last
-        self._idle_sweeps = 0
+        self._plan = _Plan()
+        self._cursors: dict[int, RoundName] = {}  # by peer, in turn: the last round that it has listed
+        self._standbys: list[int] = []
+        self._copies = 0  # stored in this repair, of batches that are known to have sealed
         self._peer = 0
         self._page: list[SummaryEntry] = []  # what is left of it to compare
-        self._requested = 0  # a bitmap of the batches of its first round
+        self._requested = 0  # a bitmap of the batches of the page's first round
         self._halves: dict[int, Copy] = {}  # by batch number
 
-    @property
-    def is_complete(self) -> bool:
-        return self._machine.state is RepairState.COMPLETE
-
     def start(self, delay_s: float) -> None:
-        """The mote may lack something, so a sweep must begin after this moment."""
-        self._machine.fire(RepairTrigger.GAP_SUSPECTED)
-        self._idle_sweeps = 0
-        if self._machine.state is RepairState.WAITING:
-            self._sweep.was_cut_short = False  # so that the next is no mere retry
-            self._timers.within(delay_s, self._begin_sweep)
-        else:
-            self._sweep.is_outdated = True
+        """The mote may lack something, so a repair must begin after this instant."""
+        self._plan.peers_min = _PEERS_MIN
+        self._plan.is_retry = False
+        self._timers.within(delay_s, self._begin)
 
-    def hear_neighbour_gained(self) -> None:
-        if not self.is_complete:
-            self.start(_SWEEP_GAP_S / 3)  # others nearby may be about to finish too
+    def hear_neighbour_gained(self, sender: int) -> None:
+        self._name_peer(sender)
+        self._timers.within(_NEWS_DELAY_S, self._begin)
 
     def hear_summary_request(self, sender: int, request: SummaryRequest) -> None:
-        self._server.send_summary(sender, request, self.is_complete)
+        self._server.send_summary(sender, request)
 
     def hear_copy_request(self, sender: int, request: CopyRequest) -> None:
         self._server.send_copies(sender, request)
 
-    def _begin_sweep(self) -> None:
-        self._machine.fire(RepairTrigger.SWEEP_DUE)
-        self._telemetry.report(RepairStarted(self._idle_sweeps))
+    def _name_peer(self, peer: int) -> None:
+        if peer not in self._plan.named:
+            self._plan.named = [peer, *self._plan.named][:_PEERS_MIN]
+
+    def _retry_later(self) -> None:
+        """Silence is no reason to give up."""
+        if not self._plan.peers_min:
+            self._plan.peers_min = _PEERS_MIN
+            self._plan.is_retry = True
+        self._timers.within(_RETRY_S, self._begin)
+
+    def _begin(self) -> None:
+        if self._machine.state is not RepairState.IDLE:
+            self._timers.after(_POSTPONE_S, self._begin)
+            return
+        self._machine.fire(RepairTrigger.REPAIR_DUE)
+        plan = self._plan
+        self._plan = _Plan()
+        self._telemetry.report(RepairStarted(plan.is_retry))
         peers = sorted(self._neighbours.usable() or self._neighbours.table, key=self._peer_cost)
-        if self._sweep.was_cut_short and not self._sweep.copies:
-            # Retries may go on for as long as this mote is cut off, so they must cost little.
+        peers.sort(key=lambda mote: mote not in plan.named)
+        if plan.is_retry:  # it may go on for as long as this mote is cut off, so it must cost little
             peers = [mote for mote in peers if self._neighbours[mote].frames][:_PEERS_ON_RETRY]
-        # After an idle sweep the peers are known to be incomplete, and one that gains will say so.
-        self._sweep = _Sweep(peers, 0 if self._idle_sweeps else _SKIPS_MAX)
+        self._standbys = peers
+        self._cursors = {}
+        while self._standbys and len(self._cursors) < max(plan.peers_min, len(plan.named)):
+            self._add_peer()
+        if not self._cursors:
+            self._retry_later()
+        self._copies = 0
         self._request_page()
+
+    def _add_peer(self) -> None:
+        self._cursors[self._standbys.pop(0)] = _AFTER_ALL_ROUNDS
 
     def _peer_cost(self, mote: int) -> tuple[bool, bool, float]:
         is_silent = not self._neighbours[mote].frames
@@ -143,22 +157,32 @@ class AntiEntropy:
     # Listing
 
     def _request_page(self) -> None:
-        sweep = self._sweep
-        if not sweep.peers or not has_frames_to_spare(self._radio):
-            sweep.was_cut_short = True
-            sweep.found_all = False
-            self._end_sweep()
-            return
-        self._peer = sweep.peers.pop(0)
-        sweep.peers.insert(_PEERS_IN_TURN - 1, self._peer)
-        request = SummaryRequest(self._peer, self._config.stripe, *sweep.cursor)
-        self._retransmitter.start(lambda: self._radio.send(request), _SUMMARY_RETRIES, self._drop_peer)
+        if not self._cursors:
+            self._end(RepairTrigger.NO_PEER_LEFT)
+        elif not has_frames_to_spare(self._radio):
+            for peer in self._cursors:
+                self._name_peer(peer)
+            self._retry_later()
+            self._end(RepairTrigger.OUT_OF_FRAMES)
+        else:
+            self._peer = next(iter(self._cursors))
+            request = SummaryRequest(self._peer, self._config.stripe, *self._cursors[self._peer])
+            self._retransmitter.start(lambda: self._radio.send(request), _SUMMARY_RETRIES, self._drop_peer)
 
     def _drop_peer(self) -> None:
         self._machine.fire(RepairTrigger.PEER_DROPPED)
-        self._timers.cancel(self._compare)
-        self._sweep.peers.remove(self._peer)
+        del self._cursors[self._peer]
+        if self._standbys:
+            self._add_peer()
+        else:
+            self._retry_later()
         self._request_page()
+
+    def _defer_peer(self) -> None:
+        """The peer is alive but has not given all that it has, and its standby may have less."""
+        self._name_peer(self._peer)
+        self._retry_later()
+        self._drop_peer()
 
     def hear_summary(self, sender: int, summary: Summary) -> None:
         if summary.to != self._config.mote:
@@ -166,45 +190,44 @@ class AntiEntropy:
         if summary.stripe != self._config.stripe:
             self._proxy.return_summary(sender, summary)
             return
-        if self._machine.state not in _SWEEPING or sender != self._peer:
+        state = self._machine.state
+        if state not in (RepairState.LISTING, RepairState.COPYING) or sender != self._peer:
             return
-        sweep = self._sweep
-        if summary.peer_state == PeerState.BUSY:
-            sweep.was_cut_short = True
-            self._drop_peer()
-        elif self._machine.state is RepairState.LISTING and summary.after_tick == sweep.cursor.start_tick:
-            if summary.peer_state != PeerState.COMPLETE and len(sweep.peers) > 1 and sweep.skips_left:
-                sweep.skips_left -= 1
-                self._drop_peer()  # another may know more
-            else:
-                self._read_page(summary)
+        if summary.is_busy:
+            self._defer_peer()
+        elif state is RepairState.LISTING and summary.before_tick == self._cursors[sender].start_tick:
+            self._read_page(summary)
 
     def _read_page(self, summary: Summary) -> None:
+        self._machine.fire(RepairTrigger.PAGE_RECEIVED)
         self._retransmitter.stop()
-        self._sweep.found_all &= summary.peer_state == PeerState.COMPLETE
+        cursor = self._cursors.pop(self._peer)
         entries = (SummaryEntry(*entry) for entry in in_groups(summary.entries, len(SummaryEntry._fields)))
-        self._page = [entry for entry in entries if _is_valid(entry) and _name(entry) > self._sweep.cursor]
+        self._page = [entry for entry in entries if _is_valid(entry) and _name(entry) < cursor]
         if self._page:
-            self._machine.fire(RepairTrigger.PAGE_RECEIVED)
-            self._compare()
-        else:
-            self._end_sweep()
+            cursor = _name(self._page[-1])
+        is_last = not self._page or summary.older in (0, self._server.digest(cursor))
+        self._cursors[self._peer] = _BEFORE_ALL_ROUNDS if is_last else cursor
+        if self._standbys and len(self._cursors) < _PEERS_MAX and any(map(self._lacking, self._page)):
+            self._add_peer()  # to share the cost
+        self._compare()
 
     # Comparing
 
     def _compare(self) -> None:
         while self._page:
             entry = self._page[0]
-            if lacking := self._lacking(entry):
-                if self._store.room_bytes() >= _RESERVE_BATCHES * self._shape.footprint:
-                    self._request_copies(entry, lacking)
-                    return
-                self._sweep.found_all = False
-            self._sweep.cursor = _name(self._page.pop(0))
+            lacking = self._lacking(entry)
+            if lacking and self._store.room_bytes() >= _RESERVE_BATCHES * self._shape.footprint:
+                self._request_copies(entry, lacking)
+                return
+            del self._page[0]
             if entry.sealed:
-                with suppress(OSError):  # nothing else would resume the sweep
+                with suppress(OSError):  # nothing else would resume the repair
                     self._store.set_outcome(_name(entry), entry.sealed)
         self._machine.fire(RepairTrigger.PAGE_DONE)
+        if self._cursors[self._peer] == _BEFORE_ALL_ROUNDS:
+            del self._cursors[self._peer]
         self._request_page()
 
     def _lacking(self, entry: SummaryEntry) -> list[int]:
@@ -212,7 +235,6 @@ class AntiEntropy:
         wanted = entry.sealed or entry.held
         if index := self._store.rounds.get(_name(entry)):
             wanted = (wanted if index.sealed is None else index.sealed) & ~index.held
-        self._sweep.found_all &= not wanted & ~entry.held
         return batches_in(wanted & entry.held)
 
     # Copying
@@ -221,7 +243,7 @@ class AntiEntropy:
         self._machine.fire(RepairTrigger.COPIES_REQUESTED)
         self._requested = sum(1 << number for number in numbers[:COPIES_PER_REQUEST])
         self._halves.clear()
-        self._retransmitter.start(self._send_copy_request, _COPY_RETRIES, self._drop_peer)
+        self._retransmitter.start(self._send_copy_request, _COPY_RETRIES, self._defer_peer)
 
     def _send_copy_request(self) -> None:
         self._radio.send(CopyRequest(self._peer, *_name(self._page[0]), self._requested))
@@ -239,7 +261,7 @@ class AntiEntropy:
             return
         self._requested ^= 1 << copy.number
         if self._is_known_sealed(entry):
-            self._sweep.copies += 1
+            self._copies += 1
         if not self._requested:
             self._machine.fire(RepairTrigger.COPIES_STORED)
             self._retransmitter.stop()
@@ -267,26 +289,11 @@ class AntiEntropy:
         index = self._store.rounds.get(_name(entry))
         return bool(entry.sealed or (index and index.sealed))
 
-    # The end of a sweep
-
-    def _end_sweep(self) -> None:
-        sweep = self._sweep
+    def _end(self, trigger: RepairTrigger) -> None:
+        self._machine.fire(trigger)
         self._retransmitter.stop()
-        is_idle = not sweep.copies and not sweep.is_outdated
-        if not is_idle:
-            self._idle_sweeps = 0
-        elif not sweep.was_cut_short:
-            self._idle_sweeps += 1
-        if sweep.found_all and not sweep.is_outdated:
-            self._machine.fire(RepairTrigger.NOTHING_MISSING)
-        elif self._idle_sweeps < _IDLE_SWEEPS_MAX:
-            self._machine.fire(RepairTrigger.STILL_MISSING)
-            self._timers.within(_IDLE_GAP_S if is_idle else _SWEEP_GAP_S, self._begin_sweep)
-        else:
-            self._machine.fire(RepairTrigger.GAVE_UP)
-        self._telemetry.report(RepairEnded(self._machine.state.name, sweep.copies))
-        if sweep.copies or (self.is_complete and self._server.owes_news):
-            self._server.owes_news = False
+        self._telemetry.report(RepairEnded(self._copies, will_retry=self._plan.is_retry))
+        if self._copies:
             self._announce()
             self._store.sync()
 

@@ -1,20 +1,19 @@
 """The peer's side of anti-entropy: a mote lists its sealed rounds for a neighbour, and sends it copies."""
 
 from collections.abc import Iterator
-from itertools import islice
 from zlib import crc32
 
 from frostline.formats.frames import (
     BATCHES_MAX,
     Copy,
     CopyRequest,
-    PeerState,
     RoundName,
     Summary,
     SummaryEntry,
     SummaryRequest,
     batches_in,
 )
+from frostline.formats.packing import pack_integers
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.link.transceiver import Transceiver
@@ -22,7 +21,7 @@ from frostline.mote.repair.proxy import RepairProxy
 from frostline.mote.storage.store import Store
 
 COPIES_PER_REQUEST = 10
-_ENTRIES_PER_PAGE = 4
+_PAGE_BYTES = 92  # what a frame has left when a summary's other fields are at their longest
 _RESERVE_FRAMES = 100
 _UNDECIDED_S = 30 * 60  # a round with no decision is listed only once it must be over
 
@@ -36,30 +35,40 @@ class RepairServer:
     """Answers a neighbour's requests from the store, or hands them to the proxy if of another stripe."""
 
     def __init__(self, config: MoteConfig, radio: Transceiver, store: Store, proxy: RepairProxy) -> None:
-        self.owes_news = False  # it has told a neighbour that it is incomplete, and must say when that ends
         self._config = config
         self._radio = radio
         self._store = store
         self._proxy = proxy
 
-    def send_summary(self, sender: int, request: SummaryRequest, is_complete: bool) -> None:
-        after = RoundName(request.after_tick, request.after_nonce)
-        is_valid = after.is_valid() and request.stripe < self._config.stripes
+    def send_summary(self, sender: int, request: SummaryRequest) -> None:
+        before = RoundName(request.before_tick, request.before_nonce)
+        is_valid = before.is_valid() and request.stripe < self._config.stripes
         if not is_valid or not self._accepts(sender, request.to, request.stripe):
             return
         if request.stripe != self._config.stripe:
             self._proxy.forward_summary_request(sender, request)
             return
-        self.owes_news |= not is_complete
-        state = PeerState.COMPLETE if is_complete else PeerState.INCOMPLETE
-        page = tuple(field for entry in islice(self._entries(after), _ENTRIES_PER_PAGE) for field in entry)
-        self._radio.send(Summary(sender, request.stripe, request.after_tick, state, page))
+        page: tuple[int, ...] = ()
+        for entry in self._entries(before):
+            if len(pack_integers(page + entry)) > _PAGE_BYTES:
+                break
+            page += entry
+            before = RoundName(entry.start_tick, entry.nonce)
+        self._radio.send(Summary(sender, request.stripe, 0, request.before_tick, self.digest(before), page))
 
-    def _entries(self, after: RoundName) -> Iterator[SummaryEntry]:
-        for name, index in sorted(self._store.rounds.items()):
+    def digest(self, before: RoundName) -> int:
+        """A checksum of which codewords the summary lists for the older rounds, or 0 if it lists none."""
+        total = 0
+        for entry in self._entries(before):
+            offered = entry.held & (entry.sealed or entry.held)
+            total = crc32(pack_integers((entry.start_tick, entry.nonce, offered)), total)
+        return total
+
+    def _entries(self, before: RoundName) -> Iterator[SummaryEntry]:
+        for name, index in sorted(self._store.rounds.items(), reverse=True):
             age_s = max(self._store.clock.age_s(index.created), 0)
             may_be_sealed = age_s > _UNDECIDED_S if index.sealed is None else index.sealed != 0
-            if name > after and may_be_sealed and age_s < self._config.window_s + HOUR_S:
+            if name < before and may_be_sealed and age_s < self._config.window_s + HOUR_S:
                 sealed = (index.sealed or 0) % (1 << BATCHES_MAX)  # a false one must not overfill a frame
                 yield SummaryEntry(*name, index.max_age_hours, int(age_s // TICK_S), sealed, index.held)
 
@@ -83,5 +92,5 @@ class RepairServer:
             return False
         if has_frames_to_spare(self._radio):
             return True
-        self._radio.send(Summary(sender, stripe, 0, PeerState.BUSY, ()))
+        self._radio.send(Summary(sender, stripe, is_busy=1))
         return False

@@ -4,11 +4,9 @@ from enum import Enum, auto
 
 
 class RepairState(Enum):
-    """What the mote is doing about codewords that it may lack. The last three states make up a sweep."""
+    """What the mote is doing about codewords that it may lack."""
 
-    COMPLETE = auto()  # it knows of no sealed batch that it lacks
-    WAITING = auto()  # the next sweep is scheduled
-    DORMANT = auto()  # it may lack something, but no peer has more, so it waits for news
+    IDLE = auto()
     LISTING = auto()  # it has asked a peer for the next page of its summary
     COMPARING = auto()  # it is going through that page
     COPYING = auto()  # it has asked the peer for copies of some codewords
@@ -17,46 +15,32 @@ class RepairState(Enum):
 class RepairTrigger(Enum):
     """What moves a repair from one state to another."""
 
-    GAP_SUSPECTED = auto()  # a boot, a gap in the clock, damage, a missed round, or a neighbour's news
-    SWEEP_DUE = auto()
+    REPAIR_DUE = auto()
     PAGE_RECEIVED = auto()
     PAGE_DONE = auto()
     COPIES_REQUESTED = auto()
     COPIES_STORED = auto()
-    PEER_DROPPED = auto()  # it is silent or busy, or is incomplete itself
-    NOTHING_MISSING = auto()
-    STILL_MISSING = auto()
-    GAVE_UP = auto()
+    PEER_DROPPED = auto()  # it is silent or busy
+    NO_PEER_LEFT = auto()
+    OUT_OF_FRAMES = auto()
 
 
 TRANSITIONS = {
-    RepairState.COMPLETE: {
-        RepairTrigger.GAP_SUSPECTED: RepairState.WAITING,
-    },
-    RepairState.WAITING: {
-        RepairTrigger.GAP_SUSPECTED: RepairState.WAITING,
-        RepairTrigger.SWEEP_DUE: RepairState.LISTING,
-    },
-    RepairState.DORMANT: {
-        RepairTrigger.GAP_SUSPECTED: RepairState.WAITING,
+    RepairState.IDLE: {
+        RepairTrigger.REPAIR_DUE: RepairState.LISTING,
     },
     RepairState.LISTING: {
-        RepairTrigger.GAP_SUSPECTED: RepairState.LISTING,
-        RepairTrigger.PEER_DROPPED: RepairState.LISTING,
         RepairTrigger.PAGE_RECEIVED: RepairState.COMPARING,
-        RepairTrigger.NOTHING_MISSING: RepairState.COMPLETE,
-        RepairTrigger.STILL_MISSING: RepairState.WAITING,
-        RepairTrigger.GAVE_UP: RepairState.DORMANT,
+        RepairTrigger.PEER_DROPPED: RepairState.LISTING,
+        RepairTrigger.NO_PEER_LEFT: RepairState.IDLE,
+        RepairTrigger.OUT_OF_FRAMES: RepairState.IDLE,
     },
     RepairState.COMPARING: {
-        RepairTrigger.GAP_SUSPECTED: RepairState.COMPARING,
-        RepairTrigger.PEER_DROPPED: RepairState.LISTING,
-        RepairTrigger.PAGE_DONE: RepairState.LISTING,
         RepairTrigger.COPIES_REQUESTED: RepairState.COPYING,
+        RepairTrigger.PAGE_DONE: RepairState.LISTING,
     },
     RepairState.COPYING: {
-        RepairTrigger.GAP_SUSPECTED: RepairState.COPYING,
-        RepairTrigger.PEER_DROPPED: RepairState.LISTING,
         RepairTrigger.COPIES_STORED: RepairState.COMPARING,
+        RepairTrigger.PEER_DROPPED: RepairState.LISTING,
     },
 }
