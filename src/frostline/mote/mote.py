@@ -104,10 +104,10 @@ class Mote:
             frames.RoundReply: self.election.on_reply,
             frames.RosterRequest: self._roster_gossip.on_request,
             frames.RosterPart: self._roster_gossip.on_part,
-            frames.SummaryRequest: self.repair.hear_summary_request,
-            frames.Summary: self.repair.hear_summary,
-            frames.CopyRequest: self.repair.hear_copy_request,
-            frames.Copy: self.repair.hear_copy,
+            frames.SummaryRequest: self.repair.on_summary_request,
+            frames.Summary: self.repair.on_summary,
+            frames.CopyRequest: self.repair.on_copy_request,
+            frames.Copy: self.repair.on_copy,
         }
 
     def _boot(self, rng: Random) -> None:
@@ -196,7 +196,7 @@ class Mote:
         if hello.flags & frames.HELLO_NEW:
             self.election.expect(sender)
         if hello.flags & frames.HELLO_REPAIRED:
-            self.repair.hear_neighbour_gained(sender)
+            self.repair.on_neighbour_gained(sender)
 
     def _on_beacon(self, sender: int, beacon: frames.TreeBeacon) -> None:
         self._roster_gossip.note_version(sender, beacon.roster_version)

@@ -104,14 +104,14 @@ class AntiEntropy:
         self._plan.is_retry = False
         self._timers.within(delay_s, self._begin)
 
-    def hear_neighbour_gained(self, sender: int) -> None:
+    def on_neighbour_gained(self, sender: int) -> None:
         self._name_peer(sender)
         self._timers.within(_NEWS_DELAY_S, self._begin)
 
-    def hear_summary_request(self, sender: int, request: SummaryRequest) -> None:
+    def on_summary_request(self, sender: int, request: SummaryRequest) -> None:
         self._server.send_summary(sender, request)
 
-    def hear_copy_request(self, sender: int, request: CopyRequest) -> None:
+    def on_copy_request(self, sender: int, request: CopyRequest) -> None:
         self._server.send_copies(sender, request)
 
     def _name_peer(self, peer: int) -> None:
@@ -184,7 +184,7 @@ class AntiEntropy:
         self._retry_later()
         self._drop_peer()
 
-    def hear_summary(self, sender: int, summary: Summary) -> None:
+    def on_summary(self, sender: int, summary: Summary) -> None:
         if summary.to != self._config.mote:
             return
         if summary.stripe != self._config.stripe:
@@ -248,7 +248,7 @@ class AntiEntropy:
     def _send_copy_request(self) -> None:
         self._radio.send(CopyRequest(self._peer, *_name(self._page[0]), self._requested))
 
-    def hear_copy(self, sender: int, copy: Copy) -> None:
+    def on_copy(self, sender: int, copy: Copy) -> None:
         if has_frames_to_spare(self._radio):
             self._proxy.return_copy(sender, copy)
         if self._machine.state is not RepairState.COPYING or sender != self._peer:
