@@ -16,7 +16,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.visit import VisitServer
 from frostline.testbed.drone_link import DroneLink, Serve
-from frostline.testbed.replayed_motes import AnswerStock
+from frostline.testbed.replayed_motes import AnswerView
 from frostline.testbed.sim.simulator import Simulator
 from tests.drone import synthetic
 
@@ -25,7 +25,7 @@ WIDTH = PROTOCOLS[SURVEY.protocol].shape(SURVEY.config_of(0)).coefficient_bytes
 
 
 class Basin(NamedTuple):
-    site: FlightSetup
+    setup: FlightSetup
     serve: Serve
     now_s: Any
 
@@ -38,8 +38,8 @@ def real(simulator: Simulator) -> Basin:
         return dict(mesh.exchange([mote], lambda _: frame)).get(mote)
 
     places = simulator.scenario.basin.positions_m
-    site = FlightSetup(simulator.survey, places, drone.rosters, lambda rosters: None)
-    return Basin(site, serve, mesh.now_s)
+    setup = FlightSetup(simulator.survey, places, drone.rosters, lambda rosters: None)
+    return Basin(setup, serve, mesh.now_s)
 
 
 def made_up(
@@ -51,7 +51,7 @@ def made_up(
     """Motes that hold these codewords, with `more` of an `Answer`. All others are silent."""
     servings = {}
     for mote, held in holdings.items():
-        stock = AnswerStock(Answer(mote, 0, list(held), [], **more), horizon_hour * HOUR_S)
+        stock = AnswerView(Answer(mote, 0, list(held), [], **more), horizon_hour * HOUR_S)
         servings[mote] = VisitServer(SURVEY.key_of(mote), stock, random.Random(mote))
 
     def serve(mote: int, frame: bytes) -> bytes | None:
@@ -61,8 +61,8 @@ def made_up(
             return None
 
     places = [(float(mote), 0.0) for mote in range(SURVEY.deployed)]
-    site = FlightSetup(SURVEY, places, Rosters.at_deployment(SURVEY.deployed), lambda rosters: None)
-    return Basin(site, serve, lambda: hour * HOUR_S)
+    setup = FlightSetup(SURVEY, places, Rosters.at_deployment(SURVEY.deployed), lambda rosters: None)
+    return Basin(setup, serve, lambda: hour * HOUR_S)
 
 
 class Flown(NamedTuple):
@@ -96,7 +96,7 @@ def fly(
     link = DroneLink(basin.serve, basin.now_s, loss, random.Random(1))
     folder.mkdir(exist_ok=True)
     with open_archive(folder / "archive.sqlite", create=True) as archive:
-        flight = Flight(basin.site, link, archive)
+        flight = Flight(basin.setup, link, archive)
         list(flight.fly(list(route), to_the_end=roll_call, **options))
         list(flight.call_roll() if roll_call else ())
         return Flown(flight, link, flight.land(), list(archive.readings()), archive.motes())

@@ -2,8 +2,7 @@
 
 The motes themselves are gone, and one booted from saved flash would rightly be `behind`. So each is played by
 the mote's own `VisitServer` over all that it gave that flight, and has the horizon that the flight found.
-Time
-stands still, a mote that gave no answer is silent, and what the drone tells a stand-in changes nothing.
+Time stands still, a mote that gave no answer is silent, and what the drone tells one changes nothing.
 """
 
 import random
@@ -32,17 +31,15 @@ from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.csv_inputs import read_layout
 
 
-def fly_again(
-    run: Path, number: int, archive_path: Path, loss: float = 0.0, to_the_end: bool = False
-) -> FlightResult:
+def fly_again(run: Path, number: int, archive_path: Path) -> FlightResult:
     """What `frostline fly RUN --flight N` does, into a scratch archive. That exits 1 if there are `gaps`."""
     motes = ReplayedMotes(run, number)
-    deployed = motes.site.survey.deployed
+    deployed = motes.setup.survey.deployed
     route = stream(1, "route", motes.now_s()).sample(range(deployed), deployed)
-    link = DroneLink(motes.serve, motes.now_s, loss, stream(1, "drone link"))
+    link = DroneLink(motes.serve, motes.now_s, 0.0, stream(1, "drone link"))
     with open_archive(archive_path, create=True, scratch=True) as archive:
-        flight = Flight(motes.site, link, archive)
-        for _ in flight.fly(route, to_the_end):
+        flight = Flight(motes.setup, link, archive)
+        for _ in flight.fly(route):
             pass
         return flight.land()
 
@@ -54,7 +51,7 @@ def fly_all_again(run: Path, archive_path: Path) -> Iterator[FlightResult]:
 
 
 class ReplayedMotes:
-    """`site` is for a `Flight`, and `serve` and `now_s` for a `DroneLink`."""
+    """`setup` is for a `Flight`, and `serve` and `now_s` for a `DroneLink`."""
 
     def __init__(self, run: Path, flight: int | None = None) -> None:
         """The last flight, unless another is named."""
@@ -75,7 +72,7 @@ class ReplayedMotes:
         except (KeyError, IndexError, TypeError, ValueError, FileNotFoundError, msgspec.DecodeError) as error:
             raise UserError(f"{run} is damaged ({error!r}); run its scenario again") from error
         # The horizons already allow for the older rosters.
-        self.site = FlightSetup(
+        self.setup = FlightSetup(
             survey, positions_m, Rosters(found.standing, found.retired), keep=lambda _: None
         )
         self._serving = lru_cache(maxsize=1)(self._load)  # the drone talks to one mote at a time
@@ -95,15 +92,16 @@ class ReplayedMotes:
             file = parse_answer_file(self._survey, (self._folder / f"{mote}.bin").read_bytes())
         except (Malformed, FileNotFoundError):
             return None
-        stock = AnswerStock(file.body.unpack(), file.horizon_s)
-        return VisitServer(self._survey.key_of(file.body.mote), stock, random.Random(file.flight.nonce))
+        view = AnswerView(file.body.unpack(), file.horizon_s)
+        return VisitServer(self._survey.key_of(file.body.mote), view, random.Random(file.flight.nonce))
 
 
-class AnswerStock:
-    """The `Stock` that an answer shows."""
+class AnswerView:
+    """The view of a mote's store that its answer gives."""
 
     def __init__(self, answer: Answer, horizon_s: float) -> None:
-        self._answer, self._lost_s = answer, int(min(horizon_s, LAST_S))
+        self._answer = answer
+        self._lost_s = int(min(horizon_s, LAST_S))
         self._rows: dict[tuple[int, ...], tuple[bytes, ...]] = defaultdict(tuple)  # by round and number
         held: dict[tuple[int, int, int], int] = defaultdict(int)
         sealed: dict[tuple[int, int, int], int] = {}
@@ -113,7 +111,7 @@ class AnswerStock:
             held[key] |= 1 << number
             if state != BatchState.OPEN:
                 sealed[key] = sealed.get(key, 0) | (state == BatchState.SEALED) << number
-        self._lines = [IndexEntry(*key, held[key], sealed.get(key, -1) + 1) for key in sorted(held)]
+        self._entries = [IndexEntry(*key, held[key], sealed.get(key, -1) + 1) for key in sorted(held)]
 
     def report(self) -> OpenReply:
         generation_size = self._answer.codewords[0].generation_size if self._answer.codewords else 0
@@ -125,7 +123,7 @@ class AnswerStock:
         return FreshnessReport(answer.roster_version, self._lost_s, 0, answer.in_round_s, pending, b"")
 
     def index(self) -> Iterator[IndexEntry]:
-        return iter(self._lines)
+        return iter(self._entries)
 
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:
         return self._rows.get((*name, number), ())
@@ -136,7 +134,7 @@ class AnswerStock:
     def begin_visit(self) -> None:
         pass
 
-    def take_time_sync(self, brief: TimeSync) -> None:
+    def take_time_sync(self, sync: TimeSync) -> None:
         pass
 
     def take_roster_part(self, part: RosterPart) -> None:

@@ -1,6 +1,6 @@
 """Playing a scenario: its folder, and its offers, faults and flights as commands to a `Runner`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from pathlib import Path
 
 from frostline.drone.dump import Drone
@@ -9,7 +9,7 @@ from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
 from frostline.record.events import Flown, Started
 from frostline.record.ledger import Offer
-from frostline.record.run_folder import RunFolder
+from frostline.record.run_folder import RunFolder, write_table
 from frostline.testbed import faults
 from frostline.testbed.backend import Backend
 from frostline.testbed.event_queue import Priority
@@ -28,21 +28,22 @@ class Script:
 
     def schedule(self, fly: Callable[[FlightPlan], None]) -> None:
         """All of the scenario, from its start."""
-        self._runner.pause_at(0.0)
-        self.schedule_offers(0, lambda offer: self._runner.offer(offer.mote, offer.payload))
+        runner = self._runner
+        runner.pause_at(0.0)
+        self.schedule_offers(0, lambda offer: runner.offer(offer.mote, offer.payload), runner.faults.dead)
         for flight in self._scenario.flights:
-            self._runner.pause_at(flight.at_s)
-            self._runner.queue.add(flight.at_s, Priority.FLIGHT, fly, flight)
-        self._runner.faults.schedule(self._scenario)
+            runner.pause_at(flight.at_s)
+            runner.queue.add(flight.at_s, Priority.FLIGHT, fly, flight)
+        runner.faults.schedule(self._scenario)
 
-    def schedule_offers(self, hour: int, make: Callable[[Offer], None]) -> None:
-        """From this hour on. An hour's offers are drawn as it opens, among the motes that are then alive."""
+    def schedule_offers(self, hour: int, make: Callable[[Offer], None], dead: Container[int] = ()) -> None:
+        """From this hour on. Each hour's are drawn as it opens, among the motes not `dead` by then."""
         queue = self._runner.queue
 
         def open_hour() -> None:
-            for offer in self._scenario.offers_in(hour, self._runner.faults.dead):
+            for offer in self._scenario.offers_in(hour, dead):
                 queue.add(offer.at_s, Priority.OFFER, make, offer)
-            self.schedule_offers(hour + 1, make)
+            self.schedule_offers(hour + 1, make, dead)
 
         queue.add(float(hour * HOUR_S), Priority.HOUR, open_hour)
 
@@ -63,9 +64,9 @@ def new_run_folder(
         write_survey(path / "survey.toml", survey)
     basin = scenario.basin
     motes = ((mote, *position, basin.batteries_j[mote]) for mote, position in enumerate(basin.positions_m))
-    folder.write_table("motes.csv", ("id", "x", "y", "battery_j"), motes)
+    write_table(path / "motes.csv", ("id", "x", "y", "battery_j"), motes)
     links = ((sender, *link) for sender, links in enumerate(basin.links) for link in links)
-    folder.write_table("links.csv", ("src", "dst", "delivery"), links)
+    write_table(path / "links.csv", ("src", "dst", "delivery"), links)
     return folder
 
 
