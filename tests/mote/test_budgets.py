@@ -15,8 +15,8 @@ from frostline.formats.frames import (
     SummaryRequest,
     TreeBeacon,
 )
-from frostline.formats.records import ReadingState
 from frostline.formats.reading import LAST_TICK
+from frostline.formats.records import ReadingState
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, MOTES_MAX, Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.round.tree import CHILDREN_MAX
