@@ -76,7 +76,7 @@ the machines' own cores, and their processors may differ by a factor of two. The
 | | |
 | --- | --- |
 | `frostline check`, on the observer's folder alone | every promise kept |
-| readings | 800 offered, 788 accepted, 729 sealed and 59 pending at the end. The 12 `unknown` all fell due while their hosts were down. |
+| readings | 800 offered, 788 accepted, 729 sealed and 59 pending at the end. The 12 `unknown` all fell due during the outages above. |
 | time to seal: median, p99 | 26.3 and 58.0 minutes. None that `benchmarks.outages` counts was left unsealed. |
 | promise 7 | It was owed only 148 readings within 90 minutes and 31 within 3 hours, because so many hours had an outage. All of those sealed in time. |
 | promise 2 | The largest blind set was 61, of a quorum of 92. |
@@ -91,5 +91,5 @@ The runs with keepers showed the same moment as a short `freeze`. Either way it 
 ## Not done, and a wrong guess
 - The observer has been run with seven hosts at most. The runs on 100 and 1,000 machines had keepers. A keeper among 1,000 hosts needed a whole core in its busiest minute, with meters
   sent in batches. The observer has a thread for each host and fetches every event at once, so it may well fall behind there. Events would then wait in the outboxes.
-- The change was expected to save 500 lines, and saved about 150. The register, the log shipping and the host's own loop, ledger and log did go. But the observer, its command, the outbox and the
+- The change was expected to save 500 lines, and saved about 170. The register, the log shipping and the host's own loop, ledger and log did go. But the observer, its command, the outbox and the
   tests of its crashes are new, and most of the package is the gateway, the authentication, the outages and the merge, which any design needs.
