@@ -12,7 +12,6 @@ from frostline.audit.check import check_run
 from frostline.drone.archive import Archive
 from frostline.drone.decode import Hour
 from frostline.drone.flight import Flight
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.replayed_motes import fly_all_again
 from tests.support.commands import frostline
 from tests.support.small_mesh import small_mesh
@@ -23,7 +22,7 @@ FLIGHTS = [{"at": 1.9}, {"at": 3.8}, {"at": 5.7}, {"at": 6.9, "motes": [0]}]
 @pytest.fixture(scope="module")
 def run(tmp_path_factory: pytest.TempPathFactory) -> Path:
     out = tmp_path_factory.mktemp("archived")
-    small_mesh(out, DEFAULT_PROTOCOL, hours=7, window_hours=2, flight=FLIGHTS).run()
+    small_mesh(out, hours=7, window_hours=2, flight=FLIGHTS).run()
     return out
 
 

@@ -10,7 +10,6 @@ from frostline.audit.history import History
 from frostline.audit.promises.catching_up import CatchingUp
 from frostline.audit.record import read_record
 from frostline.formats.answer import BatchState
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.repair.anti_entropy import AntiEntropy
 from tests.mote.test_scale import CORNER, STRIPED
 from tests.support.small_mesh import small_mesh
@@ -37,7 +36,7 @@ def three_stripes() -> Iterator[None]:
 @pytest.fixture(scope="module")
 def sound_run(tmp_path_factory: pytest.TempPathFactory) -> Path:
     out = tmp_path_factory.mktemp("sound")
-    small_mesh(out, DEFAULT_PROTOCOL, **SEASON).run()
+    small_mesh(out, **SEASON).run()
     return out
 
 
@@ -80,7 +79,7 @@ def test_a_seal_that_too_few_motes_hold_excuses_nobody(sound_run: Path) -> None:
 
 def test_a_mote_that_does_not_refill_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(AntiEntropy, "_lacking", lambda refill, entry: [])
-    small_mesh(tmp_path, DEFAULT_PROTOCOL, **SEASON).run()
+    small_mesh(tmp_path, **SEASON).run()
     evidence = last_evidence(tmp_path)
     assert is_unfilled(evidence)
     # Also if it is judged only by readings that failed in some stripe.

@@ -50,7 +50,7 @@ def test_a_sound_run_passes_and_has_the_bytes_that_it_has_unwatched(tmp_path: Pa
     ]
     changes = {"fault": faults, "flight": [{"at": 1.5}, {"at": 2.9}]}
     assert not monitored(tmp_path / "watched", **changes)
-    small_mesh(tmp_path / "plain", DEFAULT_PROTOCOL, **SEASON | changes).run()
+    small_mesh(tmp_path / "plain", **SEASON | changes).run()
     for path in (tmp_path / "plain").rglob("*.*"):
         assert path.read_bytes() == (tmp_path / "watched" / path.relative_to(tmp_path / "plain")).read_bytes()
 
@@ -64,7 +64,7 @@ def test_it_foretells_the_drones_judgement(tmp_path: Path) -> None:
     ]
     hours = 1, 2, 3.61, 4.9, 6.1
     changes = {"hours": 7, "window_hours": 2, "fault": faults, "flight": [{"at": at} for at in hours]}
-    simulator, foretold = small_mesh(tmp_path, DEFAULT_PROTOCOL, **SEASON | changes), []
+    simulator, foretold = small_mesh(tmp_path, **SEASON | changes), []
     for at in hours:
         simulator.run_until(at - 1e-7)
         foretold.append({mote for mote in range(90) if would_be_current(simulator, mote)})

@@ -13,7 +13,6 @@ from typing import Any
 import pytest
 
 from frostline.drone.archive import open_archive
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import rows_of
 from frostline.testbed.replayed_motes import fly_all_again
 from tests.support.commands import PROGRAM, program
@@ -35,7 +34,7 @@ def run(tmp_path_factory: pytest.TempPathFactory) -> Path:
     """The first flight's roll call writes some motes off."""
     folder = tmp_path_factory.mktemp("fly") / "run"
     faults = [{"at": 0.1, "kind": "destroy", "motes": [1, 2, 3]}]
-    small_mesh(folder, DEFAULT_PROTOCOL, hours=5, fault=faults, flight=[{"at": 3.0}, {"at": 4.9}]).run()
+    small_mesh(folder, hours=5, fault=faults, flight=[{"at": 3.0}, {"at": 4.9}]).run()
     return folder
 
 
@@ -88,7 +87,7 @@ def test_a_roll_call_that_falls_short_says_so_and_stands_once_the_dead_are_retir
     run, dead = tmp_path / "run", list(range(50))
     faults = [{"at": 0.1, "kind": "destroy", "motes": dead}]
     flights = [{"at": 0.5}, {"at": 0.6, "retire": dead, "briefs": [60]}, {"at": 3.0}]
-    small_mesh(run, DEFAULT_PROTOCOL, hours=3, basin={"motes": 100}, fault=faults, flight=flights).run()
+    small_mesh(run, hours=3, basin={"motes": 100}, fault=faults, flight=flights).run()
     assert "fell short, and wrote nobody off" in fly(run, tmp_path, "--flight", "0", "--roll-call").stdout
     told = facts(run, tmp_path, "--flight", "0", "--roll-call", "--retire", "0-48,49")
     assert told["roll_call"]["stands"] and (told["roster"]["motes"], told["retired"]) == (50, 50)
@@ -102,7 +101,7 @@ def test_a_gap_is_said_aloud_by_the_flight_the_export_and_the_report(tmp_path: P
     run, archive = tmp_path / "run", tmp_path / "archive.sqlite"
     faults = [{"at": 3.5, "kind": "wipe", "until": 3.6}]
     flights = [{"at": 1.5}, {"at": 7.5}]
-    small_mesh(run, DEFAULT_PROTOCOL, hours=7.5, window_hours=3, fault=faults, flight=flights).run()
+    small_mesh(run, hours=7.5, window_hours=3, fault=faults, flight=flights).run()
     assert fly(run, tmp_path, "--flight", "0").returncode == 0
     late, said = fly(run, tmp_path), "hours 0 to 3 "
     assert late.returncode == 1 and "window's hours: 4 complete" in late.stdout and said in late.stdout
@@ -116,7 +115,7 @@ def test_a_gap_is_said_aloud_by_the_flight_the_export_and_the_report(tmp_path: P
 
 def test_a_late_flight_takes_what_the_motes_hold_from_before_the_window(tmp_path: Path) -> None:
     run = tmp_path / "run"
-    small_mesh(run, DEFAULT_PROTOCOL, hours=5, window_hours=2, flight=[{"at": 0.5}, {"at": 4.9}]).run()
+    small_mesh(run, hours=5, window_hours=2, flight=[{"at": 0.5}, {"at": 4.9}]).run()
     assert facts(run, tmp_path, "--flight", "0")["complete"] and facts(run, tmp_path)["complete"]
     assert_has_all_that_sealed(run, tmp_path)
 

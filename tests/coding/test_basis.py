@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 from frostline.coding import basis as basis_module
 from frostline.coding import reference
 from frostline.coding.basis import Basis, full_rank
-from frostline.coding.gf256 import inverse, multiply
+from frostline.coding.gf256 import PRODUCTS, inverse
 
 
 @cache
@@ -72,7 +72,7 @@ def kernels(request):
 
 
 def test_every_product_and_inverse():
-    assert all(multiply(left, right) == times(left, right) for left in range(256) for right in range(256))
+    assert all(PRODUCTS[left][right] == times(left, right) for left in range(256) for right in range(256))
     assert all(times(element, inverse(element)) == 1 for element in range(1, 256))
     with pytest.raises(ZeroDivisionError):
         inverse(0)

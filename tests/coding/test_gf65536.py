@@ -6,14 +6,14 @@ import pytest
 
 from frostline.coding import gf65536, outer
 from frostline.coding.basis import Basis, combine
-from frostline.coding.gf256 import multiply
+from frostline.coding.gf256 import PRODUCTS
 
 WIDTH = 6
 CONTENT = random.Random(1).randbytes(2 * WIDTH * 11)
 
 
 def test_no_element_of_gf256_is_a_root_so_it_is_a_field() -> None:
-    assert all(multiply(x, x) ^ x != gf65536.Y_SQUARED_LESS_Y for x in range(256))
+    assert all(PRODUCTS[x][x] ^ x != gf65536.Y_SQUARED_LESS_Y for x in range(256))
 
 
 @pytest.mark.parametrize("width", [2, 7, 36])

@@ -7,7 +7,6 @@ import pytest
 from frostline.drone import concurrent
 from frostline.drone.decode import Decoded, decode
 from frostline.formats.visit import REQUESTS, OpenRequest
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.support.small_mesh import MOTES, small_mesh
 
 STRAGGLERS = 2
@@ -22,7 +21,7 @@ class Slow:
     """A link on which the last motes answer an hour after the rest, the first time."""
 
     def __init__(self, out: Path, delay_hours: float) -> None:
-        self.simulator = small_mesh(out, DEFAULT_PROTOCOL, hours=4)
+        self.simulator = small_mesh(out, hours=4)
         self.simulator.run_until(2)
         self.now_s = self.simulator.mesh.now_s
         self.hails = 0

@@ -17,7 +17,7 @@ from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.storage.log_entry import RECORD_BYTES_MAX
 from frostline.testbed.flash import BLANK, BLOCKS, MemoryFlash, Snapshot
-from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording
+from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording, run_cases
 from tests.support.mote_host import MoteHost
 from tests.support.ram_tables import assert_within_caps
 
@@ -28,17 +28,10 @@ _FILLS_THE_CHIP = 0.002  # rare, because such a case costs a hundred others
 def run(seed: int, cases: int) -> Counter[str]:
     """Raise on a crash, a hang, a long frame, a table past its cap, a wrong value or a lost reading. Return
     how far the cases got."""
-    reached = Counter[str]()
-    for case in range(cases):
-        try:
-            reached.update(_try_image(random.Random(f"{seed}/{case}")))
-        except Exception as error:
-            error.add_note(f"seed {seed}, case {case}")
-            raise
-    return reached
+    return run_cases(_try_image, seed, range(cases))
 
 
-def _try_image(rng: random.Random) -> list[str]:
+def _try_image(rng: random.Random, reached: Counter[str]) -> None:
     protocol = rng.choice(list(PROTOCOLS))
     recorded = recording(protocol)
     mote = rng.randrange(len(recorded.images))
@@ -48,7 +41,8 @@ def _try_image(rng: random.Random) -> list[str]:
         flash, rng.choice([0.0, 2.6 * HOUR_S, 1e9]), recorded.survey.config_of(mote), protocol, rng
     )
     assert_within_caps(host.mote)
-    reached, accepted = [way.__name__.strip("_")], None
+    reached[way.__name__.strip("_")] += 1
+    accepted = None
     payload = next((payload for source, payload in recorded.offered if source == mote), None)
     if payload:
         with suppress(Refused):
@@ -56,14 +50,13 @@ def _try_image(rng: random.Random) -> list[str]:
     host.wait(1)
     assert_no_wrong_value(host, recorded, 0, rng)
     if rng.random() < _LIVES_ON:
-        reached.append("lived on")
+        reached["lived on"] += 1
         heard = [event for event in recorded.traces[mote].events if event.method == "receive_frame"]
         booted_s = host.clock_s
         host.play(event._replace(clock_s=event.clock_s + booted_s) for event in heard)
         host = host.reboot()
         assert not accepted or accepted in [reading_id(own.raw) for own in host.pull().readings]
         assert_no_wrong_value(host, recorded, 10, rng)
-    return reached
 
 
 def _random(rng: random.Random, real: Snapshot) -> Snapshot:

@@ -14,7 +14,7 @@ from frostline.formats.frames import KINDS, Coded, Message, open_frame, pack_fra
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, MOTES_MAX
 from frostline.mote.ports import Refused
 from frostline.mote.protocols import PROTOCOLS
-from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording
+from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording, run_cases
 from tests.support.mote_host import Input, MoteHost
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 
@@ -25,14 +25,7 @@ _KINDS = (*KINDS, Coded)
 def run(seed: int, cases: int) -> Counter[str]:
     """Raise on a crash, a hang, a long frame, a table past its cap or a wrong value. Return how far the
     cases got."""
-    reached = Counter[str]()
-    for first in range(0, cases, _CASES_PER_SIEGE):
-        try:
-            _Siege(random.Random(f"{seed}/{first}"), reached).lay(min(_CASES_PER_SIEGE, cases - first))
-        except Exception as error:
-            error.add_note(f"seed {seed}, the siege from case {first}")
-            raise
-    return reached
+    return run_cases(lambda rng, reached: _Siege(rng, reached).lay(), seed, range(0, cases, _CASES_PER_SIEGE))
 
 
 class _Siege:
@@ -40,22 +33,22 @@ class _Siege:
         self._rng, self._reached = rng, reached
         self._recorded = recording(rng.choice(list(PROTOCOLS)))
         trace = rng.choice(self._recorded.traces)
-        self._desk: MoteHost = trace.boot()
+        self._host: MoteHost = trace.boot()
         self._events = deque(trace.events)
         self._heard = [event.arguments for event in trace.events if event.method == "receive_frame"]
         self._kinds = rng.sample(_KINDS, rng.choice([1, 2, 4, len(_KINDS)]))
         self._repeats = rng.choice([0, 0, 0.95])  # the chance of the last message again, from a crowd
         self._last: Message | None = None
         self._recent: deque[tuple[int, Message]] = deque(maxlen=40)
-        self._likely = deque([self._desk.config.mote], maxlen=rng.choice([8, 60]))
+        self._likely = deque([self._host.config.mote], maxlen=rng.choice([8, 60]))
 
-    def lay(self, cases: int) -> None:
-        rng, host, events = self._rng, self._desk, self._events
+    def lay(self) -> None:
+        rng, host, events = self._rng, self._host, self._events
         calm = max(self._start() - self._recent.maxlen, 0)
         host.play(events.popleft() for _ in range(calm))
         self._go_on(self._recent.maxlen)
         real_per_hostile = rng.choice([0.1, 1, 4])
-        for _ in range(cases):
+        for _ in range(_CASES_PER_SIEGE):
             running = host.mote.election.running
             self._reached[f"at {running.state.name}" if running else "between rounds"] += 1
             self._play(Input("receive_frame", self._hostile_frame(), host.clock_s))
@@ -79,11 +72,11 @@ class _Siege:
             if self._events:
                 self._play(self._events.popleft())
             else:
-                self._desk.wait(1)
+                self._host.wait(1)
 
     def _play(self, event: Input) -> None:
         """Also eavesdrop both ways, for the nonces that the mote will ask for."""
-        host = self._desk
+        host = self._host
         host.sent.clear()
         with suppress(Refused):
             host.play([event])
@@ -94,7 +87,7 @@ class _Siege:
                 self._likely += integers_in(opened[0])
 
     def _hostile_frame(self) -> tuple[int, bytes]:
-        rng, host = self._rng, self._desk
+        rng, host = self._rng, self._host
         key, name = host.config.mesh_key, host.round_name
         sender, frame = rng.choice(self._heard)
         way = rng.choices(["random", "mutated", "replayed", "tagged"], [1, 1, 2, 16])[0]
@@ -113,7 +106,7 @@ class _Siege:
             self._last = None
 
     def _hostile_message(self) -> tuple[int, Message]:
-        rng, host = self._rng, self._desk
+        rng, host = self._rng, self._host
         kind, likely = rng.choice(self._kinds), [*self._likely, host.config.mote, host.config.mote]
         if self._last and rng.random() < self._repeats:
             return rng.randrange(MOTES_MAX), _fit(bend(rng, self._last, [*integers_in(self._last), 0]))

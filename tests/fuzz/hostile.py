@@ -1,7 +1,8 @@
 """What the fuzzers of frames and flash share: a real season to start from, and ways to bend it."""
 
 import random
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Callable, Sequence
 from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -44,6 +45,20 @@ def recording(protocol: str) -> Recording:
     mesh = simulator.mesh
     offered = {(entry.offer.mote, entry.offer.payload) for entry in simulator.ledger}
     return Recording(simulator.survey, traces, [flash.snapshot() for flash in mesh.flashes], files, offered)
+
+
+def run_cases(
+    attempt: Callable[[random.Random, Counter[str]], None], seed: int, cases: range
+) -> Counter[str]:
+    """Make each attempt with a generator of its own, and count what they reach. A failure names its case."""
+    reached = Counter[str]()
+    for case in cases:
+        try:
+            attempt(random.Random(f"{seed}/{case}"), reached)
+        except Exception as error:
+            error.add_note(f"seed {seed}, from case {case}")
+            raise
+    return reached
 
 
 def assert_no_wrong_value(host: MoteHost, recorded: Recording, others: int, rng: random.Random) -> None:

@@ -23,6 +23,7 @@ from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.visit import VisitServer
 from frostline.testbed.replayed_motes import AnswerView
 from tests.drone.flights import Basin, fly
+from tests.fuzz import hostile
 from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 
@@ -31,17 +32,13 @@ _CASES_PER_SIEGE = 250
 
 def run(seed: int, cases: int) -> Counter[str]:
     """Raise on a crash, a table past its cap, a wrong value or a spoilt flight. Return how far cases got."""
-    reached = Counter[str]()
-    for first in range(0, cases, _CASES_PER_SIEGE):
-        rng = random.Random(f"{seed}/{first}")
-        recorded = recording(rng.choice(list(PROTOCOLS)))
-        try:
-            replies = _mislead_the_drone(rng, recorded, reached)
-            _besiege_a_mote(rng, recorded, _CASES_PER_SIEGE - replies, reached)
-        except Exception as error:
-            error.add_note(f"seed {seed}, the siege from case {first}")
-            raise
-    return reached
+    return hostile.run_cases(_attack_both_sides, seed, range(0, cases, _CASES_PER_SIEGE))
+
+
+def _attack_both_sides(rng: random.Random, reached: Counter[str]) -> None:
+    recorded = recording(rng.choice(list(PROTOCOLS)))
+    replies = _mislead_the_drone(rng, recorded, reached)
+    _besiege_a_mote(rng, recorded, _CASES_PER_SIEGE - replies, reached)
 
 
 def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached: Counter[str]) -> None:

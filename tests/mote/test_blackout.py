@@ -4,7 +4,6 @@ from pathlib import Path
 
 from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S, WINDOW_S
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.support.small_mesh import small_mesh
 
 BASIN = {"basin": {"motes": 100}, "readings_per_hour": 30, "radio": {"neighbours": 12, "loss": 0.1}}
@@ -16,7 +15,7 @@ def test_a_quorum_always_decodes_and_is_sure_again_once_the_blackout_leaves_the_
     tmp_path: Path,
 ) -> None:
     flights = [{"at": at} for at in VERDICTS]
-    simulator = small_mesh(tmp_path, DEFAULT_PROTOCOL, **BASIN, hours=50.1, fault=[BLACKOUT], flight=flights)
+    simulator = small_mesh(tmp_path, **BASIN, hours=50.1, fault=[BLACKOUT], flight=flights)
     simulator.run()
     for number, (at, verdict) in enumerate(VERDICTS.items()):
         files = sorted((tmp_path / "flights" / str(number)).glob("*.bin"))[: simulator.survey.quorum]

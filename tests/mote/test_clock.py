@@ -8,17 +8,16 @@ import pytest
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import TreeBeacon
 from frostline.formats.reading import describe_reading, tick_of
-from frostline.formats.survey import HOUR_S
+from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, LAST_S, SYNC_INTERVALS_MAX, Clock
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
 
 YEAR_S = 365 * 24 * HOUR_S
-WINDOW_S = SURVEY.window_s
 NAME = BatchName(0, 0, 0, 0)
 
 
-def desk_with_data() -> MoteHost:
+def host_with_data() -> MoteHost:
     host = MoteHost()
     host.offer()
     assert host.mote.store.add_codeword(NAME, host.mote.clock.timestamp(), bytes(99))
@@ -45,7 +44,7 @@ def creep(clock: Clock, seconds: float) -> None:
 
 @pytest.mark.parametrize("jump_s", [50 * HOUR_S, YEAR_S, -50 * HOUR_S, -YEAR_S])
 def test_a_jump_expires_nothing_and_nor_does_a_boot_with_that_clock(jump_s: float) -> None:
-    host = desk_with_data()
+    host = host_with_data()
     host.jump(jump_s)
     host.wait(23 * HOUR_S)
     host = host.reboot()
@@ -54,14 +53,14 @@ def test_a_jump_expires_nothing_and_nor_does_a_boot_with_that_clock(jump_s: floa
 
 
 def test_codewords_outlast_the_window_while_there_is_room() -> None:
-    host = desk_with_data()
+    host = host_with_data()
     host.wait(4 * WINDOW_S)
     assert NAME in [held.name for held in host.reboot().pull().codewords]
 
 
 @pytest.mark.parametrize("rebooted", [False, True])
 def test_a_long_sleep_counts_once_the_drone_has_dated_it(rebooted: bool) -> None:
-    host = desk_with_data()
+    host = host_with_data()
     host.wait(10)
     host.tell_time(host.clock_s)
     host.wait(10)

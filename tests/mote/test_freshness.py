@@ -6,13 +6,12 @@ from frostline.formats.batch import BatchName
 from frostline.formats.frames import TreeBeacon
 from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
-from frostline.formats.survey import HOUR_S
+from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.time.clock import LAST_S, NEVER
 from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
-from tests.support.small_mesh import MOTES, SURVEY, FailingFlash
+from tests.support.small_mesh import MOTES, FailingFlash
 
-WINDOW_S = SURVEY.window_s
 ROW = bytes(range(1, 100))
 WRITTEN_OFF = Roster.of(1, range(1, MOTES), MOTES)
 REJOINED = Roster.of(2, range(MOTES), MOTES)

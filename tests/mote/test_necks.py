@@ -37,7 +37,7 @@ def test_lobes_meet_again_across_one_poor_link(tmp_path: Path, seed: int, parts_
     """Each of these breaches promise 7 unless a part that cannot seal repeats its beacons."""
     partition = {"at": parts_hour, "until": HEALS_HOUR, "kind": "partition", "motes": list(range(SIDE**2))}
     season = {"seed": seed, "hours": HEALS_HOUR + 4, "readings_per_hour": 90, "fault": [partition]}
-    small_mesh(tmp_path / "run", DEFAULT_PROTOCOL, **season, **write_lobes(tmp_path)).run()
+    small_mesh(tmp_path / "run", **season, **write_lobes(tmp_path)).run()
     assert not breaches(tmp_path / "run")
 
 

@@ -14,7 +14,7 @@ from tests.support.small_mesh import small_mesh
 
 def test_the_full_rate_seals_in_time_with_half_of_all_frames_lost(tmp_path: Path) -> None:
     season = {"basin": {"motes": 1_200}, "readings_per_hour": 800, "radio": {"neighbours": 10, "loss": 0.5}}
-    simulator = small_mesh(tmp_path, DEFAULT_PROTOCOL, **season, hours=3.5)
+    simulator = small_mesh(tmp_path, **season, hours=3.5)
     simulator.run()
     due = [entry for entry in simulator.ledger if entry.offer.at_s < 2 * HOUR_S]
     in_time = [entry for entry in due if 0 < (entry.sealed_at_s or 0) - entry.offer.at_s <= 1.5 * HOUR_S]

@@ -1,5 +1,6 @@
 """A roster of many parts, which is never whole in RAM."""
 
+from frostline.drone.rosters import Rosters
 from frostline.formats.frames import RosterPart, RosterRequest, TreeBeacon
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, Survey
@@ -8,12 +9,12 @@ from tests.support.mote_host import MoteHost
 from tests.support.ram_tables import assert_within_caps
 
 MOTES = 30_000
-ROM = Survey("wide", MOTES, 800, "", bytes(32)).config_of(0)
+CONFIG = Survey("wide", MOTES, 800, "", bytes(32)).config_of(0)
 FIRST, SECOND = Roster.of(1, range(1, MOTES), MOTES), Roster.of(2, range(0, MOTES, 2), MOTES)
 
 
 def test_a_roster_heard_in_any_order_stands_only_once_whole_and_is_passed_on_after_a_boot() -> None:
-    host, (last, *others) = MoteHost(config=ROM), parts_of(SECOND)
+    host, (last, *others) = MoteHost(config=CONFIG), parts_of(SECOND)
     for part in [*parts_of(FIRST)[:-1], *reversed(others), *others]:
         host.hear(1, part)
         assert_within_caps(host.mote)
@@ -29,7 +30,7 @@ def test_a_roster_heard_in_any_order_stands_only_once_whole_and_is_passed_on_aft
 
 def test_parts_that_only_add_up_on_flash_do_not_stand_after_a_boot() -> None:
     """Or a mote could move to a roster without noting what it missed."""
-    host, (one, *others) = MoteHost(config=ROM), parts_of(FIRST)
+    host, (one, *others) = MoteHost(config=CONFIG), parts_of(FIRST)
     for part in [one, parts_of(SECOND)[0], *others]:
         host.hear(1, part)
     host.mote.store.sync()
@@ -37,9 +38,9 @@ def test_parts_that_only_add_up_on_flash_do_not_stand_after_a_boot() -> None:
 
 
 def test_the_drones_roster_overrides_a_neighbours_part() -> None:
-    host = MoteHost(config=ROM)
+    host = MoteHost(config=CONFIG)
     host.hear(1, parts_of(SECOND)[0]._replace(version=1))
-    host.brief(0, FIRST)
+    host.visit(0, Rosters(FIRST))
     assert host.reboot().mote.freshness.roster.parts() == parts_of(FIRST)
 
 

@@ -11,7 +11,6 @@ from frostline.formats.frames import Ack, Join, Phase, Reject, RosterRequest, Su
 from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote import events
 from frostline.mote.events import DropReason, LeaveReason, Obstacle
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.states import TRANSITIONS, RoundState
 from frostline.mote.state_machine import IllegalTransition, mermaid
 from tests.support.mote_host import MoteHost
@@ -81,7 +80,7 @@ def test_the_root_says_why_a_round_sealed_nothing(
 ) -> None:
     reported: list[events.MoteEvent] = []
     monkeypatch.setattr(events.Telemetry, "report", lambda _, event: reported.append(event))
-    simulator = small_mesh(tmp_path, DEFAULT_PROTOCOL, hours=1, **scenario)
+    simulator = small_mesh(tmp_path, hours=1, **scenario)
     simulator.run()
     decided = [event for event in reported if isinstance(event, events.RoundDecided) and event.batches]
     assert {event.obstacle for event in decided} == {obstacle}

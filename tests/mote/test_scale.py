@@ -45,9 +45,7 @@ def batches_on(simulator: Simulator, mote: int) -> set:
 def test_stripes_keep_every_promise_through_a_storm_and_a_landslide(tmp_path: Path) -> None:
     slide = [{"at": 2, "kind": "destroy", "disc": CORNER}, {"at": 2, "kind": "destroy", "fraction": 0.15}]
     flights = [{"at": 2.001, "fraction": 1}, {"at": 3}, {"at": 4.5}]
-    simulator = small_mesh(
-        tmp_path, DEFAULT_PROTOCOL, **STRIPED, hours=4.5, fault=STORM + slide, flight=flights
-    )
+    simulator = small_mesh(tmp_path, **STRIPED, hours=4.5, fault=STORM + slide, flight=flights)
     simulator.run()
     survey = simulator.survey
     assert sealed_hours(simulator) >= {0, 1, 3} and 2 not in sealed_hours(simulator)
@@ -59,7 +57,7 @@ def test_stripes_keep_every_promise_through_a_storm_and_a_landslide(tmp_path: Pa
 
 
 def test_a_quorum_picked_by_stripe_is_never_called_complete(tmp_path: Path) -> None:
-    simulator = small_mesh(tmp_path, DEFAULT_PROTOCOL, **STRIPED, hours=1.2, flight=[{"at": 1.2}])
+    simulator = small_mesh(tmp_path, **STRIPED, hours=1.2, flight=[{"at": 1.2}])
     simulator.run()
     survey = simulator.survey
     files = {int(path.stem): path.read_bytes() for path in (tmp_path / "flights" / "0").glob("*.bin")}
@@ -70,12 +68,12 @@ def test_a_quorum_picked_by_stripe_is_never_called_complete(tmp_path: Path) -> N
 
 
 def test_a_wiped_mote_refills_through_neighbours_of_other_stripes(tmp_path: Path) -> None:
-    plain = small_mesh(tmp_path / "plain", DEFAULT_PROTOCOL, **STRIPED)
+    plain = small_mesh(tmp_path / "plain", **STRIPED)
     links, stripe_of = plain.scenario.basin.links, plain.survey.stripe_of
     lonely = [m for m, near in enumerate(links) if all(stripe_of(n) != stripe_of(m) for n, _ in near)]
     mote = max(lonely, key=lambda mote: len(links[mote]))
     wipe = {"at": 1.5, "kind": "wipe", "motes": [mote], "until": 1.55}
-    simulator = small_mesh(tmp_path / "run", DEFAULT_PROTOCOL, **STRIPED, hours=2.2, fault=[wipe])
+    simulator = small_mesh(tmp_path / "run", **STRIPED, hours=2.2, fault=[wipe])
     simulator.run_until(1.49)
     before = batches_on(simulator, mote)
     simulator.run()
@@ -89,14 +87,14 @@ def test_the_checker_catches_a_stripe_that_seals_against_the_whole_quorum(
     monkeypatch.setattr(
         Survey, "config_of", lambda survey, mote: replace(config(survey, mote), quorum=survey.quorum)
     )
-    small_mesh(tmp_path, DEFAULT_PROTOCOL, **STRIPED, hours=0.7, flight=[{"at": 0.7}]).run()
+    small_mesh(tmp_path, **STRIPED, hours=0.7, flight=[{"at": 0.7}]).run()
     assert any("adversary" in breach for breach in breaches(tmp_path)["2"])
 
 
 def test_the_larger_field_keeps_every_promise_through_a_storm(tmp_path: Path) -> None:
     sparse = STRIPED | {"basin": {"motes": 600}, "readings_per_hour": 20}
     storm = [fault | {"fraction": 0.01} for fault in STORM]
-    simulator = small_mesh(tmp_path, DEFAULT_PROTOCOL, **sparse, hours=4.5, fault=storm, flight=[{"at": 4.5}])
+    simulator = small_mesh(tmp_path, **sparse, hours=4.5, fault=storm, flight=[{"at": 4.5}])
     simulator.run()
     assert simulator.mesh.cores[0].shape.degree == 2
     findings = check_run(tmp_path)
@@ -105,7 +103,7 @@ def test_the_larger_field_keeps_every_promise_through_a_storm(tmp_path: Path) ->
 
 
 def test_a_flight_in_frames_goes_on_until_it_has_enough_of_every_stripe(tmp_path: Path) -> None:
-    simulator = small_mesh(tmp_path / "run", DEFAULT_PROTOCOL, **STRIPED, hours=1.2)
+    simulator = small_mesh(tmp_path / "run", **STRIPED, hours=1.2)
     simulator.run_until(1.2)
     survey = simulator.survey
     flown = fly(real(simulator), tmp_path, sorted(range(survey.deployed), key=survey.stripe_of))

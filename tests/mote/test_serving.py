@@ -32,7 +32,7 @@ from tests.support.mote_host import PAYLOAD, MoteHost, call_on
 from tests.support.small_mesh import SURVEY, FailingFlash
 
 ROW = bytes(range(1, 100))
-RoundQuery = Callable[[bytes], list[bytes]]
+Ask = Callable[[bytes], list[bytes]]
 
 
 def kind_of(frame: bytes) -> type:
@@ -52,7 +52,7 @@ def stocked(rounds: int, numbers: range = range(1), row: bytes = ROW) -> MoteHos
     return host
 
 
-def traced(ask: RoundQuery, trace: list[bytes]) -> RoundQuery:
+def traced(ask: Ask, trace: list[bytes]) -> Ask:
     return lambda frame: trace.append(frame) or ask(frame)
 
 

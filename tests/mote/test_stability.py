@@ -61,7 +61,7 @@ def test_a_mote_starts_no_round_beyond_its_rate_limit() -> None:
 
 def test_harsh_ground_takes_about_one_round_an_hour(tmp_path: Path) -> None:
     ground = {"basin": {"motes": 600}, "radio": {"shadowing": "harsh"}, "readings_per_hour": 160}
-    simulator = small_mesh(tmp_path, DEFAULT_PROTOCOL, **ground, hours=4)
+    simulator = small_mesh(tmp_path, **ground, hours=4)
     simulator.run()
     rounds = Counter(len(core.store.rounds) for core in simulator.mesh.cores.values())
     assert rounds.most_common(1)[0][0] <= 5
@@ -72,5 +72,5 @@ def test_sealing_goes_on_while_links_fade(tmp_path: Path) -> None:
     """Every round loses several links of its tree."""
     fade = {"at": 0.3, "until": 6, "kind": "fade", "chance": 0.2, "minutes": 5}
     ground = {"basin": {"motes": 300}, "radio": {"neighbours": 14, "loss": 0.1}, "readings_per_hour": 80}
-    small_mesh(tmp_path, DEFAULT_PROTOCOL, **ground, hours=6, fault=[fade], flight=[{"at": 5.9}]).run()
+    small_mesh(tmp_path, **ground, hours=6, fault=[fade], flight=[{"at": 5.9}]).run()
     assert not breaches(tmp_path)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from frostline.drone.rosters import Rosters
 from frostline.formats.frames import RosterPart, RoundQuery, RoundReply, pack_frame
 from frostline.formats.roster import Roster
 from frostline.formats.visit import Exchange, OpenRequest, TimeSync
@@ -78,6 +79,6 @@ def test_a_request_under_another_key_gets_no_answer() -> None:
 
 def test_an_older_roster_is_not_adopted() -> None:
     host = MoteHost()
-    host.brief(0, WITHOUT_MOTE_0)
-    host.brief(0, Roster.everyone(MOTES))
+    host.visit(0, Rosters(WITHOUT_MOTE_0))
+    host.visit(0, Rosters(Roster.everyone(MOTES)))
     assert host.pull().roster_version == 1

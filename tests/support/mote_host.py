@@ -16,7 +16,6 @@ from frostline.drone.verdicts import window_start_s
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats.answer import NONCE_BYTES, Answer, AnswerFile, FlightId
 from frostline.formats.frames import Message, open_frame, pack_frame
-from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.formats.visit import in_pieces
 from frostline.mote.mote import Mote
@@ -125,14 +124,11 @@ class MoteHost:
         return self.call("submit_reading", payload)
 
     def hear(self, sender: int, message: Message) -> None:
-        self.call(
-            "receive_frame", sender, pack_frame(self.config.mesh_key, self.round_name, sender, 0, message)
-        )
+        frame = pack_frame(self.config.mesh_key, self.round_name, sender, 0, message)
+        self.call("receive_frame", sender, frame)
 
     def said(self, kind: type) -> list[Any]:
-        opened = (
-            open_frame(self.config.mesh_key, self.round_name, self.config.mote, frame) for frame in self.sent
-        )
+        opened = map(partial(open_frame, self.config.mesh_key, self.round_name, self.config.mote), self.sent)
         return [message for message, _ in filter(None, opened) if isinstance(message, kind)]
 
     def ask(self, frame: bytes) -> list[bytes]:
@@ -147,10 +143,6 @@ class MoteHost:
 
     def pull(self) -> Answer:
         return self.visit().body.unpack()
-
-    def brief(self, now_s: float, roster: Roster | None = None) -> None:
-        """A visit from a drone that knows of no roster but this."""
-        self.visit(now_s, roster and Rosters(roster))
 
     def tell_time(self, now_s: float) -> None:
         """What a visit does to the clock, without the visit."""

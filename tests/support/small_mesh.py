@@ -17,7 +17,9 @@ MOTES = 64
 SURVEY = Survey("desk", MOTES, 40, DEFAULT_PROTOCOL, bytes(32))
 
 
-def small_mesh(out: Path, protocol: str, factory: MoteFactory | None = None, **scenario: Any) -> Simulator:
+def small_mesh(
+    out: Path, protocol: str = DEFAULT_PROTOCOL, factory: MoteFactory | None = None, **scenario: Any
+) -> Simulator:
     table = {
         "name": "camp",
         "seed": 1,

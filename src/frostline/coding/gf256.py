@@ -24,10 +24,6 @@ def _multiples(logarithm: int) -> bytes:
 PRODUCTS = (bytes(256), *map(_multiples, _LOGARITHMS))
 
 
-def multiply(left: int, right: int) -> int:
-    return PRODUCTS[left][right]
-
-
 def inverse(element: int) -> int:
     if element == 0:
         raise ZeroDivisionError("zero has no inverse")

@@ -1,0 +1,31 @@
+"""A short run of each fuzzer, which must reach every kind of case."""
+
+from typing import get_args
+
+from frostline.formats import visit
+from frostline.formats.frames import KINDS
+from frostline.mote.round.states import TRANSITIONS
+from tests.fuzz import answers, flash, frames, visits
+
+
+def test_hostile_files_change_nothing():
+    reached = answers.run(seed=1, cases=1500)
+    assert reached.keys() == {"ignored", "named", "harmless"}
+
+
+def test_a_mote_boots_from_hostile_images():
+    assert flash.run(seed=1, cases=3_000).keys() == {"random", "truncated", "mutated", "nonsense", "lived on"}
+
+
+def test_hostile_frames_at_every_state_do_no_harm():
+    reached = frames.run(seed=1, cases=60_000)
+    assert reached.keys() >= {"random", "mutated", "replayed", "between rounds", "Coded"}
+    assert reached.keys() >= {kind.__name__ for kind in KINDS}
+    assert reached.keys() >= {f"at {state.name}" for state, exits in TRANSITIONS.items() if exits}
+
+
+def test_hostile_requests_and_replies_do_no_harm():
+    reached = visits.run(seed=1, cases=10_000)
+    assert reached.keys() >= {kind.__name__ for kind in get_args(visit.Request)}
+    assert reached.keys() >= {f"false {kind.__name__}" for kind in get_args(visit.Reply)}
+    assert reached["sure despite a liar"]
