@@ -110,7 +110,7 @@ class _Siege:
     def _by_detour(self, origin: int, message: Message) -> tuple[int, Message]:
         """It ends at the mote, passes through it, or is a search that it may extend."""
         rng = self._rng
-        likely = [self._desk.config.mote] * 8 + [sender for sender, _ in self._recent]
+        likely = [self._host.config.mote] * 8 + [sender for sender, _ in self._recent]
         target, *helpers = rng.choices(likely, k=rng.randint(1, 4))
         route = origin, *helpers
         inner = frames.pack_inner(message)
