@@ -20,7 +20,11 @@ PACKAGE = Path("src/frostline")
 HOT_MODULES = (
     "formats/packing.py",
     "mote/**/*.py",
+    "testbed/air.py",
     "testbed/channel.py",
+    "testbed/crystal.py",
+    "testbed/on_time_meter.py",
+    "testbed/sim/sleeping_mesh.py",
     "testbed/flash.py",
     "testbed/meter.py",
     "testbed/event_queue.py",

@@ -39,6 +39,28 @@ def _pick_protocol(_context: click.Context, _option: click.Parameter, name: str 
     return name or protocols.DEFAULT_PROTOCOL
 
 
+def _check_link_layer(_context: click.Context, _option: click.Parameter, name: str | None) -> str | None:
+    from frostline.mote.link_layers.table import LINK_LAYERS
+
+    if name is not None and name not in LINK_LAYERS:
+        raise UserError(f"unknown --link-layer {name!r}; use one of {', '.join(LINK_LAYERS)}")
+    return name
+
+
+def radio_options(command: _Command) -> _Command:
+    """Gives a command `radio` and `link_layer`."""
+    radio_option = click.option(
+        "--radio", type=click.Choice(["ideal", "cc2420"]), help="Overrides the scenario's radio model."
+    )
+    link_layer_option = click.option(
+        "--link-layer",
+        metavar="NAME",
+        callback=_check_link_layer,
+        help="Another link layer for the cc2420 radio than the default, such as csma or preamble.",
+    )
+    return radio_option(link_layer_option(command))
+
+
 hours_option = click.option(
     "--hours", type=float, metavar="H", callback=_check_hours, help="Stop at this hour."
 )
@@ -101,6 +123,7 @@ verbose_option = click.option(
 
 @click.command()
 @scenario_arguments
+@radio_options
 @pcap_option
 @click.option(
     "--monitor",
@@ -114,6 +137,8 @@ def sim(
     out: Path,
     protocol: str,
     hours: float | None,
+    radio: str | None,
+    link_layer: str | None,
     pcap: Path | None,
     monitor: bool,
     as_json: bool,
@@ -127,7 +152,7 @@ def sim(
     from frostline.testbed.scenario.resolve import load_scenario
     from frostline.testbed.sim.simulator import Simulator
 
-    resolved = load_scenario(scenario)
+    resolved = load_scenario(scenario).on_radio(radio, link_layer)
     with capture(pcap) as sniff, progress_bar(resolved.name, resolved.last_hour(hours)) as show_hour:
         tap = (lambda at_s, sender, frame, _receivers: sniff(at_s, sender, frame)) if sniff else None
         simulator = Simulator(resolved, out, protocol, tap=tap)

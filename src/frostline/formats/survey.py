@@ -16,6 +16,7 @@ FRAMES_PER_HOUR = 1_500
 HOUR_S = 3_600
 DEFAULT_WINDOW_HOURS = 48
 WINDOW_S = DEFAULT_WINDOW_HOURS * HOUR_S
+DIRECT = "direct"  # the link layer of a radio that is always listening, such as the ideal one
 MOTES_MAX = 1 << 20  # a mote's id has 20 bits
 
 
@@ -52,6 +53,7 @@ class MoteConfig:
     stripe: int
     quorum: int  # of one stripe
     window_s: int
+    link_layer: str = DIRECT
 
     @property
     def stripe_motes(self) -> int:
@@ -75,6 +77,7 @@ class Survey:
     protocol: str
     master_key: bytes
     window_hours: int = DEFAULT_WINDOW_HOURS
+    link_layer: str = DIRECT
 
     @property
     def window_s(self) -> int:
@@ -120,4 +123,5 @@ class Survey:
             stripe=self.stripe_of(mote),
             quorum=self.stripe_quorum,
             window_s=self.window_s,
+            link_layer=self.link_layer,
         )

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from frostline.coding.gf256 import POLYNOMIAL
 from frostline.errors import UserError
 from frostline.formats.reading import TICK_S
-from frostline.formats.survey import MOTES_MAX, PAYLOAD_BYTES, Survey
+from frostline.formats.survey import DIRECT, MOTES_MAX, PAYLOAD_BYTES, Survey
 
 _KEY_BYTES_MAX = 32  # BLAKE2s takes no more
 # Written for outside readers. A file that disagrees was made for other formats than these.
@@ -28,6 +28,7 @@ def write_survey(path: Path, survey: Survey) -> None:
         "deployed": survey.deployed,
         "readings_per_hour": survey.readings_per_hour,
         "window_hours": survey.window_hours,
+        **({} if survey.link_layer == DIRECT else {"link_layer": survey.link_layer}),
         **_derived(survey),
         **_FIXED,
         "master_key": survey.master_key.hex(),
@@ -55,6 +56,7 @@ def _parse(values: dict[str, Any]) -> Survey:
         protocol=_take(values, "protocol", str),
         master_key=bytes.fromhex(_take(values, "master_key", str)),
         window_hours=_take(values, "window_hours", int),
+        link_layer=_take({"link_layer": DIRECT} | values, "link_layer", str),
     )
     if not 1 <= survey.deployed <= MOTES_MAX or survey.readings_per_hour < 1:
         raise ValueError(f"deployed must be from 1 to {MOTES_MAX}, and readings_per_hour at least 1")

@@ -4,6 +4,7 @@ source.py      its own readings, until they are sealed
 round/         the commit that seals them, once an hour or so
 disseminate/   how a batch reaches every mote as codewords
 link/          frames, neighbours and the transmit budget
+link_layers/   when the radio is on
 storage/       the log on flash
 repair/        what it may have lost or missed, and fetching that from neighbours
 visit.py       answering the drone
@@ -21,7 +22,11 @@ from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.events import ClockGap, Telemetry
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.discovery import Discovery
+from frostline.mote.link.layer import LinkContext
+from frostline.mote.link.neighbours import NeighbourTable
+from frostline.mote.link.orders import Order, Result
 from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.mote.ports import Flash
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.repair.anti_entropy import AntiEntropy
@@ -43,7 +48,7 @@ _LOAD_KEPT = 0.985  # from hour to hour, so that load is a matter of the last th
 
 
 class Mote:
-    """Implements `ports.MoteProtocol`. A failing flash costs it its part in a seal, never more."""
+    """Implements `ports.SleepingMote`. A failing flash costs it its part in a seal, never more."""
 
     def __init__(
         self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = DEFAULT_PROTOCOL
@@ -57,7 +62,9 @@ class Mote:
         self._timers = timers = Timers(store.clock)
         budget = TxBudget(store, shape.backbone_frames(config.stripe_readings_per_hour), telemetry)
         budget.recall()
-        self.radio = radio = Transceiver(config, budget, strategy.numbers_overheard)
+        context = LinkContext(config, rng, budget, NeighbourTable(config.mote), store.is_first_boot)
+        self._layer = layer = LINK_LAYERS[config.link_layer](context)
+        self.radio = radio = Transceiver(context, layer, strategy.numbers_overheard)
         self.source = source = Source(config, store, rng, telemetry)
         self.freshness = freshness = Freshness(config, store, telemetry)
         self._discovery = discovery = Discovery(radio, timers, rng, freshness.roster)
@@ -87,10 +94,11 @@ class Mote:
             shape, store, freshness, radio.neighbours, take_roster_part, election.in_round_s
         )
         self._visit_server = VisitServer(config.own_key, self._view, rng)
-        self.outbox = radio.outbox
+        self.outbox = layer.outbox
         self.notices = source.notices
         self.events = telemetry.events
         self.wake_at_s = 0.0
+        self._clock_s = clock_s
         self._maintenances = 0
         self._handlers = self._handlers_between_rounds()
         self._boot(rng)
@@ -118,6 +126,7 @@ class Mote:
             self._catch_up()
         self._timers.after(0, self._heartbeat)
         self._timers.after(rng.uniform(0.5, 1) * _MAINTENANCE_S, self._maintain)
+        self._layer.start(self._deliver, self._clock_s)
         self._finish_call()
 
     # The host's calls
@@ -125,6 +134,26 @@ class Mote:
     def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         if not self._read_clock(clock_s):
             self._finish_call()
+        if self._take_frame(sender, frame):
+            self._finish_call()
+
+    def handle_radio(self, result: Result, clock_s: float) -> None:
+        self._read_clock(clock_s)
+        self._layer.resume(result, clock_s)
+        self._finish_call()
+
+    def take_order(self) -> Order | None:
+        order = self._layer.order
+        self._layer.order = None
+        return order
+
+    def _deliver(self, sender: int, frame: bytes) -> None:
+        """A reply that is due at once can go while the sender still listens."""
+        if self._take_frame(sender, frame):
+            self._timers.fire()
+
+    def _take_frame(self, sender: int, frame: bytes) -> bool:
+        """Return whether it held a message."""
         current = self.election.round
         first = frame[0] if frame else 0
         is_repeated = first & REPEATED != 0
@@ -134,6 +163,8 @@ class Mote:
             self.radio.skip(sender, frame)  # most frames are codewords for others
         elif (message := self.radio.receive(sender, frame)) is not None:
             self._dispatch(sender, message)
+            return True
+        return False
 
     def handle_timer(self, clock_s: float) -> None:
         self._read_clock(clock_s)
@@ -159,6 +190,7 @@ class Mote:
 
     def _read_clock(self, clock_s: float) -> bool:
         """Begin a call. Return False if the clock had a gap."""
+        self._clock_s = clock_s
         gap_s = self.clock.gap_s
         if self.clock.advance(clock_s):
             return True
@@ -169,6 +201,7 @@ class Mote:
 
     def _finish_call(self) -> None:
         """See to what the call left undone, and tell the host when to wake the mote."""
+        self._layer.poll(self._clock_s)
         self.radio.budget.reserve()
         if self.store.found_damage:
             self._timers.within(0, self._on_damage)
@@ -184,7 +217,6 @@ class Mote:
                 current.receive(sender, message)
         except OSError:
             pass  # a failing flash loses this frame, and no more; the store has reported it
-        self._finish_call()
 
     def _on_hello(self, sender: int, hello: frames.Hello) -> None:
         self._discovery.on_hello(sender, hello)
@@ -223,7 +255,7 @@ class Mote:
             neighbours = self.radio.neighbours
             neighbours.age()
             neighbours.refresh()
-            self.radio.air_bytes *= _LOAD_KEPT
+            self._layer.air_bytes *= _LOAD_KEPT
             if neighbours.has_news():
                 self._discovery.say_hello()
         if self._maintenances % _MAINTENANCES_PER_SCRUB == 0:

@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple, Protocol
 
 from frostline.formats.survey import MoteConfig
 from frostline.mote.events import MoteEvent
+from frostline.mote.link.orders import Order, Result
 
 
 class Flash(Protocol):
@@ -55,6 +56,16 @@ class MoteProtocol(Protocol):
     def handle_request(self, request: bytes, clock_s: float) -> Iterable[bytes]:
         """The frames that answer one from the drone (formats/visit.py), and none if it is not authentic.
         Each is made as it is taken, and the host takes them all before it calls anything else."""
+
+
+class SleepingMote(MoteProtocol, Protocol):
+    """A mote on a radio that sleeps. Its `outbox` stays empty, and no frame comes by `receive_frame`."""
+
+    def take_order(self) -> Order | None:
+        """A new order for the radio, if the last call left one (mote/link/orders.py)."""
+
+    def handle_radio(self, result: Result, clock_s: float) -> None:
+        """The radio has carried out its order."""
 
 
 # The last two arguments are the clock at boot and the protocol's name.

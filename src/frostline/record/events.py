@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 
 from frostline.drone.rosters import Rosters
+from frostline.formats.survey import DIRECT
 
 OfferOutcome = Literal["accepted", "refused", "unknown"]
 
@@ -23,6 +24,15 @@ class RadioRow(NamedTuple):
     peak_frames: int  # the most sent in any 60 minutes that end in this hour
 
 
+class OnTimeRow(NamedTuple):
+    """The further columns of a `RadioRow` on a radio that sleeps."""
+
+    tx_s: float
+    rx_s: float
+    wakes: int
+    peak_on_s: float  # the most in any 60 minutes that end in this hour, or a little more
+
+
 class KindRow(NamedTuple):
     """One kind of frame in one hour, over the whole basin."""
 
@@ -39,7 +49,7 @@ class Event(Struct, array_like=True, tag=True):
     at_s: float
 
 
-class Started(Event):
+class Started(Event, omit_defaults=True):
     """A log's first event. `fault_keys` are the columns that faults.csv has for the kinds' own keys."""
 
     name: str
@@ -47,6 +57,7 @@ class Started(Event):
     protocol: str
     runner: str
     fault_keys: list[str]
+    link_layer: str = DIRECT
 
 
 class OfferMade(Event):
@@ -101,12 +112,13 @@ class Drained(Event):
     mote: int
 
 
-class HourClosed(Event):
+class HourClosed(Event, omit_defaults=True):
     """What the meter counted in one whole hour."""
 
     hour: int
     radio: list[RadioRow]
     kinds: list[KindRow]
+    on_times: list[OnTimeRow] = []
 
 
 class Flown(Event):

@@ -10,6 +10,7 @@ import fcntl
 import json
 import shutil
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import zip_longest
 from math import isfinite
 from pathlib import Path
 
@@ -19,8 +20,18 @@ from frostline.atomic_write import atomic_writes
 from frostline.drone.dump import MoteDump
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError, writing
-from frostline.formats.survey import HOUR_S
-from frostline.record.events import Drained, Event, Flown, HourClosed, KindRow, RadioRow, RunEvent, Started
+from frostline.formats.survey import DIRECT, HOUR_S
+from frostline.record.events import (
+    Drained,
+    Event,
+    Flown,
+    HourClosed,
+    KindRow,
+    OnTimeRow,
+    RadioRow,
+    RunEvent,
+    Started,
+)
 from frostline.record.ledger import Ledger
 from frostline.record.log import EVENTS, EventLog, read_events
 from frostline.record.state import RunState
@@ -52,7 +63,8 @@ class RunFolder:
         self._next_hour = 0
         self._lost_event: UserError | None = None
         for name, header in _GROWING_VIEWS.items():
-            write_table(path / name, header, [])
+            more = OnTimeRow._fields if name == "radio.csv" and self.started.link_layer != DIRECT else ()
+            write_table(path / name, (*header, *more), [])
         for event in past:
             self._apply(event)
         refresh_views(self.path)
@@ -105,6 +117,8 @@ class RunFolder:
             "hours": _hours(end_s),
             "lag_s": lag_s,
         }
+        if self.started.link_layer != DIRECT:
+            facts |= {"radio": "cc2420", "link_layer": self.started.link_layer}
         with writing(self.path / "run.json"):
             (self.path / "run.json").write_text(json.dumps(facts | more, indent=2) + "\n")
 
@@ -114,7 +128,8 @@ class RunFolder:
         if isinstance(event, HourClosed) and event.hour >= self._next_hour:
             self._next_hour = event.hour + 1
             self._append_rows("kinds.csv", event.kinds)
-            self._append_rows("radio.csv", event.radio)
+            rows = zip_longest(event.radio, event.on_times, fillvalue=())
+            self._append_rows("radio.csv", ((*row, *more) for row, more in rows))
         elif isinstance(event, Flown):
             when = event.number, _hours(event.at_s), int(event.roll_call)
             outcome = _ids(event.retire), int(event.briefs is not None), _ids(event.briefs or ())

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from frostline.formats.survey import FRAME_BYTES
 
 OutLinks = list[tuple[int, float]]  # of one sender: each receiver, and the chance of delivery
+Tap = Callable[[float, int, bytes, list[int]], None]  # survey seconds, sender, frame, receivers
 
 
 class OversizedFrame(Exception):
@@ -70,11 +71,18 @@ class Channel:
 
     def receivers(self, sender: int, now_s: float) -> list[int]:
         """Draw who gets one frame."""
+        return self.draw(self.links(sender, now_s))
+
+    def links(self, sender: int, now_s: float) -> OutLinks:
+        """The sender's links as the faults in force leave them."""
         links = self._links_now.get(sender)
         if links is None:
             links = self._links_now[sender] = self._filtered_links(sender)
         for change in self._frame_filters.values():
             links = change(sender, links, now_s)
+        return links
+
+    def draw(self, links: OutLinks) -> list[int]:
         draw = self._random
         return [receiver for receiver, delivery in links if draw() < delivery]
 

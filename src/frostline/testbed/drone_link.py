@@ -9,10 +9,11 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import astuple, dataclass
 
+from frostline.formats.cc2420 import OVERHEAD_BYTES
 from frostline.formats.survey import FRAME_BYTES
 from frostline.formats.visit import in_pieces
 from frostline.testbed.channel import OversizedFrame
-from frostline.testbed.meter import OVERHEAD_BYTES, RECEIVE_MJ_PER_BYTE, SEND_MJ_PER_BYTE
+from frostline.testbed.meter import RECEIVE_MJ_PER_BYTE, SEND_MJ_PER_BYTE
 
 BYTES_PER_S = 250_000 / 8
 

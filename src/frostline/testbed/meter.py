@@ -1,8 +1,8 @@
 """What each mote's radio did and what it cost, counted from outside the mote.
 
 A `Tally` only counts, and tallies add up, so each channel shard can keep its own. The one `Meter` holds the
-open
-hour's tally, knows who is up, closes hours into rows of radio.csv, and tells how much battery is left.
+open hour's tally, knows who is up, closes hours into rows of radio.csv, and tells how much battery is left.
+It prices the ideal radio, and on_time_meter.py the cc2420.
 """
 
 import math
@@ -10,11 +10,11 @@ from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable, Sequence
 
+from frostline.formats.cc2420 import OVERHEAD_BYTES
 from frostline.formats.frames import kind_of
 from frostline.formats.survey import HOUR_S
-from frostline.record.events import KindRow, RadioRow
+from frostline.record.events import KindRow, OnTimeRow, RadioRow
 
-OVERHEAD_BYTES = 17  # MAC and PHY, paid on every frame
 SEND_MJ_PER_BYTE = 1.67e-3
 RECEIVE_MJ_PER_BYTE = 1.80e-3
 IDLE_MJ_PER_S = 400 / HOUR_S
@@ -67,6 +67,7 @@ class Meter:
     def __init__(self, batteries_j: Sequence[float]) -> None:
         self.hour = 0
         self.tally = Tally(len(batteries_j))
+        self.on_times: list[OnTimeRow] = []  # one for each row of the last hour, if the radio sleeps
         self._budgets_mj = [1_000 * joules for joules in batteries_j]  # less the frames of closed hours
         self._sent_before_s = Tally(len(batteries_j)).sent_at_s
         self._up_since_s = [0.0] * len(batteries_j)
@@ -80,9 +81,16 @@ class Meter:
             self._was_up.add(mote)
         self._up_since_s[mote] = math.inf
 
+    def energy_mj(self, mote: int) -> float:
+        """In the open hour."""
+        return self.tally.energy_mj(mote)
+
+    def left_mj(self, mote: int) -> float:
+        return self._budgets_mj[mote] - self.energy_mj(mote)
+
     def spent_at_s(self, mote: int) -> float:
         """When idling alone ends this battery. It is spent once that time is no longer ahead."""
-        return (self._budgets_mj[mote] - self.tally.energy_mj(mote)) / IDLE_MJ_PER_S
+        return self.left_mj(mote) / IDLE_MJ_PER_S
 
     def low_batteries(self, now_s: float) -> set[int]:
         """The motes whose battery may end within an hour. No other need be watched until then."""
@@ -107,7 +115,7 @@ class Meter:
         start_s = self.hour * HOUR_S
         rows = []
         for mote, sent_at_s in enumerate(tally.sent_at_s):
-            energy_mj = tally.energy_mj(mote)
+            energy_mj = self.energy_mj(mote)
             self._budgets_mj[mote] -= energy_mj
             sent_at_s.sort()
             if mote in self._was_up or self._up_since_s[mote] < start_s + HOUR_S:

@@ -59,6 +59,9 @@ class TxBudget:
             self._spent -= self._slots.popleft()[1]
         return self._spent
 
+    def frames_left(self) -> int:
+        return max(_BUDGET - self.spent(), 0)
+
     def bulk_left(self) -> int:
         return max(BULK_BUDGET - self.spent(), 0)
 

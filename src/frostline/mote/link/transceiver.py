@@ -1,9 +1,12 @@
 """The seam between messages and frames. Every frame that a mote sends or receives passes through here.
 
 The rest of the mote calls `send`, and is given what `receive` returns. It assumes only that a message may be
-lost, delayed or repeated. This implementation is always listening, and sends at once.
+lost, delayed or repeated. Below is a link layer (layer.py), which decides when each frame goes.
 """
 
+from collections.abc import Sequence
+
+from frostline.formats.cc2420 import OVERHEAD_BYTES
 from frostline.formats.frames import (
     KINDS,
     Coded,
@@ -16,14 +19,11 @@ from frostline.formats.frames import (
     open_frame,
     pack_frame,
 )
-from frostline.formats.survey import MoteConfig
-from frostline.mote.link.budget import TxBudget
-from frostline.mote.link.neighbours import NeighbourTable
+from frostline.mote.link.layer import EVERYONE, LinkContext, LinkLayer
 from frostline.mote.link.rtt import RttEstimator
 from frostline.mote.time.timers import STEP_S
 
 COALESCE_S = 3 * STEP_S  # a message to a leaf waits this long, to share a frame with those to others
-_OVERHEAD_BYTES = 17  # of the MAC and PHY layers
 _NO_SEQUENCE = -1
 _BEACONS: frozenset[type] = frozenset((Hello, RoundQuery, TreeBeacon))
 _SHORT_KINDS: frozenset[type] = frozenset(KINDS) - {Fragment}
@@ -36,19 +36,21 @@ class Transceiver:
     short frames too, which makes for better estimates.
     """
 
-    def __init__(self, config: MoteConfig, budget: TxBudget, overhear: bool) -> None:
-        self.mote = config.mote  # its own address
-        self.budget = budget
-        self.neighbours = NeighbourTable(config.mote)
+    def __init__(self, context: LinkContext, layer: LinkLayer, overhear: bool) -> None:
+        self.mote = context.config.mote  # its own address
+        self.budget = context.budget
+        self.neighbours = context.neighbours
+        self.layer = layer
+        self.is_addressed = layer.is_addressed
         self.rtt = RttEstimator()
-        self.outbox: list[bytes] = []
         self.round_name = b""  # which the MAC of a round's frames binds
-        self.air_bytes = 0.0  # sent and heard: the mote's own estimate of its energy
-        self._mesh_key = config.mesh_key
+        self._mesh_key = context.config.mesh_key
         self._sequence = 0
-        self._numbered = _SHORT_KINDS if overhear else _BEACONS
+        self._numbered = _SHORT_KINDS if overhear and layer.overhears else _BEACONS
+        if layer.is_addressed:
+            self._numbered = frozenset()
 
-    def send(self, message: Message) -> None:
+    def send(self, message: Message, to: Sequence[int] = EVERYONE) -> None:
         """Past the budget a frame is dropped, which to the rest of the protocol is just loss."""
         kind = type(message)
         is_bulk = kind is Coded or kind is Fragment
@@ -57,13 +59,12 @@ class Transceiver:
         if kind in self._numbered:
             self._sequence += 1
         frame = pack_frame(self._mesh_key, self.round_name, self.mote, self._sequence, message)
-        self.budget.charge()
-        self.air_bytes += len(frame) + _OVERHEAD_BYTES
-        self.outbox.append(frame)
+        self.layer.note_bytes(len(frame) + OVERHEAD_BYTES)
+        self.layer.send(frame, kind, to)
 
     def receive(self, sender: int, frame: bytes) -> Message | None:
         """The frame's message, if it is authentic."""
-        self.air_bytes += len(frame) + _OVERHEAD_BYTES
+        self.layer.note_bytes(len(frame) + OVERHEAD_BYTES)
         opened = open_frame(self._mesh_key, self.round_name, sender, frame)
         if opened is None:
             return None
@@ -73,5 +74,5 @@ class Transceiver:
 
     def skip(self, sender: int, frame: bytes) -> None:
         """Count a codeword that is not worth opening."""
-        self.air_bytes += len(frame) + _OVERHEAD_BYTES
+        self.layer.note_bytes(len(frame) + OVERHEAD_BYTES)
         self.neighbours.note_frame(sender, _NO_SEQUENCE)

@@ -40,8 +40,8 @@ def own_load(radio: Transceiver, has_just_booted: bool) -> int:
     """The bytes that the mote has sent and heard, scaled. After a boot it goes by its neighbours' loads."""
     bytes_per_load = _E_FOLD_BYTES_PER_BACKBONE_FRAME * radio.budget.backbone_frames / LOAD_PER_E_FOLD
     if has_just_booted and (loads := [link.load for link in radio.neighbours.table.values() if link.load]):
-        radio.air_bytes = max(radio.air_bytes, min(loads) * bytes_per_load)
-    return int(radio.air_bytes / bytes_per_load) + 1
+        radio.layer.air_bytes = max(radio.layer.air_bytes, min(loads) * bytes_per_load)
+    return int(radio.layer.air_bytes / bytes_per_load) + 1
 
 
 class RelayCost:

@@ -6,10 +6,12 @@ of the whole one, and adding a flight moves no mote.
 """
 
 from collections.abc import Container
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Literal
 
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S, PAYLOAD_BYTES, Survey
+from frostline.errors import UserError
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT, HOUR_S, PAYLOAD_BYTES, Survey
+from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.record.ledger import Offer
 from frostline.testbed.faults import Fault
 from frostline.testbed.random_streams import stream
@@ -55,10 +57,19 @@ class ResolvedScenario:
     flights: list[FlightPlan] = field(default_factory=list)
     traffic: dict[int, list[Offer]] | None = None  # by hour; None draws k offers an hour
     window_hours: int = DEFAULT_WINDOW_HOURS
+    link_layer: str = DIRECT  # any other runs on the cc2420 radio
+
+    def on_radio(self, radio: str | None, link_layer: str | None = None) -> "ResolvedScenario":
+        """The same season on another radio or link layer. None leaves either as it is."""
+        if link_layer and radio and (radio == "ideal") != (link_layer == DIRECT):
+            raise UserError(f"the {radio} radio has no link layer {link_layer!r}; leave out --radio")
+        if radio and not link_layer and (radio == "ideal") != (self.link_layer == DIRECT):
+            link_layer = DIRECT if radio == "ideal" else DEFAULT_SLEEPING
+        return replace(self, link_layer=link_layer or self.link_layer)
 
     def survey(self, protocol: str, master_key: bytes) -> Survey:
-        motes = len(self.basin)
-        return Survey(self.name, motes, self.readings_per_hour, protocol, master_key, self.window_hours)
+        survey = Survey(self.name, len(self.basin), self.readings_per_hour, protocol, master_key)
+        return replace(survey, window_hours=self.window_hours, link_layer=self.link_layer)
 
     def last_hour(self, stop_at: float | None) -> float:
         """Where a run ends that was asked to stop early, or not."""

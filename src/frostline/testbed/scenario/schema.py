@@ -8,7 +8,7 @@ import difflib
 import tomllib
 from collections.abc import Collection, Mapping
 from pathlib import Path
-from typing import Annotated, Any, TypeVar, get_args
+from typing import Annotated, Any, Literal, TypeVar, get_args
 
 import msgspec
 from msgspec import Meta, Struct
@@ -49,6 +49,7 @@ class RadioTable(Struct):
     neighbours: Degree | None = None
     loss: Share | None = None
     shadowing: Grade | None = None
+    model: Literal["ideal", "cc2420"] | None = None
 
 
 class TrafficTable(Struct):

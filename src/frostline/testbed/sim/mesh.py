@@ -15,15 +15,13 @@ from frostline.record.events import Finalised
 from frostline.record.mote_events import MOTE_EVENTS, take_events
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.backend import Receipt
-from frostline.testbed.channel import Channel, OversizedFrame
+from frostline.testbed.channel import Channel, OversizedFrame, Tap
 from frostline.testbed.event_queue import EventQueue, Priority
 from frostline.testbed.flash import BLANK, MemoryFlash, PowerCut, Snapshot, deployed
 from frostline.testbed.meter import Meter
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.huge_pages import gather_into_huge_pages
-
-Tap = Callable[[float, int, bytes, list[int]], None]  # survey seconds, sender, frame, receivers
 
 AIRTIME_S = 0.005  # a full frame at 250 kbit/s, and the gap after it
 OVERDUE_WAKE_S = 0.001  # so that time passes even if a mote's alarm stays in the past
@@ -69,6 +67,9 @@ class Mesh:
 
     def clock_s(self, mote: int) -> float:
         return self._queue.now_s + self._skews_s[mote]
+
+    def _true_s(self, mote: int, clock_s: float) -> float:
+        return clock_s - self._skews_s[mote]
 
     def is_running(self, mote: int) -> bool:
         return mote in self.cores and not self._is_stopped[mote]
@@ -161,10 +162,13 @@ class Mesh:
 
     def skew(self, motes: Collection[int], jump_s: float) -> None:
         for mote in motes:
-            self._skews_s[mote] += jump_s
+            self._jump(mote, jump_s)
             if self.is_running(mote):
                 self._alarms_s[mote] = math.inf
                 self._settle(mote, self.cores[mote])
+
+    def _jump(self, mote: int, jump_s: float) -> None:
+        self._skews_s[mote] += jump_s
 
     def change_channel(self, change: Callable[[Channel], None]) -> None:
         change(self._channel)
@@ -188,15 +192,7 @@ class Mesh:
         """Act on what a call left behind. An alarm that moved later is only put right when it rings."""
         queue = self._queue
         now_s = queue.now_s
-        if core.outbox:
-            sent_s = max(now_s, self._radio_free_s[mote])
-            for frame in core.outbox:
-                if len(frame) > FRAME_BYTES:
-                    raise OversizedFrame(mote, len(frame))
-                sent_s += AIRTIME_S
-                queue.add(sent_s, Priority.MOTE, self._send, mote, core, frame)
-            self._radio_free_s[mote] = sent_s
-            core.outbox.clear()
+        self._transmit(mote, core)
         if core.notices:
             for notice in core.notices:
                 self._folder.add(Finalised(now_s, mote, notice.reading, notice.state))
@@ -206,22 +202,31 @@ class Mesh:
         alarm_s = core.wake_at_s
         if alarm_s < self._alarms_s[mote]:
             self._alarms_s[mote] = alarm_s
-            due_s = alarm_s - self._skews_s[mote]
+            due_s = self._true_s(mote, alarm_s)
             queue.add(
                 due_s if due_s > now_s else now_s + OVERDUE_WAKE_S, Priority.MOTE, self._ring, mote, alarm_s
             )
+
+    def _transmit(self, mote: int, core: MoteProtocol) -> None:
+        if core.outbox:
+            sent_s = max(self._queue.now_s, self._radio_free_s[mote])
+            for frame in core.outbox:
+                if len(frame) > FRAME_BYTES:
+                    raise OversizedFrame(mote, len(frame))
+                sent_s += AIRTIME_S
+                self._queue.add(sent_s, Priority.MOTE, self._send, mote, core, frame)
+            self._radio_free_s[mote] = sent_s
+            core.outbox.clear()
 
     def _ring(self, mote: int, alarm_s: float) -> None:
         if self._alarms_s[mote] != alarm_s:
             return
         self._alarms_s[mote] = math.inf
         core = self.cores[mote]
-        now_s = self._queue.now_s
-        skew_s = self._skews_s[mote]
         due_s = core.wake_at_s
-        if due_s - skew_s <= now_s:
+        if due_s <= alarm_s or self._true_s(mote, due_s) <= self._queue.now_s:
             try:
-                core.handle_timer(max(now_s + skew_s, due_s))  # rounding must not leave the clock just short
+                core.handle_timer(max(self.clock_s(mote), due_s))  # rounding must not leave it just short
             except PowerCut:
                 self._lose_core(mote)
                 return

@@ -8,16 +8,19 @@ from pathlib import Path
 from typing import Protocol
 
 from frostline.drone.dump import Drone
-from frostline.formats.survey import HOUR_S
+from frostline.formats.survey import DIRECT, HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteFactory
+from frostline.testbed.channel import Tap
 from frostline.testbed.event_queue import EventQueue
 from frostline.testbed.meter import Meter
+from frostline.testbed.on_time_meter import OnTimeMeter
 from frostline.testbed.random_streams import stream
 from frostline.testbed.runner import Runner
 from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
 from frostline.testbed.script import Script, fly_planned, new_run_folder
-from frostline.testbed.sim.mesh import Mesh, Tap
+from frostline.testbed.sim.mesh import Mesh
+from frostline.testbed.sim.sleeping_mesh import SleepingMesh
 
 _PROGRESS_HOURS = 0.02
 
@@ -48,14 +51,19 @@ class Simulator:
     ) -> None:
         keys = stream(scenario.seed, "keys", scenario.name, len(scenario.basin), scenario.readings_per_hour)
         queue = EventQueue()
-        meter = Meter(scenario.basin.batteries_j)
         self.scenario = scenario
         self.inspector: Inspector | None = None
         self.survey = scenario.survey(protocol, keys.randbytes(32))
         self.drone = Drone(self.survey, stream(scenario.seed, "drone"))
         self.folder = new_run_folder(out, scenario, self.survey, "sim")
         self.ledger = self.folder.state.ledger
-        self.mesh = Mesh(scenario, self.survey, queue, meter, self.folder, mote_factory or Mote, tap)
+        batteries_j, factory = scenario.basin.batteries_j, mote_factory or Mote
+        if scenario.link_layer == DIRECT:
+            self.meter = meter = Meter(batteries_j)
+            self.mesh = Mesh(scenario, self.survey, queue, meter, self.folder, factory, tap)
+        else:
+            self.meter = meter = on_time_meter = OnTimeMeter(batteries_j)
+            self.mesh = SleepingMesh(scenario, self.survey, queue, on_time_meter, self.folder, factory, tap)
         self.runner = Runner(self.mesh, queue, meter, self.folder, scenario.seed)
         self.mesh.start(range(len(scenario.basin)))
         Script(scenario, self.runner).schedule(self.fly)

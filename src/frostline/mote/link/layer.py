@@ -1,0 +1,165 @@
+"""The interface of a link layer, which gets frames to neighbours and decides when the radio is on.
+
+The rest of the mote hands it frames, says whom each is for, and tells it how the round is going. It assumes
+only that a frame may be lost, delayed or repeated. The implementations are in mote/link_layers/.
+"""
+
+from collections.abc import Callable, Generator, Sequence
+from random import Random
+from typing import ClassVar, Final, NamedTuple
+
+from frostline.formats.cc2420 import BYTE_S, TICKS_PER_S
+from frostline.formats.survey import MoteConfig
+from frostline.mote.link.budget import TxBudget
+from frostline.mote.link.neighbours import NeighbourTable
+from frostline.mote.link.orders import FOREVER, NOTHING, Order, Result, Send, Sleep
+
+Deliver = Callable[[int, bytes], None]  # takes a sender and its frame, and may send frames in reply
+Steps = Generator[Order, Result, None]
+
+EVERYONE: Final[tuple[int, ...]] = ()  # as the neighbours whom a frame is for
+
+
+class LinkContext(NamedTuple):
+    """What a link layer may use of its mote."""
+
+    config: MoteConfig
+    rng: Random
+    budget: TxBudget
+    neighbours: NeighbourTable
+    is_first_boot: bool
+
+
+class LinkLayer:
+    """This base class is the link layer of a device that is always listening and has its own medium access.
+
+    It puts each frame in `outbox` at once, and the host broadcasts it. The ideal radio is such a device.
+    """
+
+    # Whether a frame reaches only those whom it is for. If so, nothing is overheard, and the link layer
+    # finds the neighbours and measures the links itself.
+    is_addressed: ClassVar[bool] = False
+    # Whether a frame that is for others usually arrives too, so that a gap in sequence numbers is a loss.
+    overhears: ClassVar[bool] = True
+
+    def __init__(self, context: LinkContext) -> None:
+        self.outbox: list[bytes] = []
+        self.order: Order | None = None  # for a radio that sleeps; the host takes it
+        self.air_bytes = 0.0  # the mote's own estimate of its energy, as so many bytes sent or heard
+        self._budget = context.budget
+
+    def start(self, deliver: Deliver, clock_s: float) -> None:
+        """The mote has booted."""
+
+    def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
+        """`kind` is the type of the frame's message. The frame is within the budget."""
+        self._budget.charge()
+        self.outbox.append(frame)
+
+    def note_bytes(self, count: int) -> None:
+        """The mote has sent or heard so many bytes."""
+        self.air_bytes += count
+
+    def resume(self, result: Result, clock_s: float) -> None:
+        """The radio has carried out the last order."""
+
+    def poll(self, clock_s: float) -> None:
+        """A call into the mote is ending, and may have given the link layer something new to do."""
+
+    def latency_s(self, neighbour: int) -> float:
+        """How long a frame may wait for that neighbour to wake."""
+        return 0.0
+
+    def is_sending(self, kind: type) -> bool:
+        """Whether a frame of that kind is still waiting to go."""
+        return False
+
+    def cancel(self, kind: type, neighbour: int) -> None:
+        """Frames of that kind need no longer reach that neighbour."""
+
+    def is_silent(self, neighbour: int) -> bool:
+        """Whether that neighbour may be out of reach, for all that the link layer knows."""
+        return True
+
+    # How the round is going
+
+    def enter_round(self) -> None:
+        """The mote has heard of a round, or started one. Frames of any earlier round are of no use now."""
+
+    def note_subtree(self, motes: int) -> None:
+        """The mote has reported for so many, itself included. The more they are, the more wait on it."""
+
+    def leave_round(self, parent: int | None, children: Sequence[int], has_sealed: bool) -> None:
+        """The mote's part is over but for telling `children`. `parent` brought the decision, if any came."""
+
+    def period_s(self, longest_s: float) -> float:
+        """For a root: the wait that it should announce for the next round, which is at most so long."""
+        return longest_s
+
+    def expect_round(self, in_s: float) -> float:
+        """A round is due in about so long. Return the wait on which the neighbours will all agree."""
+        return in_s
+
+
+class DutyCycled(LinkLayer):
+    """A link layer that drives the radio itself. It is written as a coroutine, like a Contiki protothread.
+
+    `run` yields one order after another, and is sent the result of each. While the order `is_idle`, anything
+    that sets `has_news` ends it early, with a result in which nothing happened.
+    """
+
+    def __init__(self, context: LinkContext) -> None:
+        super().__init__(context)
+        self.now = 0  # in ticks
+        self.has_news = False
+        self.is_idle = False
+        self._given: Order = Sleep((), FOREVER)
+        self._is_running = False
+
+    def run(self) -> Steps:
+        raise NotImplementedError
+
+    def start(self, deliver: Deliver, clock_s: float) -> None:
+        self.deliver = deliver
+        self.now = self._given_at = _tick_at(clock_s)
+        self._steps = self.run()
+        self._give(next(self._steps))
+
+    def note_bytes(self, count: int) -> None:
+        """It goes by the time for which the radio is on instead."""
+
+    def resume(self, result: Result, clock_s: float) -> None:
+        self.now = _tick_at(clock_s)
+        self._account(0 if result.is_late else max(self.now - self._given_at, 0))
+        self.has_news = self.is_idle = False
+        self._is_running = True
+        try:
+            self._give(self._steps.send(result))
+        finally:
+            self._is_running = False
+
+    def poll(self, clock_s: float) -> None:
+        if self.has_news and self.is_idle and not self._is_running:
+            self.resume(NOTHING, clock_s)
+
+    def _give(self, order: Order) -> None:
+        if isinstance(order, Send):
+            for _ in order.frames:
+                self._budget.charge()
+        self.order = self._given = order
+        self._given_at = self.now
+
+    def _account(self, elapsed: int) -> None:
+        order = self._given
+        on_s = elapsed / TICKS_PER_S
+        if isinstance(order, Sleep):
+            on_s = sum(elapsed / sampling.period * sampling.window_s for sampling in order.samplings)
+        self.air_bytes += on_s / BYTE_S
+        self.note_on_time(on_s)
+
+    def note_on_time(self, seconds: float) -> None:
+        """The radio has been on for so long."""
+
+
+def _tick_at(clock_s: float) -> int:
+    return int(clock_s * TICKS_PER_S // 1)

@@ -1,0 +1,1 @@
+"""The link layers that `--link-layer` can pick. They implement mote/link/layer.py."""

@@ -1,0 +1,13 @@
+"""The link layers by name."""
+
+from frostline.formats.survey import DIRECT
+from frostline.mote.link.layer import LinkLayer
+from frostline.mote.link_layers.csma import Csma
+from frostline.mote.link_layers.preamble import LongPreamble
+
+LINK_LAYERS: dict[str, type[LinkLayer]] = {
+    DIRECT: LinkLayer,
+    "csma": Csma,
+    "preamble": LongPreamble,
+}
+DEFAULT_SLEEPING = "preamble"  # on the cc2420 radio

@@ -1,0 +1,95 @@
+"""The meter of the cc2420 radio, on which a mote pays for all the time that its radio is on."""
+
+import math
+from collections.abc import Callable, Sequence
+from itertools import accumulate
+from typing import Final
+
+from frostline.formats.cc2420 import LISTEN_MW, SEND_MW, WAKE_MJ
+from frostline.formats.survey import HOUR_S
+from frostline.record.events import KindRow, OnTimeRow, RadioRow
+from frostline.testbed.meter import Meter
+
+_MINUTES: Final = 60
+
+
+class Purpose:
+    """What the orders of one purpose have cost: in the open hour, and each mote since the start."""
+
+    def __init__(self, motes: int) -> None:
+        self.tx_frames = 0
+        self.tx_mj = 0.0
+        self.rx_mj = 0.0
+        self.by_mote_mj = [0.0] * motes
+
+
+class OnTimeMeter(Meter):
+    """`Air` charges it. A battery pays for the radio alone."""
+
+    def __init__(self, batteries_j: Sequence[float]) -> None:
+        super().__init__(batteries_j)
+        self.purposes: dict[str, Purpose] = {}
+        self._motes = len(batteries_j)
+        self._open_counts()
+        self._on_before_s = self._on_s
+
+    def _open_counts(self) -> None:
+        self._tx_s = [0.0] * self._motes
+        self._rx_s = [0.0] * self._motes
+        self._wakes = [0] * self._motes
+        self._on_s = [[0.0] * _MINUTES for _ in range(self._motes)]
+
+    def _purpose(self, name: str) -> Purpose:
+        return self.purposes.get(name) or self.purposes.setdefault(name, Purpose(self._motes))
+
+    def sent(self, mote: int, purpose: str, frame: bytes, now_s: float) -> None:
+        self.tally.sent(mote, frame, now_s)
+        self._purpose(purpose).tx_frames += 1
+
+    def charge(self, mote: int, purpose: str, now_s: float, tx_s: float, rx_s: float, wakes: int) -> None:
+        self._tx_s[mote] += tx_s
+        self._rx_s[mote] += rx_s
+        self._wakes[mote] += wakes
+        self._on_s[mote][min(int(now_s - self.hour * HOUR_S) // 60, _MINUTES - 1)] += tx_s + rx_s
+        tx_mj = tx_s * SEND_MW
+        rx_mj = rx_s * LISTEN_MW + wakes * WAKE_MJ
+        spent = self._purpose(purpose)
+        spent.tx_mj += tx_mj
+        spent.rx_mj += rx_mj
+        spent.by_mote_mj[mote] += tx_mj + rx_mj
+
+    def energy_mj(self, mote: int) -> float:
+        return self._tx_s[mote] * SEND_MW + self._rx_s[mote] * LISTEN_MW + self._wakes[mote] * WAKE_MJ
+
+    def spent_at_s(self, mote: int) -> float:
+        return -math.inf if self.left_mj(mote) <= 0 else math.inf
+
+    def low_batteries(self, now_s: float) -> set[int]:
+        return {mote for mote in range(self._motes) if self.left_mj(mote) < LISTEN_MW * HOUR_S}
+
+    def kinds(self) -> list[KindRow]:
+        """The open hour so far, by purpose. Waking counts as listening."""
+        return [
+            KindRow(self.hour, name, spent.tx_frames, round(spent.tx_mj, 5), round(spent.rx_mj, 5))
+            for name, spent in sorted(self.purposes.items())
+            if spent.tx_mj or spent.rx_mj
+        ]
+
+    def close_hour(self, flash_bytes_of: Callable[[int], int]) -> list[RadioRow]:
+        rows = super().close_hour(flash_bytes_of)
+        self.on_times = [self._on_time_of(row.mote) for row in rows]
+        for spent in self.purposes.values():
+            spent.tx_frames = 0
+            spent.tx_mj = spent.rx_mj = 0.0
+        before = self._on_s
+        self._open_counts()
+        self._on_before_s = before
+        return rows
+
+    def _on_time_of(self, mote: int) -> OnTimeRow:
+        """Any 60 minutes lie within 61 whole ones, so the peak is never too low."""
+        before = self._on_before_s[mote] if self.hour else [0.0] * _MINUTES
+        sums = [0.0, *accumulate(before + self._on_s[mote])]
+        peak_s = max(sums[first + _MINUTES + 1] - sums[first] for first in range(_MINUTES))
+        tx_s, rx_s = round(self._tx_s[mote], 7), round(self._rx_s[mote], 7)
+        return OnTimeRow(tx_s, rx_s, self._wakes[mote], round(peak_s, 3))

@@ -1,0 +1,91 @@
+"""The simulator's `Backend` for the cc2420 radio: clocks drift, and frames go through `Air` by order."""
+
+from collections.abc import Callable, Collection, Iterator, Sequence
+from typing import cast
+
+from frostline.formats.cc2420 import TICKS_PER_S
+from frostline.formats.survey import Survey
+from frostline.mote.link.orders import LATE, Result
+from frostline.mote.ports import MoteFactory, MoteProtocol, SleepingMote
+from frostline.record.run_folder import RunFolder
+from frostline.testbed.air import Air
+from frostline.testbed.channel import Tap
+from frostline.testbed.crystal import Crystal
+from frostline.testbed.event_queue import EventQueue, Priority
+from frostline.testbed.flash import PowerCut
+from frostline.testbed.on_time_meter import OnTimeMeter
+from frostline.testbed.random_streams import stream
+from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.testbed.sim.mesh import Mesh
+
+
+class SleepingMesh(Mesh):
+    """Its cores are `SleepingMote`s."""
+
+    def __init__(
+        self,
+        scenario: ResolvedScenario,
+        survey: Survey,
+        queue: EventQueue,
+        meter: OnTimeMeter,
+        folder: RunFolder,
+        mote_factory: MoteFactory,
+        tap: Tap | None,
+    ) -> None:
+        super().__init__(scenario, survey, queue, meter, folder, mote_factory, tap)
+        rng = stream(scenario.seed, "crystals")
+        crystals = [Crystal(rng) for _ in range(len(scenario.basin))]
+        self.air = Air(scenario.basin.links, crystals, self._channel, queue, meter, tap)
+        self.air.start(self._tell)
+
+    def clock_s(self, mote: int) -> float:
+        return self.air.radios[mote].tick_at(self._queue.now_s) / TICKS_PER_S
+
+    def _true_s(self, mote: int, clock_s: float) -> float:
+        return self.air.radios[mote].crystal.true_s(clock_s, self._queue.now_s)
+
+    def exchange(
+        self, motes: Sequence[int], request_for: Callable[[int], bytes]
+    ) -> Iterator[tuple[int, bytes]]:
+        """Only a mote that has heard the drone's call answers."""
+        return super().exchange([mote for mote in motes if self.air.heard_drone(mote)], request_for)
+
+    def read_meters(self) -> None:
+        for radio in self.air.radios:
+            self.air.read_meter(radio)
+
+    def start(self, motes: Collection[int]) -> None:
+        paused = [mote for mote in motes if mote in self.cores]
+        super().start(motes)
+        for mote in paused:
+            self._tell(mote, LATE)
+
+    def _jump(self, mote: int, jump_s: float) -> None:
+        self.air.skew(mote, jump_s)
+
+    def _silence(self, mote: int) -> None:
+        super()._silence(mote)
+        self.air.switch_off(mote)
+
+    def _tell(self, mote: int, result: Result) -> None:
+        core = self.cores[mote]
+        try:
+            cast(SleepingMote, core).handle_radio(result, self.clock_s(mote))
+        except PowerCut:
+            self._lose_core(mote)
+            return
+        self._settle(mote, core)
+
+    def _transmit(self, mote: int, core: MoteProtocol) -> None:
+        if order := cast(SleepingMote, core).take_order():
+            self.air.carry_out(mote, order)
+
+    def _settle(self, mote: int, core: MoteProtocol) -> None:
+        super()._settle(mote, core)
+        if mote in self._low_motes:
+            self._queue.add(self._queue.now_s, Priority.MOTE, self._mind_battery, mote)
+
+    def _mind_battery(self, mote: int) -> None:
+        """A mote is called every two minutes at least, so its battery is overdrawn by no more than that."""
+        self.air.read_meter(self.air.radios[mote])
+        self._check_battery(mote)
