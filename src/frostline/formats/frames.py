@@ -388,6 +388,10 @@ Message = tuple[object, ...]
 _CODEC: Codec[Message] = Codec(KINDS)
 
 
+def is_of_a_round(kind: type) -> bool:
+    return kind is TreeBeacon or kind not in _BETWEEN
+
+
 def kind_of(frame: bytes) -> type:
     """What an eavesdropper without keys can tell of a well-formed frame."""
     return Coded if frame[0] & CODED else KINDS[frame[0]]

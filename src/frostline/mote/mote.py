@@ -98,7 +98,7 @@ class Mote:
         self.notices = source.notices
         self.events = telemetry.events
         self.wake_at_s = 0.0
-        self._clock_s = clock_s
+        layer.read_clock(clock_s)
         self._maintenances = 0
         self._handlers = self._handlers_between_rounds()
         self._boot(rng)
@@ -126,7 +126,7 @@ class Mote:
             self._catch_up()
         self._timers.after(0, self._heartbeat)
         self._timers.after(rng.uniform(0.5, 1) * _MAINTENANCE_S, self._maintain)
-        self._layer.start(self._deliver, self._clock_s)
+        self._layer.start(self._deliver)
         self._finish_call()
 
     # The host's calls
@@ -139,7 +139,7 @@ class Mote:
 
     def handle_radio(self, result: Result, clock_s: float) -> None:
         self._read_clock(clock_s)
-        self._layer.resume(result, clock_s)
+        self._layer.resume(result)
         self._finish_call()
 
     def take_order(self) -> Order | None:
@@ -190,7 +190,7 @@ class Mote:
 
     def _read_clock(self, clock_s: float) -> bool:
         """Begin a call. Return False if the clock had a gap."""
-        self._clock_s = clock_s
+        self._layer.read_clock(clock_s)
         gap_s = self.clock.gap_s
         if self.clock.advance(clock_s):
             return True
@@ -201,7 +201,7 @@ class Mote:
 
     def _finish_call(self) -> None:
         """See to what the call left undone, and tell the host when to wake the mote."""
-        self._layer.poll(self._clock_s)
+        self._layer.poll()
         self.radio.budget.reserve()
         if self.store.found_damage:
             self._timers.within(0, self._on_damage)
@@ -256,7 +256,6 @@ class Mote:
             neighbours.age()
             neighbours.refresh()
             self._layer.air_bytes *= _LOAD_KEPT
-            if neighbours.has_news():
-                self._discovery.say_hello()
+            self._discovery.tell_news()
         if self._maintenances % _MAINTENANCES_PER_SCRUB == 0:
             self.store.scrub()

@@ -4,6 +4,7 @@ from functools import partial
 
 from frostline.formats.frames import RosterPart, RosterRequest
 from frostline.mote.link.discovery import Discovery
+from frostline.mote.link.layer import EVERYONE
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.freshness import Freshness
@@ -28,22 +29,27 @@ class RosterGossip:
     def note_version(self, sender: int, version: int) -> None:
         own_version = self._freshness.roster.version
         if version < own_version:
-            self._discovery.say_hello()
+            self._discovery.tell_version(sender)
         elif version > max(own_version, self._wanted_version):
             self._wanted_version = version
-            self._retransmitter.start(partial(self._radio.send, RosterRequest(sender)), _RETRIES, self._stop)
+            ask = partial(self._radio.send, RosterRequest(sender), (sender,))
+            self._retransmitter.start(ask, self._radio.paced(_RETRIES, sender), self._stop)
 
     def _stop(self) -> None:
         self._wanted_version = 0
         self._retransmitter.stop()
 
     def on_request(self, sender: int, request: RosterRequest) -> None:
-        if request.to == self._radio.mote:
-            self._timers.within(STEP_S / 2, self._send_roster)
+        if request.to != self._radio.mote:
+            return
+        if self._radio.is_addressed:
+            self._send_roster((sender,))
+        else:
+            self._timers.within(STEP_S / 2, self._send_roster)  # once for all who ask
 
-    def _send_roster(self) -> None:
+    def _send_roster(self, to: tuple[int, ...] = EVERYONE) -> None:
         for part in self._freshness.roster.parts():
-            self._radio.send(part)
+            self._radio.send(part, to)
 
     def on_part(self, sender: int, part: RosterPart) -> None:
         if roster := self._freshness.roster.take(part):

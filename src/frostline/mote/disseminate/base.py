@@ -19,7 +19,7 @@ from frostline.coding.basis import Basis
 from frostline.formats.frames import Assignment, Coded, Message, RankReport, in_groups
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.link.transceiver import COALESCE_S, Transceiver
+from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.time.timers import STEP_S, Timers
 
 _ROWS_MAX = 160  # codewords in RAM, over all open batches
@@ -31,6 +31,7 @@ _NACK_AGAIN_S = STEP_S / 2
 _NACKS_MAX = 6
 _LULL_SLOTS = 5
 _LONG_BURST = 8  # codewords, which are worth a probe first where links fade
+_WORTH_A_BURST = 24  # codewords
 _FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
 _DRAWS_MAX = 32  # what a mote is due spans a dense row, so that over nine draws in ten are dense
 _MISSING_MAX = 24
@@ -58,6 +59,7 @@ class Peers(NamedTuple):
     probe: Callable[[int, float], None]  # after that delay, keep asking the peer for its RankReport
     stop_probing: Callable[[int], None]
     send: Callable[[Message, int], None]
+    send_codeword: Callable[[Coded, int], None]
     detoured: Container[int]  # the peers that are out of direct reach just now
 
 
@@ -212,7 +214,7 @@ class Disseminator(ABC):
         # A leaf holds nobody up, so it waits to be asked and tells of all its losses in one frame.
         upstream = self._upstream[number]
         is_from_upstream = upstream in self._peers.detoured if coded.is_repeated else sender == upstream
-        if is_from_upstream and not self._peers.is_leaf:
+        if is_from_upstream and not self._peers.is_leaf and not self._radio.is_addressed:
             self._timers.after(_BURST_OVER_S, self._send_nack)
             self._awaited = number
             self._nacks = 0
@@ -256,7 +258,9 @@ class Disseminator(ABC):
         now_s = self._timers.now_s
         at_s, last = batch.bursts.get(need, (0.0, 0))
         count = deficit
-        if now_s - at_s < _CROSSING_S:
+        if self._radio.is_addressed:
+            pass  # a request answers the probe that followed the last burst, and serves this peer alone
+        elif now_s - at_s < _CROSSING_S:
             count -= last
         elif 0 < last <= deficit:
             count = 1  # a whole burst is seldom lost. It may wait in a queue, which another would lengthen
@@ -279,7 +283,7 @@ class Disseminator(ABC):
     def _probe_unacked(self) -> None:
         for batch in self._open.values():
             for peer in batch.unacked:
-                self._peers.probe(peer, COALESCE_S)
+                self._peers.probe(peer, self._radio.coalesce_s)
 
     def _finish(self, number: int, batch: OpenBatch) -> bytes:
         self.done |= 1 << number
@@ -293,6 +297,9 @@ class Disseminator(ABC):
         return row
 
     def _pass_on(self, number: int, batch: OpenBatch) -> None:
+        if self._radio.is_addressed:
+            self._offer_bursts(batch)
+            return
         pushed = [peer for peer in batch.unacked if not self._must_pull(peer)]
         self._push(number, batch.basis, pushed)
         for peer in batch.unacked:
@@ -305,6 +312,15 @@ class Disseminator(ABC):
             elif is_relay:
                 self._peers.probe(peer, 0)
 
+    def _offer_bursts(self, batch: OpenBatch) -> None:
+        """Waking a peer costs as much as a few codewords, so it waits until they make a burst."""
+        if self.done == self._assignment.every_batch:
+            self._probe_unacked()
+        for peer in batch.unacked:
+            waiting = sum(peer in other.unacked for other in self._open.values())
+            if waiting * self._need_of(peer)[1] >= _WORTH_A_BURST:
+                self._peers.probe(peer, 0)
+
     def _must_pull(self, peer: int) -> bool:
         if peer in self._peers.detoured or peer in self._full:
             return True
@@ -312,6 +328,9 @@ class Disseminator(ABC):
 
     def _await_ack(self, peer: int) -> None:
         """Leave time for the peer's own NACKs first."""
+        if self._radio.is_addressed:
+            self._peers.probe(peer, 0)
+            return
         prr = self._radio.neighbours.likely_prr_out(peer)
         self._peers.probe(peer, _BURST_OVER_S + 1.6 * _NACK_AGAIN_S / prr**2)
 

@@ -118,22 +118,22 @@ class Guided(Disseminator):
         return row_range, row_range.rows or self._generation_size
 
     def _send(self, number: int, basis: Basis, peer: int, count: int) -> None:
-        self._send_combinations(number, basis, self._ranges[peer], count)
+        self._send_combinations(number, basis, self._ranges[peer], count, peer)
 
-    def _send_combinations(self, number: int, basis: Basis, row_range: RowRange, count: int) -> None:
+    def _send_combinations(
+        self, number: int, basis: Basis, row_range: RowRange, count: int, peer: int
+    ) -> None:
         for _ in range(count):
             self._seed = (self._seed + 1) & 0xFF
             if data := basis.express(outer.combination(row_range, self._seed, *self._code)):
-                self._radio.send(
-                    Coded(number, outer.name_of(row_range, self._seed, self._shape.degree) + data)
-                )
+                body = outer.name_of(row_range, self._seed, self._shape.degree) + data
+                self._peers.send_codeword(Coded(number, body), peer)
 
     def _push(self, number: int, basis: Basis, peers: list[int]) -> None:
         needs = tuple([self._ranges[peer] for peer in peers])
         for row_range, count, taker in _burst_for(needs, self._rows_in_use, self._generation_size):
-            self._send_combinations(
-                number, basis, row_range, self._radio.neighbours.with_redundancy(count, peers[taker])
-            )
+            count = self._radio.neighbours.with_redundancy(count, peers[taker])
+            self._send_combinations(number, basis, row_range, count, peers[taker])
 
     def _on_innovative(self, number: int, basis: Basis) -> None:
         pass  # a combination of half a range would need its coefficients spelt out

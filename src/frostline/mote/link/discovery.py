@@ -27,9 +27,26 @@ class Discovery:
         self._flags = 0
 
     def start(self) -> None:
-        self.say_hello(_FIRST_HELLOS)
+        if self._radio.is_addressed:  # such a link layer finds the neighbours itself
+            self._new_hellos_left = 0
+        else:
+            self.say_hello(_FIRST_HELLOS)
+
+    def tell_news(self) -> None:
+        if not self._radio.is_addressed and self._radio.neighbours.has_news():
+            self.say_hello()
+
+    def tell_version(self, neighbour: int) -> None:
+        """That neighbour's roster is older."""
+        if self._radio.is_addressed:
+            self._radio.send(Hello(0, self._roster.version, ()), (neighbour,))
+        else:
+            self.say_hello()
 
     def say_hello(self, times: int = 1, flags: int = 0) -> None:
+        if self._radio.is_addressed:
+            self._radio.send(Hello(flags, self._roster.version, ()))
+            return
         self._hellos_left = max(self._hellos_left, times)
         self._flags |= flags
         self._timers.within(self._rng.uniform(0.1, 1) * _HELLO_GAP_S, self._send_hello)

@@ -40,6 +40,7 @@ class LinkEstimator:
         "_stray",
         "_streak",
         "_tries",
+        "best",
         "frames",
         "load",
         "sent",
@@ -49,6 +50,7 @@ class LinkEstimator:
     def __init__(self, sequence: int, missed: float = 0) -> None:
         self.frames = 1  # heard lately
         self.load = 0
+        self.best = 0.0  # the most that `prr_min` has surely been, by bursts
         self.told = 0.0  # how well it thinks that we hear it
         self.sent = 1.0 + min(missed, _FEW_FRAMES)
         self._heard = 1.0
@@ -97,6 +99,21 @@ class LinkEstimator:
         if self.sent > _MEMORY_FRAMES:
             self._heard *= _MEMORY_KEPT
             self.sent *= _MEMORY_KEPT
+
+    def note_burst(self, heard: float, sent: int) -> None:
+        """A link layer that announces its frames knows how many it missed, and needs no numbers."""
+        self.frames += 1
+        self._heard += heard
+        self.sent += sent
+        while self.sent > _MEMORY_FRAMES:
+            self._heard *= _MEMORY_KEPT
+            self.sent *= _MEMORY_KEPT
+        self.best = max(self.best, self.prr_min - self.standard_error)
+
+    @property
+    def reported(self) -> float:
+        """What the neighbour last said of the link to it, or 0."""
+        return self._reported or 0.0
 
     # To the neighbour
 

@@ -48,7 +48,7 @@ class LinkLayer:
         self.air_bytes = 0.0  # the mote's own estimate of its energy, as so many bytes sent or heard
         self._budget = context.budget
 
-    def start(self, deliver: Deliver, clock_s: float) -> None:
+    def start(self, deliver: Deliver) -> None:
         """The mote has booted."""
 
     def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
@@ -60,10 +60,13 @@ class LinkLayer:
         """The mote has sent or heard so many bytes."""
         self.air_bytes += count
 
-    def resume(self, result: Result, clock_s: float) -> None:
+    def read_clock(self, clock_s: float) -> None:
+        """A call into the mote begins."""
+
+    def resume(self, result: Result) -> None:
         """The radio has carried out the last order."""
 
-    def poll(self, clock_s: float) -> None:
+    def poll(self) -> None:
         """A call into the mote is ending, and may have given the link layer something new to do."""
 
     def latency_s(self, neighbour: int) -> float:
@@ -89,8 +92,11 @@ class LinkLayer:
     def note_subtree(self, motes: int) -> None:
         """The mote has reported for so many, itself included. The more they are, the more wait on it."""
 
-    def leave_round(self, parent: int | None, children: Sequence[int], has_sealed: bool) -> None:
-        """The mote's part is over but for telling `children`. `parent` brought the decision, if any came."""
+    def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
+        """The mote's part is over, but for telling `children`.
+
+        `source` is whom the decision came from: its parent, itself if it is the root, or None if none came.
+        """
 
     def period_s(self, longest_s: float) -> float:
         """For a root: the wait that it should announce for the next round, which is at most so long."""
@@ -114,22 +120,24 @@ class DutyCycled(LinkLayer):
         self.has_news = False
         self.is_idle = False
         self._given: Order = Sleep((), FOREVER)
+        self._given_at = 0
         self._is_running = False
 
     def run(self) -> Steps:
         raise NotImplementedError
 
-    def start(self, deliver: Deliver, clock_s: float) -> None:
+    def start(self, deliver: Deliver) -> None:
         self.deliver = deliver
-        self.now = self._given_at = _tick_at(clock_s)
         self._steps = self.run()
         self._give(next(self._steps))
 
     def note_bytes(self, count: int) -> None:
         """It goes by the time for which the radio is on instead."""
 
-    def resume(self, result: Result, clock_s: float) -> None:
-        self.now = _tick_at(clock_s)
+    def read_clock(self, clock_s: float) -> None:
+        self.now = int(clock_s * TICKS_PER_S // 1)
+
+    def resume(self, result: Result) -> None:
         self._account(0 if result.is_late else max(self.now - self._given_at, 0))
         self.has_news = self.is_idle = False
         self._is_running = True
@@ -138,9 +146,9 @@ class DutyCycled(LinkLayer):
         finally:
             self._is_running = False
 
-    def poll(self, clock_s: float) -> None:
+    def poll(self) -> None:
         if self.has_news and self.is_idle and not self._is_running:
-            self.resume(NOTHING, clock_s)
+            self.resume(NOTHING)
 
     def _give(self, order: Order) -> None:
         if isinstance(order, Send):
@@ -159,7 +167,3 @@ class DutyCycled(LinkLayer):
 
     def note_on_time(self, seconds: float) -> None:
         """The radio has been on for so long."""
-
-
-def _tick_at(clock_s: float) -> int:
-    return int(clock_s * TICKS_PER_S // 1)

@@ -22,6 +22,7 @@ _GOOD = 0.66  # of a typical link's PRR
 _USABLE = 0.42
 _GREY = 0.35
 _GREY_HOPS = 900
+_CALLED_MIN = 2  # neighbours, however poor their links
 _WARY = 0.5  # standard errors, taken off an estimate in choosing a parent
 
 # Trying again
@@ -64,6 +65,12 @@ class NeighbourTable:
             # Numbers start at one. But after a boot, the others show how long this mote has been listening.
             listened = max((other.sent for other in self.table.values()), default=0.0)
             self.table[mote] = LinkEstimator(sequence, min(float(max(sequence - 1, 0)), listened))
+
+    def meet(self, mote: int) -> LinkEstimator | None:
+        """The link with a mote that has just been heard, unless there is no room for it."""
+        if mote not in self.table and self._make_room():
+            self.table[mote] = LinkEstimator(0)
+        return self.table.get(mote)
 
     def _make_room(self) -> bool:
         if len(self.table) >= NEIGHBOURS_MAX:
@@ -130,6 +137,17 @@ class NeighbourTable:
 
     def usable(self) -> list[int]:
         return list(filter(self.is_usable, self.table))
+
+    def worth_calling(self) -> list[int]:
+        """Where only use measures a link, one that was once sound must be tried after its bad spell."""
+        worth = [
+            mote for mote, link in self.table.items() if self.is_usable(mote) or link.best >= _TYPICAL_MIN
+        ]
+        return worth if len(worth) >= _CALLED_MIN else self.best(_CALLED_MIN)
+
+    def best(self, count: int) -> list[int]:
+        """Of those that have been heard lately, if there are enough."""
+        return sorted(self.table, key=lambda mote: (not self[mote].frames, self.link_cost(mote)))[:count]
 
     def link_cost(self, mote: int) -> float:
         """What this link costs beyond a typical one, in hops. It is like ETX, but weighs the way in more.

@@ -19,6 +19,10 @@ class RetryPolicy(NamedTuple):
         """For when there is somewhere else to turn."""
         return self._replace(tries=self.tries * 2 // 5)
 
+    def no_faster_than(self, wait_s: float) -> "RetryPolicy":
+        """For a neighbour that wakes only so often."""
+        return self._replace(first_wait_s=wait_s) if wait_s > self.first_wait_s else self
+
     def outlasting(self, spell_s: float) -> "RetryPolicy":
         """For when the link may be dead for so long, and then come back."""
         return RetryPolicy(self.tries + _SLOW_TRIES, self.first_wait_s, _SLOW_TRIES, spell_s / _SLOW_TRIES)

@@ -20,10 +20,11 @@ from frostline.formats.frames import (
     pack_frame,
 )
 from frostline.mote.link.layer import EVERYONE, LinkContext, LinkLayer
+from frostline.mote.link.retransmit import RetryPolicy
 from frostline.mote.link.rtt import RttEstimator
 from frostline.mote.time.timers import STEP_S
 
-COALESCE_S = 3 * STEP_S  # a message to a leaf waits this long, to share a frame with those to others
+_COALESCE_S = 3 * STEP_S
 _NO_SEQUENCE = -1
 _BEACONS: frozenset[type] = frozenset((Hello, RoundQuery, TreeBeacon))
 _SHORT_KINDS: frozenset[type] = frozenset(KINDS) - {Fragment}
@@ -42,6 +43,8 @@ class Transceiver:
         self.neighbours = context.neighbours
         self.layer = layer
         self.is_addressed = layer.is_addressed
+        # A message to a leaf waits this long, to share a frame with those to others.
+        self.coalesce_s = 0.0 if layer.is_addressed else _COALESCE_S
         self.rtt = RttEstimator()
         self.round_name = b""  # which the MAC of a round's frames binds
         self._mesh_key = context.config.mesh_key
@@ -61,6 +64,10 @@ class Transceiver:
         frame = pack_frame(self._mesh_key, self.round_name, self.mote, self._sequence, message)
         self.layer.note_bytes(len(frame) + OVERHEAD_BYTES)
         self.layer.send(frame, kind, to)
+
+    def paced(self, policy: RetryPolicy, neighbour: int, timeout_scale: float = 1.0) -> RetryPolicy:
+        """The policy, slowed so that the neighbour has woken between any two tries."""
+        return policy.no_faster_than(self.layer.latency_s(neighbour) / timeout_scale)
 
     def receive(self, sender: int, frame: bytes) -> Message | None:
         """The frame's message, if it is authentic."""

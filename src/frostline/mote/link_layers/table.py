@@ -4,10 +4,12 @@ from frostline.formats.survey import DIRECT
 from frostline.mote.link.layer import LinkLayer
 from frostline.mote.link_layers.csma import Csma
 from frostline.mote.link_layers.preamble import LongPreamble
+from frostline.mote.link_layers.rendezvous.layer import Rendezvous
 
 LINK_LAYERS: dict[str, type[LinkLayer]] = {
     DIRECT: LinkLayer,
+    "rendezvous": Rendezvous,
     "csma": Csma,
     "preamble": LongPreamble,
 }
-DEFAULT_SLEEPING = "preamble"  # on the cc2420 radio
+DEFAULT_SLEEPING = "rendezvous"  # on the cc2420 radio

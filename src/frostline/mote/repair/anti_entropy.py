@@ -10,6 +10,7 @@ The states are in states.py, the peer's side is in server.py, and docs/repair.md
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
 from zlib import crc32
 
@@ -167,7 +168,8 @@ class AntiEntropy:
         else:
             self._peer = next(iter(self._cursors))
             request = SummaryRequest(self._peer, self._config.stripe, *self._cursors[self._peer])
-            self._retransmitter.start(lambda: self._radio.send(request), _SUMMARY_RETRIES, self._drop_peer)
+            ask = partial(self._radio.send, request, (self._peer,))
+            self._retransmitter.start(ask, self._radio.paced(_SUMMARY_RETRIES, self._peer), self._drop_peer)
 
     def _drop_peer(self) -> None:
         self._machine.fire(RepairTrigger.PEER_DROPPED)
@@ -243,10 +245,11 @@ class AntiEntropy:
         self._machine.fire(RepairTrigger.COPIES_REQUESTED)
         self._requested = sum(1 << number for number in numbers[:COPIES_PER_REQUEST])
         self._halves.clear()
-        self._retransmitter.start(self._send_copy_request, _COPY_RETRIES, self._defer_peer)
+        policy = self._radio.paced(_COPY_RETRIES, self._peer)
+        self._retransmitter.start(self._send_copy_request, policy, self._defer_peer)
 
     def _send_copy_request(self) -> None:
-        self._radio.send(CopyRequest(self._peer, *_name(self._page[0]), self._requested))
+        self._radio.send(CopyRequest(self._peer, *_name(self._page[0]), self._requested), (self._peer,))
 
     def on_copy(self, sender: int, copy: Copy) -> None:
         if has_frames_to_spare(self._radio):

@@ -44,22 +44,22 @@ class RepairProxy:
             if len(self._pairings) >= _PAIRINGS_MAX:
                 del self._pairings[next(iter(self._pairings))]
             pairing = self._pairings[request.stripe] = _Pairing(client, self._rng.choice(peers))
-            self._radio.send(request._replace(to=pairing.peer))
+            self._radio.send(request._replace(to=pairing.peer), (pairing.peer,))
 
     def forward_copy_request(self, client: int, request: CopyRequest) -> None:
         stripe = request.nonce % self._config.stripes
         if (pairing := self._pairings.get(stripe)) and pairing.peer != client:
             self._pairings[stripe] = _Pairing(client, pairing.peer, request.nonce, request.batches)
-            self._radio.send(request._replace(to=pairing.peer))
+            self._radio.send(request._replace(to=pairing.peer), (pairing.peer,))
 
     def return_summary(self, sender: int, summary: Summary) -> None:
         pairing = self._pairings.get(summary.stripe)
         if pairing and pairing.peer == sender:
-            self._radio.send(summary._replace(to=pairing.client))
+            self._radio.send(summary._replace(to=pairing.client), (pairing.client,))
 
     def return_copy(self, sender: int, copy: Copy) -> None:
         pairing = self._pairings.get(copy.nonce % self._config.stripes)
         if not pairing or pairing.peer != sender or pairing.nonce != copy.nonce:
             return
         if pairing.batches >> copy.number & 1:
-            self._radio.send(copy)
+            self._radio.send(copy, (pairing.client,))

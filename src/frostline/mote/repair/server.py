@@ -54,7 +54,8 @@ class RepairServer:
                 break
             page += entry
             before = RoundName(entry.start_tick, entry.nonce)
-        self._radio.send(Summary(sender, request.stripe, 0, request.before_tick, self.digest(before), page))
+        summary = Summary(sender, request.stripe, 0, request.before_tick, self.digest(before), page)
+        self._radio.send(summary, (sender,))
 
     def digest(self, before: RoundName) -> int:
         """A checksum of which codewords the summary lists for the older rounds, or 0 if it lists none."""
@@ -84,7 +85,7 @@ class RepairServer:
             if row := self._store.row_of(index, number):
                 middle = len(row) // 2
                 for half, data in enumerate((row[:middle], row[middle:])):
-                    self._radio.send(Copy(request.nonce, number, crc32(row), half, data))
+                    self._radio.send(Copy(request.nonce, number, crc32(row), half, data), (sender,))
 
     def _accepts(self, sender: int, to: int, stripe: int) -> bool:
         """Whether to serve a request. A mote that is short of frames answers that it is busy."""
@@ -92,5 +93,5 @@ class RepairServer:
             return False
         if has_frames_to_spare(self._radio):
             return True
-        self._radio.send(Summary(sender, stripe, is_busy=1))
+        self._radio.send(Summary(sender, stripe, is_busy=1), (sender,))
         return False

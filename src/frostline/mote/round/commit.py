@@ -10,7 +10,6 @@ from math import sqrt
 from frostline.formats.frames import Coded, Decision, Message, Phase, RankReport, Reject, SubtreeReport, Vote
 from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.events import DropReason
-from frostline.mote.link.transceiver import COALESCE_S
 from frostline.mote.round.aggregate import VoteCount, add_votes, is_within
 from frostline.mote.round.collect import Collector
 from frostline.mote.round.participant import Participant
@@ -25,6 +24,8 @@ from frostline.mote.time.timers import STEP_S, Action
 STALLED_S = 60 * STEP_S
 _NO_ROOM_S = 5 * STEP_S  # until a batch that did not fit in RAM is tried again
 _CROSSING_S = 2 * STEP_S  # for each mote across the basin, since a batch is repaired at every hop
+
+_SLEEPY_CROSSING = 2  # times as long, where each hop must wait for its peer to wake
 
 
 class Disseminating(RoundPhase):
@@ -62,6 +63,8 @@ class Disseminating(RoundPhase):
         for number in ranges.own_batches:
             self._timers.after((number + 1) * slot_steps * STEP_S, partial(self._launch, collector, number))
         crossing_s = max(crossing_s, _CROSSING_S * sqrt(self._participant.config.deployed))
+        if self._tree.radio.is_addressed:
+            crossing_s *= _SLEEPY_CROSSING
         wait_s = (
             self.assignment.batches * slot_steps * STEP_S + max(STALLED_S, crossing_s) + self._tree.fade_s
         )
@@ -110,7 +113,9 @@ class Disseminating(RoundPhase):
         self._is_finished = True
         for child in self._tree.yet_to_vote():
             if self._ranges.branches[child].motes == 1:
-                self._tree.probe(child, COALESCE_S)  # a leaf votes just once unless it is asked again
+                self._tree.probe(
+                    child, self._tree.radio.coalesce_s
+                )  # a leaf votes just once unless it is asked again
         self._on_finished()
 
     # Peers
@@ -189,7 +194,7 @@ class Ended(RoundPhase):
         children = [mote for mote, _ in self._tree.living_children()]
         if not children:
             return
-        if ranges and self.decision.follows_votes:
+        if ranges and self.decision.follows_votes and not self._tree.radio.is_addressed:
             children = [child for child in children if ranges.concerns(child, self.decision)]
         broadcast.start(self._decision_for, children, children)
 

@@ -28,6 +28,7 @@ from frostline.formats.frames import (
     pack_inner,
     unpack_inner,
 )
+from frostline.mote.link.layer import EVERYONE
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.time.timers import STEP_S, Timers
 
@@ -69,15 +70,24 @@ class Router:
         if route := self.routes.get(peer):
             _forward(self._radio, route.helpers[0], self._wrap(message, peer, route.helpers, 0))
         else:
-            self._radio.send(message)
+            self._radio.send(message, (peer,))
+
+    def is_overheard_by(self, peer: int) -> bool:
+        """Whether that peer also hears what this mote says to others."""
+        return not self._radio.is_addressed and peer not in self.routes
+
+    def send_codeword(self, coded: Coded, peer: int) -> None:
+        """It has no room for a route, so it goes to the nearest helper, which has the trail."""
+        route = self.routes.get(peer)
+        self._radio.send(coded, (route.helpers[0] if route else peer,))
 
     def send_all(self, message_for: MessageFor, peers: Sequence[int]) -> None:
         """Those that are in direct reach share a frame. With no peers, it is sent to be overheard."""
-        direct = [peer for peer in peers if peer not in self.routes]
-        if direct or not peers:
-            self._radio.send(message_for(direct))
+        together = list(filter(self.is_overheard_by, peers))
+        if together or not (peers or self._radio.is_addressed):
+            self._radio.send(message_for(together), together)
         for peer in peers:
-            if peer in self.routes:
+            if peer not in together:
                 self.send(message_for([peer]), peer)
 
     def ask(self, message_for: MessageFor, peers: Sequence[int]) -> None:
@@ -85,7 +95,8 @@ class Router:
         in_reach = []
         for peer in peers:
             asked = self._unanswered.get(peer, 0)
-            self._unanswered[peer] = asked + 1
+            if self._radio.layer.is_silent(peer):
+                self._unanswered[peer] = asked + 1
             searches = asked - self._radio.neighbours.tries_before_search(peer)
             if searches < 0:
                 in_reach.append(peer)
@@ -125,6 +136,7 @@ class Trail:
 
     until_s: float
     done: int  # the batches that whoever asked does not need
+    back: int  # the neighbour from which the request came
     frames_left: int = _TRAIL_FRAMES
 
 
@@ -153,7 +165,7 @@ class DetourHelper:
             return Arrival(route[0], tuple(reversed(behind[1:])), message)
         if mote == ahead[0] and self._radio.budget.bulk_left():
             self._seen.append((route[0], detour.number))
-            self._lay_trail(ahead[1], len(ahead) > 2, inner)
+            self._lay_trail(sender, ahead[1], len(ahead) > 2, inner)
             _forward(self._radio, ahead[1], detour)
         elif mote not in route and self._can_extend(sender, detour):
             self._seen.append((route[0], detour.number))
@@ -185,14 +197,14 @@ class DetourHelper:
 
     # Codewords
 
-    def _lay_trail(self, next_hop: int, is_helper: bool, inner: bytes) -> None:
+    def _lay_trail(self, sender: int, next_hop: int, is_helper: bool, inner: bytes) -> None:
         request = unpack_inner(inner)
         if not isinstance(request, RankReport):
             return
         now_s = self._timers.now_s
         other = self._trails.pop((next_hop, is_helper), None)
         done = request.done & other.done if other and now_s < other.until_s else request.done
-        self._trails[next_hop, is_helper] = Trail(now_s + _TRAIL_S, done)
+        self._trails[next_hop, is_helper] = Trail(now_s + _TRAIL_S, done, sender)
         if len(self._trails) > _TRAILS_MAX:
             del self._trails[next(iter(self._trails))]
 
@@ -208,17 +220,17 @@ class DetourHelper:
             trail = self._trails[sender, coded.is_repeated]
             trail.frames_left -= 1
             trail.until_s = max(trail.until_s, self._timers.now_s + _BURST_GAP_S)
-            self._radio.send(coded._replace(is_repeated=True))
+            self._radio.send(coded._replace(is_repeated=True), (trail.back,))
 
 
 def _forward(radio: Transceiver, next_hop: int, detour: Detour) -> None:
     """No hop acknowledges, so a poor one gets several copies."""
     loss = min(max(1 - radio.neighbours[next_hop].prr_out, 0.01), 0.9)
     for _ in range(min(ceil(log(_HOP_LOSS_MAX) / log(loss)), _COPIES_MAX)):
-        _send_if_it_fits(radio, detour)
+        _send_if_it_fits(radio, detour, (next_hop,))
 
 
-def _send_if_it_fits(radio: Transceiver, detour: Detour) -> None:
+def _send_if_it_fits(radio: Transceiver, detour: Detour, to: Sequence[int] = EVERYONE) -> None:
     """The longest messages do not, on the longest routes among the largest ids."""
     if len(detour.body) <= DETOUR_BYTES:
-        radio.send(detour)
+        radio.send(detour, to)

@@ -177,6 +177,7 @@ class RootElection:
             self._timers.cancel(action)
         self._is_forced = False
         self._declined = None
+        self._radio.layer.enter_round()
         neighbours = self._radio.neighbours
         neighbours.refresh()
         expected = neighbours.usable() if self._expected is None else self._expected | self._newcomers
@@ -217,6 +218,7 @@ class RootElection:
     def _after_abort(self, ended: Round, decision: Decision) -> None:
         self._last = decision
         wait_s = min(max(decision.due_ticks * TICK_S, self._rate_limit.wait_s()), ROUND_LIMIT_S)
+        wait_s = self._radio.layer.expect_round(wait_s)
         self._back_off(wait_s + _GRACE_S)
         if ended.tree.parent is None:
             self._timers.after(wait_s, self._take_turn)
@@ -225,6 +227,7 @@ class RootElection:
         self._last = decision
         left_ticks = decision.due_ticks - decision.took_ticks
         due_in_s = min(max(left_ticks * TICK_S, 60, self._rate_limit.wait_s()), ROUND_LIMIT_S)
+        due_in_s = self._radio.layer.expect_round(due_in_s)
         self._due_s = self._clock.monotonic_s + due_in_s
         self._quiet_until_s = self._due_s if decision.starved >= STARVED_AT_A_NECK else 0.0
         self._back_off(due_in_s + _GRACE_S)
@@ -280,6 +283,8 @@ class RootElection:
     def on_reply(self, sender: int, reply: RoundReply) -> None:
         if not self.queries.take_reply(reply) or not reply.due_in_s or self._is_busy:
             return
+        if _RETRY_S < reply.due_in_s <= ROUND_LIMIT_S:
+            self._radio.layer.expect_round(reply.due_in_s + _ASKING_S)
         if self._is_forced and reply.due_in_s > _RETRY_S:
             return
         if self._timers.is_set(self._start_unnamed):

@@ -22,7 +22,7 @@ from frostline.mote.round.reporting import Collecting
 from frostline.mote.round.root import Root, SealRule
 from frostline.mote.round.round import Round
 from frostline.mote.round.tree import Tree
-from frostline.mote.round.tree_builder import TreeBuilder
+from frostline.mote.round.tree_builder import Inviter, TreeBuilder
 from frostline.mote.seal_bound import usual_slack
 from frostline.mote.source import Source
 from frostline.mote.storage.store import Store
@@ -58,7 +58,9 @@ class RoundFactory(NamedTuple):
         return Round(
             participant=participant,
             tree=tree,
-            builder=TreeBuilder(tree, cost, beacon, expected, is_cut_off),
+            builder=(Inviter if self.radio.is_addressed else TreeBuilder)(
+                tree, cost, beacon, expected, is_cut_off
+            ),
             seeking=SeekingParent(tree, clock, self.rng, load, self.store.is_first_boot),
             collecting=Collecting(participant, tree, Collector(self.store, self.shape.readings), cost),
             seal_rule=rule,

@@ -65,9 +65,13 @@ class SeekingParent(RoundPhase):
 
     def _consider(self, candidate: int) -> None:
         wait_s = self._radio.neighbours.link_cost(candidate) * HOP_S
+        delay_s = min(wait_s, LINK_WAIT_MAX_S)
+        if self._radio.is_addressed:  # the sender has served that much
+            wait_s -= delay_s
+            delay_s = 0.0
         self._candidates[candidate] = self._timers.now_s + wait_s
         if self._asking is None:
-            self._timers.within(min(wait_s, LINK_WAIT_MAX_S), self._choose)
+            self._timers.within(delay_s, self._choose)
 
     def _choose(self) -> None:
         self._choices += 1
@@ -78,7 +82,7 @@ class SeekingParent(RoundPhase):
             self._asking = best = min(self._candidates, key=self._candidates.__getitem__)
             self._tree.join_nonce = self._nonces.setdefault(best, self._fresh_nonce())
             self._tries = 0
-            policy = self._radio.neighbours.retry_policy(best).short()
+            policy = self._tree.link_policy(best).short()
             self._retransmitter.start(self._ask, policy, self._try_another)
         else:
             self._timers.after(OPEN_S, self._choose)  # unless another beacon comes first
@@ -104,10 +108,12 @@ class SeekingParent(RoundPhase):
         )
         self._tries += 1
         self._asked_s.append(self._clock.monotonic_s)
-        self._radio.send(join)
+        self._radio.send(join, (self._asking,))
 
     def time_answer(self, join_nonce: int, attempt: int) -> None:
         """Measure a round trip, even by an answer that came too late to be of use. Those tell the most."""
+        if self._radio.is_addressed:  # the wait for a neighbour to wake is allowed for apart
+            return
         if join_nonce in self._nonces.values() and attempt < len(self._asked_s):
             waited_s = self._clock.monotonic_s - self._asked_s[attempt]
             if waited_s < _ROUND_TRIP_MAX_S:

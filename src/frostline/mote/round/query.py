@@ -11,6 +11,7 @@ from frostline.mote.time.timers import STEP_S, Timers
 
 _ASKING_STEPS = 3
 _FRESH_S = 60  # a reply later than this may be a replay
+_ASKED_MAX = 3  # neighbours, where each must be asked by itself
 _QUERIES_MAX = 8  # that await a reply
 
 
@@ -29,6 +30,9 @@ class RoundQueries:
     def ask(self) -> None:
         self._nonce = self._rng.getrandbits(28)
         self._asked_s = self._timers.now_s
+        if self._radio.is_addressed:
+            self._radio.send(RoundQuery(self._nonce), self._radio.neighbours.best(_ASKED_MAX))
+            return
         tries = self._radio.neighbours.tries_to_reach_any()
         policy = RetryPolicy(tries, STEP_S * _ASKING_STEPS / tries)
         self._retransmitter.start(self._send_query, policy, self._retransmitter.stop)
@@ -41,6 +45,8 @@ class RoundQueries:
         is_fresh = reply.nonce == self._nonce and self._timers.now_s - self._asked_s <= _FRESH_S
         if is_fresh:
             self._retransmitter.stop()
+            for mote in self._radio.neighbours.table:
+                self._radio.layer.cancel(RoundQuery, mote)
         return is_fresh
 
     def answer(self, sender: int, query: RoundQuery, due_in_s: Callable[[], int]) -> None:
@@ -48,10 +54,11 @@ class RoundQueries:
         if len(self._unanswered) < _QUERIES_MAX:
             self._unanswered[sender] = query
             self._due_in_s = due_in_s
-            self._timers.within(self._rng.uniform(0, STEP_S / 2), self._send_replies)
+            delay_s = 0 if self._radio.is_addressed else self._rng.uniform(0, STEP_S / 2)
+            self._timers.within(delay_s, self._send_replies)
 
     def _send_replies(self) -> None:
         if due_in_s := self._due_in_s():
-            for query in self._unanswered.values():
-                self._radio.send(RoundReply(query.nonce, due_in_s))
+            for sender, query in self._unanswered.items():
+                self._radio.send(RoundReply(query.nonce, due_in_s), (sender,))
         self._unanswered.clear()

@@ -45,7 +45,13 @@ class IndexRanges:
         router = self._tree.router
         is_leaf = len(self.branches) == 1 and self._tree.parent is not None
         return Peers(
-            self.branches, is_leaf, self._tree.probe, self._tree.answered, router.send, router.routes
+            self.branches,
+            is_leaf,
+            self._tree.probe,
+            self._tree.answered,
+            router.send,
+            router.send_codeword,
+            router.routes,
         )
 
     def assignment_for(self, children: list[int]) -> Assignment:

@@ -69,6 +69,8 @@ class RelayCost:
 
     def log_load(self) -> int:
         """The load that one mote would need to be as costly as this whole neighbourhood."""
+        if self._radio.is_addressed:  # no neighbour pays to hear what is not for it
+            return self._load
         links = self._radio.neighbours.table.values()
         loads = [
             (self._load, 1.0),

@@ -11,7 +11,6 @@ from frostline.formats.frames import Coded, Fragment, FragmentRequest, Phase, Su
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import HOUR_S
 from frostline.mote.events import DropReason
-from frostline.mote.link.transceiver import COALESCE_S
 from frostline.mote.round.aggregate import add_reports, is_plausible, without_sums
 from frostline.mote.round.collect import Collector
 from frostline.mote.round.participant import Participant, Role
@@ -158,4 +157,4 @@ class Reported(RoundPhase):
 
 def _acknowledge(tree: Tree, child: int, report: SubtreeReport) -> None:
     tree.answered(child)
-    tree.ack(Phase.REPORT, child, 0 if report.motes > 1 else COALESCE_S)
+    tree.ack(Phase.REPORT, child, 0 if report.motes > 1 else tree.radio.coalesce_s)

@@ -16,7 +16,8 @@ from typing import Any
 
 from frostline.formats import frames
 from frostline.formats.frames import Ack, Assignment, Decision, Outcome, Phase, Reject, SubtreeReport
-from frostline.formats.survey import HOUR_S
+from frostline.formats.reading import TICK_S
+from frostline.formats.survey import HOUR_S, MOTES_MAX
 from frostline.mote.disseminate.base import Disseminator, Peers
 from frostline.mote.events import DropReason, LeaveReason, RoundJoined, RoundLeft, Telemetry
 from frostline.mote.round.commit import STALLED_S, Disseminating, Ended, passed_for
@@ -123,6 +124,7 @@ class Round:
         if self.state is not RoundState.COLLECTING or self._builder.is_open or self.tree.unreported():
             return
         self.report = report = self._collecting.aggregate()
+        self.tree.radio.layer.note_subtree(report.motes if self.tree.parent is not None else MOTES_MAX)
         reported = Reported(self.tree, self._convergecast, self._collecting.collector, report)
         self._enter(RoundTrigger.CHILDREN_REPORTED, reported)
         if self.tree.parent is not None:
@@ -178,6 +180,7 @@ class Round:
     def _end(self, trigger: RoundTrigger, decision: Decision, forwarded_passed: bool) -> None:
         if self.ranges:
             decision = self.ranges.with_sound_next_root(decision)
+        decision = self._leave_link(decision)
         self._phase.stop()
         self._convergecast.stop()
         self._builder.stop()
@@ -192,6 +195,20 @@ class Round:
             self.participant.take_decision(decision, passed.own)
         finally:
             self._on_end(self, ended.decision)
+
+    def _leave_link(self, decision: Decision) -> Decision:
+        """Tell the link layer. A root fits the next round to the times that suit that layer."""
+        layer = self.tree.radio.layer
+        children = [mote for mote, _ in self.tree.living_children()]
+        if decision.outcome == Outcome.PARENT_LOST:
+            layer.leave_round(None, children, has_sealed=False)
+            return decision
+        source = self.tree.radio.mote if self.tree.parent is None else self.tree.parent
+        layer.leave_round(source, children, decision.outcome == Outcome.SEALED)
+        if self.tree.parent is not None:
+            return decision
+        wait_s = layer.period_s((decision.due_ticks - decision.took_ticks) * TICK_S)
+        return decision._replace(due_ticks=decision.took_ticks + round(wait_s / TICK_S))
 
     def abandon(self) -> None:
         """The mote goes over to another round, and says no more in this one."""
@@ -291,7 +308,7 @@ class Round:
             if is_first:
                 self._disseminate(own, report)
             # Passing the assignment on shows that it came. A leaf with no batch of its own holds nobody up.
-            is_overheard = is_first and sender not in self.tree.router.routes
+            is_overheard = is_first and self.tree.router.is_overheard_by(sender)
             must_ack = not is_overheard if report.motes > 1 else report.batches > 0
             if must_ack:
                 self.tree.router.send(Ack(Phase.ASSIGNMENT), sender)
@@ -316,7 +333,11 @@ class Round:
             self._broadcast.confirm(sender)
         forwarded_passed = passed_for(self.tree.join_nonce, decision)
         if sender == self.tree.parent and forwarded_passed is not None:
-            if self.has_ended or not self.tree.living_children() or sender in self.tree.router.routes:
+            if (
+                self.has_ended
+                or not self.tree.living_children()
+                or not self.tree.router.is_overheard_by(sender)
+            ):
                 self.tree.router.send(Ack(Phase.DECISION), sender)
             if not self.has_ended:
                 self._decide(decision, forwarded_passed)

@@ -8,7 +8,6 @@ from functools import partial
 from frostline.formats.frames import Message, Phase, SubtreeReport, Vote
 from frostline.mote.events import DropReason, LeaveReason
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
-from frostline.mote.link.transceiver import COALESCE_S
 from frostline.mote.round.detour import MessageFor
 from frostline.mote.round.tree import Tree
 
@@ -24,7 +23,7 @@ class Convergecast:
         self._phase = Phase.REPORT  # of the message that it sent last
 
     def send_report(self, report: SubtreeReport) -> None:
-        self._start(Phase.REPORT, report, COALESCE_S if report.motes == 1 else 0)
+        self._start(Phase.REPORT, report, self._tree.radio.coalesce_s if report.motes == 1 else 0)
 
     def send_vote(self, vote: Vote, is_leaf: bool) -> None:
         assert self._tree.parent is not None

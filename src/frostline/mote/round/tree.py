@@ -131,7 +131,7 @@ class Tree:
 
     def forget_acks(self, phase: Phase) -> None:
         """The children will overhear a message that says as much, unless some are out of reach."""
-        if not self.router.routes:
+        if not self.router.routes and not self.radio.is_addressed:
             self._acks.pop(phase, None)
 
     def _send_acks(self) -> None:
@@ -161,9 +161,13 @@ class Tree:
         """How much longer than usual a silence may last, in the round's time."""
         return _FADE_S / self.timers.timeout_scale if self.is_fading else 0.0
 
+    def link_policy(self, mote: int) -> RetryPolicy:
+        """How long to keep trying a link that is not thought to fade."""
+        return self.radio.paced(self.radio.neighbours.retry_policy(mote), mote, self.timers.timeout_scale)
+
     def retry_policy(self, peer: int) -> RetryPolicy:
         """A fade is waited out, unless it only cuts off a few motes that hold up nobody else."""
-        policy = self.radio.neighbours.retry_policy(peer)
+        policy = self.link_policy(peer)
         report = self.children[peer].report if peer in self.children else None
         is_needed = report is None or report.batches > 0 or report.motes > self._slack
         return policy.outlasting(self.fade_s) if self.is_fading and is_needed else policy
@@ -191,7 +195,7 @@ class Tree:
 
     def _probe_policy(self, peer: int) -> RetryPolicy:
         if self._doubts_parent and peer == self.parent:
-            return self.radio.neighbours.retry_policy(peer).short()
+            return self.link_policy(peer).short()
         return self.retry_policy(peer)
 
     def _send_probes(self) -> None:

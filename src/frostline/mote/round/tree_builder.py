@@ -26,6 +26,10 @@ _REPEATS_WHEN_CUT_OFF = 6  # with the first beacon, 99% cross a link that delive
 # Children may join for this long. It adds to a round once, not at every hop, so it can be generous.
 OPEN_S = _FIRST_REPEAT_S + _REPEATS_MAX * _REPEAT_S + LINK_WAIT_MAX_S
 
+_INVITER_COST = 2.0  # times the relay cost, as if a usual number of neighbours were outside the tree
+_INVITATIONS_AGAIN = 2  # to a neighbour that the last tree reached over this link
+_LAST_JOIN_S = 4 * STEP_S  # for a Join that was lost at first
+
 
 class TreeBuilder:
     """A mote as a parent. It repeats its beacon until it has heard the `expected` neighbours in the round."""
@@ -47,6 +51,7 @@ class TreeBuilder:
         self._began_s = tree.timers.now_s
         self._earliest_s = 0.0  # for its beacon
         self._cost_s = 0.0
+        self._due_s: dict[int, float] = {}  # by neighbour, for an Inviter
         self._penalty_s = 0.0
 
     @property
@@ -89,7 +94,9 @@ class TreeBuilder:
         if not outside and not self._repeats_min and self._expected <= self._in_round:
             self._close()
             return
-        wait_s = self._cost_s * (1 + _DOUBLING_NEIGHBOURS / max(outside, 0.5)) + self._penalty_s
+        self._wait(self._cost_s * (1 + _DOUBLING_NEIGHBOURS / max(outside, 0.5)) + self._penalty_s)
+
+    def _wait(self, wait_s: float) -> None:
         left_s = self._earliest_s + min(wait_s, _RELAY_WAIT_MAX_S) - self._timers.now_s
         if left_s > HOP_S / 20:
             self._timers.after(left_s, self._await_turn)
@@ -124,8 +131,51 @@ class TreeBuilder:
         is_child = sender in self._tree.children
         may_join = (self.is_open or is_child) and join.join_nonce < JOIN_NONCES
         if link and self.is_open and not is_child and radio.neighbours.is_mistaken(sender):
-            radio.send(Reject(sender, percent(link.prr_in)))
+            radio.send(Reject(sender, percent(link.prr_in)), (sender,))
         elif may_join and self._tree.adopt(sender, join.join_nonce):
-            self._tree.ack(Phase.JOIN, sender, ANSWER_S, join.attempt & 0x7F)
+            self._tree.ack(Phase.JOIN, sender, 0 if radio.is_addressed else ANSWER_S, join.attempt & 0x7F)
         else:
-            radio.send(Reject(sender))
+            radio.send(Reject(sender), (sender,))
+
+
+class Inviter(TreeBuilder):
+    """A mote as a parent, on a link layer that sends to one neighbour at a time.
+
+    It sends its beacon to each neighbour that may be outside the tree, after the wait for their link. So the
+    neighbour can take the first beacon that comes, and join in the same exchange of frames.
+    """
+
+    def _await_turn(self) -> None:
+        self._wait(self._cost_s * _INVITER_COST + self._penalty_s)
+
+    def _send_first_beacon(self) -> None:
+        neighbours = self._radio.neighbours
+        now_s = self._timers.now_s
+        self._due_s = {
+            mote: now_s + min(neighbours.link_cost(mote) * HOP_S, LINK_WAIT_MAX_S)
+            for mote in sorted(self._expected.union(neighbours.worth_calling()))
+        }
+        self._repeat()
+
+    def note_in_round(self, mote: int) -> None:
+        super().note_in_round(mote)
+        self._radio.layer.cancel(TreeBeacon, mote)
+
+    def _repeat(self) -> None:
+        now_s = self._timers.now_s
+        self._due_s = {mote: at_s for mote, at_s in self._due_s.items() if mote not in self._in_round}
+        if due := [mote for mote, at_s in self._due_s.items() if at_s < now_s + HOP_S / 20]:
+            self._radio.send(self._beacon, due)
+            for mote in due:
+                del self._due_s[mote]
+        if self._due_s or self._radio.layer.is_sending(TreeBeacon):
+            self._timers.after(min([now_s + _REPEAT_S, *self._due_s.values()]) - now_s, self._repeat)
+        elif (missed := self._missed()) and self._repeats < _INVITATIONS_AGAIN:
+            self._repeats += 1
+            self._due_s = dict.fromkeys(missed, now_s)
+            self._repeat()
+        else:
+            self._timers.after(_LAST_JOIN_S, self._close)
+
+    def _missed(self) -> list[int]:
+        return sorted(filter(self._radio.layer.is_silent, self._expected - self._in_round))

@@ -1,0 +1,97 @@
+"""The header frame of the rendezvous link layer (docs/link-layer.md). docs/formats.md has the bytes.
+
+Its MAC binds the sender and the receiver, so that neither costs any bytes.
+"""
+
+from typing import Final
+
+from frostline.formats.frames import MAC_BYTES
+from frostline.formats.survey import MOTES_MAX, mac
+
+ANYONE: Final = MOTES_MAX  # as a receiver
+PROBE_FRAME: Final = b"\x1f"  # it says nothing, and is only counted
+HEADER_BYTES: Final = 6 + MAC_BYTES
+TRAIN_BYTES: Final = 3  # more, if it announces a train
+PRR_STEPS: Final = 15
+
+_KIND: Final = 0x20  # the first byte of no message has these top three bits
+_KIND_MASK: Final = 0xE0
+_MORE: Final = 0x10
+_WANTS_PROBES: Final = 0x08
+_TRAIN: Final = 0x04
+
+
+class LinkHeader:
+    """It opens a turn of an exchange. It carries short frames, and announces a *train* of longer ones."""
+
+    def __init__(self) -> None:
+        self.turn = 0  # 0 for the call, and then 1, 2, 3, 1, 2 and so on
+        self.repeats = 0  # how often it has been sent before, up to 3
+        self.more = False  # another turn should follow, even if this one is empty
+        self.wants_probes = False
+        self.stamp = 0  # the sender's mesh time at the end of this frame, in 22 bits
+        self.error_bits = 0  # how long a number its error may be, in ticks
+        self.knows_rate = False
+        self.level = 0  # of its sampling
+        self.prr_in = 0  # the links from and to the receiver, out of PRR_STEPS; 0 if unknown
+        self.prr_out = 0
+        self.train_frames = 0
+        self.train_ticks = 0
+        self.inner: list[bytes] = []
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.inner or self.train_frames or self.more or self.wants_probes)
+
+    @property
+    def size(self) -> int:
+        inner = sum([len(frame) + 1 for frame in self.inner])
+        return HEADER_BYTES + (TRAIN_BYTES if self.train_frames else 0) + inner
+
+    def pack(self, mesh_key: bytes, sender: int, receiver: int) -> bytes:
+        flags = (_MORE if self.more else 0) | (_WANTS_PROBES if self.wants_probes else 0)
+        fields = _KIND | flags | (_TRAIN if self.train_frames else 0) | self.turn
+        fields = (fields << 22 | self.stamp) << 2 | self.repeats
+        fields = ((fields << 4 | self.error_bits) << 1 | int(self.knows_rate)) << 3 | self.level
+        body = ((fields << 4 | self.prr_in) << 4 | self.prr_out).to_bytes(6)
+        if self.train_frames:
+            body += (self.train_frames << 16 | self.train_ticks).to_bytes(TRAIN_BYTES)
+        for frame in self.inner:
+            body += len(frame).to_bytes(1) + frame
+        return body + _mac(mesh_key, sender, receiver, body)
+
+
+def is_header(frame: bytes) -> bool:
+    return len(frame) >= HEADER_BYTES and frame[0] & _KIND_MASK == _KIND
+
+
+def open_header(mesh_key: bytes, sender: int, receiver: int, frame: bytes) -> LinkHeader | None:
+    """None unless the frame is an authentic header for that receiver."""
+    body = frame[:-MAC_BYTES]
+    if not is_header(frame) or _mac(mesh_key, sender, receiver, body) != frame[-MAC_BYTES:]:
+        return None
+    header = LinkHeader()
+    header.turn = body[0] & 3
+    header.more = body[0] & _MORE != 0
+    header.wants_probes = body[0] & _WANTS_PROBES != 0
+    header.stamp = body[1] << 14 | body[2] << 6 | body[3] >> 2
+    header.repeats = body[3] & 3
+    header.error_bits = body[4] >> 4
+    header.knows_rate = body[4] & 8 != 0
+    header.level = body[4] & 7
+    header.prr_in = body[5] >> 4
+    header.prr_out = body[5] & 15
+    at = 6
+    if body[0] & _TRAIN and len(body) >= at + TRAIN_BYTES:
+        header.train_frames = body[at]
+        header.train_ticks = body[at + 1] << 8 | body[at + 2]
+        at += TRAIN_BYTES
+    while at < len(body):
+        end = at + 1 + body[at]
+        header.inner.append(body[at + 1 : end])
+        at = end
+    return header
+
+
+def _mac(mesh_key: bytes, sender: int, receiver: int, body: bytes) -> bytes:
+    return mac(mesh_key, b"link", (sender << 24 | receiver).to_bytes(6) + body, MAC_BYTES)

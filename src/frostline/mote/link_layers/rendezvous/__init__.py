@@ -1,0 +1,1 @@
+"""The default link layer for a radio that sleeps. docs/link-layer.md describes it."""

@@ -1,0 +1,84 @@
+"""What a mote knows of reaching one neighbour, and the frames that wait for it."""
+
+from typing import Final
+
+from frostline.formats.frames import Join, Probe, RankReport, RoundQuery
+from frostline.mote.link.orders import FOREVER
+from frostline.mote.link_layers.rendezvous.schedule import STANDBY, Slot
+
+INNER_BYTES: Final = 56  # of short frames in one header, which is repeated whole if it is lost
+TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second
+SHORT_MAX: Final = 6
+_SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
+
+
+class Contact:
+    """Times are ticks of this mote's clock."""
+
+    def __init__(self, mote: int) -> None:
+        self.mote = mote
+        self.slot = Slot(mote)
+        # From its last header, if that still holds
+        self.heard_at = -FOREVER
+        self.offset = 0.0  # how far its mesh time is ahead
+        self.knows_rate = True
+        self.is_lost = False
+        self.level = STANDBY  # as it said, or as this mote guesses
+        self.is_in_round = False  # so that it keeps to that level
+        # Calling it
+        self.short: list[tuple[type, bytes]] = []
+        self.long: list[tuple[type, bytes]] = []
+        self.wants_call = False  # even with nothing to say, to compare times and links
+        self.not_before = -FOREVER
+        self.attempts = 0  # unanswered, for the frames that wait now
+        self.failures = 0  # times in a row that all attempts went unanswered
+        # The next attempt
+        self.is_planned = False
+        self.channel = 0
+        self.call_from = 0
+        self.call_until = 0
+
+    @property
+    def has_frames(self) -> bool:
+        return bool(self.short or self.long)
+
+    def add(self, kind: type, frame: bytes) -> None:
+        entry = kind, frame
+        if len(frame) >= INNER_BYTES:
+            if entry not in self.long:
+                self.long.append(entry)
+        elif entry not in self.short:
+            if kind in _SUPERSEDED:
+                self.discard(kind)
+            self.short = [*self.short, entry][-SHORT_MAX:]
+
+    def holds(self, kind: type) -> bool:
+        return any(other is kind for other, _ in self.short)
+
+    def discard(self, kind: type) -> None:
+        self.short = [entry for entry in self.short if entry[0] is not kind]
+
+    def take_train(self) -> list[bytes]:
+        train = [frame for _, frame in self.long[:TRAIN_FRAMES]]
+        del self.long[:TRAIN_FRAMES]
+        return train
+
+    def next_inner(self) -> list[bytes]:
+        """Short frames ask about the long ones before them, so they never overtake those."""
+        inner: list[bytes] = []
+        room = 0 if self.long else INNER_BYTES
+        for _, frame in self.short:
+            room -= len(frame) + 1
+            if room < 0:
+                break
+            inner.append(frame)
+        return inner
+
+    def confirm(self, inner: list[bytes]) -> None:
+        self.short = [entry for entry in self.short if entry[1] not in inner]
+
+    def forget_time(self) -> None:
+        """From now on it is taken to have this mote's mesh time."""
+        self.heard_at = -FOREVER
+        self.offset = 0.0
+        self.is_lost = False

@@ -1,0 +1,272 @@
+"""An *exchange*: two motes take turns on one channel until neither has more to say.
+
+The caller sends a tone across the instant of the callee's sample, and then a header. If that instant is
+uncertain it *strobes*, as in X-MAC: it sends tones and headers by turns, and listens for an answer between.
+Each turn is a header, which acknowledges the turn before, and perhaps a train of long frames. Only the caller
+repeats a header unasked, so the two never talk over each other for long. A train is never repeated, since the
+protocol above asks for what it lacks.
+"""
+
+from collections.abc import Generator
+from typing import Final
+
+from frostline.formats.cc2420 import BYTE_S, DRONE_CHANNEL, OVERHEAD_BYTES, TICKS_PER_S, TURN_S
+from frostline.formats.link_header import (
+    HEADER_BYTES,
+    PROBE_FRAME,
+    PRR_STEPS,
+    LinkHeader,
+    is_header,
+    open_header,
+)
+from frostline.formats.survey import FRAME_BYTES
+from frostline.mote.link.estimator import LinkEstimator
+from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
+from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, Listen, Order, Result, Send, air_ticks, ticks
+from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact
+from frostline.mote.link_layers.rendezvous.mesh_time import LOST_BITS, MeshTime, signed
+from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD
+
+Heard = Generator[Order, Result, LinkHeader | None]
+
+DRONE_DUE: Final = STANDBY_PERIOD + ticks(0.1)  # after a sample of the drone's channel, another is due
+_DRONE_OVERDUE: Final = DRONE_DUE + ticks(0.1)  # and by now no more turns may begin
+
+_TONE_MIN = ticks(5e-3)  # between two headers of a strobe; a sample that falls in a pause is missed
+_TONE_MAX: Final = ticks(40e-3)
+_TONES: Final = 10  # in one strobe, within those bounds
+_HEADER_MAX: Final = air_ticks(HEADER_BYTES + INNER_BYTES + 3)
+_EMPTY_REPLY: Final = air_ticks(HEADER_BYTES) + 2  # the wait before a header is first repeated
+_TRAIN_QUIET: Final = 2 * air_ticks(FRAME_BYTES) + 2  # a train whose header was lost has probably ended
+_TRAIN_MAX: Final = TRAIN_FRAMES * air_ticks(FRAME_BYTES)
+_PATIENCE: Final = _TRAIN_QUIET + _HEADER_MAX  # of a callee that awaits the next turn
+_CALL_REPEATS: Final = 2
+_TURN_REPEATS: Final = 5
+_STRANGE_FRAMES_MAX: Final = 2  # of other motes, before the channel is given up as busy
+_PROBES: Final = 8
+_KNOWN_FRAMES: Final = 20  # a link with less evidence is probed
+_RECOVERY: Final = 0.1  # so is one that has fallen this far below its best
+
+
+class Exchanger(DutyCycled):
+    """The turns of an exchange, and what each header tells of the neighbour's time and link."""
+
+    is_addressed = True
+    overhears = False
+
+    def __init__(self, context: LinkContext) -> None:
+        super().__init__(context)
+        self.time = MeshTime()
+        self.level = STANDBY
+        self.drone_sampled_at = -FOREVER
+        self.was_busy = False  # something else was on the channel during the last wait for a header
+        self._mote = context.config.mote
+        self._mesh_key = context.config.mesh_key
+        self._neighbours = context.neighbours
+
+    def wants_time_of(self, peer: Contact, header: LinkHeader) -> bool:
+        return False
+
+    def take_time_of(self, peer: Contact, header: LinkHeader) -> None:
+        raise NotImplementedError
+
+    def may_go_on(self, channel: int) -> bool:
+        if channel == DRONE_CHANNEL:
+            self.drone_sampled_at = self.now
+        return abs(self.now - self.drone_sampled_at) < _DRONE_OVERDUE and self._budget.frames_left() > 0
+
+    # The caller
+
+    def call(self, peer: Contact, purpose: str) -> Generator[Order, Result, bool]:
+        """Strobe as planned, and hold an exchange if the peer answers. Return whether it did."""
+        channel = peer.channel
+        mine = self._header(peer, 0, [], True)
+        tone = min(max((peer.call_until - self.now) // _TONES, _TONE_MIN), _TONE_MAX)
+        theirs: LinkHeader | None = None
+        self.was_busy = False
+        while 0 < (left := peer.call_until - self.now) <= STANDBY_PERIOD and self.may_go_on(channel):
+            yield self._turn(peer, channel, mine, [], purpose, left if left < 3 * tone // 2 else tone)
+            is_last = self.now >= peer.call_until
+            theirs = yield from self._hear(peer, channel, _EMPTY_REPLY if is_last else SAMPLE_TICKS, purpose)
+            if theirs or self.was_busy:
+                break
+        if not theirs and not self.was_busy:
+            theirs = yield from self._repeat(peer, channel, mine, _CALL_REPEATS, purpose)
+        if not theirs or theirs.turn != 1:
+            return False
+        yield from self._lead(peer, channel, mine, theirs)
+        return True
+
+    def _lead(self, peer: Contact, channel: int, mine: LinkHeader, theirs: LinkHeader) -> Steps:
+        while True:
+            peer.confirm(mine.inner)
+            yield from self._take(peer, channel, theirs)
+            if not self.may_go_on(channel):
+                return
+            train = self._train(peer, theirs.wants_probes)
+            mine = self._header(peer, _after(theirs.turn), train, False)
+            mine.more |= theirs.more
+            if mine.is_empty and theirs.is_empty:
+                return
+            yield self._turn(peer, channel, mine, train, "trains" if train else "turns")
+            if mine.is_empty:
+                return
+            reply = yield from self._hear(peer, channel, _EMPTY_REPLY, "turns")
+            if not reply:
+                reply = yield from self._repeat(peer, channel, mine, _TURN_REPEATS, "turns")
+            if not reply or reply.turn != _after(mine.turn):
+                return
+            theirs = reply
+
+    def _repeat(self, peer: Contact, channel: int, mine: LinkHeader, times: int, purpose: str) -> Heard:
+        for _ in range(times):
+            if not self.may_go_on(channel):
+                break
+            _make_repeat(mine)
+            yield self._turn(peer, channel, mine, [], purpose)
+            theirs = yield from self._hear(peer, channel, _HEADER_MAX, purpose)
+            if theirs:
+                return theirs
+        return None
+
+    # The callee
+
+    def answer(self, peer: Contact, channel: int, call: LinkHeader) -> Steps:
+        """The first answer has no train, since a caller that misses it goes on strobing."""
+        theirs = call
+        owes_probes = call.wants_probes
+        while True:
+            yield from self._take(peer, channel, theirs)
+            if (theirs.turn and theirs.is_empty) or not self.may_go_on(channel):
+                return
+            train: list[bytes] = []
+            if theirs.turn:
+                train = self._train(peer, owes_probes)
+                owes_probes = False
+            mine = self._header(peer, _after(theirs.turn), train, theirs is call)
+            mine.more |= owes_probes or (not theirs.turn and self.wants_time_of(peer, theirs))
+            peer.confirm(mine.inner)  # the caller will repeat itself until it has heard them
+            reply = yield from self._reply(peer, channel, mine, train, theirs)
+            if not reply or reply.turn != _after(mine.turn):
+                return
+            theirs = reply
+
+    def _reply(
+        self, peer: Contact, channel: int, mine: LinkHeader, train: list[bytes], theirs: LinkHeader
+    ) -> Heard:
+        quiet = SAMPLE_TICKS if mine.is_empty and not theirs.more else _PATIENCE
+        for _ in range(_TURN_REPEATS + 1):
+            yield self._turn(peer, channel, mine, train, "trains" if train else "turns")
+            reply = yield from self._hear(peer, channel, quiet, "turns", _TONE_MAX)
+            if not reply or reply.turn != theirs.turn or not self.may_go_on(channel):
+                return reply
+            _make_repeat(mine)
+            train = []
+        return None
+
+    # Sending a turn
+
+    def _train(self, peer: Contact, owes_probes: bool) -> list[bytes]:
+        train = peer.take_train() or ([PROBE_FRAME] * _PROBES if owes_probes else [])
+        return train[: self._budget.bulk_left()]
+
+    def _header(self, peer: Contact, turn: int, train: list[bytes], is_first: bool) -> LinkHeader:
+        header = LinkHeader()
+        header.turn = turn
+        header.inner = peer.next_inner()
+        header.more = bool(peer.long) or len(header.inner) < len(peer.short)
+        if train:
+            header.train_frames = len(train)
+            header.train_ticks = ticks(sum([len(frame) + OVERHEAD_BYTES for frame in train]) * BYTE_S)
+        if link := self._neighbours.table.get(peer.mote):
+            is_measured = link.sent >= _KNOWN_FRAMES / 2
+            header.prr_in = max(round(link.prr_in * PRR_STEPS), 1) if is_measured else 0
+            header.prr_out = round(link.reported * PRR_STEPS)
+            header.wants_probes = is_first and _needs_probes(link)
+        return header
+
+    def _turn(
+        self, peer: Contact, channel: int, header: LinkHeader, train: list[bytes], purpose: str, tone: int = 0
+    ) -> Send:
+        self.stamp(header, tone)
+        return Send(channel, tone, [header.pack(self._mesh_key, self._mote, peer.mote), *train], purpose)
+
+    def stamp(self, header: LinkHeader, delay: float) -> None:
+        """The radio is listening, and will begin this frame so many ticks after it has turned round."""
+        air_s = TURN_S + (header.size + OVERHEAD_BYTES) * BYTE_S
+        ends = self.time.phase_at(self.now) + delay + air_s * TICKS_PER_S
+        header.stamp = round(ends) % (1 << 22)
+        header.error_bits = self.time.error_bits(self.now)
+        header.knows_rate = self.time.knows_rate
+        header.level = self.level
+
+    # Hearing a turn
+
+    def _hear(self, peer: Contact, channel: int, quiet: int, purpose: str, tone: int = 0) -> Heard:
+        """Await the peer's header, which may follow a `tone` or a train whose own header was lost."""
+        strange = 0
+        began = self.now
+        while strange < _STRANGE_FRAMES_MAX and 0 <= self.now - began < _TRAIN_MAX:
+            result = yield Listen(channel, quiet, quiet + tone + air_ticks(FRAME_BYTES), purpose)
+            self.was_busy = result.sensed >= 0
+            if result.sender < 0:
+                break
+            if result.sender != peer.mote:
+                strange += 1
+            elif not is_header(result.frame):
+                self._take_frame(peer, result.frame)
+                quiet = max(quiet, _TRAIN_QUIET)
+            else:
+                return open_header(self._mesh_key, peer.mote, self._mote, result.frame)
+        return None
+
+    def _take(self, peer: Contact, channel: int, header: LinkHeader) -> Steps:
+        """The header has just ended."""
+        self.note_header(peer, header)
+        if header.turn and self.wants_time_of(peer, header):  # a call could be a replay, but no reply can
+            self.take_time_of(peer, header)
+        heard = 0
+        ends = self.now + min(header.train_ticks, _TRAIN_MAX) + 1
+        while heard < header.train_frames and 4 < ends - self.now <= _TRAIN_MAX + 1:
+            result = yield Listen(channel, FOREVER, ends - self.now, "trains")
+            if result.sender < 0:
+                break
+            if result.sender == peer.mote:
+                heard += 1
+                self._take_frame(peer, result.frame)
+        if header.turn and (link := self._neighbours.table.get(peer.mote)):
+            link.note_burst(heard + 1, header.train_frames + header.repeats + 1)
+        for frame in header.inner:
+            self.deliver(peer.mote, frame)
+
+    def _take_frame(self, peer: Contact, frame: bytes) -> None:
+        if frame != PROBE_FRAME:
+            self.deliver(peer.mote, frame)
+
+    def note_header(self, peer: Contact, header: LinkHeader) -> None:
+        peer.heard_at = self.now
+        peer.offset = signed(header.stamp - self.time.phase_at(self.now))
+        peer.knows_rate = header.knows_rate
+        peer.is_lost = header.error_bits == LOST_BITS
+        peer.level = min(header.level, STANDBY)
+        peer.attempts = peer.failures = 0
+        peer.is_planned = False
+        if link := self._neighbours.meet(peer.mote):
+            if header.prr_in:
+                link.take_report(header.prr_in / PRR_STEPS)
+            if header.prr_out and link.sent < _KNOWN_FRAMES / 2:  # it remembers what this mote has forgotten
+                link.note_burst(_KNOWN_FRAMES * header.prr_out / PRR_STEPS, _KNOWN_FRAMES)
+
+
+def _after(turn: int) -> int:
+    return turn % 3 + 1
+
+
+def _make_repeat(header: LinkHeader) -> None:
+    header.repeats = min(header.repeats + 1, 3)
+    header.more |= header.train_frames > 0
+    header.train_frames = header.train_ticks = 0
+
+
+def _needs_probes(link: LinkEstimator) -> bool:
+    return link.sent < _KNOWN_FRAMES or link.prr_in < link.best - _RECOVERY

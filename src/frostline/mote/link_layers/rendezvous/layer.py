@@ -1,0 +1,464 @@
+"""The rendezvous link layer: whom to call and when, how often to sample, and how to find the mesh again.
+
+schedule.py    when each mote samples, in mesh time
+mesh_time.py   that time, and how far it can be trusted
+contact.py     what waits for each neighbour
+exchange.py    the frames of one meeting
+search.py      when to call out to anyone who may be there
+"""
+
+from collections.abc import Sequence
+from math import sqrt
+from typing import Final
+
+from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S, air_s
+from frostline.formats.frames import Coded, is_of_a_round
+from frostline.formats.link_header import ANYONE, LinkHeader, is_header, open_header
+from frostline.mote.link.layer import LinkContext, Steps
+from frostline.mote.link.neighbours import NEIGHBOURS_MAX
+from frostline.mote.link.orders import (
+    FOREVER,
+    SAMPLE_TICKS,
+    TURN_TICKS,
+    WAKE_TICKS,
+    Listen,
+    Order,
+    Sampling,
+    Send,
+    Sleep,
+    air_ticks,
+    ticks,
+)
+from frostline.mote.link_layers.rendezvous import schedule
+from frostline.mote.link_layers.rendezvous.contact import Contact
+from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE, Exchanger
+from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR, CYCLE, LOST_BITS, RATE_ERROR
+from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD, Slot, period_of
+from frostline.mote.link_layers.rendezvous.search import (
+    ANNOUNCEMENT_COPIES,
+    BOOT_PERIOD,
+    SEARCH_COPIES,
+    SEARCH_TONE,
+    Searches,
+)
+
+_LEAD: Final = WAKE_TICKS + SAMPLE_TICKS + TURN_TICKS  # to wake and assess the channel before a call
+_CONTENTION: Final = 24  # ticks of random head start, so that one of two callers senses the other
+_GUARD_MIN: Final = 4
+_GUARD_MAX: Final = ticks(0.3)
+_CALL_QUIET: Final = ticks(8e-3)  # a callee waits out one part of a strobe that it does not sense
+_CALL_WAIT: Final = SEARCH_TONE + ticks(10e-3)
+_OTHERS_MAX: Final = 2  # frames for others, before a mote that has sensed something goes back to sleep
+_ATTEMPTS: Final = 5
+_ATTEMPTS_IF_SILENT: Final = 2
+_SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is called ever more seldom
+_CALL_BACK: Final = ticks(15)  # the answers to a search are spread over so long
+_RATE_CALL: Final = ticks(65)  # after taking a neighbour's time, to measure its rate
+_LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
+_WAIT_MIN_S: Final = 70.0
+_ROOT_DELAY_S: Final = 0.5  # so that its neighbours are sampling already
+LONG_FRAMES_MAX: Final = 160
+
+# Promise 6 limits the radio's time. Each frame of the budget pays for some, and time beyond that is charged
+# as frames, so one count on flash serves both limits.
+_ON_S_PER_FRAME: Final = 0.040
+_CREDIT_MAX_S: Final = 2.0
+
+
+class Rendezvous(Exchanger):
+    """Receiver-based preamble sampling on a shared time, with a channel for each receiver."""
+
+    def __init__(self, context: LinkContext) -> None:
+        super().__init__(context)
+        self.contacts: dict[int, Contact] = {}
+        self._rng = context.rng
+        self._is_first_boot = context.is_first_boot
+        self._slot = Slot(self._mote)
+        self._calling: dict[int, Contact] = {}  # those that may have something waiting
+        self._searches = Searches(context.rng)
+        self._samplings: tuple[Sampling, ...] = ()  # empty when they must be worked out again
+        self._is_booting = True
+        self._round_level = STANDBY  # while it is in a round
+        self._awake_from = self._awake_until = 0  # at the level AWAITING
+        self._wave_ticks = ticks(60 + 4 * sqrt(context.config.deployed))  # for a beacon to cross the basin
+        self._reference = -1  # the neighbour against which it is measuring its rate
+        self._credit_s = 0.0
+
+    # What the mote asks of it
+
+    def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
+        for mote in to or self._neighbours.worth_calling():
+            peer = self._contact(mote)
+            is_new = not peer.has_frames
+            if is_new and not peer.is_in_round and self._rng.random() * peer.failures > _SILENT_CALLS:
+                continue
+            if (
+                kind is Coded
+                and sum([len(other.long) for other in self._calling.values()]) >= LONG_FRAMES_MAX
+            ):
+                continue
+            peer.add(kind, frame)
+            if is_new:
+                peer.not_before = -FOREVER
+                peer.is_planned = False
+                self._calling[mote] = peer
+                self.has_news = True
+
+    def latency_s(self, neighbour: int) -> float:
+        peer = self.contacts.get(neighbour)
+        return period_of(peer.level if peer and peer.is_in_round else STANDBY) / TICKS_PER_S
+
+    def is_sending(self, kind: type) -> bool:
+        return any(peer.holds(kind) for peer in self._calling.values())
+
+    def cancel(self, kind: type, neighbour: int) -> None:
+        if peer := self._calling.get(neighbour):
+            peer.discard(kind)
+
+    def is_silent(self, neighbour: int) -> bool:
+        peer = self.contacts.get(neighbour)
+        return peer is None or peer.failures > 0
+
+    def enter_round(self) -> None:
+        was_due = self._awake_from <= self.now < self._awake_until
+        for peer in self.contacts.values():
+            peer.short = [entry for entry in peer.short if not is_of_a_round(entry[0])]
+            peer.long = [entry for entry in peer.long if not is_of_a_round(entry[0])]
+            if self._round_level == STANDBY and peer.heard_at != self.now:
+                peer.level = schedule.AWAITING if was_due else STANDBY
+            peer.is_in_round = peer.heard_at == self.now
+            peer.is_planned = False
+        self._awake_until = self._awake_from
+        self._set_round_level(schedule.AWAITING)
+
+    def note_subtree(self, motes: int) -> None:
+        self._set_round_level(schedule.level_for(motes))
+
+    def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
+        """Every mote of the tree takes the root's time now, so only its children are known to differ."""
+        parent = self.contacts.get(source) if source is not None else None
+        if parent and parent.heard_at > -FOREVER:
+            self._step(parent.offset, 0.0)
+        elif source == self._mote and children:
+            self._step(self.time.root_step(self.now), 0.0)
+        for peer in self.contacts.values():
+            if peer.mote not in children:
+                if source is not None and peer.is_in_round:
+                    peer.forget_time()
+                peer.is_in_round = False
+                peer.level = STANDBY
+        self._searches.note_round(self.now, has_sealed)
+        self._set_round_level(STANDBY)
+
+    def period_s(self, longest_s: float) -> float:
+        """Rounds begin with the cycle of mesh time, so motes agree however late the decision reaches each."""
+        wait_s = longest_s - (self._phase_s(longest_s) - _LATE_DECISION_S) % (CYCLE / TICKS_PER_S)
+        return wait_s if wait_s >= _WAIT_MIN_S else wait_s + CYCLE / TICKS_PER_S
+
+    def expect_round(self, in_s: float) -> float:
+        in_s = max(in_s - self._phase_s(in_s), 0.0)
+        self._awake_from = self.now + ticks(in_s)
+        self._awake_until = self._awake_from + self._wave_ticks
+        self.has_news = True
+        return in_s + _ROOT_DELAY_S
+
+    def _phase_s(self, in_s: float) -> float:
+        return self.time.phase_at(self.now + ticks(in_s)) / TICKS_PER_S
+
+    def _set_round_level(self, level: int) -> None:
+        self._round_level = level
+        self._update_level()
+        self.has_news = True
+
+    def _contact(self, mote: int) -> Contact:
+        if peer := self.contacts.get(mote):
+            return peer
+        if len(self.contacts) >= NEIGHBOURS_MAX + 8:
+            table = self._neighbours.table
+            least = min(self.contacts.values(), key=lambda p: (p.is_in_round, p.mote in table, p.heard_at))
+            del self.contacts[least.mote]
+            self._calling.pop(least.mote, None)
+        self.contacts[mote] = peer = Contact(mote)
+        return peer
+
+    # The main loop
+
+    def run(self) -> Steps:
+        if self._is_first_boot and 0 <= self.now < TICKS_PER_S:  # the survey begins, and all clocks agree
+            self.time.step(self.now, 0.0, 0.0)
+        self._searches.boot(self.now, self.time.is_lost)
+        while True:
+            self._update_level()
+            if abs(self.now - self.drone_sampled_at) >= DRONE_DUE:
+                yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "standby")
+                self.drone_sampled_at = self.now
+            has_frames = self._budget.frames_left() > 0
+            peer = self._next_callee() if has_frames else None
+            if peer and peer.call_from - _LEAD <= self.now:
+                yield from self._attempt(peer)
+            elif has_frames and self._searches.next_at <= self.now:
+                yield from self._search()
+            else:
+                yield from self._sleep(peer.call_from - _LEAD if peer else FOREVER, has_frames)
+
+    def _update_level(self) -> None:
+        is_awake = self._awake_from <= self.now < self._awake_until or self.now < self._searches.awake_until
+        level = min(self._round_level, schedule.AWAITING if is_awake else STANDBY)
+        is_booting = self.now < self._searches.booting_until
+        if not self._budget.frames_left():
+            level, is_booting = STANDBY, False
+        if level != self.level or is_booting != self._is_booting:
+            self.level = level
+            self._is_booting = is_booting
+            self._samplings = ()
+
+    def _sampling(self, level: int, period: int, purpose: str) -> Sampling:
+        first = self.time.next_tick(self._slot.phase(level), period, self.now)
+        return Sampling((self._slot.channel(level),), first, period / (1 + self.time.rate), purpose)
+
+    def _sleep(self, until: int, has_frames: bool) -> Steps:
+        if not self._samplings:
+            if self._is_booting:
+                self._samplings = (self._sampling(STANDBY, BOOT_PERIOD, "discovery"),)
+            else:
+                self._samplings = (self._sampling(STANDBY, STANDBY_PERIOD, "standby"),)
+            if self.level < STANDBY and not self._is_booting:
+                purpose = "sampling" if self._round_level < STANDBY else "awaiting"
+                self._samplings += (self._sampling(self.level, period_of(self.level), purpose),)
+        standby = self._samplings[0]
+        first = standby.tick_of(standby.number_from(self.now + WAKE_TICKS))
+        searches = self._searches
+        deadlines = [self._awake_from, self._awake_until, searches.awake_until, searches.booting_until]
+        deadlines.append(searches.next_at if has_frames else self.now + CYCLE // 2)
+        if first > self.drone_sampled_at + DRONE_DUE:  # it was busy at its last, or mesh time has stepped
+            deadlines.append(self.drone_sampled_at + DRONE_DUE)
+        for deadline in deadlines:
+            if self.now < deadline < until:
+                until = deadline
+        self.is_idle = True
+        result = yield Sleep(self._samplings, until)
+        if result.is_late:
+            self._lose_time()
+            return
+        last = standby.tick_of(standby.number_from(self.now + 1) - 1)
+        if last >= first:
+            self.drone_sampled_at = max(last, self.drone_sampled_at)
+        if result.sensed >= 0 and has_frames:
+            yield from self._await_call(result.sensed)
+
+    def _give(self, order: Order) -> None:
+        super()._give(order)
+        if isinstance(order, Send):
+            self._credit_s = min(self._credit_s + len(order.frames) * _ON_S_PER_FRAME, _CREDIT_MAX_S)
+
+    def note_on_time(self, seconds: float) -> None:
+        self._credit_s -= seconds
+        while self._credit_s < 0:
+            self._credit_s += _ON_S_PER_FRAME
+            self._budget.charge()
+
+    # Calling
+
+    def _next_callee(self) -> Contact | None:
+        first: Contact | None = None
+        for peer in list(self._calling.values()):
+            if not peer.has_frames and not peer.wants_call:
+                del self._calling[peer.mote]
+                peer.attempts = 0
+                continue
+            if not peer.is_planned or peer.call_from - _LEAD < self.now - 1:
+                self._plan(peer)
+            if first is None or peer.call_from < first.call_from:
+                first = peer
+        return first
+
+    def _plan(self, peer: Contact) -> None:
+        """Each failure makes it likelier that the peer samples more slowly, or keeps another time."""
+        attempts = peer.attempts
+        level = peer.level
+        if not peer.is_in_round and attempts + peer.failures >= 2:
+            level = max(level, schedule.SLOWEST) if attempts == 2 and not peer.failures else STANDBY
+        earliest = max(self.now + _LEAD, peer.not_before)
+        offset = peer.offset
+        guard = 2 * self.time.error(earliest)
+        is_stepped = attempts % 2 == 1 and not peer.is_in_round and abs(offset) > guard
+        if is_stepped or peer.heard_at == -FOREVER:
+            offset = 0.0
+            guard *= 1 + attempts // 3
+        else:
+            rates = RATE_ERROR if self.time.knows_rate else CRYSTAL_ERROR
+            rates += RATE_ERROR if peer.knows_rate else CRYSTAL_ERROR
+            guard = (_GUARD_MIN + rates * (earliest + period_of(level) - peer.heard_at)) * (1 + attempts // 3)
+        guard = min(guard, _GUARD_MAX)
+        instant = self._instant(peer, level, offset, earliest + int(guard) + _CONTENTION)
+        if peer.is_in_round and attempts + peer.failures >= 2:  # it may have left the round
+            standby = self._instant(peer, STANDBY, offset, earliest + int(guard) + _CONTENTION)
+            if standby < instant + period_of(level):
+                level, instant = STANDBY, standby
+        peer.channel = peer.slot.channel(level)
+        peer.call_from = int(instant - guard) - self._rng.randrange(_CONTENTION)
+        peer.call_until = min(int(instant + guard), peer.call_from + period_of(level)) + SAMPLE_TICKS
+        peer.is_planned = True
+
+    def _instant(self, peer: Contact, level: int, offset: float, earliest: int) -> float:
+        return self.time.next_tick(peer.slot.phase(level) - offset, period_of(level), earliest)
+
+    def _attempt(self, peer: Contact) -> Steps:
+        purpose = "calling" if peer.is_in_round else "waking"
+        peer.is_planned = False
+        result = yield Listen(peer.channel, SAMPLE_TICKS, SAMPLE_TICKS, purpose)
+        self.was_busy = result.sensed >= 0
+        if not self.was_busy and (yield from self.call(peer, purpose)):
+            self._after_exchange(peer)
+            return
+        # Two callers that cannot sense each other would meet at every sample, unless one lets some pass.
+        skipped = self._rng.randrange(2) * period_of(peer.level)
+        peer.not_before = peer.call_until + skipped
+        if self.was_busy and self._rng.randrange(4):
+            return
+        peer.attempts += 1
+        if peer.attempts >= (_ATTEMPTS_IF_SILENT if peer.failures and not peer.is_in_round else _ATTEMPTS):
+            peer.failures += 1
+            peer.attempts = 0
+            peer.wants_call = False
+            peer.short = []
+            peer.long = []
+
+    def _after_exchange(self, peer: Contact) -> None:
+        peer.is_in_round = self._round_level < STANDBY and peer.level < STANDBY
+        peer.wants_call = peer.mote == self._reference and not self.time.knows_rate
+        if peer.wants_call and not peer.has_frames:
+            self._call_later(peer, _RATE_CALL)
+
+    def _call_later(self, peer: Contact, delay: int) -> None:
+        peer.wants_call = True
+        self._calling[peer.mote] = peer
+        if not peer.has_frames:
+            peer.not_before = self.now + delay
+            peer.is_planned = False
+
+    # Being called
+
+    def _await_call(self, channel: int) -> Steps:
+        for _ in range(_OTHERS_MAX):
+            result = yield Listen(channel, _CALL_QUIET, _CALL_WAIT, "woken")
+            sender, frame = result.sender, result.frame
+            if sender < 0 or not is_header(frame):
+                return
+            if (header := open_header(self._mesh_key, sender, self._mote, frame)) and not header.turn:
+                peer = self._contact(sender)
+                yield from self.answer(peer, channel, header)
+                self._after_exchange(peer)
+                return
+            if header := open_header(self._mesh_key, sender, ANYONE, frame):
+                yield from self._hear_search(self._contact(sender), header)
+                return
+
+    # Time
+
+    def wants_time_of(self, peer: Contact, header: LinkHeader) -> bool:
+        """Between rounds a mote takes the time of a neighbour that is far surer of it."""
+        if self._round_level < STANDBY or header.error_bits == LOST_BITS:
+            return False
+        if self.time.knows_rate or not header.knows_rate:
+            return header.error_bits + 2 < self.time.error_bits(self.now)
+        return peer.mote == self._reference or self.is_silent(self._reference)
+
+    def take_time_of(self, peer: Contact, header: LinkHeader) -> None:
+        """Two neighbours' times differ a little, so a rate must be measured against one of them."""
+        if peer.mote != self._reference and not self.time.knows_rate:
+            self.time.is_lost = True
+        self._reference = peer.mote if header.knows_rate else -1
+        self._step(peer.offset, float(1 << header.error_bits >> 1))
+        for other in self.contacts.values():
+            if other.is_lost:
+                self._call_later(other, self._rng.randrange(_CALL_BACK))
+
+    def _step(self, step: float, error: float) -> None:
+        self.time.step(self.now, step, error)
+        self._samplings = ()
+        for peer in self.contacts.values():
+            peer.is_planned = False
+            if peer.heard_at > -FOREVER:
+                peer.offset -= step
+
+    def _lose_time(self) -> None:
+        """The clock has jumped, or the mote was paused and all is well. A neighbour's answer will tell."""
+        self.time.is_lost = True
+        self.drone_sampled_at = -FOREVER
+        self._samplings = ()
+        self._awake_from = self._awake_until = self.now
+        self._searches.lose_time(self.now)
+        for peer in self.contacts.values():
+            peer.forget_time()
+            peer.is_planned = False
+            peer.not_before = -FOREVER
+        for mote in self._neighbours.best(2):
+            self._call_later(self._contact(mote), 0)
+
+    # Searching
+
+    def _search(self) -> Steps:
+        searches = self._searches
+        silent = [self.contacts[mote] for mote in self._neighbours.worth_calling() if self._has_failed(mote)]
+        length = searches.length(self.now, self.time.is_lost, len(silent), bool(self._neighbours.table))
+        if not length or self._budget.bulk_left() < self._budget.backbone_frames / 2:
+            searches.done(self.now, 0)
+            return
+        if silent and length < STANDBY_PERIOD:  # where one of them would be, had its time not drifted
+            middle = self._instant(self._rng.choice(silent), STANDBY, 0.0, self.now + _LEAD + length // 2)
+            starts = int(middle) - length // 2 - _LEAD
+            while 0 < starts - self.now <= STANDBY_PERIOD:
+                yield from self._sleep(starts, True)
+                if abs(self.now - self.drone_sampled_at) >= DRONE_DUE:
+                    break
+        result = yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "discovery")
+        self.drone_sampled_at = self.now
+        if result.sensed >= 0:
+            searches.defer(self.now)
+            return
+        copies = ANNOUNCEMENT_COPIES if self._is_booting else SEARCH_COPIES
+        ends = self.now + length
+        searches.done(self.now, length)
+        self._update_level()
+        while 0 < (left := ends - self.now) <= length and self._budget.frames_left() >= copies:
+            yield self._call_anyone(min(left, SEARCH_TONE), copies)
+            yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "discovery")
+            self.drone_sampled_at = self.now
+
+    def _has_failed(self, mote: int) -> bool:
+        return mote in self.contacts and self.contacts[mote].failures > 0
+
+    def _call_anyone(self, tone: int, copies: int) -> Send:
+        frames = []
+        for copy in range(copies):
+            header = LinkHeader()
+            header.train_frames = copies
+            header.train_ticks = (copies - copy - 1) * air_ticks(header.size)
+            self.stamp(header, tone + copy * _exact_air_ticks(header.size))
+            frames.append(header.pack(self._mesh_key, self._mote, ANYONE))
+        return Send(DRONE_CHANNEL, tone, frames, "discovery")
+
+    def _hear_search(self, peer: Contact, header: LinkHeader) -> Steps:
+        """Call it back, unless the two are in touch already."""
+        was_silent = peer.failures > 0 or not self._neighbours[peer.mote].reported
+        self.note_header(peer, header)
+        is_out_of_step = peer.is_lost or abs(peer.offset) > 2 * self.time.error(self.now)
+        if was_silent or is_out_of_step or not header.knows_rate:
+            booting = max(self._searches.booting_until - self.now, 0)
+            self._call_later(peer, booting + STANDBY_PERIOD + self._rng.randrange(_CALL_BACK))
+        if header.train_frames < ANNOUNCEMENT_COPIES:
+            return
+        heard = 1
+        ends = self.now + min(header.train_ticks, _CALL_QUIET)
+        while 4 < ends - self.now <= _CALL_QUIET:
+            result = yield Listen(DRONE_CHANNEL, FOREVER, ends - self.now, "discovery")
+            if result.sender != peer.mote:
+                break
+            heard += 1
+        if link := self._neighbours.table.get(peer.mote):
+            link.note_burst(heard, ANNOUNCEMENT_COPIES)
+
+
+def _exact_air_ticks(payload_bytes: int) -> float:
+    return air_s(payload_bytes) * TICKS_PER_S

@@ -1,0 +1,84 @@
+"""Mesh time: a cycle of two minutes on which neighbours agree, so that each knows when the others wake.
+
+A mote keeps it as a phase and a rate against its own crystal. Each round's decision carries the root's mesh
+time down the tree, and the rate follows from the steps that this takes. Only the radio goes by it. It dates
+nothing, so a wrong one costs energy and time but cannot harm a seal.
+"""
+
+from typing import Final
+
+from frostline.formats.cc2420 import TICKS_PER_S
+
+CYCLE: Final = 120 * TICKS_PER_S
+LOST_BITS: Final = 15  # as the bits of an error: the phase could be anything
+
+CRYSTAL_ERROR: Final = 40e-6  # of a rate that has not been measured
+RATE_ERROR: Final = 4e-6  # of one that has, up to an hour later
+_RATE_CHANGE: Final = 7.3e-10 / TICKS_PER_S  # a tick, at most: a daily swing of 10 ppm
+_USUAL_BASELINE: Final = 3_400 * TICKS_PER_S
+_PATH_ERROR: Final = 24  # ticks, from rounding at each hop of the tree
+_FIRST_BASELINE: Final = 60 * TICKS_PER_S
+_BASELINE: Final = 30 * 60 * TICKS_PER_S
+_STEP_ERRORS: Final = 4  # a step of more than so many times the error is a change of phase, not of rate
+_RATE_MAX: Final = 200e-6
+_ROOT_PULL: Final = 0.02
+
+
+def signed(phase: float) -> float:
+    """The shorter way round the cycle."""
+    return (phase + CYCLE // 2) % CYCLE - CYCLE // 2
+
+
+class MeshTime:
+    """It begins as the mote's own clock. Arguments called `tick` are of that clock."""
+
+    def __init__(self) -> None:
+        self.rate = 0.0  # how much faster than the crystal it runs
+        self.knows_rate = False
+        self.is_lost = True
+        self._tick = 0  # of the last step
+        self._phase = 0.0  # then
+        self._error = 0.0  # then
+        self._baseline_tick = 0  # since when steps have been summed
+        self._steps = 0.0
+
+    def phase_at(self, tick: int) -> float:
+        return (self._phase + (tick - self._tick) * (1 + self.rate)) % CYCLE
+
+    def next_tick(self, phase: float, period: int, earliest: int) -> float:
+        """When mesh time next has that phase within a period that divides the cycle."""
+        return earliest + (phase - self.phase_at(earliest)) % period / (1 + self.rate)
+
+    def error(self, tick: int) -> float:
+        """How far it may have drifted from the true mean of the mesh, in ticks."""
+        age = abs(tick - self._tick)
+        drift = _RATE_CHANGE * (age + _USUAL_BASELINE) / 2 if self.knows_rate else CRYSTAL_ERROR
+        return self._error + _PATH_ERROR + age * drift
+
+    def error_bits(self, tick: int) -> int:
+        return LOST_BITS if self.is_lost else min(int(self.error(tick)).bit_length(), LOST_BITS)
+
+    def step(self, tick: int, step: float, error: float) -> None:
+        """Take the time of a mote that is `step` ahead, and is wrong by `error` at most."""
+        is_drift = not self.is_lost and abs(step) < _STEP_ERRORS * self.error(tick)
+        self._phase = self.phase_at(tick) + step
+        self._tick = tick
+        self._error = error
+        self.is_lost = False
+        if not is_drift:
+            self.restart_baseline(tick)
+            return
+        self._steps += step
+        baseline = tick - self._baseline_tick
+        if baseline >= (_BASELINE if self.knows_rate else _FIRST_BASELINE):
+            self.rate = min(max(self.rate + self._steps / baseline, -_RATE_MAX), _RATE_MAX)
+            self.knows_rate = True
+            self.restart_baseline(tick)
+
+    def restart_baseline(self, tick: int) -> None:
+        self._baseline_tick = tick
+        self._steps = 0.0
+
+    def root_step(self, tick: int) -> float:
+        """A root pulls mesh time a little towards its crystal, or its rate would wander without end."""
+        return -_ROOT_PULL * self.rate * min(abs(tick - self._tick), _USUAL_BASELINE)
