@@ -119,6 +119,7 @@ class Mote:
         }
 
     def _boot(self, rng: Random) -> None:
+        self._layer.start(self._deliver)
         self._discovery.start()
         self.election.await_first_round()
         self._maintenances = rng.randrange(_MAINTENANCES_PER_SCRUB)
@@ -126,7 +127,6 @@ class Mote:
             self._catch_up()
         self._timers.after(0, self._heartbeat)
         self._timers.after(rng.uniform(0.5, 1) * _MAINTENANCE_S, self._maintain)
-        self._layer.start(self._deliver)
         self._finish_call()
 
     # The host's calls

@@ -80,9 +80,9 @@ class LinkLayer:
     def cancel(self, kind: type, neighbour: int) -> None:
         """Frames of that kind need no longer reach that neighbour."""
 
-    def is_silent(self, neighbour: int) -> bool:
-        """Whether that neighbour may be out of reach, for all that the link layer knows."""
-        return True
+    def failures(self, neighbour: int) -> int:
+        """How many times in a row it has given up on that neighbour, if it `is_addressed`."""
+        return 0
 
     # How the round is going
 
@@ -97,6 +97,10 @@ class LinkLayer:
 
         `source` is whom the decision came from: its parent, itself if it is the root, or None if none came.
         """
+
+    def opening_round_s(self) -> float:
+        """If the survey has just begun and the layer needs an early first round, the wait for it. Else 0."""
+        return 0.0
 
     def period_s(self, longest_s: float) -> float:
         """For a root: the wait that it should announce for the next round, which is at most so long."""

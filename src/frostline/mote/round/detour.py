@@ -94,17 +94,25 @@ class Router:
         """Send a message that these peers should answer, and search for any that has long been silent."""
         in_reach = []
         for peer in peers:
-            asked = self._unanswered.get(peer, 0)
-            if self._radio.layer.is_silent(peer):
-                self._unanswered[peer] = asked + 1
-            searches = asked - self._radio.neighbours.tries_before_search(peer)
-            if searches < 0:
+            searches = self._searches_so_far(peer)
+            if searches < 0 or self._radio.is_addressed:
                 in_reach.append(peer)
-            else:
+            if searches >= 0:
                 ring = _RINGS[searches % len(_RINGS)]
                 _send_if_it_fits(self._radio, self._wrap(message_for([peer]), peer, (), ring))
         if in_reach:
             self.send_all(message_for, in_reach)
+
+    def _searches_so_far(self, peer: int) -> int:
+        """Count a question. The result is negative unless it should go as a search."""
+        asked = self._unanswered.get(peer, 0)
+        tries = self._radio.neighbours.tries_before_search(peer)
+        if self._radio.is_addressed:  # each of the link layer's failures is several tries
+            if self._radio.layer.failures(peer) <= asked:
+                return -1
+            tries //= 2
+        self._unanswered[peer] = asked + 1
+        return asked - tries
 
     def _wrap(self, message: Message, peer: int, helpers: tuple[int, ...], ring: int) -> Detour:
         self._number = (self._number + 1) % _NUMBERS

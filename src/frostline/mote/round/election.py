@@ -36,6 +36,7 @@ from frostline.mote.storage.store import Store
 from frostline.mote.time.timers import STEP_S, Action, Timers
 
 _FIRST_ROUND_S = 25 * 60  # after a boot, once links are measured
+_OPENING_ROOT = 0  # of a survey's first round, where the link layer makes an appointment for it
 _JOINABLE_S = 25 * 60  # after a round was first heard of; a later beacon of it is a replay
 _BUSY_S = 45 * 60  # at the usual timeout scale; a round older than this is given up for any other
 _GRACE_S = 8 * 60  # for the named root's beacon to arrive
@@ -108,7 +109,10 @@ class RootElection:
         return running.participant.elapsed_max_s() if running and running.state is not RoundState.VOTED else 0
 
     def await_first_round(self) -> None:
-        self._back_off(_FIRST_ROUND_S)
+        opening_s = self._radio.layer.opening_round_s()
+        self._back_off(opening_s + _GRACE_S if opening_s else _FIRST_ROUND_S)
+        if opening_s and self._config.mote == _OPENING_ROOT:
+            self._timers.after(opening_s, self._take_turn)
 
     def on_clock_gap(self) -> None:
         """Whatever this mote was waiting for may be long past."""

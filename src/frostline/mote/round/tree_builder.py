@@ -178,4 +178,4 @@ class Inviter(TreeBuilder):
             self._timers.after(_LAST_JOIN_S, self._close)
 
     def _missed(self) -> list[int]:
-        return sorted(filter(self._radio.layer.is_silent, self._expected - self._in_round))
+        return sorted(filter(self._radio.layer.failures, self._expected - self._in_round))

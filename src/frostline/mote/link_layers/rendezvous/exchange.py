@@ -24,7 +24,7 @@ from frostline.mote.link.estimator import LinkEstimator
 from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, Listen, Order, Result, Send, air_ticks, ticks
 from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact
-from frostline.mote.link_layers.rendezvous.mesh_time import LOST_BITS, MeshTime, signed
+from frostline.mote.link_layers.rendezvous.mesh_time import CYCLE, LOST_BITS, MeshTime, signed
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD
 
 Heard = Generator[Order, Result, LinkHeader | None]
@@ -195,7 +195,7 @@ class Exchanger(DutyCycled):
         """The radio is listening, and will begin this frame so many ticks after it has turned round."""
         air_s = TURN_S + (header.size + OVERHEAD_BYTES) * BYTE_S
         ends = self.time.phase_at(self.now) + delay + air_s * TICKS_PER_S
-        header.stamp = round(ends) % (1 << 22)
+        header.stamp = round(ends) % CYCLE
         header.error_bits = self.time.error_bits(self.now)
         header.knows_rate = self.time.knows_rate
         header.level = self.level

@@ -41,6 +41,7 @@ from frostline.mote.link_layers.rendezvous.search import (
     SEARCH_TONE,
     Searches,
 )
+from frostline.mote.link_layers.rendezvous.token_bucket import TokenBucket
 
 _LEAD: Final = WAKE_TICKS + SAMPLE_TICKS + TURN_TICKS  # to wake and assess the channel before a call
 _CONTENTION: Final = 24  # ticks of random head start, so that one of two callers senses the other
@@ -52,6 +53,9 @@ _OTHERS_MAX: Final = 2  # frames for others, before a mote that has sensed somet
 _ATTEMPTS: Final = 5
 _ATTEMPTS_IF_SILENT: Final = 2
 _SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is called ever more seldom
+_VAIN_TICKS_MAX: Final = ticks(0.8)  # of unanswered calls
+_VAIN_SHARE: Final = 0.3 / 3_600  # of the time, in the long run
+_WORTH_CALLING_BACK: Final = 0.3  # a link's PRR
 _CALL_BACK: Final = ticks(15)  # the answers to a search are spread over so long
 _RATE_CALL: Final = ticks(65)  # after taking a neighbour's time, to measure its rate
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
@@ -83,6 +87,7 @@ class Rendezvous(Exchanger):
         self._wave_ticks = ticks(60 + 4 * sqrt(context.config.deployed))  # for a beacon to cross the basin
         self._reference = -1  # the neighbour against which it is measuring its rate
         self._credit_s = 0.0
+        self._vain_calls = TokenBucket(_VAIN_TICKS_MAX, _VAIN_SHARE)
 
     # What the mote asks of it
 
@@ -90,7 +95,7 @@ class Rendezvous(Exchanger):
         for mote in to or self._neighbours.worth_calling():
             peer = self._contact(mote)
             is_new = not peer.has_frames
-            if is_new and not peer.is_in_round and self._rng.random() * peer.failures > _SILENT_CALLS:
+            if is_new and peer.failures and not peer.is_in_round and not self._may_try_again(peer):
                 continue
             if (
                 kind is Coded
@@ -104,6 +109,10 @@ class Rendezvous(Exchanger):
                 self._calling[mote] = peer
                 self.has_news = True
 
+    def _may_try_again(self, peer: Contact) -> bool:
+        """A silent neighbour is called ever more seldom, and only while calls in vain have cost little."""
+        return self._vain_calls.tokens(self.now) > 0 and self._rng.random() * peer.failures < _SILENT_CALLS
+
     def latency_s(self, neighbour: int) -> float:
         peer = self.contacts.get(neighbour)
         return period_of(peer.level if peer and peer.is_in_round else STANDBY) / TICKS_PER_S
@@ -115,9 +124,8 @@ class Rendezvous(Exchanger):
         if peer := self._calling.get(neighbour):
             peer.discard(kind)
 
-    def is_silent(self, neighbour: int) -> bool:
-        peer = self.contacts.get(neighbour)
-        return peer is None or peer.failures > 0
+    def failures(self, neighbour: int) -> int:
+        return self.contacts[neighbour].failures if neighbour in self.contacts else 0
 
     def enter_round(self) -> None:
         was_due = self._awake_from <= self.now < self._awake_until
@@ -149,6 +157,11 @@ class Rendezvous(Exchanger):
                 peer.level = STANDBY
         self._searches.note_round(self.now, has_sealed)
         self._set_round_level(STANDBY)
+
+    def opening_round_s(self) -> float:
+        """Crystals drift apart until a decision has let each measure its rate."""
+        is_opening = self._is_booting and not self.time.is_lost
+        return self.expect_round(CYCLE / TICKS_PER_S + 1) if is_opening else 0.0
 
     def period_s(self, longest_s: float) -> float:
         """Rounds begin with the cycle of mesh time, so motes agree however late the decision reaches each."""
@@ -278,18 +291,19 @@ class Rendezvous(Exchanger):
         level = peer.level
         if not peer.is_in_round and attempts + peer.failures >= 2:
             level = max(level, schedule.SLOWEST) if attempts == 2 and not peer.failures else STANDBY
+        elif level < schedule.SLOWEST:
+            level += attempts // 3
         earliest = max(self.now + _LEAD, peer.not_before)
         offset = peer.offset
         guard = 2 * self.time.error(earliest)
-        is_stepped = attempts % 2 == 1 and not peer.is_in_round and abs(offset) > guard
-        if is_stepped or peer.heard_at == -FOREVER:
+        may_have_stepped = self._round_level == STANDBY or not peer.is_in_round
+        if peer.heard_at == -FOREVER or (attempts % 2 and may_have_stepped and abs(offset) > guard):
             offset = 0.0
-            guard *= 1 + attempts // 3
         else:
             rates = RATE_ERROR if self.time.knows_rate else CRYSTAL_ERROR
             rates += RATE_ERROR if peer.knows_rate else CRYSTAL_ERROR
-            guard = (_GUARD_MIN + rates * (earliest + period_of(level) - peer.heard_at)) * (1 + attempts // 3)
-        guard = min(guard, _GUARD_MAX)
+            guard = _GUARD_MIN + rates * (earliest + period_of(level) - peer.heard_at)
+        guard = min(guard * (1 + attempts // 3), _GUARD_MAX)
         instant = self._instant(peer, level, offset, earliest + int(guard) + _CONTENTION)
         if peer.is_in_round and attempts + peer.failures >= 2:  # it may have left the round
             standby = self._instant(peer, STANDBY, offset, earliest + int(guard) + _CONTENTION)
@@ -306,11 +320,14 @@ class Rendezvous(Exchanger):
     def _attempt(self, peer: Contact) -> Steps:
         purpose = "calling" if peer.is_in_round else "waking"
         peer.is_planned = False
+        began = self.now
         result = yield Listen(peer.channel, SAMPLE_TICKS, SAMPLE_TICKS, purpose)
         self.was_busy = result.sensed >= 0
         if not self.was_busy and (yield from self.call(peer, purpose)):
             self._after_exchange(peer)
             return
+        if not peer.is_in_round:
+            self._vain_calls.spend(self.now, self.now - began)
         # Two callers that cannot sense each other would meet at every sample, unless one lets some pass.
         skipped = self._rng.randrange(2) * period_of(peer.level)
         peer.not_before = peer.call_until + skipped
@@ -362,7 +379,7 @@ class Rendezvous(Exchanger):
             return False
         if self.time.knows_rate or not header.knows_rate:
             return header.error_bits + 2 < self.time.error_bits(self.now)
-        return peer.mote == self._reference or self.is_silent(self._reference)
+        return peer.mote == self._reference or self._reference < 0 or self.failures(self._reference) > 0
 
     def take_time_of(self, peer: Contact, header: LinkHeader) -> None:
         """Two neighbours' times differ a little, so a rate must be measured against one of them."""
@@ -400,7 +417,7 @@ class Rendezvous(Exchanger):
 
     def _search(self) -> Steps:
         searches = self._searches
-        silent = [self.contacts[mote] for mote in self._neighbours.worth_calling() if self._has_failed(mote)]
+        silent = [self.contacts[mote] for mote in self._neighbours.worth_calling() if self.failures(mote)]
         length = searches.length(self.now, self.time.is_lost, len(silent), bool(self._neighbours.table))
         if not length or self._budget.bulk_left() < self._budget.backbone_frames / 2:
             searches.done(self.now, 0)
@@ -426,9 +443,6 @@ class Rendezvous(Exchanger):
             yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "discovery")
             self.drone_sampled_at = self.now
 
-    def _has_failed(self, mote: int) -> bool:
-        return mote in self.contacts and self.contacts[mote].failures > 0
-
     def _call_anyone(self, tone: int, copies: int) -> Send:
         frames = []
         for copy in range(copies):
@@ -444,11 +458,16 @@ class Rendezvous(Exchanger):
         was_silent = peer.failures > 0 or not self._neighbours[peer.mote].reported
         self.note_header(peer, header)
         is_out_of_step = peer.is_lost or abs(peer.offset) > 2 * self.time.error(self.now)
-        if was_silent or is_out_of_step or not header.knows_rate:
+        if header.train_frames >= ANNOUNCEMENT_COPIES:
+            yield from self._count_copies(peer, header)
+        link = self._neighbours[peer.mote]
+        if link.sent > ANNOUNCEMENT_COPIES and max(link.prr_in, link.best) < _WORTH_CALLING_BACK:
+            peer.wants_call = False
+        elif was_silent or is_out_of_step or not header.knows_rate:
             booting = max(self._searches.booting_until - self.now, 0)
             self._call_later(peer, booting + STANDBY_PERIOD + self._rng.randrange(_CALL_BACK))
-        if header.train_frames < ANNOUNCEMENT_COPIES:
-            return
+
+    def _count_copies(self, peer: Contact, header: LinkHeader) -> Steps:
         heard = 1
         ends = self.now + min(header.train_ticks, _CALL_QUIET)
         while 4 < ends - self.now <= _CALL_QUIET:

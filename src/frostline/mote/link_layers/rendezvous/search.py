@@ -14,6 +14,7 @@ from typing import Final
 
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, ticks
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY_PERIOD
+from frostline.mote.link_layers.rendezvous.token_bucket import TokenBucket
 
 BOOT_PERIOD: Final = STANDBY_PERIOD // 240  # between samples, just after a boot
 ANNOUNCEMENT_COPIES: Final = 8
@@ -44,8 +45,7 @@ class Searches:
         self._owes_sweep = False
         self._knows_neighbours = False
         self._sealed_until = -FOREVER
-        self._credit = float(_CREDIT_MAX)
-        self._credited_at = 0
+        self._credit = TokenBucket(_CREDIT_MAX, _SEARCH_SHARE)
 
     def boot(self, now: int, is_lost: bool) -> None:
         self.booting_until = now + _BOOT
@@ -53,7 +53,6 @@ class Searches:
         self._announcements_left = _ANNOUNCEMENTS
         self._owes_sweep = is_lost
         self._knows_neighbours = not is_lost
-        self._credited_at = now
         self._plan_announcement(now)
 
     def _plan_announcement(self, now: int) -> None:
@@ -61,7 +60,7 @@ class Searches:
         self.next_at = now + self._rng.randrange(max(min(3 * share // 2, self.booting_until - now), 1))
 
     def lose_time(self, now: int) -> None:
-        self.booting_until = self.awake_until = self._credited_at = now
+        self.booting_until = self.awake_until = now
         self._announcements_left = 0
         self._owes_sweep = True
         self._sealed_until = -FOREVER
@@ -78,9 +77,7 @@ class Searches:
             return STANDBY_PERIOD
         if now < self._sealed_until or (has_neighbours and not silent):
             return 0
-        self._credit = min(self._credit + abs(now - self._credited_at) * _SEARCH_SHARE, _CREDIT_MAX)
-        self._credited_at = now
-        return int(min(self._credit, _NEIGHBOURS_HOPED * STANDBY_PERIOD / max(silent, 1)))
+        return int(min(max(self._credit.tokens(now), 0), _NEIGHBOURS_HOPED * STANDBY_PERIOD / max(silent, 1)))
 
     def defer(self, now: int) -> None:
         """The channel is busy."""
@@ -99,7 +96,7 @@ class Searches:
             self._owes_sweep = False
             self._knows_neighbours = True
         else:
-            self._credit -= length
+            self._credit.spend(now, length)
         if length:
             self.awake_until = now + length + _AWAKE
         self.next_at = now + self._rng.randrange(_SEARCH_EVERY // 2, 3 * _SEARCH_EVERY // 2)
