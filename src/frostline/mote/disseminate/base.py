@@ -318,7 +318,7 @@ class Disseminator(ABC):
             self._probe_unacked()
         for peer in batch.unacked:
             waiting = sum(peer in other.unacked for other in self._open.values())
-            if waiting * self._need_of(peer)[1] >= _WORTH_A_BURST:
+            if waiting * self._need_of(peer)[1] >= min(_WORTH_A_BURST, self._generation_size):
                 self._peers.probe(peer, 0)
 
     def _must_pull(self, peer: int) -> bool:

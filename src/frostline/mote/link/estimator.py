@@ -13,6 +13,7 @@ _DOUBTED_FRAMES = 0.3  # taken off those heard
 _FEW_FRAMES = 8
 _SILENT_HOUR_FRAMES = 4  # taken as lost
 _FLUKE = 0.001  # a streak as unlikely as this means that the link has changed
+_FALL = 0.1
 _STREAK_MIN = 6
 _STREAK_MAX = 15
 
@@ -109,6 +110,11 @@ class LinkEstimator:
             self._heard *= _MEMORY_KEPT
             self.sent *= _MEMORY_KEPT
         self.best = max(self.best, self.prr_min - self.standard_error)
+
+    @property
+    def has_fallen(self) -> bool:
+        """Whether it has surely been better than it now seems."""
+        return self.prr_min < self.best - _FALL
 
     @property
     def reported(self) -> float:

@@ -80,6 +80,9 @@ class LinkLayer:
     def cancel(self, kind: type, neighbour: int) -> None:
         """Frames of that kind need no longer reach that neighbour."""
 
+    def try_briefly(self, neighbour: int) -> None:
+        """What now waits for that neighbour is worth only a try or two."""
+
     def failures(self, neighbour: int) -> int:
         """How many times in a row it has given up on that neighbour, if it `is_addressed`."""
         return 0

@@ -184,7 +184,8 @@ class RootElection:
         self._radio.layer.enter_round()
         neighbours = self._radio.neighbours
         neighbours.refresh()
-        expected = neighbours.usable() if self._expected is None else self._expected | self._newcomers
+        at_first = [] if self._radio.is_addressed else neighbours.usable()
+        expected = at_first if self._expected is None else self._expected | self._newcomers
         self._newcomers = set()
         self.round = entered = self._new_round(beacon, self._last, expected)
         self._radio.round_name = entered.name.pack()

@@ -5,7 +5,7 @@ from functools import partial
 from random import Random
 from typing import NamedTuple
 
-from frostline.formats.frames import Decision, Outcome, SubtreeReport, TreeBeacon
+from frostline.formats.frames import Decision, SubtreeReport, TreeBeacon
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import Disseminator
@@ -54,13 +54,10 @@ class RoundFactory(NamedTuple):
         tree = Tree(self.radio, timers, self.telemetry, usual_slack(self.config.quorum), beacon.is_fading > 0)
         load = own_load(self.radio, has_just_booted=last is None)
         cost = RelayCost(self.config, self.strategy, self.rng, self.radio, load, last)
-        is_cut_off = last is not None and last.outcome == Outcome.STORED_UNSEALED
         return Round(
             participant=participant,
             tree=tree,
-            builder=(Inviter if self.radio.is_addressed else TreeBuilder)(
-                tree, cost, beacon, expected, is_cut_off
-            ),
+            builder=(Inviter if self.radio.is_addressed else TreeBuilder)(tree, cost, beacon, expected, last),
             seeking=SeekingParent(tree, clock, self.rng, load, self.store.is_first_boot),
             collecting=Collecting(participant, tree, Collector(self.store, self.shape.readings), cost),
             seal_rule=rule,

@@ -7,7 +7,7 @@ has worked both ways.
 
 from collections.abc import Iterable
 
-from frostline.formats.frames import Join, Phase, Reject, TreeBeacon
+from frostline.formats.frames import Decision, Join, Outcome, Phase, Reject, TreeBeacon
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, percent
 from frostline.mote.round.relay_cost import RelayCost
 from frostline.mote.round.tree import Tree
@@ -26,8 +26,8 @@ _REPEATS_WHEN_CUT_OFF = 6  # with the first beacon, 99% cross a link that delive
 # Children may join for this long. It adds to a round once, not at every hop, so it can be generous.
 OPEN_S = _FIRST_REPEAT_S + _REPEATS_MAX * _REPEAT_S + LINK_WAIT_MAX_S
 
+_INVITED_MAX = 48
 _INVITER_COST = 2.0  # times the relay cost, as if a usual number of neighbours were outside the tree
-_INVITATIONS_AGAIN = 2  # to a neighbour that the last tree reached over this link
 _LAST_JOIN_S = 4 * STEP_S  # for a Join that was lost at first
 
 
@@ -35,7 +35,7 @@ class TreeBuilder:
     """A mote as a parent. It repeats its beacon until it has heard the `expected` neighbours in the round."""
 
     def __init__(
-        self, tree: Tree, cost: RelayCost, beacon: TreeBeacon, expected: Iterable[int], is_cut_off: bool
+        self, tree: Tree, cost: RelayCost, beacon: TreeBeacon, expected: Iterable[int], last: Decision | None
     ) -> None:
         self.is_open = False  # to new children
         self._tree = tree
@@ -45,6 +45,8 @@ class TreeBuilder:
         self._beacon = beacon
         self._expected = set(expected)
         self._in_round: set[int] = set()  # neighbours
+        self._is_in_trouble = last is None or last.outcome != Outcome.SEALED or last.is_fading > 0
+        is_cut_off = last is not None and last.outcome == Outcome.STORED_UNSEALED
         # A part too small to seal cannot know which of its motes has a way to the rest, so all repeat.
         self._repeats_min = _REPEATS_WHEN_CUT_OFF if is_cut_off else 0
         self._repeats = 0
@@ -143,6 +145,9 @@ class Inviter(TreeBuilder):
 
     It sends its beacon to each neighbour that may be outside the tree, after the wait for their link. So the
     neighbour can take the first beacon that comes, and join in the same exchange of frames.
+
+    Each call costs energy. The `expected` neighbours are enough to span the mesh, so it insists only with
+    them. It tries its other good links briefly, and its poor ones only after a round has failed.
     """
 
     def _await_turn(self) -> None:
@@ -150,10 +155,14 @@ class Inviter(TreeBuilder):
 
     def _send_first_beacon(self) -> None:
         neighbours = self._radio.neighbours
+        others = neighbours.worth_calling()
+        if not self._is_in_trouble:
+            others = [mote for mote in others if neighbours.is_good(mote) or neighbours[mote].has_fallen]
+            others = sorted(others, key=neighbours.link_cost)[:_INVITED_MAX]
         now_s = self._timers.now_s
         self._due_s = {
             mote: now_s + min(neighbours.link_cost(mote) * HOP_S, LINK_WAIT_MAX_S)
-            for mote in sorted(self._expected.union(neighbours.worth_calling()))
+            for mote in sorted(self._expected.union(others))
         }
         self._repeat()
 
@@ -168,9 +177,11 @@ class Inviter(TreeBuilder):
             self._radio.send(self._beacon, due)
             for mote in due:
                 del self._due_s[mote]
+                if mote not in self._expected and not self._is_in_trouble:
+                    self._radio.layer.try_briefly(mote)
         if self._due_s or self._radio.layer.is_sending(TreeBeacon):
             self._timers.after(min([now_s + _REPEAT_S, *self._due_s.values()]) - now_s, self._repeat)
-        elif (missed := self._missed()) and self._repeats < _INVITATIONS_AGAIN:
+        elif missed := self._missed():
             self._repeats += 1
             self._due_s = dict.fromkeys(missed, now_s)
             self._repeat()
@@ -178,4 +189,8 @@ class Inviter(TreeBuilder):
             self._timers.after(_LAST_JOIN_S, self._close)
 
     def _missed(self) -> list[int]:
-        return sorted(filter(self._radio.layer.failures, self._expected - self._in_round))
+        """Those that must be reached and have not been, unless bad luck is by now too unlikely a reason."""
+        silent = filter(self._radio.layer.failures, sorted(self._expected - self._in_round))
+        return [
+            mote for mote in silent if self._repeats < self._radio.neighbours.tries_before_search(mote) // 4
+        ]

@@ -21,6 +21,7 @@ class Contact:
         # From its last header, if that still holds
         self.heard_at = -FOREVER
         self.offset = 0.0  # how far its mesh time is ahead
+        self.error = 0.0  # that its time may have had
         self.knows_rate = True
         self.is_lost = False
         self.level = STANDBY  # as it said, or as this mote guesses
@@ -30,6 +31,7 @@ class Contact:
         self.long: list[tuple[type, bytes]] = []
         self.wants_call = False  # even with nothing to say, to compare times and links
         self.not_before = -FOREVER
+        self.is_optional = False  # what waits is worth only a try or two
         self.attempts = 0  # unanswered, for the frames that wait now
         self.failures = 0  # times in a row that all attempts went unanswered
         # The next attempt
@@ -76,6 +78,10 @@ class Contact:
 
     def confirm(self, inner: list[bytes]) -> None:
         self.short = [entry for entry in self.short if entry[1] not in inner]
+
+    def leave_round(self) -> None:
+        self.is_in_round = False
+        self.level = STANDBY
 
     def forget_time(self) -> None:
         """From now on it is taken to have this mote's mesh time."""

@@ -40,12 +40,12 @@ _EMPTY_REPLY: Final = air_ticks(HEADER_BYTES) + 2  # the wait before a header is
 _TRAIN_QUIET: Final = 2 * air_ticks(FRAME_BYTES) + 2  # a train whose header was lost has probably ended
 _TRAIN_MAX: Final = TRAIN_FRAMES * air_ticks(FRAME_BYTES)
 _PATIENCE: Final = _TRAIN_QUIET + _HEADER_MAX  # of a callee that awaits the next turn
-_CALL_REPEATS: Final = 2
+_CALL_REPEATS = 2
 _TURN_REPEATS: Final = 5
 _STRANGE_FRAMES_MAX: Final = 2  # of other motes, before the channel is given up as busy
 _PROBES: Final = 8
-_KNOWN_FRAMES: Final = 20  # a link with less evidence is probed
-_RECOVERY: Final = 0.1  # so is one that has fallen this far below its best
+_KNOWN_FRAMES: Final = 40  # a link with less evidence is probed
+_SOME_FRAMES: Final = 8  # an estimate from fewer is not worth telling
 
 
 class Exchanger(DutyCycled):
@@ -179,7 +179,7 @@ class Exchanger(DutyCycled):
             header.train_frames = len(train)
             header.train_ticks = ticks(sum([len(frame) + OVERHEAD_BYTES for frame in train]) * BYTE_S)
         if link := self._neighbours.table.get(peer.mote):
-            is_measured = link.sent >= _KNOWN_FRAMES / 2
+            is_measured = link.sent > _SOME_FRAMES
             header.prr_in = max(round(link.prr_in * PRR_STEPS), 1) if is_measured else 0
             header.prr_out = round(link.reported * PRR_STEPS)
             header.wants_probes = is_first and _needs_probes(link)
@@ -246,6 +246,7 @@ class Exchanger(DutyCycled):
     def note_header(self, peer: Contact, header: LinkHeader) -> None:
         peer.heard_at = self.now
         peer.offset = signed(header.stamp - self.time.phase_at(self.now))
+        peer.error = float(1 << header.error_bits >> 1)
         peer.knows_rate = header.knows_rate
         peer.is_lost = header.error_bits == LOST_BITS
         peer.level = min(header.level, STANDBY)
@@ -254,7 +255,7 @@ class Exchanger(DutyCycled):
         if link := self._neighbours.meet(peer.mote):
             if header.prr_in:
                 link.take_report(header.prr_in / PRR_STEPS)
-            if header.prr_out and link.sent < _KNOWN_FRAMES / 2:  # it remembers what this mote has forgotten
+            if header.prr_out and link.sent <= _SOME_FRAMES:  # it remembers what this mote has forgotten
                 link.note_burst(_KNOWN_FRAMES * header.prr_out / PRR_STEPS, _KNOWN_FRAMES)
 
 
@@ -269,4 +270,4 @@ def _make_repeat(header: LinkHeader) -> None:
 
 
 def _needs_probes(link: LinkEstimator) -> bool:
-    return link.sent < _KNOWN_FRAMES or link.prr_in < link.best - _RECOVERY
+    return link.sent < _KNOWN_FRAMES or link.has_fallen

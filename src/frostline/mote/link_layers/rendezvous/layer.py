@@ -45,17 +45,21 @@ from frostline.mote.link_layers.rendezvous.token_bucket import TokenBucket
 
 _LEAD: Final = WAKE_TICKS + SAMPLE_TICKS + TURN_TICKS  # to wake and assess the channel before a call
 _CONTENTION: Final = 24  # ticks of random head start, so that one of two callers senses the other
+_BOTH_ERRORS = 1.3  # times one mote's bound, since two seldom err fully and in opposite ways
+_WIDER: Final = 3  # times the guard, for a neighbour that may have missed a round
 _GUARD_MIN: Final = 4
 _GUARD_MAX: Final = ticks(0.3)
 _CALL_QUIET: Final = ticks(8e-3)  # a callee waits out one part of a strobe that it does not sense
 _CALL_WAIT: Final = SEARCH_TONE + ticks(10e-3)
 _OTHERS_MAX: Final = 2  # frames for others, before a mote that has sensed something goes back to sleep
 _ATTEMPTS: Final = 5
-_ATTEMPTS_IF_SILENT: Final = 2
+_BRIEF_ATTEMPTS: Final = 2
+_LINGER_PERIODS: Final = 6
 _SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is called ever more seldom
 _VAIN_TICKS_MAX: Final = ticks(0.8)  # of unanswered calls
 _VAIN_SHARE: Final = 0.3 / 3_600  # of the time, in the long run
 _WORTH_CALLING_BACK: Final = 0.3  # a link's PRR
+_WORTH_INSISTING: Final = 0.45
 _CALL_BACK: Final = ticks(15)  # the answers to a search are spread over so long
 _RATE_CALL: Final = ticks(65)  # after taking a neighbour's time, to measure its rate
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
@@ -82,7 +86,8 @@ class Rendezvous(Exchanger):
         self._searches = Searches(context.rng)
         self._samplings: tuple[Sampling, ...] = ()  # empty when they must be worked out again
         self._is_booting = True
-        self._round_level = STANDBY  # while it is in a round
+        self._round_level = STANDBY  # in a round, and for a moment after
+        self._round_until = -FOREVER  # FOREVER while it is in one
         self._awake_from = self._awake_until = 0  # at the level AWAITING
         self._wave_ticks = ticks(60 + 4 * sqrt(context.config.deployed))  # for a beacon to cross the basin
         self._reference = -1  # the neighbour against which it is measuring its rate
@@ -103,6 +108,7 @@ class Rendezvous(Exchanger):
             ):
                 continue
             peer.add(kind, frame)
+            peer.is_optional = False
             if is_new:
                 peer.not_before = -FOREVER
                 peer.is_planned = False
@@ -124,6 +130,10 @@ class Rendezvous(Exchanger):
         if peer := self._calling.get(neighbour):
             peer.discard(kind)
 
+    def try_briefly(self, neighbour: int) -> None:
+        if peer := self._calling.get(neighbour):
+            peer.is_optional = len(peer.short) == 1 and not peer.long
+
     def failures(self, neighbour: int) -> int:
         return self.contacts[neighbour].failures if neighbour in self.contacts else 0
 
@@ -132,11 +142,12 @@ class Rendezvous(Exchanger):
         for peer in self.contacts.values():
             peer.short = [entry for entry in peer.short if not is_of_a_round(entry[0])]
             peer.long = [entry for entry in peer.long if not is_of_a_round(entry[0])]
-            if self._round_level == STANDBY and peer.heard_at != self.now:
+            if not self._is_in_round and peer.heard_at != self.now:
                 peer.level = schedule.AWAITING if was_due else STANDBY
             peer.is_in_round = peer.heard_at == self.now
             peer.is_planned = False
         self._awake_until = self._awake_from
+        self._round_until = FOREVER
         self._set_round_level(schedule.AWAITING)
 
     def note_subtree(self, motes: int) -> None:
@@ -145,18 +156,20 @@ class Rendezvous(Exchanger):
     def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
         """Every mote of the tree takes the root's time now, so only its children are known to differ."""
         parent = self.contacts.get(source) if source is not None else None
+        for peer in self.contacts.values():
+            if peer.mote not in children and peer is not parent:
+                if source is not None and (peer.is_in_round or self._is_in_step(peer)):
+                    peer.forget_time()
+                peer.leave_round()
         if parent and parent.heard_at > -FOREVER:
             self._step(parent.offset, 0.0)
+            parent.leave_round()
         elif source == self._mote and children:
             self._step(self.time.root_step(self.now), 0.0)
-        for peer in self.contacts.values():
-            if peer.mote not in children:
-                if source is not None and peer.is_in_round:
-                    peer.forget_time()
-                peer.is_in_round = False
-                peer.level = STANDBY
         self._searches.note_round(self.now, has_sealed)
-        self._set_round_level(STANDBY)
+        # The parent will call again if it has missed the acknowledgement.
+        self._round_until = self.now + _LINGER_PERIODS * period_of(self._round_level)
+        self.has_news = True
 
     def opening_round_s(self) -> float:
         """Crystals drift apart until a decision has let each measure its rate."""
@@ -177,6 +190,10 @@ class Rendezvous(Exchanger):
 
     def _phase_s(self, in_s: float) -> float:
         return self.time.phase_at(self.now + ticks(in_s)) / TICKS_PER_S
+
+    @property
+    def _is_in_round(self) -> bool:
+        return self._round_until == FOREVER
 
     def _set_round_level(self, level: int) -> None:
         self._round_level = level
@@ -215,6 +232,8 @@ class Rendezvous(Exchanger):
                 yield from self._sleep(peer.call_from - _LEAD if peer else FOREVER, has_frames)
 
     def _update_level(self) -> None:
+        if self.now >= self._round_until:
+            self._round_level = STANDBY
         is_awake = self._awake_from <= self.now < self._awake_until or self.now < self._searches.awake_until
         level = min(self._round_level, schedule.AWAITING if is_awake else STANDBY)
         is_booting = self.now < self._searches.booting_until
@@ -242,7 +261,7 @@ class Rendezvous(Exchanger):
         first = standby.tick_of(standby.number_from(self.now + WAKE_TICKS))
         searches = self._searches
         deadlines = [self._awake_from, self._awake_until, searches.awake_until, searches.booting_until]
-        deadlines.append(searches.next_at if has_frames else self.now + CYCLE // 2)
+        deadlines += self._round_until, searches.next_at if has_frames else self.now + CYCLE // 2
         if first > self.drone_sampled_at + DRONE_DUE:  # it was busy at its last, or mesh time has stepped
             deadlines.append(self.drone_sampled_at + DRONE_DUE)
         for deadline in deadlines:
@@ -289,21 +308,14 @@ class Rendezvous(Exchanger):
         """Each failure makes it likelier that the peer samples more slowly, or keeps another time."""
         attempts = peer.attempts
         level = peer.level
-        if not peer.is_in_round and attempts + peer.failures >= 2:
-            level = max(level, schedule.SLOWEST) if attempts == 2 and not peer.failures else STANDBY
+        if not peer.is_in_round and not peer.is_optional and (attempts >= 3 or peer.failures):
+            level = STANDBY
         elif level < schedule.SLOWEST:
             level += attempts // 3
         earliest = max(self.now + _LEAD, peer.not_before)
-        offset = peer.offset
-        guard = 2 * self.time.error(earliest)
-        may_have_stepped = self._round_level == STANDBY or not peer.is_in_round
-        if peer.heard_at == -FOREVER or (attempts % 2 and may_have_stepped and abs(offset) > guard):
-            offset = 0.0
-        else:
-            rates = RATE_ERROR if self.time.knows_rate else CRYSTAL_ERROR
-            rates += RATE_ERROR if peer.knows_rate else CRYSTAL_ERROR
-            guard = _GUARD_MIN + rates * (earliest + period_of(level) - peer.heard_at)
-        guard = min(guard * (1 + attempts // 3), _GUARD_MAX)
+        offset, guard = self._aim(peer, earliest + period_of(level))
+        is_last_resort = attempts >= 3 or (peer.failures > 0 and not peer.is_optional)
+        guard = min(guard * (_WIDER if is_last_resort else 1), _GUARD_MAX)
         instant = self._instant(peer, level, offset, earliest + int(guard) + _CONTENTION)
         if peer.is_in_round and attempts + peer.failures >= 2:  # it may have left the round
             standby = self._instant(peer, STANDBY, offset, earliest + int(guard) + _CONTENTION)
@@ -313,6 +325,20 @@ class Rendezvous(Exchanger):
         peer.call_from = int(instant - guard) - self._rng.randrange(_CONTENTION)
         peer.call_until = min(int(instant + guard), peer.call_from + period_of(level)) + SAMPLE_TICKS
         peer.is_planned = True
+
+    def _aim(self, peer: Contact, tick: int) -> tuple[float, float]:
+        """The peer's likely offset at that tick, and by how much it may differ."""
+        shared = _BOTH_ERRORS * self.time.error(tick)
+        if peer.heard_at == -FOREVER:
+            return 0.0, shared
+        rates = RATE_ERROR if self.time.knows_rate else CRYSTAL_ERROR
+        guard = _GUARD_MIN + (rates + (RATE_ERROR if peer.knows_rate else CRYSTAL_ERROR)) * (
+            tick - peer.heard_at
+        )
+        may_have_stepped = not (self._is_in_round and peer.is_in_round) and abs(peer.offset) > guard
+        if may_have_stepped and peer.attempts % 2:
+            return 0.0, shared
+        return peer.offset, min(guard, shared + max(peer.error - self.time.error(peer.heard_at), 0)) if peer.knows_rate else guard
 
     def _instant(self, peer: Contact, level: int, offset: float, earliest: int) -> float:
         return self.time.next_tick(peer.slot.phase(level) - offset, period_of(level), earliest)
@@ -334,7 +360,8 @@ class Rendezvous(Exchanger):
         if self.was_busy and self._rng.randrange(4):
             return
         peer.attempts += 1
-        if peer.attempts >= (_ATTEMPTS_IF_SILENT if peer.failures and not peer.is_in_round else _ATTEMPTS):
+        is_brief = peer.is_optional or (peer.failures > 0 and not peer.is_in_round)
+        if peer.attempts >= (_BRIEF_ATTEMPTS if is_brief else _ATTEMPTS):
             peer.failures += 1
             peer.attempts = 0
             peer.wants_call = False
@@ -342,7 +369,9 @@ class Rendezvous(Exchanger):
             peer.long = []
 
     def _after_exchange(self, peer: Contact) -> None:
-        peer.is_in_round = self._round_level < STANDBY and peer.level < STANDBY
+        peer.is_in_round = self._is_in_round and peer.level < STANDBY
+        if not peer.is_in_round and not peer.has_frames:
+            peer.level = STANDBY  # it may be about to sleep
         peer.wants_call = peer.mote == self._reference and not self.time.knows_rate
         if peer.wants_call and not peer.has_frames:
             self._call_later(peer, _RATE_CALL)
@@ -373,9 +402,12 @@ class Rendezvous(Exchanger):
 
     # Time
 
+    def _is_in_step(self, peer: Contact) -> bool:
+        return not peer.is_lost and abs(peer.offset) < _WIDER * 2 * self.time.error(self.now)
+
     def wants_time_of(self, peer: Contact, header: LinkHeader) -> bool:
         """Between rounds a mote takes the time of a neighbour that is far surer of it."""
-        if self._round_level < STANDBY or header.error_bits == LOST_BITS:
+        if self._is_in_round or header.error_bits == LOST_BITS:
             return False
         if self.time.knows_rate or not header.knows_rate:
             return header.error_bits + 2 < self.time.error_bits(self.now)
@@ -386,7 +418,7 @@ class Rendezvous(Exchanger):
         if peer.mote != self._reference and not self.time.knows_rate:
             self.time.is_lost = True
         self._reference = peer.mote if header.knows_rate else -1
-        self._step(peer.offset, float(1 << header.error_bits >> 1))
+        self._step(peer.offset, peer.error)
         for other in self.contacts.values():
             if other.is_lost:
                 self._call_later(other, self._rng.randrange(_CALL_BACK))
@@ -405,6 +437,7 @@ class Rendezvous(Exchanger):
         self.drone_sampled_at = -FOREVER
         self._samplings = ()
         self._awake_from = self._awake_until = self.now
+        self._round_until = FOREVER if self._is_in_round else -FOREVER
         self._searches.lose_time(self.now)
         for peer in self.contacts.values():
             peer.forget_time()
@@ -457,13 +490,14 @@ class Rendezvous(Exchanger):
         """Call it back, unless the two are in touch already."""
         was_silent = peer.failures > 0 or not self._neighbours[peer.mote].reported
         self.note_header(peer, header)
-        is_out_of_step = peer.is_lost or abs(peer.offset) > 2 * self.time.error(self.now)
+        is_out_of_step = not self._is_in_step(peer)
         if header.train_frames >= ANNOUNCEMENT_COPIES:
             yield from self._count_copies(peer, header)
         link = self._neighbours[peer.mote]
         if link.sent > ANNOUNCEMENT_COPIES and max(link.prr_in, link.best) < _WORTH_CALLING_BACK:
             peer.wants_call = False
         elif was_silent or is_out_of_step or not header.knows_rate:
+            peer.is_optional = link.prr_in < _WORTH_INSISTING and link.sent > ANNOUNCEMENT_COPIES
             booting = max(self._searches.booting_until - self.now, 0)
             self._call_later(peer, booting + STANDBY_PERIOD + self._rng.randrange(_CALL_BACK))
 

@@ -19,7 +19,10 @@ _USUAL_BASELINE: Final = 3_400 * TICKS_PER_S
 _PATH_ERROR: Final = 24  # ticks, from rounding at each hop of the tree
 _FIRST_BASELINE: Final = 60 * TICKS_PER_S
 _BASELINE: Final = 30 * 60 * TICKS_PER_S
+_USUAL_ERROR: Final = 400  # of the root's own time, which every step includes
 _STEP_ERRORS: Final = 4  # a step of more than so many times the error is a change of phase, not of rate
+_TREND_KEPT = 0.9
+_TREND_ERROR = 0.3  # of the drift that the trend corrects
 _RATE_MAX: Final = 200e-6
 _ROOT_PULL: Final = 0.02
 
@@ -41,6 +44,9 @@ class MeshTime:
         self._error = 0.0  # then
         self._baseline_tick = 0  # since when steps have been summed
         self._steps = 0.0
+        self._last_mean = 0.0  # the rate over the last baseline
+        self._last_baseline = 0
+        self._knows_trend = False
 
     def phase_at(self, tick: int) -> float:
         return (self._phase + (tick - self._tick) * (1 + self.rate)) % CYCLE
@@ -52,7 +58,10 @@ class MeshTime:
     def error(self, tick: int) -> float:
         """How far it may have drifted from the true mean of the mesh, in ticks."""
         age = abs(tick - self._tick)
-        drift = _RATE_CHANGE * (age + _USUAL_BASELINE) / 2 if self.knows_rate else CRYSTAL_ERROR
+        span = age + _USUAL_BASELINE
+        if self._knows_trend:
+            span = abs(age - _USUAL_BASELINE) + int(_TREND_ERROR * span)
+        drift = _RATE_CHANGE * span / 2 if self.knows_rate else CRYSTAL_ERROR
         return self._error + _PATH_ERROR + age * drift
 
     def error_bits(self, tick: int) -> int:
@@ -60,7 +69,7 @@ class MeshTime:
 
     def step(self, tick: int, step: float, error: float) -> None:
         """Take the time of a mote that is `step` ahead, and is wrong by `error` at most."""
-        is_drift = not self.is_lost and abs(step) < _STEP_ERRORS * self.error(tick)
+        is_drift = not self.is_lost and abs(step) < _STEP_ERRORS * max(self.error(tick), _USUAL_ERROR)
         self._phase = self.phase_at(tick) + step
         self._tick = tick
         self._error = error
@@ -71,9 +80,17 @@ class MeshTime:
         self._steps += step
         baseline = tick - self._baseline_tick
         if baseline >= (_BASELINE if self.knows_rate else _FIRST_BASELINE):
-            self.rate = min(max(self.rate + self._steps / baseline, -_RATE_MAX), _RATE_MAX)
-            self.knows_rate = True
+            self._take_rate(self.rate + self._steps / baseline, baseline)
             self.restart_baseline(tick)
+
+    def _take_rate(self, mean: float, baseline: int) -> None:
+        """A crystal warms and cools slowly, so the change since the baseline before will mostly go on."""
+        self._knows_trend = min(baseline, self._last_baseline) >= _BASELINE
+        trend = (mean - self._last_mean) * (baseline + _USUAL_BASELINE) / (baseline + self._last_baseline)
+        self.rate = min(max(mean + (_TREND_KEPT * trend if self._knows_trend else 0), -_RATE_MAX), _RATE_MAX)
+        self.knows_rate = True
+        self._last_mean = mean
+        self._last_baseline = baseline
 
     def restart_baseline(self, tick: int) -> None:
         self._baseline_tick = tick
