@@ -1,6 +1,6 @@
 """Measure one scenario in the simulator: the figures by which versions and protocols are compared.
 
-    .venv/bin/python benchmarks/measure.py scenarios/calm.toml [--hours H] [--protocol NAME]
+    .venv/bin/python benchmarks/measure.py scenarios/calm.toml [--hours H] [--protocol NAME] [--radio cc2420]
 
 The last line is the figure that matters most, the energy of the busiest 1% of motes. Decode time is that of
 a random quorum of a flight that is added at the very end, so that a run that stops early has one too.
@@ -16,7 +16,7 @@ import click
 
 from frostline.cli.main import main
 from frostline.cli.progress import progress_bar
-from frostline.cli.run import hours_option, protocol_option
+from frostline.cli.run import hours_option, protocol_option, radio_options
 from frostline.compiled import restart_compiled
 from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S, Survey
@@ -30,9 +30,12 @@ from frostline.testbed.sim.simulator import Simulator
 @click.command(help=__doc__)
 @click.argument("scenario", type=click.Path(path_type=Path))
 @protocol_option
+@radio_options
 @hours_option
-def measure(scenario: Path, protocol: str, hours: float | None) -> None:
-    season = _with_closing_flight(load_scenario(scenario), hours)
+def measure(
+    scenario: Path, protocol: str, radio: str | None, link_layer: str | None, hours: float | None
+) -> None:
+    season = _with_closing_flight(load_scenario(scenario).on_radio(radio, link_layer), hours)
     with tempfile.TemporaryDirectory() as folder, progress_bar(season.name, season.hours) as show_hour:
         run = Path(folder)
         started_s = time.perf_counter()
@@ -41,7 +44,8 @@ def measure(scenario: Path, protocol: str, hours: float | None) -> None:
         simulated_s = time.perf_counter() - started_s
         decoding = _time_decode(simulator.survey, run / "flights" / str(season.flights[-1].number))
         figures = figures_of(run)
-    click.echo(f"{season.name}: {len(season.basin):,} motes, {season.hours:g} hours, protocol {protocol}")
+    design = f"protocol {protocol}, link layer {season.link_layer}"
+    click.echo(f"{season.name}: {len(season.basin):,} motes, {season.hours:g} hours, {design}")
     click.echo(f"simulator: {simulated_s / season.hours:.2f} s a survey hour, flights included")
     click.echo(
         "\n".join([decoding, *figures.lines(), f"busiest 1%: {figures.busiest_mj:.1f} mJ a mote-hour"])

@@ -19,7 +19,7 @@ import click
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
 from frostline.cli.options import jobs_option, scheduler_option, seeds_option
-from frostline.cli.run import hours_option, protocol_option
+from frostline.cli.run import hours_option, protocol_option, radio_options
 from frostline.compiled import restart_compiled
 from frostline.record.figures import Figures, figures_of
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
@@ -35,6 +35,7 @@ from frostline.testbed.sim.simulator import Simulator
 @click.option("--in-proportion", is_flag=True, help="Let k grow with the number of motes.")
 @seeds_option("1")
 @protocol_option
+@radio_options
 @hours_option
 @jobs_option
 @scheduler_option
@@ -44,6 +45,8 @@ def sizes(
     in_proportion: bool,
     seeds: range,
     protocol: str,
+    radio: str | None,
+    link_layer: str | None,
     hours: float | None,
     jobs: int | None,
     scheduler: str | None,
@@ -55,7 +58,7 @@ def sizes(
         changes = {"seed": seed, "basin": table["basin"] | {"motes": motes}}
         if in_proportion:
             changes["readings_per_hour"] = round(usual.readings_per_hour * motes / len(usual.basin))
-        seasons.append(resolve_scenario(table | changes, scenario))
+        seasons.append(resolve_scenario(table | changes, scenario).on_radio(radio, link_layer))
     writer = csv.writer(sys.stdout, lineterminator="\n")
     writer.writerow(["motes", "k", "seed", *(field.name for field in dataclasses.fields(Figures))])
     for row in sweep(partial(_row_of, protocol, hours), seasons, jobs, scheduler):

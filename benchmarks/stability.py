@@ -1,9 +1,10 @@
 """Does the mesh keep sealing on shadowed links, at an even cost, and come back to that cost after an upset?
 
     .venv/bin/python -m benchmarks.stability steady [--seeds 1..5] [--hours 50]
-    .venv/bin/python -m benchmarks.stability recovery [--ground harsh] [--upset fog]
+    .venv/bin/python -m benchmarks.stability recovery [--ground harsh] [--upset fog] [--seeds 1..3]
     .venv/bin/python -m benchmarks.stability week | stripes | neck
 
+Each takes `--radio cc2420` and `--link-layer NAME`.
 Each run prints a line, and is held to every promise by `frostline check`. docs/stability.md explains the
 figures. A survey hour of 3,000 motes takes about 15 s of one core, so all of `recovery` takes about four
 hours of one.
@@ -14,7 +15,7 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import replace
-from functools import partial
+from functools import partial, wraps
 from itertools import product
 from math import ceil, inf
 from pathlib import Path
@@ -25,15 +26,17 @@ import click
 
 from frostline.audit.check import check_run
 from frostline.audit.sweep import sweep
+from frostline.audit.torture.radio import IDEAL_J_PER_HOUR, as_lasting
 from frostline.cli.main import main
 from frostline.cli.options import jobs_option, seeds_option
+from frostline.cli.run import radio_options
 from frostline.compiled import restart_compiled
-from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.formats.survey import DIRECT, HOUR_S, PAYLOAD_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import Figures, figures_of, rows_of
 from frostline.record.ledger import Offer
 from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.scenario.resolved import Basin, ResolvedScenario
+from frostline.testbed.scenario.resolved import Basin, ResolvedScenario, choose_link_layer
 from frostline.testbed.sim.simulator import Simulator
 
 Table = dict[str, Any]
@@ -42,7 +45,6 @@ SETTLED_HOUR = 2
 STRETCH_HOURS = 3
 UPSET_HOUR = 3
 RECOVERY_HOURS = 17
-IDLE_J_PER_HOUR = 0.47  # with a usual hour's frames
 GRADES = "rough", "harsh"
 BRANCHING = Path(__file__).parents[1] / "scenarios" / "branching.geojson"
 
@@ -88,7 +90,9 @@ def play(season: ResolvedScenario) -> Result:
         return Result(figures_of(run), hourly_mj, waits, breached)
 
 
-def season_on(ground: str, seed: int, hours: float, motes: int, **more: Any) -> ResolvedScenario:
+def season_on(
+    ground: str, seed: int, hours: float, motes: int, link_layer: str = DIRECT, **more: Any
+) -> ResolvedScenario:
     """`ground` is a grade, or `branching` for rough links on a long outline."""
     is_branching = ground == "branching"
     table = {
@@ -97,7 +101,7 @@ def season_on(ground: str, seed: int, hours: float, motes: int, **more: Any) -> 
         "hours": hours,
         "readings_per_hour": 4 * motes // 15,
         "basin": {"motes": motes} | ({"outline": str(BRANCHING)} if is_branching else {}),
-        "radio": {"shadowing": "rough" if is_branching else ground},
+        "radio": {"shadowing": "rough" if is_branching else ground, "link_layer": link_layer},
         "flight": [{"at": hours - 0.1}],
     }
     return resolve_scenario(table | more)
@@ -156,7 +160,9 @@ def _batteries(season: Callable[..., ResolvedScenario]) -> tuple[ResolvedScenari
     dying = rng.sample(range(len(calm.basin)), len(calm.basin) // 10)
     batteries_j = list(calm.basin.batteries_j)
     for mote in dying:
-        batteries_j[mote] = IDLE_J_PER_HOUR * rng.uniform(UPSET_HOUR, UPSET_HOUR + 3)
+        batteries_j[mote] = as_lasting(
+            IDEAL_J_PER_HOUR * rng.uniform(UPSET_HOUR, UPSET_HOUR + 3), calm.link_layer
+        )
     upset = replace(calm, basin=replace(calm.basin, batteries_j=batteries_j))
     return upset, season(fault=[{"at": 0, "kind": "destroy", "motes": dying}]), UPSET_HOUR + 3.5
 
@@ -185,9 +191,13 @@ UPSETS: dict[str, Upset] = {
 }
 
 
-def _play_upset(motes: int, case: tuple[str, str, bool]) -> tuple[tuple[str, str, bool], Result, float]:
-    ground, upset, is_upset = case
-    troubled, calm, over_hour = UPSETS[upset](partial(season_on, ground, 1, RECOVERY_HOURS, motes))
+Case = tuple[str, int, str, bool]  # the ground, the seed, the upset, and whether it strikes
+
+
+def _play_upset(motes: int, link_layer: str, case: Case) -> tuple[Case, Result, float]:
+    ground, seed, upset, is_upset = case
+    season = partial(season_on, ground, seed, RECOVERY_HOURS, motes, link_layer)
+    troubled, calm, over_hour = UPSETS[upset](season)
     return case, play(troubled if is_upset else calm), over_hour
 
 
@@ -226,12 +236,22 @@ def _lobes(seed: int) -> ResolvedScenario:
     return ResolvedScenario("neck", seed, 10, 800, basin)
 
 
-def _neck(seed: int) -> str:
-    result = play(_lobes(seed))
+def _neck(seed: int, link_layer: str) -> str:
+    result = play(_lobes(seed).on_radio(None, link_layer))
     return f"neck {seed}: {result.figures.sealed:,} of {result.figures.accepted:,} sealed; {result.line()}"
 
 
 _motes_option = click.option("--motes", default=3_000)
+
+
+def _link_layer_option(command: Callable[..., None]) -> Callable[..., None]:
+    """Gives a command the `link_layer` that --radio and --link-layer come to."""
+
+    @wraps(command)
+    def with_choice(radio: str | None, link_layer: str | None, **others: Any) -> None:
+        command(link_layer=choose_link_layer(radio, link_layer), **others)
+
+    return radio_options(with_choice)
 
 
 @click.group(help=__doc__)
@@ -244,21 +264,22 @@ def stability() -> None:
 @click.option("--hours", default=50)
 @_motes_option
 @jobs_option
-def steady(seeds: range, hours: int, motes: int, jobs: int | None) -> None:
+@_link_layer_option
+def steady(seeds: range, hours: int, motes: int, jobs: int | None, link_layer: str) -> None:
     """No faults."""
-    _run_all(
-        (partial(_told, season_on(grade, seed, hours, motes)) for grade in GRADES for seed in seeds), jobs
-    )
+    seasons = (season_on(grade, seed, hours, motes, link_layer) for grade in GRADES for seed in seeds)
+    _run_all((partial(_told, season) for season in seasons), jobs)
 
 
 @stability.command()
 @_motes_option
 @jobs_option
-def week(motes: int, jobs: int | None) -> None:
+@_link_layer_option
+def week(motes: int, jobs: int | None, link_layer: str) -> None:
     """One mote in a thousand dies every two hours, and the drone calls the roll each day."""
     deaths = [{"at": hour + 0.37, "kind": "destroy", "fraction": 0.001} for hour in range(1, 168, 2)]
     flights = [{"at": hour - 0.1} for hour in range(24, 169, 24)]
-    seasons = (season_on(grade, 1, 168, motes, fault=deaths, flight=flights) for grade in GRADES)
+    seasons = (season_on(grade, 1, 168, motes, link_layer, fault=deaths, flight=flights) for grade in GRADES)
     _run_all((partial(_told, season) for season in seasons), jobs)
 
 
@@ -267,31 +288,42 @@ def week(motes: int, jobs: int | None) -> None:
 @click.option("--upset", "upsets", type=click.Choice(list(UPSETS)), multiple=True)
 @_motes_option
 @jobs_option
-def recovery(grounds: tuple[str, ...], upsets: tuple[str, ...], motes: int, jobs: int | None) -> None:
+@seeds_option("1")
+@_link_layer_option
+def recovery(
+    grounds: tuple[str, ...],
+    upsets: tuple[str, ...],
+    motes: int,
+    jobs: int | None,
+    seeds: range,
+    link_layer: str,
+) -> None:
     """Each upset on each ground, beside the same survivors with no upset."""
-    troubled = list(product(grounds or (*GRADES, "branching"), upsets or UPSETS, [True]))
-    peaceful = sorted({(ground, _same_survivors(upset), False) for ground, upset, _ in troubled})
-    played = sweep(partial(_play_upset, motes), troubled + peaceful, jobs)
+    troubled = list(product(grounds or (*GRADES, "branching"), seeds, upsets or UPSETS, [True]))
+    peaceful = sorted({(ground, seed, _same_survivors(upset), False) for ground, seed, upset, _ in troubled})
+    played = sweep(partial(_play_upset, motes, link_layer), troubled + peaceful, jobs)
     results = {case: (result, over_hour) for case, result, over_hour in played}
-    for ground, upset, _ in troubled:
-        result, over_hour = results[ground, upset, True]
-        calm, _ = results[ground, _same_survivors(upset), False]
-        click.echo(f"{ground}, {upset}: {_recovery(result, calm, over_hour)}")
+    for ground, seed, upset, _ in troubled:
+        result, over_hour = results[ground, seed, upset, True]
+        calm, _ = results[ground, seed, _same_survivors(upset), False]
+        click.echo(f"{ground} {seed}, {upset}: {_recovery(result, calm, over_hour)}")
 
 
 @stability.command()
 @click.option("--hours", default=7)
-def stripes(hours: int) -> None:
+@_link_layer_option
+def stripes(hours: int, link_layer: str) -> None:
     """12,000 motes at k = 3,200 on rough ground."""
-    click.echo(_told(season_on("rough", 1, hours, 12_000)))
+    click.echo(_told(season_on("rough", 1, hours, 12_000, link_layer)))
 
 
 @stability.command()
 @seeds_option("1..4")
 @jobs_option
-def neck(seeds: range, jobs: int | None) -> None:
+@_link_layer_option
+def neck(seeds: range, jobs: int | None, link_layer: str) -> None:
     """A neck that is offered more than it can carry."""
-    _run_all((partial(_neck, seed) for seed in seeds), jobs)
+    _run_all((partial(_neck, seed, link_layer) for seed in seeds), jobs)
 
 
 if __name__ == "__main__":

@@ -13,7 +13,7 @@ import click
 from frostline.cli.findings import BREACH, print_findings
 from frostline.cli.options import jobs_option, json_option, print_json, scheduler_option, seeds_option
 from frostline.cli.progress import status_line
-from frostline.cli.run import hour_seconds_option, protocol_option
+from frostline.cli.run import hour_seconds_option, protocol_option, radio_options
 from frostline.errors import UserError
 
 if TYPE_CHECKING:
@@ -97,6 +97,7 @@ def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
 @click.option("--processes", is_flag=True, help="Use one process a mote, and by default one seed at a time.")
 @hour_seconds_option
 @protocol_option
+@radio_options
 @click.option(
     "--keep", type=Path, metavar="DIR", help=f"Keep every seed here. Else failures go to {_FAILURES_FOLDER}."
 )
@@ -114,6 +115,8 @@ def torture(
     processes: bool,
     hour_seconds: float | None,
     protocol: str,
+    radio: str | None,
+    link_layer: str | None,
     keep: Path | None,
     as_json: bool,
 ) -> None:
@@ -124,6 +127,7 @@ def torture(
     from frostline.audit.torture import campaign, draw, play
     from frostline.audit.torture.aimed import draw as aimed_draw
     from frostline.audit.torture.branches import never_taken
+    from frostline.testbed.scenario.resolved import choose_link_layer
 
     playing: campaign.Play = partial(play.as_written if aimed else play.in_simulator, protocol=protocol)
     if processes:
@@ -135,6 +139,10 @@ def torture(
     else:
         drawing = partial(draw.draw, fewest_motes=motes, shadowed=shadowed)
         options = f" --motes {motes}"
+    if radio or link_layer:
+        link_layer = choose_link_layer(radio, link_layer)
+        drawing = partial(drawing, link_layer=link_layer)
+        options += f" --link-layer {link_layer}"
     is_monitored = aimed and not processes
     method = campaign.Method(
         playing, drawing, is_monitored and shrink, branches, needs_a_decode=not is_monitored

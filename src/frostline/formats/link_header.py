@@ -70,6 +70,12 @@ def open_header(mesh_key: bytes, sender: int, receiver: int, frame: bytes) -> Li
     body = frame[:-MAC_BYTES]
     if not is_header(frame) or _mac(mesh_key, sender, receiver, body) != frame[-MAC_BYTES:]:
         return None
+    return read_header(frame)
+
+
+def read_header(frame: bytes) -> LinkHeader:
+    """What a frame that `is_header` says, authentic or not."""
+    body = frame[:-MAC_BYTES]
     header = LinkHeader()
     header.turn = body[0] & 3
     header.more = body[0] & _MORE != 0

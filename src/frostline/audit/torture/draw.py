@@ -11,9 +11,10 @@ from typing import NamedTuple
 
 from frostline.audit.promises.p7_liveness import PACED_MOTES
 from frostline.audit.torture.fault_schedule import FaultSchedule, Table
+from frostline.audit.torture.radio import as_lasting, radio_table
 from frostline.audit.torture.terrain import GROUNDS, Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import TRAFFIC, draw_traffic
-from frostline.formats.survey import quorum_of
+from frostline.formats.survey import DIRECT, quorum_of
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J, write_rows
 from frostline.testbed.scenario.resolved import GradeName
@@ -36,7 +37,9 @@ class DrawnScenario(NamedTuple):
     healed_at: float
 
 
-def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: bool = False) -> DrawnScenario:
+def draw(
+    seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: bool = False, link_layer: str = DIRECT
+) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links also fade."""
     rng = stream(seed, "torture")
     motes = fewest_motes * rng.choice((20, 20, 21, 22)) // 20
@@ -64,7 +67,8 @@ def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: boo
             break
     schedule.fly(healed_at)
     schedule.fly(hours - rng.uniform(0.001, 0.01))
-    write_terrain(folder, terrain, {mote: round(rng.uniform(0.6, 2), 2) for mote in sorted(frail)})
+    batteries_j = {mote: as_lasting(round(rng.uniform(0.6, 2), 2), link_layer) for mote in sorted(frail)}
+    write_terrain(folder, terrain, batteries_j)
     write_rows(
         folder / "readings.csv", "at,mote,payload", draw_traffic(traffic, terrain.positions_m, k, hours, rng)
     )
@@ -74,7 +78,7 @@ def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: boo
         "hours": hours,
         "readings_per_hour": k,
         "basin": {"layout": "motes.csv"},
-        "radio": {"links": "links.csv"},
+        "radio": radio_table(link_layer),
         "traffic": {"readings": "readings.csv"},
         "fault": sorted(schedule.faults, key=lambda fault: fault["at"]),
         "flight": sorted(schedule.flights, key=lambda flight: flight["at"]),

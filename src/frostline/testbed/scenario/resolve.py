@@ -70,7 +70,7 @@ def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
         flights,
         traffic,
         scenario.window_hours,
-    ).on_radio(scenario.radio.model)
+    ).on_radio(scenario.radio.model, scenario.radio.link_layer)
 
 
 def _check_window(scenario: Scenario, motes: int, path: Path) -> None:

@@ -20,6 +20,15 @@ GradeName = Literal["rough", "harsh"]  # of shadowed links
 Links = list[list[tuple[int, float]]]  # by sender: (receiver, chance of delivery)
 
 
+def choose_link_layer(radio: str | None, link_layer: str | None, usual: str = DIRECT) -> str:
+    """The one named; or else `usual`, if it runs on that radio; or else that radio's default."""
+    if link_layer and radio and (radio == "ideal") != (link_layer == DIRECT):
+        raise UserError(f"the {radio} radio has no link layer {link_layer!r}; name only the link layer")
+    if radio and not link_layer and (radio == "ideal") != (usual == DIRECT):
+        return DIRECT if radio == "ideal" else DEFAULT_SLEEPING
+    return link_layer or usual
+
+
 @dataclass(frozen=True, slots=True)
 class Basin:
     """Every list is indexed by mote."""
@@ -61,11 +70,7 @@ class ResolvedScenario:
 
     def on_radio(self, radio: str | None, link_layer: str | None = None) -> "ResolvedScenario":
         """The same season on another radio or link layer. None leaves either as it is."""
-        if link_layer and radio and (radio == "ideal") != (link_layer == DIRECT):
-            raise UserError(f"the {radio} radio has no link layer {link_layer!r}; leave out --radio")
-        if radio and not link_layer and (radio == "ideal") != (self.link_layer == DIRECT):
-            link_layer = DIRECT if radio == "ideal" else DEFAULT_SLEEPING
-        return replace(self, link_layer=link_layer or self.link_layer)
+        return replace(self, link_layer=choose_link_layer(radio, link_layer, self.link_layer))
 
     def survey(self, protocol: str, master_key: bytes) -> Survey:
         survey = Survey(self.name, len(self.basin), self.readings_per_hour, protocol, master_key)

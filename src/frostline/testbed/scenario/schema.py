@@ -15,6 +15,7 @@ from msgspec import Meta, Struct
 
 from frostline.errors import UserError
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS
+from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.testbed.faults import KEYS, KINDS
 from frostline.testbed.scenario.resolved import GradeName
 from frostline.testbed.scenario.values import (
@@ -32,6 +33,10 @@ from frostline.testbed.scenario.values import (
 
 Kind = Annotated[str, Meta(pattern=rf"\A({'|'.join(KINDS)})\Z", description="one of " + ", ".join(KINDS))]
 Grade = Annotated[GradeName, Meta(description="one of " + ", ".join(get_args(GradeName)))]
+RadioModel = Annotated[Literal["ideal", "cc2420"], Meta(description="ideal or cc2420")]
+LinkLayerName = Annotated[
+    str, Meta(pattern=rf"\A({'|'.join(LINK_LAYERS)})\Z", description="one of " + ", ".join(LINK_LAYERS))
+]
 
 
 class BasinTable(Struct):
@@ -49,7 +54,8 @@ class RadioTable(Struct):
     neighbours: Degree | None = None
     loss: Share | None = None
     shadowing: Grade | None = None
-    model: Literal["ideal", "cc2420"] | None = None
+    model: RadioModel | None = None
+    link_layer: LinkLayerName | None = None
 
 
 class TrafficTable(Struct):
@@ -154,7 +160,8 @@ def scenario_from(table: Mapping[str, Any], path: Path) -> Scenario:
     scenario = _convert(table, Scenario, f"{path}: ")
     if _given(scenario.basin) not in (["layout"], ["motes"], ["motes", "outline"]):
         raise UserError(f"{path}: basin: give either `layout`, or `motes` with or without `outline`")
-    if _given(scenario.radio) not in (["links"], ["shadowing"], ["neighbours", "loss"]):
+    of_links = _given(scenario.radio, ("links", "shadowing", "neighbours", "loss"))
+    if of_links not in (["links"], ["shadowing"], ["neighbours", "loss"]):
         raise UserError(
             f"{path}: radio: give either `links`, or `shadowing`, or both `neighbours` and `loss`"
         )

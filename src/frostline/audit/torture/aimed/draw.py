@@ -11,9 +11,10 @@ from frostline.audit.torture.aimed.flights import draw_flights, draw_roll_calls
 from frostline.audit.torture.aimed.steps import hour_of_a_step
 from frostline.audit.torture.draw import DrawnScenario, write_terrain
 from frostline.audit.torture.fault_schedule import Table
+from frostline.audit.torture.radio import radio_table
 from frostline.audit.torture.terrain import Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import draw_traffic
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS, PAYLOAD_BYTES, quorum_of
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT, PAYLOAD_BYTES, quorum_of
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.csv_inputs import write_rows
@@ -40,6 +41,7 @@ def draw(
     protocol: str = DEFAULT_PROTOCOL,
     window_hours: int | None = None,
     shadowed: bool = False,
+    link_layer: str = DIRECT,
 ) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links may also fade."""
     rng = stream(seed, "aimed")
@@ -58,7 +60,7 @@ def draw(
         "readings_per_hour": k,
         "window_hours": window,
         "basin": {"layout": "motes.csv"},
-        "radio": {"links": "links.csv"},
+        "radio": radio_table(link_layer),
         "traffic": {"readings": "readings.csv"},
     }
     by_turns = rng.random() < _TURNS_CHANCE

@@ -12,6 +12,7 @@ from pathlib import Path
 from frostline.audit.torture.fault_schedule import Table
 from frostline.formats import frames
 from frostline.formats.survey import HOUR_S
+from frostline.testbed.eavesdropping import kinds_in
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 
@@ -38,7 +39,7 @@ def hour_of_a_step(table: Table, folder: Path, protocol: str, after: float, rng:
 
     def tap(at_s: float, _sender: int, frame: bytes, _receivers: list[int]) -> None:
         nonlocal to_come
-        if at_s >= after * HOUR_S and frames.kind_of(frame) is step:
+        if at_s >= after * HOUR_S and step in kinds_in(frame):
             to_come -= 1
             if not to_come:
                 raise _Reached
