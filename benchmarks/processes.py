@@ -21,7 +21,8 @@ import click
 
 from frostline.cli.main import main
 from frostline.cli.run import hour_seconds_option, scenario_arguments
-from frostline.record.figures import figures_of, rows_of
+from frostline.csv_files import rows_of
+from frostline.record.figures import figures_of
 from frostline.testbed.scenario.resolve import load_scenario
 
 _FROSTLINE = sys.executable, "-m", "frostline"

@@ -11,12 +11,12 @@ from tempfile import TemporaryDirectory
 
 import click
 
+from frostline.csv_files import rows_of
 from frostline.drone.archive import Archive, open_archive
 from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, FetchPolicy
 from frostline.drone.flight import Flight
 from frostline.drone.routes import lawnmower, met_along
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
-from frostline.record.figures import rows_of
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.replayed_motes import ReplayedMotes
 

@@ -28,9 +28,10 @@ from frostline.audit.sweep import sweep
 from frostline.cli.main import main
 from frostline.cli.options import jobs_option, seeds_option
 from frostline.compiled import restart_compiled
+from frostline.csv_files import rows_of
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.record.figures import Figures, figures_of, rows_of
+from frostline.record.figures import Figures, figures_of
 from frostline.record.ledger import Offer
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import Basin, ResolvedScenario

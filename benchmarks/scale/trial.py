@@ -10,11 +10,12 @@ from pathlib import Path
 from statistics import fmean
 from typing import NamedTuple
 
+from frostline.csv_files import rows_of
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.storage.retention import retention_s
-from frostline.record.figures import figures_of, rows_of
+from frostline.record.figures import figures_of
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 

@@ -19,6 +19,4 @@ def writing(path: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise UserError(
-            f"cannot write {path}: {error.strerror}; make room, or choose another --out"
-        ) from error
+        raise UserError(f"cannot write {path}: {error.strerror}; make room, or use another folder") from error

@@ -6,7 +6,7 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-from frostline.testbed.scenario.csv_inputs import write_rows
+from frostline.csv_files import write_rows
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.schema import write_scenario
 

@@ -12,6 +12,7 @@ import pytest
 from frostline.audit import evidence
 from frostline.audit.check import check_run
 from frostline.coding.basis import combine
+from frostline.csv_files import rows_of
 from frostline.drone.decode import Decoded, decode
 from frostline.errors import UserError
 from frostline.formats.answer import Answer, AnswerBody, pack_answer_file, pack_body, parse_answer_file
@@ -20,7 +21,6 @@ from frostline.formats.survey_file import read_survey
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash, ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.record.figures import rows_of
 from tests.support.commands import frostline
 from tests.support.small_mesh import rewrite_rows, small_mesh
 

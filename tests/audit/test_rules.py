@@ -12,10 +12,11 @@ from frostline.audit.history import History
 from frostline.audit.promises.catching_up import CatchingUp
 from frostline.audit.promises.p3_no_loss import NoLoss
 from frostline.audit.promises.p6_budgets import Budgets
-from frostline.audit.record import FaultRow, FlightRow, LedgerRow, RadioHour, Record
+from frostline.audit.record import FaultRow, FlightRow, LedgerRow, Record
 from frostline.audit.values import ValueCheck
 from frostline.drone.decode import Recovered
 from frostline.formats.survey import HOUR_S
+from frostline.record.events import RadioRow
 from tests.audit.records import MOTES, SURVEY, fault, judge, record, roll_call
 
 WINDOW = 10
@@ -169,7 +170,8 @@ def test_when_a_reading_of_hour_1_may_expire(faults: list[FaultRow], expired_at:
     ],
 )
 def test_what_earns_another_budget_of_frames(faults: list[FaultRow], frames: int, verdict: str) -> None:
-    assert judge(quiet(*faults, radio=[RadioHour(5, 0, frames, 0, frames, 0)]), Budgets).verdict == verdict
+    radio = [RadioRow(5, 0, frames, 0, 0, 0, 0, 0, peak_frames=frames)]
+    assert judge(quiet(*faults, radio=radio), Budgets).verdict == verdict
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,8 @@ import pytest
 from frostline.audit.history import History
 from frostline.audit.promises.p3_no_loss import NoLoss
 from frostline.audit.promises.p7_liveness import Liveness
-from frostline.audit.record import FaultRow, FlightRow, LedgerRow, RadioHour, Record
+from frostline.audit.record import FaultRow, FlightRow, LedgerRow, Record
+from frostline.record.events import RadioRow
 from frostline.testbed.fading import Fading
 from tests.audit.records import HOURS, MOTES, SURVEY, K, fault, judge, record, roll_call
 
@@ -203,7 +204,7 @@ def test_a_neck_excuses_a_delay_by_arithmetic_and_is_named(
 
 
 def test_what_a_mote_spends_excuses_nothing() -> None:
-    radio = [RadioHour(5, 30, 1_490, 0, 1_490, 0)]
+    radio = [RadioRow(5, 30, 1_490, 0, 0, 0, 0, 0, peak_frames=1_490)]
     assert judge(record(lambda at: at + (2 if 5 < at < 6 else 1), radio=radio)).verdict == "BREACHED"
 
 

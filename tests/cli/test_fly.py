@@ -12,8 +12,8 @@ from typing import Any
 
 import pytest
 
+from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
-from frostline.record.figures import rows_of
 from frostline.testbed.replayed_motes import fly_all_again
 from tests.support.commands import PROGRAM, program
 from tests.support.small_mesh import small_mesh

@@ -5,11 +5,11 @@ from pathlib import Path
 
 import pytest
 
+from frostline.csv_files import write_rows
 from frostline.formats.frames import FULL_SHARE, Decision, Outcome, SubtreeReport
 from frostline.formats.survey import Survey
 from frostline.mote.disseminate.guided import Guided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.csv_inputs import write_rows
 from tests.support.mote_host import blank
 from tests.support.roots import decide, root_of
 from tests.support.small_mesh import breaches, small_mesh

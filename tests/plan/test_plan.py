@@ -9,6 +9,7 @@ import pytest
 import shapely
 from click.testing import Result
 
+from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.plan.advice import advise
@@ -17,8 +18,6 @@ from frostline.plan.necks import find_necks
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.site import Site
 from frostline.plan.survey_plan import SurveyPlan
-from frostline.record.figures import rows_of
-from frostline.testbed.scenario.csv_inputs import write_rows
 from frostline.testbed.scenario.placement import links_within
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.scenario.resolved import Basin

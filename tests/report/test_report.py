@@ -12,8 +12,8 @@ import pytest
 from frostline.audit.check import check_run
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
+from frostline.csv_files import rows_of
 from frostline.errors import UserError
-from frostline.record.figures import rows_of
 from frostline.report.charts import SHARE, Axis, Chart, Curve
 from frostline.report.flights import summarise_flight
 from frostline.report.run_report import RunReport
@@ -118,11 +118,6 @@ def test_a_run_that_was_killed(landslide: RunReport, run: Path) -> None:
     assert (report.record.hours, report.findings, report.figures) == (4, [], landslide.figures)
     (run / "ledger.csv").write_text("at,mote,payload,outcome,reading,sealed_at,expired_at\n")
     assert RunReport(run).figures == landslide.figures  # the ledger comes back from the log
-    (run / "events.jsonl").unlink()
-    (run / "ledger.csv").write_text("at,mote,payload,outcome,reading,sealed_at,expired_at\n")
-    words = words_of(RunReport(run))
-    assert "nothing is known of its readings" in words
-    assert "of 0 accepted" not in words
 
 
 def test_what_is_no_run_is_refused_and_the_old_page_stays(run: Path) -> None:

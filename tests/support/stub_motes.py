@@ -5,10 +5,10 @@ from collections import deque
 from pathlib import Path
 from typing import Any
 
+from frostline.csv_files import rows_of
 from frostline.formats.survey import MoteConfig
 from frostline.mote.events import MoteEvent
 from frostline.mote.ports import Flash, ReadingEvent, Refused
-from frostline.record.figures import rows_of
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 

@@ -1,24 +1,24 @@
 """A run's folder as read back: all that a checker may know. Times are survey hours, as in the files."""
 
-import csv
 import json
 import math
-from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from frostline.csv_files import parse_as, read_table
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
-from frostline.record.log import EVENTS
+from frostline.record.events import RadioRow
 from frostline.record.run_folder import refresh_views
 from frostline.testbed.fading import Fading
 from frostline.testbed.faults import KINDS, Fault
-from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.testbed.scenario.csv_inputs import read_layout, read_links
+from frostline.testbed.scenario.resolved import ResolvedScenario, by_pair
 
 HOLDERS_MIN = 40  # of promise 1
 
@@ -31,7 +31,6 @@ OUTAGES = (*(name for name, kind in KINDS.items() if kind.takes_down), "drained"
 Motes = NDArray[np.intp]
 Mask = NDArray[np.bool_]  # by mote
 Points = NDArray[np.float64]
-_Row = TypeVar("_Row")
 
 
 class LedgerRow(NamedTuple):
@@ -80,18 +79,6 @@ class FlightRow(NamedTuple):
         return set(self.current) if self.briefs is None else set(self.current).intersection(self.briefs)
 
 
-class RadioHour(NamedTuple):
-    """What the testbed metered of one mote in one hour."""
-
-    hour: int
-    mote: int
-    tx_frames: int
-    tx_bytes: int
-    peak_frames: int
-    flash_bytes: int
-    energy_mj: float = 0.0
-
-
 @dataclass(frozen=True)
 class Record:
     """The files of one run, parsed. Answers are read only when they are asked for."""
@@ -104,7 +91,7 @@ class Record:
     links: dict[tuple[int, int], float]
     faults: list[FaultRow]
     ledger: list[LedgerRow]
-    radio: list[RadioHour]
+    radio: list[RadioRow]
     flights: list[FlightRow]
 
     def answer(self, flight: FlightRow, mote: int) -> bytes:
@@ -127,8 +114,7 @@ def read_record(path: Path) -> Record:
 def read_unfinished(path: Path) -> Record:
     """A run with no run.json, up to the last thing that it recorded. It is not fit to be judged, since the
     motes may have done more than they had time to tell."""
-    if (path / EVENTS).exists():
-        refresh_views(path)
+    refresh_views(path)
     survey = read_survey(path / "survey.toml")
     record = _Reader(path, survey.deployed).record(survey, 0, 0)
     times = [row.hour + 1.0 for row in record.radio] + [one.at for one in record.faults]
@@ -142,20 +128,9 @@ def read_flights(path: Path, survey: Survey) -> list[FlightRow]:
     return _Reader(path, survey.deployed).flights()
 
 
-def read_table(path: Path, parse: Callable[[dict[str, str]], _Row]) -> list[_Row]:
-    """Each row of one of a run's CSV files, parsed. A row that does not parse is named to the user."""
-    with path.open(newline="") as file:
-        rows = csv.DictReader(file)
-        try:
-            return [parse(row) for row in rows]
-        except (ValueError, KeyError, TypeError, csv.Error) as error:
-            where = f"{path}: line {rows.line_num}"
-            raise UserError(f"{where} is damaged ({error!r:.80}); run the scenario again") from error
-
-
 def planned_record(scenario: ResolvedScenario, survey: Survey) -> Record:
     """What is known of a run before it is played: its ground and its faults."""
-    links = {(one, other): share for one, out in enumerate(scenario.basin.links) for other, share in out}
+    links = by_pair(scenario.basin.links)
     faults = list(map(_planned_fault, scenario.faults))
     positions_m = np.array(scenario.basin.positions_m)
     return Record(Path(), survey, scenario.hours, 0, positions_m, links, faults, [], [], [])
@@ -175,38 +150,29 @@ class _Reader:
         self._deployed = deployed
 
     def record(self, survey: Survey, hours: float, lag_hours: float) -> Record:
-        places = dict(self._rows("motes.csv", self._place))
-        if len(places) != self._deployed:
+        positions_m, _ = read_layout(self._path / "motes.csv", "")
+        if len(positions_m) != self._deployed:
             raise UserError(f"{self._path / 'motes.csv'} lacks some motes; run the scenario again")
         return Record(
             self._path,
             survey,
             hours,
             lag_hours,
-            positions_m=np.array([places[mote] for mote in range(self._deployed)]),
-            links=dict(self._rows("links.csv", self._link)),
+            positions_m=np.array(positions_m),
+            links=by_pair(read_links(self._path / "links.csv", "", self._deployed)),
             faults=self._faults(),
-            ledger=self._rows("ledger.csv", self._offered),
-            radio=self._rows("radio.csv", self._radio_hour),
+            ledger=read_table(self._path / "ledger.csv", self._offered),
+            radio=read_table(self._path / "radio.csv", self._radio_hour),
             flights=self.flights(),
         )
 
     def flights(self) -> list[FlightRow]:
-        return self._rows("flights.csv", self._flight)
-
-    def _rows(self, name: str, parse: Callable[[dict[str, str]], _Row]) -> list[_Row]:
-        return read_table(self._path / name, parse)
+        return read_table(self._path / "flights.csv", self._flight)
 
     def _mote(self, cell: str) -> int:
         if not 0 <= int(cell) < self._deployed:
             raise ValueError(f"no mote {cell}")
         return int(cell)
-
-    def _place(self, row: dict[str, str]) -> tuple[int, tuple[float, float]]:
-        return self._mote(row["id"]), (float(row["x"]), float(row["y"]))
-
-    def _link(self, row: dict[str, str]) -> tuple[tuple[int, int], float]:
-        return (self._mote(row["src"]), self._mote(row["dst"])), float(row["delivery"])
 
     def _faults(self) -> list[FaultRow]:
         faults: dict[tuple[str, ...], FaultRow] = {}
@@ -218,7 +184,7 @@ class _Reader:
                 faults[cells] = _fault(row)
             faults[cells].motes.append(mote)
 
-        self._rows("faults.csv", add)
+        read_table(self._path / "faults.csv", add)
         return list(faults.values())
 
     def _offered(self, row: dict[str, str]) -> LedgerRow:
@@ -227,19 +193,16 @@ class _Reader:
             *offer, row["outcome"], row["reading"], _time(row["sealed_at"]), _time(row["expired_at"])
         )
 
-    def _radio_hour(self, row: dict[str, str]) -> RadioHour:
-        sent = int(row["tx_frames"]), int(row["tx_bytes"]), int(row["peak_frames"])
-        used = int(row["flash_bytes"]), float(row["energy_mj"])
-        return RadioHour(int(row["hour"]), self._mote(row["mote"]), *sent, *used)
+    def _radio_hour(self, row: dict[str, str]) -> RadioRow:
+        return parse_as(RadioRow, row)._replace(mote=self._mote(row["mote"]))
 
     def _flight(self, row: dict[str, str]) -> FlightRow:
         number = int(row["flight"])
-        states = self._rows(
-            f"flights/{number}/answers.csv", lambda row: (self._mote(row["mote"]), row["state"] == "current")
-        )
-        retire, briefs = (tuple(map(self._mote, row.get(key, "").split())) for key in ("retire", "briefs"))
+        answers = self._path / "flights" / str(number) / "answers.csv"
+        states = read_table(answers, lambda row: (self._mote(row["mote"]), row["state"] == "current"))
+        retire, briefs = (tuple(map(self._mote, row[key].split())) for key in ("retire", "briefs"))
         when = number, float(row["at"]), row["roll_call"] == "1"
-        return FlightRow(*when, dict(states), retire, briefs if row.get("cut_short") == "1" else None)
+        return FlightRow(*when, dict(states), retire, briefs if row["cut_short"] == "1" else None)
 
 
 def _fault(row: dict[str, str]) -> FaultRow:

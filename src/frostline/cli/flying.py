@@ -1,6 +1,5 @@
 """A flight as its pilot sees it: the route, progress by hour, the files left behind, and what to do next."""
 
-import csv
 import random
 import re
 from collections import Counter
@@ -13,6 +12,7 @@ from rich.console import Console
 from rich.live import Live
 from rich.text import Text
 
+from frostline.csv_files import append_rows, write_rows
 from frostline.drone.archive import open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.flight import Flight, FlightSetup
@@ -20,7 +20,7 @@ from frostline.drone.routes import Point, lawnmower, met_along, where_next
 from frostline.errors import UserError, writing
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.scenario.csv_inputs import read_waypoints, write_rows
+from frostline.testbed.scenario.csv_inputs import read_waypoints
 
 _VISITS = "flight,at,order,mote,x,y,state,codewords,useful,received_bytes,sent_bytes,energy_mj"
 _BARS = "·▁▂▃▄▅▆▇█"
@@ -83,7 +83,10 @@ def fly_and_file(
     untried = [mote for mote in range(setup.survey.deployed) if mote in roster and mote not in visits]
     places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
     waypoints = where_next(setup.positions_m, tried, untried, places) if untried and places else []
-    _write_waypoints(out / "next.csv", waypoints)
+    if waypoints:
+        write_rows(out / "next.csv", "x,y", waypoints)
+    else:
+        (out / "next.csv").unlink(missing_ok=True)
     return {
         "flight": flight.number,
         "at": round(flight.at_s / HOUR_S, 6),
@@ -190,18 +193,9 @@ def progress_of(flight: Flight, quorum: int) -> str:
 
 def _add_visits(path: Path, setup: FlightSetup, flight: Flight, link: DroneLink) -> None:
     when = flight.number, round(flight.at_s / HOUR_S, 6)
-    with writing(path), path.open("a", newline="") as file:
-        writer = csv.writer(file, lineterminator="\n")
-        writer.writerows([] if file.tell() else [_VISITS.split(",")])
-        for order, (mote, *visit) in enumerate(map(astuple, flight.visits.values())):
-            bill = link.bills[mote]
-            costs = bill.received_bytes, bill.sent_bytes, round(bill.energy_mj, 3)
-            writer.writerow((*when, order, mote, *setup.positions_m[mote], *visit, *costs))
-
-
-def _write_waypoints(path: Path, waypoints: Sequence[Point]) -> None:
-    with writing(path):
-        if waypoints:
-            write_rows(path, "x,y", waypoints)
-        else:
-            path.unlink(missing_ok=True)
+    rows = []
+    for order, (mote, *visit) in enumerate(map(astuple, flight.visits.values())):
+        bill = link.bills[mote]
+        costs = bill.received_bytes, bill.sent_bytes, round(bill.energy_mj, 3)
+        rows.append((*when, order, mote, *setup.positions_m[mote], *visit, *costs))
+    append_rows(path, rows if path.exists() else [_VISITS.split(","), *rows])

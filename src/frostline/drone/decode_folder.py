@@ -1,10 +1,9 @@
 """A decode's folder: readings.csv, hours.csv and suspects.csv."""
 
-from collections.abc import Iterable
-from itertools import chain
 from pathlib import Path
 
 from frostline.atomic_write import atomic_writes
+from frostline.csv_files import write_rows
 from frostline.drone.decode import Decoded, Hour, Suspect
 from frostline.formats.survey import HOUR_S
 
@@ -15,16 +14,9 @@ def write_decoded(folder: Path, decoded: Decoded) -> None:
         f"{reading},{mote},{at_s / HOUR_S:.5f},{payload.hex()},{state},{batch}\n"
         for reading, mote, at_s, payload, state, batch in decoded.readings
     )
-    tables = {
-        "readings.csv": chain(["reading,mote,at,payload,state,batch\n"], readings),
-        "suspects.csv": map(_line, [Suspect._fields, *decoded.suspects]),
-        "hours.csv": map(_line, [Hour._fields, *decoded.hours]),
-    }
     with atomic_writes() as draft:
-        for name, lines in tables.items():
-            with draft(folder / name).open("w", newline="") as file:
-                file.writelines(lines)
-
-
-def _line(cells: Iterable[object]) -> str:
-    return ",".join(map(str, cells)) + "\n"
+        with draft(folder / "readings.csv").open("w", newline="") as file:
+            file.write("reading,mote,at,payload,state,batch\n")
+            file.writelines(readings)
+        write_rows(draft(folder / "suspects.csv"), ",".join(Suspect._fields), decoded.suspects)
+        write_rows(draft(folder / "hours.csv"), ",".join(Hour._fields), decoded.hours)

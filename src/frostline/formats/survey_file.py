@@ -1,9 +1,9 @@
 """`survey.toml`: the keys and constants that a drone carries, and nothing about readings."""
 
-import json
-import tomllib
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
+
+import msgspec
 
 from frostline.coding.gf256 import POLYNOMIAL
 from frostline.errors import UserError
@@ -11,70 +11,51 @@ from frostline.formats.reading import TICK_S
 from frostline.formats.survey import MOTES_MAX, PAYLOAD_BYTES, Survey
 
 _KEY_BYTES_MAX = 32  # BLAKE2s takes no more
-# Written for outside readers. A file that disagrees was made for other formats than these.
-_FIXED = {
-    "field_polynomial": POLYNOMIAL,
-    "payload_bytes": PAYLOAD_BYTES,
-    "tick_seconds": TICK_S,
-}
-
-_Value = TypeVar("_Value", int, str)
 
 
 def write_survey(path: Path, survey: Survey) -> None:
-    values = {
-        "name": survey.name,
-        "protocol": survey.protocol,
-        "deployed": survey.deployed,
-        "readings_per_hour": survey.readings_per_hour,
-        "window_hours": survey.window_hours,
-        **_derived(survey),
-        **_FIXED,
-        "master_key": survey.master_key.hex(),
-    }
-    # JSON's strings and integers are also TOML's, but for the one control character that JSON leaves bare.
-    lines = "".join(f"{key} = {json.dumps(value, ensure_ascii=False)}\n" for key, value in values.items())
-    heading = "# Keep this secret: every key of the survey derives from master_key.\n"
-    path.write_text(heading + lines.replace("\x7f", "\\u007f"), encoding="utf-8")
+    heading = b"# Keep this secret: every key of the survey derives from master_key.\n"
+    path.write_bytes(
+        heading + msgspec.toml.encode(_constants(survey) | {"master_key": survey.master_key.hex()})
+    )
 
 
 def read_survey(path: Path) -> Survey:
     try:
-        return _parse(tomllib.loads(path.read_text(encoding="utf-8")))
+        return _parse(msgspec.toml.decode(path.read_bytes()))
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}; give the survey.toml of a run") from error
-    except ValueError as error:
+    except (ValueError, msgspec.DecodeError) as error:
         raise UserError(f"{path} is not a usable survey.toml: {error}") from error
 
 
 def _parse(values: dict[str, Any]) -> Survey:
-    survey = Survey(
-        name=_take(values, "name", str),
-        deployed=_take(values, "deployed", int),
-        readings_per_hour=_take(values, "readings_per_hour", int),
-        protocol=_take(values, "protocol", str),
-        master_key=bytes.fromhex(_take(values, "master_key", str)),
-        window_hours=_take(values, "window_hours", int),
-    )
+    master_key = bytes.fromhex(msgspec.convert(values.get("master_key", ""), str))
+    survey = msgspec.convert(values | {"master_key": master_key}, Survey)
     if not 1 <= survey.deployed <= MOTES_MAX or survey.readings_per_hour < 1:
         raise ValueError(f"deployed must be from 1 to {MOTES_MAX}, and readings_per_hour at least 1")
     if survey.window_hours < 1:
         raise ValueError("window_hours must be at least 1")
     if not 1 <= len(survey.master_key) <= _KEY_BYTES_MAX:
         raise ValueError(f"master_key must be at most {_KEY_BYTES_MAX} bytes in hex, and not empty")
-    for key, expected in (_FIXED | _derived(survey)).items():
-        if _take(values, key, int) != expected:
-            raise ValueError(f"{key} must be {expected}")
+    for key, expected in _constants(survey).items():
+        if values.get(key) != expected:
+            raise ValueError(f"{key} must be {expected}" if key in values else f"{key} is missing")
     return survey
 
 
-def _derived(survey: Survey) -> dict[str, int]:
+def _constants(survey: Survey) -> dict[str, int | str]:
     striped = {"stripes": survey.stripes, "stripe_quorum": survey.stripe_quorum}
-    return {"quorum": survey.quorum} | (striped if survey.stripes > 1 else {})
-
-
-def _take(values: dict[str, Any], key: str, kind: type[_Value]) -> _Value:
-    value = values.get(key)
-    if not isinstance(value, kind):
-        raise ValueError(f"{key} is missing or is not {'text' if kind is str else 'a whole number'}")
-    return value
+    return {
+        "name": survey.name,
+        "protocol": survey.protocol,
+        "deployed": survey.deployed,
+        "readings_per_hour": survey.readings_per_hour,
+        "window_hours": survey.window_hours,
+        "quorum": survey.quorum,
+        **(striped if survey.stripes > 1 else {}),
+        # These are written for outside readers. A file that disagrees was made for other formats than these.
+        "field_polynomial": POLYNOMIAL,
+        "payload_bytes": PAYLOAD_BYTES,
+        "tick_seconds": TICK_S,
+    }

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from frostline.csv_files import write_rows
 from frostline.errors import writing
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS
 from frostline.plan.calm_run import CalmRun
@@ -10,7 +11,6 @@ from frostline.report.basin_map import BasinMap, Layer, Pin, Style
 from frostline.report.charts import PALE, PURPLE, TEAL
 from frostline.report.energy import IDLE_MJ_PER_HOUR, energy_ramp
 from frostline.report.page import write_page
-from frostline.testbed.scenario.csv_inputs import write_rows
 from frostline.testbed.scenario.schema import write_scenario
 
 _ROLES = (
@@ -35,10 +35,8 @@ def write_outputs(plan: SurveyPlan) -> None:
     }
     with writing(plan.out):
         write_scenario(plan.out / "scenario.toml", table)
-        if extra := extra_motes(plan):
-            write_rows(
-                plan.out / "extra-motes.csv", ",".join(extra[0]), [list(one.values()) for one in extra]
-            )
+    if extra := extra_motes(plan):
+        write_rows(plan.out / "extra-motes.csv", ",".join(extra[0]), [list(one.values()) for one in extra])
     write_page(plan.out / "plan.html", "plan.html", plan=plan, basin_map=_map(plan), idle_mj=IDLE_MJ_PER_HOUR)
 
 

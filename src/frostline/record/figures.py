@@ -1,12 +1,15 @@
 """A run's headline figures, worked out from its folder alone, whichever runner wrote it."""
 
-import csv
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import asdict, dataclass
+from functools import partial
 from pathlib import Path
 from statistics import fmean
+
+from frostline.csv_files import parse_as, read_table, rows_of
+from frostline.record.events import RadioRow
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,19 +50,14 @@ class Figures:
 
 
 def figures_of(run: Path) -> Figures:
-    ledger = list(rows_of(run / "ledger.csv"))
+    ledger = rows_of(run / "ledger.csv")
     waits_minutes = sorted(
         60 * (float(row["sealed_at"]) - float(row["at"])) for row in ledger if row["sealed_at"]
     )
-    energies_mj: dict[str, list[float]] = defaultdict(list)
-    frames = []
-    peak_frames = 0
-    most_flash_bytes = 0
-    for row in rows_of(run / "radio.csv"):
-        energies_mj[row["mote"]].append(float(row["energy_mj"]))
-        frames.append(int(row["tx_frames"]))
-        peak_frames = max(peak_frames, int(row["peak_frames"]))
-        most_flash_bytes = max(most_flash_bytes, int(row["flash_bytes"]))
+    radio = read_table(run / "radio.csv", partial(parse_as, RadioRow))
+    energies_mj = defaultdict(list)
+    for metered in radio:
+        energies_mj[metered.mote].append(metered.energy_mj)
     means_mj = sorted(map(fmean, energies_mj.values()), reverse=True)
     return Figures(
         offered=len(ledger),
@@ -68,17 +66,12 @@ def figures_of(run: Path) -> Figures:
         expired=sum(bool(row["expired_at"]) for row in ledger),
         seal_median_minutes=_percentile(waits_minutes, 50),
         seal_p99_minutes=_percentile(waits_minutes, 99),
-        frames_per_mote_hour=_mean(frames),
-        peak_frames=peak_frames,
-        most_flash_bytes=most_flash_bytes,
-        mean_mj=_mean([energy_mj for hours in energies_mj.values() for energy_mj in hours]),
+        frames_per_mote_hour=_mean([row.tx_frames for row in radio]),
+        peak_frames=max((row.peak_frames for row in radio), default=0),
+        most_flash_bytes=max((row.flash_bytes for row in radio), default=0),
+        mean_mj=_mean([row.energy_mj for row in radio]),
         busiest_mj=_mean(means_mj[: math.ceil(len(means_mj) / 100)]),
     )
-
-
-def rows_of(path: Path) -> Iterator[dict[str, str]]:
-    with path.open(newline="") as file:
-        yield from csv.DictReader(file)
 
 
 def _mean(values: Sequence[float]) -> float:

@@ -5,17 +5,16 @@ log. A row of ledger.csv or faults.csv may change later, so those two are writte
 run.json comes last, so a folder without it is a run that did not finish.
 """
 
-import csv
 import fcntl
 import json
 import shutil
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from math import isfinite
 from pathlib import Path
 
 import msgspec
 
-from frostline.atomic_write import atomic_writes
+from frostline.csv_files import Cells, append_rows, write_rows
 from frostline.drone.dump import MoteDump
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError, writing
@@ -26,18 +25,16 @@ from frostline.record.log import EVENTS, EventLog, read_events
 from frostline.record.state import RunState
 
 ROSTERS = "rosters.json"  # in a flight's folder
-_LEDGER_HEADER = "at", "mote", "payload", "outcome", "reading", "sealed_at", "expired_at"
-_FAULTS_HEADER = "at", "until", "kind", "mote", "fault"
-_ANSWERS_HEADER = "mote", "bytes", "state", "horizon", "in_round_s"
+_LEDGER_HEADER = "at,mote,payload,outcome,reading,sealed_at,expired_at"
+_FAULTS_HEADER = "at,until,kind,mote,fault"
+_ANSWERS_HEADER = "mote,bytes,state,horizon,in_round_s"
 _GROWING_VIEWS = {
-    "radio.csv": RadioRow._fields,
-    "kinds.csv": KindRow._fields,
-    "flights.csv": ("flight", "at", "roll_call", "retire", "cut_short", "briefs"),
+    "radio.csv": ",".join(RadioRow._fields),
+    "kinds.csv": ",".join(KindRow._fields),
+    "flights.csv": "flight,at,roll_call,retire,cut_short,briefs",
 }
 _OTHER_FILES = "survey.toml", "motes.csv", "links.csv", "faults.csv", "ledger.csv", "run.json", "flights"
 _DECIMALS = 9  # of an hour, so 4 µs: events keep their order, and 20.4 comes back as 20.4
-
-Row = Sequence[object]
 
 
 class RunFolder:
@@ -52,7 +49,7 @@ class RunFolder:
         self._next_hour = 0
         self._lost_event: UserError | None = None
         for name, header in _GROWING_VIEWS.items():
-            write_table(path / name, header, [])
+            write_rows(path / name, header, [])
         for event in past:
             self._apply(event)
         refresh_views(self.path)
@@ -89,7 +86,7 @@ class RunFolder:
                 (folder / f"{mote}.bin").write_bytes(file)
             horizon = _hours(horizon_s) if isfinite(horizon_s) else ""
             answers.append((mote, len(file), "current" if current else "behind", horizon, in_round_s))
-        write_table(folder / "answers.csv", _ANSWERS_HEADER, sorted(answers))
+        write_rows(folder / "answers.csv", _ANSWERS_HEADER, sorted(answers))
         self.add(flight)
 
     def finish(self, end_s: float, lag_s: float = 0.0, **more: object) -> None:
@@ -113,16 +110,12 @@ class RunFolder:
         # A live mesh that was killed just after it closed an hour closes that hour again when it resumes.
         if isinstance(event, HourClosed) and event.hour >= self._next_hour:
             self._next_hour = event.hour + 1
-            self._append_rows("kinds.csv", event.kinds)
-            self._append_rows("radio.csv", event.radio)
+            append_rows(self.path / "kinds.csv", event.kinds)
+            append_rows(self.path / "radio.csv", event.radio)
         elif isinstance(event, Flown):
             when = event.number, _hours(event.at_s), int(event.roll_call)
             outcome = _ids(event.retire), int(event.briefs is not None), _ids(event.briefs or ())
-            self._append_rows("flights.csv", [(*when, *outcome)])
-
-    def _append_rows(self, name: str, rows: Iterable[Row]) -> None:
-        with writing(self.path / name), (self.path / name).open("a", newline="") as file:
-            csv.writer(file, lineterminator="\n").writerows(rows)
+            append_rows(self.path / "flights.csv", [(*when, *outcome)])
 
 
 def refresh_views(run: Path) -> None:
@@ -134,14 +127,8 @@ def refresh_views(run: Path) -> None:
         for event in events:
             state.apply(event)
         keys = started.fault_keys
-        write_table(run / "ledger.csv", _LEDGER_HEADER, _ledger_rows(state.ledger))
-        write_table(run / "faults.csv", (*_FAULTS_HEADER, *keys), _fault_rows(state, keys))
-
-
-def write_table(path: Path, header: Row, rows: Iterable[Row]) -> None:
-    """A reader finds the old file or the new one, and never a part."""
-    with writing(path), atomic_writes() as draft, draft(path).open("w", newline="") as file:
-        csv.writer(file, lineterminator="\n").writerows([header, *rows])
+        write_rows(run / "ledger.csv", _LEDGER_HEADER, _ledger_rows(state.ledger))
+        write_rows(run / "faults.csv", ",".join([_FAULTS_HEADER, *keys]), _fault_rows(state, keys))
 
 
 def _read_log(run: Path) -> tuple[Started, list[Event]]:
@@ -151,7 +138,7 @@ def _read_log(run: Path) -> tuple[Started, list[Event]]:
     return events[0], events
 
 
-def _fault_rows(state: RunState, keys: list[str]) -> Iterator[Row]:
+def _fault_rows(state: RunState, keys: list[str]) -> Iterator[Cells]:
     """Times are the real ones. A fault that is still in force has the end that was meant for it."""
     for fault in state.faults:
         if isinstance(fault, Drained):
@@ -164,7 +151,7 @@ def _fault_rows(state: RunState, keys: list[str]) -> Iterator[Row]:
             yield _hours(at_s), until, fault.kind, mote, fault.number, *cells
 
 
-def _ledger_rows(ledger: Ledger) -> Iterator[Row]:
+def _ledger_rows(ledger: Ledger) -> Iterator[Cells]:
     for (at_s, mote, payload), outcome, reading, sealed_s, expired_s in ledger:
         yield _hours(at_s), mote, payload.hex(), outcome, reading, _hours(sealed_s), _hours(expired_s)
 

@@ -3,23 +3,25 @@
 import math
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.audit.record import DEATHS, Mask, Record, read_table
+from frostline.audit.record import DEATHS, Mask, Record
+from frostline.csv_files import parse_as, read_table
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
+from frostline.record.events import KindRow
 from frostline.report.basin_map import Layer, Ramp, Style
 from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Curve, Limit, hours_axis
 from frostline.report.page import unit_for
 from frostline.testbed.meter import IDLE_MJ_PER_S
-from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J
+from frostline.testbed.scenario.csv_inputs import read_layout
 
 Amounts = NDArray[np.float64]
 
 IDLE_MJ_PER_HOUR = IDLE_MJ_PER_S * HOUR_S
-_COSTS = "tx_frames", "tx_mj", "rx_mj"  # columns of kinds.csv
 _PURPOSES = {
     "Spreading codewords": ("Coded",),
     "Asking for missed ones": ("Probe", "RankReport", "Detour"),
@@ -62,8 +64,8 @@ class Energy:
         self.hourly_mj[cells] = [row.energy_mj for row in record.radio]
         self.peak_frames[cells] = [row.peak_frames for row in record.radio]
         self.mean_mj = _mean(self.hourly_mj, axis=0)
-        batteries = sorted(read_table(record.path / "motes.csv", _battery_of))
-        self._batteries_mj = 1_000 * np.array([joules for _, joules in batteries])
+        _, batteries_j = read_layout(record.path / "motes.csv", "")
+        self._batteries_mj = 1_000 * np.array(batteries_j)
         self.life_hours: Amounts = self._batteries_mj / (self.mean_mj + IDLE_MJ_PER_HOUR)
         for fault in record.faults:
             if fault.kind in DEATHS:
@@ -76,18 +78,16 @@ class Energy:
         return Lives(*np.quantile(known, (0, 0.01, 0.5), method="lower").tolist()) if len(known) else None
 
     def purposes(self) -> list[Purpose]:
-        """The most costly first. Empty for a folder from before kinds were recorded."""
-        path = self._record.path / "kinds.csv"
-        mote_hours = len(self._record.radio)
-        if not mote_hours or not path.exists():
+        """The most costly first."""
+        if not (mote_hours := len(self._record.radio)):
             return []
         purpose_of = {kind: purpose for purpose, kinds in _PURPOSES.items() for kind in kinds}
         sums: dict[str, Amounts] = defaultdict(lambda: np.zeros(3))
         kinds = defaultdict(set)
-        for kind, costs in read_table(path, lambda row: (row["kind"], [float(row[key]) for key in _COSTS])):
-            purpose = purpose_of.get(kind, "Other")
-            sums[purpose] += costs
-            kinds[purpose].add(kind)
+        for row in read_table(self._record.path / "kinds.csv", partial(parse_as, KindRow)):
+            purpose = purpose_of.get(row.kind, "Other")
+            sums[purpose] += row.tx_frames, row.tx_mj, row.rx_mj
+            kinds[purpose].add(row.kind)
         purposes = [Purpose(name, sorted(kinds[name]), *(sums[name] / mote_hours).tolist()) for name in sums]
         return sorted(purposes, key=lambda purpose: -purpose.sent_mj - purpose.heard_mj)
 
@@ -149,7 +149,3 @@ def _mean(table: Amounts, axis: int) -> Amounts:
     counts = (~np.isnan(table)).sum(axis=axis)
     means: Amounts = np.nansum(table, axis=axis) / np.where(counts, counts, math.nan)
     return means
-
-
-def _battery_of(row: dict[str, str]) -> tuple[int, float]:
-    return int(row["id"]), float(row.get("battery_j") or DEFAULT_BATTERY_J)

@@ -3,7 +3,8 @@
 from collections.abc import Iterator
 from math import inf
 
-from frostline.audit.record import FlightRow, Record, read_table
+from frostline.audit.record import FlightRow, Record
+from frostline.csv_files import read_table
 from frostline.drone.archive import open_archive
 from frostline.drone.coverage import Cover, CoverChain, name_spans, quorum_horizon_s, spans_of
 from frostline.formats.survey import HOUR_S

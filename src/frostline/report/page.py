@@ -6,7 +6,7 @@ from pathlib import Path
 import jinja2
 
 from frostline.atomic_write import atomic_writes
-from frostline.errors import UserError
+from frostline.errors import writing
 
 _UNITS = ("years", 365.25 * 24), ("days", 24), ("hours", 1), ("min", 1 / 60)
 
@@ -40,10 +40,5 @@ def write_page(path: Path, template: str, **context: object) -> None:
     )
     environment.filters.update(span=span, number=number, counted=counted)
     text = environment.get_template(template).render(context)
-    try:
-        with atomic_writes() as draft:
-            draft(path).write_text(text, encoding="utf-8")
-    except OSError as error:
-        raise UserError(
-            f"cannot write {path}: {error.strerror}; make room, or use a copy elsewhere"
-        ) from error
+    with writing(path), atomic_writes() as draft:
+        draft(path).write_text(text, encoding="utf-8")

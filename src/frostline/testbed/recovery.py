@@ -4,9 +4,9 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+from frostline.csv_files import rows_of
 from frostline.drone.decode import decode
 from frostline.formats.survey_file import read_survey
-from frostline.record.figures import rows_of
 
 
 class Recovery(NamedTuple):

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.rosters import Rosters
@@ -24,7 +25,6 @@ from frostline.formats.survey_file import read_survey
 from frostline.formats.visit import FreshnessReport, IndexEntry, OpenReply, TimeSync
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import VisitServer
-from frostline.record.figures import rows_of
 from frostline.record.run_folder import ROSTERS
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.random_streams import stream
@@ -46,7 +46,7 @@ def fly_again(run: Path, number: int, archive_path: Path) -> FlightResult:
 
 def fly_all_again(run: Path, archive_path: Path) -> Iterator[FlightResult]:
     """Each of a run's flights in turn. The archive is closed whenever this yields."""
-    for flight, _ in enumerate(list(rows_of(run / "flights.csv"))):
+    for flight, _ in enumerate(rows_of(run / "flights.csv")):
         yield fly_again(run, flight, archive_path)
 
 
@@ -58,7 +58,7 @@ class ReplayedMotes:
         self._survey = survey = read_survey(run / "survey.toml")
         positions_m, _ = read_layout(run / "motes.csv", "")
         try:
-            flights = list(rows_of(run / "flights.csv"))
+            flights = rows_of(run / "flights.csv")
             if not flights:
                 raise UserError(f"{run} had no flight; add a [[flight]] to its scenario and run it again")
             flight = len(flights) - 1 if flight is None else flight

@@ -3,13 +3,14 @@
 from collections.abc import Callable, Container
 from pathlib import Path
 
+from frostline.csv_files import write_rows
 from frostline.drone.dump import Drone
 from frostline.errors import writing
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
 from frostline.record.events import Flown, Started
 from frostline.record.ledger import Offer
-from frostline.record.run_folder import RunFolder, write_table
+from frostline.record.run_folder import RunFolder
 from frostline.testbed import faults
 from frostline.testbed.backend import Backend
 from frostline.testbed.event_queue import Priority
@@ -64,9 +65,9 @@ def new_run_folder(
         write_survey(path / "survey.toml", survey)
     basin = scenario.basin
     motes = ((mote, *position, basin.batteries_j[mote]) for mote, position in enumerate(basin.positions_m))
-    write_table(path / "motes.csv", ("id", "x", "y", "battery_j"), motes)
+    write_rows(path / "motes.csv", "id,x,y,battery_j", motes)
     links = ((sender, *link) for sender, links in enumerate(basin.links) for link in links)
-    write_table(path / "links.csv", ("src", "dst", "delivery"), links)
+    write_rows(path / "links.csv", "src,dst,delivery", links)
     return folder
 
 

@@ -12,13 +12,13 @@ from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
 from frostline.audit.values import ValueCheck
+from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.exports.tables import write_hours, write_readings
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
-from frostline.record.figures import rows_of
 from frostline.testbed.replayed_motes import fly_again
 
 

@@ -4,9 +4,9 @@ from outside."""
 import math
 
 from frostline.audit.promises.base import Checker
-from frostline.audit.record import RadioHour
 from frostline.audit.values import TIME_GOOD_TO_HOURS
 from frostline.formats.survey import FLASH_BYTES, FRAME_BYTES, FRAMES_PER_HOUR
+from frostline.record.events import RadioRow
 
 
 class Budgets(Checker):
@@ -47,7 +47,7 @@ class Budgets(Checker):
             f" {FLASH_BYTES - max(flash):+,} bytes on the fullest flash"
         )
 
-    def _budgets_in(self, row: RadioHour) -> int:
+    def _budgets_in(self, row: RadioRow) -> int:
         """One for each hour of the mote's own clock, and another after a wipe or rollback, but no reboot.
 
         The busiest 60 minutes of a row may have begun in the hour before it.

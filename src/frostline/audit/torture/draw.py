@@ -13,9 +13,10 @@ from frostline.audit.promises.p7_liveness import PACED_MOTES
 from frostline.audit.torture.fault_schedule import FaultSchedule, Table
 from frostline.audit.torture.terrain import GROUNDS, Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import TRAFFIC, draw_traffic
+from frostline.csv_files import write_rows
 from frostline.formats.survey import quorum_of
 from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J, write_rows
+from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J
 from frostline.testbed.scenario.resolved import GradeName
 
 USUAL_MOTES = 300

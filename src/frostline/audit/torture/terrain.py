@@ -13,7 +13,7 @@ from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
 from frostline.testbed.scenario import placement
-from frostline.testbed.scenario.resolved import GradeName
+from frostline.testbed.scenario.resolved import GradeName, by_pair
 from frostline.testbed.scenario.shadowing import shadowed_basin
 
 Deliveries = dict[tuple[int, int], float]
@@ -84,7 +84,7 @@ def draw_shadowed_terrain(kind: str, grade: GradeName, motes: int, rng: random.R
     """It has no camps."""
     generator = np.random.default_rng(rng.getrandbits(64))
     points, links = shadowed_basin(_draw_ground(kind, motes, rng), motes, grade, generator)
-    return Terrain(points, {(one, other): share for one, out in enumerate(links) for other, share in out})
+    return Terrain(points, by_pair(links))
 
 
 def draw_terrain(kind: str, grey: bool, motes: int, rng: random.Random) -> Terrain:

@@ -11,10 +11,10 @@ from datetime import datetime
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+from frostline.csv_files import write_rows
 from frostline.drone.archive import Archive, MoteRow
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.metadata import SurveyMetadata, iso
-from frostline.drone.exports.tables import write_table
 from frostline.errors import Malformed, UserError
 from frostline.formats.probe import ProbeLayout
 
@@ -73,4 +73,4 @@ def write_tsp(borehole: Borehole, path: Path) -> None:
         facts |= {"longitude": f"{longitude:.7f}", "latitude": f"{latitude:.7f}"}
     rows = ((iso(time), *temperatures_c) for time, temperatures_c in borehole.series.items())
     preamble = "".join(f"# {key}={value}\n" for key, value in facts.items())
-    write_table(path, ("timestamp", *borehole.depths_m), rows, preamble)
+    write_rows(path, preamble + ",".join(["timestamp", *map(str, borehole.depths_m)]), rows)

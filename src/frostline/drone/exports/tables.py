@@ -1,9 +1,8 @@
 """Plain CSV: the tables of a decode's folder, with a UTC time beside each survey hour."""
 
-import csv
-from collections.abc import Iterable, Sequence
 from pathlib import Path
 
+from frostline.csv_files import write_rows
 from frostline.drone.archive import Archive
 from frostline.drone.exports.metadata import SurveyMetadata, iso
 from frostline.formats.survey import HOUR_S
@@ -14,7 +13,7 @@ def write_readings(archive: Archive, metadata: SurveyMetadata, path: Path) -> No
         (reading, mote, f"{at_s / HOUR_S:.5f}", payload.hex(), state, batch, iso(metadata.time_of(at_s)))
         for reading, mote, at_s, payload, state, batch in archive.readings()
     )
-    write_table(path, ("reading", "mote", "at", "payload", "state", "batch", "time"), rows)
+    write_rows(path, "reading,mote,at,payload,state,batch,time", rows)
 
 
 def write_hours(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
@@ -22,14 +21,4 @@ def write_hours(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
         (*hour, iso(metadata.time_of(hour.hour * HOUR_S)), judged.complete_until_flight)
         for hour, judged in zip(archive.hours(), archive.judged(), strict=True)
     )
-    write_table(path, ("hour", "verdict", "readings", "pending", "time", "complete_until_flight"), rows)
-
-
-def write_table(
-    path: Path, header: Sequence[object], rows: Iterable[Sequence[object]], preamble: str = ""
-) -> None:
-    with path.open("w", newline="", encoding="utf-8") as file:
-        file.write(preamble)
-        writer = csv.writer(file, lineterminator="\n")
-        writer.writerow(header)
-        writer.writerows(rows)
+    write_rows(path, "hour,verdict,readings,pending,time,complete_until_flight", rows)

@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from frostline.csv_files import write_rows
 from frostline.drone.dump import MoteDump
 from frostline.errors import UserError
 from frostline.formats.answer import parse_answer_file
@@ -19,7 +20,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.record.events import Drained, Event, Finalised, Flown, HourClosed, OfferAnswered, OfferMade
 from frostline.record.log import read_events
 from frostline.record.mote_events import MOTE_EVENTS
-from frostline.record.run_folder import RunFolder, write_table
+from frostline.record.run_folder import RunFolder
 from frostline.testbed.cluster import events
 from frostline.testbed.cluster.config import Cluster, digest_of
 from frostline.testbed.cluster.disk import outbox_name
@@ -76,7 +77,7 @@ class Merge:
         self._add_flights(folder)
         told = (outbox.with_name(MOTE_EVENTS) for outbox in self._outboxes)
         (out / MOTE_EVENTS).write_bytes(b"".join(path.read_bytes() for path in told if path.exists()))
-        write_table(folder.path / "hosts.csv", HostRow._fields, self.hosts)
+        write_rows(folder.path / "hosts.csv", ",".join(HostRow._fields), self.hosts)
         lag = Lag()
         lag.dropped = sum(row.datagrams_dropped for row in self.hosts)
         for poll in self._all(events.Polled):

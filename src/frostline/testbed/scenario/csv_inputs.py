@@ -2,7 +2,7 @@
 
 import csv
 import math
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from frostline.errors import UserError
@@ -127,8 +127,3 @@ def read_traffic(path: Path, named_by: str, motes: int) -> dict[int, list[Offer]
 def read_ids(path: Path, named_by: str, motes: int) -> list[int]:
     lines = enumerate(read_text(path, named_by).splitlines(), 1)
     return [mote_id(line, motes, f"{path}: line {number}: ") for number, line in lines if line.strip()]
-
-
-def write_rows(path: Path, header: str, rows: Iterable[Sequence[object]]) -> None:
-    with path.open("w", newline="") as file:
-        csv.writer(file, lineterminator="\n").writerows([header.split(","), *rows])

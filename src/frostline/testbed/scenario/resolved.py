@@ -18,6 +18,11 @@ GradeName = Literal["rough", "harsh"]  # of shadowed links
 Links = list[list[tuple[int, float]]]  # by sender: (receiver, chance of delivery)
 
 
+def by_pair(links: Links) -> dict[tuple[int, int], float]:
+    """The chance of delivery, by sender and receiver."""
+    return {(sender, receiver): share for sender, out in enumerate(links) for receiver, share in out}
+
+
 @dataclass(frozen=True, slots=True)
 class Basin:
     """Every list is indexed by mote."""

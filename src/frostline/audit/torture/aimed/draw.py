@@ -13,10 +13,10 @@ from frostline.audit.torture.draw import DrawnScenario, write_terrain
 from frostline.audit.torture.fault_schedule import Table
 from frostline.audit.torture.terrain import Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import draw_traffic
+from frostline.csv_files import write_rows
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, PAYLOAD_BYTES, quorum_of
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.csv_inputs import write_rows
 from frostline.testbed.scenario.resolved import GradeName
 
 # Motes, and k. Under half of them are a quorum, and a batch has more than one symbol, as in a real basin.
