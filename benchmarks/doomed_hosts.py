@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from frostline.testbed.cluster.config import share_out
+from frostline.testbed.cluster.config import cut_into_shares
 from frostline.testbed.scenario.resolve import load_scenario
 
 _MIDDLE = 0.26, 0.33  # of the basin's width and height, as in scenarios/landslide-hosts.toml
@@ -21,7 +21,7 @@ def main(path: Path, hosts: int) -> None:
     scenario = load_scenario(path)
     positions_m = np.array(scenario.basin.positions_m)
     middle_m = positions_m.min(axis=0) + np.ptp(positions_m, axis=0) * _MIDDLE
-    shares = share_out(scenario.basin, list(range(len(scenario.basin))), hosts)
+    shares = cut_into_shares(scenario.basin, list(range(len(scenario.basin))), hosts)
     distances_m = [np.linalg.norm(positions_m[share].mean(axis=0) - middle_m) for share in shares]
     nearest = sorted(range(hosts), key=distances_m.__getitem__)
     scattered = random.Random(scenario.seed).sample(nearest[hosts // 4 :], round(0.15 * hosts))

@@ -10,7 +10,7 @@ import pytest
 
 from frostline.audit.check import check_run
 from frostline.drone.archive import Archive
-from frostline.drone.decode import Hour
+from frostline.drone.decode import HourSummary
 from frostline.drone.flight import Flight
 from frostline.testbed.replayed_motes import fly_all_again
 from tests.support.commands import frostline
@@ -47,7 +47,7 @@ def test_a_sound_archive_is_kept(run: Path) -> None:
     ],
 )
 def test_wrong_hours(
-    run: Path, monkeypatch: pytest.MonkeyPatch, change: Callable[[Hour, int], Hour], flaw: str
+    run: Path, monkeypatch: pytest.MonkeyPatch, change: Callable[[HourSummary, int], HourSummary], flaw: str
 ) -> None:
     hours = Archive.hours
     monkeypatch.setattr(Archive, "hours", lambda self: [change(one, len(hours(self))) for one in hours(self)])

@@ -142,7 +142,7 @@ def test_a_terminal_shows_the_hours_filling(run: Path, tmp_path: Path) -> None:
     ("arguments", "said"),
     [
         (["--flight", "2"], "from 0 to 1"),
-        (["--retire", "3,64"], "ids from 0 to 63"),
+        (["--retire", "3,64"], "an id from 0 to 63"),
         (["--loss", "1"], "less than 1"),
         (["--reach", "nan"], "a metre or more"),
         (["--route", "spiral"], "use random, lawnmower or"),

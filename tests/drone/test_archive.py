@@ -9,7 +9,7 @@ import pytest
 
 from frostline.drone.archive import Archive, ArchivedFlight, Health, MissingBatch, MoteRow, open_archive
 from frostline.drone.coverage import Cover
-from frostline.drone.decode import Hour, Recovered
+from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.verdicts import window_start_s
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
@@ -51,9 +51,9 @@ def test_a_flight_that_was_cut_off_leaves_no_hour_complete_until_another_lands(a
     archive.add_readings([READING])
     fly(archive, 2.5, 0)
     assert archive.hours() == [
-        Hour(0, "complete", 0, 0),
-        Hour(1, "complete", 1, 1),
-        Hour(2, "complete", 0, 0),
+        HourSummary(0, "complete", 0, 0),
+        HourSummary(1, "complete", 1, 1),
+        HourSummary(2, "complete", 0, 0),
     ]
     archive.begin_flight(SURVEY, PLACES, 3.5 * HOUR_S)
     assert archive.judged() == 3 * [("unconfirmed", 1, 0)] + [("unconfirmed", None, 0)]

@@ -20,8 +20,7 @@ class Basin:
     """The drone's link. `meddle` may put another burst in the place of a mote's own."""
 
     def __init__(self) -> None:
-        self.kept: list[tuple[Roster, int]] = []  # and the newest version that any mote had by then
-        self.drone = Drone(SURVEY, random.Random(1), keep=self._keep)
+        self.drone = Drone(SURVEY, random.Random(1))
         self.hosts = [MoteHost(config=SURVEY.config_of(mote)) for mote in EVERYONE]
         self.clock_s, self.step_s = 100.0, 0.0
         self.meddle: Callable[[int, bytes], bytes] = lambda mote, burst: burst
@@ -43,9 +42,6 @@ class Basin:
             if burst := self.hosts[mote].call("handle_request", request):
                 yield mote, self.meddle(mote, burst)
 
-    def _keep(self) -> None:
-        self.kept.append((self.drone.rosters.standing, max(self.versions())))
-
 
 @pytest.fixture
 def basin() -> Basin:
@@ -61,7 +57,8 @@ def test_files_bear_the_flights_start_and_a_slow_flight_sets_no_clock_wrong(basi
 
 def test_a_roll_call_writes_off_the_silent_who_rejoin_at_the_next(basin):
     assert all(basin.fly(MOST).values())
-    assert basin.kept == [(Roster.of(1, MOST, MOTES), 0)] and basin.versions() == 50 * [1] + 14 * [0]
+    assert basin.drone.rosters.standing == Roster.of(1, MOST, MOTES)
+    assert basin.versions() == 50 * [1] + 14 * [0]
     assert basin.fly([0, 60], roll_call=False) == {0: True, 60: False}
     basin.clock_s = HOUR_S
     assert basin.fly([60, *MOST])[60] is False
@@ -75,7 +72,7 @@ def test_a_roll_call_writes_off_the_silent_who_rejoin_at_the_next(basin):
 def test_a_flight_that_is_no_roll_call_or_falls_short_writes_nobody_off(basin):
     basin.fly(MOST, roll_call=False)
     basin.fly(range(45))
-    assert basin.drone.rosters.standing == Roster.everyone(MOTES) and not basin.kept
+    assert basin.drone.rosters.standing == Roster.everyone(MOTES) and not any(basin.versions())
 
 
 def test_a_member_that_was_merely_not_briefed_is_not_behind(basin):

@@ -128,12 +128,11 @@ def test_what_no_series_can_hold_is_counted_and_stays_in_the_readings(export):
 
 
 def test_a_flight_that_saves_meanwhile_is_in_none_of_the_files():
-    def interrupted(motes):
+    def interrupted(_doing):
         add(reading(2, 0, PROBE.pack([0] * 4)))
-        return motes
 
     with open_archive(Path("archive")) as archive:
-        exported = write_exports(archive, SurveyMetadata(START, None, PROBE), Path("out"), track=interrupted)
+        exported = write_exports(archive, SurveyMetadata(START, None, PROBE), Path("out"), say=interrupted)
     assert (exported.profiles, len(rows("readings.csv"))) == (31, 31)
 
 

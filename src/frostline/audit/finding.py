@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Literal
 
-Verdict = Literal["kept", "BREACHED", "untested"]
+PromiseVerdict = Literal["kept", "BREACHED", "untested"]
 
 
 @dataclass
@@ -18,7 +18,7 @@ class Finding:
     figures: dict[str, float] = field(default_factory=dict)
 
     @property
-    def verdict(self) -> Verdict:
+    def verdict(self) -> PromiseVerdict:
         return "BREACHED" if self.breaches else "kept" if self.margin else "untested"
 
     def breach(self, what: str, cases: list[str]) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import math
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
@@ -93,6 +94,11 @@ class Record:
     ledger: list[LedgerRow]
     radio: list[RadioRow]
     flights: list[FlightRow]
+
+    def mask(self, motes: Collection[int] | Motes) -> Mask:
+        chosen = np.zeros(self.survey.deployed, dtype=np.bool_)
+        chosen[list(motes)] = True
+        return chosen
 
     def answer(self, flight: FlightRow, mote: int) -> bytes:
         return (self.path / "flights" / str(flight.number) / f"{mote}.bin").read_bytes()

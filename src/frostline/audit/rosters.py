@@ -7,7 +7,6 @@ majority of it.
 
 import math
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -39,7 +38,7 @@ class RosterHistory:
     """`handed` has a row for each of `flights`: the version that it gave each mote, or -1."""
 
     def __init__(self, record: Record) -> None:
-        self._survey = record.survey
+        self._record = record
         self._nobody = np.zeros(record.survey.deployed, dtype=np.bool_)
         self.flights = sorted(record.flights, key=lambda flight: flight.at)
         self.versions = [RosterVersion(0.0, ~self._nobody, 0)]
@@ -49,7 +48,7 @@ class RosterHistory:
         self._off_until = [np.full(len(self._nobody), -math.inf)]
         newest = np.zeros(len(self._nobody), dtype=np.intp)
         for flight in self.flights:
-            self._retired.append(self._retired[-1] | self._mask(flight.retire))
+            self._retired.append(self._retired[-1] | self._record.mask(flight.retire))
             self.handed.append(self._fly(flight))
             newest = np.maximum(newest, self.handed[-1])
             self._close(newest, flight.at)
@@ -64,19 +63,18 @@ class RosterHistory:
         """When the last roster without each mote closed, as the flights before that hour left it."""
         return self._off_until[bisect_left(self._times, at)]
 
-    def _mask(self, motes: Iterable[int]) -> Mask:
-        chosen = self._nobody.copy()
-        chosen[list(motes)] = True
-        return chosen
-
     def _fly(self, flight: FlightRow) -> Motes:
         standing = self.versions[-1]
         retired = self._retired[-1]
-        answered = self._mask(flight.current)
+        answered = self._record.mask(flight.current)
         handed = np.where(answered, len(self.versions) - 1, -1)
         called = RosterVersion(flight.at, answered & ~retired, int(retired.sum()))
         is_new = (called.members != standing.members).any() or called.retired != standing.retired
-        if flight.roll_call and is_new and stands(self._survey, called.members, standing.members & ~retired):
+        if (
+            flight.roll_call
+            and is_new
+            and stands(self._record.survey, called.members, standing.members & ~retired)
+        ):
             handed[list(flight.briefed)] = len(self.versions)
             self.versions.append(called)
         return handed

@@ -65,7 +65,7 @@ def awkward(history: History, at: float, rng: random.Random) -> Iterator[MoteOrd
     yield from _lobes(history)
     for fault in history.record.faults:
         if fault.kind == "partition" and fault.at <= at:
-            inside = history.mask(fault.motes)
+            inside = history.record.mask(fault.motes)
             away_m = distances_m(positions_m, positions_m[inside].mean(axis=0))
             order = np.lexsort((away_m, ~inside))
             yield MoteOrder(f"the inside of the partition of hour {fault.at:g}", order)

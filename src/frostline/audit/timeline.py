@@ -116,7 +116,7 @@ class Timeline:
         living = among & self.up[interval]
         delivery = self._delivery * (living[one] & living[other])
         for fault in (fault for fault, until in self._cuts if fault.at <= self.starts[interval] < until):
-            hit = self.mask(fault.motes)
+            hit = self.record.mask(fault.motes)
             if fault.kind == "partition":
                 delivery[hit[one] != hit[other]] = 0
             elif fault.fading:
@@ -143,11 +143,6 @@ class Timeline:
         sizes = np.bincount(labels[living])
         largest = np.argsort(-sizes, kind="stable")[:most]
         return [np.flatnonzero(living & (labels == label)) for label in largest if sizes[label]]
-
-    def mask(self, motes: Collection[int] | Motes) -> Mask:
-        chosen = np.zeros(self.record.survey.deployed, dtype=np.bool_)
-        chosen[list(motes)] = True
-        return chosen
 
     def least_in_a_stripe(self, motes: Mask | Motes) -> int:
         """How many of these motes are in the stripe that has fewest of them."""

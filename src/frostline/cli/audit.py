@@ -1,6 +1,5 @@
 """`frostline check`, `report` and `torture`: see whether the promises held."""
 
-import json
 import sys
 import time
 from dataclasses import asdict
@@ -11,7 +10,14 @@ from typing import TYPE_CHECKING
 import click
 
 from frostline.cli.findings import BREACH, print_findings
-from frostline.cli.options import jobs_option, json_option, print_json, scheduler_option, seeds_option
+from frostline.cli.options import (
+    jobs_option,
+    json_option,
+    print_json,
+    print_result,
+    scheduler_option,
+    seeds_option,
+)
 from frostline.cli.progress import status_line
 from frostline.cli.run import hour_seconds_option, protocol_option
 from frostline.errors import UserError
@@ -66,11 +72,9 @@ def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
     with status_line() as say:
         page = RunReport(run, jobs or cores(), quick, say)
         path = page.write()
-    if as_json:
-        click.echo(json.dumps({"report": str(path), **page.summary()}, indent=2))
-        return
     breaches = [f"breach of {one.promise}: {breach}" for one in page.findings for breach in one.breaches]
-    click.echo("\n".join([*breaches, *page.gaps, *page.obstacles, f"report: {path}"]))
+    lines = [*breaches, *page.gaps, *page.obstacles, f"report: {path}"]
+    print_result({"report": str(path), **page.summary()}, lines, as_json)
 
 
 @click.command()

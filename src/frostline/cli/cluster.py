@@ -4,7 +4,6 @@ import math
 import os
 import signal
 from collections import Counter
-from collections.abc import Callable
 from dataclasses import asdict
 from datetime import datetime
 from pathlib import Path
@@ -12,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from frostline.cli.options import json_option, print_json
+from frostline.cli.options import all_of, json_option, print_json
 from frostline.cli.progress import progress_bar
 from frostline.cli.run import check_pace, hours_option, print_summary, protocol_option, verbose_option
 from frostline.errors import UserError
@@ -39,7 +38,8 @@ def _parse_start(_context: click.Context, _option: click.Parameter, text: str) -
 _key_option = click.option(
     "--key", "key_file", type=Path, metavar="FILE", required=True, help="The secret from `frostline key`."
 )
-_SHARED_OPTIONS = (
+# The hosts and the observer of a run must all be given these.
+_shared_options = all_of(
     click.argument("scenario_file", metavar="SCENARIO", type=Path),
     click.option(
         "--hosts", "hosts_file", type=Path, metavar="FILE", required=True, help="NAME[:PORT], a line a host."
@@ -70,13 +70,6 @@ _SHARED_OPTIONS = (
     hours_option,
     verbose_option,
 )
-
-
-def _shared_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Those that the hosts and the observer of a run must all be given."""
-    for option in reversed(_SHARED_OPTIONS):
-        command = option(command)
-    return command
 
 
 def _load_cluster(
@@ -140,10 +133,9 @@ def host(index: int | None, out: Path, flash: Path | None, patience: float, **sh
     For example: frostline host scenarios/small.toml --hosts hosts.txt --index 0 --key survey.key
     --start 2031-05-04T12:00:00Z --hour-seconds 120 --out runs/hosts
     """
-    from frostline.mote.mote import Mote
     from frostline.testbed.cluster.directory import own_index
     from frostline.testbed.cluster.disk import Disk
-    from frostline.testbed.cluster.host import Host
+    from frostline.testbed.cluster.host import run_host
     from frostline.testbed.process.worker import RunFailed
 
     cluster, directory = _load_cluster(**shared)
@@ -152,7 +144,7 @@ def host(index: int | None, out: Path, flash: Path | None, patience: float, **sh
     _begin(f"host {index} with {len(cluster.shares[index]):,} motes", cluster, disk.outbox.exists())
     try:
         with progress_bar(cluster.scenario.name, cluster.scenario.last_hour(shared["hours"])) as show_hour:
-            Host(cluster, index, directory, disk, patience).run(Mote, show_hour)
+            run_host(cluster, index, directory, disk, patience, show_hour)
     except RunFailed as failure:
         raise click.ClickException(f"host {index} failed: {failure}") from failure
 

@@ -1,19 +1,17 @@
 """`frostline fly`, which fills the drone's archive, and `export`, which writes it out for other tools."""
 
-import json
 import math
 import sys
 from collections.abc import Iterator
 from contextlib import nullcontext
 from datetime import UTC, datetime
-from functools import partial
 from pathlib import Path
 
 import click
 
 from frostline.cli.decode import INCOMPLETE
-from frostline.cli.options import json_option
-from frostline.cli.progress import tracked
+from frostline.cli.options import json_option, parse_ids, print_result
+from frostline.cli.progress import status_line
 from frostline.drone.archive import open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.exports.folder import Exported, write_exports
@@ -42,7 +40,10 @@ from frostline.formats.probe import ProbeLayout
     "--roll-call", is_flag=True, help="Fly on to the last mote, and write off those that are silent."
 )
 @click.option(
-    "--retire", metavar="ID,ID,...", help="Your word that these motes will never speak again; 3-7 is a range."
+    "--retire",
+    metavar="ID,ID,...",
+    callback=parse_ids,
+    help="Your word that these motes will never speak again; 3-7 is a range.",
 )
 @click.option("--out", type=Path, metavar="DIR", help="The drone's folder.  [default: RUN/drone]")
 @json_option
@@ -54,7 +55,7 @@ def fly(
     loss: float,
     seed: int,
     roll_call: bool,
-    retire: str | None,
+    retire: list[int] | None,
     out: Path | None,
     as_json: bool,
 ) -> None:
@@ -68,12 +69,13 @@ def fly(
       frostline sim scenarios/small.toml --out runs/small
       frostline fly runs/small --route lawnmower
     """
-    from frostline.cli.flying import fly_and_file, lines_of, parse_ids, plan_route
+    from frostline.cli.flying import fly_and_file, lines_of, plan_route
     from frostline.testbed.drone_link import DroneLink
     from frostline.testbed.live import LiveMesh
     from frostline.testbed.live.folder import is_live
     from frostline.testbed.random_streams import stream
     from frostline.testbed.replayed_motes import ReplayedMotes
+    from frostline.testbed.scenario.csv_inputs import mote_id
 
     if not 0 <= loss < 1:
         raise UserError(f"--loss is {loss:g}; make it at least 0 and less than 1")
@@ -83,9 +85,9 @@ def fly(
     with LiveMesh(run).take_off() if live else nullcontext(ReplayedMotes(run, flight)) as motes:
         plan = plan_route(route, motes.setup.positions_m, reach_m, stream(seed, "route", motes.now_s()))
         link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
-        retired = parse_ids(retire, motes.setup.survey.deployed) if retire is not None else []
+        retired = [mote_id(mote, motes.setup.survey.deployed, "--retire: ") for mote in retire or ()]
         facts = fly_and_file(motes.setup, link, plan, roll_call, retired, out or run / "drone")
-    click.echo(json.dumps(facts, indent=2) if as_json else "\n".join(lines_of(facts)))
+    print_result(facts, lines_of(facts), as_json)
     if not facts["complete"]:
         sys.exit(INCOMPLETE)
 
@@ -119,9 +121,9 @@ def export(
     if netcdf and depths is None:
         raise UserError("--netcdf writes ground temperatures; give --depths too, as in --depths 0,0.2,0.5")
     metadata = SurveyMetadata(_start(start), _origin(origin, outline), _probe(depths))
-    with open_archive(path) as archive:
-        exported = write_exports(archive, metadata, out, netcdf, partial(tracked, "boreholes"))
-    click.echo(json.dumps(exported._asdict(), indent=2) if as_json else "\n".join(_summary(exported, out)))
+    with open_archive(path) as archive, status_line() as say:
+        exported = write_exports(archive, metadata, out, netcdf, say)
+    print_result(exported._asdict(), _summary(exported, out), as_json)
     if metadata.origin is None and not as_json:
         click.echo("places are in the basin's metres; --origin or --outline gives longitude and latitude")
 

@@ -1,12 +1,12 @@
 """Printing what the checker or the monitor found."""
 
-import json
 import sys
 from dataclasses import asdict
 
 import click
 
 from frostline.audit.finding import Finding
+from frostline.cli.options import print_json
 
 BREACH = 1
 _COLOURS = {"kept": "green", "BREACHED": "bold red", "untested": "yellow"}
@@ -17,7 +17,7 @@ def print_findings(findings: list[Finding], as_json: bool) -> None:
     kept = not any(finding.breaches for finding in findings)
     if as_json:
         promises = [{"verdict": finding.verdict, **asdict(finding)} for finding in findings]
-        click.echo(json.dumps({"kept": kept, "promises": promises}, indent=2))
+        print_json({"kept": kept, "promises": promises})
     else:
         _print_table(findings)
     if not kept:

@@ -1,7 +1,6 @@
 """A flight as its pilot sees it: the route, progress by hour, the files left behind, and what to do next."""
 
 import random
-import re
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import astuple
@@ -28,36 +27,26 @@ _SPARE_WAYPOINTS = 3
 _SHOWN_MAX = 8
 
 
-class Route(NamedTuple):
+class FlightRoute(NamedTuple):
     """The motes that a flight will meet."""
 
     motes: list[int]  # in the order of meeting
     flown_m: Mapping[int, float]  # by then. Empty for a random order, which is no path
 
 
-def plan_route(name: str, positions_m: Sequence[Point], reach_m: float, rng: random.Random) -> Route:
+def plan_route(name: str, positions_m: Sequence[Point], reach_m: float, rng: random.Random) -> FlightRoute:
     if name == "random":
-        return Route(rng.sample(range(len(positions_m)), len(positions_m)), {})
+        return FlightRoute(rng.sample(range(len(positions_m)), len(positions_m)), {})
     if name != "lawnmower" and not Path(name).exists():
         raise UserError(f"unknown --route {name!r}; use random, lawnmower or a CSV file of waypoints")
     path = lawnmower(positions_m, reach_m) if name == "lawnmower" else read_waypoints(Path(name), "--route ")
     if not (flown_m := met_along(path, positions_m, reach_m)):
         raise UserError(f"{name} passes within {reach_m:g} m of no mote; use the metres of motes.csv")
-    return Route(list(flown_m), flown_m)
-
-
-def parse_ids(text: str, deployed: int) -> list[int]:
-    motes: list[int] = []
-    for part in text.split(","):
-        span = re.fullmatch(r"\s*([0-9]{1,9})(?:-([0-9]{1,9}))?\s*", part)
-        if not span or not int(span[1]) <= int(span[2] or span[1]) < deployed:
-            raise UserError(f"--retire has {part!r}; give ids from 0 to {deployed - 1}, as in 4,10-19")
-        motes += range(int(span[1]), int(span[2] or span[1]) + 1)
-    return motes
+    return FlightRoute(list(flown_m), flown_m)
 
 
 def fly_and_file(
-    setup: FlightSetup, link: DroneLink, route: Route, roll_call: bool, retire: Sequence[int], out: Path
+    setup: FlightSetup, link: DroneLink, route: FlightRoute, roll_call: bool, retire: Sequence[int], out: Path
 ) -> dict[str, Any]:
     """Fly, leave the drone's files in `out`, and return the facts of the flight."""
     if roll_call and (
@@ -170,7 +159,7 @@ def _some(items: Sequence[str]) -> str:
     return ", ".join(items[:_SHOWN_MAX]) + (f" and {more} more" if more > 0 else "")
 
 
-def _fly(setup: FlightSetup, flight: Flight, route: Route, roll_call: bool) -> None:
+def _fly(setup: FlightSetup, flight: Flight, route: FlightRoute, roll_call: bool) -> None:
     """On a terminal, each hour is a bar that fills with its rank."""
     console = Console(stderr=True)
     with Live(console=console, transient=True) as live:

@@ -8,7 +8,7 @@ from typing import Any, get_args
 
 import click
 
-from frostline.cli.options import json_option, print_json
+from frostline.cli.options import json_option, parse_ids, print_result
 from frostline.cli.progress import status_line
 from frostline.cli.run import verbose_option
 from frostline.errors import UserError
@@ -27,9 +27,6 @@ timeout_option = click.option(
 
 
 def print_status(mesh: LiveMesh, status: Status, as_json: bool) -> None:
-    if as_json:
-        print_json(status)
-        return
     if status.running:
         state = f"up at hour {status.hour:.2f}; an hour takes {status.hour_seconds:g} s or more"
     else:
@@ -46,7 +43,7 @@ def print_status(mesh: LiveMesh, status: Status, as_json: bool) -> None:
         "snapshots": ", ".join(f"hour {hour:.3f}" for hour in status.snapshots),
         "flights": status.flights,
     }
-    click.echo("\n".join(f"{label}: {text}" for label, text in lines.items() if text))
+    print_result(status, (f"{label}: {text}" for label, text in lines.items() if text), as_json)
 
 
 def describe_fault(fault: Injected) -> str:
@@ -63,16 +60,13 @@ def follow_reading(mesh: LiveMesh, reading_id: str, wait: bool, timeout: float |
             reading = mesh.wait(reading_id, float("inf") if timeout is None else timeout)
     else:
         reading = mesh.reading(reading_id)
-    if as_json:
-        print_json(reading)
-    elif reading.settled_at is not None:
+    if reading.settled_at is not None:
         minutes = 60 * (reading.settled_at - reading.at)
-        click.echo(
-            f"{reading.id} {reading.state} at hour {reading.settled_at:.2f}, after {minutes:.0f} minutes"
-        )
+        line = f"{reading.id} {reading.state} at hour {reading.settled_at:.2f}, after {minutes:.0f} minutes"
     else:
         hopeless = "; its source is destroyed, so it cannot seal" if reading.source_destroyed else ""
-        click.echo(f"{reading.id} pending since hour {reading.at:.2f}{hopeless}")
+        line = f"{reading.id} pending since hour {reading.at:.2f}{hopeless}"
+    print_result(reading, [line], as_json)
     if waits and reading.state != "sealed":
         sys.exit(NOT_SEALED)
 
@@ -165,13 +159,6 @@ def reading(mesh: LiveMesh, reading_id: str, wait: bool, timeout: float | None, 
     follow_reading(mesh, reading_id, wait, timeout, as_json)
 
 
-def _parse_motes(_context: click.Context, _option: click.Parameter, text: str | None) -> list[int] | None:
-    try:
-        return None if text is None else [int(mote) for mote in text.replace(",", " ").split()]
-    except ValueError as error:
-        raise UserError(f"--motes is {text!r:.40}; give ids, as in 3,17") from error
-
-
 def _options_of_kinds(command: Callable[..., None]) -> Callable[..., None]:
     """An option for each key in the table of faults, with the help of every kind that has that key."""
     for key, annotation in reversed(faults.KEYS.items()):
@@ -188,7 +175,7 @@ def _kinds(lasting: bool) -> str:
 @click.command(epilog=f"KIND is one of {_kinds(False)}; or, with --for, one of {_kinds(True)}.")
 @mesh_argument
 @click.argument("kind", type=click.Choice(list(faults.KINDS)), metavar="KIND")
-@click.option("--motes", metavar="ID,ID,...", callback=_parse_motes, help="Hit these motes.")
+@click.option("--motes", metavar="ID,ID,...", callback=parse_ids, help="Hit these motes; 3-7 is a range.")
 @click.option("--fraction", type=float, metavar="F", help="Hit this share of all motes, at random.")
 @click.option("--disc", type=float, nargs=3, metavar="X Y F", help="Hit this share, nearest to the point.")
 @click.option("--all", "everyone", is_flag=True, help="Hit every mote.")
@@ -204,10 +191,7 @@ def fault(mesh: LiveMesh, kind: str, everyone: bool, as_json: bool, **options: A
     if everyone + len(given.keys() & {"motes", "fraction", "disc"}) != 1:
         raise UserError("say who is hit with one of --motes, --fraction, --disc and --all")
     injected = mesh.inject(kind, **given)
-    if as_json:
-        print_json(injected)
-    else:
-        click.echo(describe_fault(injected))
+    print_result(injected, [describe_fault(injected)], as_json)
 
 
 @click.command()
@@ -219,10 +203,7 @@ def snapshot(mesh: LiveMesh, as_json: bool) -> None:
     For example: frostline snapshot runs/live
     """
     hour = mesh.snapshot()
-    if as_json:
-        print_json({"hour": hour})
-    else:
-        click.echo(f"motes can now be rolled back --to {hour:.3f}")
+    print_result({"hour": hour}, [f"motes can now be rolled back --to {hour:.3f}"], as_json)
 
 
 @click.command()

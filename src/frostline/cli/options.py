@@ -1,11 +1,14 @@
-"""Options that many commands share: `--json`, and which seeds to run on which cores."""
+"""Options that many commands share: `--json`, lists of motes, and which seeds to run on which cores."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from functools import reduce
 
 import click
 
 from frostline.errors import UserError
+
+_Decorator = Callable[[Callable[..., None]], Callable[..., None]]
 
 
 def _parse_seeds(_context: click.Context, _option: click.Parameter, text: str) -> range:
@@ -15,7 +18,7 @@ def _parse_seeds(_context: click.Context, _option: click.Parameter, text: str) -
     return seeds
 
 
-def seeds_option(default: str) -> Callable[[Callable[..., None]], Callable[..., None]]:
+def seeds_option(default: str) -> _Decorator:
     return click.option(
         "--seeds", default=default, metavar="A..B", callback=_parse_seeds, help="Both ends included."
     )
@@ -32,4 +35,30 @@ def print_json(value: object) -> None:
     """On one line. A number that is nan becomes null."""
     import msgspec
 
-    click.echo(msgspec.json.encode(value))
+    click.echo(msgspec.json.encode(value, enc_hook=lambda numpy_number: numpy_number.item()))
+
+
+def print_result(value: object, lines: Iterable[str], as_json: bool) -> None:
+    """A command's result: the value for a script, or the lines for a person."""
+    if as_json:
+        print_json(value)
+    else:
+        click.echo("\n".join(lines))
+
+
+def all_of(*options: _Decorator) -> _Decorator:
+    """One decorator that gives a command all these options, in this order."""
+    return lambda command: reduce(lambda inner, option: option(inner), reversed(options), command)
+
+
+def parse_ids(_context: click.Context, option: click.Parameter, text: str | None) -> list[int] | None:
+    """Whoever knows the survey checks that it has these motes."""
+    if text is None:
+        return None
+    motes: list[int] = []
+    for part in text.replace(",", " ").split():
+        span = re.fullmatch(r"([0-9]{1,7})(?:-([0-9]{1,7}))?", part)
+        if not span or not (ids := range(int(span[1]), int(span[2] or span[1]) + 1)):
+            raise UserError(f"{option.opts[0]} has {part!r:.40}; give ids, as in 4,10-19")
+        motes += ids
+    return motes

@@ -1,6 +1,5 @@
 """`frostline plan`: what a survey will cost, before the first mote is placed."""
 
-import json
 import math
 import sys
 from itertools import count
@@ -9,7 +8,7 @@ from typing import TYPE_CHECKING, Any, get_args
 
 import click
 
-from frostline.cli.options import jobs_option, json_option
+from frostline.cli.options import jobs_option, json_option, print_json
 from frostline.cli.progress import status_line
 from frostline.formats.survey import MOTES_MAX
 from frostline.testbed.scenario.resolved import GradeName
@@ -85,7 +84,7 @@ def plan(
         made = SurveyPlan(proposal, out, extra, hours, jobs or cores(), say)
     write_outputs(made)
     if as_json:
-        click.echo(json.dumps(summary(made), indent=2))
+        print_json(summary(made))
     else:
         _print_plan(made)
     if not made.runs[0].holds:

@@ -1,13 +1,8 @@
 """Progress on long work. It goes to the standard error, and off a terminal it shows nothing."""
 
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import TypeVar
-
-import click
-
-_Item = TypeVar("_Item")
 
 
 @contextmanager
@@ -43,8 +38,3 @@ def status_line() -> Iterator[Callable[[str], None]]:
     with Progress(column, console=console, transient=True, auto_refresh=False) as progress:
         task = progress.add_task("")
         yield lambda doing: progress.update(task, description=doing, refresh=True)
-
-
-def tracked(label: str, items: Sequence[_Item]) -> Iterator[_Item]:
-    with click.progressbar(items, label=label, file=sys.stderr, hidden=not sys.stderr.isatty()) as bar:
-        yield from bar

@@ -2,15 +2,14 @@
 
 import signal
 import sys
-from collections.abc import Callable
 from itertools import count
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING
 
 import click
 
 from frostline.cli.findings import print_findings
-from frostline.cli.options import json_option, print_json
+from frostline.cli.options import all_of, json_option, print_result
 from frostline.cli.progress import progress_bar
 from frostline.errors import UserError
 from frostline.formats.survey import quorum_of
@@ -22,7 +21,6 @@ if TYPE_CHECKING:
 _DEMO = Path(__file__).with_name("demo.toml")
 _HOUR_WALL_S_MAX = 86_400
 _STOP_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
-_Command = TypeVar("_Command", bound=Callable[..., None])
 
 
 def _check_hours(_context: click.Context, _option: click.Parameter, hours: float | None) -> float | None:
@@ -50,28 +48,25 @@ protocol_option = click.option(
 )
 pcap_option = click.option(
     "--pcap",
-    type=click.Path(path_type=Path),
+    type=Path,
     metavar="FILE",
     help="Capture every frame sent as IEEE 802.15.4, with a Wireshark dissector in FILE.lua.",
 )
 
 
-def scenario_arguments(command: _Command) -> _Command:
-    """Gives a command `scenario`, `out`, `protocol` and `hours`."""
-    path = click.Path(path_type=Path)
-    out_option = click.option(
-        "--out", type=path, metavar="RUN", required=True, help="A new folder for the run."
-    )
-    return click.argument("scenario", type=path)(out_option(protocol_option(hours_option(command))))
+scenario_arguments = all_of(
+    click.argument("scenario", type=Path),
+    click.option("--out", type=Path, metavar="RUN", required=True, help="A new folder for the run."),
+    protocol_option,
+    hours_option,
+)
 
 
 def print_summary(run: Path, as_json: bool = False) -> None:
     from frostline.record.figures import figures_of
 
-    if as_json:
-        print_json(figures_of(run))
-    else:
-        click.echo("\n".join([f"run: {run}", *figures_of(run).lines()]))
+    figures = figures_of(run)
+    print_result(figures, [f"run: {run}", *figures.lines()], as_json)
 
 
 def check_pace(_context: click.Context, _option: click.Parameter, seconds: float | None) -> float | None:
@@ -139,9 +134,7 @@ def sim(
 
 
 @click.command()
-@click.option(
-    "--out", type=click.Path(path_type=Path), metavar="RUN", help="A new folder. By default, runs/demo-N."
-)
+@click.option("--out", type=Path, metavar="RUN", help="A new folder. By default, runs/demo-N.")
 @hour_seconds_option
 @verbose_option
 def demo(out: Path | None, hour_seconds: float | None) -> None:

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 from frostline.drone.coverage import Cover, CoverChain, spans_of
-from frostline.drone.decode import Hour, Recovered
+from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
@@ -66,7 +66,7 @@ class Health(NamedTuple):
     roster_version: int
 
 
-State = Literal["current", "behind", "silent", "unvisited"]  # silent: it did not answer when last called
+MoteState = Literal["current", "behind", "silent", "unvisited"]  # silent: it did not answer when last called
 
 
 class MoteRow(NamedTuple):
@@ -75,7 +75,7 @@ class MoteRow(NamedTuple):
     mote: int
     x: float  # metres
     y: float
-    state: State
+    state: MoteState
     health: Health | None  # None if it was never heard
 
 
@@ -184,13 +184,16 @@ class Archive:
                 )
         return judged
 
-    def hours(self) -> list[Hour]:
+    def hours(self) -> list[HourSummary]:
         """Every hour since the survey began."""
         query = f"""
             SELECT CAST(at_s / {HOUR_S} AS INTEGER), count(*), sum(state = 'pending')
             FROM readings GROUP BY 1"""
         counts = {hour: counts for hour, *counts in self._run(query)}
-        return [Hour(hour, one.verdict, *counts.get(hour, (0, 0))) for hour, one in enumerate(self.judged())]
+        return [
+            HourSummary(hour, one.verdict, *counts.get(hour, (0, 0)))
+            for hour, one in enumerate(self.judged())
+        ]
 
     def gaps(self) -> list[tuple[int, int]]:
         """The first and last of each run of hours that are not complete."""
@@ -248,7 +251,7 @@ class Archive:
         self._run("INSERT INTO flights VALUES (?, ?, ?, ?, 0, 0)", (self._flight, *Cover(at_s)))
         return int(self._flight)
 
-    def note_mote(self, mote: int, state: State, health: Health | None) -> None:
+    def note_mote(self, mote: int, state: MoteState, health: Health | None) -> None:
         self._run("UPDATE motes SET state = ? WHERE mote = ?", (state, mote))
         if health:
             columns = ", ".join(f"{field} = ?" for field in Health._fields)

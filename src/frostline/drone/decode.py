@@ -31,7 +31,7 @@ class Recovered(NamedTuple):
     batch: str  # empty if only its source gave it
 
 
-class Hour(NamedTuple):
+class HourSummary(NamedTuple):
     """The verdict on one survey hour, with its counts of readings."""
 
     hour: int
@@ -59,7 +59,7 @@ class Decoded(NamedTuple):
     """All that one decode found."""
 
     readings: list[Recovered]
-    hours: list[Hour]  # empty if no file was an answer
+    hours: list[HourSummary]  # empty if no file was an answer
     suspects: list[Suspect]
     ignored: list[Ignored]
 
@@ -82,7 +82,7 @@ def decode(survey: Survey, files: Iterable[bytes]) -> Decoded:
     readings.sort(key=attrgetter("at_s"))
     counts = Counter([reading.at_s // HOUR_S for reading in readings])
     pending = Counter([reading.at_s // HOUR_S for reading in readings if reading.state == "pending"])
-    hours = [Hour(hour, verdict, counts[hour], pending[hour]) for hour, verdict in verdicts.items()]
+    hours = [HourSummary(hour, verdict, counts[hour], pending[hour]) for hour, verdict in verdicts.items()]
     return Decoded(readings, hours, decoder.suspects(), ignored)
 
 

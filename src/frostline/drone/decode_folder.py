@@ -4,7 +4,7 @@ from pathlib import Path
 
 from frostline.atomic_write import atomic_writes
 from frostline.csv_files import write_rows
-from frostline.drone.decode import Decoded, Hour, Suspect
+from frostline.drone.decode import Decoded, HourSummary, Suspect
 from frostline.formats.survey import HOUR_S
 
 
@@ -19,4 +19,4 @@ def write_decoded(folder: Path, decoded: Decoded) -> None:
             file.write("reading,mote,at,payload,state,batch\n")
             file.writelines(readings)
         write_rows(draft(folder / "suspects.csv"), ",".join(Suspect._fields), decoded.suspects)
-        write_rows(draft(folder / "hours.csv"), ",".join(Hour._fields), decoded.hours)
+        write_rows(draft(folder / "hours.csv"), ",".join(HourSummary._fields), decoded.hours)

@@ -5,7 +5,7 @@ flight bears the instant at which it began, so a quorum of them must decode all 
 """
 
 import random
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -56,19 +56,12 @@ class MoteDump(NamedTuple):
 
 
 class Drone:
-    """The testbeds' drone. `keep` must make its record of rosters durable, if the testbed can lose it."""
+    """The testbeds' drone. Without `rosters`, it has called no roll yet."""
 
-    def __init__(
-        self,
-        survey: Survey,
-        rng: random.Random,
-        rosters: Rosters | None = None,
-        keep: Callable[[], None] = lambda: None,
-    ) -> None:
+    def __init__(self, survey: Survey, rng: random.Random, rosters: Rosters | None = None) -> None:
         self.rosters = rosters or Rosters.at_deployment(survey.deployed)
         self._survey = survey
         self._rng = rng
-        self._keep = keep
 
     def fly(
         self, motes: Sequence[int], link: MeshLink, roll_call: bool, briefs: Collection[int] | None = None
@@ -109,7 +102,6 @@ class Drone:
         self.rosters.call_roll(self._survey, answered, link.now_s())
         if self.rosters.standing == old:
             return
-        self._keep()
         context = self._context(link.now_s(), link)
         told = sorted(answered if briefs is None else set(answered).intersection(briefs))
         # The old roster closes as its members move on, and only then can the others be admitted.

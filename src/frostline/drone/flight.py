@@ -11,7 +11,7 @@ from functools import partial
 from math import floor
 from typing import NamedTuple, Protocol, TypeVar
 
-from frostline.drone.archive import Archive, Health, State
+from frostline.drone.archive import Archive, Health, MoteState
 from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, Fetcher, FetchPolicy
 from frostline.drone.incremental import IncrementalDecoder, VisitEnd
 from frostline.drone.index_cache import IndexCache
@@ -57,7 +57,7 @@ class VisitSummary:
     """What one flight had of one mote."""
 
     mote: int
-    state: State = "silent"
+    state: MoteState = "silent"
     codewords: int = 0
     useful: int = 0  # of them: those that added rank
 

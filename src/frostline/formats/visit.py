@@ -159,13 +159,13 @@ class Data(NamedTuple):
     raw: bytes
 
 
-Reply = OpenReply | FreshnessReport | Data
+VisitReply = OpenReply | FreshnessReport | Data
 
 REQUESTS: Codec[Request] = Codec(get_args(Request))
-_REPLIES: Codec[Reply] = Codec(get_args(Reply))
+_REPLIES: Codec[VisitReply] = Codec(get_args(VisitReply))
 
 
-def pack_reply(reply: Reply) -> Iterator[bytes]:
+def pack_reply(reply: VisitReply) -> Iterator[bytes]:
     yield _REPLIES.pack(reply)
 
 
@@ -334,7 +334,7 @@ class Exchange:
             raise Malformed("a frame has no place in a reply")
         return part[0] & ~_LAST, part
 
-    def join(self, parts: Mapping[int, bytes]) -> Reply | None:
+    def join(self, parts: Mapping[int, bytes]) -> VisitReply | None:
         """None while a frame is missing. Frames of two replies, as after a change of mind, are malformed."""
         if not parts or max(parts) >= len(parts) or not any(part[0] & _LAST for part in parts.values()):
             return None

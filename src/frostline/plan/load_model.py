@@ -11,16 +11,16 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 from scipy.sparse import coo_array, csr_array, eye_array
-from scipy.sparse.csgraph import connected_components, dijkstra
+from scipy.sparse.csgraph import dijkstra
 
 from frostline.audit.record import Mask, Motes
 from frostline.testbed.meter import RECEIVE_MJ_PER_BYTE, SEND_MJ_PER_BYTE
-from frostline.testbed.scenario.resolved import Links
+from frostline.testbed.scenario.placement import largest_part
+from frostline.testbed.scenario.resolved import GOOD_DELIVERY, Links
 
 Amounts = NDArray[np.float64]  # by mote
 
 ROUNDS = 48
-GOOD_DELIVERY = 0.5
 _STEEPNESS = 6  # a mote with twice the load costs 2⁶ times as much
 _RELAY_COST_MIN = 0.02  # of the mean cost, so that no path wanders for nothing
 _CONTROL = 0.006  # what every mote sends besides codewords
@@ -42,9 +42,8 @@ class LinkGraph:
 
     def largest_part(self, among: Mask | None = None) -> Mask:
         among = np.ones(self.good.shape[0], dtype=np.bool_) if among is None else among
-        _, labels = connected_components(self.good[among][:, among], directed=False)
         part = np.zeros_like(among)
-        part[among] = labels == np.bincount(labels, minlength=1).argmax()
+        part[among] = largest_part(self.good[among][:, among])
         return part
 
     def relay_costs(self, load: Amounts) -> Amounts:

@@ -152,7 +152,7 @@ def run_map(history: History, readings: Readings, energy: Energy, necks: Sequenc
 
 def _dead(history: History, hour: float) -> Mask:
     fatal = (one for one in history.record.faults if one.kind in DEATHS and one.at <= hour)
-    return history.mask([mote for fault in fatal for mote in fault.motes])
+    return history.record.mask([mote for fault in fatal for mote in fault.motes])
 
 
 def _states(history: History, readings: Readings, hour: float) -> NDArray[np.intp]:

@@ -172,7 +172,7 @@ class Monitor:
     def _current_among(self, motes: Mask) -> Mask:
         """A visit would find any damage to a mote's flash, so it is taken for behind until one has looked."""
         asked = (mote for mote in np.flatnonzero(motes).tolist() if mote not in self._unscrubbed)
-        return self._history.mask([mote for mote in asked if would_be_current(self._simulator, mote)])
+        return self._record.mask([mote for mote in asked if would_be_current(self._simulator, mote)])
 
     def _search(self, group: WatchedReadings, counted: Mask) -> None:
         """Promise 2 is owed for the window, and `complete` for all of its oldest hour."""

@@ -163,7 +163,7 @@ class CatchingUp(Checker):
         """
         stripes = self.history.stripes
         survey = self.record.survey
-        counted = self.history.mask(evidence.counted)
+        counted = self.record.mask(evidence.counted)
 
         @cache
         def is_saved(number: int) -> bool:

@@ -26,7 +26,7 @@ def bits_of(mask: Mask) -> int:
 
 def _legible(evidence: FlightEvidence) -> Mask:
     """The motes whose answers show all that they hold. Short of a quorum, a batch may not decode."""
-    motes = evidence.history.mask(evidence.flight.current)
+    motes = evidence.record.mask(evidence.flight.current)
     if not evidence.record.survey.is_quorum(evidence.counted):
         decoded = {number for batches in evidence.symbols.values() for number in batches}
         for number, batch in enumerate(evidence.batches):
@@ -67,7 +67,7 @@ class Durability(Checker):
         in_stripe = [bits_of(history.stripes == one) for one in range(survey.stripes)]
         legible = bits_of(_legible(evidence))
         losses = [
-            (fault.end, bits_of(history.mask(fault.motes)))
+            (fault.end, bits_of(history.record.mask(fault.motes)))
             for fault in self.record.faults
             if fault.kind in DATA_LOSSES and fault.at <= evidence.flight.at
         ]
@@ -141,7 +141,7 @@ class Durability(Checker):
         history = self.history
         start, end = history.starts[first], min(history.end_of(stop - 1), self.record.hours)
         sides = [
-            bits_of(history.mask(fault.motes))
+            bits_of(history.record.mask(fault.motes))
             for fault in self.record.faults
             if fault.kind == "partition" and fault.at <= start and end <= fault.until
         ]

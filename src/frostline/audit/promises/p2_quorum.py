@@ -125,7 +125,7 @@ class _Attack:
     def __init__(self, evidence: FlightEvidence, jobs: int) -> None:
         self._evidence = evidence
         self.size_of = evidence.history.least_in_a_stripe
-        self._pool = pool = evidence.history.mask(evidence.counted)
+        self._pool = pool = evidence.record.mask(evidence.counted)
         self._jobs = (
             jobs if sum(len(batch.holders) for batch in evidence.batches) > _ROWS_WORTH_FORKING else 1
         )

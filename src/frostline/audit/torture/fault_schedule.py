@@ -16,7 +16,7 @@ from frostline.testbed.faults import KINDS
 
 Table = dict[str, Any]
 
-_YEAR_HOURS = 8_766
+YEAR_HOURS = 8_766
 _AT_ONCE_HOURS = 0.0003  # about a second
 _SHARES = (0.004, 0.004, 0.01, 0.02, 0.04, 0.1, 0.2)
 _LANDSLIDE_SHARE = 0.25
@@ -95,9 +95,7 @@ class FaultSchedule:
             "loss": rng.choice((0.1, 0.3, 0.6, 0.9)),
             "chance": rng.choice((0.02, 0.1, 0.5)),
             "delay": rng.choice((0.002, 0.05, 1, 5)),
-            "hours": round(
-                rng.choice((-1, 1)) * rng.choice((0.2, 3, 60, _YEAR_HOURS)) * rng.uniform(1, 4), 3
-            ),
+            "hours": round(rng.choice((-1, 1)) * rng.choice((0.2, 3, 60, YEAR_HOURS)) * rng.uniform(1, 4), 3),
         }
         self.faults.append(
             {

@@ -7,13 +7,11 @@ from typing import NamedTuple
 
 import numpy as np
 import shapely
-from scipy.sparse import coo_array
-from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
 from frostline.testbed.scenario import placement
-from frostline.testbed.scenario.resolved import GradeName, by_pair
+from frostline.testbed.scenario.resolved import GOOD_DELIVERY, GradeName, by_pair
 from frostline.testbed.scenario.shadowing import shadowed_basin
 
 Deliveries = dict[tuple[int, int], float]
@@ -68,10 +66,9 @@ class Terrain(NamedTuple):
         good = [
             pair
             for pair in links
-            if min(links[pair], links.get(pair[::-1], 0)) >= 0.5 and dead.isdisjoint(pair)
+            if min(links[pair], links.get(pair[::-1], 0)) >= GOOD_DELIVERY and dead.isdisjoint(pair)
         ]
-        graph = coo_array((np.ones(len(good)), tuple(np.array(good).T)), shape=(motes, motes))
-        return motes - len(dead) - int(np.bincount(connected_components(graph)[1]).max())
+        return motes - len(dead) - int(placement.largest_part(placement.graph_of(good, motes)).sum())
 
 
 def _draw_ground(kind: str, motes: int, rng: random.Random) -> shapely.Geometry:

@@ -1,12 +1,12 @@
 """An export's folder: every file that the site's declarations allow, all of one instant of the archive."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
 from frostline.atomic_write import atomic_writes
-from frostline.drone.archive import Archive, MoteRow
+from frostline.drone.archive import Archive
 from frostline.drone.exports.boreholes import Borehole, LeftOut, read_boreholes, write_tsp
 from frostline.drone.exports.geojson import write_motes
 from frostline.drone.exports.metadata import SurveyMetadata
@@ -32,9 +32,8 @@ def write_exports(
     metadata: SurveyMetadata,
     folder: Path,
     netcdf: bool = False,
-    track: Callable[[Sequence[MoteRow]], Iterable[MoteRow]] = iter,
+    say: Callable[[str], None] = lambda _: None,
 ) -> Exported:
-    """`track` may show the progress of the longest part."""
     writers: dict[str, Callable[[Borehole, Path], None]] = {"csv": write_tsp}
     if netcdf:
         from frostline.drone.exports.netcdf import write_netcdf
@@ -44,7 +43,8 @@ def write_exports(
     profiles = []
     with archive.snapshot(), atomic_writes() as draft:
         motes = archive.motes()
-        for mote, borehole in read_boreholes(archive, track(motes), metadata, left_out):
+        for mote, borehole in read_boreholes(archive, motes, metadata, left_out):
+            say(f"writing boreholes: mote {mote:,} of {len(motes):,}")
             profiles.append(len(borehole.series))
             for suffix, write in writers.items():
                 write(borehole, draft(folder / "boreholes" / f"mote-{mote}.{suffix}"))

@@ -61,7 +61,7 @@ class Cluster:
         self.fingerprint = mac(secret, b"run", written, 8).hex()
         master_key = mac(secret, b"survey", written, 32)
         self.survey = scenario.survey(config.protocol, master_key)
-        self.shares = share_out(scenario.basin, list(range(len(scenario.basin))), config.hosts)
+        self.shares = cut_into_shares(scenario.basin, list(range(len(scenario.basin))), config.hosts)
         self.host_of = {mote: host for host, share in enumerate(self.shares) for mote in share}
 
     @cached_property
@@ -90,7 +90,7 @@ def digest_of(scenario: ResolvedScenario) -> str:
     return blake2s(msgspec.msgpack.encode(scenario), digest_size=16).hexdigest()
 
 
-def share_out(basin: Basin, motes: list[int], hosts: int) -> list[list[int]]:
+def cut_into_shares(basin: Basin, motes: list[int], hosts: int) -> list[list[int]]:
     """Cut across the longer side again and again: shares are equal and compact, and so are runs of them."""
     if hosts == 1:
         return [sorted(motes)]
@@ -101,7 +101,7 @@ def share_out(basin: Basin, motes: list[int], hosts: int) -> list[list[int]]:
     motes = sorted(motes, key=lambda mote: basin.positions_m[mote][longer])
     half = hosts // 2
     cut = len(motes) * half // hosts
-    return share_out(basin, motes[:cut], half) + share_out(basin, motes[cut:], hosts - half)
+    return cut_into_shares(basin, motes[:cut], half) + cut_into_shares(basin, motes[cut:], hosts - half)
 
 
 def make_secret(path: Path) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from threading import Lock
 
-from frostline.mote.ports import MoteFactory
+from frostline.mote.mote import Mote
 from frostline.testbed.cluster import rpc
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.cluster.directory import Directory
@@ -17,7 +17,7 @@ from frostline.testbed.cluster.disk import Disk
 from frostline.testbed.cluster.events import Failed
 from frostline.testbed.cluster.gateway import Gateway, Routes
 from frostline.testbed.cluster.outbox import Outbox
-from frostline.testbed.cluster.share import Share
+from frostline.testbed.cluster.share import ShareRunner
 from frostline.testbed.process import machine, wire
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.rpc import RpcClient
@@ -61,63 +61,58 @@ class ObserverService:
         return answers
 
 
-class Host:
-    """Runs one share of a cluster's motes."""
+def run_host(
+    cluster: Cluster,
+    index: int,
+    directory: Directory,
+    disk: Disk,
+    patience_wall_s: float,
+    on_progress: Callable[[float], None],
+) -> None:
+    """Run one share of a cluster's motes, until the run has ended and the observer has stopped asking."""
+    interface = directory.interface
+    _, port = directory.addresses[index]
+    motes = cluster.shares[index]
+    with MotePool(cluster.scenario.basin, disk.flash, cluster.config.rate, None, motes) as pool:
+        outside = pool.enter_context(machine.open_port(port, interface))
+        listener = pool.enter_context(rpc.listen(interface, port))
+        drone_link = pool.enter_context(machine.open_port(0))
+        disk.make_folders()
+        outbox = Outbox(disk.outbox, index)
+        gateway = _start_gateway(cluster, index, directory, pool, outside, drone_link.getsockname())
+        share = ShareRunner(cluster, pool, gateway, disk, outbox)
+        service = ObserverService(outbox, RpcClient(drone_link, pool.shared, pool.addresses, lambda _: None))
+        rpc.serve(listener, cluster.hosts_key, index, service.answer)
+        try:
+            share.run(on_progress)
+        except RunFailed as failure:  # or a bug in the mote would pass for a machine that died
+            outbox.add(Failed(cluster.config.now_s(), str(failure)))
+            outbox.wait_until_empty(patience_wall_s)
+            raise
+        service.asked_wall_s = time.monotonic()
+        while time.monotonic() < service.asked_wall_s + _LINGER_PATIENCES * patience_wall_s:
+            share.backend.rpc.listen(patience_wall_s)
 
-    def __init__(
-        self, cluster: Cluster, index: int, directory: Directory, disk: Disk, patience_wall_s: float
-    ) -> None:
-        self._cluster = cluster
-        self._index = index
-        self._directory = directory
-        self._disk = disk
-        self._patience_wall_s = patience_wall_s
 
-    def run(self, factory: MoteFactory, on_progress: Callable[[float], None]) -> None:
-        cluster = self._cluster
-        interface = self._directory.interface
-        _, port = self._directory.addresses[self._index]
-        motes = cluster.shares[self._index]
-        with MotePool(cluster.scenario.basin, self._disk.flash, cluster.config.rate, None, motes) as pool:
-            outside = pool.enter_context(machine.open_port(port, interface))
-            listener = pool.enter_context(rpc.listen(interface, port))
-            drone_link = pool.enter_context(machine.open_port(0))
-            self._disk.make_folders()
-            outbox = Outbox(self._disk.outbox, self._index)
-            gateway = self._start(pool, outside, drone_link.getsockname(), factory)
-            share = Share(cluster, pool, gateway, self._disk, outbox)
-            service = ObserverService(
-                outbox, RpcClient(drone_link, pool.shared, pool.addresses, lambda _: None)
-            )
-            rpc.serve(listener, cluster.hosts_key, self._index, service.answer)
-            try:
-                share.run(on_progress)
-            except RunFailed as failure:  # or a bug in the mote would pass for a machine that died
-                outbox.add(Failed(cluster.config.now_s(), str(failure)))
-                outbox.wait_until_empty(self._patience_wall_s)
-                raise
-            service.asked_wall_s = time.monotonic()
-            while time.monotonic() < service.asked_wall_s + _LINGER_PATIENCES * self._patience_wall_s:
-                share.backend.rpc.listen(self._patience_wall_s)
-
-    def _start(self, pool: MotePool, outside: socket.socket, drone: Address, factory: MoteFactory) -> Worker:
-        """Start the gateway, and have the motes on the border send their frames to it."""
-        cluster = self._cluster
-        hosts_of = {mote: sorted(hosts) for mote in pool.addresses if (hosts := cluster.hosts_in_range(mote))}
-        hearer_of = {
-            sender: receiver
-            for sender, links in enumerate(cluster.scenario.basin.links)
-            for receiver, _ in links
-            if receiver in pool.addresses and sender not in pool.addresses
-        }
-        shard_of = pool.shard_of | {sender: pool.shard_of[mote] for sender, mote in hearer_of.items()}
-        peers = {peer: self._directory.addresses[peer] for peer in sorted(cluster.peers[self._index])}
-        routes = Routes(peers, frozenset(pool.addresses.values()), hosts_of, shard_of)
-        inside = pool.enter_context(machine.open_port(0))
-        links = [inside.fileno(), outside.fileno()]
-        gateway = pool.spawn("gateway", links)
-        border = {mote: inside.getsockname() for mote in (*hosts_of, *hearer_of.values())}
-        pool.prepare(cluster.survey, factory, pool.shard_of | border, [drone])
-        settings = self._index, cluster.config, cluster.hosts_key, routes
-        gateway.ask(Gateway, pool.shared.descriptor, *links, *settings)
-        return gateway
+def _start_gateway(
+    cluster: Cluster, index: int, directory: Directory, pool: MotePool, outside: socket.socket, drone: Address
+) -> Worker:
+    """Start the gateway, and have the motes on the border send their frames to it."""
+    hosts_of = {mote: sorted(hosts) for mote in pool.addresses if (hosts := cluster.hosts_in_range(mote))}
+    hearer_of = {
+        sender: receiver
+        for sender, links in enumerate(cluster.scenario.basin.links)
+        for receiver, _ in links
+        if receiver in pool.addresses and sender not in pool.addresses
+    }
+    shard_of = pool.shard_of | {sender: pool.shard_of[mote] for sender, mote in hearer_of.items()}
+    peers = {peer: directory.addresses[peer] for peer in sorted(cluster.peers[index])}
+    routes = Routes(peers, frozenset(pool.addresses.values()), hosts_of, shard_of)
+    inside = pool.enter_context(machine.open_port(0))
+    links = [inside.fileno(), outside.fileno()]
+    gateway = pool.spawn("gateway", links)
+    border = {mote: inside.getsockname() for mote in (*hosts_of, *hearer_of.values())}
+    pool.prepare(cluster.survey, Mote, pool.shard_of | border, [drone])
+    settings = index, cluster.config, cluster.hosts_key, routes
+    gateway.ask(Gateway, pool.shared.descriptor, *links, *settings)
+    return gateway

@@ -13,7 +13,6 @@ from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
-from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
 from frostline.formats.survey import HOUR_S
@@ -22,6 +21,7 @@ from frostline.testbed.cluster.disk import STAMP_WALL_S
 from frostline.testbed.cluster.events import Incarnation, Polled, Stalled
 from frostline.testbed.faults import KINDS, Fault
 from frostline.testbed.process.backend import POLL_S
+from frostline.testbed.scenario.placement import graph_of
 
 
 class Outage(NamedTuple):
@@ -118,10 +118,7 @@ def _while_up(since_s: float, until_s: float, downs: list[Outage]) -> list[tuple
 
 def _sides(hosts: int, working: list[tuple[int, int]], cut: set[tuple[int, int]]) -> set[tuple[int, ...]]:
     """The groups of hosts that cuts part from others, but for the largest group."""
-    ends = np.array(working, dtype=np.intp).reshape(-1, 2).T
-    _, labels = connected_components(
-        coo_array((np.ones(len(working)), tuple(ends)), shape=(hosts, hosts)), False
-    )
+    _, labels = connected_components(graph_of(working, hosts), directed=False)
     parted = {labels[host] for one, other in cut if labels[one] != labels[other] for host in (one, other)}
     return {
         tuple(np.flatnonzero(labels == label).tolist()) for label in parted - {np.bincount(labels).argmax()}

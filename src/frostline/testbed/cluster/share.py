@@ -74,7 +74,7 @@ class HostBackend(ProcessBackend):
         self._record.add(Metered.of(tally, self.now_s(), self._meter.hour, flash_bytes))
 
 
-class Share:
+class ShareRunner:
     """Gives the runner the commands that concern this host, and keeps the stamp on its disk up to date."""
 
     def __init__(self, cluster: Cluster, pool: MotePool, gateway: Worker, disk: Disk, outbox: Outbox) -> None:

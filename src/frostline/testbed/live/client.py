@@ -139,9 +139,8 @@ class LiveMesh:
         for_hours: float | None = None,
         **keys: float,
     ) -> Injected:
-        """Begin a fault now. `disc` is x, y and a fraction; with no selection, every mote is hit. `keys` are
-        the
-        kind's own, as in a scenario."""
+        """Begin a fault now. `disc` is x, y and a fraction; with no selection, every mote is hit.
+        `keys` are the kind's own, as in a scenario."""
         selection = {
             "motes": None if motes is None else list(motes),
             "fraction": fraction,

@@ -13,10 +13,8 @@ from pathlib import Path
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
 from frostline.logs import start_logging
-from frostline.mote.mote import Mote
 from frostline.record.run_folder import RunFolder
-from frostline.testbed.live.control import ControlServer
-from frostline.testbed.live.folder import home_of, read_checkpoint, save_checkpoint
+from frostline.testbed.live.folder import read_checkpoint, save_checkpoint
 from frostline.testbed.live.session import LiveSession
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.time_scale import TimeScale
@@ -53,9 +51,9 @@ def _keep(run: Path, pace: str) -> None:
         session = LiveSession(RunFolder(run, durable=True), survey, basin, saved, pool, time_scale)
         for number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP:
             signal.signal(number, lambda *_: session.stop())
-        session.boot(Mote)
+        session.boot()
         if pace != "none":
-            session.serve(lambda: ControlServer(home_of(run)))
+            session.serve()
         session.finish()
 
 

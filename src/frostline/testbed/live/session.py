@@ -10,7 +10,7 @@ Readings are submitted while the clock runs. A flight is one command, and so one
 import math
 import pickle
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Any
 
 from msgspec.structs import replace
@@ -20,13 +20,13 @@ from frostline.drone.rosters import Rosters
 from frostline.errors import UserError, writing
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
-from frostline.mote.ports import MoteFactory
+from frostline.mote.mote import Mote
 from frostline.record.events import FaultBegan, Flown, RostersKept, SnapshotTaken
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.event_queue import EventQueue
 from frostline.testbed.faults import KINDS, Crash, Destroy, Fault, Wipe
 from frostline.testbed.live.control import Command, ControlServer, receive
-from frostline.testbed.live.folder import Checkpoint, save_checkpoint
+from frostline.testbed.live.folder import Checkpoint, home_of, save_checkpoint
 from frostline.testbed.meter import Meter
 from frostline.testbed.process.backend import POLL_S, ProcessBackend
 from frostline.testbed.process.flash_file import is_image
@@ -72,18 +72,18 @@ class LiveSession:
         self._killed: list[int] = []
         pool.on_killed = self._killed.append
 
-    def boot(self, factory: MoteFactory) -> None:
+    def boot(self) -> None:
         if self._saved.horizon_s:
-            self._pool.prepare(self._survey, factory, self._pool.shard_of)
+            self._pool.prepare(self._survey, Mote, self._pool.shard_of)
             self._resume()
         else:
-            self._pool.start(self._survey, factory)
+            self._pool.start(self._survey, Mote)
         self._backend.settle()
 
-    def serve(self, listen: Callable[[], ControlServer]) -> None:
+    def serve(self) -> None:
         """Until `stop`. Clients are let in once there is a checkpoint for them to read."""
         self._begin_segment()
-        server = listen()
+        server = ControlServer(home_of(self._folder.path))
         try:
             self._runner.run_until(math.inf, lambda: self._poll(server))
         finally:

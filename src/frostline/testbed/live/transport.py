@@ -17,7 +17,7 @@ from frostline.testbed.scenario.csv_inputs import read_layout
 
 
 class LiveTransport:
-    """`site` is for a `Flight`, and `serve` and `now_s` for a `DroneLink`."""
+    """`setup` is for a `Flight`, and `serve` and `now_s` for a `DroneLink`."""
 
     def __init__(self, run: Path, link: socket.socket) -> None:
         self._run = run

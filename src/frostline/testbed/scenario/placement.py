@@ -9,8 +9,8 @@ from pathlib import Path
 
 import numpy as np
 import shapely
-from numpy.typing import NDArray
-from scipy.sparse import coo_array
+from numpy.typing import ArrayLike, NDArray
+from scipy.sparse import coo_array, csr_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
@@ -99,11 +99,21 @@ def join_up(
 
 def _move_strays(points: Points, range_m: float, ground: shapely.Geometry, rng: np.random.Generator) -> int:
     pairs = KDTree(points).query_pairs(range_m, output_type="ndarray")
-    graph = coo_array((np.ones(len(pairs)), pairs.T), shape=(len(points), len(points)))
-    _, parts = connected_components(graph, directed=False)
-    strays = np.flatnonzero(parts != np.bincount(parts).argmax())
+    strays = np.flatnonzero(~largest_part(graph_of(pairs, len(points))))
     points[strays] = scatter(ground, len(strays), rng)
     return len(strays)
+
+
+def graph_of(pairs: ArrayLike, nodes: int) -> csr_array:
+    """Each pair is a link, which has no direction."""
+    ends = np.array(pairs, dtype=np.intp).reshape(-1, 2).T
+    return coo_array((np.ones(ends.shape[1]), tuple(ends)), shape=(nodes, nodes)).tocsr()
+
+
+def largest_part(graph: csr_array) -> NDArray[np.bool_]:
+    _, parts = connected_components(graph, directed=False)
+    is_in: NDArray[np.bool_] = parts == np.bincount(parts, minlength=1).argmax()
+    return is_in
 
 
 def links_within(points: Points, range_m: float, loss: float) -> Links:

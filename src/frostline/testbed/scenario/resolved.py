@@ -14,6 +14,8 @@ from frostline.record.ledger import Offer
 from frostline.testbed.faults import Fault
 from frostline.testbed.random_streams import stream
 
+GOOD_DELIVERY = 0.5  # promise 7 counts a link that delivers so much both ways
+
 GradeName = Literal["rough", "harsh"]  # of shadowed links
 Links = list[list[tuple[int, float]]]  # by sender: (receiver, chance of delivery)
 

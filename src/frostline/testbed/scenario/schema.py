@@ -31,7 +31,7 @@ from frostline.testbed.scenario.values import (
 )
 
 Kind = Annotated[str, Meta(pattern=rf"\A({'|'.join(KINDS)})\Z", description="one of " + ", ".join(KINDS))]
-Grade = Annotated[GradeName, Meta(description="one of " + ", ".join(get_args(GradeName)))]
+GradeKey = Annotated[GradeName, Meta(description="one of " + ", ".join(get_args(GradeName)))]
 
 
 class BasinTable(Struct):
@@ -48,7 +48,7 @@ class RadioTable(Struct):
     links: Text | None = None
     neighbours: Degree | None = None
     loss: Share | None = None
-    shadowing: Grade | None = None
+    shadowing: GradeKey | None = None
 
 
 class TrafficTable(Struct):

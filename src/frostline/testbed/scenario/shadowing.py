@@ -11,16 +11,15 @@ from typing import NamedTuple
 import numpy as np
 import shapely
 from numpy.typing import NDArray
-from scipy.sparse import coo_array, csr_array
-from scipy.sparse.csgraph import breadth_first_order, connected_components
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import breadth_first_order
 from scipy.spatial import KDTree
 
-from frostline.testbed.scenario.placement import Points, range_for, scatter
-from frostline.testbed.scenario.resolved import GradeName, Links
+from frostline.testbed.scenario.placement import Points, graph_of, largest_part, range_for, scatter
+from frostline.testbed.scenario.resolved import GOOD_DELIVERY, GradeName, Links
 
 _DB_PER_DECADE = 33  # of distance
 _EDGE_DB = 1.3  # the scale of the logistic curve
-_USABLE = 0.5
 _FAINTEST = 0.05  # a fainter link is left out
 _CANDIDATES_PER_USABLE = 12  # so many nearest neighbours reach about 3.5 ranges, or 18 dB
 _SPARE_SHARE = 0.06  # of the motes: so many more are scattered, since some will be cut off
@@ -39,7 +38,7 @@ class Grade(NamedTuple):
 GRADES: dict[GradeName, Grade] = {"rough": Grade(8.5, 3.0, 1.0, 0.96), "harsh": Grade(6.5, 4.5, 2.0, 0.88)}
 
 
-class _Channel:
+class _LinkBudget:
     """The gain of each pair of motes near enough to matter, and the power that the grade calls for."""
 
     def __init__(self, points: Points, grade: Grade, rng: np.random.Generator) -> None:
@@ -53,14 +52,13 @@ class _Channel:
         sending_db, noise_db = rng.normal(0, grade.radio_db, (2, self._motes))
         self._gain_db = shared_db + sending_db[ends] - noise_db[ends[::-1]]  # there, and back
         # The least power at which each pair is usable.
-        self._needs_db = -_EDGE_DB * math.log(self._best / _USABLE - 1) - self._gain_db.min(axis=0)
+        self._needs_db = -_EDGE_DB * math.log(self._best / GOOD_DELIVERY - 1) - self._gain_db.min(axis=0)
         wanted = math.ceil(self._motes * grade.usable_neighbours / 2)
         self.power_db = float(np.sort(self._needs_db)[:wanted].max(initial=0))
         self.most_power_db = float(self._needs_db.max(initial=0))
 
     def usable(self) -> csr_array:
-        ends = self._ends[:, self._needs_db <= self.power_db]
-        return coo_array((np.ones(ends.shape[1]), tuple(ends)), shape=(self._motes, self._motes)).tocsr()
+        return graph_of(self._ends.T[self._needs_db <= self.power_db], self._motes)
 
     def links(self, kept: list[int]) -> Links:
         """Among these motes, each under its place in the list."""
@@ -77,7 +75,7 @@ class _Channel:
 
 def shadowed_links(points: Points, grade: GradeName, rng: np.random.Generator) -> Links:
     """For motes that stand where they stand, cut off or not."""
-    return _Channel(points, GRADES[grade], rng).links(list(range(len(points))))
+    return _LinkBudget(points, GRADES[grade], rng).links(list(range(len(points))))
 
 
 def shadowed_basin(
@@ -85,18 +83,17 @@ def shadowed_basin(
 ) -> tuple[Points, Links]:
     """Motes on that ground, all joined by usable links. Where too few would be, radios get more power."""
     points = scatter(ground, motes + int(_SPARE_SHARE * motes), rng)
-    channel = _Channel(points, GRADES[grade], rng)
-    while len(joined := _largest_part(channel.usable())) < motes and channel.power_db < channel.most_power_db:
-        channel.power_db += _POWER_STEP_DB
+    budget = _LinkBudget(points, GRADES[grade], rng)
+    while len(joined := _joined_motes(budget.usable())) < motes and budget.power_db < budget.most_power_db:
+        budget.power_db += _POWER_STEP_DB
     # Any start of a breadth-first order is joined. Only ground in distant pieces needs more than that.
     cut_off = np.setdiff1d(np.arange(len(points)), joined)
     kept = np.sort(np.concatenate([joined, cut_off])[:motes]).tolist()
-    return points[kept], channel.links(kept)
+    return points[kept], budget.links(kept)
 
 
-def _largest_part(graph: csr_array) -> NDArray[np.int32]:
-    """In breadth-first order."""
-    _, parts = connected_components(graph, directed=False)
-    start = int((parts == np.bincount(parts).argmax()).argmax())
+def _joined_motes(graph: csr_array) -> NDArray[np.int32]:
+    """Those of the largest part, in breadth-first order."""
+    start = int(largest_part(graph).argmax())
     order: NDArray[np.int32] = breadth_first_order(graph, start, directed=False, return_predecessors=False)
     return order

@@ -12,9 +12,8 @@ import numpy as np
 
 from frostline.audit.record import Points
 from frostline.audit.subsets import distances_m
-from frostline.audit.torture.fault_schedule import Table
+from frostline.audit.torture.fault_schedule import YEAR_HOURS, Table
 
-_YEAR_HOURS = 8_766
 _SECOND = 1 / 3_600
 _QUIET_START_HOURS = 1.2  # so that something is sealed before the first fault
 _BOOTS_MAX = (200, 600, 2_400)  # of one reboot loop, over all its motes, since each takes time to simulate
@@ -212,7 +211,7 @@ class AimedFaults:
 
     def _jumping_clock(self, period: Period, motes: list[int]) -> None:
         """It may jump back again as the span ends."""
-        size = self._rng.choice((0.02, 0.2, self._window / 4, self._window, _YEAR_HOURS))
+        size = self._rng.choice((0.02, 0.2, self._window / 4, self._window, YEAR_HOURS))
         hours = self._rng.choice((-1, 1)) * size * self._rng.uniform(1, 3)
         self._add("skew", period.at, motes, hours=hours)
         if self._rng.random() < 0.4:
