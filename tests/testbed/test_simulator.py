@@ -10,13 +10,14 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from frostline.csv_files import write_rows
 from frostline.drone.dump import MoteDump
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.mote.ports import ReadingEvent
-from frostline.record.events import Flown, Started
+from frostline.record.events import Flown, RadioRow, Started
 from frostline.record.figures import figures_of
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.channel import OversizedFrame
@@ -145,10 +146,8 @@ def test_the_ledger_keeps_refusals_and_the_first_notice(tmp_path: Path) -> None:
 
 def test_the_busiest_figure_averages_each_mote_before_it_picks(tmp_path: Path) -> None:
     energies_mj = {0: [90, 10], 1: [70], 2: [60, 60]} | {mote: [1] for mote in range(3, 200)}
-    lines = [f"{mote},{energy},0,0,0" for mote, hours in energies_mj.items() for energy in hours]
-    (tmp_path / "radio.csv").write_text(
-        "\n".join(["mote,energy_mj,tx_frames,peak_frames,flash_bytes", *lines])
-    )
+    metered = [RadioRow(0, mote, 0, 0, 0, 0, mj, 0, 0) for mote, hours in energies_mj.items() for mj in hours]
+    write_rows(tmp_path / "radio.csv", ",".join(RadioRow._fields), metered)
     (tmp_path / "ledger.csv").write_text("at\n")
     assert figures_of(tmp_path).busiest_mj == 65
 
