@@ -35,4 +35,4 @@ Nine names meant two things each: `Hour`, `State`, `Verdict`, `Reply`, `Route`, 
 
 ## The wrong guess
 The code was expected to be long because it repeats itself. In these packages it is long because of what it does: each large part is a feature that the documents promise.
-A cut of a thousand lines here means giving up one of them, such as `plan` (700 lines) or the monitor (420).
+A cut of a thousand lines here means giving up one of them, such as `plan` (700 lines) or the monitor (500).
