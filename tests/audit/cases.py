@@ -9,23 +9,13 @@ from typing import Any
 from frostline.testbed.scenario.csv_inputs import write_rows
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.schema import write_scenario
+from tests.support.stub_motes import Table, scenario
 
-Table = dict[str, Any]
 
-
-def season(
-    hours: float, faults: list[Table], *flights: float | Table, motes: int = 300, seed: int = 1
-) -> Table:
-    return {
-        "name": "case",
-        "seed": seed,
-        "hours": hours,
-        "readings_per_hour": 80 if motes == 300 else 40,
-        "basin": {"motes": motes},
-        "radio": {"neighbours": 10, "loss": 0.1},
-        "fault": faults,
-        "flight": [flight if isinstance(flight, dict) else {"at": flight} for flight in flights],
-    }
+def season(hours: float, faults: list[Table], *flights: float | Table, motes: int = 300, **keys) -> Table:
+    flown = [flight if isinstance(flight, dict) else {"at": flight} for flight in flights]
+    k = 80 if motes == 300 else 40
+    return scenario(motes, k, neighbours=10, loss=0.1, hours=hours, fault=faults, flight=flown, **keys)
 
 
 def fault(at: float, kind: str, **keys: Any) -> Table:
@@ -34,7 +24,7 @@ def fault(at: float, kind: str, **keys: Any) -> Table:
 
 @cache
 def _places_m() -> list[tuple[float, float]]:
-    return resolve_scenario(season(1, [])).basin.positions_m
+    return resolve_scenario(season(1, [], name="case")).basin.positions_m
 
 
 def _from_the_west() -> list[int]:
@@ -51,18 +41,18 @@ _COLD_NIGHT = [fault(2, "freeze", until=10), fault(3, "skew", motes=[0], hours=-
 
 
 def cold_night() -> Table:
-    return season(62, _COLD_NIGHT, 12, 24, 36, 48, 54, 60) | {"name": "cold-night"}
+    return season(62, _COLD_NIGHT, 12, 24, 36, 48, 54, 60, name="cold-night")
 
 
 def check_excuses() -> Table:
     faults = [fault(0.5, "skew", hours=0.0001), *_COLD_NIGHT]
-    return season(61, faults, 12, 24, 36, 48, 60) | {"name": "cold-night"}
+    return season(61, faults, 12, 24, 36, 48, 60, name="cold-night")
 
 
 def fast_clock() -> Table:
     creep = [fault(1 + step / 200, "skew", motes=[0], hours=0.03) for step in range(1_700)]
     faults = [*creep, fault(10, "freeze", motes=list(range(1, 300)), until=10.2)]
-    return season(13, faults, 12.9) | {"name": "fast-clock"}
+    return season(13, faults, 12.9, name="fast-clock")
 
 
 def stopped_clock_patch() -> Table:
@@ -71,23 +61,23 @@ def stopped_clock_patch() -> Table:
         fault(2, "skew", motes=[227], hours=-2.99),
         fault(4.5, "crash", motes=_nearest_to((430, 430))[1:100], until=4.55),
     ]
-    return season(14, faults, 13.9) | {"name": "small-skew"}
+    return season(14, faults, 13.9, name="small-skew")
 
 
 def small_skew() -> Table:
     faults = [fault(1, "skew", fraction=0.1, hours=0.03), fault(1.5, "crash", fraction=0.2, until=1.6)]
-    return season(5, faults, 4.9) | {"name": "small-skew"}
+    return season(5, faults, 4.9, name="small-skew")
 
 
 def same_id() -> Table:
     faults = [fault(1, "partition", motes=[0], until=5.5), fault(1.5, "skew", motes=[0], hours=-100)]
     faults += [fault(2 + n / 10, "crash", motes=[0], until=round(2.01 + n / 10, 2)) for n in range(30)]
-    return season(7, faults, 6.9, motes=120) | {"name": "same-id", "traffic": {"readings": "same-id.csv"}}
+    return season(7, faults, 6.9, motes=120, name="same-id", traffic={"readings": "same-id.csv"})
 
 
 def late_expiry() -> Table:
     faults = [fault(1, "partition", motes=[0, 1, 2], until=56), fault(10, "crash", motes=[0, 1, 2], until=30)]
-    return season(56, faults, {"at": 55.9, "motes": list(range(3, 120))}, motes=120) | {"name": "late-expiry"}
+    return season(56, faults, {"at": 55.9, "motes": list(range(3, 120))}, motes=120, name="late-expiry")
 
 
 # A mote vouches for what it never held
@@ -101,7 +91,7 @@ def rejoin_complete() -> Table:
         fault(23.5, "freeze", motes=motes[149:180], until=49),
         fault(30, "destroy", motes=motes[180:]),
     ]
-    return season(49, faults, 12, 24, 36, 48) | {"name": "small-skew"}
+    return season(49, faults, 12, 24, 36, 48, name="small-skew")
 
 
 def false_steady() -> Table:
@@ -110,7 +100,7 @@ def false_steady() -> Table:
         fault(2.2, "freeze", motes=motes[:96], until=6),
         fault(6.02, "rollback", motes=motes[96:], to=2.22, until=6.03),
     ]
-    return season(10, faults, 2.21, 6.01, 9.9) | {"name": "small-skew"}
+    return season(10, faults, 2.21, 6.01, 9.9, name="small-skew")
 
 
 def half_roll_call() -> Table:
@@ -120,7 +110,7 @@ def half_roll_call() -> Table:
         fault(1.99, "partition", motes=corner, until=63),
     ]
     flights = 2, {"at": 12, "briefs": corner}, 24, 36, 48, 60, {"at": 62, "motes": corner}
-    return season(63, faults, *flights) | {"name": "small-skew"}
+    return season(63, faults, *flights, name="small-skew")
 
 
 def wiped_clock_zero() -> Table:
@@ -130,18 +120,18 @@ def wiped_clock_zero() -> Table:
         fault(3.5, "skew", disc=disc, hours=-4),
         fault(3.5, "partition", disc=disc, until=4.9),
     ]
-    return season(5, faults, {"at": 4.5, "disc": disc}) | {"name": "wiped-clock-zero"}
+    return season(5, faults, {"at": 4.5, "disc": disc}, name="wiped-clock-zero")
 
 
 # The archive
 
 
 def stale_archive() -> Table:
-    return season(56, [], 5.1, 55.9, motes=120) | {"name": "stale-archive"}
+    return season(56, [], 5.1, 55.9, motes=120, name="stale-archive")
 
 
 def grounded() -> Table:
-    return season(133, [], 12, 132.9, motes=150, seed=3) | {"name": "storm"}
+    return season(133, [], 12, 132.9, motes=150, seed=3, name="storm")
 
 
 # The rest
@@ -150,14 +140,14 @@ def grounded() -> Table:
 def stuck_for_good() -> Table:
     motes = _from_the_west()
     faults = [fault(11.9, "freeze", motes=motes[:149], until=12.1), fault(14, "destroy", motes=motes[240:])]
-    return season(110, faults, *range(12, 109, 12)) | {"name": "small-skew"}
+    return season(110, faults, *range(12, 109, 12), name="small-skew")
 
 
 def crash_loop() -> Table:
     faults = [
         fault(1 + n / 2_500, "crash", motes=[0], until=round(1.0001 + n / 2_500, 4)) for n in range(5_000)
     ]
-    return season(4, faults, 3.9) | {"name": "crash-loop"}
+    return season(4, faults, 3.9, name="crash-loop")
 
 
 CASES: list[Callable[[], Table]] = [

@@ -3,7 +3,6 @@
 import tomllib
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import pytest
 
@@ -18,17 +17,10 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.time.clock import Clock
 from frostline.testbed.scenario.resolve import load_scenario
+from tests.support.stub_motes import scenario
 
 PLAY = partial(as_written, protocol=DEFAULT_PROTOCOL)
-SMALL: dict[str, Any] = {
-    "name": "small",
-    "seed": 1,
-    "hours": 1.3,
-    "readings_per_hour": 32,
-    "basin": {"motes": 90},
-    "radio": {"neighbours": 9, "loss": 0.1},
-    "flight": [{"at": 1.29}],
-}
+SMALL = scenario(name="small", hours=1.3, motes=90, k=32, neighbours=9, loss=0.1, flight=[{"at": 1.29}])
 
 
 @pytest.mark.parametrize("seed", range(2, 5))

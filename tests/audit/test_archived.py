@@ -14,7 +14,7 @@ from frostline.drone.decode import Hour
 from frostline.drone.flight import Flight
 from frostline.testbed.replayed_motes import fly_all_again
 from tests.support.commands import frostline
-from tests.support.small_mesh import small_mesh
+from tests.support.small_mesh import breaches_of, play_mesh
 
 FLIGHTS = [{"at": 1.9}, {"at": 3.8}, {"at": 5.7}, {"at": 6.9, "motes": [0]}]
 
@@ -22,12 +22,8 @@ FLIGHTS = [{"at": 1.9}, {"at": 3.8}, {"at": 5.7}, {"at": 6.9, "motes": [0]}]
 @pytest.fixture(scope="module")
 def run(tmp_path_factory: pytest.TempPathFactory) -> Path:
     out = tmp_path_factory.mktemp("archived")
-    small_mesh(out, hours=7, window_hours=2, flight=FLIGHTS).run()
+    play_mesh(out, hours=7, window_hours=2, flight=FLIGHTS)
     return out
-
-
-def breaches(run: Path) -> str:
-    return "\n".join(check_run(run)["A"].breaches)
 
 
 def test_a_sound_archive_is_kept(run: Path) -> None:
@@ -51,19 +47,19 @@ def test_wrong_hours(
 ) -> None:
     hours = Archive.hours
     monkeypatch.setattr(Archive, "hours", lambda self: [change(one, len(hours(self))) for one in hours(self)])
-    assert flaw in breaches(run)
+    assert flaw in breaches_of(run, "A")
 
 
 def test_a_flight_that_keeps_quiet_about_a_gap(run: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     land: Any = Flight.land
     monkeypatch.setattr(Flight, "land", lambda self: land(self)._replace(gaps=[]))
-    assert "exit 0 with a gap" in breaches(run)
+    assert "exit 0 with a gap" in breaches_of(run, "A")
 
 
 def test_readings_that_are_not_brought_home(run: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     readings = Archive.readings
     monkeypatch.setattr(Archive, "readings", lambda self: iter(list(readings(self))[1:]))
-    assert "not brought home" in breaches(run)
+    assert "not brought home" in breaches_of(run, "A")
 
 
 def test_an_archive_that_is_given(run: Path, tmp_path: Path) -> None:

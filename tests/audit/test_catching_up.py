@@ -11,8 +11,8 @@ from frostline.audit.promises.catching_up import CatchingUp
 from frostline.audit.record import read_record
 from frostline.formats.answer import BatchState
 from frostline.mote.repair.anti_entropy import AntiEntropy
-from tests.mote.test_scale import CORNER, STRIPED
-from tests.support.small_mesh import small_mesh
+from tests.mote.test_scale import STRIPED
+from tests.support.small_mesh import CORNER, play_mesh
 
 # Rounds fail from the landslide to the roll call. Their readings then seal in whichever stripe has its turn.
 SEASON = STRIPED | {
@@ -36,7 +36,7 @@ def three_stripes() -> Iterator[None]:
 @pytest.fixture(scope="module")
 def sound_run(tmp_path_factory: pytest.TempPathFactory) -> Path:
     out = tmp_path_factory.mktemp("sound")
-    small_mesh(out, **SEASON).run()
+    play_mesh(out, **SEASON)
     return out
 
 
@@ -79,7 +79,7 @@ def test_a_seal_that_too_few_motes_hold_excuses_nobody(sound_run: Path) -> None:
 
 def test_a_mote_that_does_not_refill_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(AntiEntropy, "_lacking", lambda refill, entry: [])
-    small_mesh(tmp_path, **SEASON).run()
+    play_mesh(tmp_path, **SEASON)
     evidence = last_evidence(tmp_path)
     assert is_unfilled(evidence)
     # Also if it is judged only by readings that failed in some stripe.

@@ -1,6 +1,7 @@
 """Each checker can fail: a bug is planted in the mote, its answers or the decoder, and has to be caught."""
 
 import json
+import math
 import random
 import shutil
 from collections.abc import Callable, Iterable
@@ -18,28 +19,21 @@ from frostline.formats.answer import Answer, AnswerBody, pack_answer_file, pack_
 from frostline.formats.survey import MoteConfig, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.mote.mote import Mote
-from frostline.mote.ports import Flash, ReadingEvent
-from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.ports import Flash
 from frostline.record.figures import rows_of
 from tests.support.commands import frostline
-from tests.support.small_mesh import rewrite_rows, small_mesh
+from tests.support.small_mesh import FailingFlash, breaches_of, hasty, play_mesh, rewrite_rows
+from tests.support.stub_motes import scenario
 
 MOTES, QUORUM, WIPED = 200, 63, 7
-SCENARIO = {
-    "name": "audited",
-    "seed": 1,
-    "hours": 5,
-    "readings_per_hour": 54,
-    "basin": {"motes": MOTES},
-    "radio": {"neighbours": 10, "loss": 0.1},
+SEASON = scenario(name="audited", hours=5, motes=MOTES, k=54, neighbours=10, loss=0.1) | {
     "fault": [{"at": 1.5, "kind": "wipe", "until": 1.6, "motes": [WIPED]}],
     "flight": [{"at": 4.99}],
 }
 
 
 def simulate(folder: Path, mote: Any = None, **changes: Any) -> Path:
-    small_mesh(folder / "run", DEFAULT_PROTOCOL, mote, **SCENARIO | changes).run()
-    return folder / "run"
+    return play_mesh(folder / "run", factory=mote, **SEASON | changes).folder.path
 
 
 @pytest.fixture(scope="module")
@@ -50,10 +44,6 @@ def sound_run(tmp_path_factory: pytest.TempPathFactory) -> Path:
 @pytest.fixture
 def run(sound_run: Path, tmp_path: Path) -> Path:
     return shutil.copytree(sound_run, tmp_path / "run")
-
-
-def breaches(run: Path, promise: str) -> str:
-    return "\n".join(check_run(run)[promise].breaches)
 
 
 def rewrite_answers(run: Path, motes: Iterable[int], change: Callable[[Answer], Answer]) -> None:
@@ -92,12 +82,7 @@ def test_a_damaged_or_unfinished_run_is_explained(run: Path) -> None:
 
 
 def test_a_source_that_seals_on_no_evidence(tmp_path: Path) -> None:
-    class Hasty(Mote):
-        def submit_reading(self, payload: bytes, clock_s: float) -> str:
-            self.notices.append(ReadingEvent(reading := super().submit_reading(payload, clock_s), "sealed"))
-            return reading
-
-    findings = check_run(simulate(tmp_path, Hasty, hours=2, flight=[{"at": 1.99}]))
+    findings = check_run(simulate(tmp_path, hasty(math.inf), hours=2, flight=[{"at": 1.99}]))
     assert "fewer than 40" in findings["1"].breaches[0]
     assert "pending again at its source" in findings["1"].breaches[-1]
     assert "sealed but not decoded" in findings["2"].breaches[0]
@@ -107,7 +92,7 @@ def test_a_source_that_seals_on_no_evidence(tmp_path: Path) -> None:
 def test_holders_concentrated_in_a_corner(run: Path) -> None:
     rows = sorted(rows_of(run / "motes.csv"), key=lambda row: float(row["x"]) ** 2 + float(row["y"]) ** 2)
     rewrite_answers(run, (int(row["id"]) for row in rows[60:]), emptied)
-    assert "in one quarter" in breaches(run, "1")
+    assert "in one quarter" in breaches_of(run, "1")
 
 
 @pytest.mark.parametrize(("at", "is_caught"), [(0, True), (4.98, False)])
@@ -119,7 +104,7 @@ def test_absent_motes_count_as_holders_only_if_they_could_have_been(
     with (run / "faults.csv").open("a") as faults:
         faults.writelines(f"{at},,destroy,{mote},1,,,,,,\n" for mote in range(120, MOTES))
     rewrite_answers(run, range(35, 120), emptied)
-    assert ("fewer than 40" in breaches(run, "1")) == is_caught
+    assert ("fewer than 40" in breaches_of(run, "1")) == is_caught
 
 
 def test_rank_collapse_that_only_the_coefficients_show(run: Path) -> None:
@@ -146,39 +131,33 @@ def test_who_counts_while_behind(run: Path, kind: str, counts: bool) -> None:
         rewrite_rows(run / "flights" / "0" / "answers.csv", mote, state="behind")
         with (run / "faults.csv").open("a") as faults:
             faults.write(f"4.9,4.95,{kind},{mote},1,,,,,,\n")
-    assert bool(breaches(run, "2")) == counts
+    assert bool(breaches_of(run, "2")) == counts
 
 
 def test_a_mote_that_skips_the_sync(tmp_path: Path) -> None:
-    class Unsynced:
-        def __init__(self, flash: Flash) -> None:
-            self.read, self.program, self.erase = flash.read, flash.program, flash.erase
-
-        def sync(self) -> None:
-            pass
-
     def careless(config: MoteConfig, flash: Flash, *rest: Any) -> Mote:
-        return Mote(config, Unsynced(flash), *rest)
+        unsynced = FailingFlash(flash, "sync")
+        unsynced.sync = lambda: None
+        return Mote(config, unsynced, *rest)
 
     crash = {"at": 0.2, "kind": "crash", "until": 0.21}
-    assert "not returned" in breaches(
-        simulate(tmp_path, careless, fault=[crash], flight=[{"at": 0.22}], hours=0.3), "3"
-    )
+    run = simulate(tmp_path, careless, fault=[crash], flight=[{"at": 0.22}], hours=0.3)
+    assert "not returned" in breaches_of(run, "3")
 
 
 def test_readings_that_expire_early_or_are_never_heard_of_again(run: Path) -> None:
     rewrite_rows(run / "ledger.csv", 0, sealed_at="", expired_at=47)
     rewrite_rows(run / "ledger.csv", 1, sealed_at="")
-    assert "expired before" in (found := breaches(run, "3"))
+    assert "expired before" in (found := breaches_of(run, "3"))
     assert "neither sealed nor" not in found
     (run / "run.json").write_text(json.dumps({"hours": 52, "lag_s": 0}))
-    assert "neither sealed nor" in breaches(run, "3")
+    assert "neither sealed nor" in breaches_of(run, "3")
 
 
 @pytest.mark.parametrize(("cells", "flaw"), [({"payload": "00" * 64}, "payload"), ({"at": 0.5}, "is dated")])
 def test_a_wrong_value(run: Path, cells: dict[str, object], flaw: str) -> None:
     rewrite_rows(run / "ledger.csv", 0, **cells)
-    assert flaw in breaches(run, "4")
+    assert flaw in breaches_of(run, "4")
 
 
 @pytest.mark.parametrize(
@@ -193,7 +172,7 @@ def test_a_decoder_with_one_verdict(
 
     rewrite_answers(run, range(20, MOTES) if verdict == "complete" else [], emptied)
     monkeypatch.setattr(evidence, "decode", stubborn)
-    assert flaw in breaches(run, "4")
+    assert flaw in breaches_of(run, "4")
 
 
 def test_a_decoder_that_junk_spoils(run: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -202,7 +181,7 @@ def test_a_decoder_that_junk_spoils(run: Path, monkeypatch: pytest.MonkeyPatch) 
         return decoded._replace(readings=decoded.readings[1:]) if decoded.ignored else decoded
 
     monkeypatch.setattr(evidence, "decode", fragile)
-    assert "lost or changed" in breaches(run, "5")
+    assert "lost or changed" in breaches_of(run, "5")
 
 
 def test_damage_that_reached_a_sound_mote(run: Path) -> None:
@@ -226,12 +205,12 @@ def test_a_burst_across_the_turn_of_an_hour(tmp_path: Path) -> None:
                 self.outbox += [b"noise"] * 800
 
     run = simulate(tmp_path, Chatty, hours=2, basin={"motes": 8}, readings_per_hour=2, flight=[], fault=[])
-    assert "frames in 60 minutes" in breaches(run, "6")
+    assert "frames in 60 minutes" in breaches_of(run, "6")
 
 
 def test_behind_for_no_reason(run: Path) -> None:
     rewrite_rows(run / "flights" / "0" / "answers.csv", 0, state="behind")
-    assert "nothing befell it: mote 0" in breaches(run, "+")
+    assert "nothing befell it: mote 0" in breaches_of(run, "+")
 
 
 @pytest.mark.parametrize(
@@ -240,4 +219,4 @@ def test_behind_for_no_reason(run: Path) -> None:
 def test_a_wiped_mote_that_stays_empty(run: Path, state: str, flaw: str) -> None:
     rewrite_answers(run, [WIPED], emptied)
     rewrite_rows(run / "flights" / "0" / "answers.csv", WIPED, state=state)
-    assert flaw in breaches(run, "+")
+    assert flaw in breaches_of(run, "+")

@@ -12,29 +12,19 @@ from frostline.audit.monitor.probe import would_be_current
 from frostline.audit.record import read_record
 from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
-from frostline.mote.ports import ReadingEvent
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.store import Store
-from frostline.testbed.scenario.schema import write_scenario
 from tests.support.commands import frostline
-from tests.support.small_mesh import small_mesh
+from tests.support.small_mesh import contents, hasty, play_mesh, small_mesh
+from tests.support.stub_motes import scenario, write_toy
 
-SEASON = {
-    "name": "monitored",
-    "seed": 1,
-    "hours": 3,
-    "readings_per_hour": 32,
-    "window_hours": 4,
-    "basin": {"motes": 90},
-    "radio": {"neighbours": 9, "loss": 0.1},
-}
+SEASON = scenario(name="monitored", hours=3, window_hours=4, motes=90, k=32, neighbours=9, loss=0.1)
 HALF = {"disc": {"x": 0, "y": 0, "fraction": 0.5}}
 WIPE = {"fault": [{"at": 2, "kind": "wipe", "until": 2.01, **HALF}]}
 
 
 def monitored(out: Path, mote: Any = None, **changes: Any) -> str:
-    simulator = small_mesh(out, DEFAULT_PROTOCOL, mote, **SEASON | changes)
+    simulator = small_mesh(out, factory=mote, **SEASON | changes)
     monitor = Monitor.attached_to(simulator)
     simulator.run()
     assert monitor.finding().figures["seals"]
@@ -50,9 +40,8 @@ def test_a_sound_run_passes_and_has_the_bytes_that_it_has_unwatched(tmp_path: Pa
     ]
     changes = {"fault": faults, "flight": [{"at": 1.5}, {"at": 2.9}]}
     assert not monitored(tmp_path / "watched", **changes)
-    small_mesh(tmp_path / "plain", **SEASON | changes).run()
-    for path in (tmp_path / "plain").rglob("*.*"):
-        assert path.read_bytes() == (tmp_path / "watched" / path.relative_to(tmp_path / "plain")).read_bytes()
+    play_mesh(tmp_path / "plain", **SEASON | changes)
+    assert contents(tmp_path / "plain").items() <= contents(tmp_path / "watched").items()
 
 
 def test_it_foretells_the_drones_judgement(tmp_path: Path) -> None:
@@ -75,13 +64,7 @@ def test_it_foretells_the_drones_judgement(tmp_path: Path) -> None:
 
 
 def test_a_seal_before_its_time_that_the_next_round_makes_good(tmp_path: Path) -> None:
-    class Hasty(Mote):
-        def submit_reading(self, payload: bytes, clock_s: float) -> str:
-            reading = super().submit_reading(payload, clock_s)
-            self.notices += [ReadingEvent(reading, "sealed")] * (clock_s < HOUR_S)
-            return reading
-
-    found = monitored(tmp_path, Hasty, flight=[{"at": 2.9}])
+    found = monitored(tmp_path, hasty(HOUR_S), flight=[{"at": 2.9}])
     assert "fewer than 40" in found
     assert "concentrated" in found
     assert "could not decode" in found
@@ -135,8 +118,7 @@ def test_a_full_mote_that_does_not_erase_the_oldest(tmp_path: Path, monkeypatch:
 
 
 def test_the_command_exits_1_on_a_breach(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    write_scenario(tmp_path / "scenario.toml", SEASON | {"hours": 1})
-    command = ["sim", str(tmp_path / "scenario.toml"), "--monitor", "--out"]
+    command = ["sim", write_toy(tmp_path, **SEASON | {"hours": 1}), "--monitor", "--out"]
     assert frostline(*command, tmp_path / "sound").exit_code == 0
     monkeypatch.setattr(Store, "add_codeword", lambda *arguments: True)
     result = frostline(*command, tmp_path / "buggy")

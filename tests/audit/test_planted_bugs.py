@@ -2,10 +2,9 @@
 decoder, and `frostline check` must name the broken promise for the one and nothing for the other."""
 
 import sys
-from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import pytest
 
@@ -13,7 +12,7 @@ from frostline.drone import pollution, verdicts
 from frostline.formats import reading
 from frostline.formats.frames import RosterRequest
 from frostline.formats.records import ReadingState
-from frostline.formats.survey import MoteConfig
+from frostline.formats.survey import MoteConfig, Survey
 from frostline.mote import seal_bound
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.mote import Mote
@@ -23,10 +22,7 @@ from frostline.mote.source import Source
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.storage.store import Store
 from tests.support.commands import frostline
-from tests.support.small_mesh import SURVEY, small_mesh, with_dead_flash
-
-Patch = pytest.MonkeyPatch
-Season = dict[str, Any]
+from tests.support.small_mesh import SURVEY, play_mesh, with_dead_flash
 
 
 class Rotten(Mote):
@@ -54,7 +50,7 @@ class Babbler(Mote):
 
 
 ROTTEN = [3, 4, 5]
-LARGER = {"basin": {"motes": 120}}  # more than twice the quorum of 46
+LARGER = {"motes": 120}  # more than twice the quorum of 46
 LAST_FLIGHT = {"flight": [{"at": 2}]}
 # Too short for promise 7 to be owed anything. The motes without flash attend, so the round sets out to seal.
 HALF_HOLD = LARGER | {"factory": with_dead_flash(range(60)), "hours": 1, "flight": [{"at": 1}]}
@@ -70,106 +66,74 @@ BABBLE = {"factory": Babbler, "hours": 1}
 CALM = LAST_FLIGHT | {"hours": 3}
 
 
-def replace_everywhere(patch: Patch, real: Any, fake: Any) -> None:
-    for name, module in list(sys.modules.items()):
-        if name.startswith("frostline.") and getattr(module, real.__name__, None) is real:
-            patch.setattr(module, real.__name__, fake)
+def hasty(source: Source, payload: bytes, accept: Any = Source.accept) -> str:
+    accepted = accept(source, payload)
+    source.finalise(source.choose(True, 1.0)[0], ReadingState.SEALED)
+    return accepted
 
 
-def seal_on_accepting(patch: Patch) -> None:
-    accept = Source.accept
-
-    def hasty(source: Source, payload: bytes) -> str:
-        accepted = accept(source, payload)
-        source.finalise(source.choose(True, 1.0)[0], ReadingState.SEALED)
-        return accepted
-
-    patch.setattr(Source, "accept", hasty)
+def halved(*arguments: Any, needed: Any = seal_bound.backed_needed) -> int:
+    return -(-needed(*arguments) // 2)
 
 
-def pledge_without_storing(patch: Patch) -> None:
-    patch.setattr(Store, "add_codeword", lambda *arguments: True)
+def with_any_quorum(survey: Survey, *rest: Any, judge: Any = verdicts.judge_hours) -> Any:
+    return judge(replace(survey, readings_per_hour=0), *rest)
 
 
-def seal_at_forty_holders(patch: Patch) -> None:
-    replace_everywhere(patch, seal_bound.backed_needed, lambda *arguments: seal_bound.HOLDERS_MIN + 1)
-
-
-def count_each_mote_twice(patch: Patch) -> None:
-    """Wherever a count is held against what a seal needs."""
-    needed = seal_bound.backed_needed
-    replace_everywhere(patch, needed, lambda *arguments: -(-needed(*arguments) // 2))
-
-
-def call_a_wiped_mote_current(patch: Patch) -> None:
-    patch.setattr(Freshness, "lost_s", lambda freshness: 0)
-
-
-def skip_the_sync(patch: Patch) -> None:
-    patch.setattr(FlashLog, "sync", lambda log: None)
-
-
-def expire_after_a_minute(patch: Patch) -> None:
-    patch.setattr("frostline.mote.source._EXPIRY_MARGIN_S", 60 - SURVEY.window_s)
-
-
-def return_unverified_values(patch: Patch) -> None:
-    replace_everywhere(patch, reading.is_authentic, lambda *arguments: True)
-
-
-def take_any_answers_for_a_quorum(patch: Patch) -> None:
-    judge = verdicts.judge_hours
-    replace_everywhere(patch, judge, lambda survey, *rest: judge(replace(survey, readings_per_hour=0), *rest))
-
-
-def trust_the_first_codewords(patch: Patch) -> None:
-    patch.setattr(pollution, "_other_orders", lambda *arguments: ())
-
-
-def keep_no_frame_budget(patch: Patch) -> None:
-    patch.setattr(TxBudget, "spent", lambda budget: 0)
-
-
-def never_seal(patch: Patch) -> None:
-    patch.setattr(Source, "finalise", lambda *arguments: None)
-
-
-class Case(NamedTuple):
-    promise: str
-    plant: Callable[[Patch], None]
-    season: Season
-
-
+# Each bug is the class or module that it is in, the name that it replaces, and what it puts there.
+BUGS = {
+    "seal_on_accepting": (Source, "accept", hasty),
+    "pledge_without_storing": (Store, "add_codeword", lambda *_: True),
+    "seal_at_forty_holders": (seal_bound, "backed_needed", lambda *_: seal_bound.HOLDERS_MIN + 1),
+    "count_each_mote_twice": (seal_bound, "backed_needed", halved),
+    "call_a_wiped_mote_current": (Freshness, "lost_s", lambda _: 0),
+    "skip_the_sync": (FlashLog, "sync", lambda _: None),
+    "expire_after_a_minute": (sys.modules[Source.__module__], "_EXPIRY_MARGIN_S", 60 - SURVEY.window_s),
+    "return_unverified_values": (reading, "is_authentic", lambda *_: True),
+    "take_any_answers_for_a_quorum": (verdicts, "judge_hours", with_any_quorum),
+    "trust_the_first_codewords": (pollution, "_other_orders", lambda *_: ()),
+    "keep_no_frame_budget": (TxBudget, "spent", lambda _: 0),
+    "never_seal": (Source, "finalise", lambda *_: None),
+}
 CASES = [
-    Case("1", seal_on_accepting, CALM),
-    Case("1", pledge_without_storing, CALM),
-    Case("2", seal_at_forty_holders, HALF_HOLD),
-    Case("2", seal_at_forty_holders, FIFTY_EMPTY),
-    Case("2", count_each_mote_twice, HALF_HOLD),
-    Case("2", count_each_mote_twice, FIFTY_EMPTY),
-    Case("2", call_a_wiped_mote_current, WIPE),
-    Case("3", skip_the_sync, CRASH),
-    Case("3", expire_after_a_minute, CALM),
-    Case("4", return_unverified_values, ROT),
-    Case("4", take_any_answers_for_a_quorum, TWO_WIPED_ANSWER),
-    Case("5", trust_the_first_codewords, ROT),
-    Case("6", keep_no_frame_budget, BABBLE),
-    Case("7", never_seal, CALM),
+    ("1", "seal_on_accepting", CALM),
+    ("1", "pledge_without_storing", CALM),
+    ("2", "seal_at_forty_holders", HALF_HOLD),
+    ("2", "seal_at_forty_holders", FIFTY_EMPTY),
+    ("2", "count_each_mote_twice", HALF_HOLD),
+    ("2", "count_each_mote_twice", FIFTY_EMPTY),
+    ("2", "call_a_wiped_mote_current", WIPE),
+    ("3", "skip_the_sync", CRASH),
+    ("3", "expire_after_a_minute", CALM),
+    ("4", "return_unverified_values", ROT),
+    ("4", "take_any_answers_for_a_quorum", TWO_WIPED_ANSWER),
+    ("5", "trust_the_first_codewords", ROT),
+    ("6", "keep_no_frame_budget", BABBLE),
+    ("7", "never_seal", CALM),
 ]
 
 
-def play_and_check(out: Path, protocol: str, season: Season) -> tuple[int, str]:
-    small_mesh(out, protocol, **season).run()
+def plant(patch: pytest.MonkeyPatch, owner: object, name: str, fake: object) -> None:
+    """Also in every module that has imported the name."""
+    real = getattr(owner, name)
+    modules = [module for path, module in sys.modules.items() if path.startswith("frostline.")]
+    for holder in owner, *modules:
+        if getattr(holder, name, None) is real:
+            patch.setattr(holder, name, fake)
+
+
+def play_and_check(out: Path, protocol: str, season: dict[str, Any]) -> tuple[int, str]:
+    play_mesh(out, protocol, **season)
     result = frostline("check", out, "--jobs", "1")
     return result.exit_code, result.output
 
 
 @pytest.mark.parametrize("protocol", PROTOCOLS)
-@pytest.mark.parametrize("case", CASES, ids=lambda case: f"{case.promise}-{case.plant.__name__}")
-def test_the_check_names_the_broken_promise(tmp_path: Path, monkeypatch: Patch, case: Case, protocol: str):
-    status, output = play_and_check(tmp_path / "sound", protocol, case.season)
+@pytest.mark.parametrize(("promise", "bug", "season"), CASES)
+def test_the_check_names_the_broken_promise(tmp_path, monkeypatch, promise, bug, season, protocol):
+    status, output = play_and_check(tmp_path / "sound", protocol, season)
     assert status == 0, output
-    case.plant(monkeypatch)
-    status, output = play_and_check(tmp_path / "buggy", protocol, case.season)
+    plant(monkeypatch, *BUGS[bug])
+    status, output = play_and_check(tmp_path / "buggy", protocol, season)
     assert status == 1
-    assert f"breach of {case.promise}:" in output
+    assert f"breach of {promise}:" in output

@@ -118,10 +118,8 @@ def test_a_backlog_has_six_hours_or_twice_its_wait(
 ) -> None:
     outage = fault("destroy", 19) if by_roll_call else fault("partition", 20, until=healed)
     flights = [roll_call(healed, 41)] if by_roll_call else []
-    assert (
-        judge(record(lambda at: sealed if at < healed else at + 1, outage, flights=flights)).verdict
-        == verdict
-    )
+    run = record(lambda at: sealed if at < healed else at + 1, outage, flights=flights)
+    assert judge(run).verdict == verdict
 
 
 @pytest.mark.parametrize(

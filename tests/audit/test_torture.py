@@ -15,7 +15,8 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.faults import KINDS
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
-from tests.support.stub_motes import Beacon
+from tests.support.small_mesh import contents
+from tests.support.stub_motes import Doomed
 
 PLAY = partial(in_simulator, protocol=DEFAULT_PROTOCOL)
 
@@ -34,8 +35,7 @@ def test_the_scenario_left_behind_replays_the_run_with_its_ambushes(tmp_path: Pa
     season = load_scenario(tmp_path / "scenario.toml")
     assert len(season.flights) > len(drawn.table["flight"])
     Simulator(season, tmp_path / "again", DEFAULT_PROTOCOL).run()
-    for path in (tmp_path / "run").rglob("*.*"):
-        assert path.read_bytes() == (tmp_path / "again" / path.relative_to(tmp_path / "run")).read_bytes()
+    assert contents(tmp_path / "run").items() <= contents(tmp_path / "again").items()
 
 
 @pytest.mark.parametrize("seed", range(20, 32))
@@ -56,12 +56,8 @@ def test_a_storm_has_every_fault_and_kills_no_more_than_is_promised(
 
 
 def test_a_mote_that_raises_is_a_failure_with_its_scenario_kept(tmp_path: Path) -> None:
-    class Broken(Beacon):
-        def submit_reading(self, payload: bytes, clock_s: float) -> str:
-            raise KeyError("planted")
-
-    outcome = try_seed(Method(partial(PLAY, mote_factory=Broken)), tmp_path, False, 1)
-    assert "planted" in outcome.failures[0]
+    outcome = try_seed(Method(partial(PLAY, mote_factory=Doomed)), tmp_path, False, 1)
+    assert "a bug in the mote" in outcome.failures[0]
     assert load_scenario(outcome.folder / "scenario.toml").seed == 1
 
 

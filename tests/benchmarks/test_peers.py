@@ -19,18 +19,10 @@ from frostline.errors import UserError
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import Basin
+from tests.support.stub_motes import scenario
 
 MOTES, K = 150, 60  # at this k a full codeword takes two frames
-SEASON = resolve_scenario(
-    {
-        "name": "tiny",
-        "seed": 3,
-        "hours": 3,
-        "readings_per_hour": K,
-        "basin": {"motes": MOTES},
-        "radio": {"neighbours": 10, "loss": 0.2},
-    }
-)
+SEASON = resolve_scenario(scenario(name="tiny", seed=3, hours=3, motes=MOTES, k=K, neighbours=10, loss=0.2))
 PEERS = [name for name, entrant in ENTRANTS.items() if entrant.peer]
 
 

@@ -2,8 +2,6 @@
 
 import csv
 import json
-import os
-import pty
 import random
 import subprocess
 import sys
@@ -14,7 +12,7 @@ import pytest
 from frostline.formats.reading import describe_reading, reading_id
 from frostline.formats.survey_file import write_survey
 from tests.drone.synthetic import SURVEY, answer_file, draw_batch, honest_files, scramble
-from tests.support.commands import program
+from tests.support.commands import assert_one_line, program, shown_on_a_terminal
 
 BATCHES = [draw_batch(random.Random(hour), hour + 0.25) for hour in range(2)]
 ANSWERS = [f"{mote}.bin" for mote in range(SURVEY.quorum)]
@@ -57,12 +55,7 @@ def test_a_quorum_exits_0_and_writes_the_tables():
 def test_progress_shows_on_a_terminal_and_is_not_even_loaded_elsewhere():
     command = [sys.executable, "-X", "importtime", "-m", "frostline", *DECODE, *ANSWERS]
     assert "rich.console" not in subprocess.run(command, capture_output=True, text=True, check=True).stderr
-    screen, terminal = pty.openpty()
-    command = [sys.executable, "-m", "frostline", *DECODE, *ANSWERS]
-    subprocess.run(command, stderr=terminal, env=os.environ | {"TERM": "xterm"}, check=True)
-    assert "rebuilding the batches" in os.read(screen, 1 << 16).decode(errors="replace")
-    os.close(screen)
-    os.close(terminal)
+    assert "rebuilding the batches" in shown_on_a_terminal(*DECODE, *ANSWERS)
 
 
 def test_too_few_answers_exit_1():
@@ -88,8 +81,7 @@ def test_junk_gets_a_line_each_and_is_misuse_only_by_itself(command):
 
 @pytest.mark.parametrize(("survey", "out"), [("missing", "out"), ("0.bin", "out"), ("survey.toml", "0.bin")])
 def test_misuse_is_one_line(survey, out):
-    result = program("decode", "--survey", survey, "--out", out, *ANSWERS)
-    assert (result.returncode, len(result.stderr.splitlines())) == (2, 1)
+    assert_one_line(program("decode", "--survey", survey, "--out", out, *ANSWERS), "")
 
 
 def test_a_liar_is_named():

@@ -1,8 +1,6 @@
 """`frostline fly`, as a whole process, over a finished run."""
 
 import json
-import os
-import pty
 import shutil
 import signal
 import subprocess
@@ -15,8 +13,8 @@ import pytest
 from frostline.drone.archive import open_archive
 from frostline.record.figures import rows_of
 from frostline.testbed.replayed_motes import fly_all_again
-from tests.support.commands import PROGRAM, program
-from tests.support.small_mesh import small_mesh
+from tests.support.commands import assert_one_line, program, shown_on_a_terminal
+from tests.support.small_mesh import play_mesh
 
 # The program itself, which is killed inside the transaction of its hundredth codeword.
 DOOMED = """
@@ -34,7 +32,7 @@ def run(tmp_path_factory: pytest.TempPathFactory) -> Path:
     """The first flight's roll call writes some motes off."""
     folder = tmp_path_factory.mktemp("fly") / "run"
     faults = [{"at": 0.1, "kind": "destroy", "motes": [1, 2, 3]}]
-    small_mesh(folder, hours=5, fault=faults, flight=[{"at": 3.0}, {"at": 4.9}]).run()
+    play_mesh(folder, hours=5, fault=faults, flight=[{"at": 3.0}, {"at": 4.9}])
     return folder
 
 
@@ -87,7 +85,7 @@ def test_a_roll_call_that_falls_short_says_so_and_stands_once_the_dead_are_retir
     run, dead = tmp_path / "run", list(range(50))
     faults = [{"at": 0.1, "kind": "destroy", "motes": dead}]
     flights = [{"at": 0.5}, {"at": 0.6, "retire": dead, "briefs": [60]}, {"at": 3.0}]
-    small_mesh(run, hours=3, basin={"motes": 100}, fault=faults, flight=flights).run()
+    play_mesh(run, hours=3, motes=100, fault=faults, flight=flights)
     assert "fell short, and wrote nobody off" in fly(run, tmp_path, "--flight", "0", "--roll-call").stdout
     told = facts(run, tmp_path, "--flight", "0", "--roll-call", "--retire", "0-48,49")
     assert told["roll_call"]["stands"] and (told["roster"]["motes"], told["retired"]) == (50, 50)
@@ -101,21 +99,21 @@ def test_a_gap_is_said_aloud_by_the_flight_the_export_and_the_report(tmp_path: P
     run, archive = tmp_path / "run", tmp_path / "archive.sqlite"
     faults = [{"at": 3.5, "kind": "wipe", "until": 3.6}]
     flights = [{"at": 1.5}, {"at": 7.5}]
-    small_mesh(run, hours=7.5, window_hours=3, fault=faults, flight=flights).run()
+    play_mesh(run, hours=7.5, window_hours=3, fault=faults, flight=flights)
     assert fly(run, tmp_path, "--flight", "0").returncode == 0
     late, said = fly(run, tmp_path), "hours 0 to 3 "
     assert late.returncode == 1 and "window's hours: 4 complete" in late.stdout and said in late.stdout
-    assert said in subprocess.check_output([PROGRAM, "export", archive, "--out", tmp_path], text=True)
+    assert said in program("export", archive, "--out", tmp_path, check=True).stdout
     hours = [(row["verdict"], row["complete_until_flight"]) for row in rows_of(tmp_path / "hours.csv")]
     assert hours == 2 * [("unconfirmed", "0")] + 2 * [("unconfirmed", "")] + 4 * [("complete", "1")]
-    assert said in subprocess.check_output([PROGRAM, "report", run, "--quick"], text=True)
+    assert said in program("report", run, "--quick", check=True).stdout
     assert "hours are incomplete" in (run / "report.html").read_text()
     assert [outcome.gaps for outcome in fly_all_again(run, tmp_path / "again.sqlite")] == [[], [(0, 3)]]
 
 
 def test_a_late_flight_takes_what_the_motes_hold_from_before_the_window(tmp_path: Path) -> None:
     run = tmp_path / "run"
-    small_mesh(run, hours=5, window_hours=2, flight=[{"at": 0.5}, {"at": 4.9}]).run()
+    play_mesh(run, hours=5, window_hours=2, flight=[{"at": 0.5}, {"at": 4.9}])
     assert facts(run, tmp_path, "--flight", "0")["complete"] and facts(run, tmp_path)["complete"]
     assert_has_all_that_sealed(run, tmp_path)
 
@@ -130,12 +128,7 @@ def test_a_killed_flight_loses_nothing(run: Path, tmp_path: Path) -> None:
 
 
 def test_a_terminal_shows_the_hours_filling(run: Path, tmp_path: Path) -> None:
-    screen, terminal = pty.openpty()
-    command = [PROGRAM, "fly", run, "--out", tmp_path]
-    subprocess.run(command, stderr=terminal, env=os.environ | {"TERM": "xterm"}, check=True)
-    assert "hour 0 █████ 4" in os.read(screen, 1 << 16).decode(errors="replace")
-    os.close(screen)
-    os.close(terminal)
+    assert "hour 0 █████ 4" in shown_on_a_terminal("fly", run, "--out", tmp_path)
 
 
 @pytest.mark.parametrize(
@@ -157,8 +150,7 @@ def test_misuse_gets_one_line(
     monkeypatch.chdir(tmp_path)
     for name, place in {"far": "1e6,1e6", "bad": "north,0", "near": "0,0"}.items():
         Path(f"{name}.csv").write_text(f"x,y\n{place}\n")
-    result = fly(run, tmp_path / "out", *arguments)
-    assert result.returncode == 2 and said in result.stderr and result.stderr.count("\n") == 1
+    assert_one_line(fly(run, tmp_path / "out", *arguments), said)
     assert not (tmp_path / "out").exists()
 
 

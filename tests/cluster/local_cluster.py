@@ -16,9 +16,8 @@ from frostline.testbed.cluster.events import Incarnation, ObserverEvent, Polled,
 from frostline.testbed.cluster.merge import Merge
 from frostline.testbed.cluster.observer import LOG_NAME
 from frostline.testbed.scenario.resolve import load_scenario
-from frostline.testbed.scenario.schema import write_scenario
 from tests.support.process_rig import GIVE_UP_S, wait_until
-from tests.support.stub_motes import scenario
+from tests.support.stub_motes import write_toy
 
 OBSERVER = -1  # in place of a host's index
 
@@ -34,7 +33,7 @@ class LocalCluster(ExitStack):
         self.log_path = folder / "observer" / LOG_NAME
         self.running: dict[int, subprocess.Popen[bytes]] = {}
         self.ports = _free_ports(hosts)
-        write_scenario(folder / "toy.toml", scenario(**{"hours": 1_000} | changes))
+        write_toy(folder, **{"hours": 1_000} | changes)
         make_secret(folder / "toy.key")
         (folder / "hosts.txt").write_text("".join(f"localhost:{port}\n" for port in self.ports))
         self._options = [folder / "toy.toml", "--hosts", folder / "hosts.txt", "--key", folder / "toy.key"]

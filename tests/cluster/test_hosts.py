@@ -22,17 +22,12 @@ from frostline.record.events import Drained, Finalised
 from frostline.record.log import read_events
 from frostline.testbed.cluster.config import make_secret
 from frostline.testbed.cluster.events import AnswersStored, Incarnation, Landed, Metered, OutboxEntry
-from frostline.testbed.scenario.schema import write_scenario
 from tests.cluster.local_cluster import OBSERVER, LocalCluster
+from tests.support.commands import assert_one_line, program
 from tests.support.process_rig import GIVE_UP_S, wait_until
-from tests.support.stub_motes import RECORD_BYTES, Beacon, rows, scenario
+from tests.support.stub_motes import RECORD_BYTES, Beacon, Doomed, rows, write_toy
 
 FLIGHTS = "frostline.testbed.cluster.flights"
-
-
-class Doomed(Beacon):
-    def submit_reading(self, payload: bytes, clock_s: float) -> str:
-        raise ArithmeticError("a bug in the mote")
 
 
 def appended_to(flash: Path) -> bytes:
@@ -147,7 +142,7 @@ def test_no_event_is_lost_when_the_observer_loses_power_and_a_host_dies_meanwhil
 
 
 def test_a_roll_is_called_once_wherever_in_a_flight_the_observer_loses_power(tmp_path: Path) -> None:
-    mesh = {"basin": {"motes": 60}, "radio": {"neighbours": 10, "loss": 0.1}, "readings_per_hour": 16}
+    mesh = {"motes": 60, "k": 16, "neighbours": 10, "loss": 0.1}
     loss = [{"at": 0.5, "kind": "destroy", "motes": [0, 1]}]
     with LocalCluster(tmp_path, 3, 6, Mote, fault=loss, flight=[{"at": 1}, {"at": 2.5}], **mesh) as cluster:
         for host in range(3):
@@ -177,9 +172,7 @@ def test_a_roll_is_called_once_wherever_in_a_flight_the_observer_loses_power(tmp
 
 def test_an_observer_with_an_old_disk_does_not_call_the_roll_again(tmp_path: Path) -> None:
     loss = [{"at": 0.1, "kind": "destroy", "motes": [0]}]
-    with LocalCluster(
-        tmp_path, 1, 1, Mote, basin={"motes": 8}, fault=loss, flight=[{"at": 3}, {"at": 5}]
-    ) as cluster:
+    with LocalCluster(tmp_path, 1, 1, Mote, motes=8, fault=loss, flight=[{"at": 3}, {"at": 5}]) as cluster:
         cluster.launch(0)
         cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator.fly", 1)
         old = cluster.log_path.read_bytes()
@@ -216,7 +209,7 @@ def test_hosts_of_one_machine_listen_on_loopback_only(tmp_path: Path) -> None:
 
 @pytest.mark.skipif(not shutil.which("mpirun"), reason="MPI is not installed")
 def test_the_example_for_mpi(tmp_path: Path) -> None:
-    write_scenario(tmp_path / "toy.toml", scenario(hours=1, flight=[{"at": 1}]))
+    write_toy(tmp_path, hours=1, flight=[{"at": 1}])
     (tmp_path / "hosts.txt").write_text(f"{socket.gethostname()}\n" * 2)
     example = Path(__file__).parents[2] / "examples/hosts/mpi.sh"
     settings = [f"PATH={Path(sys.executable).parent}:/usr/bin:/bin", "LEAD_SECONDS=6", "HOUR_SECONDS=20"]
@@ -237,12 +230,10 @@ def test_the_example_for_mpi(tmp_path: Path) -> None:
     ],
 )
 def test_what_a_person_can_mend_gets_one_line(tmp_path: Path, change: dict[str, str], mend: str) -> None:
-    write_scenario(tmp_path / "toy.toml", scenario())
+    write_toy(tmp_path)
     make_secret(tmp_path / "toy.key")
     (tmp_path / "hosts.txt").write_text("localhost\n" * 2)
     options = {"--hosts": "hosts.txt", "--index": "0", "--key": "toy.key", "--out": "hosts"}
     options |= {"--start": str(time.time()), "--hour-seconds": "100"} | change
-    command = [sys.executable, "-m", "frostline", "host", "toy.toml", *map("=".join, options.items())]
-    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
-    [line] = done.stderr.splitlines()
-    assert (done.returncode, mend in line, (tmp_path / "hosts").exists()) == (2, True, False)
+    assert_one_line(program("host", "toy.toml", *map("=".join, options.items()), cwd=tmp_path), mend)
+    assert not (tmp_path / "hosts").exists()

@@ -29,7 +29,7 @@ def cluster(hosts: int, start_unix_s: float = 0.0, **changes: Any) -> Cluster:
 
 def test_shares_are_equal_and_a_host_has_few_peers_however_many_hosts_there_are() -> None:
     for hosts in 100, 1_000:
-        made = cluster(hosts, basin={"motes": 3_000}, radio={"neighbours": 10, "loss": 0.1})
+        made = cluster(hosts, motes=3_000, neighbours=10, loss=0.1)
         assert {len(share) for share in made.shares} == {3_000 // hosts}
         assert sorted(made.host_of) == list(range(3_000))
         assert max(map(len, made.peers)) <= 20

@@ -12,7 +12,8 @@ from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
 from frostline.formats.answer import Answer, StoredCodeword
-from frostline.formats.survey import HOUR_S
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.visit import REQUESTS
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.visit import VisitServer
 from frostline.testbed.drone_link import DroneLink, Serve
@@ -28,6 +29,10 @@ class Basin(NamedTuple):
     setup: FlightSetup
     serve: Serve
     now_s: Any
+
+
+def kind_of_request(frame: bytes) -> type:
+    return type(REQUESTS.unpack(frame[1 + frame[0] : -8]))
 
 
 def real(simulator: Simulator) -> Basin:
@@ -53,16 +58,18 @@ def made_up(
     for mote, held in holdings.items():
         stock = AnswerView(Answer(mote, 0, list(held), [], **more), horizon_hour * HOUR_S)
         servings[mote] = VisitServer(SURVEY.key_of(mote), stock, random.Random(mote))
+    return served_by(servings, SURVEY, Rosters.at_deployment(SURVEY.deployed), hour * HOUR_S)
 
+
+def served_by(servers: Mapping[int, VisitServer], survey: Survey, rosters: Rosters, now_s: float) -> Basin:
     def serve(mote: int, frame: bytes) -> bytes | None:
         try:
-            return b"".join(servings[mote].serve(frame)) if mote in servings else None
+            return b"".join(servers[mote].serve(frame)) if mote in servers else None
         except Malformed:
             return None
 
-    places = [(float(mote), 0.0) for mote in range(SURVEY.deployed)]
-    setup = FlightSetup(SURVEY, places, Rosters.at_deployment(SURVEY.deployed), lambda rosters: None)
-    return Basin(setup, serve, lambda: hour * HOUR_S)
+    places = [(float(mote), 0.0) for mote in range(survey.deployed)]
+    return Basin(FlightSetup(survey, places, rosters, lambda rosters: None), serve, lambda: now_s)
 
 
 class Flown(NamedTuple):

@@ -1,6 +1,5 @@
 """The decoder among honest motes: what comes back, and what is said of each hour."""
 
-import random
 from dataclasses import replace
 
 import pytest
@@ -20,11 +19,6 @@ from tests.drone.synthetic import (
 
 QUORUM = range(SURVEY.quorum)
 OPEN, SEALED, UNSEALED = BatchState
-
-
-@pytest.fixture
-def rng() -> random.Random:
-    return random.Random(1)
 
 
 def hours_called(decoded: Decoded, verdict: str) -> list[int]:
@@ -48,9 +42,11 @@ def test_a_quorum_gives_back_every_reading_exactly(rng):
     assert decoded.suspects == decoded.ignored == []
 
 
-@pytest.mark.parametrize(("hour", "first"), [(0.0, 0), (47.9, 0), (49.0, 1), (60.5, 12)])
-def test_the_hours_are_those_that_the_window_touches(hour, first):
-    decoded = decode(SURVEY, [answer_file(0, hour)])
+@pytest.mark.parametrize(
+    ("window", "hour", "first"), [(48, 0.0, 0), (48, 47.9, 0), (48, 49.0, 1), (48, 60.5, 12), (5, 20.5, 15)]
+)
+def test_the_hours_are_those_that_the_surveys_window_touches(window, hour, first):
+    decoded = decode(replace(SURVEY, window_hours=window), [answer_file(0, hour)])
     assert hours_called(decoded, "unconfirmed") == list(range(first, int(hour) + 1))
 
 
@@ -98,11 +94,6 @@ def test_a_wrong_time_in_its_name_cannot_hide_a_batch_that_nothing_excuses(rng, 
     assert hours_called(decode(SURVEY, files), "undecodable") == list(range(12, 61))
 
 
-def test_the_window_is_the_surveys_own():
-    decoded = decode(replace(SURVEY, window_hours=5), [answer_file(0, 20.5)])
-    assert hours_called(decoded, "unconfirmed") == list(range(15, 21))
-
-
 def test_older_answers_add_rank_and_spoil_no_verdict(rng):
     split, forgotten = draw_batch(rng, 1.25), draw_batch(rng, 2.25)
     older = honest_files(rng, range(100, 105), 3.0, [split, forgotten])
@@ -139,20 +130,8 @@ def test_a_reading_in_several_batches_comes_once_with_the_sealed_ones_name(rng):
 
 def test_a_source_gives_its_own_readings_and_their_states_whatever_its_clock_said(rng):
     pending, sealed, misdated = (take_reading(rng, 7, hour) for hour in (0.5, 0.6, 30_000))
-    decoded = decode(
-        SURVEY,
-        [
-            answer_file(
-                7,
-                1.5,
-                own=[
-                    SourceReading(pending, False),
-                    SourceReading(sealed, True),
-                    SourceReading(misdated, True),
-                ],
-            )
-        ],
-    )
+    own = [SourceReading(pending, False), SourceReading(sealed, True), SourceReading(misdated, True)]
+    decoded = decode(SURVEY, [answer_file(7, 1.5, own=own)])
     assert [(reading.reading, reading.state) for reading in decoded.readings] == [
         (reading_id(pending), "pending"),
         (reading_id(sealed), "sealed"),

@@ -155,8 +155,9 @@ def test_a_wrong_clock_is_reported_and_set(tmp_path: Path) -> None:
 
 
 def test_a_roll_call_writes_off_the_dead_and_sealing_resumes(tmp_path: Path) -> None:
-    basin = {"basin": {"motes": 120}, "radio": {"neighbours": 16, "loss": 0.1}}
-    simulator = play(tmp_path, 3.0, fault=[{"at": 0.1, "kind": "destroy", "fraction": 0.4}], **basin)
+    simulator = play(
+        tmp_path, 3.0, fault=[{"at": 0.1, "kind": "destroy", "fraction": 0.4}], motes=120, neighbours=16
+    )
     assert not any(entry.sealed_at_s for entry in simulator.ledger)
     fly(real(simulator), tmp_path, range(120), roll_call=True)
     called = Roster.of(1, simulator.mesh.cores, 120)

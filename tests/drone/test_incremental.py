@@ -9,19 +9,14 @@ from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL
 from frostline.formats.answer import BatchState, StoredCodeword
 from frostline.formats.frames import BATCHES_MAX
 from frostline.formats.reading import reading_id
-from frostline.formats.visit import REQUESTS, FetchRequest
+from frostline.formats.visit import FetchRequest
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.guided import Guided
-from tests.drone.flights import SURVEY, WIDTH, Flown, fly, made_up
+from tests.drone.flights import SURVEY, WIDTH, Flown, fly, kind_of_request, made_up
 from tests.drone.synthetic import Batch, close_batch, draw_batch, scramble, take_reading
 
 QUORUM = range(SURVEY.quorum)
 MORE = range(SURVEY.quorum + 40)
-
-
-@pytest.fixture
-def rng() -> random.Random:
-    return random.Random(1)
 
 
 def ids(*batches: Batch) -> set[str]:
@@ -55,17 +50,6 @@ def test_a_batch_that_only_the_last_of_a_quorum_hold_is_not_missed(
     assert len(flown.flight.visits) == SURVEY.quorum + WIDTH - 2
 
 
-@pytest.mark.parametrize("state", list(BatchState)[:2])
-@pytest.mark.parametrize("key", [20, 21, 22, 100])
-def test_it_finds_the_one_mote_of_a_quorum_with_the_last_rank(
-    rng: random.Random, tmp_path: Path, key: int, state: BatchState
-) -> None:
-    batch = draw_batch(rng, 2.2, WIDTH)
-    holdings = {mote: [batch.mix(rng, state) if mote == key else blind(batch, rng, state)] for mote in QUORUM}
-    flown = fly(made_up(holdings), tmp_path, QUORUM)
-    assert flown.verdicts == {"complete"} and found(flown) == ids(batch)
-
-
 @pytest.mark.parametrize("key", range(WIDTH + 1, 40, 5))
 def test_no_rank_is_lost_to_a_rest_short_of_a_quorum(rng: random.Random, tmp_path: Path, key: int) -> None:
     batch = draw_batch(rng, 2.2, WIDTH)
@@ -81,8 +65,7 @@ def test_a_mote_whose_codeword_never_came_does_not_count(rng: random.Random, tmp
     assert fly(basin, tmp_path / "all", QUORUM).verdicts == {"complete"}
 
     def serve(mote: int, frame: bytes) -> bytes | None:
-        is_fetch = isinstance(REQUESTS.unpack(frame[1 + frame[0] : -8]), FetchRequest)
-        return None if mote == 30 and is_fetch else basin.serve(mote, frame)
+        return None if mote == 30 and kind_of_request(frame) is FetchRequest else basin.serve(mote, frame)
 
     assert "complete" not in fly(basin._replace(serve=serve), tmp_path / "cut", QUORUM).verdicts
 
@@ -97,14 +80,17 @@ def test_a_batch_that_has_left_the_window_keeps_no_mote_from_counting(rng: rando
 
 
 @pytest.mark.parametrize("state", list(BatchState)[:2])
-@pytest.mark.parametrize("horizon_hour", [0, 5])
-@pytest.mark.parametrize("named_hour", [0.2, 5_000])
-def test_no_wrong_date_stops_a_flight_short_of_the_rank_that_its_quorum_has(
-    rng: random.Random, tmp_path: Path, named_hour: float, horizon_hour: int, state: BatchState
+@pytest.mark.parametrize(
+    ("key", "named_hour", "hour", "horizon_hour"),
+    [(key, 2.2, 3.0, 0) for key in (20, 21, 22, 100)]
+    + [(100, wrong_hour, 60.5, horizon_hour) for wrong_hour in (0.2, 5_000) for horizon_hour in (0, 5)],
+)
+def test_it_finds_the_one_mote_of_a_quorum_with_the_last_rank_whatever_the_batchs_date(
+    rng: random.Random, tmp_path: Path, key: int, named_hour: float, hour: float, horizon_hour: int, state
 ) -> None:
     batch = draw_batch(rng, named_hour, WIDTH)
-    holdings = {mote: [batch.mix(rng, state) if mote == 100 else blind(batch, rng, state)] for mote in QUORUM}
-    flown = fly(made_up(holdings, 60.5, horizon_hour), tmp_path, QUORUM)
+    holdings = {mote: [batch.mix(rng, state) if mote == key else blind(batch, rng, state)] for mote in QUORUM}
+    flown = fly(made_up(holdings, hour, horizon_hour), tmp_path, QUORUM)
     assert flown.verdicts == {"complete"} and found(flown) == ids(batch)
 
 

@@ -6,7 +6,8 @@ import pytest
 
 from frostline.drone import concurrent
 from frostline.drone.decode import Decoded, decode
-from frostline.formats.visit import REQUESTS, OpenRequest
+from frostline.formats.visit import OpenRequest
+from tests.drone.flights import kind_of_request
 from tests.support.small_mesh import MOTES, small_mesh
 
 STRAGGLERS = 2
@@ -30,7 +31,7 @@ class Slow:
     def exchange(self, motes, request_for):
         def counted(mote: int) -> bytes:
             frame = request_for(mote)
-            self.hails += isinstance(REQUESTS.unpack(frame[1 + frame[0] : -8]), OpenRequest)
+            self.hails += kind_of_request(frame) is OpenRequest
             return frame
 
         return self.simulator.mesh.exchange(self._after_any_delay(motes), counted)

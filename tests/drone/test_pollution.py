@@ -53,18 +53,16 @@ def test_a_liar_with_many_rows_is_passed_when_the_rest_have_no_rank_to_spare(rng
     assert_survived(decode(SURVEY, [lie, *files]), [batch], [LIAR])
 
 
-def test_many_liars_with_unrelated_errors_are_all_found(rng):
+@pytest.mark.parametrize(
+    ("liars", "motes", "falsify"),
+    [(100, 250, scramble), (5, 64, lambda held, _: pollute(held, b"\7\7"))],
+    ids=["many with unrelated errors", "several with one error"],
+)
+def test_liars_are_all_found(rng, liars, motes, falsify):
     batch = draw_batch(rng, 0.25, 28)
-    lies = [answer_file(mote, HOUR, [scramble(batch.mix(rng), rng)]) for mote in range(100)]
-    assert_survived(
-        decode(SURVEY, lies + honest_files(rng, range(100, 250), HOUR, [batch])), [batch], range(100)
-    )
-
-
-def test_several_liars_with_one_error_are_all_found(rng):
-    batch = draw_batch(rng, 0.25, 28)
-    lies = [answer_file(mote, HOUR, [pollute(batch.mix(rng), b"\7\7")]) for mote in range(5)]
-    assert_survived(decode(SURVEY, lies + honest_files(rng, range(5, 64), HOUR, [batch])), [batch], range(5))
+    lies = [answer_file(mote, HOUR, [falsify(batch.mix(rng), rng)]) for mote in range(liars)]
+    files = lies + honest_files(rng, range(liars, motes), HOUR, [batch])
+    assert_survived(decode(SURVEY, files), [batch], range(liars))
 
 
 def test_liars_caught_in_one_batch_are_distrusted_in_an_earlier_one(rng):

@@ -1,6 +1,5 @@
 """`frostline export` on a small archive, read back by the tools that it is meant for."""
 
-import csv
 import json
 import math
 import random
@@ -23,8 +22,10 @@ from frostline.drone.exports.folder import write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
+from frostline.record.figures import rows_of
 from frostline.testbed.scenario.placement import read_outline
 from tests.drone.synthetic import SURVEY
+from tests.support.small_mesh import contents
 
 PROBE = ProbeLayout([-0.5, 0, 0.0625, 12])
 START = datetime(2024, 2, 28, 22, tzinfo=UTC)
@@ -73,15 +74,11 @@ def export(monkeypatch, capsys):
 
 
 def rows(name: str) -> list[dict[str, str]]:
-    return list(csv.DictReader(Path("out", name).read_text().splitlines()))
+    return list(rows_of(Path("out", name)))
 
 
 def features() -> list[dict]:
     return json.loads(Path("out/motes.geojson").read_text())["features"]
-
-
-def files() -> dict[Path, bytes]:
-    return {path: path.read_bytes() for path in Path("out").rglob("*") if path.is_file()}
 
 
 def test_survey_hours_become_utc_times(export):
@@ -98,7 +95,7 @@ def test_survey_hours_become_utc_times(export):
 
 def test_what_is_not_declared_is_not_invented(export):
     export()
-    assert sorted(path.name for path in files()) == ["hours.csv", "motes.geojson", "readings.csv"]
+    assert sorted(contents(Path("out"))) == ["hours.csv", "motes.geojson", "readings.csv"]
     assert {row["time"] for row in rows("readings.csv")} == {""}
     assert [tuple(feature["geometry"]["coordinates"]) for feature in features()] == PLACES_M
 
@@ -192,10 +189,10 @@ def test_misuse_gets_one_line_and_leaves_the_last_export_alone(export, monkeypat
     monkeypatch.setitem(sys.modules, "netCDF4", None)
     monkeypatch.delitem(sys.modules, "frostline.drone.exports.netcdf", raising=False)
     export(*DECLARED)
-    before = files()
+    before = contents(Path("out"))
     (line,) = export(*options, status=2).splitlines()
     assert mend in line
-    assert files() == before
+    assert contents(Path("out")) == before
 
 
 def test_a_file_that_is_no_archive_is_refused(export):

@@ -13,7 +13,7 @@ from frostline.formats.answer import pack_answer_file
 from frostline.formats.survey import Survey
 from frostline.testbed.flash import Snapshot
 from tests.support.mote_host import InputTrace, MoteHost, recorder
-from tests.support.small_mesh import small_mesh
+from tests.support.small_mesh import play_mesh
 
 _EDGES = [(1 << bits) + step for bits in (0, 1, 5, 6, 7, 8, 14, 16, 20, 24, 32, 42, 48) for step in (-1, 0)]
 _LARGEST = (1 << 49) - 1  # that a field can carry
@@ -37,10 +37,9 @@ def recording(protocol: str) -> Recording:
     ]
     with TemporaryDirectory() as folder:
         flights = [{"at": 0.9}, {"at": 2.5}]
-        simulator = small_mesh(
+        simulator = play_mesh(
             Path(folder), protocol, recorder(traces), hours=2.6, fault=faults, flight=flights
         )
-        simulator.run()
         files = [path.read_bytes() for path in sorted(Path(folder).glob("flights/1/*.bin"))]
     mesh = simulator.mesh
     offered = {(entry.offer.mote, entry.offer.payload) for entry in simulator.ledger}

@@ -12,9 +12,7 @@ from tempfile import TemporaryDirectory
 from typing import get_args
 
 from frostline.drone.decode import decode
-from frostline.drone.flight import FlightSetup
 from frostline.drone.rosters import Rosters
-from frostline.errors import Malformed
 from frostline.formats import visit
 from frostline.formats.answer import parse_answer_file
 from frostline.formats.roster import Roster
@@ -22,7 +20,7 @@ from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.visit import VisitServer
 from frostline.testbed.replayed_motes import AnswerView
-from tests.drone.flights import Basin, fly
+from tests.drone.flights import fly, served_by
 from tests.fuzz import hostile
 from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
@@ -96,17 +94,9 @@ def _mislead_the_drone(rng: random.Random, recorded: Recording, reached: Counter
         servings[file.body.mote] = VisitServer(survey.key_of(file.body.mote), stock, rng)
     liar = servings[files[rng.randrange(3)].body.mote]
     liar.__class__, liar.lies = _Captured, lies
-
-    def serve(mote: int, frame: bytes) -> bytes | None:
-        try:
-            return b"".join(servings[mote].serve(frame))
-        except Malformed:
-            return None
-
     roster = Roster.of(max(file.body.roster_version for file in files), servings, survey.deployed)
-    setup = FlightSetup(survey, [(0.0, 0.0)] * survey.deployed, Rosters(roster), lambda rosters: None)
     with TemporaryDirectory() as folder:
-        flown = fly(Basin(setup, serve, lambda: now_s), Path(folder), servings)
+        flown = fly(served_by(servings, survey, Rosters(roster), now_s), Path(folder), servings)
     found = {(reading.mote, reading.payload) for reading in flown.readings}
     whole = decode(survey, recorded.files)
     assert found <= recorded.offered

@@ -1,6 +1,5 @@
 """A live mesh's commands, as a person or a script meets them."""
 
-import json
 import pickle
 import stat
 from collections.abc import Iterator
@@ -11,7 +10,7 @@ import pytest
 from frostline.errors import UserError
 from frostline.testbed.live import LiveMesh, control
 from frostline.testbed.live.folder import home_of
-from tests.support.commands import frostline
+from tests.support.commands import frostline, told_in_json
 from tests.support.live_mesh import live_mesh
 from tests.support.stub_motes import rows
 
@@ -75,7 +74,7 @@ def test_another_folder_is_left_alone(tmp_path: Path, command: str) -> None:
 
 def test_every_kind_of_fault_strikes_and_is_recorded(tmp_path: Path) -> None:
     def fault(words: str) -> dict[str, object]:
-        return json.loads(frostline("fault", mesh.run, *words.split(), "--json").stdout)
+        return told_in_json("fault", mesh.run, *words.split())
 
     def flash(mote: int) -> bytes:
         return (mesh.run / f"flash/{mote}.bin").read_bytes()
@@ -84,7 +83,7 @@ def test_every_kind_of_fault_strikes_and_is_recorded(tmp_path: Path) -> None:
         for mote in 0, 1:
             mesh.submit(mote, b"older")
         to = frostline("snapshot", mesh.run).stdout.split()[-1]
-        newer = json.loads(frostline("submit", mesh.run, 0, b"newer".hex(), "--hex", "--json").stdout)
+        newer = told_in_json("submit", mesh.run, 0, b"newer".hex(), "--hex")
         fault(f"rollback --motes 0 --for 0.01 --to {to}")
         fault("wipe --motes 1 --for 99")
         assert (b"older" in flash(0), b"newer" in flash(0), b"older" in flash(1)) == (True, False, False)

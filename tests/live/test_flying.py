@@ -1,7 +1,6 @@
 """`frostline fly` over a live mesh that is large enough to seal."""
 
 import csv
-import json
 import random
 import subprocess
 import sys
@@ -10,7 +9,7 @@ from pathlib import Path
 
 from frostline.drone.archive import open_archive
 from frostline.testbed.live import LiveMesh
-from tests.support.commands import frostline
+from tests.support.commands import told_in_json
 from tests.support.live_mesh import kill, live_mesh
 from tests.support.stub_motes import rows
 
@@ -39,11 +38,7 @@ def test_temperatures_survive_a_landslide_and_come_out_of_tsp_equal(tmp_path: Pa
 
 
 def test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume(tmp_path: Path) -> None:
-    def fly(*flags: object) -> dict[str, object]:
-        return json.loads(frostline("fly", mesh.run, "--json", *flags).stdout)
-
-    basin = {"basin": {"motes": 100}, "radio": {"neighbours": 12, "loss": 0.1}, "readings_per_hour": 30}
-    with live_mesh(tmp_path, **basin) as mesh:
+    with live_mesh(tmp_path, motes=100, k=30, neighbours=12, loss=0.1) as mesh:
         before = mesh.wait(mesh.submit(0, b"before").id)
         assert before.state == "sealed"
         lost = mesh.inject("destroy", disc=(0, 0, 0.4)).motes
@@ -51,7 +46,7 @@ def test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume(tmp_path: Path) -> 
         mesh.wait_until(stuck.at + 1.5)
         assert mesh.reading(stuck.id).state == "pending"
         mesh.retire(lost[:3])
-        facts = fly("--roll-call", "--retire", lost[3])
+        facts = told_in_json("fly", mesh.run, "--roll-call", "--retire", lost[3])
         assert (facts["complete"], facts["roster"]) == (True, {"version": 1, "motes": 60, "called": True})
         hours_before = int(mesh.status().hour) + 1
         kill(mesh)
@@ -59,7 +54,7 @@ def test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume(tmp_path: Path) -> 
         assert mesh.wait(stuck.id).state == "sealed"
         with mesh.take_off() as airspace:
             airspace.serve(stuck.mote, b"nonsense")
-        facts = fly("--out", tmp_path / "other drone")
+        facts = told_in_json("fly", mesh.run, "--out", tmp_path / "other drone")
         assert facts["roster"]["version"] == 1
         # Motes that all boot at once cannot show that they were not all rolled back (docs/design.md).
         verdicts = [hour["verdict"] for hour in facts["hours"]]
@@ -77,6 +72,6 @@ def test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume(tmp_path: Path) -> 
 
 
 def assert_promises_kept(mesh: LiveMesh) -> None:
-    findings = json.loads(frostline("check", mesh.run, "--json", "--jobs", 1).stdout)
+    findings = told_in_json("check", mesh.run, "--jobs", 1)
     assert findings["kept"], findings
     assert [promise["verdict"] for promise in findings["promises"][:4]] == ["kept"] * 4

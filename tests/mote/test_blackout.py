@@ -4,9 +4,8 @@ from pathlib import Path
 
 from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S, WINDOW_S
-from tests.support.small_mesh import small_mesh
+from tests.support.small_mesh import play_mesh
 
-BASIN = {"basin": {"motes": 100}, "readings_per_hour": 30, "radio": {"neighbours": 12, "loss": 0.1}}
 BLACKOUT = {"at": 1.5, "kind": "crash", "fraction": 1, "until": 1.52}
 VERDICTS = {1.4: "complete", 3: "unconfirmed", 50.1: "complete"}  # by the hour of the flight
 
@@ -15,8 +14,9 @@ def test_a_quorum_always_decodes_and_is_sure_again_once_the_blackout_leaves_the_
     tmp_path: Path,
 ) -> None:
     flights = [{"at": at} for at in VERDICTS]
-    simulator = small_mesh(tmp_path, **BASIN, hours=50.1, fault=[BLACKOUT], flight=flights)
-    simulator.run()
+    simulator = play_mesh(
+        tmp_path, motes=100, k=30, neighbours=12, hours=50.1, fault=[BLACKOUT], flight=flights
+    )
     for number, (at, verdict) in enumerate(VERDICTS.items()):
         files = sorted((tmp_path / "flights" / str(number)).glob("*.bin"))[: simulator.survey.quorum]
         decoded = decode(simulator.survey, [path.read_bytes() for path in files])

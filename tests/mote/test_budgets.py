@@ -30,23 +30,20 @@ from tests.support.ram_tables import (
     assert_within_caps,
     tables,
 )
+from tests.support.small_mesh import FULL_SIZE
 
-FULL_SIZE = Survey("full", 3_000, 800, "", bytes(32)).config_of(0)
+LARGER = [(30_000, 800), (12_000, 3_200), (30_000, 8_000), (30_000, 1_199)]  # motes, and k
 KEEP_S = retention_s(FULL_SIZE.window_s)
 ROW = bytes(range(1, 100))
 
 
-@pytest.mark.parametrize("protocol", PROTOCOLS)
-def test_the_caps_add_up_to_64_kb_at_full_size(protocol: str) -> None:
-    shape = PROTOCOLS[protocol].shape(FULL_SIZE)
-    packed = {name: table.cap * table.entry_bits // 8 for name, table in tables(FULL_SIZE, shape).items()}
-    assert sum(packed.values()) + SMALL_TABLES_BYTES <= 64 * 1024, packed
-
-
-@pytest.mark.parametrize(("motes", "k"), [(30_000, 800), (12_000, 3_200), (30_000, 8_000), (30_000, 1_199)])
-def test_the_caps_add_up_to_64_kb_in_larger_surveys_too(motes: int, k: int) -> None:
+@pytest.mark.parametrize(
+    ("protocol", "motes", "k"),
+    [(protocol, 3_000, 800) for protocol in PROTOCOLS] + [(DEFAULT_PROTOCOL, *size) for size in LARGER],
+)
+def test_the_caps_add_up_to_64_kb(protocol: str, motes: int, k: int) -> None:
     config = Survey("large", motes, k, "", bytes(32)).config_of(0)
-    shape = PROTOCOLS[DEFAULT_PROTOCOL].shape(config)
+    shape = PROTOCOLS[protocol].shape(config)
     packed = {name: table.cap * table.entry_bits // 8 for name, table in tables(config, shape).items()}
     assert sum(packed.values()) + SMALL_TABLES_BYTES <= 64 * 1024, packed
     assert shape.retention(config).flash_bytes < CAPACITY_BYTES
@@ -85,8 +82,7 @@ def test_huge_numbers_from_neighbours_overfill_no_frame() -> None:
     host.wait(HOUR_S)
 
 
-def test_settled_readings_make_way_and_pending_ones_never() -> None:
-    host = MoteHost()
+def test_settled_readings_make_way_and_pending_ones_never(host: MoteHost) -> None:
     store, source = host.mote.store, host.mote.source
     host.offer()
     for _ in range(READINGS_MAX + 100):
@@ -98,9 +94,8 @@ def test_settled_readings_make_way_and_pending_ones_never() -> None:
 
 
 @pytest.mark.parametrize("slept", [False, True], ids=["awake", "asleep until a flight"])
-def test_rounds_long_gone_do_not_crowd_out_new_ones(slept: bool) -> None:
+def test_rounds_long_gone_do_not_crowd_out_new_ones(host: MoteHost, slept: bool) -> None:
     """A small survey's log holds weeks of rounds. That they are long gone takes the drone's word."""
-    host = MoteHost()
     for number in range(ROUNDS_MAX):
         assert host.mote.store.add_codeword(BatchName(number, 0, 0, 0), host.mote.clock.timestamp(), ROW)
     if slept:
@@ -147,8 +142,7 @@ def test_a_reboot_loop_keeps_the_frame_budget_in_any_sixty_minutes(up_s: float) 
     )
 
 
-def test_damage_that_takes_the_count_of_frames_does_not_break_the_budget() -> None:
-    host = MoteHost()
+def test_damage_that_takes_the_count_of_frames_does_not_break_the_budget(host: MoteHost) -> None:
     while len(host.sent) < 1_400:
         host.hear(1, RosterRequest(0))
         host.wait(1)

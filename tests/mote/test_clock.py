@@ -115,8 +115,7 @@ def test_no_neighbour_moves_the_wall_time(lie_s: float, rebooted: bool) -> None:
     assert host.clock_s - 20 < stamp_of_a_new_reading(host) <= host.clock_s
 
 
-def test_the_drones_setting_outlives_the_power() -> None:
-    host = MoteHost()
+def test_the_drones_setting_outlives_the_power(host: MoteHost) -> None:
     host.jump(YEAR_S)
     host.tell_time(HOUR_S)
     assert stamp_of_a_new_reading(host.reboot(down_s=40)) == HOUR_S + 40

@@ -52,8 +52,7 @@ def rot(flash: MemoryFlash) -> None:
     flash.sync()
 
 
-def test_a_boot_is_behind_until_a_round_shows_that_nothing_was_missed() -> None:
-    host = MoteHost()
+def test_a_boot_is_behind_until_a_round_shows_that_nothing_was_missed(host: MoteHost) -> None:
     go_through_round(host, 1)
     assert host.visit().current
     host = host.reboot()
@@ -96,8 +95,7 @@ def test_a_vote_with_no_proof_of_continuity_leaves_the_boot_suspect_for_good() -
         assert lost_s(later) >= HOUR_S
 
 
-def test_a_decision_does_not_undo_a_loss_that_came_after_the_vote() -> None:
-    host = MoteHost()
+def test_a_decision_does_not_undo_a_loss_that_came_after_the_vote(host: MoteHost) -> None:
     go_through_round(host, 1)
     host = host.reboot()
     vote_in(host, 2)
@@ -127,8 +125,7 @@ def test_a_round_of_an_old_roster_cannot_clear_a_rollback_from_a_newer(
     assert (lost_s(host) == 0) == was_the_newest
 
 
-def test_a_mote_joins_no_round_of_an_older_roster_and_none_twice() -> None:
-    host = MoteHost()
+def test_a_mote_joins_no_round_of_an_older_roster_and_none_twice(host: MoteHost) -> None:
     host.mote.freshness.adopt(WITHOUT_ANOTHER)
     joined = []
     for nonce, version in (1, 0), (2, 1), (3, 1), (2, 1):
@@ -147,16 +144,14 @@ def test_visits_do_not_prolong_a_doubt() -> None:
     assert host.visit().current
 
 
-def test_a_rotten_codeword_is_not_given_and_puts_the_mote_behind() -> None:
-    host = MoteHost()
+def test_a_rotten_codeword_is_not_given_and_puts_the_mote_behind(host: MoteHost) -> None:
     go_through_round(host, 1)
     rot(host.flash)
     file = host.visit()
     assert not file.body.unpack().codewords and not file.current
 
 
-def test_a_mote_that_cannot_write_down_its_doubt_still_answers() -> None:
-    host = MoteHost()
+def test_a_mote_that_cannot_write_down_its_doubt_still_answers(host: MoteHost) -> None:
     go_through_round(host, 1)
     go_through_round(host, 2)
     rot(host.flash)
@@ -165,8 +160,7 @@ def test_a_mote_that_cannot_write_down_its_doubt_still_answers() -> None:
 
 
 @pytest.mark.parametrize("rots_again", [False, True])
-def test_only_new_damage_puts_a_mote_behind_at_a_later_boot(rots_again: bool) -> None:
-    host = MoteHost()
+def test_only_new_damage_puts_a_mote_behind_at_a_later_boot(host: MoteHost, rots_again: bool) -> None:
     for nonce in 1, 2:
         go_through_round(host, nonce)
     rot(host.flash)
@@ -181,8 +175,7 @@ def test_only_new_damage_puts_a_mote_behind_at_a_later_boot(rots_again: bool) ->
     assert (lost_s(host) > HOUR_S) == rots_again
 
 
-def test_erasing_a_rotten_block_does_not_erase_the_doubt() -> None:
-    host = MoteHost()
+def test_erasing_a_rotten_block_does_not_erase_the_doubt(host: MoteHost) -> None:
     go_through_round(host, 1)
     rot(host.flash)
     while ROW[8:] in host.flash.snapshot()[0]:
@@ -192,8 +185,7 @@ def test_erasing_a_rotten_block_does_not_erase_the_doubt() -> None:
     assert not host.visit().current
 
 
-def test_only_a_mote_that_voted_in_both_rounds_in_one_life_is_a_witness() -> None:
-    host = MoteHost()
+def test_only_a_mote_that_voted_in_both_rounds_in_one_life_is_a_witness(host: MoteHost) -> None:
     assert go_through_round(host, 1)
     assert not go_through_round(host, 3)
     host = host.reboot()
@@ -218,8 +210,7 @@ def test_a_mote_that_has_moved_to_a_newer_roster_is_not_counted_under_the_old() 
     assert not freshness.is_counted(membership) and freshness.is_on_every_roster
 
 
-def test_a_mote_that_rejoins_has_missed_nothing_once_a_round_shows_it() -> None:
-    host = MoteHost()
+def test_a_mote_that_rejoins_has_missed_nothing_once_a_round_shows_it(host: MoteHost) -> None:
     host.mote.freshness.adopt(WRITTEN_OFF)
     go_through_round(host, 1)
     host.mote.freshness.adopt(REJOINED)
@@ -248,7 +239,6 @@ def test_a_mote_that_missed_a_round_while_off_the_roster_says_so(missed: int, ho
     assert 60 * missed <= missed_s(host) <= 60 * (missed + 1) + 2
 
 
-def test_a_mote_that_skipped_a_roster_may_have_been_off_it() -> None:
-    host = MoteHost()
+def test_a_mote_that_skipped_a_roster_may_have_been_off_it(host: MoteHost) -> None:
     host.mote.freshness.adopt(REJOINED)
     assert missed_s(host) == LAST_S

@@ -8,9 +8,8 @@ from frostline.formats.frames import Join, Reject, TreeBeacon
 from frostline.formats.survey import FRAMES_PER_HOUR, MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.support.mote_host import MoteHost
-from tests.support.small_mesh import breaches, small_mesh
+from tests.support.small_mesh import breaches, play_mesh
 
 
 class Stuck(random.Random):
@@ -29,8 +28,7 @@ def test_two_parents_never_know_a_mote_by_one_nonce() -> None:
     assert nonces[1] != nonces[2]
 
 
-def test_joins_that_nobody_answers_leave_most_of_the_budget_and_never_stop_for_long() -> None:
-    host = MoteHost()
+def test_joins_that_nobody_answers_leave_most_of_the_budget_and_never_stop_for_long(host: MoteHost) -> None:
     radio, join = host.mote.radio, Join(1, 0, 0, 8, 0, 90, 90)
     for _ in range(20):
         before = len(host.said(Join))
@@ -56,8 +54,6 @@ def test_a_mote_that_draws_a_siblings_nonce_seals_nothing_falsely(tmp_path: Path
     def unlucky(config: MoteConfig, flash: Flash, rng: random.Random, *rest: Any) -> Mote:
         return Mote(config, flash, FewNonces(rng.random()), *rest)
 
-    season = {"hours": 12, "radio": {"neighbours": 10, "loss": 0.4}, "flight": [{"at": 12}]}
-    simulator = small_mesh(tmp_path, DEFAULT_PROTOCOL, unlucky, **season)
-    simulator.run()
+    simulator = play_mesh(tmp_path, factory=unlucky, hours=12, neighbours=10, loss=0.4, flight=[{"at": 12}])
     assert sum(entry.sealed_at_s is not None for entry in simulator.ledger) > 300
     assert not breaches(tmp_path).keys() - {"7"}

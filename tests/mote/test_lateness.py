@@ -17,10 +17,9 @@ from frostline.audit.check import check_run
 from frostline.formats.survey import MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.sim.simulator import Simulator
 from tests.mote.test_seasons import BASIN, STORM
-from tests.support.small_mesh import breaches, small_mesh
+from tests.support.small_mesh import breaches, play_mesh
 
 SPREAD = 1.2  # of a wait's logarithm, as measured on real processes
 LONGEST_IN_MEDIANS = 40
@@ -36,23 +35,13 @@ LOOKS = [{"at": at, "fraction": 1} for at in (1.1, 2.3, 3.4, 5)]
 class Tardy:
     """A mote whose frames and alarm wait until it gets its turn. It then takes the frames first."""
 
-    def __init__(
-        self,
-        longest_s: float,
-        config: MoteConfig,
-        flash: Flash,
-        rng: random.Random,
-        clock_s: float,
-        protocol: str,
-    ) -> None:
-        self._mote = mote = Mote(config, flash, rng, clock_s, protocol)
-        self.outbox = mote.outbox
-        self.notices = mote.notices
-        self.events = mote.events
-        self.submit_reading = mote.submit_reading
-        self.handle_request = mote.handle_request
+    def __init__(self, longest_s: float, config: MoteConfig, flash: Flash, rng: random.Random, *rest: Any):
+        self._mote = Mote(config, flash, rng, *rest)
         self._longest_s, self._rng = longest_s, random.Random(rng.random())
         self._take_turn()
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._mote, name)
 
     @property
     def wake_at_s(self) -> float:
@@ -75,10 +64,8 @@ class Tardy:
         self._wait_s = self._longest_s * min(self._rng.lognormvariate(0, SPREAD) / LONGEST_IN_MEDIANS, 1)
 
 
-def play(out: Path, longest_s: float, **scenario: Any) -> Simulator:
-    simulator = small_mesh(out, DEFAULT_PROTOCOL, partial(Tardy, longest_s), **BASIN | scenario)
-    simulator.run()
-    return simulator
+def play(out: Path, longest_s: float, **changes: Any) -> Simulator:
+    return play_mesh(out, factory=partial(Tardy, longest_s), **BASIN | changes)
 
 
 def test_sealing_goes_on_under_churn_on_a_busy_machine(

@@ -93,8 +93,7 @@ def test_a_grey_link_is_taken_when_no_other_invites() -> None:
     assert {join.to for join in host.said(Join)} == {grey}
 
 
-def test_a_parent_corrects_a_child_that_overrates_the_link_and_then_takes_it() -> None:
-    host = MoteHost()
+def test_a_parent_corrects_a_child_that_overrates_the_link_and_then_takes_it(host: MoteHost) -> None:
     known(host.mote.radio.neighbours, 1, 0.25, 0.9)
     known(host.mote.radio.neighbours, 2, 1, 1)
     while not host.said(TreeBeacon):
@@ -109,8 +108,7 @@ def test_a_parent_corrects_a_child_that_overrates_the_link_and_then_takes_it() -
     assert host.said(Ack) == [Ack(Phase.JOIN, 0, (7,))]
 
 
-def test_a_corrected_child_turns_to_a_better_parent() -> None:
-    host = MoteHost()
+def test_a_corrected_child_turns_to_a_better_parent(host: MoteHost) -> None:
     for parent in 1, 2:
         known(host.mote.radio.neighbours, parent, 1, 1.1 - parent / 10)
         host.hear(parent, TreeBeacon(0, 1, 0, 8))

@@ -12,7 +12,7 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.scenario.csv_inputs import write_rows
 from tests.support.mote_host import blank
 from tests.support.roots import decide, root_of
-from tests.support.small_mesh import breaches, small_mesh
+from tests.support.small_mesh import breaches, play_mesh
 
 SIDE = 7  # of the smaller lobe, which alone cannot seal
 COLUMNS = 18  # with an empty one between the lobes
@@ -37,7 +37,7 @@ def test_lobes_meet_again_across_one_poor_link(tmp_path: Path, seed: int, parts_
     """Each of these breaches promise 7 unless a part that cannot seal repeats its beacons."""
     partition = {"at": parts_hour, "until": HEALS_HOUR, "kind": "partition", "motes": list(range(SIDE**2))}
     season = {"seed": seed, "hours": HEALS_HOUR + 4, "readings_per_hour": 90, "fault": [partition]}
-    small_mesh(tmp_path / "run", **season, **write_lobes(tmp_path)).run()
+    play_mesh(tmp_path / "run", **season, **write_lobes(tmp_path))
     assert not breaches(tmp_path / "run")
 
 

@@ -24,7 +24,7 @@ from frostline.mote.storage.log import FlashLog
 from frostline.mote.time.clock import NEVER
 from frostline.testbed.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot
 from tests.support.mote_host import PAYLOAD, MoteHost, pull
-from tests.support.small_mesh import MOTES, breaches, small_mesh, with_dead_flash
+from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh, with_dead_flash
 
 WATCHED = 5
 CUTS_PER_OPERATION = 3
@@ -204,8 +204,7 @@ def test_motes_that_lose_power_in_a_write_seal_again(tmp_path: Path, protocol: s
 def test_motes_whose_flash_has_failed_refuse_and_are_not_counted(
     tmp_path: Path, protocol: str, operation: str
 ) -> None:
-    simulator = small_mesh(tmp_path, protocol, with_dead_flash(range(MOTES // 2), operation), hours=3)
-    simulator.run()
+    simulator = play_mesh(tmp_path, protocol, with_dead_flash(range(MOTES // 2), operation), hours=3)
     for entry in simulator.ledger:
         assert entry.outcome == ("refused" if entry.offer.mote < MOTES // 2 else "accepted")
         assert entry.sealed_at_s is None

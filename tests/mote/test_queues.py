@@ -1,50 +1,29 @@
 """Frames that wait their turn, as on a busy host or a shared channel, are late but not lost."""
 
 import math
-import random
 from collections import Counter, deque
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from frostline.formats.frames import Coded, kind_of
-from frostline.formats.survey import MoteConfig
 from frostline.mote.mote import Mote
-from frostline.mote.ports import Flash
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.states import RoundState
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from tests.support.small_mesh import play_mesh
 
-SEASON = {
-    "name": "queue",
-    "seed": 1,
-    "hours": 1.7,
-    "readings_per_hour": 400,
-    "basin": {"motes": 600},
-    "radio": {"neighbours": 10, "loss": 0.1},
-}
+SEASON = {"name": "queue", "hours": 1.7, "motes": 600, "k": 400, "neighbours": 10}
 
 
 class Queued:
     """A mote that hears late, but only while batches spread, so that the timeout scale cannot foresee it."""
 
-    def __init__(
-        self,
-        delay_s: float,
-        config: MoteConfig,
-        flash: Flash,
-        rng: random.Random,
-        clock_s: float,
-        protocol: str,
-    ) -> None:
-        self._mote = mote = Mote(config, flash, rng, clock_s, protocol)
-        self.outbox = mote.outbox
-        self.notices = mote.notices
-        self.events = mote.events
-        self.submit_reading = mote.submit_reading
-        self.handle_request = mote.handle_request
+    def __init__(self, delay_s: float, *arguments: Any) -> None:
+        self._mote = Mote(*arguments)
         self._delay_s = delay_s
         self._queue: deque[tuple[float, int, bytes]] = deque()
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._mote, name)
 
     @property
     def wake_at_s(self) -> float:
@@ -68,8 +47,7 @@ def busiest_codewords(out: Path, delay_s: float) -> int:
     def tap(_at_s: float, sender: int, frame: bytes, _heard: list[int]) -> None:
         sent[sender] += kind_of(frame) is Coded
 
-    simulator = Simulator(resolve_scenario(SEASON), out, DEFAULT_PROTOCOL, partial(Queued, delay_s), tap)
-    simulator.run()
+    simulator = play_mesh(out, factory=partial(Queued, delay_s), tap=tap, **SEASON)
     assert sum(entry.sealed_at_s is not None for entry in simulator.ledger) > 400
     return max(sent.values())
 

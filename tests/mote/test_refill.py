@@ -1,35 +1,20 @@
 """What catching up may cost."""
 
-from collections import Counter
 from pathlib import Path
 
-from frostline.formats.frames import SummaryRequest, kind_of
+from frostline.formats.frames import SummaryRequest
 from frostline.formats.survey import HOUR_S
-from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
-from tests.support.small_mesh import small_mesh
+from tests.support.small_mesh import KindsSent, small_mesh
 
 MOTES = 400
-SEASON = {
-    "name": "rootless",
-    "seed": 1,
-    "hours": 4,
-    "readings_per_hour": 250,
-    "basin": {"motes": MOTES},
-    "radio": {"neighbours": 10, "loss": 0.1},
-}
+SEASON = {"name": "rootless", "hours": 4, "motes": MOTES, "k": 250, "neighbours": 10}
 MOST_ASKS_A_PASS = 5  # two donors passed over, a page, the empty page after it, and one request lost
 
 
 def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilling(tmp_path: Path) -> None:
-    sent: Counter[type] = Counter()
-    simulator = Simulator(
-        resolve_scenario(SEASON),
-        tmp_path,
-        DEFAULT_PROTOCOL,
-        tap=lambda _at, _sender, frame, _heard: sent.update([kind_of(frame)]),
-    )
+    sent = KindsSent()
+    simulator = small_mesh(tmp_path, tap=sent.count, **SEASON)
     simulator.run_until(1)
     while (root := spreading_root(simulator)) is None:
         assert simulator.hour < 2
@@ -44,7 +29,7 @@ def test_a_mote_that_was_cut_off_through_its_first_passes_refills_once_it_is_not
         {"at": 1.5, "kind": "wipe", "motes": [0], "until": 1.6},
         {"at": 1.5, "kind": "partition", "motes": [0], "until": 3.5},
     ]
-    simulator = small_mesh(tmp_path, DEFAULT_PROTOCOL, hours=6.5, fault=faults)
+    simulator = small_mesh(tmp_path, hours=6.5, fault=faults)
     simulator.run_until(1.4)
     sealed = {name for name, index in simulator.mesh.cores[0].store.rounds.items() if index.sealed}
     simulator.run()

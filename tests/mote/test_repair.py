@@ -1,24 +1,16 @@
 """A repair's states, on one mote whose peers are played by hand."""
 
-from pathlib import Path
-
 import pytest
 
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import CopyRequest, Hello, RoundName, Summary, SummaryEntry, SummaryRequest
 from frostline.mote.events import RepairEnded
-from frostline.mote.repair.states import TRANSITIONS
-from frostline.mote.state_machine import mermaid
 from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY, FailingFlash, fail
 
 PEERS = 1, 2, 3
 ENTRY = SummaryEntry(1, 0, 0, 0, sealed=1, held=1)
-
-
-def test_the_diagram_is_that_of_the_table() -> None:
-    assert mermaid(TRANSITIONS) in (Path(__file__).parents[2] / "docs/repair.md").read_text()
 
 
 def repairing() -> MoteHost:

@@ -11,16 +11,16 @@ from frostline.formats.frames import Ack, Join, Phase, Reject, RosterRequest, Su
 from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote import events
 from frostline.mote.events import DropReason, LeaveReason, Obstacle
+from frostline.mote.repair import states as repair
 from frostline.mote.round.states import TRANSITIONS, RoundState
 from frostline.mote.state_machine import IllegalTransition, mermaid
 from tests.support.mote_host import MoteHost
-from tests.support.small_mesh import small_mesh, with_dead_flash
-
-Patch = pytest.MonkeyPatch
+from tests.support.small_mesh import play_mesh, with_dead_flash
 
 
-def test_the_diagram_in_the_docs_is_drawn_from_the_table() -> None:
-    assert mermaid(TRANSITIONS) in (Path(__file__).parents[2] / "docs/design.md").read_text()
+@pytest.mark.parametrize(("table", "page"), [(TRANSITIONS, "design.md"), (repair.TRANSITIONS, "repair.md")])
+def test_the_diagram_in_the_docs_is_drawn_from_the_table(table: Any, page: str) -> None:
+    assert mermaid(table) in (Path(__file__).parents[2] / "docs" / page).read_text()
 
 
 def child_of_mote_1() -> MoteHost:
@@ -72,16 +72,15 @@ def test_a_mote_says_once_that_its_budget_binds() -> None:
     [
         ({}, Obstacle.NONE),
         ({"fault": [{"at": 0, "kind": "destroy", "motes": list(range(30))}]}, Obstacle.TOO_FEW_MOTES),
-        ({"basin": {"motes": 120}, "factory": with_dead_flash(range(60))}, Obstacle.TOO_FEW_VOTES),
+        ({"motes": 120, "factory": with_dead_flash(range(60))}, Obstacle.TOO_FEW_VOTES),
     ],
 )
 def test_the_root_says_why_a_round_sealed_nothing(
-    tmp_path: Path, monkeypatch: Patch, scenario: dict[str, Any], obstacle: Obstacle
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, scenario: dict[str, Any], obstacle: Obstacle
 ) -> None:
     reported: list[events.MoteEvent] = []
     monkeypatch.setattr(events.Telemetry, "report", lambda _, event: reported.append(event))
-    simulator = small_mesh(tmp_path, hours=1, **scenario)
-    simulator.run()
+    simulator = play_mesh(tmp_path, hours=1, **scenario)
     decided = [event for event in reported if isinstance(event, events.RoundDecided) and event.batches]
     assert {event.obstacle for event in decided} == {obstacle}
     sealed = sum(event.sealed for event in reported if isinstance(event, events.RoundEnded))

@@ -15,10 +15,9 @@ from tests.drone.flights import fly, real
 from tests.support.mote_host import blank, pull
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.roots import decide, root_of
-from tests.support.small_mesh import breaches, small_mesh
+from tests.support.small_mesh import CORNER, breaches, play_mesh, small_mesh
 
-STRIPED = {"basin": {"motes": 300}, "readings_per_hour": 135, "radio": {"neighbours": 8, "loss": 0.1}}
-CORNER = {"x": 0, "y": 0, "fraction": 0.25}
+STRIPED = {"motes": 300, "k": 135}
 STORM = [
     {"at": 0.45, "kind": "crash", "fraction": 0.03, "until": 0.47},
     {"at": 1.0, "kind": "rollback", "fraction": 0.03, "to": 0.3, "until": 1.1},
@@ -45,8 +44,7 @@ def batches_on(simulator: Simulator, mote: int) -> set:
 def test_stripes_keep_every_promise_through_a_storm_and_a_landslide(tmp_path: Path) -> None:
     slide = [{"at": 2, "kind": "destroy", "disc": CORNER}, {"at": 2, "kind": "destroy", "fraction": 0.15}]
     flights = [{"at": 2.001, "fraction": 1}, {"at": 3}, {"at": 4.5}]
-    simulator = small_mesh(tmp_path, **STRIPED, hours=4.5, fault=STORM + slide, flight=flights)
-    simulator.run()
+    simulator = play_mesh(tmp_path, **STRIPED, hours=4.5, fault=STORM + slide, flight=flights)
     survey = simulator.survey
     assert sealed_hours(simulator) >= {0, 1, 3} and 2 not in sealed_hours(simulator)
     for mote, core in simulator.mesh.cores.items():
@@ -57,8 +55,7 @@ def test_stripes_keep_every_promise_through_a_storm_and_a_landslide(tmp_path: Pa
 
 
 def test_a_quorum_picked_by_stripe_is_never_called_complete(tmp_path: Path) -> None:
-    simulator = small_mesh(tmp_path, **STRIPED, hours=1.2, flight=[{"at": 1.2}])
-    simulator.run()
+    simulator = play_mesh(tmp_path, **STRIPED, hours=1.2, flight=[{"at": 1.2}])
     survey = simulator.survey
     files = {int(path.stem): path.read_bytes() for path in (tmp_path / "flights" / "0").glob("*.bin")}
     picked = [file for mote, file in files.items() if survey.stripe_of(mote)]
@@ -87,15 +84,13 @@ def test_the_checker_catches_a_stripe_that_seals_against_the_whole_quorum(
     monkeypatch.setattr(
         Survey, "config_of", lambda survey, mote: replace(config(survey, mote), quorum=survey.quorum)
     )
-    small_mesh(tmp_path, **STRIPED, hours=0.7, flight=[{"at": 0.7}]).run()
+    play_mesh(tmp_path, **STRIPED, hours=0.7, flight=[{"at": 0.7}])
     assert any("adversary" in breach for breach in breaches(tmp_path)["2"])
 
 
 def test_the_larger_field_keeps_every_promise_through_a_storm(tmp_path: Path) -> None:
-    sparse = STRIPED | {"basin": {"motes": 600}, "readings_per_hour": 20}
     storm = [fault | {"fraction": 0.01} for fault in STORM]
-    simulator = small_mesh(tmp_path, **sparse, hours=4.5, fault=storm, flight=[{"at": 4.5}])
-    simulator.run()
+    simulator = play_mesh(tmp_path, motes=600, k=20, hours=4.5, fault=storm, flight=[{"at": 4.5}])
     assert simulator.mesh.cores[0].shape.degree == 2
     findings = check_run(tmp_path)
     assert {finding.verdict for finding in findings.values()} == {"kept"}

@@ -9,10 +9,9 @@ from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import PROTOCOLS
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
-from tests.support.small_mesh import breaches, small_mesh
+from tests.support.small_mesh import CORNER, breaches, contents, play_mesh, small_mesh
 
-BASIN = {"basin": {"motes": 200}, "readings_per_hour": 60, "radio": {"neighbours": 10, "loss": 0.1}}
-CORNER = {"x": 0, "y": 0, "fraction": 0.25}
+BASIN = {"motes": 200, "k": 60, "neighbours": 10}
 STORM = [
     {"at": 0.45, "kind": "crash", "fraction": 0.1, "until": 0.47},
     {"at": 0.9, "kind": "rollback", "fraction": 0.1, "to": 0.3, "until": 1.0},
@@ -46,17 +45,13 @@ def test_a_landslide_takes_nothing_sealed_and_a_roll_call_lets_sealing_resume(tm
 def test_neither_side_of_a_partition_seals_until_it_heals(tmp_path: Path, protocol: str):
     split = {"at": 1, "kind": "partition", "disc": CORNER | {"fraction": 0.4}, "until": 4}
     flights = [{"at": 3.9, "fraction": 1}, {"at": 7}]
-    simulator = small_mesh(tmp_path, protocol, **BASIN, hours=7, fault=[split], flight=flights)
-    simulator.run()
+    simulator = play_mesh(tmp_path, protocol, **BASIN, hours=7, fault=[split], flight=flights)
     waited = [entry for entry in simulator.ledger if HOUR_S < entry.offer.at_s < 4 * HOUR_S]
     assert all(entry.sealed_at_s and entry.sealed_at_s > 4 * HOUR_S for entry in waited)
     assert not breaches(tmp_path)
 
 
 def test_the_same_seed_gives_the_same_bytes(tmp_path: Path, protocol: str):
-    def play(name: str, seed: int) -> dict[Path, bytes]:
-        out = tmp_path / name
-        small_mesh(out, protocol, seed=seed, fault=STORM, flight=[{"at": 2}]).run()
-        return {path.relative_to(out): path.read_bytes() for path in out.rglob("*") if path.is_file()}
-
-    assert play("first", 1) == play("again", 1) != play("other", 2)
+    for name, seed in ("first", 1), ("again", 1), ("other", 2):
+        play_mesh(tmp_path / name, protocol, seed=seed, fault=STORM, flight=[{"at": 2}])
+    assert contents(tmp_path / "first") == contents(tmp_path / "again") != contents(tmp_path / "other")

@@ -15,7 +15,6 @@ from frostline.formats.records import ReadingRecord, ReadingState
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.formats.visit import (
-    REQUESTS,
     DumpRequest,
     Exchange,
     FreshnessRequest,
@@ -28,15 +27,12 @@ from frostline.mote.storage.index import READINGS_MAX
 from frostline.mote.storage.retention import ROUNDS_MAX
 from frostline.mote.time.clock import GAP_S
 from frostline.testbed.drone_link import DroneLink
+from tests.drone.flights import kind_of_request
 from tests.support.mote_host import PAYLOAD, MoteHost, call_on
 from tests.support.small_mesh import SURVEY, FailingFlash
 
 ROW = bytes(range(1, 100))
 Ask = Callable[[bytes], list[bytes]]
-
-
-def kind_of(frame: bytes) -> type:
-    return type(REQUESTS.unpack(frame[1 + frame[0] : -8]))
 
 
 def stocked(rounds: int, numbers: range = range(1), row: bytes = ROW) -> MoteHost:
@@ -68,8 +64,7 @@ def test_a_lost_frame_costs_only_itself_again() -> None:
     assert received[0] == received[1] and len(received[0][0]) > 24 * FRAME_BYTES
 
 
-def test_every_byte_of_a_request_and_of_a_reply_is_guarded() -> None:
-    host = MoteHost()
+def test_every_byte_of_a_request_and_of_a_reply_is_guarded(host: MoteHost) -> None:
     exchange = Exchange(host.config.own_key, b"", OpenRequest(bytes(8)))
     frame = exchange.request_frame(had=2)
     (reply,) = host.ask(frame)
@@ -91,7 +86,7 @@ def test_full_tables_overflow_no_burst() -> None:
     answer = call_on(traced(host.ask, trace), host.config, host.clock_s).body.unpack()
     assert [own.raw for own in answer.readings] == raws
     assert len({held.name for held in answer.codewords}) == len(answer.codewords) == 2 * ROUNDS_MAX
-    assert [*map(kind_of, trace)].count(IndexRequest) == 2
+    assert [*map(kind_of_request, trace)].count(IndexRequest) == 2
 
 
 def test_a_reply_is_read_from_flash_as_its_frames_leave() -> None:
@@ -115,7 +110,7 @@ def test_a_mote_that_reboots_or_finds_damage_in_mid_visit_is_not_current(mishap:
 
     def ask(frame: bytes) -> list[bytes]:
         host = hosts[-1]
-        if kind_of(frame) is before and not struck:
+        if kind_of_request(frame) is before and not struck:
             struck.append(frame)
             if mishap == "reboot":
                 hosts.append(host.reboot())
@@ -163,7 +158,7 @@ def test_a_time_that_was_held_back_cannot_turn_the_clock_back_or_date_anything_e
     clock, timestamps = host.mote.clock, []
 
     def ask(frame: bytes) -> list[bytes]:
-        if kind_of(frame) is TimeSync:
+        if kind_of_request(frame) is TimeSync:
             (host.jump if is_asleep else host.wait)(10 * HOUR_S)
             host.call("handle_timer")
             timestamps.append(clock.timestamp())

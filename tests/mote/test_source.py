@@ -21,15 +21,13 @@ def held(host: MoteHost) -> dict[str, bool]:
 
 
 @pytest.mark.parametrize("size", [0, 63, 65])
-def test_a_reading_of_the_wrong_size_is_refused_aloud(size: int) -> None:
-    host = MoteHost()
+def test_a_reading_of_the_wrong_size_is_refused_aloud(host: MoteHost, size: int) -> None:
     with pytest.raises(Refused, match=f"64 bytes, not {size}"):
         host.offer(bytes(size))
     assert not held(host)
 
 
-def test_an_accepted_reading_outlives_the_power() -> None:
-    host = MoteHost()
+def test_an_accepted_reading_outlives_the_power(host: MoteHost) -> None:
     reading = host.offer()
     assert held(host.reboot()) == {reading: False}
 
@@ -43,8 +41,7 @@ def test_a_full_mote_refuses_and_gives_up_nothing() -> None:
     assert sorted(held(host.reboot())) == sorted(accepted)
 
 
-def test_a_rollback_does_not_bring_an_id_back() -> None:
-    host = MoteHost()
+def test_a_rollback_does_not_bring_an_id_back(host: MoteHost) -> None:
     before = host.flash.snapshot()
     assert host.offer() != MoteHost(MemoryFlash(before), clock_s=1).offer()
 
@@ -56,8 +53,7 @@ def test_a_reboot_loop_on_a_stuck_clock_never_brings_an_id_back() -> None:
     assert len(ids) == 300
 
 
-def test_a_lone_reading_is_pending_for_48_hours_and_then_reported() -> None:
-    host = MoteHost()
+def test_a_lone_reading_is_pending_for_48_hours_and_then_reported(host: MoteHost) -> None:
     reading = host.offer()
     host.wait(WINDOW_S)
     assert held(host) == {reading: False} and not host.notices
@@ -67,8 +63,7 @@ def test_a_lone_reading_is_pending_for_48_hours_and_then_reported() -> None:
     assert not held(host)
 
 
-def test_a_jump_too_small_to_notice_expires_nothing_early() -> None:
-    host = MoteHost()
+def test_a_jump_too_small_to_notice_expires_nothing_early(host: MoteHost) -> None:
     host.offer()
     host.jump(230)
     host.wait(WINDOW_S)
@@ -99,8 +94,7 @@ def test_a_seal_that_the_flash_did_not_take_leaves_the_reading_pending() -> None
     assert held(host) == {reading: True} and host.notices == [ReadingEvent(reading, "sealed")]
 
 
-def test_a_mote_boots_on_a_failing_flash_with_an_expiry_due() -> None:
-    host = MoteHost()
+def test_a_mote_boots_on_a_failing_flash_with_an_expiry_due(host: MoteHost) -> None:
     reading = host.offer()
     host.wait(WINDOW_S)
     host.mote.store.save_state()

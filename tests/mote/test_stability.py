@@ -16,7 +16,7 @@ from frostline.formats.frames import (
     SubtreeReport,
     TreeBeacon,
 )
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import HOUR_S
 from frostline.mote.disseminate.base import Branch, Peers
 from frostline.mote.disseminate.guided import Guided, _layout
 from frostline.mote.events import DeferReason
@@ -25,9 +25,7 @@ from frostline.mote.round.root import Root
 from frostline.mote.time.timers import Timers
 from tests.support.mote_host import MoteHost, blank
 from tests.support.roots import decide, root_of
-from tests.support.small_mesh import breaches, small_mesh
-
-FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)
+from tests.support.small_mesh import FULL_SIZE, breaches, play_mesh
 
 
 def root_without(missing: int, last: Decision, **sums: int) -> Root:
@@ -70,8 +68,7 @@ def test_a_second_starved_round_in_a_row_says_that_calling_is_useless(
     assert decide(root, 3_000, witnesses=3_000).starved == starved
 
 
-def test_a_mote_starts_no_round_beyond_its_rate_limit() -> None:
-    host = MoteHost()
+def test_a_mote_starts_no_round_beyond_its_rate_limit(host: MoteHost) -> None:
     host.wait(24 * 60)
     for _ in range(9):
         host.mote.election._rate_limit.draw()
@@ -84,9 +81,7 @@ def test_a_mote_starts_no_round_beyond_its_rate_limit() -> None:
 
 @pytest.mark.parametrize("protocol", [DEFAULT_PROTOCOL, "beacons"])
 def test_harsh_ground_takes_about_one_round_an_hour(tmp_path: Path, protocol: str) -> None:
-    ground = {"basin": {"motes": 600}, "radio": {"shadowing": "harsh"}, "readings_per_hour": 160}
-    simulator = small_mesh(tmp_path, protocol, **ground, hours=4)
-    simulator.run()
+    simulator = play_mesh(tmp_path, protocol, motes=600, k=160, radio={"shadowing": "harsh"}, hours=4)
     rounds = Counter(len(core.store.rounds) for core in simulator.mesh.cores.values())
     assert rounds.most_common(1)[0][0] <= 5
     assert all(entry.sealed_at_s for entry in simulator.ledger if entry.offer.at_s < 2.5 * HOUR_S)
@@ -100,8 +95,7 @@ def test_harsh_ground_takes_about_one_round_an_hour(tmp_path: Path, protocol: st
 def test_sealing_goes_on_while_links_fade(tmp_path: Path, radio: dict, chance: float, minutes: float) -> None:
     """Every round loses several links of its tree. On rough ground some have no short way round."""
     fade = {"at": 0.3, "until": 6, "kind": "fade", "chance": chance, "minutes": minutes}
-    ground = {"basin": {"motes": 300}, "radio": radio, "readings_per_hour": 80}
-    small_mesh(tmp_path, DEFAULT_PROTOCOL, **ground, hours=6, fault=[fade], flight=[{"at": 5.9}]).run()
+    play_mesh(tmp_path, motes=300, k=80, radio=radio, hours=6, fault=[fade], flight=[{"at": 5.9}])
     assert not breaches(tmp_path)
 
 

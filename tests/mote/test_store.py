@@ -9,7 +9,7 @@ from frostline.formats.batch import BatchName
 from frostline.formats.frames import BATCHES_MAX, RoundName
 from frostline.formats.records import CodewordRecord
 from frostline.formats.roster import Roster
-from frostline.formats.survey import FLASH_BYTES, Survey
+from frostline.formats.survey import FLASH_BYTES
 from frostline.mote.events import Telemetry
 from frostline.mote.storage.index import codeword_footprint
 from frostline.mote.storage.retention import ROUNDS_MAX
@@ -17,7 +17,7 @@ from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import NEVER
 from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
-from tests.support.small_mesh import MOTES, SURVEY
+from tests.support.small_mesh import FULL_SIZE, MOTES, SURVEY
 
 ROW_BYTES = 140
 LAP = FLASH_BYTES // codeword_footprint(ROW_BYTES)
@@ -32,8 +32,7 @@ def store_round(store: Store, tick: int, sealed: int | None) -> set[bytes]:
     return set(rows)
 
 
-def test_a_crowded_flash_gives_up_only_what_did_not_seal() -> None:
-    host = MoteHost()
+def test_a_crowded_flash_gives_up_only_what_did_not_seal(host: MoteHost) -> None:
     store, pinned, tick = host.mote.store, set(), 1
     host.offer()
     rosters = Rosters(Roster.of(1, range(MOTES - 1), MOTES))
@@ -50,8 +49,7 @@ def test_a_crowded_flash_gives_up_only_what_did_not_seal() -> None:
     assert answer.readings and answer.roster_version == 1
 
 
-def test_a_decision_for_a_round_that_is_evicted_as_it_is_written_is_harmless() -> None:
-    host = MoteHost()
+def test_a_decision_for_a_round_that_is_evicted_as_it_is_written_is_harmless(host: MoteHost) -> None:
     host.tell_time(2 * SURVEY.window_s)
     store = host.mote.store
     for tick in range(2 * LAP):
@@ -62,7 +60,7 @@ def test_a_decision_for_a_round_that_is_evicted_as_it_is_written_is_harmless() -
 
 @pytest.mark.parametrize("hours_a_round", [1, 30], ids=["a sound clock", "a clock thirty times fast"])
 def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(hours_a_round: int) -> None:
-    host = MoteHost(config=Survey("full", 3_000, 800, "", bytes(32)).config_of(0))
+    host = MoteHost(config=FULL_SIZE)
     store, created = host.mote.store, []
     for tick in range(200):
         for _ in range(30 * hours_a_round):
@@ -83,7 +81,7 @@ def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(h
 
 def test_a_fast_clock_and_light_rounds_evict_nothing_until_the_drone_has_dated_it() -> None:
     """By the mote's clock each round takes an hour, and by the drone's six minutes."""
-    host = MoteHost(config=Survey("full", 3_000, 800, "", bytes(32)).config_of(0))
+    host = MoteHost(config=FULL_SIZE)
     store = host.mote.store
 
     def takes(tick: int) -> bool:

@@ -15,7 +15,7 @@ from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.storage.roster import parts_of
 from tests.fuzz.hostile import recording
 from tests.support.mote_host import MoteHost, blank
-from tests.support.small_mesh import MOTES, SURVEY, breaches, small_mesh
+from tests.support.small_mesh import MOTES, SURVEY, breaches, play_mesh
 
 WITHOUT_MOTE_0 = Roster.of(1, range(1, MOTES), MOTES)
 
@@ -49,7 +49,7 @@ def test_all_that_was_ever_heard_played_again_seals_nothing(protocol: str) -> No
 @pytest.mark.parametrize("delay", [0.001, 0.05, 1])
 def test_echoes_of_every_frame_break_no_promise(tmp_path: Path, protocol: str, delay: float) -> None:
     echo = {"at": 0, "kind": "echo", "until": 4, "chance": 1, "delay": delay}
-    small_mesh(tmp_path, protocol, hours=4, fault=[echo], flight=[{"at": 1.5}, {"at": 4}]).run()
+    play_mesh(tmp_path, protocol, hours=4, fault=[echo], flight=[{"at": 1.5}, {"at": 4}])
     assert not breaches(tmp_path)
 
 
@@ -61,14 +61,12 @@ def test_replays_do_not_make_a_good_link_look_bad() -> None:
     assert neighbours[1].prr_in > 0.9
 
 
-def test_a_roster_of_nobody_is_not_adopted() -> None:
-    host = MoteHost()
+def test_a_roster_of_nobody_is_not_adopted(host: MoteHost) -> None:
     host.hear(1, RosterPart(1, 0, bytes(MOTES // 8)))
     assert host.pull().roster_version == 0
 
 
-def test_a_request_under_another_key_gets_no_answer() -> None:
-    host = MoteHost()
+def test_a_request_under_another_key_gets_no_answer(host: MoteHost) -> None:
     host.pull()
     for key in SURVEY.key_of(1), SURVEY.mesh_key, replace(SURVEY, master_key=b"other").key_of(0):
         for request in OpenRequest(bytes(8)), TimeSync(9_000, 9_000, 0, b""), *parts_of(WITHOUT_MOTE_0):
@@ -77,8 +75,7 @@ def test_a_request_under_another_key_gets_no_answer() -> None:
     assert host.pull().roster_version == 0
 
 
-def test_an_older_roster_is_not_adopted() -> None:
-    host = MoteHost()
+def test_an_older_roster_is_not_adopted(host: MoteHost) -> None:
     host.visit(0, Rosters(WITHOUT_MOTE_0))
     host.visit(0, Rosters(Roster.everyone(MOTES)))
     assert host.pull().roster_version == 1

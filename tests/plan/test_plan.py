@@ -24,6 +24,7 @@ from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.scenario.resolved import Basin
 from tests.report.browser import PHONE_PX, opened
 from tests.support.commands import frostline
+from tests.support.stub_motes import scenario
 
 RANGE_M, QUORUM = 45, 46
 LOBE = [(30.0 * column, 30.0 * row) for column in range(7) for row in range(12)]
@@ -128,10 +129,9 @@ def test_budgets_that_fail_say_what_to_do(tmp_path: Path) -> None:
 
 def test_the_flash_needed_is_not_lowered_by_hours_that_have_expired(tmp_path: Path) -> None:
     """A short run is rewritten as 200 hours whose flash was full by the end of the first window."""
-    table = {"name": "long", "seed": 1, "hours": 2, "readings_per_hour": 30}
-    scenario = resolve_scenario(table | {"basin": {"motes": 60}, "radio": {"neighbours": 12, "loss": 0.1}})
-    site, run = Site.of(scenario.basin, None), tmp_path / "run"
-    play(scenario, site, 2, run, lambda _: None)
+    season = resolve_scenario(scenario(name="long", hours=2, motes=60, k=30, neighbours=12, loss=0.1))
+    site, run = Site.of(season.basin, None), tmp_path / "run"
+    play(season, site, 2, run, lambda _: None)
     (run / "run.json").write_text(json.dumps({"hours": 200, "lag_s": 0}))
     ledger = [f"{n / 30},0,00,accepted,{n},{n / 30 + 0.01}," for n in range(200 * 30)]
     (run / "ledger.csv").write_text(
@@ -146,13 +146,12 @@ def test_the_flash_needed_is_not_lowered_by_hours_that_have_expired(tmp_path: Pa
 
 def test_hours_past_the_end_of_a_scenarios_readings_are_refused(tmp_path: Path) -> None:
     proposal = read_proposal(OUTLINE, Options(motes=50, readings_per_hour=9))
-    scenario = replace(
-        proposal.scenario, traffic={hour: proposal.scenario.offers_in(hour) for hour in range(2)}
-    )
+    traffic = {hour: proposal.scenario.offers_in(hour) for hour in range(2)}
+    proposal = replace(proposal, scenario=replace(proposal.scenario, traffic=traffic))
     with pytest.raises(UserError, match="readings last 2 hours, and --hours is 3"):
-        SurveyPlan(replace(proposal, scenario=scenario), tmp_path / "plan", extra=0, hours=3)
+        SurveyPlan(proposal, tmp_path / "plan", extra=0, hours=3)
     assert not (tmp_path / "plan").exists()
-    assert SurveyPlan(replace(proposal, scenario=scenario), tmp_path / "plan", extra=0, hours=2).runs
+    assert SurveyPlan(proposal, tmp_path / "plan", extra=0, hours=2).runs
 
 
 def test_of_measured_links_only_those_good_both_ways_count(tmp_path: Path) -> None:
@@ -174,8 +173,8 @@ def test_of_measured_links_only_those_good_both_ways_count(tmp_path: Path) -> No
 )
 def test_an_outline_gets_the_layout_of_its_scenario(options: Options, radio: dict) -> None:
     proposal = read_proposal(OUTLINE, options._replace(motes=200, readings_per_hour=50, seed=4))
-    table = {"name": "same", "seed": 4, "hours": 1, "readings_per_hour": 50}
-    table |= {"basin": {"motes": 200, "outline": str(OUTLINE)}, "radio": radio}
+    basin = {"motes": 200, "outline": str(OUTLINE)}
+    table = scenario(name="same", seed=4, hours=1, k=50, basin=basin, radio=radio)
     assert proposal.site.basin == resolve_scenario(table).basin
     assert proposal.origin == Origin.of_box(20, 70, 70.03193)
 

@@ -1,7 +1,5 @@
 """The log of events, the views that are made of it, and what the motes say of themselves."""
 
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
@@ -12,8 +10,8 @@ from frostline.record.events import Drained, HourClosed, RunEvent
 from frostline.record.log import EVENTS, EventLog, read_events
 from frostline.record.mote_events import read_mote_events
 from frostline.record.run_folder import RunFolder
-from frostline.testbed.scenario.schema import write_scenario
-from tests.support.stub_motes import scenario, simulator
+from tests.support.commands import program
+from tests.support.stub_motes import play_toys, write_toy
 
 
 @pytest.mark.parametrize("tail", [b'["Drained",2.0', b'["Dra\0\0\0\0ned",2.0,1]\n["Drained",2.5,1]\n'])
@@ -32,7 +30,7 @@ def test_what_a_power_cut_leaves_at_the_end_is_ignored_and_then_cut_off(tmp_path
 
 def test_every_view_comes_back_from_the_log_alone_and_has_each_hour_once(tmp_path: Path) -> None:
     fade = {"kind": "fade", "at": 1, "until": 2, "chance": 0.3, "minutes": 5}
-    simulator(tmp_path, fault=[fade, {"kind": "corrupt", "at": 2, "bits": 3}], flight=[{"at": 1}]).run()
+    play_toys(tmp_path, fault=[fade, {"kind": "corrupt", "at": 2, "bits": 3}], flight=[{"at": 1}])
     run = tmp_path / "run"
     paths = [run / f"{name}.csv" for name in ("ledger", "faults", "radio", "kinds", "flights")]
     views = [path.read_text() for path in paths]
@@ -46,11 +44,7 @@ def test_every_view_comes_back_from_the_log_alone_and_has_each_hour_once(tmp_pat
 
 @pytest.mark.parametrize("command", ["sim", "run"])
 def test_the_motes_events_are_logged_and_those_that_matter_are_filed(tmp_path: Path, command: str) -> None:
-    write_scenario(tmp_path / "toy.toml", scenario(hours=1.5))
-    words = [command, tmp_path / "toy.toml", "--out", tmp_path / "run", "-vv"]
-    done = subprocess.run(
-        [sys.executable, "-m", "frostline", *words], capture_output=True, text=True, check=True
-    )
+    done = program(command, write_toy(tmp_path, hours=1.5), "--out", tmp_path / "run", "-vv", check=True)
     events = [event for _, _, event in read_mote_events(tmp_path / "run")]
     assert "RoundJoined" in done.stderr
     assert not any(isinstance(event, RoundJoined) for event in events)

@@ -3,18 +3,11 @@
 from pathlib import Path
 from typing import Any
 
-from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import resolve_scenario
-from frostline.testbed.sim.simulator import Simulator
+from tests.support.small_mesh import play_mesh
+from tests.support.stub_motes import scenario
 
 MOTES, SLID, FROZEN = 150, 30, 3
-LANDSLIDE = {
-    "name": "slope <b>",
-    "seed": 1,
-    "hours": 4,
-    "readings_per_hour": 40,
-    "basin": {"motes": MOTES},
-    "radio": {"neighbours": 12, "loss": 0.1},
+LANDSLIDE = scenario(name="slope <b>", hours=4, motes=MOTES, k=40, neighbours=12, loss=0.1) | {
     "fault": [
         {"at": 2.5, "kind": "destroy", "disc": {"x": 0, "y": 0, "fraction": SLID / MOTES}},
         {"at": 0.9, "kind": "freeze", "fraction": FROZEN / MOTES, "until": 1.1},
@@ -24,6 +17,4 @@ LANDSLIDE = {
 
 
 def simulate(folder: Path, **changes: Any) -> Path:
-    season = resolve_scenario(LANDSLIDE | changes, folder / "scenario.toml")
-    Simulator(season, folder / "run", DEFAULT_PROTOCOL).run()
-    return folder / "run"
+    return play_mesh(folder / "run", **LANDSLIDE | changes).folder.path

@@ -8,7 +8,7 @@ import pytest
 
 from frostline.audit.history import History
 from frostline.audit.necks import binding_necks
-from frostline.audit.record import FaultRow, FlightRow, LedgerRow
+from frostline.audit.record import FaultRow, LedgerRow
 from frostline.mote.events import (
     ClockGap,
     FlashFailed,
@@ -21,7 +21,7 @@ from frostline.mote.events import (
 from frostline.report.pending import Cause, why_pending
 from frostline.report.reasons import last_reasons
 from frostline.report.run_report import RunReport
-from tests.audit.records import strip
+from tests.audit.records import roll_call, strip
 from tests.report.runs import simulate
 
 MOTES, K, HOURS = 120, 21, 10
@@ -48,13 +48,7 @@ def fault(kind: str, motes: range, until: float = math.inf) -> list[FaultRow]:
         (Cause.YOUNG, {"ledger": [OLD._replace(at=8.6)]}),
         (Cause.YOUNG, {"ledger": [OLD._replace(at=7.1)], "faults": fault("destroy", range(110, MOTES))}),
         (Cause.NECK, {"ledger": [OLD, *[OLD._replace(at=6, sealed_at=7)] * 1_400]}),
-        (
-            Cause.BACKLOG,
-            {
-                "faults": fault("destroy", range(100, MOTES)),
-                "flights": [FlightRow(0, 9, True, dict.fromkeys(range(100), True))],
-            },
-        ),
+        (Cause.BACKLOG, {"faults": fault("destroy", range(100, MOTES)), "flights": [roll_call(9, 100)]}),
         (Cause.BURST, {"ledger": [OLD, *[OLD._replace(sealed_at=6)] * K]}),
         (Cause.OVERDUE, {"ledger": [OLD._replace(at=8.4)]}),
     ],

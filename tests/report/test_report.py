@@ -18,7 +18,7 @@ from frostline.report.charts import SHARE, Axis, Chart, Curve
 from frostline.report.flights import summarise_flight
 from frostline.report.run_report import RunReport
 from tests.report.runs import simulate
-from tests.support.commands import frostline
+from tests.support.commands import frostline, told_in_json
 from tests.support.small_mesh import rewrite_rows
 
 
@@ -88,7 +88,7 @@ def test_a_breach_heads_the_page(run: Path) -> None:
 
 
 def test_json(run: Path) -> None:
-    summary = json.loads(frostline("report", run, "--quick", "--json").output)
+    summary = told_in_json("report", run, "--quick")
     figures = summary["figures"]
     assert summary["report"] == str(run / "report.html")
     assert sum(line["readings"] for line in summary["pending"]) == figures["accepted"] - figures["sealed"] > 0
@@ -148,7 +148,7 @@ def test_a_neck_and_a_split_are_named(tmp_path: Path) -> None:
     layout = [f"{mote},{20 * (mote // 2)},{20 * (mote % 2)}" for mote in range(120)]
     (tmp_path / "strip.csv").write_text("\n".join(["id,x,y", *layout]))
     split = {"at": 1.75, "kind": "partition", "motes": list(range(50)), "until": 9}
-    run = simulate(tmp_path, hours=2, basin={"layout": "strip.csv"}, fault=[split], flight=[])
+    run = simulate(tmp_path, hours=2, basin={"layout": str(tmp_path / "strip.csv")}, fault=[split], flight=[])
     with (run / "ledger.csv").open("a") as ledger:
         ledger.writelines(["0.5,0,00,refused,,,\n"] * 6_000)
     words = words_of(RunReport(run))

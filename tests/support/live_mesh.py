@@ -8,18 +8,16 @@ from pathlib import Path
 from typing import Any
 
 from frostline.testbed.live import LiveMesh
-from frostline.testbed.scenario.schema import write_scenario
 from tests.support.process_rig import descendants, state_of, wait_until
-from tests.support.stub_motes import scenario
+from tests.support.stub_motes import write_toy
 
 
 @contextmanager
 def live_mesh(folder: Path, hour_seconds: float = 1, **changes: Any) -> Iterator[LiveMesh]:
     """Four motes, unless `changes` say otherwise. Its folder is `folder / "run"`."""
-    write_scenario(folder / "toy.toml", scenario(**changes))
     mesh = LiveMesh(folder / "run")
     try:
-        mesh.up(folder / "toy.toml", hour_seconds=hour_seconds)
+        mesh.up(write_toy(folder, **changes), hour_seconds=hour_seconds)
         yield mesh
     finally:
         kill(mesh)

@@ -1,34 +1,47 @@
-"""A simulated mesh of 64 real motes, and flash chips that fail."""
+"""A simulated mesh of real motes, what its run shows, and motes and flash chips that fail."""
 
-import csv
+from collections import Counter
 from collections.abc import Container
 from pathlib import Path
 from typing import Any
 
 from frostline.audit.check import check_run
+from frostline.formats.frames import kind_of
 from frostline.formats.survey import Survey
 from frostline.mote.mote import Mote
-from frostline.mote.ports import Flash, MoteFactory
+from frostline.mote.ports import Flash, MoteFactory, ReadingEvent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.record.figures import rows_of
 from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.testbed.sim.mesh import Tap
 from frostline.testbed.sim.simulator import Simulator
+from tests.support.stub_motes import scenario
 
 MOTES = 64
 SURVEY = Survey("desk", MOTES, 40, DEFAULT_PROTOCOL, bytes(32))
+FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32)).config_of(0)
+CAMP = {"name": "camp", "hours": 2, "motes": MOTES, "k": 40, "neighbours": 8, "loss": 0.1}
+CORNER = {"x": 0, "y": 0, "fraction": 0.25}
 
 
 def small_mesh(
-    out: Path, protocol: str = DEFAULT_PROTOCOL, factory: MoteFactory | None = None, **scenario: Any
+    out: Path, protocol: str = DEFAULT_PROTOCOL, factory: Any = None, tap: Tap | None = None, **changes: Any
 ) -> Simulator:
-    table = {
-        "name": "camp",
-        "seed": 1,
-        "hours": 2,
-        "readings_per_hour": SURVEY.readings_per_hour,
-        "basin": {"motes": MOTES},
-        "radio": {"neighbours": 8, "loss": 0.1},
-    }
-    return Simulator(resolve_scenario(table | scenario), out, protocol, factory)
+    return Simulator(resolve_scenario(scenario(**CAMP | changes)), out, protocol, factory, tap)
+
+
+def play_mesh(*arguments: Any, **changes: Any) -> Simulator:
+    """A `small_mesh` that has been played to its end."""
+    simulator = small_mesh(*arguments, **changes)
+    simulator.run()
+    return simulator
+
+
+class KindsSent(Counter[type]):
+    """Frames by their kind. `count` is a tap for a simulator."""
+
+    def count(self, _at_s: float, _sender: int, frame: bytes, _heard: list[int]) -> None:
+        self[kind_of(frame)] += 1
 
 
 def breaches(out: Path) -> dict[str, list[str]]:
@@ -36,8 +49,16 @@ def breaches(out: Path) -> dict[str, list[str]]:
     return {promise: finding.breaches for promise, finding in check_run(out).items() if finding.breaches}
 
 
+def breaches_of(out: Path, promise: str) -> str:
+    return "\n".join(check_run(out)[promise].breaches)
+
+
+def contents(folder: Path) -> dict[str, bytes]:
+    return {str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
 def rewrite_rows(path: Path, place: int, **cells: object) -> None:
-    rows: list[dict[str, object]] = list(csv.DictReader(path.read_text().splitlines()))
+    rows: list[dict[str, object]] = list(rows_of(path))
     rows[place].update(cells)
     path.write_text(
         "\n".join(",".join(map(str, line)) for line in [rows[0], *(row.values() for row in rows)])
@@ -54,6 +75,18 @@ class FailingFlash:
     def __init__(self, flash: Flash, operation: str) -> None:
         self.read, self.program, self.erase, self.sync = flash.read, flash.program, flash.erase, flash.sync
         setattr(self, operation, fail)
+
+
+def hasty(until_s: float) -> type[Mote]:
+    """Sources that, until then, call a reading sealed as soon as they accept it."""
+
+    class Hasty(Mote):
+        def submit_reading(self, payload: bytes, clock_s: float) -> str:
+            reading = super().submit_reading(payload, clock_s)
+            self.notices += [ReadingEvent(reading, "sealed")] * (clock_s < until_s)
+            return reading
+
+    return Hasty
 
 
 def with_dead_flash(motes: Container[int], operation: str = "program") -> MoteFactory:

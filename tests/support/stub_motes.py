@@ -1,4 +1,4 @@
-"""A toy mote and a tiny basin, so that the testbed is tested apart from the protocol."""
+"""Scenarios, and toy motes with which the testbed is tested apart from the protocol."""
 
 import random
 from collections import deque
@@ -10,11 +10,14 @@ from frostline.mote.events import MoteEvent
 from frostline.mote.ports import Flash, ReadingEvent, Refused
 from frostline.record.figures import rows_of
 from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.testbed.scenario.schema import write_scenario
 from frostline.testbed.sim.simulator import Simulator
 
 BEACON_S = 60.0
 BEACON_BYTES = 20
 RECORD_BYTES = 64
+
+Table = dict[str, Any]
 
 
 class Beacon:
@@ -66,16 +69,31 @@ class Beacon:
         self._end += RECORD_BYTES
 
 
-def scenario(**changes: Any) -> dict[str, Any]:
-    """Four motes that all hear each other without loss, for three hours."""
+class Doomed(Beacon):
+    """A mote with a bug."""
+
+    def submit_reading(self, payload: bytes, clock_s: float) -> str:
+        raise ArithmeticError("a bug in the mote")
+
+
+def scenario(motes: int = 4, k: int = 4, neighbours: int = 3, loss: float = 0.0, **keys: Any) -> Table:
+    """By default, four motes that all hear each other without loss, for three hours.
+
+    `keys` are a scenario file's own. A whole `basin` or `radio` among them overrides the numbers before it.
+    """
     return {
         "name": "toy",
         "seed": 1,
         "hours": 3,
-        "readings_per_hour": 4,
-        "basin": {"motes": 4},
-        "radio": {"neighbours": 3, "loss": 0.0},
-    } | changes
+        "readings_per_hour": k,
+        "basin": {"motes": motes},
+        "radio": {"neighbours": neighbours, "loss": loss},
+    } | keys
+
+
+def write_toy(folder: Path, **changes: Any) -> Path:
+    write_scenario(folder / "toy.toml", scenario(**changes))
+    return folder / "toy.toml"
 
 
 def simulator(folder: Path, mote: Any = Beacon, tap: Any = None, **changes: Any) -> Simulator:
@@ -83,6 +101,12 @@ def simulator(folder: Path, mote: Any = Beacon, tap: Any = None, **changes: Any)
     return Simulator(
         resolve_scenario(scenario(**changes), folder / "toy.toml"), folder / "run", "toy", mote, tap
     )
+
+
+def play_toys(folder: Path, mote: Any = Beacon, **changes: Any) -> Simulator:
+    run = simulator(folder, mote, **changes)
+    run.run()
+    return run
 
 
 def traffic(folder: Path, *offers: tuple[float, int, bytes]) -> dict[str, str]:

@@ -11,6 +11,7 @@ import pytest
 import frostline
 from frostline.audit.torture.draw import draw
 from frostline.testbed.scenario.schema import write_scenario
+from tests.support.small_mesh import contents
 
 _RUN_AND_TELL = """
 import atexit, sys
@@ -28,10 +29,6 @@ def simulate(scenario: Path, out: Path, *options: str, **environment: str) -> st
     return Path(done.stdout.splitlines()[-1]).suffix
 
 
-def files_in(run: Path) -> dict[Path, bytes]:
-    return {path.relative_to(run): path.read_bytes() for path in run.rglob("*.*")}
-
-
 @pytest.fixture
 def storm(tmp_path: Path) -> Path:
     write_scenario(tmp_path / "scenario.toml", draw(4, tmp_path).table)
@@ -42,7 +39,7 @@ def test_a_storm_gives_the_same_bytes_compiled_and_plain(storm: Path, tmp_path: 
     if simulate(storm, tmp_path / "compiled") == ".py":
         pytest.skip("this source has not been compiled; `make compiled` does that")
     assert simulate(storm, tmp_path / "plain", FROSTLINE_PLAIN="1") == ".py"
-    assert files_in(tmp_path / "compiled") == files_in(tmp_path / "plain")
+    assert contents(tmp_path / "compiled") == contents(tmp_path / "plain")
 
 
 def test_after_an_edit_the_source_runs(storm: Path, tmp_path: Path) -> None:

@@ -9,7 +9,7 @@ import pytest
 from frostline.audit.record import read_record
 from frostline.formats.survey import FLASH_BYTES, HOUR_S
 from frostline.testbed.faults import BROWN_OUT_S
-from tests.support.stub_motes import RECORD_BYTES, Beacon, rows, simulator, traffic
+from tests.support.stub_motes import RECORD_BYTES, Beacon, play_toys, rows, simulator, traffic
 
 ONES, TWOS, BLANK = b"\1" * RECORD_BYTES, b"\2" * RECORD_BYTES, b"\xff" * RECORD_BYTES
 
@@ -27,8 +27,7 @@ def hours_up(folder: Path, mote: int) -> list[int]:
 
 
 def test_a_destroyed_mote_stays_down_when_another_fault_ends(tmp_path: Path) -> None:
-    run = simulator(tmp_path, fault=[fault("crash", until=1.5), fault("destroy", 1.2)])
-    run.run()
+    run = play_toys(tmp_path, fault=[fault("crash", until=1.5), fault("destroy", 1.2)])
     assert [len(heard_from(run.mesh.cores[1], 0, hour)) for hour in range(3)] == [60, 0, 0]
     assert hours_up(tmp_path, 0) == [0]
     assert [row["at"][0] for row in rows(tmp_path, "ledger.csv") if row["mote"] == "0"] == ["0", "1"]
@@ -47,8 +46,7 @@ def test_what_a_mote_keeps_through_an_outage(
     tmp_path: Path, kind: str, more: dict[str, float], flash: bytes, booted_at_s: float
 ) -> None:
     offers = traffic(tmp_path, (0.2, 0, ONES), (0.7, 0, TWOS), (1.0, 0, ONES), (1.9, 0, ONES))
-    run = simulator(tmp_path, traffic=offers, fault=[fault(kind, until=2.0, **more)])
-    run.run()
+    run = play_toys(tmp_path, traffic=offers, fault=[fault(kind, until=2.0, **more)])
     core = run.mesh.cores[0]
     assert core.booted_at_s == booted_at_s
     assert run.mesh.flashes[0].read(0, 2 * RECORD_BYTES) == flash
@@ -59,14 +57,12 @@ def test_what_a_mote_keeps_through_an_outage(
 
 
 def test_a_mote_is_up_only_when_no_fault_holds_it(tmp_path: Path) -> None:
-    run = simulator(tmp_path, fault=[fault("freeze", until=2.5), fault("crash", 1.5, until=2.0)])
-    run.run()
+    run = play_toys(tmp_path, fault=[fault("freeze", until=2.5), fault("crash", 1.5, until=2.0)])
     assert run.mesh.cores[0].booted_at_s == 2.5 * HOUR_S
 
 
 def test_each_boot_has_fresh_randomness(tmp_path: Path) -> None:
-    run = simulator(tmp_path, fault=[fault("crash", until=1.0)])
-    run.run()
+    run = play_toys(tmp_path, fault=[fault("crash", until=1.0)])
     frames = [frame for hour in range(3) for frame in heard_from(run.mesh.cores[1], 0, hour)]
     assert len(set(frames)) == len(frames) == 180
 
@@ -82,7 +78,7 @@ def test_a_crash_tears_writes_and_no_flight_meets_a_stuck_mote(tmp_path: Path) -
     crash = {"kind": "crash", "at": crash_s / HOUR_S, "until": 1}
     torn = {}
     for name, flights in {"alone": [], "flown": [{"at": flight_s / HOUR_S}]}.items():
-        run = simulator(tmp_path / name, Scribbler, basin={"motes": 60}, fault=[crash], flight=flights)
+        run = simulator(tmp_path / name, Scribbler, motes=60, fault=[crash], flight=flights)
         run.run_until((crash_s - BROWN_OUT_S) / HOUR_S)
         assert len(run.mesh.cores) == 60
         run.run_until(flight_s / HOUR_S)
@@ -101,8 +97,7 @@ def test_a_crash_tears_writes_and_no_flight_meets_a_stuck_mote(tmp_path: Path) -
 
 
 def test_corrupt_flips_that_many_bits_of_the_written_part(tmp_path: Path) -> None:
-    run = simulator(tmp_path, traffic=traffic(tmp_path, (0.2, 0, ONES)), fault=[fault("corrupt", bits=9)])
-    run.run()
+    run = play_toys(tmp_path, traffic=traffic(tmp_path, (0.2, 0, ONES)), fault=[fault("corrupt", bits=9)])
     image = run.mesh.flashes[0].read(0, FLASH_BYTES)
     assert (int.from_bytes(image[:RECORD_BYTES]) ^ int.from_bytes(ONES)).bit_count() == 9
     assert set(image[RECORD_BYTES:]) == {0xFF}
@@ -110,8 +105,7 @@ def test_corrupt_flips_that_many_bits_of_the_written_part(tmp_path: Path) -> Non
 
 
 def test_no_frame_crosses_a_partition(tmp_path: Path) -> None:
-    run = simulator(tmp_path, fault=[fault("partition", motes=[0, 1], until=2)])
-    run.run()
+    run = play_toys(tmp_path, fault=[fault("partition", motes=[0, 1], until=2)])
     for receiver, core in run.mesh.cores.items():
         for sender in {0, 1, 2, 3} - {receiver}:
             during = 60 if sender // 2 == receiver // 2 else 0
@@ -119,8 +113,7 @@ def test_no_frame_crosses_a_partition(tmp_path: Path) -> None:
 
 
 def test_loss_hits_both_ways_and_overlapping_losses_multiply(tmp_path: Path) -> None:
-    run = simulator(tmp_path, hours=21, fault=[fault("loss", until=20, loss=0.5)] * 2)
-    run.run()
+    run = play_toys(tmp_path, hours=21, fault=[fault("loss", until=20, loss=0.5)] * 2)
     for receiver, sender, share in [(0, 1, 0.25), (1, 0, 0.25), (1, 2, 1.0)]:
         core = run.mesh.cores[receiver]
         got = sum(len(heard_from(core, sender, hour)) for hour in range(1, 20))
@@ -129,8 +122,7 @@ def test_loss_hits_both_ways_and_overlapping_losses_multiply(tmp_path: Path) -> 
 
 
 def test_a_fading_link_is_dead_both_ways_in_the_spells_that_the_checker_reads(tmp_path: Path) -> None:
-    run = simulator(tmp_path, hours=41, fault=[fault("fade", until=40, chance=0.3, minutes=10)])
-    run.run()
+    run = play_toys(tmp_path, hours=41, fault=[fault("fade", until=40, chance=0.3, minutes=10)])
     (fade,) = read_record(tmp_path / "run").faults
     assert fade.fading
     spells = list(islice(fade.fading.spells(1, 0), 200))
@@ -148,8 +140,7 @@ def test_a_fading_link_is_dead_both_ways_in_the_spells_that_the_checker_reads(tm
 
 
 def test_an_echo_comes_within_its_delay_even_from_the_dead_and_costs_them_nothing(tmp_path: Path) -> None:
-    run = simulator(tmp_path, fault=[fault("echo", 0, until=1, chance=0.5, delay=1.5), fault("destroy")])
-    run.run()
+    run = play_toys(tmp_path, fault=[fault("echo", 0, until=1, chance=0.5, delay=1.5), fault("destroy")])
     first_s: dict[bytes, float] = {}
     echoes = [
         (sender, at_s, at_s - first_s[frame])
@@ -168,8 +159,7 @@ def test_an_echo_comes_within_its_delay_even_from_the_dead_and_costs_them_nothin
 def test_skew_moves_the_clock_and_the_alarm_with_it(
     tmp_path: Path, jump_hours: float, sent: list[int]
 ) -> None:
-    run = simulator(tmp_path, fault=[fault("skew", hours=jump_hours)])
-    run.run()
+    run = play_toys(tmp_path, fault=[fault("skew", hours=jump_hours)])
     assert [len(heard_from(run.mesh.cores[1], 0, hour)) for hour in range(3)] == sent
     assert run.mesh.cores[0].heard[-1][2] / HOUR_S == pytest.approx(3 + jump_hours, abs=0.02)
     first_wake_s = (1 + jump_hours) * HOUR_S if jump_hours > 0 else HOUR_S + 30

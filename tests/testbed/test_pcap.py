@@ -3,7 +3,6 @@
 import random
 import shutil
 import subprocess
-import sys
 from collections import Counter
 from pathlib import Path
 
@@ -12,8 +11,8 @@ import pytest
 from frostline.errors import UserError
 from frostline.formats.survey import FRAME_BYTES, MOTES_MAX
 from frostline.testbed.pcap import capture, mac_frame
-from frostline.testbed.scenario.schema import write_scenario
-from tests.support.stub_motes import rows, scenario
+from tests.support.commands import program
+from tests.support.stub_motes import rows, write_toy
 
 needs_tshark = pytest.mark.skipif(not shutil.which("tshark"), reason="tshark is not installed")
 
@@ -29,11 +28,9 @@ def dissect(pcap: Path, *fields: str, flags: tuple[str, ...] = ()) -> list[tuple
 def test_a_capture_holds_every_metered_frame_and_its_dissector_names_them(
     tmp_path: Path, runner: str
 ) -> None:
-    mesh = {"basin": {"motes": 60}, "radio": {"neighbours": 10, "loss": 0.1}, "readings_per_hour": 40}
-    write_scenario(tmp_path / "toy.toml", scenario(hours=2, **mesh))
+    toy = write_toy(tmp_path, hours=2, motes=60, k=40, neighbours=10, loss=0.1)
     pcap = tmp_path / "run/air.pcap"
-    arguments = runner, tmp_path / "toy.toml", "--out", tmp_path / "run", "--pcap", pcap
-    subprocess.run([sys.executable, "-m", "frostline", *arguments], check=True)
+    program(runner, toy, "--out", tmp_path / "run", "--pcap", pcap, check=True)
     packets = dissect(pcap, "wpan.src16", "frostline.kind", flags=("-X", f"lua_script:{pcap}.lua"))
     metered: Counter[int] = Counter()
     for row in rows(tmp_path, "radio.csv"):

@@ -12,14 +12,10 @@ from frostline.testbed.process.lag import Lag
 from frostline.testbed.process.run import run_on_processes
 from frostline.testbed.process.worker import RunFailed
 from frostline.testbed.scenario.resolve import resolve_scenario
-from tests.support.stub_motes import Beacon, rows, scenario, traffic
+from tests.support.small_mesh import contents
+from tests.support.stub_motes import Beacon, Doomed, rows, scenario, traffic
 
 READING = b"r" * 64
-
-
-class Doomed(Beacon):
-    def submit_reading(self, payload: bytes, clock_s: float) -> str:
-        raise ArithmeticError("a bug in the mote")
 
 
 def run(folder: Path, mote: Any = Beacon, pace: float = 0.3, port: int | None = None, **changes: Any) -> Lag:
@@ -89,7 +85,7 @@ def test_a_busy_port_is_named_and_no_folder_is_made(tmp_path: Path) -> None:
 
 def test_a_used_folder_is_left_as_it_was(tmp_path: Path) -> None:
     run(tmp_path, hours=1)
-    before = {path: path.read_bytes() for path in tmp_path.rglob("*.*")}
+    before = contents(tmp_path)
     with pytest.raises(UserError, match="already holds a run"):
         run(tmp_path)
-    assert {path: path.read_bytes() for path in tmp_path.rglob("*.*")} == before
+    assert contents(tmp_path) == before

@@ -5,7 +5,6 @@ import os
 import resource
 import signal
 import subprocess
-import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -14,16 +13,15 @@ import pytest
 
 from frostline.formats.survey import quorum_of
 from frostline.testbed.recovery import recover
-from frostline.testbed.scenario.schema import write_scenario
+from tests.support.commands import PROGRAM, assert_one_line, program
 from tests.support.process_rig import GIVE_UP_S, descendants, state_of, wait_until
-from tests.support.stub_motes import rows, scenario
+from tests.support.stub_motes import rows, write_toy
 
-FROSTLINE = Path(sys.executable).with_name("frostline")
+MESH = {"motes": 100, "k": 27, "neighbours": 10, "loss": 0.1}  # large enough to seal
 
 
 def command(folder: Path, *flags: str, **changes: Any) -> list[str | Path]:
-    write_scenario(folder / "toy.toml", scenario(**changes))
-    return [FROSTLINE, "run", folder / "toy.toml", "--out", folder / "run", *flags]
+    return [PROGRAM, "run", write_toy(folder, **changes), "--out", folder / "run", *flags]
 
 
 @pytest.fixture
@@ -63,12 +61,11 @@ def test_the_ledger_outlives_a_kill(tmp_path: Path) -> None:
     def sealed() -> set[tuple[str, str, str]]:
         has_begun = (tmp_path / "run/flash").exists()
         if has_begun:
-            subprocess.run([FROSTLINE, "refresh", tmp_path / "run"], check=True)
+            program("refresh", tmp_path / "run", check=True)
         ledger = rows(tmp_path, "ledger.csv") if has_begun else []
         return {(row["reading"], row["payload"], row["sealed_at"]) for row in ledger if row["sealed_at"]}
 
-    mesh = {"basin": {"motes": 100}, "radio": {"neighbours": 10, "loss": 0.1}, "readings_per_hour": 27}
-    with subprocess.Popen(command(tmp_path, hours=1e5, **mesh)) as run:
+    with subprocess.Popen(command(tmp_path, hours=1e5, **MESH)) as run:
         try:
             wait_until(sealed)
             seen = sealed()
@@ -106,15 +103,12 @@ def test_motes_carry_no_heavy_library(running: tuple[subprocess.Popen[str], list
 def test_what_a_person_can_mend_gets_one_line(
     tmp_path: Path, flags: list[str], limit: tuple[int, int] | None, mend: str
 ) -> None:
-    done = subprocess.run(
-        command(tmp_path, *flags),
-        capture_output=True,
-        text=True,
-        preexec_fn=lambda: limit and resource.setrlimit(limit[0], (limit[1], limit[1])),
-    )
-    [line] = done.stderr.splitlines()
-    assert done.returncode == 2
-    assert mend in line
+    def set_limit() -> None:
+        if limit:
+            resource.setrlimit(limit[0], (limit[1], limit[1]))
+
+    words = "run", write_toy(tmp_path), "--out", tmp_path / "run", *flags
+    assert_one_line(program(*words, preexec_fn=set_limit), mend)
 
 
 def test_sealed_readings_survive_faults_and_come_back_from_a_bare_quorum(tmp_path: Path) -> None:
@@ -124,8 +118,7 @@ def test_sealed_readings_survive_faults_and_come_back_from_a_bare_quorum(tmp_pat
         {"at": 3.9, "kind": "destroy", "disc": {"x": 0, "y": 0, "fraction": 0.25}},
         {"at": 3.9, "kind": "destroy", "fraction": 0.15},
     ]
-    mesh = {"basin": {"motes": 100}, "radio": {"neighbours": 10, "loss": 0.1}, "readings_per_hour": 27}
-    subprocess.run(command(tmp_path, hours=4, fault=faults, flight=[{"at": 4}], **mesh), check=True)
+    subprocess.run(command(tmp_path, hours=4, fault=faults, flight=[{"at": 4}], **MESH), check=True)
     answers = sorted((tmp_path / "run/flights/0").glob("*.bin"))
     assert len(answers) == 60
     exact, sealed = recover(tmp_path / "run", answers[: quorum_of(27)])

@@ -14,7 +14,7 @@ from frostline.testbed.scenario.schema import write_scenario
 from tests.support.stub_motes import scenario
 
 SHIPPED = sorted((Path(__file__).parents[2] / "scenarios").glob("*.toml"))
-MESH = {"basin": {"motes": 400}, "radio": {"neighbours": 10, "loss": 0.1}}
+MESH = {"motes": 400, "neighbours": 10, "loss": 0.1}
 DESTROY = {"at": 1, "kind": "destroy"}
 LAYOUT, OUTLINE = {"basin": {"layout": "side"}}, {"basin": {"motes": 4, "outline": "side"}}
 LINKS, READINGS = {"radio": {"links": "side"}}, {"traffic": {"readings": "side"}}

@@ -5,12 +5,13 @@ import pytest
 
 from frostline.plan.load_model import LinkGraph
 from frostline.testbed.scenario.resolve import resolve_scenario
+from tests.support.stub_motes import scenario
 
 
 @pytest.mark.parametrize(("grade", "usable", "best"), [("rough", 8.5, 0.96), ("harsh", 6.5, 0.88)])
 def test_a_grade_has_its_degree_and_many_grey_links(grade: str, usable: float, best: float) -> None:
-    table = {"name": grade, "seed": 1, "hours": 1, "readings_per_hour": 9, "basin": {"motes": 1_000}}
-    basin = resolve_scenario(table | {"radio": {"shadowing": grade}}).basin
+    table = scenario(name=grade, hours=1, motes=1_000, k=9, radio={"shadowing": grade})
+    basin = resolve_scenario(table).basin
     links = {(sender, receiver): share for sender, out in enumerate(basin.links) for receiver, share in out}
     shares, graph = np.array(list(links.values())), LinkGraph(basin.links)
     assert len(basin) == 1_000

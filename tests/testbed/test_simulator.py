@@ -21,15 +21,13 @@ from frostline.record.figures import figures_of
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.channel import OversizedFrame
 from frostline.testbed.meter import Meter, Tally
-from tests.support.stub_motes import Beacon, rows, simulator, traffic
+from tests.support.small_mesh import contents
+from tests.support.stub_motes import Beacon, play_toys, rows, scenario, simulator, traffic
 
 ROOT = Path(__file__).parents[2]
 PAYLOAD = b"\1" * 64
 BEACON_HOUR_MJ = 60 * (20 + 17) * (1.67 + 3 * 1.80) / 1_000  # 60 frames sent, and as many from each of three
-STORM = {
-    "basin": {"motes": 40},
-    "radio": {"neighbours": 8, "loss": 0.2},
-    "readings_per_hour": 10,
+STORM = scenario(motes=40, k=10, neighbours=8, loss=0.2) | {
     "fault": [
         {"at": 0.3, "kind": "crash", "fraction": 0.5, "until": 0.6},
         {"at": 0.4, "kind": "echo", "fraction": 0.5, "until": 2.5, "chance": 0.3, "delay": 0.5},
@@ -38,10 +36,6 @@ STORM = {
     ],
     "flight": [{"at": 1.5}, {"at": 0.5, "fraction": 0.5}],
 }
-
-
-def contents(folder: Path) -> dict[str, bytes]:
-    return {str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
 
 def test_an_hour_costs_what_the_radio_model_says(tmp_path: Path) -> None:
@@ -91,7 +85,7 @@ def test_energy_is_shared_out_among_the_kinds_of_frame() -> None:
 def test_a_battery_is_spent_by_frames_and_idling_together(tmp_path: Path) -> None:
     battery_j = 1.5 * (BEACON_HOUR_MJ + 400) / 1_000
     (tmp_path / "layout.csv").write_text(f"id,x,y,battery_j\n0,0,0,{battery_j}\n1,1,0,\n2,0,1,50\n3,1,1,\n")
-    simulator(tmp_path, basin={"layout": "layout.csv"}).run()
+    play_toys(tmp_path, basin={"layout": "layout.csv"})
     (drained,) = rows(tmp_path, "faults.csv")
     assert (drained["kind"], drained["mote"], float(drained["at"])) == ("drained", "0", pytest.approx(1.5))
     assert [row["tx_frames"] for row in rows(tmp_path, "radio.csv") if row["mote"] == "0"] == ["60", "30"]
@@ -108,7 +102,7 @@ class Burst(Beacon):
 
 def test_frames_leave_in_order_one_airtime_apart_and_the_tap_sees_them(tmp_path: Path) -> None:
     seen = []
-    simulator(tmp_path, Burst, tap=lambda *frame: seen.append(frame)).run()
+    play_toys(tmp_path, Burst, tap=lambda *frame: seen.append(frame))
     assert [(at_s, frame[0], receivers) for at_s, sender, frame, receivers in seen if sender == 2] == [
         (pytest.approx(30 + 0.005 * (place + 1)), place, [0, 1, 3]) for place in range(3)
     ]
@@ -116,7 +110,7 @@ def test_frames_leave_in_order_one_airtime_apart_and_the_tap_sees_them(tmp_path:
 
 def test_an_oversized_frame_stops_the_run_and_leaves_its_record(tmp_path: Path) -> None:
     with pytest.raises(OversizedFrame, match="117 bytes"):
-        simulator(tmp_path, type("Bloated", (Burst,), {"size": FRAME_BYTES + 1})).run()
+        play_toys(tmp_path, type("Bloated", (Burst,), {"size": FRAME_BYTES + 1}))
     assert json.loads((tmp_path / "run/run.json").read_text())["hours"] == pytest.approx(30 / HOUR_S)
 
 
@@ -129,7 +123,7 @@ class Fickle(Beacon):
 
 def test_the_ledger_keeps_refusals_and_the_first_notice(tmp_path: Path) -> None:
     offers = traffic(tmp_path, (0.5, 1, bytes(64)), (0.25, 0, PAYLOAD), (2.999, 0, PAYLOAD))
-    simulator(tmp_path, Fickle, traffic=offers).run()
+    play_toys(tmp_path, Fickle, traffic=offers)
     assert [
         (row["at"], row["outcome"], bool(row["reading"]), row["sealed_at"], row["expired_at"])
         for row in rows(tmp_path, "ledger.csv")
@@ -160,7 +154,7 @@ def test_the_same_seed_gives_the_same_bytes_whatever_the_hash_seed(tmp_path: Pat
         subprocess.run(
             [sys.executable, "-c", script], cwd=ROOT, env=os.environ | {"PYTHONHASHSEED": name}, check=True
         )
-    simulator(tmp_path / "other", seed=2, **STORM).run()
+    play_toys(tmp_path / "other", **STORM | {"seed": 2})
     first, second, other = (contents(tmp_path / name) for name in ("1", "2", "other"))
     assert first == second
     for name in ("survey.toml", "motes.csv", "faults.csv", "ledger.csv", "radio.csv"):
@@ -168,7 +162,7 @@ def test_the_same_seed_gives_the_same_bytes_whatever_the_hash_seed(tmp_path: Pat
 
 
 def test_stopping_early_gives_a_prefix_of_the_same_run(tmp_path: Path) -> None:
-    simulator(tmp_path / "whole", **STORM).run()
+    play_toys(tmp_path / "whole", **STORM)
     simulator(tmp_path / "part", **STORM).run(hours=2)
     for name in ("faults.csv", "radio.csv", "ledger.csv"):
         whole, part = rows(tmp_path / "whole", name), rows(tmp_path / "part", name)
@@ -188,10 +182,9 @@ class Asked(Beacon):
 
 def test_flights_count_by_time_and_reach_only_running_motes_under_them(tmp_path: Path) -> None:
     flights = [{"at": 3}, {"at": 1, "motes": [0, 1]}]
-    run = simulator(
+    run = play_toys(
         tmp_path, Asked, flight=flights, fault=[{"at": 1, "kind": "freeze", "motes": [0], "until": 4}]
     )
-    run.run()
     assert [core.asked for core in run.mesh.cores.values()] == [0, 2, 1, 1]
     assert (
         tmp_path / "run/flights.csv"
@@ -200,7 +193,7 @@ def test_flights_count_by_time_and_reach_only_running_motes_under_them(tmp_path:
 
 
 def test_a_folder_that_holds_a_run_is_refused_and_left_alone(tmp_path: Path) -> None:
-    simulator(tmp_path).run()
+    play_toys(tmp_path)
     before = contents(tmp_path)
     with pytest.raises(UserError, match="already holds a run"):
         simulator(tmp_path, seed=2)
