@@ -27,5 +27,5 @@ def test_hostile_frames_at_every_state_do_no_harm():
 def test_hostile_requests_and_replies_do_no_harm():
     reached = visits.run(seed=1, cases=10_000)
     assert reached.keys() >= {kind.__name__ for kind in get_args(visit.Request)}
-    assert reached.keys() >= {f"false {kind.__name__}" for kind in get_args(visit.Reply)}
+    assert reached.keys() >= {f"false {kind.__name__}" for kind in get_args(visit.VisitReply)}
     assert reached["sure despite a liar"]

@@ -72,7 +72,7 @@ class _Captured(VisitServer):
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
         return visit.pack_reply(self._bent(visit._REPLIES.unpack(b"".join(super()._reply(request)))))
 
-    def _bent(self, reply: visit.Reply) -> visit.Reply:
+    def _bent(self, reply: visit.VisitReply) -> visit.VisitReply:
         rng = self._rng
         if rng.random() < 0.4:
             return reply
@@ -81,7 +81,7 @@ class _Captured(VisitServer):
         return (
             bend(rng, reply, likely)
             if rng.random() < 0.9
-            else invent(rng, rng.choice(get_args(visit.Reply)), likely)
+            else invent(rng, rng.choice(get_args(visit.VisitReply)), likely)
         )
 
 
