@@ -1,8 +1,6 @@
 """A flight as its pilot sees it: the route, progress by hour, the files left behind, and what to do next."""
 
-import csv
 import random
-import re
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import astuple
@@ -13,6 +11,7 @@ from rich.console import Console
 from rich.live import Live
 from rich.text import Text
 
+from frostline.csv_files import append_rows, write_rows
 from frostline.drone.archive import open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.flight import Flight, FlightSetup
@@ -20,7 +19,7 @@ from frostline.drone.routes import Point, lawnmower, met_along, where_next
 from frostline.errors import UserError, writing
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.scenario.csv_inputs import read_waypoints, write_rows
+from frostline.testbed.scenario.csv_inputs import read_waypoints
 
 _VISITS = "flight,at,order,mote,x,y,state,codewords,useful,received_bytes,sent_bytes,energy_mj"
 _BARS = "·▁▂▃▄▅▆▇█"
@@ -28,36 +27,26 @@ _SPARE_WAYPOINTS = 3
 _SHOWN_MAX = 8
 
 
-class Route(NamedTuple):
+class FlightRoute(NamedTuple):
     """The motes that a flight will meet."""
 
     motes: list[int]  # in the order of meeting
     flown_m: Mapping[int, float]  # by then. Empty for a random order, which is no path
 
 
-def plan_route(name: str, positions_m: Sequence[Point], reach_m: float, rng: random.Random) -> Route:
+def plan_route(name: str, positions_m: Sequence[Point], reach_m: float, rng: random.Random) -> FlightRoute:
     if name == "random":
-        return Route(rng.sample(range(len(positions_m)), len(positions_m)), {})
+        return FlightRoute(rng.sample(range(len(positions_m)), len(positions_m)), {})
     if name != "lawnmower" and not Path(name).exists():
         raise UserError(f"unknown --route {name!r}; use random, lawnmower or a CSV file of waypoints")
     path = lawnmower(positions_m, reach_m) if name == "lawnmower" else read_waypoints(Path(name), "--route ")
     if not (flown_m := met_along(path, positions_m, reach_m)):
         raise UserError(f"{name} passes within {reach_m:g} m of no mote; use the metres of motes.csv")
-    return Route(list(flown_m), flown_m)
-
-
-def parse_ids(text: str, deployed: int) -> list[int]:
-    motes: list[int] = []
-    for part in text.split(","):
-        span = re.fullmatch(r"\s*([0-9]{1,9})(?:-([0-9]{1,9}))?\s*", part)
-        if not span or not int(span[1]) <= int(span[2] or span[1]) < deployed:
-            raise UserError(f"--retire has {part!r}; give ids from 0 to {deployed - 1}, as in 4,10-19")
-        motes += range(int(span[1]), int(span[2] or span[1]) + 1)
-    return motes
+    return FlightRoute(list(flown_m), flown_m)
 
 
 def fly_and_file(
-    setup: FlightSetup, link: DroneLink, route: Route, roll_call: bool, retire: Sequence[int], out: Path
+    setup: FlightSetup, link: DroneLink, route: FlightRoute, roll_call: bool, retire: Sequence[int], out: Path
 ) -> dict[str, Any]:
     """Fly, leave the drone's files in `out`, and return the facts of the flight."""
     if roll_call and (
@@ -83,7 +72,10 @@ def fly_and_file(
     untried = [mote for mote in range(setup.survey.deployed) if mote in roster and mote not in visits]
     places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
     waypoints = where_next(setup.positions_m, tried, untried, places) if untried and places else []
-    _write_waypoints(out / "next.csv", waypoints)
+    if waypoints:
+        write_rows(out / "next.csv", "x,y", waypoints)
+    else:
+        (out / "next.csv").unlink(missing_ok=True)
     return {
         "flight": flight.number,
         "at": round(flight.at_s / HOUR_S, 6),
@@ -167,7 +159,7 @@ def _some(items: Sequence[str]) -> str:
     return ", ".join(items[:_SHOWN_MAX]) + (f" and {more} more" if more > 0 else "")
 
 
-def _fly(setup: FlightSetup, flight: Flight, route: Route, roll_call: bool) -> None:
+def _fly(setup: FlightSetup, flight: Flight, route: FlightRoute, roll_call: bool) -> None:
     """On a terminal, each hour is a bar that fills with its rank."""
     console = Console(stderr=True)
     with Live(console=console, transient=True) as live:
@@ -190,18 +182,9 @@ def progress_of(flight: Flight, quorum: int) -> str:
 
 def _add_visits(path: Path, setup: FlightSetup, flight: Flight, link: DroneLink) -> None:
     when = flight.number, round(flight.at_s / HOUR_S, 6)
-    with writing(path), path.open("a", newline="") as file:
-        writer = csv.writer(file, lineterminator="\n")
-        writer.writerows([] if file.tell() else [_VISITS.split(",")])
-        for order, (mote, *visit) in enumerate(map(astuple, flight.visits.values())):
-            bill = link.bills[mote]
-            costs = bill.received_bytes, bill.sent_bytes, round(bill.energy_mj, 3)
-            writer.writerow((*when, order, mote, *setup.positions_m[mote], *visit, *costs))
-
-
-def _write_waypoints(path: Path, waypoints: Sequence[Point]) -> None:
-    with writing(path):
-        if waypoints:
-            write_rows(path, "x,y", waypoints)
-        else:
-            path.unlink(missing_ok=True)
+    rows = []
+    for order, (mote, *visit) in enumerate(map(astuple, flight.visits.values())):
+        bill = link.bills[mote]
+        costs = bill.received_bytes, bill.sent_bytes, round(bill.energy_mj, 3)
+        rows.append((*when, order, mote, *setup.positions_m[mote], *visit, *costs))
+    append_rows(path, rows if path.exists() else [_VISITS.split(","), *rows])

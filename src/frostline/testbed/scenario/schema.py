@@ -32,7 +32,7 @@ from frostline.testbed.scenario.values import (
 )
 
 Kind = Annotated[str, Meta(pattern=rf"\A({'|'.join(KINDS)})\Z", description="one of " + ", ".join(KINDS))]
-Grade = Annotated[GradeName, Meta(description="one of " + ", ".join(get_args(GradeName)))]
+GradeKey = Annotated[GradeName, Meta(description="one of " + ", ".join(get_args(GradeName)))]
 RadioModel = Annotated[Literal["ideal", "cc2420"], Meta(description="ideal or cc2420")]
 LinkLayerName = Annotated[
     str, Meta(pattern=rf"\A({'|'.join(LINK_LAYERS)})\Z", description="one of " + ", ".join(LINK_LAYERS))
@@ -53,7 +53,7 @@ class RadioTable(Struct):
     links: Text | None = None
     neighbours: Degree | None = None
     loss: Share | None = None
-    shadowing: Grade | None = None
+    shadowing: GradeKey | None = None
     model: RadioModel | None = None
     link_layer: LinkLayerName | None = None
 

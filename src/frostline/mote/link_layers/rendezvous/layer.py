@@ -338,7 +338,9 @@ class Rendezvous(Exchanger):
         may_have_stepped = not (self._is_in_round and peer.is_in_round) and abs(peer.offset) > guard
         if may_have_stepped and peer.attempts % 2:
             return 0.0, shared
-        return peer.offset, min(guard, shared + max(peer.error - self.time.error(peer.heard_at), 0)) if peer.knows_rate else guard
+        return peer.offset, min(
+            guard, shared + max(peer.error - self.time.error(peer.heard_at), 0)
+        ) if peer.knows_rate else guard
 
     def _instant(self, peer: Contact, level: int, offset: float, earliest: int) -> float:
         return self.time.next_tick(peer.slot.phase(level) - offset, period_of(level), earliest)
