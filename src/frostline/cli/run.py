@@ -45,7 +45,7 @@ def _check_link_layer(_context: click.Context, _option: click.Parameter, name: s
     return name
 
 
-def radio_options(command: _Command) -> _Command:
+def radio_options(command: Callable[..., None]) -> Callable[..., None]:
     """Gives a command `radio` and `link_layer`."""
     radio_option = click.option(
         "--radio", type=click.Choice(["ideal", "cc2420"]), help="Overrides the scenario's radio model."

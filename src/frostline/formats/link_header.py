@@ -12,6 +12,8 @@ ANYONE: Final = MOTES_MAX  # as a receiver
 PROBE_FRAME: Final = b"\x1f"  # it says nothing, and is only counted
 HEADER_BYTES: Final = 6 + MAC_BYTES
 TRAIN_BYTES: Final = 3  # more, if it announces a train
+DELAY_BYTES: Final = 2  # more again, if that train comes later
+DELAY_MAX: Final = (1 << 16) - 1
 PRR_STEPS: Final = 15
 
 _KIND: Final = 0x20  # the first byte of no message has these top three bits
@@ -19,6 +21,7 @@ _KIND_MASK: Final = 0xE0
 _MORE: Final = 0x10
 _WANTS_PROBES: Final = 0x08
 _TRAIN: Final = 0x04
+_LATER: Final = 0x80  # in the count of a train's frames
 
 
 class LinkHeader:
@@ -37,6 +40,7 @@ class LinkHeader:
         self.prr_out = 0
         self.train_frames = 0
         self.train_ticks = 0
+        self.train_delay = 0  # if not 0, the train is shared, and comes so much later on the sender's channel
         self.inner: list[bytes] = []
 
     @property
@@ -46,7 +50,8 @@ class LinkHeader:
     @property
     def size(self) -> int:
         inner = sum([len(frame) + 1 for frame in self.inner])
-        return HEADER_BYTES + (TRAIN_BYTES if self.train_frames else 0) + inner
+        train = (TRAIN_BYTES if self.train_frames else 0) + (DELAY_BYTES if self.train_delay else 0)
+        return HEADER_BYTES + train + inner
 
     def pack(self, mesh_key: bytes, sender: int, receiver: int) -> bytes:
         flags = (_MORE if self.more else 0) | (_WANTS_PROBES if self.wants_probes else 0)
@@ -55,7 +60,10 @@ class LinkHeader:
         fields = ((fields << 4 | self.error_bits) << 1 | int(self.knows_rate)) << 3 | self.level
         body = ((fields << 4 | self.prr_in) << 4 | self.prr_out).to_bytes(6)
         if self.train_frames:
-            body += (self.train_frames << 16 | self.train_ticks).to_bytes(TRAIN_BYTES)
+            count = self.train_frames | (_LATER if self.train_delay else 0)
+            body += (count << 16 | self.train_ticks).to_bytes(TRAIN_BYTES)
+        if self.train_delay:
+            body += self.train_delay.to_bytes(DELAY_BYTES)
         for frame in self.inner:
             body += len(frame).to_bytes(1) + frame
         return body + _mac(mesh_key, sender, receiver, body)
@@ -89,9 +97,13 @@ def read_header(frame: bytes) -> LinkHeader:
     header.prr_out = body[5] & 15
     at = 6
     if body[0] & _TRAIN and len(body) >= at + TRAIN_BYTES:
-        header.train_frames = body[at]
+        header.train_frames = body[at] & ~_LATER
         header.train_ticks = body[at + 1] << 8 | body[at + 2]
+        is_later = body[at] & _LATER
         at += TRAIN_BYTES
+        if is_later:
+            header.train_delay = int.from_bytes(body[at : at + DELAY_BYTES])
+            at += DELAY_BYTES
     while at < len(body):
         end = at + 1 + body[at]
         header.inner.append(body[at + 1 : end])

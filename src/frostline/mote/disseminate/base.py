@@ -10,7 +10,7 @@ over a link that may have faded, it is *pulled*: the peer is probed, and its ans
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Container, Hashable
+from collections.abc import Callable, Container, Hashable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from typing import ClassVar, NamedTuple
@@ -30,7 +30,7 @@ _CROSSING_S = STEP_S / 6  # a request this soon after a burst was sent before th
 _NACK_AGAIN_S = STEP_S / 2
 _NACKS_MAX = 6
 _LULL_SLOTS = 5
-_LONG_BURST = 8  # codewords, which are worth a probe first where links fade
+LONG_BURST = 8  # codewords, which are worth a probe first where links fade
 _WORTH_A_BURST = 24  # codewords
 _FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
 _DRAWS_MAX = 32  # what a mote is due spans a dense row, so that over nine draws in ten are dense
@@ -70,6 +70,7 @@ class OpenBatch:
     basis: Basis
     unacked: set[int] = field(default_factory=set)
     ahead: set[int] = field(default_factory=set)  # peers that overheard enough before this mote was done
+    sharers: list[int] = field(default_factory=list)  # peers that wait for one burst to them all
     requests: int = 0
     bursts: dict[Hashable, tuple[float, int]] = field(default_factory=dict)  # by need: when, and how many
 
@@ -247,6 +248,8 @@ class Disseminator(ABC):
         need, most = self._need_of(sender)
         missing = {pair[0]: pair[1] for pair in in_groups(report.missing, 2)}
         for number, batch in self._open.items():
+            if sender in batch.sharers:
+                continue
             if sender in batch.unacked and report.refused >> number & 1:
                 self._peers.probe(sender, _FULL_S)
             elif sender in batch.unacked and batch.requests < _REQUESTS_MAX:
@@ -277,6 +280,7 @@ class Disseminator(ABC):
         """The round is over, so nobody needs anything more."""
         self.is_closed = True
         self._timers.cancel(self._send_nack)
+        self._timers.cancel(self._share_next)
         self._open.clear()
         self._rows = 0
 
@@ -298,6 +302,8 @@ class Disseminator(ABC):
 
     def _pass_on(self, number: int, batch: OpenBatch) -> None:
         if self._radio.is_addressed:
+            batch.sharers = self._sharers(batch)
+            self._share_next()
             self._offer_bursts(batch)
             return
         pushed = [peer for peer in batch.unacked if not self._must_pull(peer)]
@@ -312,19 +318,45 @@ class Disseminator(ABC):
             elif is_relay:
                 self._peers.probe(peer, 0)
 
+    def _sharers(self, batch: OpenBatch) -> list[int]:
+        """At a fork of the backbone, a burst for each peer would take more frames than the budget has."""
+        if not self._radio.layer.shares_bursts:
+            return []
+        needs = {peer: self._need_of(peer)[1] for peer in sorted(batch.unacked) if not self._must_pull(peer)}
+        heavy = [peer for peer, need in needs.items() if need >= LONG_BURST]
+        return heavy if sum(needs[peer] for peer in heavy) >= self._generation_size + LONG_BURST else []
+
+    def _share_next(self) -> None:
+        for number, batch in self._open.items():
+            if batch.sharers and not self._radio.layer.can_share():
+                self._timers.after(_BURST_OVER_S, self._share_next)
+                return
+            peers = [peer for peer in batch.sharers if peer in batch.unacked]
+            batch.sharers = []
+            if peers:
+                self._radio.share(self._shared_burst(number, batch.basis, peers))
+            for peer in peers:
+                self._peers.probe(peer, 0)
+
+    def _shared_burst(self, number: int, basis: Basis, peers: list[int]) -> list[tuple[Coded, Sequence[int]]]:
+        """Codewords that serve all these peers, each with those who need it. The rest they must ask for."""
+        return []
+
     def _offer_bursts(self, batch: OpenBatch) -> None:
         """Waking a peer costs as much as a few codewords, so it waits until they make a burst."""
         if self.done == self._assignment.every_batch:
             self._probe_unacked()
         for peer in batch.unacked:
             waiting = sum(peer in other.unacked for other in self._open.values())
-            if waiting * self._need_of(peer)[1] >= min(_WORTH_A_BURST, self._generation_size):
+            is_burst = waiting * self._need_of(peer)[1] >= min(_WORTH_A_BURST, self._generation_size)
+            if is_burst and peer not in batch.sharers:
                 self._peers.probe(peer, 0)
 
     def _must_pull(self, peer: int) -> bool:
         if peer in self._peers.detoured or peer in self._full:
             return True
-        return self._assignment.is_fading > 0 and self._need_of(peer)[1] >= _LONG_BURST
+        is_unsure = self._assignment.is_fading > 0 and not self._radio.is_addressed
+        return is_unsure and self._need_of(peer)[1] >= LONG_BURST
 
     def _await_ack(self, peer: int) -> None:
         """Leave time for the peer's own NACKs first."""

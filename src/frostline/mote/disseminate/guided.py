@@ -9,7 +9,7 @@ A hyperplane holds fewer rows than the generation size, so at most `motes_per_ro
 blind by design. The rest can be so only by chance. docs/seal.md has the argument.
 """
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Sequence
 from functools import lru_cache
 from itertools import groupby
 from random import Random
@@ -118,22 +118,36 @@ class Guided(Disseminator):
         return row_range, row_range.rows or self._generation_size
 
     def _send(self, number: int, basis: Basis, peer: int, count: int) -> None:
-        self._send_combinations(number, basis, self._ranges[peer], count, peer)
+        for coded in self._combinations(number, basis, self._ranges[peer], count):
+            self._peers.send_codeword(coded, peer)
 
-    def _send_combinations(
-        self, number: int, basis: Basis, row_range: RowRange, count: int, peer: int
-    ) -> None:
+    def _combinations(self, number: int, basis: Basis, row_range: RowRange, count: int) -> list[Coded]:
+        codewords = []
         for _ in range(count):
             self._seed = (self._seed + 1) & 0xFF
             if data := basis.express(outer.combination(row_range, self._seed, *self._code)):
-                body = outer.name_of(row_range, self._seed, self._shape.degree) + data
-                self._peers.send_codeword(Coded(number, body), peer)
+                codewords.append(
+                    Coded(number, outer.name_of(row_range, self._seed, self._shape.degree) + data)
+                )
+        return codewords
 
     def _push(self, number: int, basis: Basis, peers: list[int]) -> None:
+        for coded, _ in self._shared_burst(number, basis, peers):
+            self._radio.send(coded)
+
+    def _shared_burst(self, number: int, basis: Basis, peers: list[int]) -> list[tuple[Coded, Sequence[int]]]:
+        burst: list[tuple[Coded, Sequence[int]]] = []
         needs = tuple([self._ranges[peer] for peer in peers])
         for row_range, count, taker in _burst_for(needs, self._rows_in_use, self._generation_size):
             count = self._radio.neighbours.with_redundancy(count, peers[taker])
-            self._send_combinations(number, basis, row_range, count, peers[taker])
+            takers = [peer for peer in peers if self._can_use(peer, row_range)]
+            burst += [(coded, takers) for coded in self._combinations(number, basis, row_range, count)]
+        return burst
+
+    def _can_use(self, peer: int, sent: RowRange) -> bool:
+        """A burst is cut into ranges that each peer needs either all or none of."""
+        need = self._ranges[peer]
+        return need == WHOLE or (sent != WHOLE and (sent.first - need.first) % self._rows_in_use < need.rows)
 
     def _on_innovative(self, number: int, basis: Basis) -> None:
         pass  # a combination of half a range would need its coefficients spelt out

@@ -39,6 +39,7 @@ class LinkLayer:
     # Whether a frame reaches only those whom it is for. If so, nothing is overheard, and the link layer
     # finds the neighbours and measures the links itself.
     is_addressed: ClassVar[bool] = False
+    shares_bursts: ClassVar[bool] = False  # see `share`
     # Whether a frame that is for others usually arrives too, so that a gap in sequence numbers is a loss.
     overhears: ClassVar[bool] = True
 
@@ -55,6 +56,13 @@ class LinkLayer:
         """`kind` is the type of the frame's message. The frame is within the budget."""
         self._budget.charge()
         self.outbox.append(frame)
+
+    def can_share(self) -> bool:
+        """Whether it would take a burst for several neighbours just now."""
+        return False
+
+    def share(self, burst: list[tuple[bytes, Sequence[int]]]) -> None:
+        """Send these frames once, each for the neighbours named with it. Later frames follow them."""
 
     def note_bytes(self, count: int) -> None:
         """The mote has sent or heard so many bytes."""
@@ -92,7 +100,7 @@ class LinkLayer:
     def enter_round(self) -> None:
         """The mote has heard of a round, or started one. Frames of any earlier round are of no use now."""
 
-    def note_subtree(self, motes: int) -> None:
+    def note_subtree(self, motes: int, parent: int | None) -> None:
         """The mote has reported for so many, itself included. The more they are, the more wait on it."""
 
     def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:

@@ -20,6 +20,7 @@ _TYPICAL_MIN = 0.45  # bounds on the PRR that a mote takes for typical
 _TYPICAL_MAX = 0.9
 _GOOD = 0.66  # of a typical link's PRR
 _USABLE = 0.42
+_PROMISED = 0.5  # of all frames
 _GREY = 0.35
 _GREY_HOPS = 900
 _CALLED_MIN = 2  # neighbours, however poor their links
@@ -129,6 +130,10 @@ class NeighbourTable:
 
     def is_good(self, mote: int) -> bool:
         return self._grade(mote) >= _GOOD
+
+    def is_sound(self, mote: int) -> bool:
+        """Good, or at least such that promise 7 counts on it."""
+        return self.is_good(mote) or self[mote].prr_min >= _PROMISED
 
     def is_grey(self, mote: int) -> bool:
         """Surely too poor, and not just too little known."""

@@ -65,6 +65,12 @@ class Transceiver:
         self.layer.note_bytes(len(frame) + OVERHEAD_BYTES)
         self.layer.send(frame, kind, to)
 
+    def share(self, burst: list[tuple[Coded, Sequence[int]]]) -> None:
+        """Send codewords to several neighbours at once, over a link layer that `can_share`."""
+        key, name = self._mesh_key, self.round_name
+        allowed = burst[: self.budget.bulk_left()]
+        self.layer.share([(pack_frame(key, name, self.mote, 0, coded), to) for coded, to in allowed])
+
     def paced(self, policy: RetryPolicy, neighbour: int, timeout_scale: float = 1.0) -> RetryPolicy:
         """The policy, slowed so that the neighbour has woken between any two tries."""
         return policy.no_faster_than(self.layer.latency_s(neighbour) / timeout_scale)

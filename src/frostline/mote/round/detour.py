@@ -35,6 +35,8 @@ from frostline.mote.time.timers import STEP_S, Timers
 _RINGS = 1, 2, 2, 3, 3, HELPERS_MAX  # how many helpers each search in turn may take
 _WIDE_RING = 3  # from here on, a search also takes links that are poor but not grey
 _SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
+_CALLED_MAX = 6  # neighbours, each of which then counts as a search
+_SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
 _DEAD_LINK_WAIT_S = STEP_S / 4  # a search waits longer after a poorer link, so the best route arrives first
 _FADED_STREAK = 4  # so many messages in a row by a detour, and none directly, are no bad luck
 _HOP_LOSS_MAX = 0.15
@@ -72,6 +74,11 @@ class Router:
         else:
             self._radio.send(message, (peer,))
 
+    def round_trip_s(self, peer: int) -> float:
+        """The real time that helpers who sleep add to a question and its answer."""
+        route = self.routes.get(peer)
+        return (len(route.helpers) + 1) * _SLEEPY_HOP_S if route and self._radio.is_addressed else 0.0
+
     def is_overheard_by(self, peer: int) -> bool:
         """Whether that peer also hears what this mote says to others."""
         return not self._radio.is_addressed and peer not in self.routes
@@ -98,8 +105,10 @@ class Router:
             if searches < 0 or self._radio.is_addressed:
                 in_reach.append(peer)
             if searches >= 0:
+                if self._radio.is_addressed:
+                    self.routes.pop(peer, None)
                 ring = _RINGS[searches % len(_RINGS)]
-                _send_if_it_fits(self._radio, self._wrap(message_for([peer]), peer, (), ring))
+                _flood(self._radio, self._wrap(message_for([peer]), peer, (), ring))
         if in_reach:
             self.send_all(message_for, in_reach)
 
@@ -107,7 +116,7 @@ class Router:
         """Count a question. The result is negative unless it should go as a search."""
         asked = self._unanswered.get(peer, 0)
         tries = self._radio.neighbours.tries_before_search(peer)
-        if self._radio.is_addressed:  # each of the link layer's failures is several tries
+        if self._radio.is_addressed and peer not in self.routes:  # each of its failures is several tries
             if self._radio.layer.failures(peer) <= asked:
                 return -1
             tries //= 2
@@ -157,6 +166,7 @@ class DetourHelper:
         self._seen: deque[tuple[int, int]] = deque(maxlen=_REMEMBERED_MAX)  # origins and numbers
         self._trails: dict[tuple[int, bool], Trail] = {}  # by the next hop, and whether that is a helper
         self._searches = 0
+        self._sleepy_s = 2 * HELPERS_MAX * _SLEEPY_HOP_S / timers.timeout_scale if radio.is_addressed else 0.0
 
     def on_detour(self, sender: int, detour: Detour) -> Arrival | None:
         mote = self._radio.mote
@@ -196,12 +206,14 @@ class DetourHelper:
         return self._is_fit(sender, search) and (helpers_after > 0 or self._is_fit(search.target, search))
 
     def _extend(self, sender: int, search: Detour) -> None:
-        self._searches += 1
+        self._searches += (
+            _CALLED_MAX if self._radio.is_addressed and search.route_length <= search.ring else 1
+        )
         neighbours = self._radio.neighbours
         prr = neighbours[sender].prr_min
         if self._is_fit(search.target, search):
             prr *= neighbours[search.target].prr_min
-        self._timers.after((1 - prr) * _DEAD_LINK_WAIT_S, partial(_send_if_it_fits, self._radio, search))
+        self._timers.after((1 - prr) * _DEAD_LINK_WAIT_S, partial(_flood, self._radio, search))
 
     # Codewords
 
@@ -212,7 +224,7 @@ class DetourHelper:
         now_s = self._timers.now_s
         other = self._trails.pop((next_hop, is_helper), None)
         done = request.done & other.done if other and now_s < other.until_s else request.done
-        self._trails[next_hop, is_helper] = Trail(now_s + _TRAIL_S, done, sender)
+        self._trails[next_hop, is_helper] = Trail(now_s + _TRAIL_S + self._sleepy_s, done, sender)
         if len(self._trails) > _TRAILS_MAX:
             del self._trails[next(iter(self._trails))]
 
@@ -238,7 +250,23 @@ def _forward(radio: Transceiver, next_hop: int, detour: Detour) -> None:
         _send_if_it_fits(radio, detour, (next_hop,))
 
 
-def _send_if_it_fits(radio: Transceiver, detour: Detour, to: Sequence[int] = EVERYONE) -> None:
+def _flood(radio: Transceiver, search: Detour) -> None:
+    """Where each neighbour must be called by itself, a search goes to the best few."""
+    if not radio.is_addressed:
+        _send_if_it_fits(radio, search, EVERYONE)
+        return
+    route, _ = search.opened()
+    if len(route) > 1 and radio.neighbours.is_usable(search.target):
+        _send_if_it_fits(radio, search, (search.target,))
+    if len(route) <= search.ring:
+        skipped = {*route, search.target}
+        for mote in filter(radio.neighbours.is_sound, radio.neighbours.best(_CALLED_MAX)):
+            if mote not in skipped:
+                _send_if_it_fits(radio, search, (mote,))
+                radio.layer.try_briefly(mote)
+
+
+def _send_if_it_fits(radio: Transceiver, detour: Detour, to: Sequence[int]) -> None:
     """The longest messages do not, on the longest routes among the largest ids."""
     if len(detour.body) <= DETOUR_BYTES:
         radio.send(detour, to)

@@ -17,7 +17,7 @@ from typing import Any
 from frostline.formats import frames
 from frostline.formats.frames import Ack, Assignment, Decision, Outcome, Phase, Reject, SubtreeReport
 from frostline.formats.reading import TICK_S
-from frostline.formats.survey import HOUR_S, MOTES_MAX
+from frostline.formats.survey import HOUR_S
 from frostline.mote.disseminate.base import Disseminator, Peers
 from frostline.mote.events import DropReason, LeaveReason, RoundJoined, RoundLeft, Telemetry
 from frostline.mote.round.commit import STALLED_S, Disseminating, Ended, passed_for
@@ -124,7 +124,7 @@ class Round:
         if self.state is not RoundState.COLLECTING or self._builder.is_open or self.tree.unreported():
             return
         self.report = report = self._collecting.aggregate()
-        self.tree.radio.layer.note_subtree(report.motes if self.tree.parent is not None else MOTES_MAX)
+        self.tree.radio.layer.note_subtree(report.motes, self.tree.parent)
         reported = Reported(self.tree, self._convergecast, self._collecting.collector, report)
         self._enter(RoundTrigger.CHILDREN_REPORTED, reported)
         if self.tree.parent is not None:

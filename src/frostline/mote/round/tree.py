@@ -163,7 +163,9 @@ class Tree:
 
     def link_policy(self, mote: int) -> RetryPolicy:
         """How long to keep trying a link that is not thought to fade."""
-        return self.radio.paced(self.radio.neighbours.retry_policy(mote), mote, self.timers.timeout_scale)
+        scale = self.timers.timeout_scale
+        policy = self.radio.paced(self.radio.neighbours.retry_policy(mote), mote, scale)
+        return policy.no_faster_than(self.router.round_trip_s(mote) / scale)
 
     def retry_policy(self, peer: int) -> RetryPolicy:
         """A fade is waited out, unless it only cuts off a few motes that hold up nobody else."""

@@ -157,7 +157,7 @@ class Inviter(TreeBuilder):
         neighbours = self._radio.neighbours
         others = neighbours.worth_calling()
         if not self._is_in_trouble:
-            others = [mote for mote in others if neighbours.is_good(mote) or neighbours[mote].has_fallen]
+            others = [mote for mote in others if neighbours.is_sound(mote) or neighbours[mote].has_fallen]
             others = sorted(others, key=neighbours.link_cost)[:_INVITED_MAX]
         now_s = self._timers.now_s
         self._due_s = {

@@ -5,6 +5,7 @@ from typing import Final
 from frostline.formats.frames import Join, Probe, RankReport, RoundQuery
 from frostline.mote.link.orders import FOREVER
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, Slot
+from frostline.mote.link_layers.rendezvous.shared_train import Appointment
 
 INNER_BYTES: Final = 56  # of short frames in one header, which is repeated whole if it is lost
 TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second
@@ -29,6 +30,8 @@ class Contact:
         # Calling it
         self.short: list[tuple[type, bytes]] = []
         self.long: list[tuple[type, bytes]] = []
+        self.invitation: Appointment | None = None  # to a shared train
+        self.is_held = False  # until that train has gone, since what waits may ask about it
         self.wants_call = False  # even with nothing to say, to compare times and links
         self.not_before = -FOREVER
         self.is_optional = False  # what waits is worth only a try or two
@@ -42,7 +45,7 @@ class Contact:
 
     @property
     def has_frames(self) -> bool:
-        return bool(self.short or self.long)
+        return self.invitation is not None if self.is_held else bool(self.short or self.long)
 
     def add(self, kind: type, frame: bytes) -> None:
         entry = kind, frame
@@ -61,6 +64,8 @@ class Contact:
         self.short = [entry for entry in self.short if entry[0] is not kind]
 
     def take_train(self) -> list[bytes]:
+        if self.is_held:
+            return []
         train = [frame for _, frame in self.long[:TRAIN_FRAMES]]
         del self.long[:TRAIN_FRAMES]
         return train
@@ -68,7 +73,7 @@ class Contact:
     def next_inner(self) -> list[bytes]:
         """Short frames ask about the long ones before them, so they never overtake those."""
         inner: list[bytes] = []
-        room = 0 if self.long else INNER_BYTES
+        room = 0 if self.long or self.is_held else INNER_BYTES
         for _, frame in self.short:
             room -= len(frame) + 1
             if room < 0:

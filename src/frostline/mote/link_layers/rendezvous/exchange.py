@@ -12,6 +12,7 @@ from typing import Final
 
 from frostline.formats.cc2420 import BYTE_S, DRONE_CHANNEL, OVERHEAD_BYTES, TICKS_PER_S, TURN_S
 from frostline.formats.link_header import (
+    DELAY_MAX,
     HEADER_BYTES,
     PROBE_FRAME,
     PRR_STEPS,
@@ -26,6 +27,7 @@ from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, Listen, Order, Res
 from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact
 from frostline.mote.link_layers.rendezvous.mesh_time import CYCLE, LOST_BITS, MeshTime, signed
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD
+from frostline.mote.link_layers.rendezvous.shared_train import Appointment
 
 Heard = Generator[Order, Result, LinkHeader | None]
 
@@ -44,6 +46,7 @@ _CALL_REPEATS = 2
 _TURN_REPEATS: Final = 5
 _STRANGE_FRAMES_MAX: Final = 2  # of other motes, before the channel is given up as busy
 _PROBES: Final = 8
+_APPOINTMENTS_MAX: Final = 4
 _KNOWN_FRAMES: Final = 40  # a link with less evidence is probed
 _SOME_FRAMES: Final = 8  # an estimate from fewer is not worth telling
 
@@ -58,6 +61,7 @@ class Exchanger(DutyCycled):
         super().__init__(context)
         self.time = MeshTime()
         self.level = STANDBY
+        self.appointments: list[Appointment] = []  # to hear or to send a shared train, in order of time
         self.drone_sampled_at = -FOREVER
         self.was_busy = False  # something else was on the channel during the last wait for a header
         self._mote = context.config.mote
@@ -99,7 +103,7 @@ class Exchanger(DutyCycled):
 
     def _lead(self, peer: Contact, channel: int, mine: LinkHeader, theirs: LinkHeader) -> Steps:
         while True:
-            peer.confirm(mine.inner)
+            _confirm(peer, mine)
             yield from self._take(peer, channel, theirs)
             if not self.may_go_on(channel):
                 return
@@ -145,7 +149,7 @@ class Exchanger(DutyCycled):
                 owes_probes = False
             mine = self._header(peer, _after(theirs.turn), train, theirs is call)
             mine.more |= owes_probes or (not theirs.turn and self.wants_time_of(peer, theirs))
-            peer.confirm(mine.inner)  # the caller will repeat itself until it has heard them
+            _confirm(peer, mine)  # the caller will repeat itself until it has heard them
             reply = yield from self._reply(peer, channel, mine, train, theirs)
             if not reply or reply.turn != _after(mine.turn):
                 return
@@ -167,15 +171,17 @@ class Exchanger(DutyCycled):
     # Sending a turn
 
     def _train(self, peer: Contact, owes_probes: bool) -> list[bytes]:
-        train = peer.take_train() or ([PROBE_FRAME] * _PROBES if owes_probes else [])
+        train = peer.take_train() or ([PROBE_FRAME] * _PROBES if owes_probes and not peer.is_held else [])
         return train[: self._budget.bulk_left()]
 
     def _header(self, peer: Contact, turn: int, train: list[bytes], is_first: bool) -> LinkHeader:
         header = LinkHeader()
         header.turn = turn
         header.inner = peer.next_inner()
-        header.more = bool(peer.long) or len(header.inner) < len(peer.short)
-        if train:
+        header.more = not peer.is_held and (bool(peer.long) or len(header.inner) < len(peer.short))
+        if part := peer.invitation:
+            header.train_frames, header.train_ticks, header.train_delay = part.frames, part.ticks, 1
+        elif train:
             header.train_frames = len(train)
             header.train_ticks = ticks(sum([len(frame) + OVERHEAD_BYTES for frame in train]) * BYTE_S)
         if link := self._neighbours.table.get(peer.mote):
@@ -188,17 +194,20 @@ class Exchanger(DutyCycled):
     def _turn(
         self, peer: Contact, channel: int, header: LinkHeader, train: list[bytes], purpose: str, tone: int = 0
     ) -> Send:
-        self.stamp(header, tone)
+        ends = self.stamp(header, tone)
+        if header.train_delay and peer.invitation:
+            header.train_delay = min(max(int(peer.invitation.at - ends), 1), DELAY_MAX)
         return Send(channel, tone, [header.pack(self._mesh_key, self._mote, peer.mote), *train], purpose)
 
-    def stamp(self, header: LinkHeader, delay: float) -> None:
-        """The radio is listening, and will begin this frame so many ticks after it has turned round."""
+    def stamp(self, header: LinkHeader, delay: float) -> float:
+        """The header will begin so many ticks after the radio has turned round. Return when it will end."""
         air_s = TURN_S + (header.size + OVERHEAD_BYTES) * BYTE_S
         ends = self.time.phase_at(self.now) + delay + air_s * TICKS_PER_S
         header.stamp = round(ends) % CYCLE
         header.error_bits = self.time.error_bits(self.now)
         header.knows_rate = self.time.knows_rate
         header.level = self.level
+        return self.now + delay + air_s * TICKS_PER_S
 
     # Hearing a turn
 
@@ -225,19 +234,34 @@ class Exchanger(DutyCycled):
         self.note_header(peer, header)
         if header.turn and self.wants_time_of(peer, header):  # a call could be a replay, but no reply can
             self.take_time_of(peer, header)
+        train = Appointment(self.now + header.train_delay, header.train_ticks, header.train_frames, peer.mote)
+        if header.train_delay:
+            others = [other for other in self.appointments if other.sender != peer.mote]
+            self.appointments = sorted([*others, train])[:_APPOINTMENTS_MAX]
+        elif train.frames:
+            yield from self.hear_train(peer, channel, train)
+        if header.turn and (link := self._neighbours.table.get(peer.mote)):
+            link.note_burst(1, header.repeats + 1)
+        for frame in header.inner:
+            self.deliver(peer.mote, frame)
+
+    def hear_train(self, peer: Contact, channel: int, train: Appointment) -> Steps:
         heard = 0
-        ends = self.now + min(header.train_ticks, _TRAIN_MAX) + 1
-        while heard < header.train_frames and 4 < ends - self.now <= _TRAIN_MAX + 1:
+        is_on_time = self.now <= train.at
+        ends = train.at + min(train.ticks, _TRAIN_MAX) + 1
+        while heard < train.frames and 4 < ends - self.now <= 2 * _TRAIN_MAX:
             result = yield Listen(channel, FOREVER, ends - self.now, "trains")
             if result.sender < 0:
                 break
-            if result.sender == peer.mote:
+            if result.sender == peer.mote and not is_header(result.frame):
                 heard += 1
                 self._take_frame(peer, result.frame)
-        if header.turn and (link := self._neighbours.table.get(peer.mote)):
-            link.note_burst(heard + 1, header.train_frames + header.repeats + 1)
-        for frame in header.inner:
-            self.deliver(peer.mote, frame)
+        if (
+            is_on_time
+            and (heard or train.frames <= _PROBES)
+            and (link := self._neighbours.table.get(peer.mote))
+        ):
+            link.note_burst(heard, train.frames)
 
     def _take_frame(self, peer: Contact, frame: bytes) -> None:
         if frame != PROBE_FRAME:
@@ -265,8 +289,15 @@ def _after(turn: int) -> int:
 
 def _make_repeat(header: LinkHeader) -> None:
     header.repeats = min(header.repeats + 1, 3)
-    header.more |= header.train_frames > 0
-    header.train_frames = header.train_ticks = 0
+    if not header.train_delay:
+        header.more |= header.train_frames > 0
+        header.train_frames = header.train_ticks = 0
+
+
+def _confirm(peer: Contact, header: LinkHeader) -> None:
+    peer.confirm(header.inner)
+    if header.train_delay:
+        peer.invitation = None
 
 
 def _needs_probes(link: LinkEstimator) -> bool:

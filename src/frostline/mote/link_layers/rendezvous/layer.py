@@ -13,7 +13,8 @@ from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S, air_s
 from frostline.formats.frames import Coded, is_of_a_round
-from frostline.formats.link_header import ANYONE, LinkHeader, is_header, open_header
+from frostline.formats.link_header import ANYONE, DELAY_MAX, LinkHeader, is_header, open_header
+from frostline.formats.survey import MOTES_MAX
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.link.orders import (
@@ -30,7 +31,7 @@ from frostline.mote.link.orders import (
     ticks,
 )
 from frostline.mote.link_layers.rendezvous import schedule
-from frostline.mote.link_layers.rendezvous.contact import Contact
+from frostline.mote.link_layers.rendezvous.contact import TRAIN_FRAMES, Contact
 from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE, Exchanger
 from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR, CYCLE, LOST_BITS, RATE_ERROR
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD, Slot, period_of
@@ -41,6 +42,7 @@ from frostline.mote.link_layers.rendezvous.search import (
     SEARCH_TONE,
     Searches,
 )
+from frostline.mote.link_layers.rendezvous.shared_train import parts_of
 from frostline.mote.link_layers.rendezvous.token_bucket import TokenBucket
 
 _LEAD: Final = WAKE_TICKS + SAMPLE_TICKS + TURN_TICKS  # to wake and assess the channel before a call
@@ -55,11 +57,14 @@ _OTHERS_MAX: Final = 2  # frames for others, before a mote that has sensed somet
 _ATTEMPTS: Final = 5
 _BRIEF_ATTEMPTS: Final = 2
 _LINGER_PERIODS: Final = 6
+_NOTICE_PERIODS = 3  # for each neighbour to be told of a shared train
+_CLEAR: Final = ticks(0.2)  # of other exchanges, before one
 _SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is called ever more seldom
 _VAIN_TICKS_MAX: Final = ticks(0.8)  # of unanswered calls
 _VAIN_SHARE: Final = 0.3 / 3_600  # of the time, in the long run
 _WORTH_CALLING_BACK: Final = 0.3  # a link's PRR
 _WORTH_INSISTING: Final = 0.45
+_POOR_ROUND_TRIP = 0.5
 _CALL_BACK: Final = ticks(15)  # the answers to a search are spread over so long
 _RATE_CALL: Final = ticks(65)  # after taking a neighbour's time, to measure its rate
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
@@ -76,6 +81,8 @@ _CREDIT_MAX_S: Final = 2.0
 class Rendezvous(Exchanger):
     """Receiver-based preamble sampling on a shared time, with a channel for each receiver."""
 
+    shares_bursts = True
+
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
         self.contacts: dict[int, Contact] = {}
@@ -91,6 +98,8 @@ class Rendezvous(Exchanger):
         self._awake_from = self._awake_until = 0  # at the level AWAITING
         self._wave_ticks = ticks(60 + 4 * sqrt(context.config.deployed))  # for a beacon to cross the basin
         self._reference = -1  # the neighbour against which it is measuring its rate
+        self._shared: list[bytes] = []  # the train for which it has made appointments
+        self._shared_at = 0
         self._credit_s = 0.0
         self._vain_calls = TokenBucket(_VAIN_TICKS_MAX, _VAIN_SHARE)
 
@@ -115,6 +124,27 @@ class Rendezvous(Exchanger):
                 self._calling[mote] = peer
                 self.has_news = True
 
+    def can_share(self) -> bool:
+        return not self._shared
+
+    def share(self, burst: list[tuple[bytes, Sequence[int]]]) -> None:
+        burst = burst[:TRAIN_FRAMES]
+        peers = [self._contact(mote) for mote in sorted({mote for _, to in burst for mote in to})]
+        if not peers:
+            return
+        notice = _NOTICE_PERIODS * max([period_of(peer.level) for peer in peers]) + _CLEAR
+        at = self.now + min(notice, DELAY_MAX - _CLEAR)
+        for other in self.appointments:
+            if abs(other.at - at) < _CLEAR:
+                at = other.at + _CLEAR
+        self._shared = [frame for frame, _ in burst]
+        self._shared_at = at
+        for mote, part in parts_of(burst, at, self._mote).items():
+            peer = self._calling[mote] = self.contacts[mote]
+            peer.invitation = part
+            peer.is_held = True
+        self.has_news = True
+
     def _may_try_again(self, peer: Contact) -> bool:
         """A silent neighbour is called ever more seldom, and only while calls in vain have cost little."""
         return self._vain_calls.tokens(self.now) > 0 and self._rng.random() * peer.failures < _SILENT_CALLS
@@ -138,6 +168,7 @@ class Rendezvous(Exchanger):
         return self.contacts[neighbour].failures if neighbour in self.contacts else 0
 
     def enter_round(self) -> None:
+        self._release_sharers()
         was_due = self._awake_from <= self.now < self._awake_until
         for peer in self.contacts.values():
             peer.short = [entry for entry in peer.short if not is_of_a_round(entry[0])]
@@ -150,8 +181,12 @@ class Rendezvous(Exchanger):
         self._round_until = FOREVER
         self._set_round_level(schedule.AWAITING)
 
-    def note_subtree(self, motes: int) -> None:
-        self._set_round_level(schedule.level_for(motes))
+    def note_subtree(self, motes: int, parent: int | None) -> None:
+        """Over a poor link a call takes several samples, and the whole round waits for the slowest leaf."""
+        level = schedule.level_for(motes if parent is not None else MOTES_MAX)
+        if parent is not None and self._neighbours[parent].prr_round_trip < _POOR_ROUND_TRIP:
+            level = min(level, schedule.AWAITING)
+        self._set_round_level(level)
 
     def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
         """Every mote of the tree takes the root's time now, so only its children are known to differ."""
@@ -224,7 +259,9 @@ class Rendezvous(Exchanger):
                 self.drone_sampled_at = self.now
             has_frames = self._budget.frames_left() > 0
             peer = self._next_callee() if has_frames else None
-            if peer and peer.call_from - _LEAD <= self.now:
+            if self._next_train_at() <= self.now + _CLEAR:
+                yield from self._keep_appointment()
+            elif peer and peer.call_from - _LEAD <= self.now:
                 yield from self._attempt(peer)
             elif has_frames and self._searches.next_at <= self.now:
                 yield from self._search()
@@ -264,6 +301,7 @@ class Rendezvous(Exchanger):
         deadlines += self._round_until, searches.next_at if has_frames else self.now + CYCLE // 2
         if first > self.drone_sampled_at + DRONE_DUE:  # it was busy at its last, or mesh time has stepped
             deadlines.append(self.drone_sampled_at + DRONE_DUE)
+        deadlines.append(self._next_train_at() - _CLEAR)
         for deadline in deadlines:
             if self.now < deadline < until:
                 until = deadline
@@ -289,6 +327,40 @@ class Rendezvous(Exchanger):
             self._credit_s += _ON_S_PER_FRAME
             self._budget.charge()
 
+    # Shared trains
+
+    def _next_train_at(self) -> int:
+        at = self._shared_at if self._shared else FOREVER
+        return min(at, self.appointments[0].at) if self.appointments else at
+
+    def _keep_appointment(self) -> Steps:
+        """It has kept clear of exchanges meanwhile, since any may bring a train of its own."""
+        at = self._next_train_at()
+        is_mine = bool(self._shared) and at == self._shared_at
+        result = yield Sleep((), at - WAKE_TICKS - (0 if is_mine else _GUARD_MIN))
+        if result.is_late:
+            self._lose_time()
+        elif is_mine:
+            train = self._shared[: self._budget.bulk_left()]
+            self._release_sharers()
+            if train:
+                yield Send(self._slot.channel(0), 0, train, "trains")
+        elif self.appointments:
+            part = self.appointments.pop(0)
+            peer = self._contact(part.sender)
+            yield from self.hear_train(peer, peer.slot.channel(0), part)
+
+    def _release_sharers(self) -> None:
+        self._shared = []
+        for peer in self.contacts.values():
+            if peer.is_held:
+                peer.is_held = peer.is_planned = False
+                peer.invitation = None
+                self._calling[peer.mote] = peer
+
+    def may_go_on(self, channel: int) -> bool:
+        return super().may_go_on(channel) and self._next_train_at() > self.now + _CLEAR // 8
+
     # Calling
 
     def _next_callee(self) -> Contact | None:
@@ -310,6 +382,8 @@ class Rendezvous(Exchanger):
         level = peer.level
         if not peer.is_in_round and not peer.is_optional and (attempts >= 3 or peer.failures):
             level = STANDBY
+        elif peer.is_in_round and peer.is_optional:  # not a peer in the tree, so it may have slowed since
+            level = max(level, schedule.SLOWEST)
         elif level < schedule.SLOWEST:
             level += attempts // 3
         earliest = max(self.now + _LEAD, peer.not_before)
@@ -367,6 +441,7 @@ class Rendezvous(Exchanger):
             peer.failures += 1
             peer.attempts = 0
             peer.wants_call = False
+            peer.invitation = None
             peer.short = []
             peer.long = []
 
@@ -436,6 +511,8 @@ class Rendezvous(Exchanger):
     def _lose_time(self) -> None:
         """The clock has jumped, or the mote was paused and all is well. A neighbour's answer will tell."""
         self.time.is_lost = True
+        self.appointments = []
+        self._release_sharers()
         self.drone_sampled_at = -FOREVER
         self._samplings = ()
         self._awake_from = self._awake_until = self.now
