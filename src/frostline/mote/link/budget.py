@@ -16,6 +16,7 @@ _SLOTS = 65  # an hour, a part slot, and a clock jump too small to notice
 _BUDGET = FRAMES_PER_HOUR - 20
 _CONTROL_RESERVE = 80  # lets a round that ran out of frames still count its votes and end
 BULK_BUDGET = _BUDGET - _CONTROL_RESERVE
+_CALLS_RESERVE = 80  # more, where each control message takes a call too
 _RESERVED_MIN = 2  # a boot takes what was reserved as sent, so a mote that has just booted asks for little
 _RESERVED_MAX = 64
 _SLOTS_SAVED_AS_ONE = 5
@@ -32,12 +33,16 @@ class TxBudget:
         self._store = store
         self._clock = store.clock
         self._telemetry = telemetry
+        self._bulk_budget = BULK_BUDGET
         self._sent = 0  # since the boot
         self._reserved = 0  # `_sent` may reach this before flash must be told
         self._slots: deque[list[int]] = deque()  # [slot, frames]
         self._spent = 0
         self._joins_repaid_s = 0.0  # in monotonic time
         self._reported_slot = -1
+
+    def allow_for_calls(self) -> None:
+        self._bulk_budget = BULK_BUDGET - _CALLS_RESERVE
 
     def recall(self) -> None:
         """Read the flash at a boot. Each saved count is taken to have gone as late as it can have."""
@@ -63,7 +68,7 @@ class TxBudget:
         return max(_BUDGET - self.spent(), 0)
 
     def bulk_left(self) -> int:
-        return max(BULK_BUDGET - self.spent(), 0)
+        return max(self._bulk_budget - self.spent(), 0)
 
     @property
     def is_low(self) -> bool:
@@ -73,7 +78,7 @@ class TxBudget:
     def allows(self, is_bulk: bool) -> bool:
         """Whether one more frame may go. A refusal is reported once a minute at most."""
         spent = self.spent()
-        if spent < (BULK_BUDGET if is_bulk else _BUDGET):
+        if spent < (self._bulk_budget if is_bulk else _BUDGET):
             return True
         if self._reported_slot != self._slot:
             self._reported_slot = self._slot

@@ -33,8 +33,7 @@ _OFFSET_E_FOLDS_MAX = 3  # that apply to a penalty, at half their worth
 
 _SEVERAL_LISTENERS = 1.08  # a burst must go on until the unluckiest has enough
 _CONTROL_FRAMES_PER_BATCH = 2.4  # were none lost
-_HEADERS_PER_BURST = 4
-_CALLS_RESERVE = 40  # frames, since each control message takes a call too
+_HEADERS_PER_BURST = 3  # were none lost
 _FEW_MOTES = 8  # a subtree this small may go short rather than hold the whole round back
 
 
@@ -101,27 +100,31 @@ class RelayCost:
         short_penalty = _SHORT_PENALTY * weight if budget.bulk_left() < budget.backbone_frames else 0.0
         return _SPENT_PENALTY * shortage * spent_weight + short_penalty
 
-    def batch_budget(self, report: SubtreeReport, peers: Iterable[int], children: list[SubtreeReport]) -> int:
+    def batch_budget(
+        self, report: SubtreeReport, parent: int | None, peers: Iterable[int], children: list[SubtreeReport]
+    ) -> int:
         """How many batches this relay has the frames to pass on. Any more would be sent in vain."""
         if report.motes <= _FEW_MOTES:
             return BATCHES_MAX
         neighbours = self._radio.neighbours
         prr = min(map(neighbours.likely_prr_out, peers), default=neighbours.typical_prr)
+        if self._radio.is_addressed and parent is not None:
+            prr = min(prr, neighbours.likely_prr_out(parent))
         upwards = _frames_to_pass(self._strategy.shape(self._config).generation_size, prr)
         downwards = _frames_to_pass(self._strategy.rows_for(report.indexed, self._config), prr)
         left = self._radio.budget.bulk_left() - report.readings
         if self._radio.is_addressed:
-            apart = self._frames_apart(children) / prr
+            apart = self._frames_apart(children, prr)
             upwards += apart
             downwards += apart
-            left -= _CALLS_RESERVE
         from_below = min(report.batches, left / upwards)
         return max(int(from_below + (left - from_below * upwards) / downwards), 0)
 
-    def _frames_apart(self, children: list[SubtreeReport]) -> float:
+    def _frames_apart(self, children: list[SubtreeReport], prr: float) -> float:
         """For each batch: the short bursts that cannot share the long one, and the headers of every burst."""
         rows = [self._strategy.rows_for(child.indexed, self._config) for child in children]
-        return sum(_HEADERS_PER_BURST if count >= LONG_BURST else count for count in rows)
+        headers = _HEADERS_PER_BURST / prr**2
+        return headers + sum(headers if count >= LONG_BURST else 1.5 * count / prr for count in rows)
 
 
 def _frames_to_pass(rows: int, prr: float) -> float:

@@ -77,7 +77,10 @@ class Collecting(RoundPhase):
             for mote, child in self._tree.living_children()
             if child.report and 4 * child.report.motes > report.motes
         ]
-        budgets = [self._cost.batch_budget(report, heavy, below), *(each.batch_budget for each in below)]
+        budgets = [
+            self._cost.batch_budget(report, self._tree.parent, heavy, below),
+            *(each.batch_budget for each in below),
+        ]
         for child in self._tree.children.values():
             child.report = child.report and without_sums(child.report)
         return report._replace(batch_budget=min(budgets))

@@ -27,6 +27,7 @@ _REPEATS_WHEN_CUT_OFF = 6  # with the first beacon, 99% cross a link that delive
 OPEN_S = _FIRST_REPEAT_S + _REPEATS_MAX * _REPEAT_S + LINK_WAIT_MAX_S
 
 _INVITED_MAX = 48
+_CALL_HOPS = 4.0
 _INVITER_COST = 2.0  # times the relay cost, as if a usual number of neighbours were outside the tree
 _LAST_JOIN_S = 4 * STEP_S  # for a Join that was lost at first
 
@@ -161,7 +162,7 @@ class Inviter(TreeBuilder):
             others = sorted(others, key=neighbours.link_cost)[:_INVITED_MAX]
         now_s = self._timers.now_s
         self._due_s = {
-            mote: now_s + min(neighbours.link_cost(mote) * HOP_S, LINK_WAIT_MAX_S)
+            mote: now_s + min(self._link_cost(mote) * HOP_S, LINK_WAIT_MAX_S)
             for mote in sorted(self._expected.union(others))
         }
         self._repeat()
@@ -187,6 +188,12 @@ class Inviter(TreeBuilder):
             self._repeat()
         else:
             self._timers.after(_LAST_JOIN_S, self._close)
+
+    def _link_cost(self, mote: int) -> float:
+        """Calls and headers must cross both ways, so a lossy link costs far more than its lost codewords."""
+        neighbours = self._radio.neighbours
+        lost = neighbours.typical_prr**2 / neighbours[mote].prr_round_trip - 1
+        return neighbours.link_cost(mote) + _CALL_HOPS * max(lost, 0)
 
     def _missed(self) -> list[int]:
         """Those that must be reached and have not been, unless bad luck is by now too unlikely a reason."""

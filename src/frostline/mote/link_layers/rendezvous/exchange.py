@@ -34,7 +34,7 @@ Heard = Generator[Order, Result, LinkHeader | None]
 DRONE_DUE: Final = STANDBY_PERIOD + ticks(0.1)  # after a sample of the drone's channel, another is due
 _DRONE_OVERDUE: Final = DRONE_DUE + ticks(0.1)  # and by now no more turns may begin
 
-_TONE_MIN = ticks(5e-3)  # between two headers of a strobe; a sample that falls in a pause is missed
+_TONE_MIN = ticks(7e-3)  # between two headers of a strobe; a sample that falls in a pause is missed
 _TONE_MAX: Final = ticks(40e-3)
 _TONES: Final = 10  # in one strobe, within those bounds
 _HEADER_MAX: Final = air_ticks(HEADER_BYTES + INNER_BYTES + 3)
@@ -42,12 +42,12 @@ _EMPTY_REPLY: Final = air_ticks(HEADER_BYTES) + 2  # the wait before a header is
 _TRAIN_QUIET: Final = 2 * air_ticks(FRAME_BYTES) + 2  # a train whose header was lost has probably ended
 _TRAIN_MAX: Final = TRAIN_FRAMES * air_ticks(FRAME_BYTES)
 _PATIENCE: Final = _TRAIN_QUIET + _HEADER_MAX  # of a callee that awaits the next turn
-_CALL_REPEATS = 2
+_GOOD_ROUND_TRIP = 0.6
 _TURN_REPEATS: Final = 5
 _STRANGE_FRAMES_MAX: Final = 2  # of other motes, before the channel is given up as busy
 _PROBES: Final = 8
 _APPOINTMENTS_MAX: Final = 4
-_KNOWN_FRAMES: Final = 40  # a link with less evidence is probed
+_KNOWN_FRAMES: Final = 24  # a link with less evidence is probed
 _SOME_FRAMES: Final = 8  # an estimate from fewer is not worth telling
 
 
@@ -95,7 +95,9 @@ class Exchanger(DutyCycled):
             if theirs or self.was_busy:
                 break
         if not theirs and not self.was_busy:
-            theirs = yield from self._repeat(peer, channel, mine, _CALL_REPEATS, purpose)
+            # Over a good link, silence more likely means that the peer was busy than that a frame was lost.
+            repeats = 1 if self._neighbours[peer.mote].prr_round_trip > _GOOD_ROUND_TRIP else 2
+            theirs = yield from self._repeat(peer, channel, mine, repeats, purpose)
         if not theirs or theirs.turn != 1:
             return False
         yield from self._lead(peer, channel, mine, theirs)

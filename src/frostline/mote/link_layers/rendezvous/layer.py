@@ -63,7 +63,6 @@ _SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is call
 _VAIN_TICKS_MAX: Final = ticks(0.8)  # of unanswered calls
 _VAIN_SHARE: Final = 0.3 / 3_600  # of the time, in the long run
 _WORTH_CALLING_BACK: Final = 0.3  # a link's PRR
-_WORTH_INSISTING: Final = 0.45
 _POOR_ROUND_TRIP = 0.5
 _CALL_BACK: Final = ticks(15)  # the answers to a search are spread over so long
 _RATE_CALL: Final = ticks(65)  # after taking a neighbour's time, to measure its rate
@@ -86,6 +85,7 @@ class Rendezvous(Exchanger):
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
         self.contacts: dict[int, Contact] = {}
+        context.budget.allow_for_calls()
         self._rng = context.rng
         self._is_first_boot = context.is_first_boot
         self._slot = Slot(self._mote)
@@ -566,19 +566,16 @@ class Rendezvous(Exchanger):
         return Send(DRONE_CHANNEL, tone, frames, "discovery")
 
     def _hear_search(self, peer: Contact, header: LinkHeader) -> Steps:
-        """Call it back, unless the two are in touch already."""
+        """Call it back, unless the two are in touch already, or it will hear this mote's announcements."""
         was_silent = peer.failures > 0 or not self._neighbours[peer.mote].reported
         self.note_header(peer, header)
         is_out_of_step = not self._is_in_step(peer)
         if header.train_frames >= ANNOUNCEMENT_COPIES:
             yield from self._count_copies(peer, header)
         link = self._neighbours[peer.mote]
-        if link.sent > ANNOUNCEMENT_COPIES and max(link.prr_in, link.best) < _WORTH_CALLING_BACK:
-            peer.wants_call = False
-        elif was_silent or is_out_of_step or not header.knows_rate:
-            peer.is_optional = link.prr_in < _WORTH_INSISTING and link.sent > ANNOUNCEMENT_COPIES
-            booting = max(self._searches.booting_until - self.now, 0)
-            self._call_later(peer, booting + STANDBY_PERIOD + self._rng.randrange(_CALL_BACK))
+        is_faint = link.sent > ANNOUNCEMENT_COPIES and max(link.prr_in, link.best) < _WORTH_CALLING_BACK
+        if (was_silent or is_out_of_step or not header.knows_rate) and not is_faint and not self._is_booting:
+            self._call_later(peer, STANDBY_PERIOD + self._rng.randrange(_CALL_BACK))
 
     def _count_copies(self, peer: Contact, header: LinkHeader) -> Steps:
         heard = 1
