@@ -146,7 +146,11 @@ class NeighbourTable:
     def worth_calling(self) -> list[int]:
         """Where only use measures a link, one that was once sound must be tried after its bad spell."""
         worth = [
-            mote for mote, link in self.table.items() if self.is_usable(mote) or link.best >= _TYPICAL_MIN
+            mote
+            for mote, link in self.table.items()
+            if self.is_usable(mote)
+            or link.best >= _TYPICAL_MIN
+            or (not link.reported and link.prr_in >= _GREY)
         ]
         return worth if len(worth) >= _CALLED_MIN else self.best(_CALLED_MIN)
 

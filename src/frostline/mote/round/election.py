@@ -33,7 +33,7 @@ from frostline.mote.round.states import RoundState
 from frostline.mote.source import Source
 from frostline.mote.storage.roster import RosterStore
 from frostline.mote.storage.store import Store
-from frostline.mote.time.timers import STEP_S, Action, Timers
+from frostline.mote.time.timers import Action, Timers
 
 _FIRST_ROUND_S = 25 * 60  # after a boot, once links are measured
 _OPENING_ROOT = 0  # of a survey's first round, where the link layer makes an appointment for it
@@ -44,7 +44,7 @@ _BACKOFF_S = 8 * 60
 _RETRY_S = 2 * 60
 _PARENT_LOST_S = 35 * 60  # beyond the likely end of a round: a root that has lost a branch comes back by then
 _SETTLING_S = 5 * 60  # beyond that end, before even an overdue reading starts another
-_ASKING_S = 12 * STEP_S
+_REPLY_AGE_S = 30  # at most, from rounding and from waiting to be sent
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02  # of an hour's readings
 _NONCE_BITS = 32
@@ -272,7 +272,7 @@ class RootElection:
             self._back_off(wait_s)
             return
         self.queries.ask()
-        self._timers.after(_ASKING_S, self._start_unnamed)
+        self._timers.after(self.queries.asking_s, self._start_unnamed)
 
     def due_in_s(self) -> int:
         """For a neighbour that is about to start a round: how long to wait, or 0 if unknown."""
@@ -289,7 +289,7 @@ class RootElection:
         if not self.queries.take_reply(reply) or not reply.due_in_s or self._is_busy:
             return
         if _RETRY_S < reply.due_in_s <= ROUND_LIMIT_S:
-            self._radio.layer.expect_round(reply.due_in_s + _ASKING_S)
+            self._radio.layer.expect_round(reply.due_in_s + _REPLY_AGE_S)
         if self._is_forced and reply.due_in_s > _RETRY_S:
             return
         if self._timers.is_set(self._start_unnamed):

@@ -11,7 +11,11 @@ from frostline.mote.time.timers import STEP_S, Timers
 
 _ASKING_STEPS = 3
 _FRESH_S = 60  # a reply later than this may be a replay
-_ASKED_MAX = 3  # neighbours, where each must be asked by itself
+_ASKING_S = 12 * STEP_S
+# Where each neighbour must be woken and asked by itself
+_ASKED_EACH_TIME = 2  # more neighbours
+_SLEEPY = RetryPolicy(3, 25.0)
+_SLEEPY_ASKING_S = 90.0
 _QUERIES_MAX = 8  # that await a reply
 
 
@@ -23,26 +27,29 @@ class RoundQueries:
         self._timers = timers
         self._rng = rng
         self._retransmitter = Retransmitter(timers)
+        self.asking_s = _SLEEPY_ASKING_S if radio.is_addressed else _ASKING_S  # by then any reply has come
         self._nonce = 0
+        self._asked = 0
         self._asked_s = -inf
         self._unanswered: dict[int, RoundQuery] = {}  # by sender
 
     def ask(self) -> None:
         self._nonce = self._rng.getrandbits(28)
         self._asked_s = self._timers.now_s
-        if self._radio.is_addressed:
-            self._radio.send(RoundQuery(self._nonce), self._radio.neighbours.best(_ASKED_MAX))
-            return
+        self._asked = 0
         tries = self._radio.neighbours.tries_to_reach_any()
-        policy = RetryPolicy(tries, STEP_S * _ASKING_STEPS / tries)
+        policy = _SLEEPY if self._radio.is_addressed else RetryPolicy(tries, STEP_S * _ASKING_STEPS / tries)
         self._retransmitter.start(self._send_query, policy, self._retransmitter.stop)
 
     def _send_query(self) -> None:
-        self._radio.send(RoundQuery(self._nonce))
+        self._asked += _ASKED_EACH_TIME
+        self._radio.send(RoundQuery(self._nonce), self._radio.neighbours.best(self._asked))
 
     def take_reply(self, reply: RoundReply) -> bool:
         """Return whether it answers this mote's last query."""
-        is_fresh = reply.nonce == self._nonce and self._timers.now_s - self._asked_s <= _FRESH_S
+        is_fresh = reply.nonce == self._nonce and self._timers.now_s - self._asked_s <= max(
+            _FRESH_S, self.asking_s
+        )
         if is_fresh:
             self._retransmitter.stop()
             for mote in self._radio.neighbours.table:

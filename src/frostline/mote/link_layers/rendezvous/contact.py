@@ -3,13 +3,15 @@
 from typing import Final
 
 from frostline.formats.frames import Join, Probe, RankReport, RoundQuery
-from frostline.mote.link.orders import FOREVER
+from frostline.mote.link.orders import FOREVER, ticks
+from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, Slot
 from frostline.mote.link_layers.rendezvous.shared_train import Appointment
 
 INNER_BYTES: Final = 56  # of short frames in one header, which is repeated whole if it is lost
 TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second
 SHORT_MAX: Final = 6
+_DRIFT_BASELINE: Final = ticks(12)  # over which a tick of rounding is less than RATE_ERROR
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
 
 
@@ -22,6 +24,9 @@ class Contact:
         # From its last header, if that still holds
         self.heard_at = -FOREVER
         self.offset = 0.0  # how far its mesh time is ahead
+        self.drift: float | None = None  # the rate at which that grows, where neither knows the mesh's rate
+        self.first_at = -FOREVER  # since when `drift` is measured,
+        self.first_offset = 0.0  # and from what offset
         self.error = 0.0  # that its time may have had
         self.knows_rate = True
         self.is_lost = False
@@ -84,6 +89,17 @@ class Contact:
     def confirm(self, inner: list[bytes]) -> None:
         self.short = [entry for entry in self.short if entry[1] not in inner]
 
+    def measure_drift(self) -> None:
+        """Call this after a header, while both motes still go by their bare crystals."""
+        baseline = self.heard_at - self.first_at
+        if (
+            self.first_at == -FOREVER
+            or abs(self.offset - self.first_offset) > 2 * CRYSTAL_ERROR * baseline + 4
+        ):
+            self.first_at, self.first_offset, self.drift = self.heard_at, self.offset, None
+        elif baseline > _DRIFT_BASELINE:
+            self.drift = (self.offset - self.first_offset) / baseline
+
     def leave_round(self) -> None:
         self.is_in_round = False
         self.level = STANDBY
@@ -92,4 +108,5 @@ class Contact:
         """From now on it is taken to have this mote's mesh time."""
         self.heard_at = -FOREVER
         self.offset = 0.0
+        self.drift = None
         self.is_lost = False

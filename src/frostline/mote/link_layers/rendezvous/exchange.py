@@ -275,6 +275,10 @@ class Exchanger(DutyCycled):
         peer.error = float(1 << header.error_bits >> 1)
         peer.knows_rate = header.knows_rate
         peer.is_lost = header.error_bits == LOST_BITS
+        if header.knows_rate or self.time.knows_rate:
+            peer.drift = None
+        else:
+            peer.measure_drift()
         peer.level = min(header.level, STANDBY)
         peer.attempts = peer.failures = 0
         peer.is_planned = False

@@ -244,6 +244,8 @@ class Rendezvous(Exchanger):
             del self.contacts[least.mote]
             self._calling.pop(least.mote, None)
         self.contacts[mote] = peer = Contact(mote)
+        if self._is_booting and not self.time.is_lost:
+            peer.first_at = 0  # when all clocks agreed
         return peer
 
     # The main loop
@@ -405,6 +407,9 @@ class Rendezvous(Exchanger):
         shared = _BOTH_ERRORS * self.time.error(tick)
         if peer.heard_at == -FOREVER:
             return 0.0, shared
+        if peer.drift is not None and peer.attempts < _ATTEMPTS - 1:
+            age = tick - peer.heard_at
+            return peer.offset + peer.drift * age, _GUARD_MIN + 2 * RATE_ERROR * age
         rates = RATE_ERROR if self.time.knows_rate else CRYSTAL_ERROR
         guard = _GUARD_MIN + (rates + (RATE_ERROR if peer.knows_rate else CRYSTAL_ERROR)) * (
             tick - peer.heard_at
@@ -505,6 +510,7 @@ class Rendezvous(Exchanger):
         self._samplings = ()
         for peer in self.contacts.values():
             peer.is_planned = False
+            peer.drift = None
             if peer.heard_at > -FOREVER:
                 peer.offset -= step
 
