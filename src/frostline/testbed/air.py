@@ -32,6 +32,7 @@ from frostline.mote.link.orders import (
     Sampling,
     Send,
     Sleep,
+    ticks,
 )
 from frostline.testbed.channel import Channel, OutLinks, OversizedFrame, Tap
 from frostline.testbed.crystal import Crystal
@@ -85,7 +86,9 @@ class Radio:
         # While it listens
         self.has_sensed = False
         self.quiet_since_s = 0.0
+        self.quiet_s = 0.0
         self.last_s = 0.0
+        self.received_s = -math.inf  # the end of the last frame, since it takes in one at a time
         # While it sends
         self.signal: Signal | None = None
         self.links: OutLinks = []
@@ -96,6 +99,31 @@ class Radio:
 
     def true_s(self, tick: int, near_s: float) -> float:
         return self.crystal.true_s(tick / TICKS_PER_S, near_s)
+
+    def tick_s(self, true_s: float) -> float:
+        """How long a tick lasts. An order that was timed exactly would tell a mote its crystal's error."""
+        return 1 / (TICKS_PER_S * self.crystal.rate(true_s))
+
+    def has_listened_since(self, channel: int, start_s: float) -> bool:
+        """On that channel, without a break, and without taking in any frame."""
+        since_s = max(self.ready_s, self.received_s)
+        return self.listen is not None and self.channel == channel and since_s <= start_s + _ROUNDING_S
+
+
+def _check_channel(radio: Radio, channel: int) -> None:
+    if not 0 <= channel < CHANNELS:
+        raise ImpossibleOrder(f"mote {radio.mote} asked for channel {channel}")
+
+
+def _is_taken(order: Sleep, sampling: Sampling, began: int) -> bool:
+    """A sample is left out if it would overlap one of a sampling that is listed earlier, waking included."""
+    for earlier in order.samplings:
+        if earlier is sampling:
+            break
+        number = earlier.number_from(began + 1 - ticks(earlier.window_s + WAKE_S))
+        if earlier.tick_of(number) < began + ticks(sampling.window_s + WAKE_S):
+            return False
+    return True
 
 
 class Air:
@@ -136,12 +164,13 @@ class Air:
             self._send(radio, order)
 
     def switch_off(self, mote: int) -> None:
-        """The mote has stopped. What it was sending is cut short."""
+        """The mote has stopped. What it was sending is cut short, and it must hear the drone anew."""
         radio = self.radios[mote]
         if signal := radio.signal:
             signal.end_s = radio.sent_until_s[signal.channel] = self._queue.now_s
         self._end_order(radio)
         radio.is_on = False
+        radio.drone_heard_s = -math.inf
 
     def skew(self, mote: int, jump_s: float) -> None:
         """Firmware reads the clock for each sample, so it notices a jump of more than one period."""
@@ -178,8 +207,7 @@ class Air:
 
     def _prepare(self, radio: Radio, channel: int, is_sending: bool, purpose: str) -> None:
         """Wake the radio or turn it round, if need be."""
-        if not 0 <= channel < CHANNELS:
-            raise ImpossibleOrder(f"mote {radio.mote} asked for channel {channel}")
+        _check_channel(radio, channel)
         radio.metered_s = now_s = self._queue.now_s
         if not radio.is_on:
             radio.metered_s = radio.ready_s = now_s + WAKE_S
@@ -202,34 +230,42 @@ class Air:
         if sleep := radio.sleep:
             self._meter_samples(radio, sleep)
         elif on_s > 0 and (listen := radio.listen):
-            self._meter.charge(radio.mote, listen.purpose, now_s, 0.0, on_s, 0)
+            self._meter.charge(radio.mote, listen.purpose, now_s, 0.0, on_s, 0, on_s)
             radio.metered_s = now_s
             if listen.channel == DRONE_CHANNEL and now_s - radio.ready_s >= SAMPLE_S - _ROUNDING_S:
                 radio.drone_heard_s = now_s
         elif on_s > 0 and (send := radio.send):
-            self._meter.charge(radio.mote, send.purpose, now_s, on_s, 0.0, 0)
+            self._meter.charge(radio.mote, send.purpose, now_s, on_s, 0.0, 0, on_s)
             radio.metered_s = now_s
 
     def _meter_samples(self, radio: Radio, sleep: Sleep) -> None:
         """A sample is paid in full once the radio has begun to wake for it."""
         now_s = self._queue.now_s
         tick = radio.tick_at(now_s)
+        over_s = now_s - radio.metered_s
+        radio.metered_s = now_s
         for place, sampling in enumerate(sleep.samplings):
             begun = sampling.number_from(tick + WAKE_TICKS)
             count = begun - radio.unmetered[place]
             if count > 0:
                 radio.unmetered[place] = begun
-                self._meter.charge(radio.mote, sampling.purpose, now_s, 0.0, count * sampling.window_s, count)
+                rx_s = count * sampling.window_s
+                self._meter.charge(radio.mote, sampling.purpose, now_s, 0.0, rx_s, count, over_s)
             if DRONE_CHANNEL in sampling.channels:
-                self._note_drone_sample(radio, sampling, tick)
+                self._note_drone_sample(radio, sleep, sampling, tick)
 
-    def _note_drone_sample(self, radio: Radio, sampling: Sampling, tick: int) -> None:
+    def _note_drone_sample(self, radio: Radio, sleep: Sleep, sampling: Sampling, tick: int) -> None:
+        """The last one on the drone's channel, if that is recent enough to matter."""
+        now_s = self._queue.now_s
+        channels = sampling.channels
+        earliest = max(radio.earliest_tick, tick - ticks(2 * DRONE_CALL_S + sampling.window_s))
         number = sampling.number_from(tick + 1) - 1
-        while sampling.channels[number % len(sampling.channels)] != DRONE_CHANNEL:
+        while (began := sampling.tick_of(number)) >= earliest:
+            if channels[number % len(channels)] == DRONE_CHANNEL and _is_taken(sleep, sampling, began):
+                heard_s = min(radio.true_s(began, now_s) + sampling.window_s, now_s)
+                radio.drone_heard_s = max(radio.drone_heard_s, heard_s)
+                return
             number -= 1
-        if (began := sampling.tick_of(number)) >= radio.earliest_tick:
-            heard_s = radio.true_s(began, self._queue.now_s) + sampling.window_s
-            radio.drone_heard_s = max(radio.drone_heard_s, heard_s)
 
     # Sleeping
 
@@ -237,12 +273,14 @@ class Air:
         now_s = self._queue.now_s
         radio.sleep = order
         radio.is_on = False
+        radio.metered_s = now_s
         radio.earliest_tick = earliest = radio.tick_at(now_s) + WAKE_TICKS
         radio.unmetered = [sampling.number_from(earliest) for sampling in order.samplings]
         for sampling in order.samplings:
             if sampling.window_s < SAMPLE_S or sampling.period < (WAKE_S + sampling.window_s) * TICKS_PER_S:
                 raise ImpossibleOrder(f"mote {radio.mote} asked for samples that are too short or too close")
             for channel in sampling.channels:
+                _check_channel(radio, channel)
                 radio.sampled_channels |= 1 << channel
         if order.until < FOREVER:
             due_s = max(radio.true_s(order.until, now_s), now_s)
@@ -267,7 +305,7 @@ class Air:
                 max(tick - int(sampling.window_s * TICKS_PER_S), radio.earliest_tick)
             )
             while (began := sampling.tick_of(number)) <= last:
-                if channels[number % len(channels)] == signal.channel:
+                if channels[number % len(channels)] == signal.channel and _is_taken(order, sampling, began):
                     start_s = radio.true_s(began, now_s)
                     end_s = start_s + sampling.window_s
                     if start_s < signal.end_s and end_s > now_s:
@@ -298,17 +336,19 @@ class Air:
         radio.listen = order
         radio.has_sensed = False
         radio.quiet_since_s = radio.metered_s
-        radio.last_s = radio.metered_s + order.most / TICKS_PER_S
+        tick_s = radio.tick_s(radio.metered_s)
+        radio.quiet_s = order.quiet * tick_s
+        radio.last_s = radio.metered_s + order.most * tick_s
         for other in radio.interferers:
             signal = other.signal
             if signal and signal.channel == order.channel and radio.mote in signal.reached:
                 self._notice(radio, order, signal)
         if min(order.quiet, order.most) < FOREVER:
-            self._queue.add(self._due_s(radio, order), Priority.MOTE, self._end_listen, radio, radio.serial)
+            self._queue.add(self._due_s(radio), Priority.MOTE, self._end_listen, radio, radio.serial)
 
-    def _due_s(self, radio: Radio, order: Listen) -> float:
+    def _due_s(self, radio: Radio) -> float:
         """Never before one sample's worth of listening, which it takes to sense anything."""
-        due_s = min(radio.quiet_since_s + order.quiet / TICKS_PER_S, radio.last_s)
+        due_s = min(radio.quiet_since_s + radio.quiet_s, radio.last_s)
         return max(due_s, radio.ready_s + SAMPLE_S, self._queue.now_s)
 
     def _notice(self, radio: Radio, order: Listen, signal: Signal) -> None:
@@ -323,23 +363,20 @@ class Air:
         order = radio.listen
         if radio.serial != serial or not order:
             return
-        due_s = self._due_s(radio, order)
+        due_s = self._due_s(radio)
         if due_s > self._queue.now_s:
             self._queue.add(due_s, Priority.MOTE, self._end_listen, radio, serial)
         else:
             self._finish(radio, Result(order.channel) if radio.has_sensed else NOTHING)
 
     def _peek(self, radio: Radio, serial: int, signal: Signal) -> None:
-        if radio.serial == serial and signal.frame and self._is_arriving(radio, signal):
+        is_cut_short = signal.end_s < self._queue.now_s
+        if radio.serial == serial and signal.frame and not is_cut_short and self._is_arriving(radio, signal):
             self._finish(radio, Result(signal.channel, signal.sender, signal.frame[:PEEK_BYTES], True))
 
     def _is_arriving(self, radio: Radio, signal: Signal) -> bool:
         """Whether the radio has listened to all of the signal so far, and nobody else has sent meanwhile."""
-        if (
-            not radio.listen
-            or radio.channel != signal.channel
-            or radio.ready_s > signal.start_s + _ROUNDING_S
-        ):
+        if not radio.has_listened_since(signal.channel, signal.start_s):
             return False
         for other in radio.interferers:
             overlaps = other.sent_until_s[signal.channel] > signal.start_s + _ROUNDING_S
@@ -374,7 +411,7 @@ class Air:
         now_s = self._queue.now_s
         frame = order.frames[place] if place >= 0 else None
         end_s = now_s + (
-            order.tone / TICKS_PER_S if frame is None else (len(frame) + OVERHEAD_BYTES) * BYTE_S
+            order.tone * radio.tick_s(now_s) if frame is None else (len(frame) + OVERHEAD_BYTES) * BYTE_S
         )
         radio.links = links = self._channel.links(radio.mote, now_s)
         radio.signal = signal = Signal(
@@ -401,15 +438,19 @@ class Air:
         self._hand_over(signal, frame, receivers)
 
     def _echo(self, signal: Signal, frame: bytes) -> None:
-        """It reaches only radios that are listening, and collides with nothing."""
+        """It reaches only radios that are listening, and nothing that is on the air spoils it."""
         now_s = self._queue.now_s
         began_s = now_s - (signal.end_s - signal.start_s)
-        reached = [self.radios[mote] for mote in self._channel.receivers(signal.sender, now_s)]
-        listening = [radio for radio in reached if radio.listen and radio.ready_s <= began_s]
-        self._hand_over(signal, frame, [radio.mote for radio in listening if radio.channel == signal.channel])
+        reached = self._channel.receivers(signal.sender, now_s)
+        receivers = [
+            mote for mote in reached if self.radios[mote].has_listened_since(signal.channel, began_s)
+        ]
+        self._hand_over(signal, frame, receivers)
 
     def _hand_over(self, signal: Signal, frame: bytes, receivers: list[int]) -> None:
         self._meter.tally.received(receivers, frame)
         result = Result(signal.channel, signal.sender, frame)
         for mote in receivers:
-            self._finish(self.radios[mote], result)
+            radio = self.radios[mote]
+            radio.received_s = self._queue.now_s
+            self._finish(radio, result)

@@ -23,6 +23,10 @@ class Crystal:
         swing_s = self._start_s - _SWING_S * math.cos(_RADIANS_PER_S * true_s + self._phase)
         return true_s * self._rate + swing_s + self.skew_s
 
+    def rate(self, true_s: float) -> float:
+        """The clock's seconds to a true one."""
+        return self._rate + _SWING * math.sin(_RADIANS_PER_S * true_s + self._phase)
+
     def true_s(self, clock_s: float, near_s: float) -> float:
         """When the clock reads so. Each step makes the error 25,000 times smaller."""
         while abs(error_s := clock_s - self.clock_s(near_s)) > 1e-4:

@@ -23,6 +23,19 @@ class Purpose:
         self.by_mote_mj = [0.0] * motes
 
 
+def _spread(minutes: list[float], on_s: float, end_s: float, over_s: float) -> None:
+    """Share out among the hour's minutes what was spent in the `over_s` before `end_s`."""
+    minute = min(int(end_s) // 60, _MINUTES - 1)
+    while minute and (part_s := end_s - 60 * minute) < over_s:
+        share_s = on_s * part_s / over_s
+        minutes[minute] += share_s
+        on_s -= share_s
+        over_s -= part_s
+        end_s -= part_s
+        minute -= 1
+    minutes[minute] += on_s
+
+
 class OnTimeMeter(Meter):
     """`Air` charges it. A battery pays for the radio alone."""
 
@@ -46,11 +59,14 @@ class OnTimeMeter(Meter):
         self.tally.sent(mote, frame, now_s)
         self._purpose(purpose).tx_frames += 1
 
-    def charge(self, mote: int, purpose: str, now_s: float, tx_s: float, rx_s: float, wakes: int) -> None:
+    def charge(
+        self, mote: int, purpose: str, now_s: float, tx_s: float, rx_s: float, wakes: int, over_s: float = 0.0
+    ) -> None:
+        """The time was spent evenly over the last `over_s`."""
         self._tx_s[mote] += tx_s
         self._rx_s[mote] += rx_s
         self._wakes[mote] += wakes
-        self._on_s[mote][min(int(now_s - self.hour * HOUR_S) // 60, _MINUTES - 1)] += tx_s + rx_s
+        _spread(self._on_s[mote], tx_s + rx_s, now_s - self.hour * HOUR_S, over_s)
         tx_mj = tx_s * SEND_MW
         rx_mj = rx_s * LISTEN_MW + wakes * WAKE_MJ
         spent = self._purpose(purpose)

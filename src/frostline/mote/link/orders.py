@@ -61,6 +61,7 @@ class Order:
 class Sleep(Order):
     """Be off but for these samples, until the tick `until` or until a sample senses something.
 
+    Where two samples would overlap, waking included, only that of the sampling listed first is taken.
     A link layer may replace this order at any time. It may also replace a `Listen`, but never a `Send`.
     """
 

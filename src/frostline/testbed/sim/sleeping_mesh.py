@@ -1,5 +1,6 @@
 """The simulator's `Backend` for the cc2420 radio: clocks drift, and frames go through `Air` by order."""
 
+import math
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import cast
 
@@ -64,7 +65,8 @@ class SleepingMesh(Mesh):
         self.air.skew(mote, jump_s)
 
     def _silence(self, mote: int) -> None:
-        super()._silence(mote)
+        """The channel keeps its links, since a signal that begins now may outlast the outage."""
+        self._alarms_s[mote] = math.inf
         self.air.switch_off(mote)
 
     def _tell(self, mote: int, result: Result) -> None:
