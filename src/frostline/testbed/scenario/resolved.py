@@ -16,6 +16,8 @@ from frostline.record.ledger import Offer
 from frostline.testbed.faults import Fault
 from frostline.testbed.random_streams import stream
 
+GOOD_DELIVERY = 0.5  # promise 7 counts a link that delivers so much both ways
+
 GradeName = Literal["rough", "harsh"]  # of shadowed links
 Links = list[list[tuple[int, float]]]  # by sender: (receiver, chance of delivery)
 
@@ -27,6 +29,11 @@ def choose_link_layer(radio: str | None, link_layer: str | None, usual: str = DI
     if radio and not link_layer and (radio == "ideal") != (usual == DIRECT):
         return DIRECT if radio == "ideal" else DEFAULT_SLEEPING
     return link_layer or usual
+
+
+def by_pair(links: Links) -> dict[tuple[int, int], float]:
+    """The chance of delivery, by sender and receiver."""
+    return {(sender, receiver): share for sender, out in enumerate(links) for receiver, share in out}
 
 
 @dataclass(frozen=True, slots=True)
