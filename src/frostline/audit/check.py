@@ -6,6 +6,7 @@ from pathlib import Path
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.finding import Finding
 from frostline.audit.history import History
+from frostline.audit.promises.base import Checker
 from frostline.audit.promises.catching_up import CatchingUp
 from frostline.audit.promises.p1_durability import Durability
 from frostline.audit.promises.p2_quorum import QuorumDecoding
@@ -15,6 +16,7 @@ from frostline.audit.promises.p4_integrity import Integrity
 from frostline.audit.promises.p5_stale import StaleAnswers
 from frostline.audit.promises.p6_budgets import Budgets
 from frostline.audit.promises.p7_liveness import Liveness
+from frostline.audit.promises.radio_rules import RadioRules
 from frostline.audit.record import FlightRow, read_record
 
 _CHECKERS = (Durability, QuorumDecoding, NoLoss, Integrity, StaleAnswers, Budgets, Liveness, CatchingUp)
@@ -41,7 +43,9 @@ def check_history(
     on_evidence: Callable[[FlightEvidence], None] = lambda _: None,
 ) -> dict[str, Finding]:
     """Only the answers of `flights` are opened, and `on_evidence` is shown those of each."""
-    checkers = [*(checker(history, jobs) for checker in _CHECKERS), ArchiveIntegrity(history, jobs, archive)]
+    checkers: list[Checker] = [*(checker(history, jobs) for checker in _CHECKERS), ArchiveIntegrity(history, jobs, archive)]
+    if history.record.sleeps:
+        checkers.append(RadioRules(history, jobs))
     for flight in flights:
         say(f"flight {flight.number}: decoding its answers")
         evidence = FlightEvidence(history, flight)

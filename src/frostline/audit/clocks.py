@@ -1,4 +1,4 @@
-"""How wrong each mote's clock may be: by its own jumps since the drone last set it, and by nothing else."""
+"""How wrong each mote's clock may be: by its own drift and jumps since the drone last set it, and no more."""
 
 import math
 from bisect import bisect_right
@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from frostline.audit.record import BOOTS
 from frostline.audit.timeline import Timeline
+from frostline.testbed.crystal import DRIFT_MAX
 
 _UNNOTICED_HOURS_MAX = 0.25  # of one step: a mote that reboots counts a short absence as time passed
 
@@ -25,6 +26,7 @@ class Clocks:
     def __init__(self, timeline: Timeline) -> None:
         self._timeline = timeline
         self._lag_hours = timeline.record.lag_hours
+        self._drift = DRIFT_MAX if timeline.record.sleeps else 0
         self._settings: dict[int, list[float]] = defaultdict(list)
         for flight in timeline.record.flights:
             for mote in flight.current:
@@ -55,7 +57,10 @@ class Clocks:
 
     def error(self, mote: int, at: float) -> Jumps:
         """How far the mote's time may be behind at that hour, and how far ahead."""
-        return self.jumps(mote, self.set_at(mote, at), at) if mote in self._times else Jumps(0, 0)
+        set_at = self.set_at(mote, at)
+        back, forward = self.jumps(mote, set_at, at)
+        drift = self._drift * (at - max(set_at, 0))
+        return Jumps(back + drift, forward + drift)
 
     def set_at(self, mote: int, at: float) -> float:
         """The drone's last setting before that hour that the mote's flash must still hold."""

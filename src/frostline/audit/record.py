@@ -3,7 +3,7 @@
 import json
 import math
 from collections.abc import Collection
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,10 +12,10 @@ from numpy.typing import NDArray
 
 from frostline.csv_files import parse_as, read_table
 from frostline.errors import UserError
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
-from frostline.record.events import RadioRow
-from frostline.record.run_folder import refresh_views
+from frostline.record.events import OnTimeRow, RadioRow
+from frostline.record.run_folder import COVERED, refresh_views
 from frostline.testbed.fading import Fading
 from frostline.testbed.faults import KINDS, Fault
 from frostline.testbed.scenario.csv_inputs import read_layout, read_links
@@ -94,11 +94,24 @@ class Record:
     ledger: list[LedgerRow]
     radio: list[RadioRow]
     flights: list[FlightRow]
+    on_times: list[OnTimeRow] = field(default_factory=list)  # one for each row of `radio`, if it `sleeps`
+
+    @property
+    def sleeps(self) -> bool:
+        """Whether the run was on the cc2420 radio, where clocks drift too."""
+        return self.survey.link_layer != DIRECT
 
     def mask(self, motes: Collection[int] | Motes) -> Mask:
         chosen = np.zeros(self.survey.deployed, dtype=np.bool_)
         chosen[list(motes)] = True
         return chosen
+
+    def covered(self, flight: FlightRow) -> list[int]:
+        """The motes that a flight went over, or none if that is not on record."""
+        if flight.roll_call:
+            return list(range(self.survey.deployed))
+        path = self.path / "flights" / str(flight.number) / COVERED
+        return _Reader(self.path, self.survey.deployed).motes(path) if path.exists() else []
 
     def answer(self, flight: FlightRow, mote: int) -> bytes:
         return (self.path / "flights" / str(flight.number) / f"{mote}.bin").read_bytes()
@@ -159,7 +172,7 @@ class _Reader:
         positions_m, _ = read_layout(self._path / "motes.csv", "")
         if len(positions_m) != self._deployed:
             raise UserError(f"{self._path / 'motes.csv'} lacks some motes; run the scenario again")
-        return Record(
+        record = Record(
             self._path,
             survey,
             hours,
@@ -171,6 +184,12 @@ class _Reader:
             radio=read_table(self._path / "radio.csv", self._radio_hour),
             flights=self.flights(),
         )
+        if record.sleeps:
+            record.on_times.extend(read_table(self._path / "radio.csv", lambda row: parse_as(OnTimeRow, row)))
+        return record
+
+    def motes(self, path: Path) -> list[int]:
+        return read_table(path, lambda row: self._mote(row["mote"]))
 
     def flights(self) -> list[FlightRow]:
         return read_table(self._path / "flights.csv", self._flight)

@@ -47,7 +47,7 @@ class ValueCheck:
             return ""
         row = min(rows, key=lambda row: abs(row.at - at))
         back, forward = self._clocks.error(row.mote, row.at)
-        clock = f"clock had jumped {back:.3f} back and {forward:.3f} forward since it was set"
+        clock = f"clock may have gone {back:.3f} back and {forward:.3f} forward since it was set"
         return f"is dated {at:.3f}, but was offered at {row.at:.3f} to a mote whose {clock}"
 
     def _is_in_time(self, row: LedgerRow, at: float) -> bool:

@@ -36,6 +36,7 @@ from frostline.record.log import EVENTS, EventLog, read_events
 from frostline.record.state import RunState
 
 ROSTERS = "rosters.json"  # in a flight's folder
+COVERED = "covered.csv"  # there too, unless it was a roll call
 _LEDGER_HEADER = "at,mote,payload,outcome,reading,sealed_at,expired_at"
 _FAULTS_HEADER = "at,until,kind,mote,fault"
 _ANSWERS_HEADER = "mote,bytes,state,horizon,in_round_s"
@@ -100,6 +101,10 @@ class RunFolder:
             answers.append((mote, len(file), "current" if current else "behind", horizon, in_round_s))
         write_rows(folder / "answers.csv", _ANSWERS_HEADER, sorted(answers))
         self.add(flight)
+
+    def add_coverage(self, flight: Flown, motes: Iterable[int]) -> None:
+        """The motes that a flight went over, whether they answered or not."""
+        write_rows(self.path / "flights" / str(flight.number) / COVERED, "mote", ([mote] for mote in motes))
 
     def finish(self, end_s: float, lag_s: float = 0.0, **more: object) -> None:
         """`lag_s` is the furthest that the runner fell behind, in survey seconds. `more` goes in run.json."""

@@ -6,6 +6,7 @@ from typing import Final
 
 _OFFSET_MAX: Final = 30e-6
 _SWING: Final = 10e-6
+DRIFT_MAX: Final = _OFFSET_MAX + _SWING
 _RADIANS_PER_S: Final = 2 * math.pi / 86_400
 _SWING_S: Final = _SWING / _RADIANS_PER_S
 

@@ -10,19 +10,21 @@ local tag = ProtoField.bytes("frostline.tag", "Tag")
 frostline.fields = { kind, batch, body, tag }
 
 frostline:register_heuristic("wpan", function(bytes, packet, root)
-    local body_bytes = bytes:len() - 2 - tag_bytes
-    if body_bytes < 1 or bytes(0, 1):uint() ~= dispatch then
+    if bytes:len() < 2 or bytes(0, 1):uint() ~= dispatch then
         return false
     end
     local first = bytes(1, 1):uint()
-    local name = first >= coded and "Coded" or kinds[first + 1] or "Unknown"
+    local name = first >= coded and "Coded" or kinds[first + 1] or "Link" -- the link layer's own
     local tree = root:add(frostline, bytes())
     tree:add(kind, bytes(1, 1), name)
     if first >= coded then
         tree:add(batch, bytes(1, 1), first % repeated)
     end
-    tree:add(body, bytes(2, body_bytes))
-    tree:add(tag, bytes(2 + body_bytes))
+    local body_bytes = bytes:len() - 2 - tag_bytes
+    if body_bytes >= 1 then -- a link layer's probes and acknowledgements may have no tag
+        tree:add(body, bytes(2, body_bytes))
+        tree:add(tag, bytes(2 + body_bytes))
+    end
     packet.cols.protocol = "Frostline"
     packet.cols.info = name
     return true

@@ -80,3 +80,5 @@ def fly_planned(
     drone.rosters.retire(survey, flight.retire, backend.now_s())
     flown = Flown(flight.at_s, flight.number, flight.roll_call, flight.retire, flight.briefs)
     folder.add_flight(flown, drone.rosters, drone.fly(flight.motes, backend, flight.roll_call, flight.briefs))
+    if not flight.roll_call:
+        folder.add_coverage(flown, flight.motes)

@@ -1,11 +1,15 @@
-"""Promise 6: flash and frames stay within their budgets, as the testbed metered them. RAM cannot be seen
-from outside."""
+"""Promise 6: flash, frames and the radio's time stay within their budgets, as the testbed metered them.
+
+RAM cannot be seen from outside.
+"""
 
 import math
 
 from frostline.audit.promises.base import Checker
 from frostline.audit.values import TIME_GOOD_TO_HOURS
+from frostline.formats.cc2420 import ON_S_PER_HOUR
 from frostline.formats.survey import FLASH_BYTES, FRAME_BYTES, FRAMES_PER_HOUR
+from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.record.events import RadioRow
 
 
@@ -46,6 +50,25 @@ class Budgets(Checker):
             f"{FRAMES_PER_HOUR - max(frames):+,} frames in the busiest 60 minutes;"
             f" {FLASH_BYTES - max(flash):+,} bytes on the fullest flash"
         )
+        if self.record.sleeps:
+            self._check_on_time()
+
+    def _check_on_time(self) -> None:
+        """Other link layers than the default are only measured."""
+        peaks_s = [max(on.peak_on_s, on.tx_s + on.rx_s) for on in self.record.on_times]
+        self.finding.figures["most_on_s"] = most_s = max(peaks_s)
+        if self.record.survey.link_layer != DEFAULT_SLEEPING:
+            self.finding.notes.append(
+                f"this link layer has no limit on its time, and took up to {most_s:,.1f} s"
+            )
+            return
+        over = [
+            f"{peak_s:.1f} s at mote {row.mote} in hour {row.hour}"
+            for row, peak_s in zip(self.record.radio, peaks_s, strict=True)
+            if peak_s > ON_S_PER_HOUR and peak_s > ON_S_PER_HOUR * self._budgets_in(row)
+        ]
+        self.finding.breach(f"the radio was on for more than {ON_S_PER_HOUR} s in 60 minutes", over)
+        self.finding.margin += f"; {ON_S_PER_HOUR - most_s:+.1f} s of the radio's time"
 
     def _budgets_in(self, row: RadioRow) -> int:
         """One for each hour of the mote's own clock, and another after a wipe or rollback, but no reboot.

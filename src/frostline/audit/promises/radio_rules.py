@@ -1,0 +1,132 @@
+"""The rules of the cc2420 radio (docs/radio.md), as far as a run's files show them.
+
+The meter's columns must bear each other out, and a sleeping mote must answer the drone.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from frostline.audit.evidence import FlightEvidence
+from frostline.audit.promises.base import Checker
+from frostline.audit.record import OUTAGES, Mask
+from frostline.formats.cc2420 import (
+    BYTE_S,
+    DRONE_CALL_S,
+    LISTEN_MW,
+    OVERHEAD_BYTES,
+    SAMPLE_S,
+    SEND_MW,
+    WAKE_MJ,
+    WAKE_S,
+    air_s,
+)
+from frostline.formats.survey import FRAME_BYTES, HOUR_S
+from frostline.record.events import OnTimeRow, RadioRow
+from frostline.testbed.faults import BROWN_OUT_S
+
+_ROUNDING_MJ = 1e-4
+_ROUNDING_S = 1e-6
+_STANDBY_PERIOD_S = DRONE_CALL_S + WAKE_S + SAMPLE_S  # the longest that can meet every call
+_NO_ROW = "a mote was up, and was not metered"
+
+
+class RadioRules(Checker):
+    """Only a run on that radio is held to them."""
+
+    promise = "R"
+    title = "The radio's rules"
+
+    def examine(self, evidence: FlightEvidence) -> None:
+        flight = evidence.flight
+        history = self.history
+        called_at = flight.at - DRONE_CALL_S / HOUR_S - self.record.lag_hours
+        if called_at < 0:
+            return
+        was_up: Mask = history.up[history.intervals(called_at, flight.at + self.record.lag_hours)].min(axis=0)
+        owed = [
+            mote
+            for mote in self.record.covered(flight)
+            if was_up[mote] and not self._slips(mote, called_at, flight.at)
+        ]
+        self.finding.count("answers_owed", len(owed))
+        silent = [f"mote {mote}" for mote in owed if mote not in flight.current]
+        self.finding.breach(f"{evidence.name}: up for {DRONE_CALL_S:g} s, yet did not answer", silent)
+
+    def conclude(self) -> None:
+        record = self.record
+        finding = self.finding
+        cases: dict[str, list[str]] = defaultdict(list)
+        samples = self._standby_samples()
+        for row, on in zip(record.radio, record.on_times, strict=True):
+            for flaw, detail in self._flaws(row, on, samples.pop((row.hour, row.mote), 0)):
+                cases[flaw].append(f"mote {row.mote} in hour {row.hour} {detail}")
+        cases[_NO_ROW] = [f"mote {mote} in hour {hour}" for (hour, mote), owed in samples.items() if owed > 0]
+        for flaw, listed in cases.items():
+            finding.breach(flaw, listed)
+        finding.breach("more frames received than its neighbours sent", list(self._unsent()))
+        if record.radio:
+            finding.margin = (
+                f"{len(record.radio):,} mote-hours of the meter add up;"
+                f" {finding.figures.get('answers_owed', 0):,} answers owed to the drone"
+            )
+
+    def _flaws(self, row: RadioRow, on: OnTimeRow, samples: int) -> Iterator[tuple[str, str]]:
+        """A frame may span two hours, and each outage may cut one short."""
+        energy_mj = SEND_MW * on.tx_s + LISTEN_MW * on.rx_s + WAKE_MJ * on.wakes
+        if not math.isclose(row.energy_mj, energy_mj, abs_tol=_ROUNDING_MJ):
+            yield "energy is not that of the radio's time", f"has {row.energy_mj:.3f} mJ for {energy_mj:.3f}"
+        unpaid_s = _air_s(row.tx_frames, row.tx_bytes) - on.tx_s - air_s(FRAME_BYTES)
+        if unpaid_s > _ROUNDING_S and unpaid_s > self._outages_near(row) * air_s(FRAME_BYTES):
+            yield "frames sent in too little time", f"sent {row.tx_frames:,} in {on.tx_s:.4f} s"
+        if _air_s(row.rx_frames, row.rx_bytes) - on.rx_s - air_s(FRAME_BYTES) > _ROUNDING_S:
+            yield "frames received in too little time", f"received {row.rx_frames:,} in {on.rx_s:.4f} s"
+        # A radio that stays on need not wake for the next sample.
+        spared = (on.tx_s + on.rx_s) / DRONE_CALL_S
+        if on.rx_s + _ROUNDING_S < samples * SAMPLE_S or on.wakes + spared < samples:
+            yield (
+                "standby is not paid for",
+                f"has {on.wakes:,} wakes and {on.rx_s:.4f} s for {samples} samples",
+            )
+
+    def _outages_near(self, row: RadioRow) -> int:
+        outages = self.history.faults_of(row.mote, OUTAGES, row.hour + 1 + BROWN_OUT_S / HOUR_S)
+        return sum(fault.at >= row.hour for fault in outages)
+
+    def _standby_samples(self) -> Counter[tuple[int, int]]:
+        """By whole hour and mote: the fewest samples that meet every call of the drone while it was up."""
+        history = self.history
+        hours = math.floor(self.record.hours)
+        samples: Counter[tuple[int, int]] = Counter()
+        for mote in range(self.record.survey.deployed):
+            for start, end in history.stretches(history.up[:, mote]):
+                end = min(end - BROWN_OUT_S / HOUR_S, hours)
+                for hour in range(math.floor(start), math.ceil(end)):
+                    up_s = max(min(end, hour + 1) - max(start, hour), 0) * HOUR_S
+                    samples[hour, mote] += math.floor(up_s / _STANDBY_PERIOD_S)
+            for skew in history.faults_of(mote, ["skew"]):
+                samples[math.floor(skew.at), mote] -= 1
+        return samples
+
+    def _slips(self, mote: int, after: float, by: float) -> bool:
+        """Whether its clock jumped too little to be noticed, which may put one sample off by as much."""
+        skews = self.history.faults_of(mote, ["skew"], by)
+        return any(skew.at >= after and abs(skew.hours) * HOUR_S <= DRONE_CALL_S for skew in skews)
+
+    def _unsent(self) -> Iterator[str]:
+        """Over the whole run, since an echo may come hours late."""
+        sent: Counter[int] = Counter()
+        received: Counter[int] = Counter()
+        for row in self.record.radio:
+            sent[row.mote] += row.tx_frames
+            received[row.mote] += row.rx_frames
+        within_reach: Counter[int] = Counter()
+        for sender, receiver in self.record.links:
+            within_reach[receiver] += sent[sender] * (1 + len(self.history.faults_of(sender, ["echo"])))
+        for mote, frames in received.items():
+            if frames > within_reach[mote]:
+                yield f"mote {mote} received {frames:,} of {within_reach[mote]:,}"
+
+
+def _air_s(frames: int, payload_bytes: int) -> float:
+    return (payload_bytes + frames * OVERHEAD_BYTES) * BYTE_S
