@@ -55,7 +55,7 @@ def test_a_mote_that_hears_while_off_is_caught(tmp_path: Path, monkeypatch: pyte
 
     monkeypatch.setattr(Air, "_deliver", deliver_to_sleepers_too)
     play_mesh(tmp_path, **SEASON)
-    assert f"frames received in too little time: mote {VICTIM} " in breaches_of(tmp_path, "R")
+    assert f"frames received while not listening: mote {VICTIM} " in breaches_of(tmp_path, "R")
 
 
 def test_a_meter_that_forgets_samples_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -141,6 +141,7 @@ def test_a_mote_that_sleeps_through_the_drones_call_is_caught(tmp_path: Path) ->
     [
         ({"energy_mj": 14}, "R", "energy is not that of the radio's time"),
         ({"tx_frames": 1_400, "tx_bytes": 140_000, "tx_s": 5}, "R", "frames sent in too little time"),
+        ({"rx_frames": 200, "rx_bytes": 16_600, "rx_s": 0.63}, "R", "frames received in too little time"),
         ({"rx_frames": 90_000}, "R", "more frames received than its neighbours sent"),
         ({"wakes": 448, "tx_s": 0, "rx_s": 1}, "R", "standby is not paid for"),
         ({"rx_s": 448 * 0.33e-3}, "R", "standby is not paid for"),

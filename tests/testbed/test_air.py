@@ -163,6 +163,12 @@ def test_frames_sent_back_to_back_all_arrive_and_are_counted() -> None:
     assert (row.rx_frames, row.rx_bytes) == (2, 84)
 
 
+def test_a_frame_that_a_sample_senses_as_it_begins_can_be_received() -> None:
+    radios = Radios().at(0, 1, sleep(every(1)), listen()).at(0.5001 - WAKE_S, 0, send())
+    row, on = radios.close_hour()[1]
+    assert (row.rx_frames, on.wakes, on.unpaid_frames) == (1, 1, 0)
+
+
 @pytest.mark.parametrize(
     ("at_s", "order", "arrives"),
     [

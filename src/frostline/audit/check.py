@@ -43,7 +43,10 @@ def check_history(
     on_evidence: Callable[[FlightEvidence], None] = lambda _: None,
 ) -> dict[str, Finding]:
     """Only the answers of `flights` are opened, and `on_evidence` is shown those of each."""
-    checkers: list[Checker] = [*(checker(history, jobs) for checker in _CHECKERS), ArchiveIntegrity(history, jobs, archive)]
+    checkers: list[Checker] = [
+        *(checker(history, jobs) for checker in _CHECKERS),
+        ArchiveIntegrity(history, jobs, archive),
+    ]
     if history.record.sleeps:
         checkers.append(RadioRules(history, jobs))
     for flight in flights:

@@ -31,6 +31,7 @@ class OnTimeRow(NamedTuple):
     rx_s: float
     wakes: int
     peak_on_s: float  # the most in any 60 minutes that end in this hour, or a little more
+    unpaid_frames: int = 0  # received at a time when the mote was not paying to listen, so 0 on a sound radio
 
 
 class KindRow(NamedTuple):

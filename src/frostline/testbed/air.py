@@ -230,7 +230,7 @@ class Air:
         if sleep := radio.sleep:
             self._meter_samples(radio, sleep)
         elif on_s > 0 and (listen := radio.listen):
-            self._meter.charge(radio.mote, listen.purpose, now_s, 0.0, on_s, 0, on_s)
+            self._meter.listened(radio.mote, listen.purpose, now_s, on_s)
             radio.metered_s = now_s
             if listen.channel == DRONE_CHANNEL and now_s - radio.ready_s >= SAMPLE_S - _ROUNDING_S:
                 radio.drone_heard_s = now_s
@@ -448,7 +448,9 @@ class Air:
         self._hand_over(signal, frame, receivers)
 
     def _hand_over(self, signal: Signal, frame: bytes, receivers: list[int]) -> None:
-        self._meter.tally.received(receivers, frame)
+        for mote in receivers:
+            self.read_meter(self.radios[mote])
+        self._meter.received(receivers, frame, self._queue.now_s)
         result = Result(signal.channel, signal.sender, frame)
         for mote in receivers:
             radio = self.radios[mote]

@@ -5,12 +5,13 @@ from collections.abc import Callable, Sequence
 from itertools import accumulate
 from typing import Final
 
-from frostline.formats.cc2420 import LISTEN_MW, SEND_MW, WAKE_MJ
+from frostline.formats.cc2420 import LISTEN_MW, SAMPLE_S, SEND_MW, WAKE_MJ, air_s
 from frostline.formats.survey import HOUR_S
 from frostline.record.events import KindRow, OnTimeRow, RadioRow
 from frostline.testbed.meter import Meter
 
 _MINUTES: Final = 60
+_ROUNDING_S: Final = 1e-6
 
 
 class Purpose:
@@ -43,6 +44,8 @@ class OnTimeMeter(Meter):
         super().__init__(batteries_j)
         self.purposes: dict[str, Purpose] = {}
         self._motes = len(batteries_j)
+        self._listening_from_s = [0.0] * self._motes  # the last unbroken stretch that was paid for
+        self._listening_to_s = [0.0] * self._motes
         self._open_counts()
         self._on_before_s = self._on_s
 
@@ -50,6 +53,7 @@ class OnTimeMeter(Meter):
         self._tx_s = [0.0] * self._motes
         self._rx_s = [0.0] * self._motes
         self._wakes = [0] * self._motes
+        self._unpaid_frames = [0] * self._motes
         self._on_s = [[0.0] * _MINUTES for _ in range(self._motes)]
 
     def _purpose(self, name: str) -> Purpose:
@@ -58,6 +62,24 @@ class OnTimeMeter(Meter):
     def sent(self, mote: int, purpose: str, frame: bytes, now_s: float) -> None:
         self.tally.sent(mote, frame, now_s)
         self._purpose(purpose).tx_frames += 1
+
+    def listened(self, mote: int, purpose: str, now_s: float, rx_s: float) -> None:
+        """Without a break, until now."""
+        if now_s - rx_s > self._listening_to_s[mote] + _ROUNDING_S:
+            self._listening_from_s[mote] = now_s - rx_s
+        self._listening_to_s[mote] = now_s
+        self.charge(mote, purpose, now_s, 0.0, rx_s, 0, rx_s)
+
+    def received(self, receivers: list[int], frame: bytes, now_s: float) -> None:
+        """Hold the frame against what each has paid, so that `Air` is not the only witness of who listened.
+
+        Its first bytes may have come during the sample that sensed it.
+        """
+        self.tally.received(receivers, frame)
+        latest_s = now_s - air_s(len(frame)) + SAMPLE_S + _ROUNDING_S
+        for mote in receivers:
+            if self._listening_from_s[mote] > latest_s or self._listening_to_s[mote] < now_s - _ROUNDING_S:
+                self._unpaid_frames[mote] += 1
 
     def charge(
         self, mote: int, purpose: str, now_s: float, tx_s: float, rx_s: float, wakes: int, over_s: float = 0.0
@@ -108,4 +130,4 @@ class OnTimeMeter(Meter):
         sums = [0.0, *accumulate(before + self._on_s[mote])]
         peak_s = max(sums[first + _MINUTES + 1] - sums[first] for first in range(_MINUTES))
         tx_s, rx_s = round(self._tx_s[mote], 7), round(self._rx_s[mote], 7)
-        return OnTimeRow(tx_s, rx_s, self._wakes[mote], round(peak_s, 3))
+        return OnTimeRow(tx_s, rx_s, self._wakes[mote], round(peak_s, 3), self._unpaid_frames[mote])

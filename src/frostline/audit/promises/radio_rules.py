@@ -81,6 +81,8 @@ class RadioRules(Checker):
             yield "frames sent in too little time", f"sent {row.tx_frames:,} in {on.tx_s:.4f} s"
         if _air_s(row.rx_frames, row.rx_bytes) - on.rx_s - air_s(FRAME_BYTES) > _ROUNDING_S:
             yield "frames received in too little time", f"received {row.rx_frames:,} in {on.rx_s:.4f} s"
+        if on.unpaid_frames:
+            yield "frames received while not listening", f"received {on.unpaid_frames:,}"
         # A radio that stays on need not wake for the next sample.
         spared = (on.tx_s + on.rx_s) / DRONE_CALL_S
         if on.rx_s + _ROUNDING_S < samples * SAMPLE_S or on.wakes + spared < samples:
