@@ -9,9 +9,12 @@ from pathlib import Path
 import pytest
 
 from frostline.errors import UserError
+from frostline.formats.frames import Coded, Decision, TreeBeacon, Vote
 from frostline.formats.survey import FRAME_BYTES, MOTES_MAX
+from frostline.testbed.eavesdropping import kinds_in
 from frostline.testbed.pcap import capture, mac_frame
 from tests.support.commands import program
+from tests.support.small_mesh import play_mesh
 from tests.support.stub_motes import rows, write_toy
 
 needs_tshark = pytest.mark.skipif(not shutil.which("tshark"), reason="tshark is not installed")
@@ -40,7 +43,25 @@ def test_a_capture_holds_every_metered_frame_and_its_dissector_names_them(
     assert captured == metered if runner == "sim" else captured >= metered
     kinds = {kind for _, kind in packets}
     assert kinds >= {"Hello", "SubtreeReport", "Coded", "Decision"}
-    assert not kinds & {"", "Unknown"}
+    assert not kinds & {"", "Link"}
+
+
+@needs_tshark
+def test_the_dissector_names_the_link_layers_own_frames(tmp_path: Path) -> None:
+    pcap = tmp_path / "air.pcap"
+    sent = []
+    with capture(pcap) as sniff:
+
+        def tap(at_s: float, sender: int, frame: bytes, _receivers: list[int]) -> None:
+            sent.append(frame)
+            sniff(at_s, sender, frame)
+
+        play_mesh(tmp_path / "run", tap=tap, radio={"neighbours": 8, "loss": 0.1, "model": "cc2420"})
+    packets = dissect(pcap, "frostline.kind", "_ws.expert", flags=("-X", f"lua_script:{pcap}.lua"))
+    assert len(packets) == len(sent)
+    assert {("Link", ""), ("Coded", "")} <= set(packets)
+    assert all(kind and not complaint for kind, complaint in packets)
+    assert {kind for frame in sent for kind in kinds_in(frame)} >= {TreeBeacon, Vote, Coded, Decision}
 
 
 @needs_tshark
