@@ -12,6 +12,8 @@ from click.testing import Result
 from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
+from frostline.formats.survey import DIRECT
+from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.plan.advice import advise
 from frostline.plan.calm_run import CalmRun, play
 from frostline.plan.necks import find_necks
@@ -23,7 +25,7 @@ from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.scenario.resolved import Basin
 from tests.report.browser import PHONE_PX, opened
 from tests.support.commands import frostline
-from tests.support.stub_motes import scenario
+from tests.support.stub_motes import scenario, write_toy
 
 RANGE_M, QUORUM = 45, 46
 LOBE = [(30.0 * column, 30.0 * row) for column in range(7) for row in range(12)]
@@ -36,10 +38,12 @@ def site_of(places: list[tuple[float, float]], ground: shapely.Geometry | None =
     return Site.of(Basin(places, [100.0] * len(places), links_within(np.array(places), RANGE_M, 0.1)), ground)
 
 
-def plan(folder: Path, places: list[tuple[float, float]], *options: object) -> Result:
+def plan(
+    folder: Path, places: list[tuple[float, float]], *options: object, radio: str | None = "ideal"
+) -> Result:
     write_rows(folder / "site.csv", "id,x,y", [(mote, *place) for mote, place in enumerate(places)])
     arguments = ["plan", folder / "site.csv", "--range-m", RANGE_M, "--out", folder / "plan", "--jobs", 1]
-    return frostline(*arguments, *options)
+    return frostline(*arguments, *(["--radio", radio] if radio else []), *options)
 
 
 @pytest.fixture(scope="module")
@@ -114,6 +118,34 @@ def test_the_map_in_a_browser(made: dict) -> None:
         page.press("Layout")
         assert page.legend() == {"as given": len(LOBES + NECK), "extra": len(made["extra_motes"])}
         assert page.overflow_px() == 0
+
+
+def test_by_default_the_radio_sleeps_and_batteries_pay_a_sleep_current(tmp_path: Path) -> None:
+    options = "-k", 30, "--hours", 3, "--extra", 0, "--battery-j", 100, "--sleep-ua", 20, "--json"
+    told = json.loads(plan(tmp_path, LOBE, *options, radio=None).output)
+    assert told["link_layer"] == load_scenario(tmp_path / "plan/scenario.toml").link_layer == DEFAULT_SLEEPING
+    later_mj = np.zeros(len(LOBE))
+    for row in rows_of(tmp_path / "plan/as-given/radio.csv"):
+        later_mj[int(row["mote"])] += float(row["energy_mj"]) / 2 * (row["hour"] != "0")
+    given = told["as_given"]
+    assert given["batteries"]["first_hours"] == pytest.approx(100_000 / (later_mj.max() + 20 * 3 * 3.6))
+    assert {budget["name"]: budget["holds"] for budget in given["budgets"]}["Radio time"]
+    assert "216 mJ an hour more for a sleep current of 20 µA" in (tmp_path / "plan/plan.html").read_text()
+
+
+@pytest.mark.parametrize(
+    ("keys", "asked", "link_layer"),
+    [
+        ({}, None, DEFAULT_SLEEPING),
+        ({}, "ideal", DIRECT),
+        ({"model": "ideal"}, None, DIRECT),
+        ({"model": "ideal"}, "cc2420", DEFAULT_SLEEPING),
+        ({"link_layer": "csma"}, None, "csma"),
+    ],
+)
+def test_a_scenario_is_planned_on_the_radio_that_is_named(tmp_path: Path, keys, asked, link_layer) -> None:
+    path = write_toy(tmp_path, radio={"neighbours": 3, "loss": 0} | keys)
+    assert read_proposal(path, Options(), asked).scenario.link_layer == link_layer
 
 
 def test_budgets_that_fail_say_what_to_do(tmp_path: Path) -> None:

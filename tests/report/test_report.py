@@ -19,7 +19,7 @@ from frostline.report.flights import summarise_flight
 from frostline.report.run_report import RunReport
 from tests.report.runs import simulate
 from tests.support.commands import frostline, told_in_json
-from tests.support.small_mesh import rewrite_rows
+from tests.support.small_mesh import play_mesh, rewrite_rows
 
 
 def words_of(report: RunReport) -> str:
@@ -55,6 +55,22 @@ def test_a_battery_pays_for_frames_and_idling(run: Path) -> None:
     spent_mj = [float(row["energy_mj"]) for row in rows_of(run / "radio.csv") if row["mote"] == str(mote)]
     lives = RunReport(run, quick=True).energy.lives()
     assert lives.first_hours == pytest.approx(100_000 / (400 + np.mean(spent_mj)))
+
+
+def test_a_radio_that_sleeps_is_shown_by_purpose_with_its_duty_and_a_sleep_current(tmp_path: Path) -> None:
+    run = play_mesh(tmp_path, hours=3, radio={"neighbours": 8, "loss": 0.1, "model": "cc2420"}).folder.path
+    report = RunReport(run)
+    purposes = {one.name: one.sent_mj + one.heard_mj for one in report.energy.purposes()}
+    assert sum(purposes.values()) == pytest.approx(report.figures.mean_mj)
+    assert purposes["Standby"] > 13
+    rows = rows_of(run / "radio.csv")
+    on_s = np.array([float(row["tx_s"]) + float(row["rx_s"]) for row in rows]).reshape(3, -1)
+    assert report.energy.duty()[:2] == pytest.approx((on_s.mean() / 3_600, on_s.mean(axis=0).max() / 3_600))
+    later_mj = np.array([float(row["energy_mj"]) for row in rows]).reshape(3, -1)[1:].mean(axis=0)
+    assert report.energy.lives().first_hours == pytest.approx(20e6 / (later_mj.max() + 55.08))
+    page = report.write().read_text()
+    assert "a sleep current of 5.1 µA" in page
+    assert "idle listening" not in page.lower()
 
 
 def test_rank_is_full_just_when_the_decoder_has_enough(landslide: RunReport) -> None:

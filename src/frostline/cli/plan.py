@@ -10,7 +10,9 @@ import click
 
 from frostline.cli.options import jobs_option, json_option, print_json
 from frostline.cli.progress import status_line
-from frostline.formats.survey import MOTES_MAX
+from frostline.cli.run import radio_options
+from frostline.errors import UserError
+from frostline.formats.survey import DIRECT, MOTES_MAX
 from frostline.testbed.scenario.resolved import GradeName
 
 if TYPE_CHECKING:
@@ -53,6 +55,10 @@ _POSITIVE = _Number(0, 1e9, min_open=True)
 )
 @click.option("--links", type=Path, metavar="CSV", help="Or a layout's measured links: src,dst,delivery.")
 @click.option("--battery-j", type=_POSITIVE, metavar="J", help="Every mote's battery; 20,000 by default.")
+@click.option(
+    "--sleep-ua", type=_POSITIVE, metavar="UA", help="A sleeping mote's current, in µA; by default a Telos's."
+)
+@radio_options
 @click.option("--seed", type=int, help="Decides the scatter and the traffic; 1 by default.")
 @click.option("--extra", type=click.IntRange(min=0), metavar="N", help="Motes to advise on; 1% by default.")
 @click.option(
@@ -62,12 +68,21 @@ _POSITIVE = _Number(0, 1e9, min_open=True)
 @json_option
 @jobs_option
 def plan(
-    site: Path, extra: int | None, hours: int, out: Path | None, as_json: bool, jobs: int | None, **given: Any
+    site: Path,
+    extra: int | None,
+    hours: int,
+    out: Path | None,
+    as_json: bool,
+    jobs: int | None,
+    sleep_ua: float | None,
+    radio: str | None,
+    link_layer: str | None,
+    **given: Any,
 ) -> None:
     """Say whether the budgets hold, where the necks are, how long batteries last and where to add motes.
 
     SITE is an outline (.geojson), a layout (.csv of id,x,y) or a scenario (.toml). It is simulated as given
-    and with the advised motes. Exits 1 unless every budget holds as given.
+    and with the advised motes, by default on the cc2420 radio. Exits 1 unless every budget holds as given.
 
     For example: frostline plan scenarios/long-tongue.geojson --motes 600 -k 160
     """
@@ -75,13 +90,16 @@ def plan(
     from frostline.plan.outputs import summary, write_outputs
     from frostline.plan.proposal import Options, read_proposal
     from frostline.plan.survey_plan import SurveyPlan
+    from frostline.report.standing_cost import SLEEP_UA
 
     out = out or next(path for number in count(1) if not (path := Path(f"runs/plan-{number}")).exists())
-    proposal = read_proposal(site, Options(**given))
+    proposal = read_proposal(site, Options(**given), radio, link_layer)
+    if sleep_ua and proposal.scenario.link_layer == DIRECT:
+        raise UserError("--sleep-ua is given, but the ideal radio never sleeps; leave it out")
     if extra is None:
         extra = min(math.ceil(_EXTRA_SHARE * len(proposal.site.basin)), _EXTRA_BY_DEFAULT_MAX)
     with status_line() as say:
-        made = SurveyPlan(proposal, out, extra, hours, jobs or cores(), say)
+        made = SurveyPlan(proposal, out, extra, hours, jobs or cores(), say, sleep_ua or SLEEP_UA)
     write_outputs(made)
     if as_json:
         print_json(summary(made))
@@ -101,9 +119,10 @@ def _print_plan(made: "SurveyPlan") -> None:
     scenario = made.proposal.scenario
     site = made.proposal.site
     runs = made.runs
+    radio = f"cc2420 radio with {scenario.link_layer}" if runs[0].record.sleeps else "ideal radio"
     click.echo(
         f"{scenario.name}: {len(site.basin):,} motes, k = {scenario.readings_per_hour:,},"
-        f" range {site.range_m:,.0f} m, {made.hours} calm hours simulated"
+        f" range {site.range_m:,.0f} m, {made.hours} calm hours simulated on the {radio}"
     )
     heads = ["as given", f"with {len(made.extra_m)} more"][: len(runs)]
     table = Table("", *heads, box=box.SIMPLE_HEAD)
@@ -115,10 +134,14 @@ def _print_plan(made: "SurveyPlan") -> None:
     table.add_row(
         "Energy", *(f"mean {one.mean_mj:.0f} mJ, busiest 1% {one.busiest_mj:.0f}" for one in figures)
     )
+    if duties := [duty for run in runs if (duty := run.energy.duty())]:
+        table.add_row("Radio on", *(f"mean {one.mean:.2%}, busiest 1% {one.busiest:.2%}" for one in duties))
     table.add_row(
         "Batteries", *(f"first {span(one.first_hours)}, half {span(one.half_hours)}" for one in lives)
     )
     Console(width=None if sys.stdout.isatty() else 160).print(table)
+    standing = runs[0].energy.standing
+    click.echo(f"batteries also pay {standing.mj_per_hour:,.0f} mJ an hour for {standing.name}")
     for budget in runs[0].budgets:
         if not budget.holds:
             click.echo(f"for {budget.name.lower()}: {budget.mend}")

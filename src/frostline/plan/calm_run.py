@@ -11,19 +11,23 @@ import numpy as np
 from frostline.audit.promises.p7_liveness import FAST_TIER, PERCENT_IN_TIME
 from frostline.audit.record import read_record
 from frostline.errors import UserError
+from frostline.formats.cc2420 import ON_S_PER_HOUR
 from frostline.formats.survey import FRAMES_PER_HOUR
+from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.storage.retention import CAPACITY_BYTES
 from frostline.plan.site import Site
 from frostline.record.figures import figures_of
 from frostline.report.energy import Energy
 from frostline.report.page import counted
+from frostline.report.standing_cost import SLEEP_UA
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
 
 _SURVIVING_PERCENT = 60  # promise 2
 
 _NEAR_THE_BUDGET = 0.9  # a mote stops somewhat short of it
+_NEAR_THE_TIME_BUDGET = 0.75  # and further short of this one, since it can only estimate its own time
 
 
 class Budget(NamedTuple):
@@ -48,15 +52,17 @@ def play(
 class CalmRun:
     """Reads what `play` left."""
 
-    def __init__(self, site: Site, run: Path) -> None:
+    def __init__(self, site: Site, run: Path, sleep_ua: float = SLEEP_UA) -> None:
         self.site = site
         self.record = read_record(run)
         self.figures = figures_of(run)
         if not self.record.radio:
             raise UserError("every battery is empty from the start; give them some charge")
-        self.energy = Energy(self.record)
+        self.energy = Energy(self.record, sleep_ua)
         self.joined = site.graph.largest_part()
         self.budgets = [self._joined(), self._frames(), self._flash(), self._sealing(), self._quorum()]
+        if self.record.survey.link_layer == DEFAULT_SLEEPING:
+            self.budgets.insert(2, self._radio_time())
 
     @property
     def holds(self) -> bool:
@@ -75,6 +81,12 @@ class CalmRun:
         return Budget(
             "Frames", peak < _NEAR_THE_BUDGET * FRAMES_PER_HOUR, detail, "widen the necks, or lower k"
         )
+
+    def _radio_time(self) -> Budget:
+        peak_s = max(on.peak_on_s for on in self.record.on_times)
+        detail = f"on for at most {peak_s:.0f} of {ON_S_PER_HOUR} s in 60 min"
+        holds = peak_s < _NEAR_THE_TIME_BUDGET * ON_S_PER_HOUR
+        return Budget("Radio time", holds, detail, "widen the necks, or lower k")
 
     def _flash(self) -> Budget:
         """The usual mote's bytes for each sealed reading, times a full window's readings.

@@ -9,9 +9,9 @@ from frostline.plan.calm_run import CalmRun
 from frostline.plan.survey_plan import RUNS, SurveyPlan
 from frostline.report.basin_map import BasinMap, Layer, Pin, Style
 from frostline.report.charts import PALE, PURPLE, TEAL
-from frostline.report.energy import IDLE_MJ_PER_HOUR, energy_ramp
+from frostline.report.energy import energy_ramp
 from frostline.report.page import write_page
-from frostline.testbed.scenario.schema import write_scenario
+from frostline.testbed.scenario.schema import radio_keys, write_scenario
 
 _ROLES = (
     Style("as given", PALE, "speck"),
@@ -30,14 +30,14 @@ def write_outputs(plan: SurveyPlan) -> None:
         "hours": _SCENARIO_HOURS,
         "readings_per_hour": scenario.readings_per_hour,
         "basin": {"layout": f"{run}/motes.csv"},
-        "radio": {"links": f"{run}/links.csv"},
+        "radio": {"links": f"{run}/links.csv", **radio_keys(scenario.link_layer)},
         "flight": [{"at": _SCENARIO_HOURS - 0.1}],
     }
     with writing(plan.out):
         write_scenario(plan.out / "scenario.toml", table)
     if extra := extra_motes(plan):
         write_rows(plan.out / "extra-motes.csv", ",".join(extra[0]), [list(one.values()) for one in extra])
-    write_page(plan.out / "plan.html", "plan.html", plan=plan, basin_map=_map(plan), idle_mj=IDLE_MJ_PER_HOUR)
+    write_page(plan.out / "plan.html", "plan.html", plan=plan, basin_map=_map(plan))
 
 
 def extra_motes(plan: SurveyPlan) -> list[dict[str, float]]:
@@ -65,6 +65,8 @@ def summary(plan: SurveyPlan) -> dict[str, object]:
     return {
         "map": str(plan.out / "plan.html"),
         "hours": plan.hours,
+        "link_layer": plan.proposal.scenario.link_layer,
+        "standing_cost": plan.runs[0].energy.standing._asdict(),
         "range_m": plan.proposal.site.range_m,
         "as_given": runs[0],
         "with_extra": runs[1] if len(runs) > 1 else None,
@@ -75,13 +77,14 @@ def summary(plan: SurveyPlan) -> dict[str, object]:
 
 
 def _run_summary(run: CalmRun) -> dict[str, object]:
-    lives = run.energy.lives()
+    lives, duty = run.energy.lives(), run.energy.duty()
     return {
         "motes": len(run.joined),
         "covered": run.site.covered,
         "holds": run.holds,
         "budgets": [budget._asdict() for budget in run.budgets],
         "figures": run.figures.for_json(),
+        "duty": duty and duty._asdict(),
         "batteries": lives and lives._asdict(),
     }
 
@@ -96,7 +99,7 @@ def _map(plan: SurveyPlan) -> BasinMap:
     ]
     ramp = energy_ramp(energies_mj)
     life = given.energy.life_layer(1)
-    note = "Radio energy an hour, as given. Idle listening is left out."
+    note = f"Radio energy an hour, as given, without {given.energy.standing.name}."
     layers = [
         Layer("Energy", note, ramp, energies_mj[0], absent=_ROLES[-1]),
         life._replace(planes=np.pad(life.planes, extra, constant_values=np.nan), absent=_ROLES[-1]),

@@ -6,10 +6,11 @@ from typing import NamedTuple
 
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
+from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.plan.site import Site
 from frostline.testbed.scenario import placement
 from frostline.testbed.scenario.resolve import load_scenario, make_basin
-from frostline.testbed.scenario.resolved import Basin, GradeName, ResolvedScenario
+from frostline.testbed.scenario.resolved import Basin, GradeName, ResolvedScenario, choose_link_layer
 from frostline.testbed.scenario.schema import BasinTable, RadioTable, read_scenario
 
 _USUAL_NEIGHBOURS = 10
@@ -41,11 +42,17 @@ class Proposal:
     origin: Origin | None
 
 
-def read_proposal(path: Path, options: Options) -> Proposal:
+def read_proposal(
+    path: Path, options: Options, radio: str | None = None, link_layer: str | None = None
+) -> Proposal:
+    """It is on the cc2420 radio, unless the command or the scenario names another."""
+    usual = DEFAULT_SLEEPING
     if path.suffix == ".toml":
         _refuse(options, Options._fields, "the scenario settles that")
         scenario = load_scenario(path)
-        named = read_scenario(path).basin.outline
+        written = read_scenario(path)
+        named = written.basin.outline
+        usual = scenario.link_layer if written.radio.model or written.radio.link_layer else usual
         scenario = replace(scenario, faults=[], flights=[])
         outline = path.parent / named if named else None
     else:
@@ -56,6 +63,7 @@ def read_proposal(path: Path, options: Options) -> Proposal:
         scenario = ResolvedScenario(
             path.stem, seed, 0, options.readings_per_hour, _basin(path, outline, seed, options)
         )
+    scenario = replace(scenario, link_layer=choose_link_layer(radio, link_layer, usual))
     if outline is None:
         return Proposal(scenario, Site.of(scenario.basin, None, options.range_m), None)
     site = Site.of(scenario.basin, placement.read_outline(outline, ""), options.range_m)

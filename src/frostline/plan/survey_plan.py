@@ -15,6 +15,7 @@ from frostline.plan.calm_run import CalmRun, play
 from frostline.plan.necks import find_necks
 from frostline.plan.proposal import Proposal
 from frostline.report.page import counted
+from frostline.report.standing_cost import SLEEP_UA
 from frostline.testbed.scenario.resolved import ResolvedScenario
 
 RUNS = "as-given", "with-extra"
@@ -39,6 +40,7 @@ class SurveyPlan:
         hours: int,
         jobs: int = 1,
         say: Callable[[str], None] = lambda _: None,
+        sleep_ua: float = SLEEP_UA,
     ) -> None:
         if out.exists() and (not out.is_dir() or any(out.iterdir())):
             raise UserError(f"{out} is in use; choose another --out")
@@ -66,7 +68,7 @@ class SurveyPlan:
             play(scenario, sites[number], hours, out / RUNS[number], on_progress)
 
         share_out(simulate, range(len(sites)), jobs)
-        self.runs = [CalmRun(one, out / name) for one, name in zip(sites, RUNS, strict=False)]
+        self.runs = [CalmRun(one, out / name, sleep_ua) for one, name in zip(sites, RUNS, strict=False)]
 
     def loads(self, motes: Mask) -> list[PeakLoad]:
         """For each run, among these motes of the site as given."""

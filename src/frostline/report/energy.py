@@ -11,17 +11,18 @@ from numpy.typing import NDArray
 
 from frostline.audit.record import DEATHS, Mask, Record
 from frostline.csv_files import parse_as, read_table
+from frostline.formats.cc2420 import ON_S_PER_HOUR
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
+from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.record.events import KindRow
 from frostline.report.basin_map import Layer, Ramp, Style
 from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Curve, Limit, hours_axis
 from frostline.report.page import unit_for
-from frostline.testbed.meter import IDLE_MJ_PER_S
+from frostline.report.standing_cost import SLEEP_UA, StandingCost
 from frostline.testbed.scenario.csv_inputs import read_layout
 
 Amounts = NDArray[np.float64]
 
-IDLE_MJ_PER_HOUR = IDLE_MJ_PER_S * HOUR_S
 _PURPOSES = {
     "Spreading codewords": ("Coded",),
     "Asking for missed ones": ("Probe", "RankReport", "Detour"),
@@ -35,7 +36,7 @@ _PURPOSES = {
 
 
 class Purpose(NamedTuple):
-    """Some kinds of frame, and what they cost a mote-hour."""
+    """Some kinds of frame, or one purpose of a link layer's orders, and what they cost a mote-hour."""
 
     name: str
     kinds: list[str]
@@ -52,21 +53,37 @@ class Lives(NamedTuple):
     half_hours: float
 
 
+class Duty(NamedTuple):
+    """The share of the time for which a radio that sleeps was on, and the most seconds in 60 minutes."""
+
+    mean: float
+    busiest: float  # the mean of the 1% of motes that were on for longest
+    peak_s: float
+
+
 class Energy:
     """`hourly_mj` and `peak_frames` are indexed by hour, then mote, and are nan where a mote was never up."""
 
-    def __init__(self, record: Record) -> None:
+    def __init__(self, record: Record, sleep_ua: float = SLEEP_UA) -> None:
         self._record = record
+        self.standing = StandingCost.of(record, sleep_ua)
         shape = max((row.hour + 1 for row in record.radio), default=0), record.survey.deployed
         cells = [row.hour for row in record.radio], [row.mote for row in record.radio]
         self.hourly_mj = np.full(shape, math.nan)
         self.peak_frames = np.full(shape, math.nan)
         self.hourly_mj[cells] = [row.energy_mj for row in record.radio]
         self.peak_frames[cells] = [row.peak_frames for row in record.radio]
+        self._on_s, self._peak_on_s = np.full((2, *shape), math.nan)
+        if record.sleeps:
+            self._on_s[cells] = [on.tx_s + on.rx_s for on in record.on_times]
+            self._peak_on_s[cells] = [on.peak_on_s for on in record.on_times]
         self.mean_mj = _mean(self.hourly_mj, axis=0)
+        # Motes that sleep spend much of their first hour's energy on finding each other, and only once.
+        self.counts_start_up_once = record.sleeps and len(self.hourly_mj) > 1
+        rate_mj = _mean(self.hourly_mj[1:], axis=0) if self.counts_start_up_once else self.mean_mj
         _, batteries_j = read_layout(record.path / "motes.csv", "")
         self._batteries_mj = 1_000 * np.array(batteries_j)
-        self.life_hours: Amounts = self._batteries_mj / (self.mean_mj + IDLE_MJ_PER_HOUR)
+        self.life_hours: Amounts = self._batteries_mj / (rate_mj + self.standing.mj_per_hour)
         for fault in record.faults:
             if fault.kind in DEATHS:
                 self.life_hours[fault.motes] = fault.at if fault.kind == "drained" else math.nan
@@ -77,17 +94,29 @@ class Energy:
         known = self.life_hours[self._is_projected]
         return Lives(*np.quantile(known, (0, 0.01, 0.5), method="lower").tolist()) if len(known) else None
 
+    def duty(self) -> Duty | None:
+        if not self._record.on_times:
+            return None
+        by_mote_s = _mean(self._on_s, axis=0)
+        longest_s = -np.sort(-by_mote_s[~np.isnan(by_mote_s)])
+        busiest_s = longest_s[: math.ceil(len(longest_s) / 100)].mean()
+        mean_s, peak_s = np.nanmean(self._on_s), np.nanmax(self._peak_on_s)
+        return Duty(float(mean_s) / HOUR_S, float(busiest_s) / HOUR_S, float(peak_s))
+
     def purposes(self) -> list[Purpose]:
         """The most costly first."""
         if not (mote_hours := len(self._record.radio)):
             return []
         purpose_of = {kind: purpose for purpose, kinds in _PURPOSES.items() for kind in kinds}
         sums: dict[str, Amounts] = defaultdict(lambda: np.zeros(3))
-        kinds = defaultdict(set)
+        kinds: dict[str, set[str]] = defaultdict(set)
         for row in read_table(self._record.path / "kinds.csv", partial(parse_as, KindRow)):
-            purpose = purpose_of.get(row.kind, "Other")
+            if self._record.sleeps:
+                purpose = row.kind.capitalize()
+            else:
+                purpose = purpose_of.get(row.kind, "Other")
+                kinds[purpose].add(row.kind)
             sums[purpose] += row.tx_frames, row.tx_mj, row.rx_mj
-            kinds[purpose].add(row.kind)
         purposes = [Purpose(name, sorted(kinds[name]), *(sums[name] / mote_hours).tolist()) for name in sums]
         return sorted(purposes, key=lambda purpose: -purpose.sent_mj - purpose.heard_mj)
 
@@ -101,7 +130,7 @@ class Energy:
             Curve("that hour's busiest mote", ORANGE, middles, most_mj),
             Curve("the mean", BLUE, middles, _mean(self.hourly_mj, axis=1)),
         ]
-        return [
+        charts = [
             Chart("Radio energy in each hour", hours, Axis.holding("mJ", np.nanmax(most_mj)), energy),
             Chart(
                 "Most frames sent in 60 minutes",
@@ -111,17 +140,28 @@ class Energy:
                 y_limit=Limit("budget", FRAMES_PER_HOUR),
             ),
         ]
+        if self._record.sleeps:
+            most_s = np.fmax.reduce(self._peak_on_s, axis=1)
+            is_limited = self._record.survey.link_layer == DEFAULT_SLEEPING
+            axis = Axis.holding("seconds", max(np.nanmax(most_s), ON_S_PER_HOUR * is_limited))
+            curves = [
+                Curve("any one mote, in 60 minutes", ORANGE, middles, most_s),
+                Curve("the mean", BLUE, middles, _mean(self._on_s, axis=1)),
+            ]
+            limit = Limit("budget", ON_S_PER_HOUR) if is_limited else None
+            charts.append(Chart("Time with the radio on", hours, axis, curves, y_limit=limit))
+        return charts
 
     def survival_chart(self) -> Chart:
         """Only if there are `lives`."""
-        idling_hours = self._batteries_mj[self._is_projected] / IDLE_MJ_PER_HOUR
+        idling_hours = self._batteries_mj[self._is_projected] / self.standing.mj_per_hour
         unit, length = unit_for(idling_hours.max())
         alive = np.repeat(np.linspace(100, 0, len(idling_hours) + 1), 2)[:-1]
         lines = [
             Curve(label, colour, np.append(0, np.repeat(np.sort(hours), 2)) / length, alive)
             for label, colour, hours in (
-                ("idle listening alone", GREY, idling_hours),
-                ("with the vault's frames", BLUE, self.life_hours[self._is_projected]),
+                (f"{self.standing.name} alone", GREY, idling_hours),
+                ("with the vault's use of the radio", BLUE, self.life_hours[self._is_projected]),
             )
         ]
         return Chart("Motes with charge left", Axis.holding(unit, idling_hours.max() / length), SHARE, lines)
@@ -132,7 +172,7 @@ class Energy:
         unit, length = unit_for(high)
         return Layer(
             "Battery",
-            "How long each battery lasts at its mote's mean rate over the run, with idle listening.",
+            f"How long each battery lasts at its mote's mean rate, with {self.standing.name}.",
             Ramp(unit, low / length, high / length, step=0.02, is_high_dark=False),
             self.life_hours / length,
             [0] * moments,

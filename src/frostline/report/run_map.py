@@ -123,7 +123,7 @@ def run_map(history: History, readings: Readings, energy: Energy, necks: Sequenc
     if record.radio:
         metered = np.clip(np.ceil(hours).astype(int) - 1, 0, len(energy.hourly_mj) - 1)
         shown, plane_of_moment = np.unique(metered, return_inverse=True)
-        note = "Radio energy in the hour that leads up to this moment. Idle listening is left out."
+        note = f"Radio energy in the hour that leads up to this moment, without {energy.standing.name}."
         planes = energy.hourly_mj[shown]
         layers.append(Layer("Energy", note, energy_ramp(energy.hourly_mj), planes, plane_of_moment.tolist()))
     if energy.lives():

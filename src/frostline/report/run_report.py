@@ -12,7 +12,7 @@ from frostline.audit.necks import Neck, binding_necks, lasting_split
 from frostline.audit.record import read_record, read_unfinished
 from frostline.record.figures import figures_of
 from frostline.record.mote_events import read_mote_events
-from frostline.report.energy import IDLE_MJ_PER_HOUR, Energy
+from frostline.report.energy import Energy
 from frostline.report.flights import FlightSummary, summarise_flight
 from frostline.report.gaps import gaps_of
 from frostline.report.page import write_page
@@ -69,13 +69,12 @@ class RunReport:
             outcomes=Counter(row.outcome for row in record.ledger),
             seal_charts=readings.seal_charts(),
             rank_charts=[one.chart for one in self.flights.values() if one.chart][-_RANK_CHARTS_MAX:],
-            idle_mj=IDLE_MJ_PER_HOUR,
         )
         return path
 
     def summary(self) -> dict[str, object]:
         """For scripts. A figure with nothing behind it is None."""
-        lives = self.energy.lives()
+        lives, duty = self.energy.lives(), self.energy.duty()
         return {
             "finished": self.is_finished,
             "promises": {finding.promise: finding.verdict for finding in self.findings},
@@ -84,6 +83,9 @@ class RunReport:
             "obstacles": self.obstacles,
             "pending": [waiting._asdict() for waiting in self.waiting],
             "energy": [purpose._asdict() for purpose in self.energy.purposes()],
+            "link_layer": self.record.survey.link_layer,
+            "duty": duty and duty._asdict(),
+            "standing_cost": self.energy.standing._asdict(),
             "batteries": lives and lives._asdict(),
         }
 

@@ -15,6 +15,7 @@ from frostline.audit.torture.fault_schedule import Table
 from frostline.formats.survey import DIRECT
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.testbed.scenario.schema import radio_keys
 from frostline.testbed.sim.simulator import Simulator
 
 IDEAL_J_PER_HOUR = 0.47  # the ideal radio's flat charge for listening, and a usual hour's frames
@@ -24,8 +25,7 @@ _REHEARSAL_MOTES = 60
 
 def radio_table(link_layer: str) -> Table:
     """A drawn scenario's [radio]."""
-    sleeping = {} if link_layer == DIRECT else {"model": "cc2420", "link_layer": link_layer}
-    return {"links": "links.csv", **sleeping}
+    return {"links": "links.csv", **radio_keys(link_layer)}
 
 
 def as_lasting(ideal_j: float, link_layer: str) -> float:

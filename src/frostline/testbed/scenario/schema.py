@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from frostline.errors import UserError
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.testbed.faults import KEYS, KINDS
 from frostline.testbed.scenario.resolved import GradeName
@@ -148,6 +148,11 @@ def read_scenario(path: Path) -> Scenario:
         return scenario_from(tomllib.loads(read_text(path)), path)
     except tomllib.TOMLDecodeError as error:
         raise UserError(f"{path}: not valid TOML; mend this: {error}") from error
+
+
+def radio_keys(link_layer: str) -> dict[str, str]:
+    """Those of a generated scenario's [radio] that name its radio. The ideal one needs none."""
+    return {} if link_layer == DIRECT else {"model": "cc2420", "link_layer": link_layer}
 
 
 def write_scenario(path: Path, table: Mapping[str, Any]) -> None:
