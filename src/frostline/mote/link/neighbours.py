@@ -2,7 +2,7 @@
 
 from math import log, sqrt
 
-from frostline.formats.frames import HELLO_ALL, Hello, in_groups
+from frostline.formats.frames import HELLO_ALL, Hello, Message, in_groups
 from frostline.mote.link.estimator import DEAF, LinkEstimator
 from frostline.mote.link.retransmit import RetryPolicy
 from frostline.mote.time.timers import STEP_S
@@ -12,6 +12,7 @@ _WORTH_KEEPING = 0.55  # a link better than this keeps its place in a full table
 
 # Reports
 _LINKS_PER_HELLO = 24
+_UNLUCKY = 0.25
 _NEWS = 0.15  # a change in a link that is worth telling
 _WORTH_TELLING = 0.15  # a neighbour that is left out of a whole list knows that it is heard worse than this
 
@@ -90,6 +91,14 @@ class NeighbourTable:
             if heard is not None or hello.flags & HELLO_ALL:
                 link.take_report(heard / 100 if heard else DEAF)
 
+    def take_early_report(self, sender: int, hello: Message) -> None:
+        """It rests on a few bursts, so a mote that it leaves out may only have been unlucky."""
+        link = self.table.get(sender)
+        if link and isinstance(hello, Hello):
+            heard = {pair[0]: pair[1] for pair in in_groups(hello.links, 2)}.get(self._mote)
+            if heard or hello.flags & HELLO_ALL:
+                link.take_report(heard / 100 if heard else _UNLUCKY)
+
     def links_to_tell(self) -> tuple[tuple[int, ...], bool]:
         """The links whose news is greatest, for a Hello, and whether that is all that are worth telling."""
         by_news = sorted(self.table.items(), key=lambda item: -abs(item[1].prr_in - item[1].told))
@@ -146,11 +155,7 @@ class NeighbourTable:
     def worth_calling(self) -> list[int]:
         """Where only use measures a link, one that was once sound must be tried after its bad spell."""
         worth = [
-            mote
-            for mote, link in self.table.items()
-            if self.is_usable(mote)
-            or link.best >= _TYPICAL_MIN
-            or (not link.reported and link.prr_in >= _GREY)
+            mote for mote, link in self.table.items() if self.is_usable(mote) or link.best >= _TYPICAL_MIN
         ]
         return worth if len(worth) >= _CALLED_MIN else self.best(_CALLED_MIN)
 

@@ -35,6 +35,7 @@ from frostline.mote.time.timers import STEP_S, Timers
 _RINGS = 1, 2, 2, 3, 3, HELPERS_MAX  # how many helpers each search in turn may take
 _WIDE_RING = 3  # from here on, a search also takes links that are poor but not grey
 _SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
+_SLEEPY_SEARCHES_MAX = 8  # that a mote starts in one round
 _CALLED_MAX = 6  # neighbours, each of which then counts as a search
 _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
 _DEAD_LINK_WAIT_S = STEP_S / 4  # a search waits longer after a poorer link, so the best route arrives first
@@ -67,6 +68,7 @@ class Router:
         self._unanswered: dict[int, int] = {}  # by peer: questions since it was last heard
         self._radio = radio
         self._number = 0
+        self._searches = 0
 
     def send(self, message: Message, peer: int) -> None:
         if route := self.routes.get(peer):
@@ -106,6 +108,7 @@ class Router:
                 in_reach.append(peer)
             if searches >= 0:
                 if self._radio.is_addressed:
+                    self._searches += 1
                     self.routes.pop(peer, None)
                 ring = _RINGS[searches % len(_RINGS)]
                 _flood(self._radio, self._wrap(message_for([peer]), peer, (), ring))
@@ -118,6 +121,8 @@ class Router:
         tries = self._radio.neighbours.tries_before_search(peer)
         if self._radio.is_addressed and peer not in self.routes:  # each of its failures is several tries
             if self._radio.layer.failures(peer) <= asked:
+                return -1
+            if self._searches >= _SLEEPY_SEARCHES_MAX:
                 return -1
             tries //= 2
         self._unanswered[peer] = asked + 1

@@ -54,6 +54,7 @@ class TreeBuilder:
         self._began_s = tree.timers.now_s
         self._earliest_s = 0.0  # for its beacon
         self._cost_s = 0.0
+        self._invited: set[int] = set()
         self._due_s: dict[int, float] = {}  # by neighbour, for an Inviter
         self._penalty_s = 0.0
 
@@ -157,14 +158,19 @@ class Inviter(TreeBuilder):
     def _send_first_beacon(self) -> None:
         neighbours = self._radio.neighbours
         others = neighbours.worth_calling()
-        if not self._is_in_trouble:
+        if self._repeats_min:  # it is cut off, so any link may be the way out
+            others = [mote for mote in neighbours.table if not neighbours.is_grey(mote)]
+        elif not self._is_in_trouble:
             others = [mote for mote in others if neighbours.is_sound(mote) or neighbours[mote].has_fallen]
             others = sorted(others, key=neighbours.link_cost)[:_INVITED_MAX]
         now_s = self._timers.now_s
-        self._due_s = {
-            mote: now_s + min(self._link_cost(mote) * HOP_S, LINK_WAIT_MAX_S)
-            for mote in sorted(self._expected.union(others))
-        }
+        self._invited = self._expected.union(others)
+        for mote in sorted(self._invited):
+            # Over a link that is not sound, it is for the neighbour to wait, since it may know better.
+            wait_s = min(
+                self._link_cost(mote) * HOP_S, LINK_WAIT_MAX_S if neighbours.is_sound(mote) else _LAST_JOIN_S
+            )
+            self._due_s[mote] = now_s + wait_s
         self._repeat()
 
     def note_in_round(self, mote: int) -> None:
@@ -187,7 +193,8 @@ class Inviter(TreeBuilder):
             self._due_s = dict.fromkeys(missed, now_s)
             self._repeat()
         else:
-            self._timers.after(_LAST_JOIN_S, self._close)
+            hesitant = not all(map(self._radio.neighbours.is_sound, self._invited - self._in_round))
+            self._timers.after(_LAST_JOIN_S + (LINK_WAIT_MAX_S if hesitant else 0), self._close)
 
     def _link_cost(self, mote: int) -> float:
         """Calls and headers must cross both ways, so a lossy link costs far more than its lost codewords."""

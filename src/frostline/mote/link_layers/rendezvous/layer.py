@@ -12,7 +12,7 @@ from math import sqrt
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S, air_s
-from frostline.formats.frames import Coded, is_of_a_round
+from frostline.formats.frames import HELLO_ALL, Coded, Hello, is_of_a_round, open_frame, pack_frame
 from frostline.formats.link_header import ANYONE, DELAY_MAX, LinkHeader, is_header, open_header
 from frostline.formats.survey import MOTES_MAX
 from frostline.mote.link.layer import LinkContext, Steps
@@ -59,8 +59,11 @@ _BRIEF_ATTEMPTS: Final = 2
 _LINGER_PERIODS: Final = 6
 _NOTICE_PERIODS = 3  # for each neighbour to be told of a shared train
 _CLEAR: Final = ticks(0.2)  # of other exchanges, before one
+_SKIPPED_MAX: Final = 16
 _SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is called ever more seldom
 _VAIN_TICKS_MAX: Final = ticks(0.8)  # of unanswered calls
+_VAIN_FRAMES_MAX: Final = 200  # to silent peers in a round
+_VAIN_FRAMES_PER_TICK: Final = 200 / 3_600 / TICKS_PER_S
 _VAIN_SHARE: Final = 0.3 / 3_600  # of the time, in the long run
 _WORTH_CALLING_BACK: Final = 0.3  # a link's PRR
 _POOR_ROUND_TRIP = 0.5
@@ -101,6 +104,7 @@ class Rendezvous(Exchanger):
         self._shared: list[bytes] = []  # the train for which it has made appointments
         self._shared_at = 0
         self._credit_s = 0.0
+        self._vain_frames = TokenBucket(_VAIN_FRAMES_MAX, _VAIN_FRAMES_PER_TICK)
         self._vain_calls = TokenBucket(_VAIN_TICKS_MAX, _VAIN_SHARE)
 
     # What the mote asks of it
@@ -109,7 +113,7 @@ class Rendezvous(Exchanger):
         for mote in to or self._neighbours.worth_calling():
             peer = self._contact(mote)
             is_new = not peer.has_frames
-            if is_new and peer.failures and not peer.is_in_round and not self._may_try_again(peer):
+            if is_new and peer.failures and not self._may_try_again(peer):
                 continue
             if (
                 kind is Coded
@@ -119,7 +123,8 @@ class Rendezvous(Exchanger):
             peer.add(kind, frame)
             peer.is_optional = False
             if is_new:
-                peer.not_before = -FOREVER
+                if not peer.failures:
+                    peer.not_before = -FOREVER
                 peer.is_planned = False
                 self._calling[mote] = peer
                 self.has_news = True
@@ -147,11 +152,14 @@ class Rendezvous(Exchanger):
 
     def _may_try_again(self, peer: Contact) -> bool:
         """A silent neighbour is called ever more seldom, and only while calls in vain have cost little."""
+        if peer.is_in_round:
+            return self._vain_frames.tokens(self.now) > 0
         return self._vain_calls.tokens(self.now) > 0 and self._rng.random() * peer.failures < _SILENT_CALLS
 
     def latency_s(self, neighbour: int) -> float:
         peer = self.contacts.get(neighbour)
-        return period_of(peer.level if peer and peer.is_in_round else STANDBY) / TICKS_PER_S
+        # One sample in three is let pass, after a call that has failed.
+        return 1.5 * period_of(peer.level if peer and peer.is_in_round else STANDBY) / TICKS_PER_S
 
     def is_sending(self, kind: type) -> bool:
         return any(peer.holds(kind) for peer in self._calling.values())
@@ -390,7 +398,9 @@ class Rendezvous(Exchanger):
             level += attempts // 3
         earliest = max(self.now + _LEAD, peer.not_before)
         offset, guard = self._aim(peer, earliest + period_of(level))
-        is_last_resort = attempts >= 3 or (peer.failures > 0 and not peer.is_optional)
+        is_last_resort = attempts >= 3 or (
+            peer.failures > 0 and not peer.is_optional and not peer.is_in_round
+        )
         guard = min(guard * (_WIDER if is_last_resort else 1), _GUARD_MAX)
         instant = self._instant(peer, level, offset, earliest + int(guard) + _CONTENTION)
         if peer.is_in_round and attempts + peer.failures >= 2:  # it may have left the round
@@ -428,6 +438,7 @@ class Rendezvous(Exchanger):
         purpose = "calling" if peer.is_in_round else "waking"
         peer.is_planned = False
         began = self.now
+        frames_left = self._budget.frames_left()
         result = yield Listen(peer.channel, SAMPLE_TICKS, SAMPLE_TICKS, purpose)
         self.was_busy = result.sensed >= 0
         if not self.was_busy and (yield from self.call(peer, purpose)):
@@ -435,9 +446,13 @@ class Rendezvous(Exchanger):
             return
         if not peer.is_in_round:
             self._vain_calls.spend(self.now, self.now - began)
+        elif peer.failures:
+            self._vain_frames.spend(self.now, frames_left - self._budget.frames_left())
         # Two callers that cannot sense each other would meet at every sample, unless one lets some pass.
-        skipped = self._rng.randrange(2) * period_of(peer.level)
-        peer.not_before = peer.call_until + skipped
+        # Once bad luck is an unlikely reason for the silence, it lets more and more pass.
+        doubt = max(peer.failures - self._neighbours.tries_before_search(peer.mote) // 2, 0)
+        skipped = self._rng.randrange(min(2 << doubt, _SKIPPED_MAX) if peer.is_in_round else 2)
+        peer.not_before = peer.call_until + min(skipped * period_of(peer.level), STANDBY_PERIOD)
         if self.was_busy and self._rng.randrange(4):
             return
         peer.attempts += 1
@@ -536,7 +551,7 @@ class Rendezvous(Exchanger):
     def _search(self) -> Steps:
         searches = self._searches
         silent = [self.contacts[mote] for mote in self._neighbours.worth_calling() if self.failures(mote)]
-        length = searches.length(self.now, self.time.is_lost, len(silent), bool(self._neighbours.table))
+        length = searches.length(self.now, self.time.is_lost, len(silent))
         if not length or self._budget.bulk_left() < self._budget.backbone_frames / 2:
             searches.done(self.now, 0)
             return
@@ -553,23 +568,29 @@ class Rendezvous(Exchanger):
             searches.defer(self.now)
             return
         copies = ANNOUNCEMENT_COPIES if self._is_booting else SEARCH_COPIES
+        report = self._report() if searches.is_reporting else []
         ends = self.now + length
         searches.done(self.now, length)
         self._update_level()
         while 0 < (left := ends - self.now) <= length and self._budget.frames_left() >= copies:
-            yield self._call_anyone(min(left, SEARCH_TONE), copies)
+            yield self._call_anyone(min(left, SEARCH_TONE), copies, report)
             yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "discovery")
             self.drone_sampled_at = self.now
 
-    def _call_anyone(self, tone: int, copies: int) -> Send:
+    def _report(self) -> list[bytes]:
+        links, is_all = self._neighbours.links_to_tell()
+        return [pack_frame(self._mesh_key, b"", self._mote, 0, Hello(HELLO_ALL if is_all else 0, 0, links))]
+
+    def _call_anyone(self, tone: int, copies: int, report: list[bytes]) -> Send:
         frames = []
         for copy in range(copies):
             header = LinkHeader()
             header.train_frames = copies
-            header.train_ticks = (copies - copy - 1) * air_ticks(header.size)
-            self.stamp(header, tone + copy * _exact_air_ticks(header.size))
+            each = air_s(header.size) * TICKS_PER_S
+            header.train_ticks = int((copies - copy - 1) * each) + sum([air_ticks(len(f)) for f in report])
+            self.stamp(header, tone + copy * each)
             frames.append(header.pack(self._mesh_key, self._mote, ANYONE))
-        return Send(DRONE_CHANNEL, tone, frames, "discovery")
+        return Send(DRONE_CHANNEL, tone, frames + report, "discovery")
 
     def _hear_search(self, peer: Contact, header: LinkHeader) -> Steps:
         """Call it back, unless the two are in touch already, or it will hear this mote's announcements."""
@@ -585,15 +606,14 @@ class Rendezvous(Exchanger):
 
     def _count_copies(self, peer: Contact, header: LinkHeader) -> Steps:
         heard = 1
-        ends = self.now + min(header.train_ticks, _CALL_QUIET)
-        while 4 < ends - self.now <= _CALL_QUIET:
+        ends = self.now + min(header.train_ticks, _CALL_WAIT) + 1
+        while 4 < ends - self.now <= _CALL_WAIT + 1:
             result = yield Listen(DRONE_CHANNEL, FOREVER, ends - self.now, "discovery")
             if result.sender != peer.mote:
                 break
-            heard += 1
+            if is_header(result.frame):
+                heard += 1
+            elif opened := open_frame(self._mesh_key, b"", peer.mote, result.frame):
+                self._neighbours.take_early_report(peer.mote, opened[0])
         if link := self._neighbours.table.get(peer.mote):
-            link.note_burst(heard, ANNOUNCEMENT_COPIES)
-
-
-def _exact_air_ticks(payload_bytes: int) -> float:
-    return air_s(payload_bytes) * TICKS_PER_S
+            link.note_burst(min(heard, ANNOUNCEMENT_COPIES), ANNOUNCEMENT_COPIES)

@@ -21,8 +21,9 @@ ANNOUNCEMENT_COPIES: Final = 8
 SEARCH_TONE: Final = ticks(80e-3)
 SEARCH_COPIES: Final = 2  # of the header, after each tone
 
-_BOOT: Final = ticks(48)
-_ANNOUNCEMENTS: Final = 4
+_ANNOUNCEMENTS: Final = 5
+_REPORTING: Final = 2  # the last of them also say how well the others were heard
+_ANNOUNCE_EVERY: Final = ticks(10)
 _AWAKE: Final = ticks(45)  # after a search, for those who call back
 _SWEEP_WITHIN: Final = ticks(10 * 60)  # so that the sweeps of a whole region seldom overlap
 _SWEEP_AFTER: Final = ticks(60)
@@ -48,16 +49,20 @@ class Searches:
         self._credit = TokenBucket(_CREDIT_MAX, _SEARCH_SHARE)
 
     def boot(self, now: int, is_lost: bool) -> None:
-        self.booting_until = now + _BOOT
-        self.awake_until = self.booting_until + _AWAKE
+        self.booting_until = now + _ANNOUNCEMENTS * _ANNOUNCE_EVERY
         self._announcements_left = _ANNOUNCEMENTS
+        self._sealed_until = -FOREVER if is_lost else now + _SEARCH_EVERY  # a round comes first
         self._owes_sweep = is_lost
         self._knows_neighbours = not is_lost
         self._plan_announcement(now)
 
     def _plan_announcement(self, now: int) -> None:
-        share = (self.booting_until - now) // self._announcements_left
-        self.next_at = now + self._rng.randrange(max(min(3 * share // 2, self.booting_until - now), 1))
+        start = self.booting_until - self._announcements_left * _ANNOUNCE_EVERY
+        self.next_at = max(start + self._rng.randrange(_ANNOUNCE_EVERY), now)
+
+    @property
+    def is_reporting(self) -> bool:
+        return 0 < self._announcements_left <= _REPORTING
 
     def lose_time(self, now: int) -> None:
         self.booting_until = self.awake_until = now
@@ -68,16 +73,20 @@ class Searches:
 
     def note_round(self, now: int, has_sealed: bool) -> None:
         self._sealed_until = now + _SEALED_LATELY if has_sealed else -FOREVER
+        if not has_sealed and not self._announcements_left:
+            self.next_at = min(self.next_at, now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER))
 
-    def length(self, now: int, is_lost: bool, silent: int, has_neighbours: bool) -> int:
+    def length(self, now: int, is_lost: bool, silent: int) -> int:
         """How long the search that is now due should last. It may be 0."""
         if self._announcements_left:
             return BOOT_PERIOD + SAMPLE_TICKS
         if self._owes_sweep and (is_lost or not self._knows_neighbours):
             return STANDBY_PERIOD
-        if now < self._sealed_until or (has_neighbours and not silent):
+        if now < self._sealed_until:
             return 0
-        return int(min(max(self._credit.tokens(now), 0), _NEIGHBOURS_HOPED * STANDBY_PERIOD / max(silent, 1)))
+        if self._credit.tokens(now) < SEARCH_TONE:
+            return 0
+        return int(min(self._credit.tokens(now), _NEIGHBOURS_HOPED * STANDBY_PERIOD / max(silent, 1)))
 
     def defer(self, now: int) -> None:
         """The channel is busy."""
@@ -90,7 +99,7 @@ class Searches:
             if self._announcements_left:
                 self._plan_announcement(now)
             else:
-                self.next_at = self.awake_until + self._rng.randrange(_SWEEP_WITHIN)
+                self.next_at = now + _SWEEP_AFTER + self._rng.randrange(_SWEEP_WITHIN)
             return
         if length == STANDBY_PERIOD:
             self._owes_sweep = False
