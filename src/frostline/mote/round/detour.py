@@ -36,7 +36,7 @@ _RINGS = 1, 2, 2, 3, 3, HELPERS_MAX  # how many helpers each search in turn may 
 _WIDE_RING = 3  # from here on, a search also takes links that are poor but not grey
 _SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
 _SLEEPY_SEARCHES_MAX = 8  # that a mote starts in one round
-_CALLED_MAX = 6  # neighbours, each of which then counts as a search
+_CALLED_MAX = 6  # neighbours, each of which then counts as two searches
 _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
 _DEAD_LINK_WAIT_S = STEP_S / 4  # a search waits longer after a poorer link, so the best route arrives first
 _FADED_STREAK = 4  # so many messages in a row by a detour, and none directly, are no bad luck
@@ -212,7 +212,7 @@ class DetourHelper:
 
     def _extend(self, sender: int, search: Detour) -> None:
         self._searches += (
-            _CALLED_MAX if self._radio.is_addressed and search.route_length <= search.ring else 1
+            2 * _CALLED_MAX if self._radio.is_addressed and search.route_length <= search.ring else 1
         )
         neighbours = self._radio.neighbours
         prr = neighbours[sender].prr_min
