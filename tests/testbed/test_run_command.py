@@ -27,11 +27,16 @@ def command(folder: Path, *flags: str, **changes: Any) -> list[str | Path]:
 
 
 @pytest.fixture
-def running(tmp_path: Path) -> Iterator[tuple[subprocess.Popen[str], list[int]]]:
+def radio() -> str:
+    return "ideal"
+
+
+@pytest.fixture
+def running(tmp_path: Path, radio: str) -> Iterator[tuple[subprocess.Popen[str], list[int]]]:
     """A run that would last for days, once two of its four motes are frozen, and its other processes."""
     freeze = {"at": 0.5, "kind": "freeze", "motes": [0, 1], "until": 1e5}
     with subprocess.Popen(
-        command(tmp_path, "--hour-seconds", "1", hours=1e5, fault=[freeze]),
+        command(tmp_path, "--hour-seconds", "1", "--radio", radio, hours=1e5, fault=[freeze]),
         stderr=subprocess.PIPE,
         text=True,
         preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),  # as from a terminal
@@ -43,12 +48,13 @@ def running(tmp_path: Path) -> Iterator[tuple[subprocess.Popen[str], list[int]]]
             run.kill()
 
 
+@pytest.mark.parametrize("radio", ["ideal", "cc2420"])
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_no_process_outlives_the_command(
-    running: tuple[subprocess.Popen[str], list[int]], number: int, tmp_path: Path
+    running: tuple[subprocess.Popen[str], list[int]], number: int, radio: str, tmp_path: Path
 ) -> None:
     run, others = running
-    assert len(others) == 6  # the fork server, a channel shard and the motes
+    assert len(others) == (6 if radio == "ideal" else 5)  # the fork server, any channel shard, and the motes
     wait_until(lambda: run.send_signal(number) or run.poll() is not None)  # as an impatient person would
     assert run.returncode != 0
     if number != signal.SIGKILL:
@@ -77,7 +83,11 @@ def test_the_ledger_outlives_a_kill(tmp_path: Path) -> None:
     assert seen and seen <= sealed()
 
 
-@pytest.mark.parametrize("victim", [0, 1, 5], ids=["fork server", "mote", "shard"])
+@pytest.mark.parametrize(
+    ("radio", "victim"),
+    [("ideal", 0), ("ideal", 1), ("ideal", 5), ("cc2420", 0), ("cc2420", 1), ("cc2420", 4)],
+    ids=["fork server", "mote", "shard", "cc2420 fork server", "cc2420 frozen mote", "cc2420 running mote"],
+)
 def test_a_process_that_dies_fails_the_run(
     running: tuple[subprocess.Popen[str], list[int]], victim: int
 ) -> None:
@@ -88,6 +98,7 @@ def test_a_process_that_dies_fails_the_run(
     wait_until(lambda: not any(map(state_of, others)))
 
 
+@pytest.mark.parametrize("radio", ["ideal", "cc2420"])
 def test_motes_carry_no_heavy_library(running: tuple[subprocess.Popen[str], list[int]]) -> None:
     for process in running[1]:
         assert "numpy" not in Path(f"/proc/{process}/maps").read_text()

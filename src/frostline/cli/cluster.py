@@ -96,6 +96,7 @@ def _load_cluster(
 
     directory = read_directory(hosts_file, port)
     scenario = load_scenario(scenario_file)
+    scenario.require_ideal_radio("a run on many hosts")
     hosts = len(directory.addresses)
     if hosts > len(scenario.basin):
         raise UserError(

@@ -148,14 +148,13 @@ def sim(
     For example: frostline sim scenarios/small.toml --out runs/small --hours 2
     """
     from frostline.audit.monitor.checker import Monitor
-    from frostline.testbed.pcap import capture
+    from frostline.testbed.pcap import capture, tap_for
     from frostline.testbed.scenario.resolve import load_scenario
     from frostline.testbed.sim.simulator import Simulator
 
     resolved = load_scenario(scenario).on_radio(radio, link_layer)
     with capture(pcap) as sniff, progress_bar(resolved.name, resolved.last_hour(hours)) as show_hour:
-        tap = (lambda at_s, sender, frame, _receivers: sniff(at_s, sender, frame)) if sniff else None
-        simulator = Simulator(resolved, out, protocol, tap=tap)
+        simulator = Simulator(resolved, out, protocol, tap=tap_for(sniff))
         checker = Monitor.attached_to(simulator) if monitor else None
         simulator.run(hours, show_hour)
     print_summary(out, as_json)
@@ -212,6 +211,7 @@ def demo(out: Path | None, hour_seconds: float | None) -> None:
 
 @click.command()
 @scenario_arguments
+@radio_options
 @hour_seconds_option
 @click.option("--port", type=int, help="The first of the UDP ports to use. By default, any free ones.")
 @pcap_option
@@ -222,6 +222,8 @@ def run(
     out: Path,
     protocol: str,
     hours: float | None,
+    radio: str | None,
+    link_layer: str | None,
     hour_seconds: float | None,
     port: int | None,
     pcap: Path | None,
@@ -233,7 +235,8 @@ def run(
     """
     from frostline.testbed.scenario.resolve import load_scenario
 
-    _play_on_processes(load_scenario(scenario), out, protocol, hours, hour_seconds, port, pcap)
+    resolved = load_scenario(scenario).on_radio(radio, link_layer)
+    _play_on_processes(resolved, out, protocol, hours, hour_seconds, port, pcap)
     print_summary(out, as_json)
 
 

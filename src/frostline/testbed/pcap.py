@@ -18,6 +18,7 @@ from string import Template
 
 from frostline.errors import UserError
 from frostline.formats import frames
+from frostline.testbed.channel import Tap
 
 Sniffer = Callable[[float, int, bytes], None]  # survey seconds, sender, frame
 
@@ -32,6 +33,11 @@ _FIRST_PAN = 0xF000
 _MOTES_A_PAN = 0x8000  # an id has 20 bits and an address 16, so a vast survey takes several PANs
 _REFLECTED = bytes(int(f"{byte:08b}"[::-1], 2) for byte in range(256))
 _DISSECTOR = Path(__file__).with_name("dissector.lua")
+
+
+def tap_for(sniff: Sniffer | None) -> Tap | None:
+    """A capture does not say who received a frame."""
+    return (lambda at_s, sender, frame, _receivers: sniff(at_s, sender, frame)) if sniff else None
 
 
 @contextmanager

@@ -217,6 +217,7 @@ class LiveMesh:
         if protocol not in (None, *PROTOCOLS):
             raise UserError(f"unknown --protocol {protocol!r}; use one of {', '.join(PROTOCOLS)}")
         scenario = load_scenario(scenario_path)
+        scenario.require_ideal_radio("a live mesh")
         if run.is_file():
             raise UserError(
                 f"{run} is a file; name a folder for the mesh, and give a scenario with --scenario"

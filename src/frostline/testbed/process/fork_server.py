@@ -16,6 +16,7 @@ from multiprocessing.connection import Connection
 from typing import NoReturn
 
 from frostline.mote.ports import MoteFactory
+from frostline.testbed.process.lock_step_process import LockStepProcess
 from frostline.testbed.process.mote_process import MoteProcess, MoteSlot
 from frostline.testbed.process.shared_state import OFF, SharedState
 from frostline.testbed.process.wire import DATAGRAM_BYTES, Address
@@ -23,15 +24,21 @@ from frostline.testbed.process.worker import MoteKilled, RunFailed, answer, die_
 
 
 class ForkServer:
-    """A `Service` that starts, signals and reaps mote processes."""
+    """A `Service` that starts, signals and reaps mote processes. Each runs an `adapter` round its mote."""
 
     def __init__(
-        self, shared: int, slots: Mapping[int, MoteSlot], sensors: Address, factory: MoteFactory
+        self,
+        shared: int,
+        slots: Mapping[int, MoteSlot],
+        sensors: Address,
+        factory: MoteFactory,
+        adapter: type[MoteProcess | LockStepProcess],
     ) -> None:
         self._shared = SharedState(shared)
         self._slots = slots
         self._sensors = sensors
         self._factory = factory
+        self._adapter = adapter
         self._process_of: dict[int, int] = {}
         self._crash_reports, self._crash_socket = socket.socketpair(
             type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK
@@ -98,7 +105,7 @@ class ForkServer:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             _close_all_but([slot.socket, crash_socket.fileno()])
             link = socket.socket(fileno=os.dup(slot.socket))  # `select` needs a low number
-            MoteProcess(self._shared, slot, link, self._sensors, self._factory).run()
+            self._adapter(self._shared, slot, link, self._sensors, self._factory).run()
         except BaseException:
             report = f"mote {mote} died of an exception\n{traceback.format_exc(limit=-30).rstrip()}"
             crash_socket.send(report.encode()[:DATAGRAM_BYTES])

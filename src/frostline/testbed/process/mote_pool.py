@@ -5,6 +5,8 @@ the processes. However the `with` ends, they are all gone and reaped when it doe
 
 A pool may be only a `share` of the basin. Its shards then also deliver the frames of other machines' motes,
 if they are sent them.
+
+A pool `in_lock_step` has no shards. Its motes run only when the client calls them, and answer only to it.
 """
 
 import os
@@ -22,7 +24,8 @@ from frostline.testbed.process import machine
 from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.flash_file import BLANK_IMAGE, deployed_image, is_image, put_image
 from frostline.testbed.process.fork_server import ForkServer
-from frostline.testbed.process.mote_process import MoteSlot
+from frostline.testbed.process.lock_step_process import LockStepProcess
+from frostline.testbed.process.mote_process import MoteProcess, MoteSlot
 from frostline.testbed.process.shared_state import OFF, SharedState
 from frostline.testbed.process.wire import Address
 from frostline.testbed.process.worker import MoteKilled, Worker
@@ -33,16 +36,23 @@ class MotePool(ExitStack):
     """The processes and sockets of one machine. Flash files are in `folder`."""
 
     def __init__(
-        self, basin: Basin, folder: Path, top_rate: float, first_port: int | None, share: Sequence[int] = ()
+        self,
+        basin: Basin,
+        folder: Path,
+        top_rate: float,
+        first_port: int | None,
+        share: Sequence[int] = (),
+        in_lock_step: bool = False,
     ) -> None:
         super().__init__()
         self._basin = basin
         self._folder = folder
         self.on_killed: Callable[[int], None] | None = None  # for a mote that is killed from outside
+        self._adapter = LockStepProcess if in_lock_step else MoteProcess
         self._boots = 0
         self._shards: list[Worker] = []
         motes = share or range(len(basin))
-        sockets = len(motes) + machine.shards_for(len(motes)) + 1
+        sockets = len(motes) + (0 if in_lock_step else machine.shards_for(len(motes))) + 1
         machine.allow_descriptors(sockets)
         with ExitStack() as opened:
             links = [
@@ -57,9 +67,10 @@ class MotePool(ExitStack):
         self.addresses: dict[int, Address] = {
             mote: link.getsockname() for mote, link in self._mote_links.items()
         }
+        hubs = self._shard_links or [self.client_link]
         # In strips, so that most of what a mote hears comes through one shard and can share a datagram.
         self.shard_of: dict[int, Address] = {
-            mote: self._shard_links[place * len(self._shard_links) // len(motes)].getsockname()
+            mote: hubs[place * len(hubs) // len(motes)].getsockname()
             for place, mote in enumerate(sorted(motes, key=basin.positions_m.__getitem__))
         }
 
@@ -104,7 +115,7 @@ class MotePool(ExitStack):
             )
             for mote, link in own.items()
         }
-        self._fork_server.ask(ForkServer, shared, slots, client, factory)
+        self._fork_server.ask(ForkServer, shared, slots, client, factory, self._adapter)
 
     def wake(self, motes: Collection[int]) -> None:
         """Thaw those that are frozen, and boot the others."""

@@ -1,7 +1,7 @@
 """Plays a scenario with one process a mote.
 
-The clock stands still until every mote has booted, during each flight, and at the end. Everything else
-happens while it runs.
+On the ideal radio the clock stands still until every mote has booted, during each flight, and at the end.
+Everything else happens while it runs. On the cc2420 radio the motes run in lock step with the radio layer.
 """
 
 import random
@@ -11,14 +11,16 @@ from pathlib import Path
 
 from frostline.drone.dump import Drone
 from frostline.errors import writing
-from frostline.formats.survey import FLASH_BYTES, HOUR_S
+from frostline.formats.survey import DIRECT, FLASH_BYTES, HOUR_S
 from frostline.mote.ports import MoteFactory
 from frostline.testbed.event_queue import EventQueue
 from frostline.testbed.meter import Meter
+from frostline.testbed.on_time_meter import OnTimeMeter
 from frostline.testbed.pcap import Sniffer
 from frostline.testbed.process import machine
 from frostline.testbed.process.backend import ProcessBackend
 from frostline.testbed.process.lag import Lag
+from frostline.testbed.process.lock_step import LockStepBackend
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.time_scale import TimeScale
 from frostline.testbed.runner import Runner
@@ -43,15 +45,25 @@ def run_on_processes(
     end_s = scenario.last_hour(hours) * HOUR_S
     survey = scenario.survey(protocol, secrets.token_bytes(32))
     drone = Drone(survey, random.SystemRandom())
-    meter = Meter(scenario.basin.batteries_j)
     time_scale = TimeScale(hour_seconds)
+    in_lock_step = scenario.link_layer != DIRECT
     machine.require_disk(
         out, len(scenario.basin) * FLASH_BYTES + _READING_BYTES_MAX * _readings(scenario, end_s)
     )
-    with MotePool(scenario.basin, out / "flash", time_scale.top_rate, first_port) as pool:
+    with MotePool(
+        scenario.basin, out / "flash", time_scale.top_rate, first_port, in_lock_step=in_lock_step
+    ) as pool:
         folder = new_run_folder(out, scenario, survey, "processes")
-        backend = ProcessBackend(pool, meter, folder, time_scale, sniff)
-        runner = Runner(backend, EventQueue(), meter, folder, scenario.seed)
+        queue = EventQueue()
+        backend: ProcessBackend | LockStepBackend
+        meter: Meter
+        if in_lock_step:
+            meter = OnTimeMeter(scenario.basin.batteries_j)
+            backend = LockStepBackend(pool, scenario, survey, queue, meter, folder, hour_seconds, sniff)
+        else:
+            meter = Meter(scenario.basin.batteries_j)
+            backend = ProcessBackend(pool, meter, folder, time_scale, sniff)
+        runner = Runner(backend, queue, meter, folder, scenario.seed)
         script = Script(scenario, runner)
         script.schedule(lambda flight: fly_planned(flight, survey, drone, backend, folder))
         script.report_progress(on_progress)

@@ -1,7 +1,7 @@
 """The testbed's datagrams. The first byte says what follows.
 
 AIR      frames with their senders and the true time of sending: mote to channel shard, and shard to mote
-CALL     a sensor's offer, or a frame from the drone
+CALL     a sensor's offer, or a frame from the drone; in lock step, any call into a mote
 REPLY    the answer to a call; the longest burst of frames for the drone fits one datagram
 NOTICE   a reading's final state, repeated until the sensor's client sends it back as a RECEIPT
 
@@ -28,7 +28,7 @@ LOOPBACK = "127.0.0.1"
 DATAGRAM_BYTES = 65_507
 REPEAT_WALL_S = 0.25  # before an unanswered call or notice is sent again
 AIR, CALL, REPLY, NOTICE, RECEIPT = (bytes([kind]) for kind in range(5))
-OFFER, SERVE, PING = range(3)
+OFFER, SERVE, PING, BOOT, TIMER, RADIO = range(6)
 
 _FRAME = struct.Struct("<IdB")
 _FRAMES_MAX = (DATAGRAM_BYTES - len(AIR)) // (_FRAME.size + FRAME_BYTES)
@@ -55,7 +55,7 @@ def send_frames(link: socket.socket, packed: list[bytes], to: Address) -> None:
 
 
 class Call(NamedTuple):
-    """`verb` is OFFER, SERVE or PING."""
+    """`verb` is OFFER, SERVE or PING, or in lock step also BOOT, TIMER or RADIO."""
 
     number: int
     boot: int

@@ -67,6 +67,14 @@ class ResolvedScenario:
             link_layer = DIRECT if radio == "ideal" else DEFAULT_SLEEPING
         return replace(self, link_layer=link_layer or self.link_layer)
 
+    def require_ideal_radio(self, setting: str) -> None:
+        """The cc2420 radio must hold the clock, so a `setting` that follows the wall clock cannot have it."""
+        if self.link_layer != DIRECT:
+            raise UserError(
+                f"{setting} cannot use the cc2420 radio that {self.name!r} asks for; "
+                'set model = "ideal" under [radio], or play it with `frostline run` or `frostline sim`'
+            )
+
     def survey(self, protocol: str, master_key: bytes) -> Survey:
         survey = Survey(self.name, len(self.basin), self.readings_per_hour, protocol, master_key)
         return replace(survey, window_hours=self.window_hours, link_layer=self.link_layer)

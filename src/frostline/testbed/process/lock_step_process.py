@@ -1,0 +1,116 @@
+"""One boot of one mote in lock step: it does nothing until it is called, and the caller waits for its answer.
+
+A call's body is the mote's clock and one argument. The answer is all that the call left behind for the host
+(`mote.ports`). Orders and results travel as plain lists, because their compiled classes do not pickle.
+"""
+
+import gc
+import random
+import socket
+from typing import Any, NamedTuple, NoReturn, cast
+
+from msgspec import msgpack
+
+from frostline.formats.survey import HOUR_S
+from frostline.mote.link.orders import Listen, Order, Result, Sampling, Send, Sleep
+from frostline.mote.ports import MoteFactory, ReadingEvent, Refused, SleepingMote
+from frostline.record.mote_events import take_events
+from frostline.testbed.process import wire
+from frostline.testbed.process.flash_file import FileFlash
+from frostline.testbed.process.mote_process import MoteSlot
+from frostline.testbed.process.shared_state import SharedState
+from frostline.testbed.process.wire import Address, Call, Reply
+
+
+class Answer(NamedTuple):
+    """`returned` is a reading's id, the reason for refusing it, or the frames for the drone end to end."""
+
+    returned: bytes
+    order: list[Any] | None
+    wake_at_s: float
+    notices: list[ReadingEvent]
+
+
+def pack_order(order: Order | None) -> list[Any] | None:
+    if isinstance(order, Sleep):
+        samplings = [(s.channels, s.first, s.period, s.purpose, s.window_s) for s in order.samplings]
+        return ["sleep", samplings, order.until]
+    if isinstance(order, Listen):
+        return ["listen", order.channel, order.quiet, order.most, order.purpose, order.peek]
+    if isinstance(order, Send):
+        return ["send", order.channel, order.tone, order.frames, order.purpose]
+    return None
+
+
+def unpack_order(packed: list[Any]) -> Order:
+    kind, *fields = packed
+    if kind == "sleep":
+        samplings, until = fields
+        return Sleep(tuple(Sampling(tuple(channels), *rest) for channels, *rest in samplings), until)
+    return Listen(*fields) if kind == "listen" else Send(*fields)
+
+
+def pack_result(result: Result) -> list[Any]:
+    """As the arguments of `Result`."""
+    return [result.sensed, result.sender, result.frame, result.is_partial, result.is_late]
+
+
+class LockStepProcess:
+    """The mote boots in its first call, which tells it the time. `host` is the only caller."""
+
+    def __init__(
+        self, shared: SharedState, slot: MoteSlot, link: socket.socket, host: Address, factory: MoteFactory
+    ) -> None:
+        self._shared = shared
+        self._slot = slot
+        self._link = link
+        self._host = host
+        self._factory = factory
+        self._mote = slot.config.mote
+        self._boot = shared.boot[self._mote]
+        self._collect_s = shared.now_s() + HOUR_S
+
+    def run(self) -> NoReturn:
+        last = Reply(0, 0.0, False, b"")
+        while True:
+            datagram, source = self._link.recvfrom(wire.DATAGRAM_BYTES)
+            if source != self._host:
+                continue
+            call = wire.unpack(datagram, Call)
+            # The socket outlives a crash, and a call that took long has been repeated meanwhile.
+            if call.boot != self._boot or call.number < last.number:
+                continue
+            if call.number > last.number:
+                last = self._answer(call)
+            self._link.sendto(wire.pack(wire.REPLY, last), source)
+            if last.at_s >= self._collect_s:  # for the same reason as in `MoteProcess`
+                self._collect_s = last.at_s + HOUR_S
+                gc.collect()
+
+    def _answer(self, call: Call) -> Reply:
+        try:
+            returned, is_granted = self._call_mote(call.verb, *msgpack.decode(call.body)), True
+        except Refused as refusal:
+            returned, is_granted = str(refusal).encode(), False
+        core = self._core
+        now_s = self._shared.now_s()
+        take_events(self._slot.events, self._mote, now_s, core.events)
+        body = msgpack.encode(Answer(returned, pack_order(core.take_order()), core.wake_at_s, core.notices))
+        core.notices.clear()
+        return Reply(call.number, now_s, is_granted, body)
+
+    def _call_mote(self, verb: int, clock_s: float, argument: Any) -> bytes:
+        if verb == wire.BOOT:
+            slot = self._slot
+            flash = FileFlash(slot.flash, self._shared, self._mote)
+            core = self._factory(slot.config, flash, random.SystemRandom(), clock_s, slot.protocol)
+            self._core = cast(SleepingMote, core)
+        elif verb == wire.RADIO:
+            self._core.handle_radio(Result(*argument), clock_s)
+        elif verb == wire.TIMER:
+            self._core.handle_timer(clock_s)
+        elif verb == wire.OFFER:
+            return self._core.submit_reading(argument, clock_s).encode()
+        elif verb == wire.SERVE:
+            return b"".join(self._core.handle_request(argument, clock_s))
+        return b""
