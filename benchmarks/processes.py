@@ -26,10 +26,11 @@ import click
 
 from frostline.cli.main import main
 from frostline.cli.run import hour_seconds_option, radio_options, scenario_arguments
+from frostline.csv_files import rows_of
 from frostline.formats.survey import MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
-from frostline.record.figures import figures_of, rows_of
+from frostline.record.figures import figures_of
 from frostline.testbed.scenario.resolve import load_scenario
 from frostline.testbed.sim.simulator import Simulator
 
@@ -140,7 +141,8 @@ def _agreement(real: Path, simulated: list[Path]) -> Iterator[str]:
         value, others = ours.get(name, 0), [draw.get(name, 0) for draw in draws]
         mean = fmean(others)
         difference = f"{value / mean - 1:+.1%}" if mean else ""
-        yield f"{name:<28}{value:>12,.1f}{mean:>12,.1f}{difference:>10}{min(others):>12,.1f}{max(others):>12,.1f}"
+        spread = f"{min(others):>12,.1f}{max(others):>12,.1f}"
+        yield f"{name:<28}{value:>12,.1f}{mean:>12,.1f}{difference:>10}{spread}"
 
 
 def _measures(run: Path) -> dict[str, float]:

@@ -16,8 +16,24 @@ from frostline.record.ledger import Offer
 from frostline.testbed.faults import Fault
 from frostline.testbed.random_streams import stream
 
+GOOD_DELIVERY = 0.5  # promise 7 counts a link that delivers so much both ways
+
 GradeName = Literal["rough", "harsh"]  # of shadowed links
 Links = list[list[tuple[int, float]]]  # by sender: (receiver, chance of delivery)
+
+
+def choose_link_layer(radio: str | None, link_layer: str | None, usual: str = DIRECT) -> str:
+    """The one named; or else `usual`, if it runs on that radio; or else that radio's default."""
+    if link_layer and radio and (radio == "ideal") != (link_layer == DIRECT):
+        raise UserError(f"the {radio} radio has no link layer {link_layer!r}; name only the link layer")
+    if radio and not link_layer and (radio == "ideal") != (usual == DIRECT):
+        return DIRECT if radio == "ideal" else DEFAULT_SLEEPING
+    return link_layer or usual
+
+
+def by_pair(links: Links) -> dict[tuple[int, int], float]:
+    """The chance of delivery, by sender and receiver."""
+    return {(sender, receiver): share for sender, out in enumerate(links) for receiver, share in out}
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,11 +77,7 @@ class ResolvedScenario:
 
     def on_radio(self, radio: str | None, link_layer: str | None = None) -> "ResolvedScenario":
         """The same season on another radio or link layer. None leaves either as it is."""
-        if link_layer and radio and (radio == "ideal") != (link_layer == DIRECT):
-            raise UserError(f"the {radio} radio has no link layer {link_layer!r}; leave out --radio")
-        if radio and not link_layer and (radio == "ideal") != (self.link_layer == DIRECT):
-            link_layer = DIRECT if radio == "ideal" else DEFAULT_SLEEPING
-        return replace(self, link_layer=link_layer or self.link_layer)
+        return replace(self, link_layer=choose_link_layer(radio, link_layer, self.link_layer))
 
     def require_ideal_radio(self, setting: str) -> None:
         """The cc2420 radio must hold the clock, so a `setting` that follows the wall clock cannot have it."""
