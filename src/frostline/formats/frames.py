@@ -141,7 +141,7 @@ class TreeBeacon(NamedTuple):
     nonce: int
     roster_version: int
     timeout_eighths: int
-    is_fading: int = 0  # as the last decision said
+    is_fading: int = 0  # as far as I know, or the motes above me
 
 
 # Within a round. A child goes by a random `join_nonce`, which a reboot or a change of parent renews.

@@ -32,6 +32,7 @@ _NACKS_MAX = 6
 _LULL_SLOTS = 5
 _LONG_BURST = 8  # codewords, which are worth a probe first where links fade
 _FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
+_POOR_DETOUR_S = 40 * STEP_S  # until one that lost most of a burst gets another; the link may be back by then
 _DRAWS_MAX = 32  # what a mote is due spans a dense row, so that over nine draws in ten are dense
 _MISSING_MAX = 24
 _REQUESTS_MAX = 64  # for one batch, so that no confused neighbour can spend the whole budget
@@ -244,13 +245,34 @@ class Disseminator(ABC):
             self._full.add(sender)
         need, most = self._need_of(sender)
         missing = {pair[0]: pair[1] for pair in in_groups(report.missing, 2)}
+        is_detoured = self._assignment.is_fading > 0 and sender in self._peers.detoured
+        if is_detoured:
+            need = sender  # it overhears no burst that is meant for others
+        asked = 0
         for number, batch in self._open.items():
             if sender in batch.unacked and report.refused >> number & 1:
                 self._peers.probe(sender, _FULL_S)
             elif sender in batch.unacked and batch.requests < _REQUESTS_MAX:
+                deficit = min(missing.get(number, most), most)
+                # A detour may carry requests and yet lose nearly all codewords, so it gets a batch at a time.
+                if is_detoured and (2 * asked >= most or self._rests_detour(batch, sender, deficit)):
+                    return
+                asked += deficit
                 batch.requests += 1
-                self._repair(number, batch, sender, need, min(missing.get(number, most), most))
+                self._repair(number, batch, sender, need, deficit)
                 self._await_ack(sender)
+
+    def _rests_detour(self, batch: OpenBatch, peer: int, deficit: int) -> bool:
+        """Whether the peer must wait, because under a third of the last long burst reached it."""
+        at_s, last = batch.bursts.get(peer, (0.0, 0))
+        if last < _LONG_BURST or 3 * deficit <= 2 * last:
+            return False
+        left_s = at_s + _POOR_DETOUR_S - self._timers.now_s
+        if left_s < STEP_S:
+            del batch.bursts[peer]
+            return False
+        self._peers.probe(peer, left_s)
+        return True
 
     def _repair(self, number: int, batch: OpenBatch, peer: int, need: Hashable, deficit: int) -> None:
         now_s = self._timers.now_s

@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from functools import partial
 from math import ceil, log
 from typing import NamedTuple
+from zlib import crc32
 
 from frostline.formats.frames import (
     DETOUR_BYTES,
@@ -45,6 +46,7 @@ _TRAIL_S = STEP_S / 2
 _BURST_GAP_S = STEP_S / 8  # a trail lasts for as long as codewords come this closely
 _TRAIL_FRAMES = 160  # a few whole batches, after which a trail that has closed into a loop dies out
 _TRAILS_MAX = 4
+_REPEATED_MAX = 64  # codewords, remembered so that helpers on crossing trails do not echo one another
 
 MessageFor = Callable[[list[int]], Message]  # what to say to these peers, in one frame
 
@@ -136,6 +138,7 @@ class DetourHelper:
         self._timers = timers
         self._seen: deque[tuple[int, int]] = deque(maxlen=_REMEMBERED_MAX)  # origins and numbers
         self._trails: dict[tuple[int, bool], Trail] = {}  # by the next hop, and whether that is a helper
+        self._repeated: deque[int] = deque(maxlen=_REPEATED_MAX)  # checksums
         self._searches = 0
 
     def on_detour(self, sender: int, detour: Detour) -> Arrival | None:
@@ -204,7 +207,8 @@ class DetourHelper:
         return self._timers.now_s < trail.until_s and trail.frames_left > 0 and not trail.done >> number & 1
 
     def on_coded(self, sender: int, coded: Coded) -> None:
-        if self.awaits(sender, coded.number, coded.is_repeated):
+        if self.awaits(sender, coded.number, coded.is_repeated) and crc32(coded.body) not in self._repeated:
+            self._repeated.append(crc32(coded.body))
             trail = self._trails[sender, coded.is_repeated]
             trail.frames_left -= 1
             trail.until_s = max(trail.until_s, self._timers.now_s + _BURST_GAP_S)

@@ -43,6 +43,7 @@ _BACKOFF_S = 8 * 60
 _RETRY_S = 2 * 60
 _PARENT_LOST_S = 35 * 60  # beyond the likely end of a round: a root that has lost a branch comes back by then
 _SETTLING_S = 5 * 60  # beyond that end, before even an overdue reading starts another
+_FADES_A_ROUND = 2  # that the rest of the tree may have to wait out meanwhile
 _ASKING_S = 12 * STEP_S
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02  # of an hour's readings
@@ -82,6 +83,7 @@ class RootElection:
         self._on_missed = on_missed
         self._rate_limit = RoundRateLimit(store.clock, config.stripes)
         self._last: Decision | None = None
+        self._is_fading = False  # as the last assignment said, or any decision since
         self._expected: set[int] | None = None  # the last tree joined everyone, so its links can again
         self._newcomers: set[int] = set()
         self._declined: tuple[int, TreeBeacon] | None = None
@@ -173,6 +175,9 @@ class RootElection:
             self._remember(before.name, -inf)
             if before.ranges:
                 self._expected = set(before.tree.heard_s)
+                self._is_fading = before.ranges.assignment.is_fading > 0
+        if self._is_fading:  # which a root that has been cut off does not know
+            beacon = beacon._replace(is_fading=1)
         for action in self._ask_first, self._start_unnamed, self._take_turn:
             self._timers.cancel(action)
         self._is_forced = False
@@ -194,6 +199,7 @@ class RootElection:
 
     def _on_end(self, ended: Round, decision: Decision) -> None:
         self._due_s = None
+        self._is_fading |= decision.is_fading > 0
         if ended.report:
             self._rate_limit.draw()
         if decision.outcome == Outcome.PARENT_LOST:
@@ -208,7 +214,7 @@ class RootElection:
     def _after_leaving(self, ended: Round) -> None:
         now_s = self._clock.monotonic_s
         left_s = max(ended.ends_s - now_s, 0)
-        settled_s = now_s + left_s + _SETTLING_S * ended.timers.timeout_scale
+        settled_s = now_s + left_s + (_SETTLING_S + _FADES_A_ROUND * ended.tree.fade_s) * ended.timers.timeout_scale
         self._quiet_until_s = max(self._quiet_until_s, settled_s)
         self._source.note_orphaned()
         self._back_off(left_s + _PARENT_LOST_S / self._config.stripes)
@@ -226,7 +232,9 @@ class RootElection:
         left_ticks = decision.due_ticks - decision.took_ticks
         due_in_s = min(max(left_ticks * TICK_S, 60, self._rate_limit.wait_s()), ROUND_LIMIT_S)
         self._due_s = self._clock.monotonic_s + due_in_s
-        self._quiet_until_s = self._due_s if decision.starved >= STARVED_AT_A_NECK else 0.0
+        # Where links fade, an early round would cut the decision off on its slow way to the sources.
+        must_wait = decision.starved >= STARVED_AT_A_NECK or decision.is_fading
+        self._quiet_until_s = self._due_s if must_wait else 0.0
         self._back_off(due_in_s + _GRACE_S)
         if ended.ranges and ended.ranges.is_next_root(decision):
             self._timers.after(due_in_s, self._take_turn)
@@ -306,7 +314,6 @@ class RootElection:
             nonce=draw * stripes + stripe,  # so that the name tells the stripe whose turn it is
             roster_version=self._roster.version,
             timeout_eighths=self._radio.rtt.timeout_eighths,
-            is_fading=self._last.is_fading if self._last else 0,
         )
         started = self._enter(beacon)
         self._telemetry.report(RoundStarted(beacon.nonce, reason))

@@ -123,6 +123,7 @@ class Round:
         if self.state is not RoundState.COLLECTING or self._builder.is_open or self.tree.unreported():
             return
         self.report = report = self._collecting.aggregate()
+        self.tree.is_fading |= report.is_fading
         reported = Reported(self.tree, self._convergecast, self._collecting.collector, report)
         self._enter(RoundTrigger.CHILDREN_REPORTED, reported)
         if self.tree.parent is not None:
@@ -173,7 +174,9 @@ class Round:
     def _leave(self, reason: LeaveReason) -> None:
         if not self.has_ended:
             self._telemetry.report(RoundLeft(self.name.nonce, self.state.name, reason))
-            self._end(RoundTrigger.GAVE_UP, Decision(Outcome.PARENT_LOST), forwarded_passed=False)
+            is_fading = self.report is not None and self.report.is_fading  # no root will tell this branch
+            decision = Decision(Outcome.PARENT_LOST, is_fading=is_fading)
+            self._end(RoundTrigger.GAVE_UP, decision, forwarded_passed=False)
 
     def _end(self, trigger: RoundTrigger, decision: Decision, forwarded_passed: bool) -> None:
         if self.ranges:
@@ -237,6 +240,7 @@ class Round:
         HANDLERS[type(message)](self, sender, message)
 
     def _on_beacon(self, sender: int, beacon: frames.TreeBeacon) -> None:
+        self.tree.is_fading |= beacon.is_fading > 0
         self._phase.on_beacon(sender)
 
     def _on_join(self, sender: int, join: frames.Join) -> None:
@@ -277,6 +281,7 @@ class Round:
 
     def _on_report(self, sender: int, report: SubtreeReport) -> None:
         self._convergecast.confirm(sender, Phase.REPORT)  # a parent reports only when it has ours
+        self.tree.is_fading |= report.is_fading
         if self.tree.is_living_child(sender) and self._phase.on_report(sender, report):
             self._note_progress()
             self._report_if_ready()

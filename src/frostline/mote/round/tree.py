@@ -21,6 +21,7 @@ CHILDREN_MAX = 48
 _QUIET_S = 48 * STEP_S
 _NAMES_PER_FRAME = 20
 _FADE_S = 6 * 60  # promise 7 counts a link as absent once it has been dead for five minutes
+_WATCHES_A_FADE = 3  # of a relay that is known to be in the tree
 
 
 def child_key(mote: int, join_nonce: int) -> int:
@@ -211,7 +212,12 @@ class Tree:
     def _watch(self) -> None:
         long_ago_s = self.timers.now_s - _QUIET_S * self.radio.neighbours.tries_factor
         for peer in self._awaited():
-            if self.heard_s.get(peer, long_ago_s) < long_ago_s:
+            # Where a fade stalls the round, frequent probes over detours would use up the backbone's frames.
+            # But only a probe finds a child that never joined, or fetches a leaf's lost vote.
+            report = self.children[peer].report if peer in self.children else None
+            is_relay = peer == self.parent or (report is not None and report.motes > 1)
+            since_s = long_ago_s - self.fade_s / _WATCHES_A_FADE if is_relay else long_ago_s
+            if self.heard_s.get(peer, since_s) < since_s:
                 self.probe(peer, 0)
         self.timers.after(_QUIET_S / 3, self._watch)
 
