@@ -10,18 +10,24 @@ import pytest
 from frostline.formats.frames import (
     STARVED_AT_A_NECK,
     Assignment,
+    Coded,
     Decision,
+    Detour,
     Outcome,
+    Probe,
     RankReport,
     SubtreeReport,
     TreeBeacon,
+    pack_inner,
 )
 from frostline.formats.survey import HOUR_S
 from frostline.mote.disseminate.base import Branch, Peers
 from frostline.mote.disseminate.guided import Guided, _layout
 from frostline.mote.events import DeferReason
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.round.detour import DetourHelper
 from frostline.mote.round.root import Root
+from frostline.mote.round.tree import Tree
 from frostline.mote.time.timers import Timers
 from tests.support.mote_host import MoteHost, blank
 from tests.support.roots import decide, root_of
@@ -118,3 +124,77 @@ def test_a_relay_whose_peer_has_faded_takes_only_the_batches_that_it_has_room_fo
     relay.on_rank_report(1, RankReport(0b1111000, 0, ()))
     relay.on_rank_report(2, RankReport(0b0011000, 0, ()))
     assert not relay.rank_report().refused
+
+
+def test_helpers_whose_trails_cross_pass_each_codeword_on_once(host: MoteHost) -> None:
+    """Each takes the other's repeats, so they used to echo one burst until their frames ran out."""
+    helper = DetourHelper(host.mote.radio, Timers(host.mote.clock))
+    request = pack_inner(RankReport(0, 0, (0, 3)))
+    helper.on_detour(1, Detour.along(1, 3, 0, (1, host.config.mote, 2), request))
+    burst = [Coded(0, bytes([seed]) * 40, is_repeated=True) for seed in range(3)]
+    for coded in 4 * burst:
+        helper.on_coded(2, coded)
+    host.call("handle_timer")
+    assert host.said(Coded) == burst
+
+
+def test_a_detour_that_loses_most_of_a_burst_gets_no_more_for_a_while() -> None:
+    host, shape = MoteHost(config=FULL_SIZE), Guided.shape(FULL_SIZE)
+    assignment = blank(Assignment, indexed=3_000, batches=3, motes_per_row=23, slot_steps=5, is_fading=1)
+    peers = Peers({1: Branch(1, 2_999, 2_999, 0)}, False, _ignore, _ignore, _ignore, {1})
+    relay = Guided(shape, Random(1), host.mote.radio, Timers(host.mote.clock), assignment, peers)
+    for number in range(3):
+        relay.launch(number, bytes(shape.generation_size * shape.symbol_bytes))
+
+    def batches_sent(wait_s: float, missing: int) -> set[int]:
+        host.sent.clear()
+        host.jump(wait_s)
+        relay.on_rank_report(1, RankReport(0, 0, (0, missing)))
+        host.call("handle_timer")
+        return {coded.number for coded in host.said(Coded)}
+
+    assert batches_sent(0, 37) == {0}
+    assert not batches_sent(2, 33)
+    assert batches_sent(90, 33) == {0}
+    assert batches_sent(2, 3) == {0, 1}
+
+
+def test_a_fresh_tree_takes_no_more_batches_than_a_helper_has_frames_for() -> None:
+    sums = {"batches": 14, "batch_budget": 28}
+    sealed = Decision(Outcome.SEALED, passed=1)
+    assert root_without(0, sealed, **sums).assignment().batches == 14
+    root = root_without(0, sealed, faded=300, **sums)
+    assert root.assignment().batches == 8
+    assert decide(root, 3_000).starved
+
+
+def test_a_root_learns_of_fading_from_the_beacons_of_those_below(host: MoteHost) -> None:
+    host.wait(24 * 60)
+    while not host.said(TreeBeacon):
+        host.wait(1)
+    tree = host.mote.election.round.tree
+    assert not tree.is_fading
+    host.hear(1, host.said(TreeBeacon)[0]._replace(is_fading=1))
+    assert tree.is_fading
+
+
+def test_a_mote_that_was_told_of_fading_says_so_in_the_round_of_a_root_that_was_not(host: MoteHost) -> None:
+    host.hear(1, TreeBeacon(0, 1, 0, 2))
+    election = host.mote.election
+    assert not election.round.tree.is_fading
+    election.round._decide(Decision(Outcome.PARENT_LOST, is_fading=1))
+    host.hear(2, TreeBeacon(0, 2, 0, 2))
+    assert election.round.name.nonce == 2
+    assert election.round.tree.is_fading
+
+
+def test_while_links_fade_a_silent_relay_is_probed_seldom_and_a_leaf_as_usual(host: MoteHost) -> None:
+    mote = host.mote
+    tree = Tree(mote.radio, Timers(mote.clock, mote.rounds.timers), mote.telemetry, 0, is_fading=True)
+    for child, motes in (1, 1), (2, 50):
+        tree.adopt(child, child)
+        tree.children[child].report = blank(SubtreeReport, motes=motes)
+    tree.start(tree.yet_to_vote, _ignore, _ignore)
+    for wait_s, probed in (170, {1}), (120, {1, 2}):
+        host.wait(wait_s)
+        assert {child for probe in host.said(Probe) for child in probe.motes} == probed

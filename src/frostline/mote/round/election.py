@@ -214,7 +214,8 @@ class RootElection:
     def _after_leaving(self, ended: Round) -> None:
         now_s = self._clock.monotonic_s
         left_s = max(ended.ends_s - now_s, 0)
-        settled_s = now_s + left_s + (_SETTLING_S + _FADES_A_ROUND * ended.tree.fade_s) * ended.timers.timeout_scale
+        settling_s = _SETTLING_S + _FADES_A_ROUND * ended.tree.fade_s
+        settled_s = now_s + left_s + settling_s * ended.timers.timeout_scale
         self._quiet_until_s = max(self._quiet_until_s, settled_s)
         self._source.note_orphaned()
         self._back_off(left_s + _PARENT_LOST_S / self._config.stripes)
