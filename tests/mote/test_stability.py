@@ -20,6 +20,7 @@ from frostline.formats.frames import (
     TreeBeacon,
     pack_inner,
 )
+from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S
 from frostline.mote.disseminate.base import Branch, Peers
 from frostline.mote.disseminate.guided import Guided, _layout
@@ -163,9 +164,17 @@ def test_a_fresh_tree_takes_no_more_batches_than_a_helper_has_frames_for() -> No
     sums = {"batches": 14, "batch_budget": 28}
     sealed = Decision(Outcome.SEALED, passed=1)
     assert root_without(0, sealed, **sums).assignment().batches == 14
-    root = root_without(0, sealed, faded=300, **sums)
-    assert root.assignment().batches == 8
-    assert decide(root, 3_000).starved
+    assert root_without(0, sealed, faded=300, **sums).assignment().batches == 8
+
+
+def test_while_links_fade_young_readings_wait_until_the_rounds_have_caught_up() -> None:
+    last = Decision(Outcome.SEALED, passed=1)
+    minutes = []
+    for batches in 20, 8, 5:
+        last = decide(root_without(0, last, faded=300, batches=batches, batch_budget=12), 3_000)
+        minutes.append(last.age_min_s / 60)
+    assert minutes[0] > minutes[1] > minutes[2] == 0
+    assert last.due_ticks * TICK_S < 10 * 60  # since those that waited are now due
 
 
 def test_a_root_learns_of_fading_from_the_beacons_of_those_below(host: MoteHost) -> None:

@@ -305,6 +305,7 @@ class Outcome(IntEnum):
 
 
 STARVED_AT_A_NECK = 2  # a second tree found no way round the spent relays either
+AGE_MIN_MINUTES_MAX = 45  # which leaves a reading time for three rounds
 FULL_SHARE = 127  # of the backlog
 
 
@@ -320,10 +321,17 @@ class Decision(NamedTuple):
     backlog_share: int = 0  # out of FULL_SHARE, that may go in the next round
     mean_log_load: int = 0
     cost_offset: int = 0
-    starved: int = 0  # rounds in a row that turned batches away for want of frames, up to STARVED_AT_A_NECK
+    # How far rounds lag for want of frames. That is how many in a row turned batches away, up to
+    # STARVED_AT_A_NECK, or where links fade it is `age_min_s` in minutes.
+    starved: int = 0
     motes_per_row: int = 0  # as it was assigned
     is_fading: int = 0
     children: tuple[int, ...] = ()  # twice each join nonce, plus one if all that child's readings passed
+
+    @property
+    def age_min_s(self) -> int:
+        """Younger readings stay out of the next round, so that the older ones all fit."""
+        return 60 * min(self.starved, AGE_MIN_MINUTES_MAX) if self.is_fading else 0
 
     @property
     def follows_votes(self) -> bool:

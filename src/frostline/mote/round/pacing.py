@@ -21,6 +21,7 @@ _PERIOD_MAX_S = 57 * 60
 _PERIOD_MIN_S = 25 * 60  # for want of frames; any closer, and growing trees would eat the gain
 _WARY_PERIOD_S = 35 * 60  # no closer, or three rounds would draw on one hour's frames
 _FADING_PERIOD_S = 20 * 60  # a round then takes few batches, and is slow
+FADING_BATCHES_MAX = 8  # the busiest helper, whom no report speaks for, spends about 140 frames on each
 _PERIOD_GROWTH = 1.4  # from one calm period to the next
 _UNSEALED_PERIOD_S = (
     25 * 60,
@@ -102,12 +103,23 @@ class Pacing:
         else:
             period_s = max(self._period_sealed_s(assignment, backed, took_s), soonest_s)
             backlog_share = self._backlog_share(period_s)
+        if decision.is_fading:
+            decision = decision._replace(starved=self._age_min_minutes(decision, period_s))
         return self._with_costs(decision)._replace(
             due_ticks=int(period_s // TICK_S),
             took_ticks=round(took_s / TICK_S),
             next_root=1 + self._rng.randrange(assignment.indexed),
             backlog_share=backlog_share,
         )
+
+    def _age_min_minutes(self, decision: Decision, period_s: float) -> int:
+        """A batch mixes readings of all ages, so only their sources can let the oldest go first."""
+        if decision.outcome != Outcome.SEALED:
+            return 0
+        batch_s = HOUR_S * self._shape.readings / self._config.readings_per_hour
+        left = self.report.batches - decision.passed.bit_count()
+        waiting_s = self.last.age_min_s + left * batch_s + period_s  # of traffic, by the next round
+        return max(int((waiting_s - FADING_BATCHES_MAX * batch_s) // 60), 0)
 
     def _with_costs(self, decision: Decision) -> Decision:
         """Relay costs are paid in time. Where they make the tree slow to grow, all are lowered alike."""
@@ -129,7 +141,8 @@ class Pacing:
         if report.backlog and self.last.outcome == Outcome.STORED_UNSEALED:
             return 0.0
         if assignment.is_fading:
-            return 0.0 if report.batches > assignment.batches else _FADING_PERIOD_S / stripes
+            is_behind = report.batches > assignment.batches or self.last.age_min_s
+            return 0.0 if is_behind else _FADING_PERIOD_S / stripes
         filling_s = seconds_to_fill_backbone(self._config, self._shape, self._neighbours.typical_prr)
         period_s = min(
             _SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s,

@@ -20,9 +20,6 @@ from frostline.mote.storage.index import OwnReading
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S, NEVER
 
-# A root turns batches away blind to their age. While fading makes it do so, readings this young stay out.
-_YIELDING_S = 25 * 60
-
 
 class Role(Enum):
     """What a mote does for one round."""
@@ -98,8 +95,8 @@ class Participant:
         last = self._last
         can_seal = last is None or last.outcome == Outcome.SEALED
         self._sent, backlog = self._source.choose(can_seal, last.backlog_share / FULL_SHARE if last else 0)
-        if last and last.is_fading and last.starved:
-            self._sent = [one for one in self._sent if self.clock.age_s(one.created) >= _YIELDING_S]
+        if last and last.age_min_s:
+            self._sent = [one for one in self._sent if self.clock.age_s(one.created) >= last.age_min_s]
         self._held_back = max(len(self._store.pending) - len(self._sent), 0)
         return self._sent, backlog
 

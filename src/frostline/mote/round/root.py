@@ -14,13 +14,12 @@ from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.events import Obstacle, RoundDecided, Telemetry
 from frostline.mote.round.aggregate import VoteCount
-from frostline.mote.round.pacing import Pacing
+from frostline.mote.round.pacing import FADING_BATCHES_MAX, Pacing
 from frostline.mote.seal_bound import backed_needed, fewest_holders, usual_slack
 from frostline.mote.storage.roster import Electorate
 
 _SLACK_IN_TROUBLE = 0.2  # of a quorum, besides the usual
 _FADING_COST = 2  # times the usual frames, for a relay to pass on a batch over links that fade
-_FADING_BATCHES_MAX = 8  # the busiest helper, whom no report speaks for, spends about 140 frames on each
 
 
 class SealRule(NamedTuple):
@@ -90,7 +89,7 @@ class Root:
     @property
     def _batch_budget(self) -> int:
         budget = self._report.batch_budget
-        return min(-(-budget // _FADING_COST), _FADING_BATCHES_MAX) if self._report.is_fading else budget
+        return min(-(-budget // _FADING_COST), FADING_BATCHES_MAX) if self._report.is_fading else budget
 
     def _has_enough_members(self) -> bool:
         members, in_service = self._rule.electorate
@@ -121,7 +120,7 @@ class Root:
 
     def decision(self, assignment: Assignment, count: VoteCount, took_s: float) -> Decision:
         """A batch seals if, and only if, enough members have voted for it."""
-        is_starved = self._batch_budget < self._report.batches
+        is_starved = self._report.batch_budget < self._report.batches
         decision = Decision(
             outcome=Outcome.STORED_UNSEALED,
             passed=assignment.every_batch,
