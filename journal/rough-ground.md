@@ -61,17 +61,77 @@ While the fog lasts, an hour costs up to seven times the usual.
 The first torture with `fade` showed that no estimator helps there. With links dead for 30% of the time in spells of ten minutes, a round of two minutes loses one link
 in twelve. A backup parent would mend only those lost before the plan, and only where a neighbour has not yet reported. A detour mends any, and leaves the tree alone.
 
-330 motes on rough ground, every link dead for 30% of the time, three seeds of 6 hours. Of 398 readings, these were later than 90 minutes:
+All runs below are on rough ground with every link fading. "30%/1" means dead for 30% of the time, in spells of 1 minute. A share is of readings sealed within 90 minutes,
+and frames are a mote's in an hour.
 
-| | spells of 10 minutes | frames | spells of 1 minute | frames |
-| --- | --- | --- | --- | --- |
-| **detours** | 0, 0, 10 | 86, 101, 136 | all | 266, 209, 231 |
-| and four times the patience wherever a detour was lately seen | 3, 1, 1 | 119, 126, 123 | all, 335, all | 620, 470, 481 |
+### At 330 motes
+| | 30%/1 | 30%/10 |
+| --- | --- | --- |
+| the first detours | 9.8%, at 220 frames | 86% |
+| routes of up to 3 helpers, without waiting | 87% | |
+| **up to 6 helpers, and waiting for a link to come back** | 100% on 3 seeds, at 86 to 109 frames | |
 
-Waiting for a link to come back doubled the cost and saved next to nothing, so it was taken out. With spells of a minute the ration held the mesh to about five rounds an hour,
-but none sealed. **That breaches promise 7.** Seeds 13 and 20 of `torture --ground shadowed` breached it for the same reason on earlier versions. They pass on the last, as do the
-others from 11 to 50, but nothing was mended for them: any change draws other trees. Expect a few seeds in a hundred to fail. In the logs of ten-minute spells, a lost branch mostly had no neighbour with good living links to both ends.
-Detours through two helpers, or sealing what a smaller tree can, are the next things to try.
+These were wrong turns:
+- hurrying on a rival's beacon;
+- scaling the limit on how long a mote is busy by the round trip;
+- retransmitting empty `Assignment`s;
+- a threshold of evidence for each mote, which was too strict;
+- letting a trail's window expire in the middle of a burst;
+- a period of 35 minutes after batches were turned away.
+
+### At 3,000 motes: how many batches a round takes
+Here frames bind. These shares are of all readings, without `frostline check`.
+
+| | 20%/1 | 30%/10 | 30%/1 |
+| --- | --: | --: | --: |
+| before the period was mended | 98.35% | 97.25% | 70% (88% on seed 2) |
+| a third of the batches | 100% | 99.2% | 73% |
+| **half of the batches** | 100% | 99.9% | 93.2% |
+
+### At 3,000 motes: where the frames went
+The checker owes the 90 minutes for nearly every reading at 30%/1, and even at 40%/1, where at most 28 motes were silent. The guess was that the lateness came at the onset.
+Some did, but most came from later rounds, in which a relay ran out of frames, fell silent and lost its branch after some 25 minutes. Captures of the busiest motes showed why.
+
+| found | mend |
+| --- | --- |
+| Two helpers on crossing trails echoed each other: one sent over 1,100 codewords of one batch in five seconds. | A helper remembers the last 64 that it passed on. |
+| A detour carried requests but about one codeword in eight, and the relay sent three batches into it again and again. | One batch at a time, and a pause after a burst that was mostly lost. |
+| In a stalled round, probes and other short messages over detours were over half of the busiest hundred motes' frames. | Relays are watched less often. |
+| A fresh tree took on 13 batches, and the busiest mote spends 110 to 170 frames on each. | Eight at most. |
+| A mote that had missed every round started one, knew nothing of fading, drew in the whole mesh and lost it, three times running. | Reports and beacons spread the news. A branch of over half the motes starts again at once. |
+| Overdue readings started a round while the decision was still travelling, and over 1,000 motes never heard it. | They wait for the root's time. |
+| Batches were turned away blind to age, so some readings lost three draws in a row. | The decision names a least age, reckoned so that about eight batches are offered. |
+
+The least age travels in the decision's `starved`, which has no other use while links fade. So runs without fading keep their bytes.
+
+Runs of 4.6 hours, judged by `frostline check`. The mends were made while watching the first seven. Seeds 6 and 7 were played only afterwards.
+
+| fading | seed | from hour | before | after |
+| --- | --: | --: | --: | --: |
+| 30%/1 | 1 | 0.3 | **81.72%** | 99.88% |
+| 30%/1 | 2 | 0.3 | **82.17%** | 99.92% |
+| 30%/1 | 3 | 0.6 | | 99.88% |
+| 30%/1 | 4 | 0.45 | | 99.92% |
+| 30%/1 | 5 | 1.4 | **88.31%** | **94.84%** |
+| 30%/3 | 1 | 0.3 | **74.61%** | 99.96% |
+| 30%/3 | 2 | 0.6 | | **98.96%** |
+| 30%/1 | 6 | 0.8 | | **97.78%** |
+| 30%/1 | 7 | 1.2 | | 99.56% |
+| 20%/1 | 1 | 0.3 | | 100% |
+| 30%/10 | 1 | 0.3 | | 100% |
+| 40%/1, for 3.3 hours | 1 | 0.3 | | **80.14%** |
+
+**Those in bold breach promise 7.** Every run after the mends kept the 3 hours. The old code did not always fail: seed 1 from hour 1.5 gave 99.92%, and seed 3 from hour 1 gave 99.84%.
+In each breach that is left, a relay ran out of frames and a round sealed few batches or none, while readings were already waiting. On seed 5 the fading began in the middle of a round.
+
+These were tried and left out:
+- Asking better links of a search's first rings, preferring helpers with frames to spare, and fewer copies on a detour. Together they lowered the busiest mote's frames for a batch from about 130 to
+  110 or 120, in single runs, but stricter rings made rounds longer. Spare codewords on a detour gained nothing.
+- Holding back all readings under 25 minutes after a round that turned batches away. Rounds then alternated between too full and nearly empty, and five runs of seven breached, the worst at 86%.
+- Watching leaves less often too. Two rounds hung for 45 minutes, most likely because a leaf that is overheard now and then was never asked for its lost vote.
+- Repeating beacons for two minutes, and renewing the ration of searches with time. Each was played too seldom to judge.
+
+The next things to try are to keep a spent relay from limiting the whole round, and to count a helper's frames in the reports.
 
 ## The overloaded neck
 Two lobes joined by a file of five links of 0.52, offered 8,000 readings in 10 hours (`stability neck`). Three seeds sealed 6,158, 5,724 and 6,250, with no breach of the
