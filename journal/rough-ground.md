@@ -24,16 +24,21 @@ was lost. Nearly all of those delivered 0.05 to 0.3 towards the parent, where th
 The last row has 53 readings in a batch for 55, and was not compared with a mote that lacks only this page's changes.
 A round's worst trunk link went from 0.05–0.3 to about 0.35–0.6. Shunning grey links, and remembering which had been bridges or had cost a round, was no longer needed.
 
-With damping and detours too, 50 hours each, and `frostline check` clean. Seed 6 had not been looked at before.
+With damping and detours too, 50 hours each, and `frostline check` clean on a flight at the end. Seeds 11 to 15 had not been looked at before.
+Each cell is the median of five seeds, and their range.
 
-| | frames | mean | busiest 1% | storm ratio | sealed in 90 minutes |
+| | frames | mean | busiest 1% | worst storm ratio | least sealed in 90 minutes |
 | --- | --: | --: | --: | --: | --: |
-| rough, seed 2 | 47.2 | 81.5 | 131 | 1.51 | 99.96% |
-| rough, seed 6 | 46.3 | 81.3 | 128 | 1.34 | 100% |
-| harsh, seed 1 | 54.0 | 81.9 | 164 | 1.48 | 99.99% |
-| harsh, seed 6 | 55.4 | 85.3 | 173 | 1.36 | 99.97% |
+| rough, seeds 1 to 5 | 47.4 (47.2–48.9) | 82.8 | **130.2** (125.0–133.8) | 1.42 | 99.99% |
+| rough, seeds 11 to 15 | 46.8 (45.4–47.5) | 81.7 | **125.3** (122.4–128.3) | 1.45 | 99.98% |
+| harsh, seeds 1 to 5 | 55.9 (55.8–56.5) | 84.3 | **165.7** (162.8–183.6) | 1.46 | 99.98% |
+| harsh, seeds 11 to 15 | 56.3 (55.4–57.5) | 84.7 | **167.7** (166.4–175.8) | 1.46 | 99.98% |
+| calm, one seed | 42.8 | 68.7 | **94.7** | 1.36 | 100% |
 
-The aims were 50 frames and 125 on rough ground, and 62 and 190 on harsh. **Rough ground's busiest 1% misses its aim by 2 to 5%.** Codewords are over four fifths
+Calm ground cost 95.4 before this work. With stripes, 12,000 motes at k = 3,200 on rough ground sealed every reading that was due within 90 minutes, over 7 hours,
+at 142 frames and 360 mJ for the busiest 1%.
+
+The aims were 50 frames and 125 on rough ground, and 62 and 190 on harsh. **Rough ground's busiest 1% misses its aim by 4% on seeds 1 to 5,** and by 1% over all ten. Codewords are over four fifths
 of the energy. They cost 60 mJ over 8 hours and 65 over 24, probably as trees lengthen to spare the busiest. None of these lowered the figure:
 
 | tried | hours | busiest 1% | without |
@@ -43,7 +48,20 @@ of the energy. They cost 60 mJ over 8 hours and 65 over 24, probably as trees le
 | prices less steep in the load, 220 bytes a fold for 140; rough 1 | 50 | 133 | 126 |
 | half as much time again for the tree to grow; rough 1 | 50 | 127 | 126 |
 
-Pricing links was taken out again. Steeper prices were not tried, and the third row suggests them.
+Pricing links was taken out again. Steeper prices were then tried on rough seeds 1 to 3 for 50 hours, where the mote of the time gave 126.8, 132.3 and 130.7:
+
+| tried | busiest 1% |
+| --- | --- |
+| 100, 90 or 70 bytes a fold, on seed 2 | 128.8, 129.7, 131.0 |
+| neighbours' old loads advanced by the mean's growth, on two seeds | 132.0, 129.4 |
+| **100 bytes a fold, and a least cost of 0.04 hops** | 130.4, 132.5, 128.2; calm 93.6 |
+| the same with 0.02, and a longer wait where few neighbours are left | 125.2, 131.8, 128.8; calm 95.6 |
+
+All lie within the spread of seeds, so the search stopped. Estimating links from beacons alone (`--protocol beacons`), at 600 motes, cost 70.7 for 65.5 on rough ground and 85.6 for 89.2 on harsh.
+
+## No cliff to full rank
+When the outer code's rows do not go round, each mote is now due several, and not all. With 19% of 3,000 motes dead and no roll call, the mean mote spent 322 mJ for 530.
+With 12% and 15% dead it spent 96 and 92, for 83 and 84 before. Each is one run of 5 hours.
 
 ## Recovery
 `stability recovery --motes 600`, one seed. Each cell is the energy from the third hour after the backlog cleared, against the same survivors with no upset.
@@ -74,7 +92,7 @@ others from 11 to 50, but nothing was mended for them: any change draws other tr
 Detours through two helpers, or sealing what a smaller tree can, are the next things to try.
 
 ## The overloaded neck
-Two lobes joined by a file of five links of 0.52, offered 8,000 readings in 10 hours (`stability neck`). Three seeds sealed 6,158, 5,724 and 6,250, with no breach of the
+Two lobes joined by a file of five links of 0.52, offered 8,000 readings in 10 hours (`stability neck`). Four seeds sealed 5,606, 5,983, 6,221 and 6,084, with no breach of the
 new rule. [Before](necks.md), on a like basin, thrashing sealed 4,067 to 6,720. So the worst case is gone, and the best is no better.
 
 ## Wrong guesses

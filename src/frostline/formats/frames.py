@@ -284,7 +284,7 @@ class RankReport(NamedTuple):
 class Vote(NamedTuple):
     """How many members of my subtree have a backed codeword of each batch on flash.
 
-    That is `backed`, less a shortfall for each batch in `short`.
+    That is `backed`, less a shortfall for each batch in `short`. Where none is listed, it is all of `backed`.
     """
 
     join_nonce: int = 0
@@ -301,7 +301,7 @@ class Outcome(IntEnum):
     PARENT_LOST = 0  # this branch has no way to the root; the round may go on elsewhere
     ABORTED = 1  # before the assignment
     STORED_UNSEALED = 2  # the `passed` batches were disseminated, but among too few motes to seal
-    SEALED = 3  # the `passed` batches are sealed
+    SEALED = 3  # the round could seal, and the `passed` batches are sealed; there may be none
 
 
 STARVED_AT_A_NECK = 2  # a second tree found no way round the spent relays either

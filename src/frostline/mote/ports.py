@@ -57,5 +57,6 @@ class MoteProtocol(Protocol):
         Each is made as it is taken, and the host takes them all before it calls anything else."""
 
 
+# The randomness must never repeat from one boot to the next, since seals depend on fresh join nonces.
 # The last two arguments are the clock at boot and the protocol's name.
 MoteFactory = Callable[[MoteConfig, Flash, Random, float, str], MoteProtocol]

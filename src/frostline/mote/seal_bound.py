@@ -83,7 +83,7 @@ def blind_with_rows(motes: int, generation_size: int, group: int, rows_each: int
 
 @lru_cache(maxsize=4)
 def widest_batch(deployed: int, quorum: int, readings_per_hour: int, most: int, degree: int = 1) -> int:
-    """The most symbols in a batch that can still seal with two thirds of a quorum silent (promise 7).
+    """The most symbols in a batch that can still seal with two thirds of a quorum silent, as is promised.
 
     Where the motes are very many for their readings, chance alone uses up that margin. Batches then stay wide
     enough for a window of them to fit the flash, and fewer motes may be silent.

@@ -33,7 +33,7 @@ def without_sums(report: SubtreeReport) -> SubtreeReport:
 
 
 def is_plausible(report: SubtreeReport, deployed: int, batch_readings: int) -> bool:
-    """A mote that changed parent can be in two reports, which wastes an index and no more."""
+    """A mote that rebooted and rejoined can be in two reports, which wastes an index and no more."""
     return (
         report.unproven <= report.members <= report.indexed
         and report.faded <= report.motes

@@ -1,4 +1,4 @@
-"""The phases of the commit: a mote stores codewords, votes, and passes the decision on.
+"""Both phases of the commit: a mote prepares by storing codewords, votes, and passes the decision on.
 
 A parent takes one vote from a child, and only under the nonce with which that child joined. A child is told
 whether *all* the readings that it forwarded passed, so no reading needs a name on the air.

@@ -6,7 +6,7 @@ earlier name wins. Motes share no clock, so every wait is relative, and a replay
 
 Rounds may overlap or be missed, since each seals on its own votes or not at all. Only two rules here bear on
 safety (repair/freshness.py). A mote never joins a round of an older roster than its own, and never returns to
-a round that it has left or holds codewords of.
+a round that it holds codewords of, or has left since its boot.
 """
 
 from collections.abc import Callable, Iterable
