@@ -43,7 +43,7 @@ def _try_image(rng: random.Random, reached: Counter[str]) -> None:
     assert_within_caps(host.mote)
     reached[way.__name__.strip("_")] += 1
     accepted = None
-    payload = next((payload for source, payload in recorded.offered if source == mote), None)
+    payload = min((payload for source, payload in recorded.offered if source == mote), default=None)
     if payload:
         with suppress(Refused):
             accepted = host.offer(payload)

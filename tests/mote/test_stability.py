@@ -44,7 +44,9 @@ def test_a_sudden_need_of_far_more_rank_is_counted_twice_before_it_is_paid_for()
     root = root_without(500, sealed)
     assert root.assignment() is None
     for last in root.abort(), sealed._replace(motes_per_row=8):
-        assert root_without(500, last).assignment().can_seal
+        assignment = root_without(500, last).assignment()
+        assert assignment.can_seal
+        assert 2 * assignment.motes_per_row < sealed.motes_per_row  # more than twice the rank is sent
 
 
 def test_the_rank_to_send_rises_by_steps_as_motes_fall_silent() -> None:

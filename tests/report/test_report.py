@@ -18,7 +18,7 @@ from frostline.report.charts import SHARE, Axis, Chart, Curve
 from frostline.report.flights import summarise_flight
 from frostline.report.run_report import RunReport
 from tests.report.runs import simulate
-from tests.support.commands import frostline, told_in_json
+from tests.support.commands import assert_one_line, frostline, program, told_in_json
 from tests.support.small_mesh import rewrite_rows
 
 
@@ -118,6 +118,8 @@ def test_a_run_that_was_killed(landslide: RunReport, run: Path) -> None:
     assert (report.record.hours, report.findings, report.figures) == (4, [], landslide.figures)
     (run / "ledger.csv").write_text("at,mote,payload,outcome,reading,sealed_at,expired_at\n")
     assert RunReport(run).figures == landslide.figures  # the ledger comes back from the log
+    (run / "events.jsonl").unlink()  # without it the page would pass an empty ledger off as the truth
+    assert_one_line(program("report", run, "--quick"), "events.jsonl")
 
 
 def test_what_is_no_run_is_refused_and_the_old_page_stays(run: Path) -> None:

@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple, get_args
 
-from frostline.formats.frames import BATCHES_MAX
+from frostline.formats.frames import BATCHES_MAX, SubtreeReport
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import FLASH_BYTES, MoteConfig
 from frostline.mote.batch_shape import BatchShape
@@ -15,6 +15,7 @@ from frostline.mote.disseminate.base import rows_max
 from frostline.mote.events import QUEUED_MAX, MoteEvent
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.mote import Mote
+from frostline.mote.round.aggregate import without_sums
 from frostline.mote.round.collect import COLLECTED_MAX
 from frostline.mote.round.commit import Disseminating
 from frostline.mote.round.tree import CHILDREN_MAX
@@ -24,6 +25,8 @@ from frostline.mote.storage.retention import ROSTER_PART_BYTES, ROUNDS_MAX
 # Timers, minutes of the frame budget, candidate parents, queries, halves of copies and the like.
 SMALL_TABLES_BYTES = 3_072
 _MOST_IN_A_SMALL_TABLE = 2 * (NEIGHBOURS_MAX + CHILDREN_MAX)
+# The fields of a child's report, besides its join nonce, that a parent still keeps when it takes a vote.
+_KEPT_OF_A_REPORT = sum(without_sums(SubtreeReport(*[1] * len(SubtreeReport._fields)))[1:])
 
 
 class Table(NamedTuple):
@@ -53,8 +56,8 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
             lambda mote: len(mote.radio.neighbours.table),
         ),
         # Id, join nonce, report, vote with 29 shortfalls, ranges, and when it was last heard and probed.
-        # Half of a report's twelve fields are dropped (`aggregate.without_sums`) before any vote is taken.
-        "children": Table(CHILDREN_MAX, 54 + 6 * 16 + (90 + 29 * 12) + 48 + 32, _children),
+        # The rest of the report shares its room with the vote, which `assert_within_caps` holds the mote to.
+        "children": Table(CHILDREN_MAX, 54 + _KEPT_OF_A_REPORT * 16 + (90 + 29 * 12) + 48 + 32, _children),
         # The type, and the fields of the largest: a nonce, two words and five counts.
         "events": Table(QUEUED_MAX, 5 + 32 + 2 * 3 + 5 * 16, lambda mote: len(mote.events)),
         "counters": Table(len(get_args(MoteEvent)), 32, lambda mote: len(mote.telemetry.counters)),
@@ -71,6 +74,8 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
 def assert_within_caps(mote: Mote) -> None:
     for name, table in tables(mote.config, mote.shape).items():
         assert table.entries(mote) <= table.cap, f"{table.entries(mote)} {name}"
+    for child in mote.election.round.tree.children.values() if mote.election.round else ():
+        assert not child.vote or child.report == without_sums(child.report), "a whole report beside a vote"
 
 
 def assert_small_tables_are_small(mote: Mote) -> None:
