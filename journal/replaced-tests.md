@@ -2,6 +2,7 @@
 
 A fault test's limits, timing, workload and seed may not be changed. One that is itself wrong is replaced by one as strict, and someone who did not
 write the change checks it. This page is that check, for everything since commit d994524. The promises changed then, so a test of the old wording was wrong.
+[The last section](#the-restructuring) is a second check, of the restructuring that followed.
 
 ## What did not change
 - The fifteen seasons of `tests/audit/cases.py` were compared, key by key, with the files in which the breaches were first reported. Faults, seeds, sizes, hours, flights
@@ -69,3 +70,84 @@ write the change checks it. This page is that check, for everything since commit
 - With 320 rounds on the index and no flight, readings wait though flash has room. Promise 7 has no such excuse, and the torture's seasons are too short to meet it.
 - A sealed batch that is short of rank used to spoil its hour even under a quorum. Once a quorum's horizons are past hour 0 it no longer does, so
   `complete` rests on promise 2 alone. That follows from trusting no clock in a batch's name.
+
+## The restructuring
+Someone who wrote none of it compared `tests/`, `checks/` and `src/frostline/audit` between commits 64b938e and d03d523. The syntax trees were compared without
+docstrings or imports, and every difference was read. The two old black-box suites' rules were read beside the new one's.
+
+No fault test's limits, timing, workload or seed was loosened, but for the three tests marked **Restored** below. Some guarantees of the testbed went on purpose, and are listed.
+
+### What did not change
+- No constant or rule of the checker is looser. It lost only the file of roll calls made elsewhere, with the keepers.
+- Seeds 1 to 50 of the first torture, on plain and on shadowed ground, and of the aimed torture draw the same scenario, layout, links and readings as before.
+  The hour of a fault that is aimed at a step of a round was held fixed for this, since it follows the protocol.
+- The 11 large black-box seasons write the same layout, links, readings, faults and flights. The 11 small and live ones were compared by reading, and only `hosts` differs.
+- Each black-box rule and mutation has a successor, as [their page](one-black-box-suite.md) says. The suite was not played for this check.
+  One rule is narrower: a mote that was rolled back no longer counts towards the intact quorum that must give readings older than the window. That matters only if fewer than
+  a quorum are intact without such motes. Only the large seasons had the wider rule, and in `window`, the one that outlasts a window, 6 motes of 300 are rolled back.
+
+### Every test that existed
+There were 576 test functions with 1,299 cases, and there are 595 with 1,379. None that kept its name has fewer cases. `make test` runs both tiers.
+
+| functions | what became of them |
+| --- | --- |
+| 532 | They kept their names. Those whose assertions changed are in the next table. |
+| 26 | They were renamed with the things that they test: 1 in `audit`, 6 in `coding`, 1 in `fuzz`, 3 in `live` and 15 in `mote`. |
+| 8 | They were merged in pairs, in `test_decode`, `test_incremental`, `test_pollution` and `test_budgets`. Each old case is a parameter. |
+| 3 | They were replaced, and are the first three of the next table. |
+| 7 | They tested the keepers, and are listed below. |
+
+| test | verdict |
+| --- | --- |
+| `mote/test_stability`: a sudden need of rank | Rank now rises by steps, so "full rank" was wrong. But nothing required any more rank to be sent. **Restored**: more than twice as much. |
+| `formats`: a fragment fills a frame | As strict. A fragment must now fit on the longest detour, and fills the frame there. |
+| `testbed/test_process_faults`: an answer of 256 KB with a lost piece | Replies are no longer cut into pieces. The longest burst is 64 frames, or 7,424 bytes, and the test loses a reply of 12,800. |
+| `support/ram_tables`: a child's entry | It counts 6 fields of a report where it counted 12. That saves 576 bytes, and only 264 to 815 are spare. The saving is real, but no test held the mote to it. **Restored**: the count comes from the mote's code, and a whole report beside a vote fails. |
+| `report`: a killed run with no record of its readings | The case was dropped. **Restored**: a run without its log is refused in one line, and is not shown as having no readings. |
+| `drone/test_dump`: the roster is stored before any mote is told | The hook that it tested served only the keepers. The real flight and the observer each have a test that fails if they tell a mote first. |
+| `testbed/test_run_command`: the ledger outlives a kill | The same seals are demanded, but after `frostline refresh`. See the guarantees below. |
+| `testbed/test_simulator`: a full disk | The same limit. The message names the log, which is now the first file to fail. |
+| `exports`: a flight that saves meanwhile | As strict. Without the snapshot, both the boreholes and the readings are seen to differ. |
+| `live/test_commands`: half a request; `report`: a damaged `kinds.csv`; `formats`: a flag in `Coded`; `mote/test_budgets`: huge numbers | They follow the formats. The last still gets a full page of the largest entries. |
+| `fuzz/frames` | The same seed and 60,000 cases, which must now reach five states and not four. The frames drawn differ, as they do with any new kind of frame. A tenth of the signed messages, codewords aside, come by a detour. |
+| `fuzz/flash` | It took a payload from a set, so a seed's input followed `PYTHONHASHSEED`, before too. It now takes the least, which is one of those that it could take. No random draw moved. |
+| `audit/test_planted_bugs`, and the shared ways to play a mesh or run a command | The same bugs, scenarios and seeds. |
+
+Seven bugs were planted by hand, and each failed its test. The first two passed those same tests as d03d523 had them, and the third had no test there.
+
+- A parent keeps its children's whole reports.
+- A root that has counted twice still sends the old rank.
+- The report of a killed run does without the log.
+- A parent drops only the checksum of a report.
+- The export takes no snapshot.
+- The drone hands out a roster that it has not stored.
+- The observer hands out a roster before it has stored the answers.
+
+### What went with the keepers
+[The observer's page](observer.md#what-went-with-the-keepers) has the authors' list, which this check confirms. None of it is one of the vault's promises, and the tests still hold the motes to those while hosts die.
+
+| test that went | what is left of it |
+| --- | --- |
+| `test_one_keeper_has_the_whole_record_whatever_befell_the_hosts` | The same faults befall the hosts, with the same assertions. No copy of the record is destroyed any more. |
+| `test_the_drone_flies_on_when_its_keeper_dies_and_each_keeper_can_check_its_own` | The same mesh, flights and promises, with five power cuts of the observer and two dead motes added. Nobody takes over, and no part of a run is checked alone. |
+| `test_a_keeper_with_an_old_disk_does_not_call_the_roll_again` | The same for the observer. |
+| `test_a_line_serves_only_the_right_key_and_host` | The same three cases. |
+| `test_only_one_keeper_can_call_the_roll_from_a_roster` | Ballots, leases and the recovery of a lost register are gone. A second observer on the same folder is refused. |
+| `test_the_longest_whole_copy_of_a_journal_counts` | A torn tail is still dropped, in the outbox and in the log. There are no copies to choose from. |
+| `test_a_keeper_takes_no_gap_and_says_what_it_has_after_a_power_cut` | Events are still shown to have no gap, through two power cuts of the observer. |
+| the second merge of the black-box season `hosts` | The hosts' faults and times are the same. The lost disk is now never given back, and the observer is killed too. |
+
+These guarantees went with them:
+- The record outlived the loss of any one disk. It now lasts as long as the observer's.
+- A flight was made on time while a minority of the keepers was dead. It now waits for the observer.
+- A drone with an old or empty disk was outvoted. It is now stopped only if a mote that answers knows a newer roster.
+- Two drones could not call the roll from one roster, wherever they ran. Now they are kept apart only if they share a folder.
+- Each keeper's part of a run could be merged and checked alone.
+
+Two more went with the one log of events:
+- `ledger.csv` was there to read after a kill. Now `frostline refresh` must write it from the log first.
+- Room was reserved so that `ledger.csv` could be written on a full disk. No test guarded that.
+
+### A limit that remains
+The small tables of a mote have an allowance of 3,072 bytes. Tests cap the entries of each, but none adds up their bytes. The detours' new tables (16 routes, 24 remembered frames
+and 4 trails) came out of that allowance, which did not grow.
