@@ -68,5 +68,6 @@ class SleepingMote(MoteProtocol, Protocol):
         """The radio has carried out its order."""
 
 
+# The randomness must never repeat from one boot to the next, since seals depend on fresh join nonces.
 # The last two arguments are the clock at boot and the protocol's name.
 MoteFactory = Callable[[MoteConfig, Flash, Random, float, str], MoteProtocol]

@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from functools import partial
 from math import ceil, log
 from typing import NamedTuple
+from zlib import crc32
 
 from frostline.formats.frames import (
     DETOUR_BYTES,
@@ -49,6 +50,7 @@ _TRAIL_S = STEP_S / 2
 _BURST_GAP_S = STEP_S / 8  # a trail lasts for as long as codewords come this closely
 _TRAIL_FRAMES = 160  # a few whole batches, after which a trail that has closed into a loop dies out
 _TRAILS_MAX = 4
+_REPEATED_MAX = 64  # codewords, remembered so that helpers on crossing trails do not echo one another
 
 MessageFor = Callable[[list[int]], Message]  # what to say to these peers, in one frame
 
@@ -73,7 +75,7 @@ class Router:
     def send(self, message: Message, peer: int) -> None:
         if route := self.routes.get(peer):
             _forward(self._radio, route.helpers[0], self._wrap(message, peer, route.helpers, 0))
-        else:
+        if not route or self._radio.is_addressed:  # nothing else would show that the link is back
             self._radio.send(message, (peer,))
 
     def round_trip_s(self, peer: int) -> float:
@@ -170,6 +172,7 @@ class DetourHelper:
         self._timers = timers
         self._seen: deque[tuple[int, int]] = deque(maxlen=_REMEMBERED_MAX)  # origins and numbers
         self._trails: dict[tuple[int, bool], Trail] = {}  # by the next hop, and whether that is a helper
+        self._repeated: deque[int] = deque(maxlen=_REPEATED_MAX)  # checksums
         self._searches = 0
         self._sleepy_s = 2 * HELPERS_MAX * _SLEEPY_HOP_S / timers.timeout_scale if radio.is_addressed else 0.0
 
@@ -241,7 +244,8 @@ class DetourHelper:
         return self._timers.now_s < trail.until_s and trail.frames_left > 0 and not trail.done >> number & 1
 
     def on_coded(self, sender: int, coded: Coded) -> None:
-        if self.awaits(sender, coded.number, coded.is_repeated):
+        if self.awaits(sender, coded.number, coded.is_repeated) and crc32(coded.body) not in self._repeated:
+            self._repeated.append(crc32(coded.body))
             trail = self._trails[sender, coded.is_repeated]
             trail.frames_left -= 1
             trail.until_s = max(trail.until_s, self._timers.now_s + _BURST_GAP_S)

@@ -14,7 +14,7 @@ from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.events import Obstacle, RoundDecided, Telemetry
 from frostline.mote.round.aggregate import VoteCount
-from frostline.mote.round.pacing import Pacing
+from frostline.mote.round.pacing import FADING_BATCHES_MAX, Pacing
 from frostline.mote.seal_bound import backed_needed, fewest_holders, usual_slack
 from frostline.mote.storage.roster import Electorate
 
@@ -89,7 +89,7 @@ class Root:
     @property
     def _batch_budget(self) -> int:
         budget = self._report.batch_budget
-        return -(-budget // _FADING_COST) if self._report.is_fading else budget
+        return min(-(-budget // _FADING_COST), FADING_BATCHES_MAX) if self._report.is_fading else budget
 
     def _has_enough_members(self) -> bool:
         members, in_service = self._rule.electorate

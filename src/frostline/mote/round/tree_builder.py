@@ -27,7 +27,6 @@ _REPEATS_WHEN_CUT_OFF = 6  # with the first beacon, 99% cross a link that delive
 OPEN_S = _FIRST_REPEAT_S + _REPEATS_MAX * _REPEAT_S + LINK_WAIT_MAX_S
 
 _INVITED_MAX = 48
-_CALL_HOPS = 4.0
 _INVITER_COST = 2.0  # times the relay cost, as if a usual number of neighbours were outside the tree
 _LAST_JOIN_S = 4 * STEP_S  # for a Join that was lost at first
 
@@ -168,7 +167,8 @@ class Inviter(TreeBuilder):
         for mote in sorted(self._invited):
             # Over a link that is not sound, it is for the neighbour to wait, since it may know better.
             wait_s = min(
-                self._link_cost(mote) * HOP_S, LINK_WAIT_MAX_S if neighbours.is_sound(mote) else _LAST_JOIN_S
+                self._radio.link_cost(mote) * HOP_S,
+                LINK_WAIT_MAX_S if neighbours.is_sound(mote) else _LAST_JOIN_S,
             )
             self._due_s[mote] = now_s + wait_s
         self._repeat()
@@ -195,12 +195,6 @@ class Inviter(TreeBuilder):
         else:
             hesitant = not all(map(self._radio.neighbours.is_sound, self._invited - self._in_round))
             self._timers.after(_LAST_JOIN_S + (LINK_WAIT_MAX_S if hesitant else 0), self._close)
-
-    def _link_cost(self, mote: int) -> float:
-        """Calls and headers must cross both ways, so a lossy link costs far more than its lost codewords."""
-        neighbours = self._radio.neighbours
-        lost = neighbours.typical_prr**2 / neighbours[mote].prr_round_trip - 1
-        return neighbours.link_cost(mote) + _CALL_HOPS * max(lost, 0)
 
     def _missed(self) -> list[int]:
         """Those that must be reached and have not been, unless bad luck is by now too unlikely a reason."""
