@@ -271,7 +271,7 @@ class Disseminator(ABC):
     def _rests_detour(self, batch: OpenBatch, peer: int, deficit: int) -> bool:
         """Whether the peer must wait, because under a third of the last long burst reached it."""
         at_s, last = batch.bursts.get(peer, (0.0, 0))
-        if last < _LONG_BURST or 3 * deficit <= 2 * last:
+        if last < LONG_BURST or 3 * deficit <= 2 * last:
             return False
         left_s = at_s + _POOR_DETOUR_S - self._timers.now_s
         if left_s < STEP_S:

@@ -392,6 +392,8 @@ class Rendezvous(Exchanger):
         level = peer.level
         if not peer.is_in_round and not peer.is_optional and (attempts >= 3 or peer.failures):
             level = STANDBY
+        elif not self._is_in_round and peer.failures and attempts % 2:  # it may have the decision already
+            level = STANDBY
         elif peer.is_in_round and peer.is_optional:  # not a peer in the tree, so it may have slowed since
             level = max(level, schedule.SLOWEST)
         elif level < schedule.SLOWEST:
@@ -451,7 +453,9 @@ class Rendezvous(Exchanger):
         # Two callers that cannot sense each other would meet at every sample, unless one lets some pass.
         # Once bad luck is an unlikely reason for the silence, it lets more and more pass.
         doubt = max(peer.failures - self._neighbours.tries_before_search(peer.mote) // 2, 0)
-        skipped = self._rng.randrange(min(2 << doubt, _SKIPPED_MAX) if peer.is_in_round else 2)
+        skipped = self._rng.randrange(
+            min((3 if peer.attempts else 2) << doubt, _SKIPPED_MAX) if peer.is_in_round else 2
+        )
         peer.not_before = peer.call_until + min(skipped * period_of(peer.level), STANDBY_PERIOD)
         if self.was_busy and self._rng.randrange(4):
             return
