@@ -16,10 +16,12 @@ from frostline.audit.values import ValueCheck
 from frostline.drone.decode import Recovered
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
 from frostline.formats.survey import DIRECT, HOUR_S
+from frostline.mote.events import ClockGap
 from frostline.mote.link.orders import Order, Result, Sampling, Sleep
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.mote import Mote
 from frostline.record.events import OnTimeRow, RadioRow
+from frostline.record.mote_events import read_mote_events
 from frostline.testbed.air import Air, Radio, Signal
 from tests.audit.records import judge, roll_call, strip
 from tests.support.small_mesh import breaches, breaches_of, play_mesh, rewrite_rows
@@ -43,6 +45,11 @@ def sound(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 def test_a_sound_run_keeps_every_promise(sound: Path) -> None:
     assert not breaches(sound)
+
+
+def test_a_clock_that_was_set_back_never_shows_its_old_time_again(sound: Path) -> None:
+    gaps = [event for _, mote, event in read_mote_events(sound) if mote == 6 and isinstance(event, ClockGap)]
+    assert len(gaps) == 1
 
 
 def test_a_mote_that_hears_while_off_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

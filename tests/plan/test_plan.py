@@ -54,9 +54,10 @@ def made(tmp_path_factory: pytest.TempPathFactory) -> dict:
 
 
 @pytest.mark.parametrize("width", [1, 2])
-def test_a_neck_is_found_with_its_width(width: int) -> None:
+@pytest.mark.parametrize("link_layer", [DIRECT, DEFAULT_SLEEPING])
+def test_a_neck_is_found_with_its_width(width: int, link_layer: str) -> None:
     bridge = [(x, y + 30 * row) for x, y in NECK for row in range(width)]
-    neck = find_necks(site_of(LOBES + bridge), QUORUM)[0]
+    neck = find_necks(replace(site_of(LOBES + bridge), link_layer=link_layer), QUORUM)[0]
     assert 150 <= neck.place_m[0] <= 330
     assert neck.place_m[1] <= 60
     assert neck.width == width

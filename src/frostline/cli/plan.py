@@ -135,7 +135,7 @@ def _print_plan(made: "SurveyPlan") -> None:
         "Energy", *(f"mean {one.mean_mj:.0f} mJ, busiest 1% {one.busiest_mj:.0f}" for one in figures)
     )
     if duties := [duty for run in runs if (duty := run.energy.duty())]:
-        table.add_row("Radio on", *(f"mean {one.mean:.2%}, busiest 1% {one.busiest:.2%}" for one in duties))
+        table.add_row("Radio on", *(f"mean {one.mean:.3%}, busiest 1% {one.busiest:.3%}" for one in duties))
     table.add_row(
         "Batteries", *(f"first {span(one.first_hours)}, half {span(one.half_hours)}" for one in lives)
     )

@@ -14,6 +14,8 @@ from scipy.sparse import coo_array, csr_array, eye_array
 from scipy.sparse.csgraph import dijkstra
 
 from frostline.audit.record import Mask, Motes
+from frostline.formats.survey import DIRECT
+from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.testbed.meter import RECEIVE_MJ_PER_BYTE, SEND_MJ_PER_BYTE
 from frostline.testbed.scenario.placement import largest_part
 from frostline.testbed.scenario.resolved import GOOD_DELIVERY, Links
@@ -26,19 +28,23 @@ _RELAY_COST_MIN = 0.02  # of the mean cost, so that no path wanders for nothing
 _CONTROL = 0.006  # what every mote sends besides codewords
 _EDGE_RELAY = 0.03  # one row of each batch, which is the least that a relay sends
 _WHOLE_AT_QUORUMS = 0.8  # so many motes beyond a link need every row (mote/disseminate/guided.py)
+# Under an addressed link layer, a neighbour pays for this share of what is sent (journal/planning.md).
+_OVERHEARD_IF_ADDRESSED = 0.1
 
 
 class LinkGraph:
     """`good` holds the links that deliver half both ways. `cost[a, b]` is what b pays when a sends."""
 
-    def __init__(self, links: Links) -> None:
+    def __init__(self, links: Links, link_layer: str = DIRECT) -> None:
+        self._overheard = _OVERHEARD_IF_ADDRESSED if LINK_LAYERS[link_layer].is_addressed else 1.0
         rows = [(sender, *link) for sender, heard in enumerate(links) for link in heard]
         senders, receivers, deliveries = np.array(rows).reshape(-1, 3).T
         shape = len(links), len(links)
         delivery = coo_array((deliveries, (senders.astype(int), receivers.astype(int))), shape=shape).tocsr()
         self.good: csr_array = delivery.multiply(delivery.minimum(delivery.T) >= GOOD_DELIVERY).tocsr()
         self.good.eliminate_zeros()
-        self.cost: csr_array = eye_array(len(links)) + delivery * (RECEIVE_MJ_PER_BYTE / SEND_MJ_PER_BYTE)
+        hearing = self._overheard * RECEIVE_MJ_PER_BYTE / SEND_MJ_PER_BYTE
+        self.cost: csr_array = eye_array(len(links)) + delivery * hearing
 
     def largest_part(self, among: Mask | None = None) -> Mask:
         among = np.ones(self.good.shape[0], dtype=np.bool_) if among is None else among
@@ -55,7 +61,9 @@ class LinkGraph:
         relay_costs = heard_by @ level**_STEEPNESS
         if len(relay_costs) > motes:
             near = heard_by[motes:]
-            relay_costs[motes:] += (near @ level / np.maximum(near.sum(axis=1), 1)) ** _STEEPNESS
+            relay_costs[motes:] += (
+                near @ level / np.maximum(near.sum(axis=1), self._overheard)
+            ) ** _STEEPNESS
         floored: Amounts = relay_costs / relay_costs[:motes].mean() + _RELAY_COST_MIN
         return floored
 

@@ -64,10 +64,9 @@ def read_proposal(
             path.stem, seed, 0, options.readings_per_hour, _basin(path, outline, seed, options)
         )
     scenario = replace(scenario, link_layer=choose_link_layer(radio, link_layer, usual))
-    if outline is None:
-        return Proposal(scenario, Site.of(scenario.basin, None, options.range_m), None)
-    site = Site.of(scenario.basin, placement.read_outline(outline, ""), options.range_m)
-    return Proposal(scenario, site, placement.locate_outline(outline, "")[1])
+    ground = placement.read_outline(outline, "") if outline else None
+    site = replace(Site.of(scenario.basin, ground, options.range_m), link_layer=scenario.link_layer)
+    return Proposal(scenario, site, placement.locate_outline(outline, "")[1] if outline else None)
 
 
 def _basin(path: Path, outline: Path | None, seed: int, options: Options) -> Basin:

@@ -9,6 +9,7 @@ from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
 from frostline.errors import UserError
+from frostline.formats.survey import DIRECT
 from frostline.plan.load_model import LinkGraph
 from frostline.report.basin_map import ground_under
 from frostline.testbed.scenario.placement import range_for
@@ -23,6 +24,7 @@ class Site:
     ground: shapely.Geometry
     range_m: float
     delivery: float
+    link_layer: str = DIRECT
 
     @classmethod
     def of(cls, basin: Basin, ground: shapely.Geometry | None, range_m: float | None = None) -> "Site":
@@ -40,7 +42,7 @@ class Site:
 
     @cached_property
     def graph(self) -> LinkGraph:
-        return LinkGraph(self.basin.links)
+        return LinkGraph(self.basin.links, self.link_layer)
 
     @cached_property
     def covered(self) -> float:

@@ -71,6 +71,9 @@ class Mesh:
     def _true_s(self, mote: int, clock_s: float) -> float:
         return clock_s - self._skews_s[mote]
 
+    def _is_due(self, mote: int, clock_s: float) -> bool:
+        return self._true_s(mote, clock_s) <= self._queue.now_s
+
     def is_running(self, mote: int) -> bool:
         return mote in self.cores and not self._is_stopped[mote]
 
@@ -224,7 +227,9 @@ class Mesh:
         self._alarms_s[mote] = math.inf
         core = self.cores[mote]
         due_s = core.wake_at_s
-        if due_s <= alarm_s or self._true_s(mote, due_s) <= self._queue.now_s:
+        if self._is_due(
+            mote, due_s
+        ):  # after a jump back, the same alarm is in the queue for its old time too
             try:
                 core.handle_timer(max(self.clock_s(mote), due_s))  # rounding must not leave it just short
             except PowerCut:

@@ -19,6 +19,8 @@ from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.mesh import Mesh
 
+_ROUNDING_S = 1e-6  # a crystal's time is turned into true time only to within this
+
 
 class SleepingMesh(Mesh):
     """Its cores are `SleepingMote`s."""
@@ -44,6 +46,9 @@ class SleepingMesh(Mesh):
 
     def _true_s(self, mote: int, clock_s: float) -> float:
         return self.air.radios[mote].crystal.true_s(clock_s, self._queue.now_s)
+
+    def _is_due(self, mote: int, clock_s: float) -> bool:
+        return self._true_s(mote, clock_s) <= self._queue.now_s + _ROUNDING_S
 
     def exchange(
         self, motes: Sequence[int], request_for: Callable[[int], bytes]
