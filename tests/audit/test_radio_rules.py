@@ -16,12 +16,10 @@ from frostline.audit.values import ValueCheck
 from frostline.drone.decode import Recovered
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
 from frostline.formats.survey import DIRECT, HOUR_S
-from frostline.mote.events import ClockGap
 from frostline.mote.link.orders import Order, Result, Sampling, Sleep
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.mote import Mote
 from frostline.record.events import OnTimeRow, RadioRow
-from frostline.record.mote_events import read_mote_events
 from frostline.testbed.air import Air, Radio, Signal
 from tests.audit.records import judge, roll_call, strip
 from tests.support.small_mesh import breaches, breaches_of, play_mesh, rewrite_rows
@@ -47,9 +45,11 @@ def test_a_sound_run_keeps_every_promise(sound: Path) -> None:
     assert not breaches(sound)
 
 
-def test_a_clock_that_was_set_back_never_shows_its_old_time_again(sound: Path) -> None:
-    gaps = [event for _, mote, event in read_mote_events(sound) if mote == 6 and isinstance(event, ClockGap)]
-    assert len(gaps) == 1
+def test_a_clock_that_was_set_back_never_shows_its_old_time_again(tmp_path: Path) -> None:
+    """A mote that is listening is not told of the jump, so its alarm stays as it was."""
+    skew = {"at": 0.3, "kind": "skew", "hours": -3}
+    mesh = play_mesh(tmp_path, radio=RADIO | {"link_layer": "csma"}, hours=0.31, fault=[skew]).mesh
+    assert not [mote for mote, core in mesh.cores.items() if core.clock.hardware_s > 0.3 * HOUR_S + 1]
 
 
 def test_a_mote_that_hears_while_off_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

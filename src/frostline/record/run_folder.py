@@ -36,7 +36,7 @@ from frostline.record.log import EVENTS, EventLog, read_events
 from frostline.record.state import RunState
 
 ROSTERS = "rosters.json"  # in a flight's folder
-COVERED = "covered.csv"  # there too, unless it was a roll call
+COVERED = "covered.csv"  # there too on the cc2420 radio, unless it was a roll call
 _LEDGER_HEADER = "at,mote,payload,outcome,reading,sealed_at,expired_at"
 _FAULTS_HEADER = "at,until,kind,mote,fault"
 _ANSWERS_HEADER = "mote,bytes,state,horizon,in_round_s"

@@ -6,7 +6,7 @@ from pathlib import Path
 from frostline.csv_files import write_rows
 from frostline.drone.dump import Drone
 from frostline.errors import writing
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
 from frostline.record.events import Flown, Started
 from frostline.record.ledger import Offer
@@ -80,5 +80,5 @@ def fly_planned(
     drone.rosters.retire(survey, flight.retire, backend.now_s())
     flown = Flown(flight.at_s, flight.number, flight.roll_call, flight.retire, flight.briefs)
     folder.add_flight(flown, drone.rosters, drone.fly(flight.motes, backend, flight.roll_call, flight.briefs))
-    if not flight.roll_call:
+    if survey.link_layer != DIRECT and not flight.roll_call:  # only a mote that sleeps can miss the drone
         folder.add_coverage(flown, flight.motes)
