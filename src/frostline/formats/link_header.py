@@ -16,6 +16,7 @@ DELAY_BYTES: Final = 2  # more again, if that train comes later
 DELAY_MAX: Final = (1 << 16) - 1
 PRR_STEPS: Final = 15
 
+_CONSENSUS: Final = b"\x1e"
 _KIND: Final = 0x20  # the first byte of no message has these top three bits
 _KIND_MASK: Final = 0xE0
 _MORE: Final = 0x10
@@ -67,6 +68,17 @@ class LinkHeader:
         for frame in self.inner:
             body += len(frame).to_bytes(1) + frame
         return body + _mac(mesh_key, sender, receiver, body)
+
+
+def pack_consensus(motes: int, offset: int) -> bytes:
+    """An inner frame: so many motes of the sender's subtree are on average so many ticks ahead of it."""
+    return _CONSENSUS + min(motes, 0xFFFF).to_bytes(2) + offset.to_bytes(3, signed=True)
+
+
+def open_consensus(frame: bytes) -> tuple[int, int] | None:
+    if len(frame) != 6 or frame[:1] != _CONSENSUS:
+        return None
+    return int.from_bytes(frame[1:3]), int.from_bytes(frame[3:], signed=True)
 
 
 def is_header(frame: bytes) -> bool:

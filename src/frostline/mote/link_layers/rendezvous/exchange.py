@@ -18,6 +18,7 @@ from frostline.formats.link_header import (
     PRR_STEPS,
     LinkHeader,
     is_header,
+    open_consensus,
     open_header,
 )
 from frostline.formats.survey import FRAME_BYTES
@@ -25,7 +26,7 @@ from frostline.mote.link.estimator import LinkEstimator
 from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, Listen, Order, Result, Send, air_ticks, ticks
 from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact
-from frostline.mote.link_layers.rendezvous.mesh_time import CYCLE, LOST_BITS, MeshTime, signed
+from frostline.mote.link_layers.rendezvous.mesh_time import CYCLE, LOST_BITS, Consensus, MeshTime, signed
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD
 from frostline.mote.link_layers.rendezvous.shared_train import Appointment
 
@@ -245,7 +246,10 @@ class Exchanger(DutyCycled):
         if header.turn and (link := self._neighbours.table.get(peer.mote)):
             link.note_burst(1, header.repeats + 1)
         for frame in header.inner:
-            self.deliver(peer.mote, frame)
+            if consensus := open_consensus(frame):
+                peer.subtree = Consensus(consensus[0], consensus[1])
+            else:
+                self.deliver(peer.mote, frame)
 
     def hear_train(self, peer: Contact, channel: int, train: Appointment) -> Steps:
         heard = 0

@@ -13,7 +13,14 @@ from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S, air_s
 from frostline.formats.frames import HELLO_ALL, Coded, Hello, is_of_a_round, open_frame, pack_frame
-from frostline.formats.link_header import ANYONE, DELAY_MAX, LinkHeader, is_header, open_header
+from frostline.formats.link_header import (
+    ANYONE,
+    DELAY_MAX,
+    LinkHeader,
+    is_header,
+    open_header,
+    pack_consensus,
+)
 from frostline.formats.survey import MOTES_MAX
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
@@ -33,7 +40,14 @@ from frostline.mote.link.orders import (
 from frostline.mote.link_layers.rendezvous import schedule
 from frostline.mote.link_layers.rendezvous.contact import TRAIN_FRAMES, Contact
 from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE, Exchanger
-from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR, CYCLE, LOST_BITS, RATE_ERROR
+from frostline.mote.link_layers.rendezvous.mesh_time import (
+    CRYSTAL_ERROR,
+    CYCLE,
+    LOST_BITS,
+    RATE_ERROR,
+    Consensus,
+    signed,
+)
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD, Slot, period_of
 from frostline.mote.link_layers.rendezvous.search import (
     ANNOUNCEMENT_COPIES,
@@ -50,6 +64,7 @@ _CONTENTION: Final = 24  # ticks of random head start, so that one of two caller
 _BOTH_ERRORS = 1.3  # times one mote's bound, since two seldom err fully and in opposite ways
 _WIDER: Final = 3  # times the guard, for a neighbour that may have missed a round
 _GUARD_MIN: Final = 4
+_WIDE_GUARD: Final = ticks(0.05)
 _GUARD_MAX: Final = ticks(0.3)
 _CALL_QUIET: Final = ticks(8e-3)  # a callee waits out one part of a strobe that it does not sense
 _CALL_WAIT: Final = SEARCH_TONE + ticks(10e-3)
@@ -103,6 +118,8 @@ class Rendezvous(Exchanger):
         self._reference = -1  # the neighbour against which it is measuring its rate
         self._shared: list[bytes] = []  # the train for which it has made appointments
         self._shared_at = 0
+        self._mean_offset = 0.0  # of its subtree's time
+        self._sealed_at = 0  # when it last took the time of a majority
         self._credit_s = 0.0
         self._vain_frames = TokenBucket(_VAIN_FRAMES_MAX, _VAIN_FRAMES_PER_TICK)
         self._vain_calls = TokenBucket(_VAIN_TICKS_MAX, _VAIN_SHARE)
@@ -151,10 +168,10 @@ class Rendezvous(Exchanger):
         self.has_news = True
 
     def _may_try_again(self, peer: Contact) -> bool:
-        """A silent neighbour is called ever more seldom, and only while calls in vain have cost little."""
+        """A silent neighbour is called ever more seldom, and a peer only while that has cost few frames."""
         if peer.is_in_round:
             return self._vain_frames.tokens(self.now) > 0
-        return self._vain_calls.tokens(self.now) > 0 and self._rng.random() * peer.failures < _SILENT_CALLS
+        return self._rng.random() * peer.failures < _SILENT_CALLS
 
     def latency_s(self, neighbour: int) -> float:
         peer = self.contacts.get(neighbour)
@@ -184,6 +201,7 @@ class Rendezvous(Exchanger):
             if not self._is_in_round and peer.heard_at != self.now:
                 peer.level = schedule.AWAITING if was_due else STANDBY
             peer.is_in_round = peer.heard_at == self.now
+            peer.subtree = None
             peer.is_planned = False
         self._awake_until = self._awake_from
         self._round_until = FOREVER
@@ -195,9 +213,16 @@ class Rendezvous(Exchanger):
         if parent is not None and self._neighbours[parent].prr_round_trip < _POOR_ROUND_TRIP:
             level = min(level, schedule.AWAITING)
         self._set_round_level(level)
+        mean = Consensus(int(not self.time.is_lost), 0.0)
+        for peer in self.contacts.values():
+            if peer.subtree:
+                mean = mean.joined(Consensus(peer.subtree.motes, signed(peer.offset + peer.subtree.offset)))
+        self._mean_offset = signed(mean.offset)
+        if parent is not None:
+            self.send(pack_consensus(mean.motes, round(self._mean_offset)), Consensus, (parent,))
 
     def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
-        """Every mote of the tree takes the root's time now, so only its children are known to differ."""
+        """Every mote of the tree takes the mean of their times now, so only its children are known to differ."""
         parent = self.contacts.get(source) if source is not None else None
         for peer in self.contacts.values():
             if peer.mote not in children and peer is not parent:
@@ -207,8 +232,12 @@ class Rendezvous(Exchanger):
         if parent and parent.heard_at > -FOREVER:
             self._step(parent.offset, 0.0)
             parent.leave_round()
+            if not self.time.knows_rate and parent.knows_rate:
+                self._reference = parent.mote
         elif source == self._mote and children:
-            self._step(self.time.root_step(self.now), 0.0)
+            self._step(self._mean_offset, 0.0)
+        if has_sealed:
+            self._sealed_at = self.now
         self._searches.note_round(self.now, has_sealed)
         # The parent will call again if it has missed the acknowledgement.
         self._round_until = self.now + _LINGER_PERIODS * period_of(self._round_level)
@@ -261,6 +290,7 @@ class Rendezvous(Exchanger):
     def run(self) -> Steps:
         if self._is_first_boot and 0 <= self.now < TICKS_PER_S:  # the survey begins, and all clocks agree
             self.time.step(self.now, 0.0, 0.0)
+        self._sealed_at = self.now
         self._searches.boot(self.now, self.time.is_lost)
         while True:
             self._update_level()
@@ -390,9 +420,9 @@ class Rendezvous(Exchanger):
         """Each failure makes it likelier that the peer samples more slowly, or keeps another time."""
         attempts = peer.attempts
         level = peer.level
-        if not peer.is_in_round and not peer.is_optional and (attempts >= 3 or peer.failures):
-            level = STANDBY
-        elif not self._is_in_round and peer.failures and attempts % 2:  # it may have the decision already
+        is_missing = not peer.is_in_round and not peer.is_optional and (attempts >= 3 or peer.failures > 0)
+        may_have_decision = not self._is_in_round and peer.failures > 0 and attempts % 2 == 1
+        if is_missing or may_have_decision:
             level = STANDBY
         elif peer.is_in_round and peer.is_optional:  # not a peer in the tree, so it may have slowed since
             level = max(level, schedule.SLOWEST)
@@ -400,10 +430,11 @@ class Rendezvous(Exchanger):
             level += attempts // 3
         earliest = max(self.now + _LEAD, peer.not_before)
         offset, guard = self._aim(peer, earliest + period_of(level))
-        is_last_resort = attempts >= 3 or (
-            peer.failures > 0 and not peer.is_optional and not peer.is_in_round
-        )
-        guard = min(guard * (_WIDER if is_last_resort else 1), _GUARD_MAX)
+        if is_missing and self._vain_calls.tokens(self.now) > 0:  # it may have missed some rounds
+            guard = max(_WIDER * guard, _WIDE_GUARD, 2 * self.time.error_since(self._sealed_at, earliest))
+        elif attempts >= 3:
+            guard *= 2
+        guard = min(guard, _GUARD_MAX)
         instant = self._instant(peer, level, offset, earliest + int(guard) + _CONTENTION)
         if peer.is_in_round and attempts + peer.failures >= 2:  # it may have left the round
             standby = self._instant(peer, STANDBY, offset, earliest + int(guard) + _CONTENTION)
@@ -504,7 +535,7 @@ class Rendezvous(Exchanger):
     # Time
 
     def _is_in_step(self, peer: Contact) -> bool:
-        return not peer.is_lost and abs(peer.offset) < _WIDER * 2 * self.time.error(self.now)
+        return not peer.is_lost and abs(peer.offset) < _WIDER * self.time.error(self.now)
 
     def wants_time_of(self, peer: Contact, header: LinkHeader) -> bool:
         """Between rounds a mote takes the time of a neighbour that is far surer of it."""
@@ -542,6 +573,7 @@ class Rendezvous(Exchanger):
         self._samplings = ()
         self._awake_from = self._awake_until = self.now
         self._round_until = FOREVER if self._is_in_round else -FOREVER
+        self._sealed_at = self.now
         self._searches.lose_time(self.now)
         for peer in self.contacts.values():
             peer.forget_time()

@@ -1,11 +1,14 @@
 """Mesh time: a cycle of two minutes on which neighbours agree, so that each knows when the others wake.
 
-A mote keeps it as a phase and a rate against its own crystal. Each round's decision carries the root's mesh
-time down the tree, and the rate follows from the steps that this takes. Only the radio goes by it. It dates
-nothing, so a wrong one costs energy and time but cannot harm a seal.
+A mote keeps it as a phase and a rate against its own crystal. In each round the motes' phases are averaged on
+the way up the tree, and the decision carries that mean down again. A mote's rate follows from the steps that
+this takes. The mean of many crystals is far steadier than any one, so parts of the mesh that lose touch drift
+apart only slowly.
+
+Only the radio goes by mesh time. It dates nothing, so a wrong one costs energy but cannot harm a seal.
 """
 
-from typing import Final
+from typing import Final, NamedTuple
 
 from frostline.formats.cc2420 import TICKS_PER_S
 
@@ -19,17 +22,32 @@ _USUAL_BASELINE: Final = 3_400 * TICKS_PER_S
 _PATH_ERROR: Final = 24  # ticks, from rounding at each hop of the tree
 _FIRST_BASELINE: Final = 60 * TICKS_PER_S
 _BASELINE: Final = 30 * 60 * TICKS_PER_S
-_USUAL_ERROR: Final = 400  # of the root's own time, which every step includes
+_USUAL_ERROR: Final = 150  # ticks that a step may well be, however lately the last was
 _STEP_ERRORS: Final = 4  # a step of more than so many times the error is a change of phase, not of rate
 _TREND_KEPT = 0.9
 _TREND_ERROR = 0.3  # of the drift that the trend corrects
 _RATE_MAX: Final = 200e-6
-_ROOT_PULL: Final = 0.02
+_SAME_TIME: Final = TICKS_PER_S // 8  # two groups that differ by more are not averaged
 
 
 def signed(phase: float) -> float:
     """The shorter way round the cycle."""
     return (phase + CYCLE // 2) % CYCLE - CYCLE // 2
+
+
+class Consensus(NamedTuple):
+    """How far the mean time of so many motes is ahead of one mote's."""
+
+    motes: int
+    offset: float
+
+    def joined(self, other: "Consensus") -> "Consensus":
+        """Of two groups that keep different times, the larger keeps its own."""
+        motes = self.motes + other.motes
+        gap = signed(other.offset - self.offset)
+        if abs(gap) > _SAME_TIME or not motes:
+            return self if self.motes >= other.motes else other
+        return Consensus(motes, self.offset + gap * other.motes / motes)
 
 
 class MeshTime:
@@ -64,17 +82,25 @@ class MeshTime:
         drift = _RATE_CHANGE * span / 2 if self.knows_rate else CRYSTAL_ERROR
         return self._error + _PATH_ERROR + age * drift
 
+    def error_since(self, since: int, tick: int) -> float:
+        """The same, had it taken no step since then."""
+        age = abs(tick - since)
+        return age * (_RATE_CHANGE * (age + _USUAL_BASELINE) / 2 if self.knows_rate else CRYSTAL_ERROR)
+
     def error_bits(self, tick: int) -> int:
         return LOST_BITS if self.is_lost else min(int(self.error(tick)).bit_length(), LOST_BITS)
 
     def step(self, tick: int, step: float, error: float) -> None:
         """Take the time of a mote that is `step` ahead, and is wrong by `error` at most."""
-        is_drift = not self.is_lost and abs(step) < _STEP_ERRORS * max(self.error(tick), _USUAL_ERROR)
+        is_drift = abs(step) < _STEP_ERRORS * max(self.error(tick), _USUAL_ERROR)
+        is_drift &= self.knows_rate or not self.is_lost
         self._phase = self.phase_at(tick) + step
         self._tick = tick
         self._error = error
         self.is_lost = False
         if not is_drift:
+            self.knows_rate = self._knows_trend = False
+            self._last_baseline = 0
             self.restart_baseline(tick)
             return
         self._steps += step
@@ -95,7 +121,3 @@ class MeshTime:
     def restart_baseline(self, tick: int) -> None:
         self._baseline_tick = tick
         self._steps = 0.0
-
-    def root_step(self, tick: int) -> float:
-        """A root pulls mesh time a little towards its crystal, or its rate would wander without end."""
-        return -_ROOT_PULL * self.rate * min(abs(tick - self._tick), _USUAL_BASELINE)
