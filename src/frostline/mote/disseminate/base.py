@@ -31,7 +31,6 @@ _NACK_AGAIN_S = STEP_S / 2
 _NACKS_MAX = 6
 _LULL_SLOTS = 5
 LONG_BURST = 8  # codewords, which are worth a probe first where links fade
-_WORTH_A_BURST = 24  # codewords
 _FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
 _POOR_DETOUR_S = 40 * STEP_S  # until one that lost most of a burst gets another; the link may be back by then
 _DRAWS_MAX = 32  # what a mote is due spans a dense row, so that over nine draws in ten are dense
@@ -236,7 +235,18 @@ class Disseminator(ABC):
         for number, batch in self._open.items():
             if not self.done >> number & 1 and len(missing) < 2 * _MISSING_MAX:
                 missing += number, self._rank_deficit(number, batch.basis)
+        if self._is_spent():
+            self._probe_unacked()
+            return RankReport(self._assignment.every_batch, 0, ())
         return RankReport(self.done, self.refused(), tuple(missing))
+
+    def _is_spent(self) -> bool:
+        """Where bursts wait, a relay's last frames must go to those, or no batch would reach everybody."""
+        if not self._radio.is_addressed or self._peers.is_leaf:
+            return False
+        owed = sum(self._need_of(peer)[1] for batch in self._open.values() for peer in batch.unacked)
+        next_batch = min(sum(self._need_of(peer)[1] for peer in self._branches), 2 * self._generation_size)
+        return self._radio.budget.bulk_left() * self._radio.neighbours.typical_prr**2 < owed + next_batch / 2
 
     def on_rank_report(self, sender: int, report: RankReport) -> None:
         self._take_ack(sender, report.done)
@@ -371,7 +381,7 @@ class Disseminator(ABC):
             self._probe_unacked()
         for peer in batch.unacked:
             waiting = sum(peer in other.unacked for other in self._open.values())
-            is_burst = waiting * self._need_of(peer)[1] >= min(_WORTH_A_BURST, self._generation_size)
+            is_burst = waiting * self._need_of(peer)[1] >= self._generation_size
             if is_burst and peer not in batch.sharers:
                 self._peers.probe(peer, 0)
 

@@ -43,7 +43,7 @@ _EMPTY_REPLY: Final = air_ticks(HEADER_BYTES) + 2  # the wait before a header is
 _TRAIN_QUIET: Final = 2 * air_ticks(FRAME_BYTES) + 2  # a train whose header was lost has probably ended
 _TRAIN_MAX: Final = TRAIN_FRAMES * air_ticks(FRAME_BYTES)
 _PATIENCE: Final = _TRAIN_QUIET + _HEADER_MAX  # of a callee that awaits the next turn
-_GOOD_ROUND_TRIP = 0.6
+_REPEAT_BELOW = 0.75, 0.5  # a call is repeated once for each of these that a round trip's chance is below
 _TURN_REPEATS: Final = 5
 _STRANGE_FRAMES_MAX: Final = 2  # of other motes, before the channel is given up as busy
 _PROBES: Final = 8
@@ -97,7 +97,8 @@ class Exchanger(DutyCycled):
                 break
         if not theirs and not self.was_busy:
             # Over a good link, silence more likely means that the peer was busy than that a frame was lost.
-            repeats = 1 if self._neighbours[peer.mote].prr_round_trip > _GOOD_ROUND_TRIP else 2
+            round_trip = self._neighbours[peer.mote].prr_round_trip
+            repeats = sum([round_trip < bound for bound in _REPEAT_BELOW])
             theirs = yield from self._repeat(peer, channel, mine, repeats, purpose)
         if not theirs or theirs.turn != 1:
             return False
@@ -311,4 +312,4 @@ def _confirm(peer: Contact, header: LinkHeader) -> None:
 
 
 def _needs_probes(link: LinkEstimator) -> bool:
-    return link.sent < _KNOWN_FRAMES or link.has_fallen
+    return link.sent < (_KNOWN_FRAMES if link.prr_in > _SURELY_GOOD else 3 * _KNOWN_FRAMES) or link.has_fallen

@@ -168,7 +168,7 @@ class Rendezvous(Exchanger):
         self.has_news = True
 
     def _may_try_again(self, peer: Contact) -> bool:
-        """A silent neighbour is called ever more seldom, and a peer only while that has cost few frames."""
+        """A silent neighbour is called ever more seldom, and a peer only while that costs few frames."""
         if peer.is_in_round:
             return self._vain_frames.tokens(self.now) > 0
         return self._rng.random() * peer.failures < _SILENT_CALLS
