@@ -153,6 +153,10 @@ class Disseminator(ABC):
         self._open: dict[int, OpenBatch] = {}
         self._full: set[int] = set()  # peers that last said they had no room
         self.is_closed = False
+        self._lull_s = _LULL_SLOTS * assignment.slot_steps * STEP_S
+        self._all_launched_s = (
+            timers.now_s + assignment.batches * assignment.slot_steps * STEP_S + self._lull_s
+        )
         self._rows = 0
         self._rows_max = rows_max(shape)
         self._awaited = 0  # the batch of which a codeword last came from upstream
@@ -330,7 +334,8 @@ class Disseminator(ABC):
         self._shrink(number, batch)
         self._make_room()
         # Leaves are asked at the end. If the next batch is held up, that would be after they have voted.
-        self._timers.after(_LULL_SLOTS * self._assignment.slot_steps * STEP_S, self._probe_unacked)
+        is_last = self._radio.is_addressed and self._timers.now_s > self._all_launched_s
+        self._timers.after(2 * STEP_S if is_last else self._lull_s, self._probe_unacked)
         return row
 
     def _pass_on(self, number: int, batch: OpenBatch) -> None:

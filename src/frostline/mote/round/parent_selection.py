@@ -66,7 +66,7 @@ class SeekingParent(RoundPhase):
     def _consider(self, candidate: int) -> None:
         wait_s = self._radio.link_cost(candidate) * HOP_S
         delay_s = min(wait_s, LINK_WAIT_MAX_S)
-        if self._radio.is_addressed and self._radio.neighbours.is_sound(candidate):  # it has served that
+        if self._radio.is_addressed and self._radio.neighbours.is_usable(candidate):  # it has served that
             wait_s -= delay_s
             delay_s = 0.0
         self._candidates[candidate] = self._timers.now_s + wait_s

@@ -33,7 +33,7 @@ _OFFSET_E_FOLDS_MAX = 3  # that apply to a penalty, at half their worth
 
 _SEVERAL_LISTENERS = 1.08  # a burst must go on until the unluckiest has enough
 _CONTROL_FRAMES_PER_BATCH = 2.4  # were none lost
-_HEADERS_PER_BURST = 3  # were none lost
+_HEADERS_PER_BURST = 4  # were none lost
 _FEW_MOTES = 8  # a subtree this small may go short rather than hold the whole round back
 
 
@@ -122,9 +122,11 @@ class RelayCost:
 
     def _frames_apart(self, children: list[SubtreeReport], prr: float) -> float:
         """For each batch: the short bursts that cannot share the long one, and the headers of every burst."""
+        size = self._strategy.shape(self._config).generation_size
         rows = [self._strategy.rows_for(child.indexed, self._config) for child in children]
-        headers = _HEADERS_PER_BURST / prr**2
-        return headers + sum(headers if count >= LONG_BURST else 1.5 * count / prr for count in rows)
+        bursts = 1 + sum(count / size for count in rows if count >= LONG_BURST)
+        apart = sum(count for count in rows if count < LONG_BURST)
+        return bursts * _HEADERS_PER_BURST / prr**2 + 1.5 * apart / prr
 
 
 def _frames_to_pass(rows: int, prr: float) -> float:

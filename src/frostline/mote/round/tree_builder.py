@@ -28,7 +28,7 @@ OPEN_S = _FIRST_REPEAT_S + _REPEATS_MAX * _REPEAT_S + LINK_WAIT_MAX_S
 
 _INVITED_MAX = 48
 _INVITER_COST = 2.0  # times the relay cost, as if a usual number of neighbours were outside the tree
-_LAST_JOIN_S = 4 * STEP_S  # for a Join that was lost at first
+_LAST_JOIN_S = 6 * STEP_S  # for a Join that was lost at first
 
 
 class TreeBuilder:
@@ -133,7 +133,8 @@ class TreeBuilder:
             link.told = min(join.prr_out / 100, 1.0)
         is_child = sender in self._tree.children
         may_join = (self.is_open or is_child) and join.join_nonce < JOIN_NONCES
-        if link and self.is_open and not is_child and radio.neighbours.is_mistaken(sender):
+        is_mistaken = not radio.is_addressed and radio.neighbours.is_mistaken(sender)
+        if link and self.is_open and not is_child and is_mistaken:
             radio.send(Reject(sender, percent(link.prr_in)), (sender,))
         elif may_join and self._tree.adopt(sender, join.join_nonce):
             self._tree.ack(Phase.JOIN, sender, 0 if radio.is_addressed else ANSWER_S, join.attempt & 0x7F)
@@ -164,12 +165,12 @@ class Inviter(TreeBuilder):
             others = sorted(others, key=neighbours.link_cost)[:_INVITED_MAX]
         now_s = self._timers.now_s
         self._invited = self._expected.union(others)
+        if self._is_in_trouble:
+            self._expected.update(filter(neighbours.is_sound, others))
         for mote in sorted(self._invited):
-            # Over a link that is not sound, it is for the neighbour to wait, since it may know better.
-            wait_s = min(
-                self._radio.link_cost(mote) * HOP_S,
-                LINK_WAIT_MAX_S if neighbours.is_sound(mote) else _LAST_JOIN_S,
-            )
+            # Over a link that is not usable, it is for the neighbour to wait, since it may know better.
+            longest_s = LINK_WAIT_MAX_S if neighbours.is_usable(mote) else _LAST_JOIN_S
+            wait_s = min(self._radio.link_cost(mote) * HOP_S, longest_s)
             self._due_s[mote] = now_s + wait_s
         self._repeat()
 

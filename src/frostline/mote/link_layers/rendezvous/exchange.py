@@ -49,6 +49,7 @@ _STRANGE_FRAMES_MAX: Final = 2  # of other motes, before the channel is given up
 _PROBES: Final = 8
 _APPOINTMENTS_MAX: Final = 4
 _KNOWN_FRAMES: Final = 24  # a link with less evidence is probed
+_SURELY_GOOD: Final = 0.7  # below this PRR, it takes more to tell a sound link from a poor one
 _SOME_FRAMES: Final = 8  # an estimate from fewer is not worth telling
 
 

@@ -222,7 +222,7 @@ class Rendezvous(Exchanger):
             self.send(pack_consensus(mean.motes, round(self._mean_offset)), Consensus, (parent,))
 
     def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
-        """Every mote of the tree takes the mean of their times now, so only its children are known to differ."""
+        """Every mote of the tree now takes the mean time, so only its children are known to differ."""
         parent = self.contacts.get(source) if source is not None else None
         for peer in self.contacts.values():
             if peer.mote not in children and peer is not parent:
