@@ -3,8 +3,10 @@
 Its MAC binds the sender and the receiver, so that neither costs any bytes.
 """
 
-from typing import Final
+from typing import Final, NamedTuple
 
+from frostline.errors import Malformed
+from frostline.formats.packing import Codec
 from frostline.formats.frames import MAC_BYTES
 from frostline.formats.survey import MOTES_MAX, mac
 
@@ -16,7 +18,7 @@ DELAY_BYTES: Final = 2  # more again, if that train comes later
 DELAY_MAX: Final = (1 << 16) - 1
 PRR_STEPS: Final = 15
 
-_CONSENSUS: Final = b"\x1e"
+_NOTE: Final = b"\x1e"
 _KIND: Final = 0x20  # the first byte of no message has these top three bits
 _KIND_MASK: Final = 0xE0
 _MORE: Final = 0x10
@@ -70,15 +72,36 @@ class LinkHeader:
         return body + _mac(mesh_key, sender, receiver, body)
 
 
-def pack_consensus(motes: int, offset: int) -> bytes:
-    """An inner frame: so many motes of the sender's subtree are on average so many ticks ahead of it."""
-    return _CONSENSUS + min(motes, 0xFFFF).to_bytes(2) + offset.to_bytes(3, signed=True)
+class SubtreeTime(NamedTuple):
+    """It goes up with a report: so many motes of the subtree are on average so far ahead of the sender.
+
+    `searchers` counts those that have lost touch with a neighbour.
+    """
+
+    motes: int
+    searchers: int
+    offset: int  # in ticks of mesh time, with the sign as its lowest bit
 
 
-def open_consensus(frame: bytes) -> tuple[int, int] | None:
-    if len(frame) != 6 or frame[:1] != _CONSENSUS:
+class SearchShare(NamedTuple):
+    """It goes down with a decision that seals nothing: the tree has so many motes for each searcher."""
+
+    motes: int
+
+
+_NOTES: Codec[SubtreeTime | SearchShare] = Codec((SubtreeTime, SearchShare))
+
+
+def pack_note(note: SubtreeTime | SearchShare) -> bytes:
+    """A note is an inner frame for the link layer itself."""
+    return _NOTE + _NOTES.pack(note)
+
+
+def open_note(frame: bytes) -> SubtreeTime | SearchShare | None:
+    try:
+        return _NOTES.unpack(frame[1:]) if frame[:1] == _NOTE else None
+    except Malformed:
         return None
-    return int.from_bytes(frame[1:3]), int.from_bytes(frame[3:], signed=True)
 
 
 def is_header(frame: bytes) -> bool:

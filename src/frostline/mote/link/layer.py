@@ -28,6 +28,7 @@ class LinkContext(NamedTuple):
     budget: TxBudget
     neighbours: NeighbourTable
     is_first_boot: bool
+    is_member: Callable[[int], bool]  # of the roster
 
 
 class LinkLayer:

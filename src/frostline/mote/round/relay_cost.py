@@ -124,7 +124,7 @@ class RelayCost:
         """For each batch: the short bursts that cannot share the long one, and the headers of every burst."""
         size = self._strategy.shape(self._config).generation_size
         rows = [self._strategy.rows_for(child.indexed, self._config) for child in children]
-        bursts = 1 + sum(count / size for count in rows if count >= LONG_BURST)
+        bursts = 1 + sum(count for count in rows if count >= LONG_BURST) / size
         apart = sum(count for count in rows if count < LONG_BURST)
         return bursts * _HEADERS_PER_BURST / prr**2 + 1.5 * apart / prr
 

@@ -56,6 +56,12 @@ class RosterStore:
             part for number in range(self._end) if (part := self._store.roster_part(self.version, number))
         ]
 
+    def lists(self, mote: int) -> bool:
+        """Whether that mote is a member, or may be, since its part of the roster cannot be read."""
+        number, byte = divmod(mote >> 3, ROSTER_PART_BYTES)
+        part = self._store.roster_part(self.version, number) if self.version else None
+        return part is None or byte >= len(part.members) or part.members[byte] >> (mote & 7) & 1 == 1
+
     def take(self, part: RosterPart) -> Roster | None:
         """Keep a part of a newer roster, in place of any other that was arriving. Return it once whole."""
         version, number, members = part

@@ -3,6 +3,7 @@
 from typing import Final
 
 from frostline.formats.frames import Join, Probe, RankReport, RoundQuery
+from frostline.formats.link_header import SubtreeTime
 from frostline.mote.link.orders import FOREVER, ticks
 from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR, Consensus
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, Slot
@@ -32,7 +33,7 @@ class Contact:
         self.is_lost = False
         self.level = STANDBY  # as it said, or as this mote guesses
         self.is_in_round = False  # so that it keeps to that level
-        self.subtree: Consensus | None = None  # if it is a child that has reported
+        self.subtree: SubtreeTime | None = None  # if it is a child that has reported
         # Calling it
         self.short: list[tuple[type, bytes]] = []
         self.long: list[tuple[type, bytes]] = []

@@ -18,7 +18,9 @@ from frostline.formats.link_header import (
     PRR_STEPS,
     LinkHeader,
     is_header,
-    open_consensus,
+    SearchShare,
+    SubtreeTime,
+    open_note,
     open_header,
 )
 from frostline.formats.survey import FRAME_BYTES
@@ -74,6 +76,9 @@ class Exchanger(DutyCycled):
         return False
 
     def take_time_of(self, peer: Contact, header: LinkHeader) -> None:
+        raise NotImplementedError
+
+    def take_note(self, peer: Contact, note: SubtreeTime | SearchShare) -> None:
         raise NotImplementedError
 
     def may_go_on(self, channel: int) -> bool:
@@ -248,8 +253,8 @@ class Exchanger(DutyCycled):
         if header.turn and (link := self._neighbours.table.get(peer.mote)):
             link.note_burst(1, header.repeats + 1)
         for frame in header.inner:
-            if consensus := open_consensus(frame):
-                peer.subtree = Consensus(consensus[0], consensus[1])
+            if note := open_note(frame):
+                self.take_note(peer, note)
             else:
                 self.deliver(peer.mote, frame)
 

@@ -19,7 +19,7 @@ from frostline.formats.link_header import (
     LinkHeader,
     is_header,
     open_header,
-    pack_consensus,
+    SearchShare, SubtreeTime, pack_note,
 )
 from frostline.formats.survey import MOTES_MAX
 from frostline.mote.link.layer import LinkContext, Steps
@@ -75,6 +75,7 @@ _LINGER_PERIODS: Final = 6
 _NOTICE_PERIODS = 3  # for each neighbour to be told of a shared train
 _CLEAR: Final = ticks(0.2)  # of other exchanges, before one
 _SKIPPED_MAX: Final = 16
+_SILENT_FAILURES: Final = 2  # in a row, before a neighbour is searched for
 _SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is called ever more seldom
 _VAIN_TICKS_MAX: Final = ticks(0.8)  # of unanswered calls
 _VAIN_FRAMES_MAX: Final = 200  # to silent peers in a round
@@ -105,6 +106,7 @@ class Rendezvous(Exchanger):
         self.contacts: dict[int, Contact] = {}
         context.budget.allow_for_calls()
         self._rng = context.rng
+        self._is_member = context.is_member
         self._is_first_boot = context.is_first_boot
         self._slot = Slot(self._mote)
         self._calling: dict[int, Contact] = {}  # those that may have something waiting
@@ -214,19 +216,37 @@ class Rendezvous(Exchanger):
             level = min(level, schedule.AWAITING)
         self._set_round_level(level)
         mean = Consensus(int(not self.time.is_lost), 0.0)
+        searchers = int(bool(self._silent()))
         for peer in self.contacts.values():
-            if peer.subtree:
-                mean = mean.joined(Consensus(peer.subtree.motes, signed(peer.offset + peer.subtree.offset)))
-        self._mean_offset = signed(mean.offset)
-        if parent is not None:
-            self.send(pack_consensus(mean.motes, round(self._mean_offset)), Consensus, (parent,))
+            if below := peer.subtree:
+                ahead = (below.offset >> 1) * (-1 if below.offset & 1 else 1)
+                mean = mean.joined(Consensus(below.motes, signed(peer.offset + ahead)))
+                searchers += below.searchers
+        self._mean_offset = offset = signed(mean.offset)
+        if parent is None:
+            self._searches.motes_each = motes // max(searchers, 1)
+        else:
+            note = SubtreeTime(mean.motes, searchers, 2 * round(abs(offset)) + int(offset < 0))
+            self.send(pack_note(note), SubtreeTime, (parent,))
+
+    def take_note(self, peer: Contact, note: SubtreeTime | SearchShare) -> None:
+        if isinstance(note, SubtreeTime):
+            peer.subtree = note
+        else:
+            self._searches.motes_each = note.motes
+
+    def _silent(self) -> list[int]:
+        """Members of the roster that it had a sound link to, and cannot reach."""
+        links = self._neighbours.table
+        silent = [mote for mote in links if self.failures(mote) >= _SILENT_FAILURES]
+        return [mote for mote in silent if self._neighbours.is_sound(mote) and self._is_member(mote)]
 
     def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
         """Every mote of the tree now takes the mean time, so only its children are known to differ."""
         parent = self.contacts.get(source) if source is not None else None
         for peer in self.contacts.values():
             if peer.mote not in children and peer is not parent:
-                if source is not None and (peer.is_in_round or self._is_in_step(peer)):
+                if source is not None and self._is_in_step(peer):
                     peer.forget_time()
                 peer.leave_round()
         if parent and parent.heard_at > -FOREVER:
@@ -238,6 +258,8 @@ class Rendezvous(Exchanger):
             self._step(self._mean_offset, 0.0)
         if has_sealed:
             self._sealed_at = self.now
+        elif source is not None and children:
+            self.send(pack_note(SearchShare(self._searches.motes_each)), SearchShare, children)
         self._searches.note_round(self.now, has_sealed)
         # The parent will call again if it has missed the acknowledgement.
         self._round_until = self.now + _LINGER_PERIODS * period_of(self._round_level)
@@ -586,14 +608,18 @@ class Rendezvous(Exchanger):
 
     def _search(self) -> Steps:
         searches = self._searches
-        silent = [self.contacts[mote] for mote in self._neighbours.worth_calling() if self.failures(mote)]
+        silent = self._silent()
         length = searches.length(self.now, self.time.is_lost, len(silent))
         if not length or self._budget.bulk_left() < self._budget.backbone_frames / 2:
             searches.done(self.now, 0)
             return
-        if silent and length < STANDBY_PERIOD:  # where one of them would be, had its time not drifted
-            middle = self._instant(self._rng.choice(silent), STANDBY, 0.0, self.now + _LEAD + length // 2)
-            starts = int(middle) - length // 2 - _LEAD
+        if not self._is_booting and length < STANDBY_PERIOD:
+            earliest = self.now + _LEAD
+            if silent and searches.is_aimed:  # where one of them would be, had its time only drifted
+                phase = self.contacts[self._rng.choice(silent)].slot.phase(STANDBY) - length // 2
+            else:
+                phase = searches.covered
+            starts = int(self.time.next_tick(phase, STANDBY_PERIOD, earliest)) - _LEAD
             while 0 < starts - self.now <= STANDBY_PERIOD:
                 yield from self._sleep(starts, True)
                 if abs(self.now - self.drone_sampled_at) >= DRONE_DUE:

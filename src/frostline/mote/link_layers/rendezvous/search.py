@@ -3,7 +3,8 @@
 Such a *search* is a strobe on the drone's channel. Every neighbour whose standby sample falls within it hears
 it, whatever its time, and calls back. A *sweep* lasts a whole standby period, reaches them all, and costs as
 much as six usual hours. So a mote sweeps only once after a boot or a jump of its clock. Other searches are
-short, are made only while rounds fail to seal, and draw on a token bucket.
+short, are made only while rounds fail to seal, and draw on a token bucket. Where few motes of an island have
+lost a neighbour, as at a neck, those few may spend the allowance of all.
 
 Motes that boot together find each other more cheaply. For a minute they sample often, and each makes a few
 short searches, its *announcements*, whose copies also measure the links.
@@ -30,7 +31,9 @@ _SWEEP_AFTER: Final = ticks(60)
 _SEARCH_EVERY: Final = ticks(15 * 60)
 _SEALED_LATELY: Final = ticks(62 * 60)
 _SEARCH_SHARE: Final = 0.5 / 3_600  # of the time, in the long run
-_CREDIT_MAX: Final = STANDBY_PERIOD // 3
+_SHARE_MAX: Final = 12 / 3_600
+_CREDIT_MAX: Final = STANDBY_PERIOD // 2
+_AIMED_MAX: Final = ticks(0.4)
 _NEIGHBOURS_HOPED: Final = 2  # a search is long enough to reach so many silent ones, on average
 
 
@@ -41,6 +44,9 @@ class Searches:
         self.next_at = FOREVER
         self.booting_until = 0
         self.awake_until = 0
+        self.motes_each = 1  # of its part of the mesh, for each that has lost a neighbour
+        self.is_aimed = True  # the next search, at a lost neighbour's usual instant
+        self.covered = rng.randrange(STANDBY_PERIOD)  # the phase at which the other searches go on
         self._rng = rng
         self._announcements_left = 0
         self._owes_sweep = False
@@ -84,9 +90,11 @@ class Searches:
             return STANDBY_PERIOD
         if now < self._sealed_until:
             return 0
-        if self._credit.tokens(now) < SEARCH_TONE:
-            return 0
-        return int(min(self._credit.tokens(now), _NEIGHBOURS_HOPED * STANDBY_PERIOD / max(silent, 1)))
+        credit = self._credit.tokens(now)
+        self._credit.rate = min(_SEARCH_SHARE * self.motes_each, _SHARE_MAX) if silent else _SEARCH_SHARE / 3
+        longest = _AIMED_MAX if self.is_aimed and silent else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
+        length = int(min(credit, longest, STANDBY_PERIOD - 1))
+        return length if length >= SEARCH_TONE else 0
 
     def defer(self, now: int) -> None:
         """The channel is busy."""
@@ -106,6 +114,11 @@ class Searches:
             self._knows_neighbours = True
         else:
             self._credit.spend(now, length)
+            if length:
+                self.covered += 0 if self.is_aimed else length
+                self.is_aimed = not self.is_aimed
         if length:
             self.awake_until = now + length + _AWAKE
-        self.next_at = now + self._rng.randrange(_SEARCH_EVERY // 2, 3 * _SEARCH_EVERY // 2)
+        is_second = bool(length) and not self.is_aimed and length < STANDBY_PERIOD
+        wait = _AWAKE if is_second else _SEARCH_EVERY
+        self.next_at = now + length + self._rng.randrange(wait // 2, 3 * wait // 2)

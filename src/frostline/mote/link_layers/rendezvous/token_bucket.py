@@ -6,11 +6,11 @@ class TokenBucket:
 
     def __init__(self, capacity: float, rate: float) -> None:
         self._capacity = self._tokens = capacity
-        self._rate = rate
+        self.rate = rate
         self._tick = 0
 
     def tokens(self, tick: int) -> float:
-        self._tokens = min(self._tokens + max(tick - self._tick, 0) * self._rate, self._capacity)
+        self._tokens = min(self._tokens + max(tick - self._tick, 0) * self.rate, self._capacity)
         self._tick = tick
         return self._tokens
 
