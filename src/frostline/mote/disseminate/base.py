@@ -214,7 +214,7 @@ class Disseminator(ABC):
         # A leaf holds nobody up, so it waits to be asked and tells of all its losses in one frame.
         upstream = self._upstream[number]
         is_from_upstream = upstream in self._peers.detoured if coded.is_repeated else sender == upstream
-        if is_from_upstream and not self._peers.is_leaf and not self._radio.is_addressed:
+        if is_from_upstream and not self._peers.is_leaf and self._radio.overhears:
             self._timers.after(_BURST_OVER_S, self._send_nack)
             self._awaited = number
             self._nacks = 0
@@ -258,7 +258,7 @@ class Disseminator(ABC):
         now_s = self._timers.now_s
         at_s, last = batch.bursts.get(need, (0.0, 0))
         count = deficit
-        if self._radio.is_addressed:
+        if not self._radio.overhears:
             pass  # a request answers the probe that followed the last burst, and serves this peer alone
         elif now_s - at_s < _CROSSING_S:
             count -= last
@@ -297,7 +297,7 @@ class Disseminator(ABC):
         return row
 
     def _pass_on(self, number: int, batch: OpenBatch) -> None:
-        if self._radio.is_addressed:
+        if not self._radio.overhears:
             self._offer_bursts(batch)
             return
         pushed = [peer for peer in batch.unacked if not self._must_pull(peer)]
@@ -328,7 +328,7 @@ class Disseminator(ABC):
 
     def _await_ack(self, peer: int) -> None:
         """Leave time for the peer's own NACKs first."""
-        if self._radio.is_addressed:
+        if not self._radio.overhears:
             self._peers.probe(peer, 0)
             return
         prr = self._radio.neighbours.likely_prr_out(peer)

@@ -43,8 +43,9 @@ class Transceiver:
         self.neighbours = context.neighbours
         self.layer = layer
         self.is_addressed = layer.is_addressed
+        self.overhears = layer.overhears
         # A message to a leaf waits this long, to share a frame with those to others.
-        self.coalesce_s = 0.0 if layer.is_addressed else _COALESCE_S
+        self.coalesce_s = _COALESCE_S if layer.overhears else 0.0
         self.rtt = RttEstimator()
         self.round_name = b""  # which the MAC of a round's frames binds
         self._mesh_key = context.config.mesh_key

@@ -63,7 +63,7 @@ class Disseminating(RoundPhase):
         for number in ranges.own_batches:
             self._timers.after((number + 1) * slot_steps * STEP_S, partial(self._launch, collector, number))
         crossing_s = max(crossing_s, _CROSSING_S * sqrt(self._participant.config.deployed))
-        if self._tree.radio.is_addressed:
+        if not self._tree.radio.overhears:
             crossing_s *= _SLEEPY_CROSSING
         wait_s = (
             self.assignment.batches * slot_steps * STEP_S + max(STALLED_S, crossing_s) + self._tree.fade_s
@@ -194,7 +194,7 @@ class Ended(RoundPhase):
         children = [mote for mote, _ in self._tree.living_children()]
         if not children:
             return
-        if ranges and self.decision.follows_votes and not self._tree.radio.is_addressed:
+        if ranges and self.decision.follows_votes and self._tree.radio.overhears:
             children = [child for child in children if ranges.concerns(child, self.decision)]
         broadcast.start(self._decision_for, children, children)
 

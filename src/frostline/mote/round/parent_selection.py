@@ -112,7 +112,7 @@ class SeekingParent(RoundPhase):
 
     def time_answer(self, join_nonce: int, attempt: int) -> None:
         """Measure a round trip, even by an answer that came too late to be of use. Those tell the most."""
-        if self._radio.is_addressed:  # the wait for a neighbour to wake is allowed for apart
+        if not self._radio.overhears:  # the wait for a neighbour to wake is allowed for apart
             return
         if join_nonce in self._nonces.values() and attempt < len(self._asked_s):
             waited_s = self._clock.monotonic_s - self._asked_s[attempt]

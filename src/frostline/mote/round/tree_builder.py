@@ -133,7 +133,7 @@ class TreeBuilder:
         if link and self.is_open and not is_child and radio.neighbours.is_mistaken(sender):
             radio.send(Reject(sender, percent(link.prr_in)), (sender,))
         elif may_join and self._tree.adopt(sender, join.join_nonce):
-            self._tree.ack(Phase.JOIN, sender, 0 if radio.is_addressed else ANSWER_S, join.attempt & 0x7F)
+            self._tree.ack(Phase.JOIN, sender, ANSWER_S if radio.overhears else 0, join.attempt & 0x7F)
         else:
             radio.send(Reject(sender), (sender,))
 

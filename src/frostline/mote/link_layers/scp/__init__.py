@@ -1,0 +1,1 @@
+"""Scheduled channel polling, after SCP-MAC: a rival to the default link layer."""

@@ -1,0 +1,78 @@
+"""The frames that wait to go."""
+
+from typing import Final
+
+from frostline.formats.frames import Coded, Fragment, Join, Probe, RankReport, is_of_a_round
+from frostline.formats.poll_frame import INNER_BYTES
+
+_ENTRIES_MAX: Final = 200
+_TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second
+_SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport))  # by a newer one
+
+
+class Entry:
+    """A frame for one `peer`, or for all. A long one does not fit in a link frame, and goes by itself."""
+
+    def __init__(self, frame: bytes, kind: type, peer: int) -> None:
+        self.frame = frame
+        self.kind = kind
+        self.peer = peer
+        self.is_long = kind is Coded or kind is Fragment or len(frame) >= INNER_BYTES
+        self.attempts = 0  # calls that went unanswered
+
+
+class Backlog:
+    """The frames for one peer keep their order, since short ones ask about the long ones before them."""
+
+    def __init__(self) -> None:
+        self.entries: list[Entry] = []
+
+    def add(self, entry: Entry) -> None:
+        for other in self.entries:
+            if other.peer == entry.peer and other.kind is entry.kind:
+                if entry.kind in _SUPERSEDED:
+                    entry.attempts = other.attempts
+                    self.entries.remove(other)
+                    break
+                if other.frame == entry.frame:
+                    return
+        if len(self.entries) < _ENTRIES_MAX:
+            self.entries.append(entry)
+
+    def holds(self, peer: int) -> bool:
+        return any(entry.peer == peer for entry in self.entries)
+
+    def count(self, peer: int) -> int:
+        return sum([entry.peer == peer for entry in self.entries])
+
+    def take_train(self, peer: int) -> list[bytes]:
+        train = [entry for entry in self.entries if entry.peer == peer and entry.is_long][:_TRAIN_FRAMES]
+        self.remove(train)
+        return [entry.frame for entry in train]
+
+    def short(self, peer: int) -> list[Entry]:
+        """As many as fit in a link frame. They stay until they are removed."""
+        fitting: list[Entry] = []
+        room = INNER_BYTES
+        for entry in self.entries:
+            if entry.peer == peer:
+                room -= len(entry.frame) + 1
+                if entry.is_long or room < 0:
+                    break
+                fitting.append(entry)
+        return fitting
+
+    def remove(self, entries: list[Entry]) -> None:
+        if entries:
+            self.entries = [entry for entry in self.entries if entry not in entries]
+
+    def note_failure(self, peer: int, attempts_max: int) -> None:
+        """Give up on frames that have been tried so often. The peer's others go last."""
+        failed = [entry for entry in self.entries if entry.peer == peer]
+        self.remove(failed)
+        for entry in failed:
+            entry.attempts += 1
+        self.entries += [entry for entry in failed if entry.attempts < attempts_max]
+
+    def forget_round(self) -> None:
+        self.entries = [entry for entry in self.entries if not is_of_a_round(entry.kind)]

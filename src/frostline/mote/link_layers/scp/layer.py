@@ -1,0 +1,451 @@
+"""Scheduled channel polling, after SCP-MAC (Ye, Silva and Heidemann, 2006).
+
+All motes poll the drone's channel at the same instants: slowly between rounds, and fast while a round is due or
+under way. So a *call* needs only a tone as long as the clocks' error, and then reaches every neighbour. Those
+that have no use for it give up after its first bytes. A call may name one neighbour, which then answers.
+
+schedule_time.py   the time of the polls
+backlog.py         the frames that wait
+turns.py           the exchange with the neighbour that a call has named
+
+A frame that the neighbours do not expect is preceded by a bare tone at a slow poll, which makes them poll fast.
+A mote that has lost the time *sweeps*: it calls for a whole slow period, and its neighbours then tell it.
+"""
+
+from collections.abc import Sequence
+from math import sqrt
+from typing import Final
+
+from frostline.formats import frames
+from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S, TURN_S
+from frostline.formats.poll_frame import NOBODY, PollFrame, is_of_no_use, open_poll_frame
+from frostline.mote.link.layer import LinkContext, Steps
+from frostline.mote.link.orders import (
+    FOREVER,
+    SAMPLE_TICKS,
+    TURN_TICKS,
+    WAKE_TICKS,
+    Listen,
+    Sampling,
+    Send,
+    Sleep,
+    air_ticks,
+    ticks,
+)
+from frostline.mote.link_layers.scp.backlog import Entry
+from frostline.mote.link_layers.scp.schedule_time import CYCLE, ScheduleTime
+from frostline.mote.link_layers.scp.turns import TurnTaker, exact_air_ticks
+
+SLOW_PERIOD: Final = CYCLE // 16  # short of the drone's call
+FAST_POLLS = 32  # in a slow period
+BOOT_POLLS = 64  # while every mote sends Hellos
+
+_LEAD: Final = WAKE_TICKS + SAMPLE_TICKS + TURN_TICKS  # to wake and assess the channel before a call
+_CONTENTION = 48  # ticks of random head start, so that one of two callers senses the other
+_TONE_MAX = ticks(4e-3)  # a longer call is strobed, so that no listener waits long
+_QUIET: Final = air_ticks(40)  # a listener outlasts a usual copy that it does not sense
+_ATTEMPTS = 5
+_ATTEMPTS_BEFORE_WAKING: Final = 3
+_ALERT: Final = ticks(6)  # of fast polls, after any sign of traffic
+_BOOT: Final = ticks(13 * 60)  # for which motes send Hellos
+_LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
+_WAIT_MIN_S: Final = 70.0
+_ROOT_DELAY_S: Final = 0.5  # so that its neighbours are polling already
+_SWEEP_TONE: Final = ticks(50e-3)
+_SWEEP_ANSWERS: Final = ticks(2)  # are spread over so long
+_SWEEP_SPREAD: Final = ticks(60)  # so that motes which boot together seldom sweep at once
+_UNSEALED_MAX: Final = ticks(2 * 3_600)  # after so long without a seal, it may be out of step
+_SWEEP_GAP_MAX: Final = ticks(12 * 3_600)
+_STAMPS_MAX: Final = 16
+
+# What a mote's time is worth
+_LOST: Final = 0
+_UNPROVEN: Final = 1
+_SEALING: Final = 2
+
+# Overhearing these tells who is in the round, or stands for an acknowledgement.
+PUBLIC: frozenset[type] = frozenset(
+    (frames.Join, frames.SubtreeReport, frames.Assignment, frames.Vote, frames.Decision)
+)
+# These go to several neighbours in one call that nobody answers, since the round repeats them at need.
+SHARED: frozenset[type] = frozenset((frames.Assignment,))
+
+
+class ScheduledPolling(TurnTaker):
+    """It is not held to promise 6's limit on the radio's time, though it stays far below it."""
+
+    def __init__(self, context: LinkContext) -> None:
+        super().__init__(context)
+        self.time = ScheduleTime()
+        self._rng = context.rng
+        self._is_first_boot = context.is_first_boot
+        self._wave = ticks(60 + 6 * sqrt(context.config.deployed))  # for a beacon to cross the basin
+        self._is_in_round = False
+        self._has_round_time = False
+        self._beacons = 0  # sent in this round
+        self._stamps: dict[int, tuple[int, int]] = {}  # by sender of a beacon: when, and its stamp
+        self._due_from = self._due_until = 0  # the next round
+        self._booting_until = 0
+        self._alert_until = 0
+        self._awake_until = 0  # the neighbours poll fast until then, even if they are in no round
+        self._wants_waking = False
+        self._not_before = 0  # for the next call
+        self._is_lost = True
+        self._sealed_at = -FOREVER
+        self._sweep_at = FOREVER
+        self._sweep_gap = _UNSEALED_MAX
+        self._tell_time_at = FOREVER
+        self._reference = NOBODY  # the neighbour against which it is measuring its rate
+
+    # What the mote asks of it
+
+    def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
+        for peer in (NOBODY,) if not to or (kind in SHARED and len(to) > 1) else to:
+            self.backlog.add(Entry(frame, kind, peer))
+        if kind is frames.TreeBeacon:
+            self._note_beacon()
+        elif kind is frames.Join and not self._has_round_time:
+            self._follow(to[0])
+        self.has_news = True
+
+    def _note_beacon(self) -> None:
+        """A beacon is repeated for a neighbour that is missing, which may not have known of the round."""
+        if not self._has_round_time:
+            self.time.lead(self.now)
+            self._has_round_time = True
+        self._beacons += 1
+        self._wants_waking |= self._beacons == 3
+
+    def latency_s(self, neighbour: int) -> float:
+        return 4 * SLOW_PERIOD / FAST_POLLS / TICKS_PER_S
+
+    def enter_round(self) -> None:
+        self.backlog.forget_round()
+        if self._due_from <= self.now < self._due_until:
+            self._awake_until = self._due_until
+        self._due_until = self._due_from
+        self._booting_until = min(self._booting_until, self.now)
+        self._is_in_round = True
+        self._has_round_time = False
+        self._beacons = 0
+        for sender, (heard_at, _) in self._stamps.items():
+            if heard_at == self.now:
+                self._follow(sender)
+        self.has_news = True
+
+    def _follow(self, sender: int) -> None:
+        if sender in self._stamps:
+            heard_at, stamp = self._stamps[sender]
+            self.time.follow(self.now, self.time.offset(heard_at, stamp))
+            self._has_round_time = True
+            self._is_lost = False
+
+    def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
+        self._is_in_round = False
+        self._alert_until = self.now + _ALERT
+        self._awake_until = self.now
+        if source is not None:
+            self.time.settle()
+        if has_sealed:
+            self._sealed_at = self.now
+            self._sweep_gap = _UNSEALED_MAX
+            self._plan_sweep()
+        self.has_news = True
+
+    def opening_round_s(self) -> float:
+        """While clocks still agree within a fast period, and as soon as the links are measured."""
+        if not self._is_opening():
+            return 0.0
+        self._due_from = _BOOT
+        self._due_until = _BOOT + self._wave
+        return _BOOT / TICKS_PER_S + _ROOT_DELAY_S
+
+    def _is_opening(self) -> bool:
+        return self._is_first_boot and 0 <= self.now < TICKS_PER_S
+
+    def period_s(self, longest_s: float) -> float:
+        """Rounds begin with the cycle, so motes agree however late the decision reaches each."""
+        wait_s = longest_s - (self._phase_s(longest_s) - _LATE_DECISION_S) % (CYCLE / TICKS_PER_S)
+        return wait_s if wait_s >= _WAIT_MIN_S else wait_s + CYCLE / TICKS_PER_S
+
+    def expect_round(self, in_s: float) -> float:
+        in_s = max(in_s - self._phase_s(in_s), 0.0)
+        self._due_from = self.now + ticks(in_s)
+        self._due_until = self._due_from + self._wave
+        self.has_news = True
+        return in_s + _ROOT_DELAY_S
+
+    def _phase_s(self, in_s: float) -> float:
+        return self.time.at(self.now + ticks(in_s)) % CYCLE / TICKS_PER_S
+
+    # The main loop
+
+    def run(self) -> Steps:
+        self._booting_until = self.now + _BOOT
+        if self._is_opening():
+            self._is_lost = False
+            self._awake_until = _BOOT
+            self._plan_sweep()
+        else:
+            self._lose_time()
+        while True:
+            if self._budget.frames_left() < SLOW_PERIOD // _SWEEP_TONE + 2 and self._sweep_at <= self.now:
+                self._sweep_at = self.now + CYCLE
+            if self._sweep_at <= self.now:
+                yield from self._sweep()
+            elif self._is_lost or not self._budget.frames_left():
+                yield from self._sleep(self.now + CYCLE // 2)
+            elif self._tell_time_at <= self.now:
+                yield from self._tell_time()
+            else:
+                yield from self._serve_backlog()
+
+    def _serve_backlog(self) -> Steps:
+        """A waking tone goes at the next slow poll, and until then the frames that need none."""
+        ready = self._first_ready()
+        wants_waking = self._wants_waking or (bool(self.backlog.entries) and not ready)
+        if not ready and not wants_waking:
+            yield from self._sleep(FOREVER)
+            return
+        waking = self._span(SLOW_PERIOD, self._guard_to_all(), self.now)
+        span = waking
+        if ready:
+            period = self._fast_period(self.now < self._booting_until and self._is_first_boot)
+            span = self._span(period, self._guard(ready), max(self.now, self._not_before))
+            if wants_waking and waking[0] < span[1] + period:
+                ready, span = None, waking
+        yield from self._sleep(span[0] - _LEAD)
+        if self.now != span[0] - _LEAD:
+            return
+        result = yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "calling" if ready else "waking")
+        self._alert_until = self.now + _ALERT
+        if not ready:
+            yield Send(DRONE_CHANNEL, max(span[1] - self.now - TURN_TICKS, 1), [], "waking")
+            self._wants_waking = False
+            self._awake_until = max(self._awake_until, self.now + _ALERT * 3 // 4)
+            self._back_off(4)
+        elif result.sensed >= 0:
+            self._back_off(2)
+            yield from self._hear_call()
+        else:
+            yield from self._call(ready, span[1])
+
+    def _first_ready(self) -> Entry | None:
+        """The first frame whose receivers should be polling fast."""
+        are_awake = self.now < self._awake_until
+        for entry in self.backlog.entries:
+            is_beacon = entry.kind is frames.TreeBeacon
+            if are_awake or (self._beacons > 1 if is_beacon else frames.is_of_a_round(entry.kind)):
+                return entry
+        return None
+
+    def _fast_period(self, is_booting: bool) -> int:
+        return SLOW_PERIOD // (BOOT_POLLS if is_booting else FAST_POLLS)
+
+    def _guard_to_all(self) -> float:
+        return 2 * self.time.settled.error(self.now)
+
+    def _guard(self, entry: Entry) -> float:
+        """The motes of a round share its time. The others have only that of the last."""
+        if entry.kind is frames.TreeBeacon:
+            return self._guard_to_all() if self._beacons % 4 else SLOW_PERIOD
+        if not frames.is_of_a_round(entry.kind):
+            return self._guard_to_all()
+        return 2 * self.time.latest.error(self.now) * (1 + entry.attempts // 2)
+
+    def _span(self, period: int, guard: float, earliest: int) -> tuple[int, int]:
+        """When a call must begin and end, to cover the next poll on that period."""
+        guard = min(guard, self._fast_period(self.now < self._booting_until) / 2)
+        poll = self.time.next_tick(period, earliest + _LEAD + int(guard) + _CONTENTION + 1)
+        return int(poll - guard) - self._rng.randrange(_CONTENTION), int(poll + guard) + SAMPLE_TICKS
+
+    def _back_off(self, polls: int) -> None:
+        """Two callers that cannot sense each other would meet at every poll, unless one lets some pass."""
+        self._not_before = self.now + self._rng.randrange(polls) * self._fast_period(False)
+
+    def _sleep(self, until: int) -> Steps:
+        now = self.now
+        is_booting = now < self._booting_until
+        if self._is_in_round:
+            purpose = "sampling"
+        elif is_booting:
+            purpose = "discovery"
+        elif self._due_from <= now < self._due_until:
+            purpose = "awaiting"
+        else:
+            purpose = "sampling" if now < self._alert_until else "standby"
+        period = SLOW_PERIOD if purpose == "standby" else self._fast_period(is_booting)
+        polls = Sampling(
+            (DRONE_CHANNEL,), self.time.next_tick(period, now), period / (1 + self.time.rate), purpose
+        )
+        for deadline in (
+            self._due_from,
+            self._due_until,
+            self._booting_until,
+            self._sweep_at,
+            self._tell_time_at,
+        ):
+            if now < deadline < until:
+                until = deadline
+        if not self._is_in_round and now < self._alert_until < until:
+            until = self._alert_until
+        self.is_idle = True
+        result = yield Sleep((polls,), until)
+        if result.is_late:
+            self._lose_time()
+        elif result.sensed >= 0:
+            if purpose == "standby":
+                self._alert_until = self.now + _ALERT
+            yield from self._hear_call()
+
+    # Calling
+
+    def _call(self, first: Entry, ends: int) -> Steps:
+        peer = first.peer
+        sent = self.backlog.short(peer)
+        call = self.frame_for(peer, sent)
+        call.is_private = peer != NOBODY and not any(entry.kind in PUBLIC for entry in sent)
+        if not frames.is_of_a_round(first.kind) or any(entry.kind is frames.TreeBeacon for entry in sent):
+            call.stamp = 0
+        if peer == NOBODY:
+            train = [] if sent else self.backlog.take_train(NOBODY)[:1]
+            call.more = bool(train)
+            self.backlog.remove(sent)
+            purpose = "beacons" if first.kind is frames.TreeBeacon else "broadcasts"
+            yield from self._strobe(call, ends, _TONE_MAX, purpose)
+            if train:
+                yield Send(DRONE_CHANNEL, 0, train, purpose)
+            return
+        self.backlog.remove([entry for entry in sent if entry.kind is frames.RankReport])
+        yield from self._strobe(call, ends, _TONE_MAX, "calling")
+        if not (yield from self.lead(peer, sent)):
+            self._wants_waking |= first.attempts == _ATTEMPTS_BEFORE_WAKING and not self._is_in_round
+            self.backlog.note_failure(peer, _ATTEMPTS)
+            self._back_off(2 + first.attempts)
+
+    def _strobe(self, call: PollFrame, ends: int, tone_max: int, purpose: str) -> Steps:
+        """Fill the time until `ends` with tones and copies by turns, and then send the last copies."""
+        air = exact_air_ticks(call.size)
+        begins = self.now + TURN_S * TICKS_PER_S
+        span = max(ends - begins, 1.0)
+        tones = max(min(round((span + air) / (tone_max + air)), self._budget.frames_left() - 3), 1)
+        tone = max(round((span + air) / tones - air), 1)
+        copies = min(self.copies_for(call.peer), self._budget.frames_left())
+        last_ends = begins + tones * (tone + air) + (copies - 1) * air
+        call.trust = self._trust()
+        for left in range(tones - 1, -1, -1):
+            begins += tone
+            packed = []
+            for _ in range(1 if left else copies):
+                begins += air
+                call.wait = max(round(last_ends - begins), 0)
+                if call.stamp >= 0:
+                    call.stamp = round(self.time.at(int(begins)) + begins % 1) % CYCLE
+                packed.append(call.pack(self._mesh_key, self._mote))
+            yield Send(DRONE_CHANNEL, tone, packed, purpose)
+
+    # Being called
+
+    def _hear_call(self) -> Steps:
+        """A sweep's tones are the longest, but it is too rare to wait for at a fast poll."""
+        is_slow = self._alert_until == self.now + _ALERT
+        most = 2 * (_SWEEP_TONE if is_slow else _TONE_MAX) + _QUIET
+        result = yield Listen(DRONE_CHANNEL, _QUIET, most, "listening", peek=True)
+        if result.is_partial:
+            if is_of_no_use(result.frame, self._mote):
+                return
+            result = yield Listen(DRONE_CHANNEL, _QUIET, most, "listening")
+        sender = result.sender
+        if sender < 0 or not (call := open_poll_frame(self._mesh_key, sender, result.frame)):
+            return
+        if call.is_sweep:
+            self._note_sweep(call)
+            return
+        if call.stamp >= 0:
+            self._note_stamp(sender, call)
+        if not frames.is_of_a_round(frames.kind_of(call.inner[0]) if call.inner else frames.Coded):
+            self._alert_until = self.now + _ALERT
+        if not call.is_private:
+            for frame in call.inner:
+                if call.peer in (NOBODY, self._mote) or frames.kind_of(frame) in PUBLIC:
+                    self.deliver(sender, frame)
+        if call.peer == self._mote:
+            yield from self.wait_out(DRONE_CHANNEL, call.wait, "listening")
+            yield from self.answer(sender, call)
+        elif call.peer == NOBODY and call.more:
+            yield (
+                Sleep((), self.now + call.wait - WAKE_TICKS - 2)
+                if call.wait > WAKE_TICKS
+                else Listen(DRONE_CHANNEL, FOREVER, call.wait, "listening")
+            )
+            result = yield Listen(DRONE_CHANNEL, _QUIET, most, "listening")
+            if result.sender == sender:
+                self.deliver(sender, result.frame)
+
+    # Keeping step
+
+    def _trust(self) -> int:
+        if self._is_lost:
+            return _LOST
+        return _SEALING if self.now - self._sealed_at < _UNSEALED_MAX else _UNPROVEN
+
+    def _note_stamp(self, sender: int, call: PollFrame) -> None:
+        self._stamps.pop(sender, None)
+        self._stamps[sender] = self.now, call.stamp
+        if len(self._stamps) > _STAMPS_MAX:
+            del self._stamps[next(iter(self._stamps))]
+        if sender == self._reference and not self._is_in_round and self.now < self._booting_until:
+            self.time.calibrate(self.now, self.time.offset(self.now, call.stamp))
+
+    def _lose_time(self) -> None:
+        """The mote has booted or been paused, or its clock has jumped."""
+        self._is_lost = True
+        self._sealed_at = -FOREVER
+        self._sweep_at = self.now + self._rng.randrange(_SWEEP_SPREAD)
+        self._sweep_gap = _SWEEP_SPREAD
+        self._tell_time_at = FOREVER
+        self._booting_until = min(self._booting_until, self.now + _BOOT)
+        self._due_from = self._due_until = self._alert_until = self._awake_until = self._not_before = self.now
+
+    def _plan_sweep(self) -> None:
+        self._sweep_at = self.now + self._sweep_gap + self._rng.randrange(self._sweep_gap)
+        self._sweep_gap = min(4 * self._sweep_gap, _SWEEP_GAP_MAX)
+
+    def _sweep(self) -> Steps:
+        result = yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "sweeps")
+        if result.sensed >= 0 or (self._is_in_round and not self._is_lost):
+            self._sweep_at = self.now + self._rng.randrange(_SWEEP_SPREAD)
+            return
+        self._plan_sweep()
+        sweep = PollFrame(NOBODY, [])
+        sweep.is_sweep = True
+        sweep.stamp = 0
+        yield from self._strobe(sweep, self.now + SLOW_PERIOD + SAMPLE_TICKS, _SWEEP_TONE, "sweeps")
+        ends = self.now + _SWEEP_ANSWERS
+        while 0 < ends - self.now <= _SWEEP_ANSWERS:
+            result = yield Listen(DRONE_CHANNEL, FOREVER, ends - self.now, "sweeps")
+            told = (
+                open_poll_frame(self._mesh_key, result.sender, result.frame) if result.sender >= 0 else None
+            )
+            if told and told.stamp >= 0 and not told.is_sweep and told.trust > self._trust():
+                self.time.reset(self.now, self.time.offset(self.now, told.stamp))
+                self._reference = result.sender
+                self._sweep_gap = _UNSEALED_MAX
+                self._plan_sweep()
+                break
+        if self._is_lost and self._reference == NOBODY:
+            self.time.reset(self.now, 0.0)
+        self._is_lost = False
+
+    def _note_sweep(self, sweep: PollFrame) -> None:
+        if self._trust() > sweep.trust:
+            self._tell_time_at = self.now + sweep.wait + self._rng.randrange(_SWEEP_ANSWERS * 9 // 10)
+
+    def _tell_time(self) -> Steps:
+        """Whoever swept is listening without a break."""
+        self._tell_time_at = FOREVER
+        result = yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "sweeps")
+        if result.sensed < 0:
+            told = PollFrame(NOBODY, [])
+            told.stamp = 0
+            yield from self._strobe(told, self.now, _TONE_MAX, "sweeps")
