@@ -31,9 +31,10 @@ from frostline.cli.main import main
 from frostline.cli.options import jobs_option, seeds_option
 from frostline.cli.run import radio_options
 from frostline.compiled import restart_compiled
+from frostline.csv_files import rows_of
 from frostline.formats.survey import DIRECT, HOUR_S, PAYLOAD_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.record.figures import Figures, figures_of, rows_of
+from frostline.record.figures import Figures, figures_of
 from frostline.record.ledger import Offer
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import Basin, ResolvedScenario, choose_link_layer
