@@ -21,6 +21,7 @@ _PRIVATE: Final = 0x10
 _SWEEP: Final = 0x08
 _PEER: Final = 0x04
 _STAMP: Final = 0x02
+_FINAL: Final = 0x01
 _SWEEP_SHIFT: Final = 3  # a sweep is too long to count in single ticks
 
 
@@ -32,6 +33,7 @@ class PollFrame:
         self.inner = inner
         self.wait = 0  # ticks from its end to that of the last copy
         self.more = False  # the sender has more for the peer
+        self.is_final = False  # it needs no answer
         self.is_private = False  # it holds nothing that others can use
         self.is_sweep = False  # the sender asks for the time
         self.stamp = -1  # the sender's schedule time at its end, if it tells
@@ -45,7 +47,7 @@ class PollFrame:
     def pack(self, mesh_key: bytes, sender: int) -> bytes:
         flags = _KIND | (_MORE if self.more else 0) | (_PRIVATE if self.is_private else 0)
         flags |= (_SWEEP if self.is_sweep else 0) | (_PEER if self.peer >= 0 else 0)
-        flags |= _STAMP if self.stamp >= 0 else 0
+        flags |= (_STAMP if self.stamp >= 0 else 0) | (_FINAL if self.is_final else 0)
         body = flags.to_bytes(1) + (self.wait >> (_SWEEP_SHIFT if self.is_sweep else 0)).to_bytes(2)
         if self.peer >= 0:
             body += self.peer.to_bytes(3)
@@ -75,6 +77,7 @@ def open_poll_frame(mesh_key: bytes, sender: int, frame: bytes) -> PollFrame | N
     flags = body[0]
     opened = PollFrame(NOBODY, [])
     opened.more = flags & _MORE != 0
+    opened.is_final = flags & _FINAL != 0
     opened.is_private = flags & _PRIVATE != 0
     opened.is_sweep = flags & _SWEEP != 0
     opened.wait = int.from_bytes(body[1:3]) << (_SWEEP_SHIFT if opened.is_sweep else 0)

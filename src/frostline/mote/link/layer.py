@@ -84,7 +84,7 @@ class LinkLayer:
         """What now waits for that neighbour is worth only a try or two."""
 
     def failures(self, neighbour: int) -> int:
-        """How many times in a row it has given up on that neighbour, if it `is_addressed`."""
+        """How many times in a row it has given up on that neighbour, unless it `overhears`."""
         return 0
 
     # How the round is going

@@ -95,7 +95,7 @@ class Router:
         in_reach = []
         for peer in peers:
             searches = self._searches_so_far(peer)
-            if searches < 0 or self._radio.is_addressed:
+            if searches < 0 or not self._radio.overhears:
                 in_reach.append(peer)
             if searches >= 0:
                 ring = _RINGS[searches % len(_RINGS)]
@@ -107,7 +107,7 @@ class Router:
         """Count a question. The result is negative unless it should go as a search."""
         asked = self._unanswered.get(peer, 0)
         tries = self._radio.neighbours.tries_before_search(peer)
-        if self._radio.is_addressed:  # each of the link layer's failures is several tries
+        if not self._radio.overhears:  # each of the link layer's failures is several tries
             if self._radio.layer.failures(peer) <= asked:
                 return -1
             tries //= 2

@@ -119,8 +119,12 @@ class ScheduledPolling(TurnTaker):
     def latency_s(self, neighbour: int) -> float:
         return 4 * SLOW_PERIOD / FAST_POLLS / TICKS_PER_S
 
+    def failures(self, neighbour: int) -> int:
+        return self.unanswered.get(neighbour, 0) // _ATTEMPTS
+
     def enter_round(self) -> None:
         self.backlog.forget_round()
+        self.unanswered.clear()
         if self._due_from <= self.now < self._due_until:
             self._awake_until = self._due_until
         self._due_until = self._due_from
@@ -248,7 +252,7 @@ class ScheduledPolling(TurnTaker):
     def _guard(self, entry: Entry) -> float:
         """The motes of a round share its time. The others have only that of the last."""
         if entry.kind is frames.TreeBeacon:
-            return self._guard_to_all() if self._beacons % 4 else SLOW_PERIOD
+            return self._guard_to_all() if self._beacons != 8 else SLOW_PERIOD
         if not frames.is_of_a_round(entry.kind):
             return self._guard_to_all()
         return 2 * self.time.latest.error(self.now) * (1 + entry.attempts // 2)
@@ -394,8 +398,12 @@ class ScheduledPolling(TurnTaker):
         self._stamps[sender] = self.now, call.stamp
         if len(self._stamps) > _STAMPS_MAX:
             del self._stamps[next(iter(self._stamps))]
-        if sender == self._reference and not self._is_in_round and self.now < self._booting_until:
+        if self._is_in_round or self.now >= self._booting_until:
+            return
+        if sender == self._reference:
             self.time.calibrate(self.now, self.time.offset(self.now, call.stamp))
+        elif self.now < _BOOT and self._is_first_boot:
+            self.time.blend(self.now, self.time.offset(self.now, call.stamp))
 
     def _lose_time(self) -> None:
         """The mote has booted or been paused, or its clock has jumped."""

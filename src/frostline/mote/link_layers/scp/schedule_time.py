@@ -14,9 +14,11 @@ CYCLE: Final = 120 * TICKS_PER_S  # of the stamps, and of the times at which a r
 _CRYSTAL_ERROR: Final = 40e-6  # of a rate that has not been measured
 _RATE_CHANGE: Final = 7.3e-10 / TICKS_PER_S  # a tick, at most: a daily swing of 10 ppm
 _PATH_ERROR = 6  # ticks, from rounding at each hop
+_BLEND_ERROR: Final = ticks(1.5e-3)  # between neighbours that average their times
 _USUAL_BASELINE: Final = ticks(57 * 60)
 _BASELINE_MIN: Final = ticks(10 * 60)  # between two roots, whose own errors would spoil a shorter one
 _FIRST_BASELINE: Final = ticks(60)  # against one neighbour
+_BLEND: Final = 0.3
 _JUMP_ERRORS: Final = 4  # a step of so many times the error is no drift
 _ROOT_PULL: Final = 0.005  # of the rate, so that it cannot wander from the crystals' without end
 
@@ -24,7 +26,8 @@ _ROOT_PULL: Final = 0.005  # of the rate, so that it cannot wander from the crys
 class Fix:
     """Schedule time was `time` at that tick of the mote's clock."""
 
-    def __init__(self, tick: int, time: float, knows_rate: bool) -> None:
+    def __init__(self, tick: int, time: float, knows_rate: bool, error: int = _PATH_ERROR) -> None:
+        self._error = error
         self.tick = tick
         self.time = time
         self.knows_rate = knows_rate
@@ -33,7 +36,7 @@ class Fix:
         """How far a time that has run on from here may have drifted from the mesh's mean, in ticks."""
         age = abs(tick - self.tick)
         drift = _RATE_CHANGE * (age + _USUAL_BASELINE) / 2 if self.knows_rate else _CRYSTAL_ERROR
-        return _PATH_ERROR + age * drift
+        return self._error + age * drift
 
 
 class ScheduleTime:
@@ -76,6 +79,11 @@ class ScheduleTime:
     def reset(self, tick: int, offset: float) -> None:
         """Take a neighbour's time, whatever this one was."""
         self.latest = self.settled = self._anchor = Fix(tick, self.at(tick) + offset, self.latest.knows_rate)
+
+    def blend(self, tick: int, offset: float) -> None:
+        """Go part of the way to a neighbour's time and rate, while there has been no round to follow."""
+        self._step(tick, offset * _BLEND, 1)
+        self.latest = self.settled = Fix(tick, self.latest.time, False, _BLEND_ERROR)
 
     def calibrate(self, tick: int, offset: float) -> None:
         """Take that neighbour's time again, to measure the rate."""

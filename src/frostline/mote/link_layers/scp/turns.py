@@ -9,7 +9,7 @@ from collections.abc import Generator
 from typing import Final
 
 from frostline.formats.cc2420 import CHANNELS, TICKS_PER_S, air_s
-from frostline.formats.frames import RankReport
+from frostline.formats.frames import Ack, RankReport
 from frostline.formats.poll_frame import NOBODY, PollFrame, is_poll_frame, open_poll_frame
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
@@ -34,6 +34,7 @@ _POOR_PRR = 0.7  # such a link gets one more
 _LONG_FRAME: Final = air_ticks(FRAME_BYTES)
 _ANSWER_QUIET: Final = 2 * air_ticks(24)  # outlasts the lost copies of a usual answer
 _TRAIN_QUIET: Final = 5 * _LONG_FRAME
+_ROUNDING: Final = 2  # ticks
 _EXCHANGE_MAX: Final = ticks(2)  # well within the drone's call
 
 
@@ -45,6 +46,7 @@ class TurnTaker(DutyCycled):
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
         self.backlog = Backlog()
+        self.unanswered: dict[int, int] = {}  # by neighbour: calls in a row, in this round
         self._mote = context.config.mote
         self._mesh_key = context.config.mesh_key
         self._neighbours = context.neighbours
@@ -62,6 +64,7 @@ class TurnTaker(DutyCycled):
         channel = _channel_of(self._mote)
         theirs = yield from self._hear(peer, channel, _ANSWER_QUIET)
         if not theirs:
+            self.unanswered[peer] = self.unanswered.get(peer, 0) + 1
             return False
         self.backlog.remove(sent)
         yield from self._take_turns(peer, channel, theirs, False)
@@ -72,12 +75,13 @@ class TurnTaker(DutyCycled):
 
     def _take_turns(self, peer: int, channel: int, theirs: PollFrame, is_call: bool) -> Steps:
         """The answer to a call has no train, since a caller who had missed it would be asleep."""
+        self.unanswered.pop(peer, None)
         began = self.now
         while 0 <= self.now - began < _EXCHANGE_MAX and self._budget.frames_left() > self.copies_for(peer):
             if not is_call or theirs.is_private:
                 for frame in theirs.inner:
                     self.deliver(peer, frame)
-            if not (is_call or theirs.inner or theirs.more or self.backlog.holds(peer)):
+            if theirs.is_final or not (is_call or theirs.inner or theirs.more or self.backlog.holds(peer)):
                 return
             train = [] if is_call else self.backlog.take_train(peer)[: self._budget.bulk_left()]
             sent = self.backlog.short(peer)
@@ -85,10 +89,12 @@ class TurnTaker(DutyCycled):
             mine.peer = NOBODY
             # A repeat of one would ask for codewords that may have come meanwhile.
             self.backlog.remove([entry for entry in sent if entry.kind is RankReport])
+            mine.is_final = is_call and not (mine.more or theirs.more) and all(e.kind is Ack for e in sent)
             if train:
                 yield Send(channel, 0, train, "trains")
             yield Send(channel, 0, self._copies(mine, self.copies_for(peer)), "turns")
-            if not (sent or mine.more or theirs.more):
+            if mine.is_final or not (sent or mine.more or theirs.more):
+                self.backlog.remove(sent)
                 return
             may_bring_train = theirs.more or any(entry.kind is RankReport for entry in sent)
             reply = yield from self._hear(peer, channel, _TRAIN_QUIET if may_bring_train else _ANSWER_QUIET)
@@ -117,7 +123,7 @@ class TurnTaker(DutyCycled):
                 self.deliver(peer, result.frame)
                 quiet, purpose = _TRAIN_QUIET, "trains"
             elif theirs := open_poll_frame(self._mesh_key, peer, result.frame):
-                if theirs.inner or theirs.more or self.backlog.holds(peer):
+                if not theirs.is_final and (theirs.inner or theirs.more or self.backlog.holds(peer)):
                     yield from self.wait_out(channel, theirs.wait, "turns")
                 return theirs
         return None
@@ -125,9 +131,9 @@ class TurnTaker(DutyCycled):
     def wait_out(self, channel: int, wait: int, purpose: str) -> Steps:
         """Time the next order so that it is carried out just after the last copy has ended."""
         if wait >= WAKE_TICKS - TURN_TICKS:
-            yield Sleep((), self.now + wait - WAKE_TICKS + TURN_TICKS)
+            yield Sleep((), self.now + wait - WAKE_TICKS + TURN_TICKS + _ROUNDING)
         elif wait:
-            yield Listen(channel, FOREVER, wait, purpose)
+            yield Listen(channel, FOREVER, wait + _ROUNDING, purpose)
 
 
 def exact_air_ticks(payload_bytes: int) -> float:
