@@ -74,7 +74,7 @@ class Router:
 
     def is_overheard_by(self, peer: int) -> bool:
         """Whether that peer also hears what this mote says to others."""
-        return not self._radio.is_addressed and peer not in self.routes
+        return self._radio.overhears and peer not in self.routes
 
     def send_codeword(self, coded: Coded, peer: int) -> None:
         """It has no room for a route, so it goes to the nearest helper, which has the trail."""
@@ -84,7 +84,7 @@ class Router:
     def send_all(self, message_for: MessageFor, peers: Sequence[int]) -> None:
         """Those that are in direct reach share a frame. With no peers, it is sent to be overheard."""
         together = list(filter(self.is_overheard_by, peers))
-        if together or not (peers or self._radio.is_addressed):
+        if together or (self._radio.overhears and not peers):
             self._radio.send(message_for(together), together)
         for peer in peers:
             if peer not in together:

@@ -131,7 +131,7 @@ class Tree:
 
     def forget_acks(self, phase: Phase) -> None:
         """The children will overhear a message that says as much, unless some are out of reach."""
-        if not self.router.routes and not self.radio.is_addressed:
+        if not self.router.routes and self.radio.overhears:
             self._acks.pop(phase, None)
 
     def _send_acks(self) -> None:
