@@ -34,19 +34,25 @@ from frostline.mote.link.orders import (
 )
 from frostline.mote.link_layers.scp.backlog import Entry
 from frostline.mote.link_layers.scp.schedule_time import CYCLE, ScheduleTime
-from frostline.mote.link_layers.scp.turns import TurnTaker, exact_air_ticks
+from frostline.mote.link_layers.scp.turns import TurnTaker, channel_of, exact_air_ticks
 
 SLOW_PERIOD: Final = CYCLE // 16  # short of the drone's call
 FAST_POLLS = 32  # in a slow period
+OWN_POLLS = 16
 BOOT_POLLS = 64  # while every mote sends Hellos
+
+_OWN_PHASE: Final = SLOW_PERIOD // 128  # after a common poll
 
 _LEAD: Final = WAKE_TICKS + SAMPLE_TICKS + TURN_TICKS  # to wake and assess the channel before a call
 _CONTENTION = 48  # ticks of random head start, so that one of two callers senses the other
 _TONE_MAX = ticks(4e-3)  # a longer call is strobed, so that no listener waits long
 _QUIET: Final = air_ticks(40)  # a listener outlasts a usual copy that it does not sense
 _ATTEMPTS = 5
+_LATENCY_POLLS = 4  # that a call and its repeats may take
 _ATTEMPTS_BEFORE_WAKING: Final = 3
 _ALERT: Final = ticks(6)  # of fast polls, after any sign of traffic
+_GROWING = ticks(20)  # of them, after entering a round or sending a beacon
+_JOIN_SPREAD = 3  # polls, since one beacon brings several Joins
 _BOOT: Final = ticks(13 * 60)  # for which motes send Hellos
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
 _WAIT_MIN_S: Final = 70.0
@@ -62,13 +68,6 @@ _STAMPS_MAX: Final = 16
 _LOST: Final = 0
 _UNPROVEN: Final = 1
 _SEALING: Final = 2
-
-# Overhearing these tells who is in the round, or stands for an acknowledgement.
-PUBLIC: frozenset[type] = frozenset(
-    (frames.Join, frames.SubtreeReport, frames.Assignment, frames.Vote, frames.Decision)
-)
-# These go to several neighbours in one call that nobody answers, since the round repeats them at need.
-SHARED: frozenset[type] = frozenset((frames.Assignment,))
 
 
 class ScheduledPolling(TurnTaker):
@@ -100,12 +99,15 @@ class ScheduledPolling(TurnTaker):
     # What the mote asks of it
 
     def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
-        for peer in (NOBODY,) if not to or (kind in SHARED and len(to) > 1) else to:
+        for peer in to or (NOBODY,):
             self.backlog.add(Entry(frame, kind, peer))
         if kind is frames.TreeBeacon:
             self._note_beacon()
-        elif kind is frames.Join and not self._has_round_time:
-            self._follow(to[0])
+        elif kind is frames.Join:
+            self._back_off(_JOIN_SPREAD)
+            self._alert_until = self.now + _GROWING
+            if not self._has_round_time:
+                self._follow(to[0])
         self.has_news = True
 
     def _note_beacon(self) -> None:
@@ -114,10 +116,11 @@ class ScheduledPolling(TurnTaker):
             self.time.lead(self.now)
             self._has_round_time = True
         self._beacons += 1
+        self._alert_until = self.now + _GROWING
         self._wants_waking |= self._beacons == 3
 
     def latency_s(self, neighbour: int) -> float:
-        return 4 * SLOW_PERIOD / FAST_POLLS / TICKS_PER_S
+        return _LATENCY_POLLS * SLOW_PERIOD / OWN_POLLS / TICKS_PER_S
 
     def failures(self, neighbour: int) -> int:
         return self.unanswered.get(neighbour, 0) // _ATTEMPTS
@@ -126,7 +129,8 @@ class ScheduledPolling(TurnTaker):
         self.backlog.forget_round()
         self.unanswered.clear()
         if self._due_from <= self.now < self._due_until:
-            self._awake_until = self._due_until
+            self._awake_until = self.now + self._wave
+        self._alert_until = self.now + _GROWING
         self._due_until = self._due_from
         self._booting_until = min(self._booting_until, self.now)
         self._is_in_round = True
@@ -211,40 +215,53 @@ class ScheduledPolling(TurnTaker):
         if not ready and not wants_waking:
             yield from self._sleep(FOREVER)
             return
-        waking = self._span(SLOW_PERIOD, self._guard_to_all(), self.now)
-        span = waking
+        channel = DRONE_CHANNEL
+        span = waking = self._span(SLOW_PERIOD, 0, self._guard_to_all(), self.now)
         if ready:
-            period = self._fast_period(self.now < self._booting_until and self._is_first_boot)
-            span = self._span(period, self._guard(ready), max(self.now, self._not_before))
-            if wants_waking and waking[0] < span[1] + period:
-                ready, span = None, waking
+            earliest = max(self.now, self._not_before)
+            if _is_common(ready):
+                span = self._span(self._fast_period(), 0, self._guard(ready), earliest)
+            else:
+                channel = channel_of(ready.peer)
+                span = self._span(SLOW_PERIOD // OWN_POLLS, _OWN_PHASE, self._guard(ready), earliest)
+            if wants_waking and waking[0] < span[1] + self._fast_period():
+                ready, span, channel = None, waking, DRONE_CHANNEL
         yield from self._sleep(span[0] - _LEAD)
         if self.now != span[0] - _LEAD:
             return
-        result = yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "calling" if ready else "waking")
-        self._alert_until = self.now + _ALERT
+        result = yield Listen(channel, SAMPLE_TICKS, SAMPLE_TICKS, "calling" if ready else "waking")
+        if channel == DRONE_CHANNEL or not self._is_in_round:
+            self._stay_alert()
         if not ready:
-            yield Send(DRONE_CHANNEL, max(span[1] - self.now - TURN_TICKS, 1), [], "waking")
+            yield Send(channel, max(span[1] - self.now - TURN_TICKS, 1), [], "waking")
             self._wants_waking = False
             self._awake_until = max(self._awake_until, self.now + _ALERT * 3 // 4)
             self._back_off(4)
-        elif result.sensed >= 0:
-            self._back_off(2)
-            yield from self._hear_call()
+        elif result.sensed < 0:
+            yield from self._call(ready, channel, span[1])
         else:
-            yield from self._call(ready, span[1])
+            self._back_off(2)
+            if channel in (DRONE_CHANNEL, channel_of(self._mote)):
+                yield from self._hear_call(channel, _TONE_MAX)
 
     def _first_ready(self) -> Entry | None:
-        """The first frame whose receivers should be polling fast."""
+        """The first frame whose receivers should be polling."""
         are_awake = self.now < self._awake_until
         for entry in self.backlog.entries:
-            is_beacon = entry.kind is frames.TreeBeacon
-            if are_awake or (self._beacons > 1 if is_beacon else frames.is_of_a_round(entry.kind)):
+            if entry.kind is frames.TreeBeacon:
+                is_expected = self._beacons > 1
+            else:
+                is_expected = entry.peer != NOBODY and frames.is_of_a_round(entry.kind)
+            if are_awake or is_expected:
                 return entry
         return None
 
-    def _fast_period(self, is_booting: bool) -> int:
-        return SLOW_PERIOD // (BOOT_POLLS if is_booting else FAST_POLLS)
+    def _stay_alert(self) -> None:
+        self._alert_until = max(self._alert_until, self.now + _ALERT)
+
+    def _fast_period(self) -> int:
+        is_opening = self._is_first_boot and self.now < self._booting_until
+        return SLOW_PERIOD // (BOOT_POLLS if is_opening else FAST_POLLS)
 
     def _guard_to_all(self) -> float:
         return 2 * self.time.settled.error(self.now)
@@ -257,58 +274,56 @@ class ScheduledPolling(TurnTaker):
             return self._guard_to_all()
         return 2 * self.time.latest.error(self.now) * (1 + entry.attempts // 2)
 
-    def _span(self, period: int, guard: float, earliest: int) -> tuple[int, int]:
-        """When a call must begin and end, to cover the next poll on that period."""
-        guard = min(guard, self._fast_period(self.now < self._booting_until) / 2)
-        poll = self.time.next_tick(period, earliest + _LEAD + int(guard) + _CONTENTION + 1)
+    def _span(self, period: int, phase: int, guard: float, earliest: int) -> tuple[int, int]:
+        """When a call must begin and end, to cover the next of those polls."""
+        guard = min(guard, self._fast_period() / 2)
+        poll = self.time.next_tick(period, phase, earliest + _LEAD + int(guard) + _CONTENTION + 1)
         return int(poll - guard) - self._rng.randrange(_CONTENTION), int(poll + guard) + SAMPLE_TICKS
 
     def _back_off(self, polls: int) -> None:
         """Two callers that cannot sense each other would meet at every poll, unless one lets some pass."""
-        self._not_before = self.now + self._rng.randrange(polls) * self._fast_period(False)
+        self._not_before = self.now + self._rng.randrange(polls) * self._fast_period()
+
+    def _polls(self, channel: int, period: int, phase: int, purpose: str) -> Sampling:
+        first = self.time.next_tick(period, phase, self.now)
+        return Sampling((channel,), first, period / (1 + self.time.rate), purpose)
 
     def _sleep(self, until: int) -> Steps:
         now = self.now
-        is_booting = now < self._booting_until
-        if self._is_in_round:
-            purpose = "sampling"
-        elif is_booting:
+        is_alert = now < self._alert_until
+        if now < self._booting_until:
             purpose = "discovery"
         elif self._due_from <= now < self._due_until:
             purpose = "awaiting"
         else:
-            purpose = "sampling" if now < self._alert_until else "standby"
-        period = SLOW_PERIOD if purpose == "standby" else self._fast_period(is_booting)
-        polls = Sampling(
-            (DRONE_CHANNEL,), self.time.next_tick(period, now), period / (1 + self.time.rate), purpose
-        )
-        for deadline in (
-            self._due_from,
-            self._due_until,
-            self._booting_until,
-            self._sweep_at,
-            self._tell_time_at,
-        ):
+            purpose = "common polls" if is_alert else "standby"
+        is_slow = purpose == "standby"
+        polls = [self._polls(DRONE_CHANNEL, SLOW_PERIOD if is_slow else self._fast_period(), 0, purpose)]
+        if self._is_in_round or is_alert:
+            polls.append(
+                self._polls(channel_of(self._mote), SLOW_PERIOD // OWN_POLLS, _OWN_PHASE, "own polls")
+            )
+        ends = self._due_from, self._due_until, self._booting_until, self._alert_until
+        for deadline in *ends, self._sweep_at, self._tell_time_at:
             if now < deadline < until:
                 until = deadline
-        if not self._is_in_round and now < self._alert_until < until:
-            until = self._alert_until
         self.is_idle = True
-        result = yield Sleep((polls,), until)
+        result = yield Sleep(tuple(polls), until)
         if result.is_late:
             self._lose_time()
+        elif result.sensed == DRONE_CHANNEL and is_slow:
+            self._stay_alert()
+            yield from self._hear_call(DRONE_CHANNEL, _SWEEP_TONE)
         elif result.sensed >= 0:
-            if purpose == "standby":
-                self._alert_until = self.now + _ALERT
-            yield from self._hear_call()
+            yield from self._hear_call(result.sensed, _TONE_MAX)
 
     # Calling
 
-    def _call(self, first: Entry, ends: int) -> Steps:
+    def _call(self, first: Entry, channel: int, ends: int) -> Steps:
         peer = first.peer
         sent = self.backlog.short(peer)
         call = self.frame_for(peer, sent)
-        call.is_private = peer != NOBODY and not any(entry.kind in PUBLIC for entry in sent)
+        call.is_private = peer != NOBODY and not (first.kind is frames.Join and channel == DRONE_CHANNEL)
         if not frames.is_of_a_round(first.kind) or any(entry.kind is frames.TreeBeacon for entry in sent):
             call.stamp = 0
         if peer == NOBODY:
@@ -316,18 +331,18 @@ class ScheduledPolling(TurnTaker):
             call.more = bool(train)
             self.backlog.remove(sent)
             purpose = "beacons" if first.kind is frames.TreeBeacon else "broadcasts"
-            yield from self._strobe(call, ends, _TONE_MAX, purpose)
+            yield from self._strobe(call, channel, ends, _TONE_MAX, purpose)
             if train:
                 yield Send(DRONE_CHANNEL, 0, train, purpose)
             return
         self.backlog.remove([entry for entry in sent if entry.kind is frames.RankReport])
-        yield from self._strobe(call, ends, _TONE_MAX, "calling")
+        yield from self._strobe(call, channel, ends, _TONE_MAX, "calling")
         if not (yield from self.lead(peer, sent)):
-            self._wants_waking |= first.attempts == _ATTEMPTS_BEFORE_WAKING and not self._is_in_round
+            self._wants_waking |= first.attempts == _ATTEMPTS_BEFORE_WAKING
             self.backlog.note_failure(peer, _ATTEMPTS)
             self._back_off(2 + first.attempts)
 
-    def _strobe(self, call: PollFrame, ends: int, tone_max: int, purpose: str) -> Steps:
+    def _strobe(self, call: PollFrame, channel: int, ends: int, tone_max: int, purpose: str) -> Steps:
         """Fill the time until `ends` with tones and copies by turns, and then send the last copies."""
         air = exact_air_ticks(call.size)
         begins = self.now + TURN_S * TICKS_PER_S
@@ -346,19 +361,17 @@ class ScheduledPolling(TurnTaker):
                 if call.stamp >= 0:
                     call.stamp = round(self.time.at(int(begins)) + begins % 1) % CYCLE
                 packed.append(call.pack(self._mesh_key, self._mote))
-            yield Send(DRONE_CHANNEL, tone, packed, purpose)
+            yield Send(channel, tone, packed, purpose)
 
     # Being called
 
-    def _hear_call(self) -> Steps:
-        """A sweep's tones are the longest, but it is too rare to wait for at a fast poll."""
-        is_slow = self._alert_until == self.now + _ALERT
-        most = 2 * (_SWEEP_TONE if is_slow else _TONE_MAX) + _QUIET
-        result = yield Listen(DRONE_CHANNEL, _QUIET, most, "listening", peek=True)
+    def _hear_call(self, channel: int, tone_max: int) -> Steps:
+        most = 2 * tone_max + _QUIET
+        result = yield Listen(channel, _QUIET, most, "listening", peek=True)
         if result.is_partial:
             if is_of_no_use(result.frame, self._mote):
                 return
-            result = yield Listen(DRONE_CHANNEL, _QUIET, most, "listening")
+            result = yield Listen(channel, _QUIET, most, "listening")
         sender = result.sender
         if sender < 0 or not (call := open_poll_frame(self._mesh_key, sender, result.frame)):
             return
@@ -367,14 +380,14 @@ class ScheduledPolling(TurnTaker):
             return
         if call.stamp >= 0:
             self._note_stamp(sender, call)
-        if not frames.is_of_a_round(frames.kind_of(call.inner[0]) if call.inner else frames.Coded):
-            self._alert_until = self.now + _ALERT
+        if channel == DRONE_CHANNEL and call.peer == self._mote:
+            self._stay_alert()
         if not call.is_private:
             for frame in call.inner:
-                if call.peer in (NOBODY, self._mote) or frames.kind_of(frame) in PUBLIC:
+                if call.peer in (NOBODY, self._mote) or frames.kind_of(frame) is frames.Join:
                     self.deliver(sender, frame)
         if call.peer == self._mote:
-            yield from self.wait_out(DRONE_CHANNEL, call.wait, "listening")
+            yield from self.wait_out(channel, call.wait, "listening")
             yield from self.answer(sender, call)
         elif call.peer == NOBODY and call.more:
             yield (
@@ -428,7 +441,9 @@ class ScheduledPolling(TurnTaker):
         sweep = PollFrame(NOBODY, [])
         sweep.is_sweep = True
         sweep.stamp = 0
-        yield from self._strobe(sweep, self.now + SLOW_PERIOD + SAMPLE_TICKS, _SWEEP_TONE, "sweeps")
+        yield from self._strobe(
+            sweep, DRONE_CHANNEL, self.now + SLOW_PERIOD + SAMPLE_TICKS, _SWEEP_TONE, "sweeps"
+        )
         ends = self.now + _SWEEP_ANSWERS
         while 0 < ends - self.now <= _SWEEP_ANSWERS:
             result = yield Listen(DRONE_CHANNEL, FOREVER, ends - self.now, "sweeps")
@@ -456,4 +471,11 @@ class ScheduledPolling(TurnTaker):
         if result.sensed < 0:
             told = PollFrame(NOBODY, [])
             told.stamp = 0
-            yield from self._strobe(told, self.now, _TONE_MAX, "sweeps")
+            yield from self._strobe(told, DRONE_CHANNEL, self.now, _TONE_MAX, "sweeps")
+
+
+def _is_common(entry: Entry) -> bool:
+    """Whether it goes at a common poll. A first Join does, since it tells all that its sender is in the round."""
+    if entry.kind is frames.Join:
+        return not entry.attempts
+    return entry.peer == NOBODY or not frames.is_of_a_round(entry.kind)

@@ -51,9 +51,9 @@ class ScheduleTime:
     def at(self, tick: int) -> float:
         return self.latest.time + (tick - self.latest.tick) * (1 + self.rate)
 
-    def next_tick(self, period: int, earliest: int) -> float:
-        """When it is next a multiple of that period."""
-        return earliest + -self.at(earliest) % period / (1 + self.rate)
+    def next_tick(self, period: int, phase: int, earliest: int) -> float:
+        """When it next has that phase within that period."""
+        return earliest + (phase - self.at(earliest)) % period / (1 + self.rate)
 
     def offset(self, tick: int, stamp: float) -> float:
         """How far a stamp is ahead, the shorter way round the cycle."""

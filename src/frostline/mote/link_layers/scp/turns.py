@@ -30,6 +30,7 @@ from frostline.mote.link_layers.scp.backlog import Backlog, Entry
 Heard = Generator[Order, Result, PollFrame | None]
 
 COPIES = 2  # a listener has had to sense the tone already, so a single copy would square the link's PRR
+CALL_CHANNELS = 9  # the rest are for turns, so that no train wakes anybody
 _POOR_PRR = 0.7  # such a link gets one more
 _LONG_FRAME: Final = air_ticks(FRAME_BYTES)
 _ANSWER_QUIET: Final = 2 * air_ticks(24)  # outlasts the lost copies of a usual answer
@@ -61,7 +62,7 @@ class TurnTaker(DutyCycled):
 
     def lead(self, peer: int, sent: list[Entry]) -> Generator[Order, Result, bool]:
         """The call has just ended. Return whether the peer answered."""
-        channel = _channel_of(self._mote)
+        channel = _turn_channel(self._mote)
         theirs = yield from self._hear(peer, channel, _ANSWER_QUIET)
         if not theirs:
             self.unanswered[peer] = self.unanswered.get(peer, 0) + 1
@@ -71,7 +72,7 @@ class TurnTaker(DutyCycled):
         return True
 
     def answer(self, peer: int, call: PollFrame) -> Steps:
-        yield from self._take_turns(peer, _channel_of(peer), call, True)
+        yield from self._take_turns(peer, _turn_channel(peer), call, True)
 
     def _take_turns(self, peer: int, channel: int, theirs: PollFrame, is_call: bool) -> Steps:
         """The answer to a call has no train, since a caller who had missed it would be asleep."""
@@ -140,5 +141,10 @@ def exact_air_ticks(payload_bytes: int) -> float:
     return air_s(payload_bytes) * TICKS_PER_S
 
 
-def _channel_of(caller: int) -> int:
-    return 1 + caller % (CHANNELS - 1)
+def channel_of(mote: int) -> int:
+    """On which it is called in a round."""
+    return 1 + mote % CALL_CHANNELS
+
+
+def _turn_channel(caller: int) -> int:
+    return 1 + CALL_CHANNELS + caller % (CHANNELS - 1 - CALL_CHANNELS)
