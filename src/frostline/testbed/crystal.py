@@ -6,6 +6,7 @@ from typing import Final
 
 _OFFSET_MAX: Final = 30e-6
 _SWING: Final = 10e-6
+DRIFT_MAX: Final = _OFFSET_MAX + _SWING
 _RADIANS_PER_S: Final = 2 * math.pi / 86_400
 _SWING_S: Final = _SWING / _RADIANS_PER_S
 
@@ -22,6 +23,10 @@ class Crystal:
     def clock_s(self, true_s: float) -> float:
         swing_s = self._start_s - _SWING_S * math.cos(_RADIANS_PER_S * true_s + self._phase)
         return true_s * self._rate + swing_s + self.skew_s
+
+    def rate(self, true_s: float) -> float:
+        """The clock's seconds to a true one."""
+        return self._rate + _SWING * math.sin(_RADIANS_PER_S * true_s + self._phase)
 
     def true_s(self, clock_s: float, near_s: float) -> float:
         """When the clock reads so. Each step makes the error 25,000 times smaller."""
