@@ -27,24 +27,24 @@ class Discovery:
         self._flags = 0
 
     def start(self) -> None:
-        if self._radio.is_addressed:  # such a link layer finds the neighbours itself
+        if not self._radio.says_hellos:  # such a link layer finds the neighbours itself
             self._new_hellos_left = 0
         else:
             self.say_hello(_FIRST_HELLOS)
 
     def tell_news(self) -> None:
-        if not self._radio.is_addressed and self._radio.neighbours.has_news():
+        if self._radio.says_hellos and self._radio.neighbours.has_news():
             self.say_hello()
 
     def tell_version(self, neighbour: int) -> None:
         """That neighbour's roster is older."""
-        if self._radio.is_addressed:
+        if not self._radio.says_hellos:
             self._radio.send(Hello(0, self._roster.version, ()), (neighbour,))
         else:
             self.say_hello()
 
     def say_hello(self, times: int = 1, flags: int = 0) -> None:
-        if self._radio.is_addressed:
+        if not self._radio.says_hellos:
             self._radio.send(Hello(flags, self._roster.version, ()))
             return
         self._hellos_left = max(self._hellos_left, times)

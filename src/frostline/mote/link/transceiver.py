@@ -43,6 +43,7 @@ class Transceiver:
         self.neighbours = context.neighbours
         self.layer = layer
         self.is_addressed = layer.is_addressed
+        self.says_hellos = layer.needs_hellos or not layer.is_addressed
         self.overhears = layer.overhears
         # A message to a leaf waits this long, to share a frame with those to others.
         self.coalesce_s = _COALESCE_S if layer.overhears else 0.0
@@ -52,7 +53,7 @@ class Transceiver:
         self._sequence = 0
         self._numbered = _SHORT_KINDS if overhear and layer.overhears else _BEACONS
         if layer.is_addressed:
-            self._numbered = frozenset()
+            self._numbered = frozenset((Hello,) if layer.needs_hellos else ())
 
     def send(self, message: Message, to: Sequence[int] = EVERYONE) -> None:
         """Past the budget a frame is dropped, which to the rest of the protocol is just loss."""

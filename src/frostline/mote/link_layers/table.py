@@ -3,9 +3,10 @@
 from frostline.formats.survey import DIRECT
 from frostline.mote.link.layer import LinkLayer
 from frostline.mote.link_layers.csma import Csma
+from frostline.mote.link_layers.polling.lpl import LowPowerListening
+from frostline.mote.link_layers.polling.scp import ScheduledPolling
 from frostline.mote.link_layers.preamble import LongPreamble
 from frostline.mote.link_layers.rendezvous.layer import Rendezvous
-from frostline.mote.link_layers.scp.layer import ScheduledPolling
 
 LINK_LAYERS: dict[str, type[LinkLayer]] = {
     DIRECT: LinkLayer,
@@ -13,5 +14,6 @@ LINK_LAYERS: dict[str, type[LinkLayer]] = {
     "csma": Csma,
     "preamble": LongPreamble,
     "scp": ScheduledPolling,
+    "lpl": LowPowerListening,
 }
 DEFAULT_SLEEPING = "rendezvous"  # on the cc2420 radio

@@ -7,6 +7,7 @@ from frostline.formats.poll_frame import INNER_BYTES
 
 _ENTRIES_MAX: Final = 200
 _TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second
+_OPTIONAL_ATTEMPTS: Final = 2
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport))  # by a newer one
 
 
@@ -18,6 +19,7 @@ class Entry:
         self.kind = kind
         self.peer = peer
         self.is_long = kind is Coded or kind is Fragment or len(frame) >= INNER_BYTES
+        self.is_optional = False  # worth only a try or two
         self.attempts = 0  # calls that went unanswered
 
 
@@ -38,6 +40,12 @@ class Backlog:
                     return
         if len(self.entries) < _ENTRIES_MAX:
             self.entries.append(entry)
+
+    def first(self, peer: int) -> Entry | None:
+        for entry in self.entries:
+            if entry.peer == peer:
+                return entry
+        return None
 
     def holds(self, peer: int) -> bool:
         return any(entry.peer == peer for entry in self.entries)
@@ -66,13 +74,15 @@ class Backlog:
         if entries:
             self.entries = [entry for entry in self.entries if entry not in entries]
 
-    def note_failure(self, peer: int, attempts_max: int) -> None:
-        """Give up on frames that have been tried so often. The peer's others go last."""
+    def note_failure(self, peer: int, attempts_max: int) -> bool:
+        """Put the peer's frames last. Give up on any that has been tried so often, and return whether one was."""
         failed = [entry for entry in self.entries if entry.peer == peer]
         self.remove(failed)
         for entry in failed:
             entry.attempts += 1
-        self.entries += [entry for entry in failed if entry.attempts < attempts_max]
+        kept = [e for e in failed if e.attempts < (_OPTIONAL_ATTEMPTS if e.is_optional else attempts_max)]
+        self.entries += kept
+        return len(kept) < len(failed)
 
     def forget_round(self) -> None:
         self.entries = [entry for entry in self.entries if not is_of_a_round(entry.kind)]

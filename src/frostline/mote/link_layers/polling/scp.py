@@ -4,10 +4,6 @@ All motes poll the drone's channel at the same instants: slowly between rounds, 
 under way. So a *call* needs only a tone as long as the clocks' error, and then reaches every neighbour. Those
 that have no use for it give up after its first bytes. A call may name one neighbour, which then answers.
 
-schedule_time.py   the time of the polls
-backlog.py         the frames that wait
-turns.py           the exchange with the neighbour that a call has named
-
 A frame that the neighbours do not expect is preceded by a bare tone at a slow poll, which makes them poll fast.
 A mote that has lost the time *sweeps*: it calls for a whole slow period, and its neighbours then tell it.
 """
@@ -17,24 +13,22 @@ from math import sqrt
 from typing import Final
 
 from frostline.formats import frames
-from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S, TURN_S
-from frostline.formats.poll_frame import NOBODY, PollFrame, is_of_no_use, open_poll_frame
+from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
+from frostline.formats.poll_frame import NOBODY, PollFrame, open_poll_frame
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.orders import (
     FOREVER,
     SAMPLE_TICKS,
     TURN_TICKS,
-    WAKE_TICKS,
     Listen,
     Sampling,
     Send,
     Sleep,
-    air_ticks,
     ticks,
 )
-from frostline.mote.link_layers.scp.backlog import Entry
-from frostline.mote.link_layers.scp.schedule_time import CYCLE, ScheduleTime
-from frostline.mote.link_layers.scp.turns import TurnTaker, channel_of, exact_air_ticks
+from frostline.mote.link_layers.polling.backlog import Entry
+from frostline.mote.link_layers.polling.schedule_time import CYCLE
+from frostline.mote.link_layers.polling.turns import ANSWER_QUIET, CONTENTION, LEAD, TurnTaker, channel_of
 
 SLOW_PERIOD: Final = CYCLE // 16  # short of the drone's call
 FAST_POLLS = 32  # in a slow period
@@ -43,10 +37,7 @@ BOOT_POLLS = 64  # while every mote sends Hellos
 
 _OWN_PHASE: Final = SLOW_PERIOD // 128  # after a common poll
 
-_LEAD: Final = WAKE_TICKS + SAMPLE_TICKS + TURN_TICKS  # to wake and assess the channel before a call
-_CONTENTION = 48  # ticks of random head start, so that one of two callers senses the other
 _TONE_MAX = ticks(4e-3)  # a longer call is strobed, so that no listener waits long
-_QUIET: Final = air_ticks(40)  # a listener outlasts a usual copy that it does not sense
 _ATTEMPTS = 5
 _LATENCY_POLLS = 4  # that a call and its repeats may take
 _ATTEMPTS_BEFORE_WAKING: Final = 3
@@ -75,8 +66,6 @@ class ScheduledPolling(TurnTaker):
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
-        self.time = ScheduleTime()
-        self._rng = context.rng
         self._is_first_boot = context.is_first_boot
         self._wave = ticks(60 + 6 * sqrt(context.config.deployed))  # for a beacon to cross the basin
         self._is_in_round = False
@@ -99,8 +88,7 @@ class ScheduledPolling(TurnTaker):
     # What the mote asks of it
 
     def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
-        for peer in to or (NOBODY,):
-            self.backlog.add(Entry(frame, kind, peer))
+        super().send(frame, kind, to)
         if kind is frames.TreeBeacon:
             self._note_beacon()
         elif kind is frames.Join:
@@ -108,7 +96,6 @@ class ScheduledPolling(TurnTaker):
             self._alert_until = self.now + _GROWING
             if not self._has_round_time:
                 self._follow(to[0])
-        self.has_news = True
 
     def _note_beacon(self) -> None:
         """A beacon is repeated for a neighbour that is missing, which may not have known of the round."""
@@ -122,12 +109,8 @@ class ScheduledPolling(TurnTaker):
     def latency_s(self, neighbour: int) -> float:
         return _LATENCY_POLLS * SLOW_PERIOD / OWN_POLLS / TICKS_PER_S
 
-    def failures(self, neighbour: int) -> int:
-        return self.unanswered.get(neighbour, 0) // _ATTEMPTS
-
     def enter_round(self) -> None:
-        self.backlog.forget_round()
-        self.unanswered.clear()
+        super().enter_round()
         if self._due_from <= self.now < self._due_until:
             self._awake_until = self.now + self._wave
         self._alert_until = self.now + _GROWING
@@ -226,8 +209,8 @@ class ScheduledPolling(TurnTaker):
                 span = self._span(SLOW_PERIOD // OWN_POLLS, _OWN_PHASE, self._guard(ready), earliest)
             if wants_waking and waking[0] < span[1] + self._fast_period():
                 ready, span, channel = None, waking, DRONE_CHANNEL
-        yield from self._sleep(span[0] - _LEAD)
-        if self.now != span[0] - _LEAD:
+        yield from self._sleep(span[0] - LEAD)
+        if self.now != span[0] - LEAD:
             return
         result = yield Listen(channel, SAMPLE_TICKS, SAMPLE_TICKS, "calling" if ready else "waking")
         if channel == DRONE_CHANNEL or not self._is_in_round:
@@ -277,8 +260,8 @@ class ScheduledPolling(TurnTaker):
     def _span(self, period: int, phase: int, guard: float, earliest: int) -> tuple[int, int]:
         """When a call must begin and end, to cover the next of those polls."""
         guard = min(guard, self._fast_period() / 2)
-        poll = self.time.next_tick(period, phase, earliest + _LEAD + int(guard) + _CONTENTION + 1)
-        return int(poll - guard) - self._rng.randrange(_CONTENTION), int(poll + guard) + SAMPLE_TICKS
+        poll = self.time.next_tick(period, phase, earliest + LEAD + int(guard) + CONTENTION + 1)
+        return int(poll - guard) - self._rng.randrange(CONTENTION), int(poll + guard) + SAMPLE_TICKS
 
     def _back_off(self, polls: int) -> None:
         """Two callers that cannot sense each other would meet at every poll, unless one lets some pass."""
@@ -321,83 +304,36 @@ class ScheduledPolling(TurnTaker):
 
     def _call(self, first: Entry, channel: int, ends: int) -> Steps:
         peer = first.peer
-        sent = self.backlog.short(peer)
-        call = self.frame_for(peer, sent)
-        call.is_private = peer != NOBODY and not (first.kind is frames.Join and channel == DRONE_CHANNEL)
+        call, sent = self.call_for(peer)
+        call.is_private &= not (first.kind is frames.Join and channel == DRONE_CHANNEL)
         if not frames.is_of_a_round(first.kind) or any(entry.kind is frames.TreeBeacon for entry in sent):
             call.stamp = 0
+            call.trust = self._trust()
         if peer == NOBODY:
-            train = [] if sent else self.backlog.take_train(NOBODY)[:1]
-            call.more = bool(train)
-            self.backlog.remove(sent)
             purpose = "beacons" if first.kind is frames.TreeBeacon else "broadcasts"
-            yield from self._strobe(call, channel, ends, _TONE_MAX, purpose)
-            if train:
-                yield Send(DRONE_CHANNEL, 0, train, purpose)
+            yield from self.strobe(call, channel, ends, _TONE_MAX, purpose)
             return
-        self.backlog.remove([entry for entry in sent if entry.kind is frames.RankReport])
-        yield from self._strobe(call, channel, ends, _TONE_MAX, "calling")
-        if not (yield from self.lead(peer, sent)):
+        yield from self.strobe(call, channel, ends, _TONE_MAX, "calling")
+        if not (yield from self.lead(peer, sent, ANSWER_QUIET)):
             self._wants_waking |= first.attempts == _ATTEMPTS_BEFORE_WAKING
-            self.backlog.note_failure(peer, _ATTEMPTS)
-            self._back_off(2 + first.attempts)
-
-    def _strobe(self, call: PollFrame, channel: int, ends: int, tone_max: int, purpose: str) -> Steps:
-        """Fill the time until `ends` with tones and copies by turns, and then send the last copies."""
-        air = exact_air_ticks(call.size)
-        begins = self.now + TURN_S * TICKS_PER_S
-        span = max(ends - begins, 1.0)
-        tones = max(min(round((span + air) / (tone_max + air)), self._budget.frames_left() - 3), 1)
-        tone = max(round((span + air) / tones - air), 1)
-        copies = min(self.copies_for(call.peer), self._budget.frames_left())
-        last_ends = begins + tones * (tone + air) + (copies - 1) * air
-        call.trust = self._trust()
-        for left in range(tones - 1, -1, -1):
-            begins += tone
-            packed = []
-            for _ in range(1 if left else copies):
-                begins += air
-                call.wait = max(round(last_ends - begins), 0)
-                if call.stamp >= 0:
-                    call.stamp = round(self.time.at(int(begins)) + begins % 1) % CYCLE
-                packed.append(call.pack(self._mesh_key, self._mote))
-            yield Send(channel, tone, packed, purpose)
-
-    # Being called
+            self.note_failure(peer, _ATTEMPTS)
+            self._back_off(1 + first.attempts)
 
     def _hear_call(self, channel: int, tone_max: int) -> Steps:
-        most = 2 * tone_max + _QUIET
-        result = yield Listen(channel, _QUIET, most, "listening", peek=True)
-        if result.is_partial:
-            if is_of_no_use(result.frame, self._mote):
-                return
-            result = yield Listen(channel, _QUIET, most, "listening")
-        sender = result.sender
-        if sender < 0 or not (call := open_poll_frame(self._mesh_key, sender, result.frame)):
+        sender, call = yield from self.hear_call(channel, tone_max)
+        if not call:
             return
         if call.is_sweep:
             self._note_sweep(call)
-            return
-        if call.stamp >= 0:
-            self._note_stamp(sender, call)
-        if channel == DRONE_CHANNEL and call.peer == self._mote:
-            self._stay_alert()
-        if not call.is_private:
-            for frame in call.inner:
-                if call.peer in (NOBODY, self._mote) or frames.kind_of(frame) is frames.Join:
-                    self.deliver(sender, frame)
-        if call.peer == self._mote:
+        elif call.peer == self._mote:
+            if channel == DRONE_CHANNEL:
+                self._stay_alert()
             yield from self.wait_out(channel, call.wait, "listening")
-            yield from self.answer(sender, call)
-        elif call.peer == NOBODY and call.more:
-            yield (
-                Sleep((), self.now + call.wait - WAKE_TICKS - 2)
-                if call.wait > WAKE_TICKS
-                else Listen(DRONE_CHANNEL, FOREVER, call.wait, "listening")
-            )
-            result = yield Listen(DRONE_CHANNEL, _QUIET, most, "listening")
-            if result.sender == sender:
-                self.deliver(sender, result.frame)
+            yield from self.answer(sender, call, False)
+        else:
+            for frame in call.inner:
+                if call.peer == NOBODY or frames.kind_of(frame) is frames.Join:
+                    self.deliver(sender, frame)
 
     # Keeping step
 
@@ -406,7 +342,9 @@ class ScheduledPolling(TurnTaker):
             return _LOST
         return _SEALING if self.now - self._sealed_at < _UNSEALED_MAX else _UNPROVEN
 
-    def _note_stamp(self, sender: int, call: PollFrame) -> None:
+    def note_stamp(self, sender: int, call: PollFrame) -> None:
+        if call.is_sweep:
+            return
         self._stamps.pop(sender, None)
         self._stamps[sender] = self.now, call.stamp
         if len(self._stamps) > _STAMPS_MAX:
@@ -441,7 +379,8 @@ class ScheduledPolling(TurnTaker):
         sweep = PollFrame(NOBODY, [])
         sweep.is_sweep = True
         sweep.stamp = 0
-        yield from self._strobe(
+        sweep.trust = self._trust()
+        yield from self.strobe(
             sweep, DRONE_CHANNEL, self.now + SLOW_PERIOD + SAMPLE_TICKS, _SWEEP_TONE, "sweeps"
         )
         ends = self.now + _SWEEP_ANSWERS
@@ -471,7 +410,8 @@ class ScheduledPolling(TurnTaker):
         if result.sensed < 0:
             told = PollFrame(NOBODY, [])
             told.stamp = 0
-            yield from self._strobe(told, DRONE_CHANNEL, self.now, _TONE_MAX, "sweeps")
+            told.trust = self._trust()
+            yield from self.strobe(told, DRONE_CHANNEL, self.now, _TONE_MAX, "sweeps")
 
 
 def _is_common(entry: Entry) -> bool:

@@ -1,0 +1,132 @@
+"""Low-power listening, after ContikiMAC (Dunkels, 2011).
+
+Every mote samples the drone's channel on a fixed period of its own clock. A broadcast is *strobed* for a whole
+period. A call to one neighbour is strobed until it answers, and a burst may follow. Every link frame tells when
+its sender samples, so later calls are *phase-locked*: they cover only the doubt about that instant, with the
+neighbour's drift measured and allowed for. A mote that senses a frame for another gives up after its first bytes.
+
+The copies of a strobe have tones between them, so that one sample does what takes ContikiMAC two.
+"""
+
+from collections.abc import Sequence
+from typing import Final
+
+from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
+from frostline.formats.poll_frame import NOBODY, PollFrame
+from frostline.mote.link.layer import LinkContext, Steps
+from frostline.mote.link.neighbours import NEIGHBOURS_MAX
+from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, Listen, Order, Sampling, Send, Sleep, ticks
+from frostline.mote.link_layers.polling.backlog import Entry
+from frostline.mote.link_layers.polling.schedule_time import CYCLE, ScheduleTime
+from frostline.mote.link_layers.polling.turns import ANSWER_QUIET, CONTENTION, LEAD, TurnTaker
+
+PERIOD = CYCLE // 256  # it divides the cycle of the stamps
+_TONE = ticks(5e-3)  # between two copies: a listener waits for half of it
+_ATTEMPTS = 5
+_LOCKED_ATTEMPTS = 4  # after so many, the neighbour's phase is taken to have changed
+_LAST_COPIES: Final = 2  # of a call, for a callee that has sensed it but lost the frame
+_LATENCY_PERIODS = 3  # that a call and its repeats may take
+
+
+class LowPowerListening(TurnTaker):
+    """A peer, which is not held to promise 6: the budget counts each frame once, however often it is strobed."""
+
+    is_addressed = True
+    needs_hellos = True
+
+    def __init__(self, context: LinkContext) -> None:
+        super().__init__(context)
+        self.time.reset(0, context.rng.randrange(CYCLE))
+        self._locks: dict[int, ScheduleTime] = {}  # by neighbour
+        self._not_before: dict[int, int] = {}  # by the peer of a waiting frame
+
+    def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
+        self._budget.charge()
+        super().send(frame, kind, to)
+
+    def _give(self, order: Order) -> None:
+        self.order = self._given = order
+        self._given_at = self.now
+
+    def latency_s(self, neighbour: int) -> float:
+        return _LATENCY_PERIODS * PERIOD / TICKS_PER_S
+
+    def turn_channel(self, caller: int) -> int:
+        return DRONE_CHANNEL
+
+    def run(self) -> Steps:
+        while True:
+            peers = sorted({entry.peer for entry in self.backlog.entries})
+            self._not_before = {peer: self._not_before.get(peer, 0) for peer in peers}
+            if not peers:
+                yield from self._sleep(FOREVER)
+                continue
+            begins, ends, peer = min([self._span(peer) for peer in peers])
+            yield from self._sleep(begins - LEAD)
+            if self.now == begins - LEAD and (first := self.backlog.first(peer)):
+                yield from self._attempt(first, ends)
+
+    def _span(self, peer: int) -> tuple[int, int, int]:
+        """When the next call to that peer must begin and end, and the peer."""
+        earliest = max(self.now, min(self._not_before[peer], self.now + _ATTEMPTS * PERIOD)) + LEAD
+        head_start = self._rng.randrange(CONTENTION)
+        lock = self._locks.get(peer)
+        first = self.backlog.first(peer)
+        if lock and first and first.attempts < _LOCKED_ATTEMPTS:
+            guard = 2 * lock.latest.error(earliest + PERIOD)
+            if 2 * guard < PERIOD:
+                sample = lock.next_tick(PERIOD, 0, earliest + int(guard) + CONTENTION + 1)
+                return int(sample - guard) - head_start, int(sample + guard) + SAMPLE_TICKS, peer
+        return earliest + head_start, earliest + head_start + PERIOD + SAMPLE_TICKS, peer
+
+    def _sleep(self, until: int) -> Steps:
+        self.is_idle = True
+        samples = Sampling((DRONE_CHANNEL,), self.time.next_tick(PERIOD, 0, self.now), PERIOD, "sampling")
+        result = yield Sleep((samples,), until)
+        if result.is_late:
+            self._locks.clear()
+        elif result.sensed >= 0:
+            yield from self._hear_call()
+
+    def _attempt(self, first: Entry, ends: int) -> Steps:
+        peer = first.peer
+        result = yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "calling")
+        if result.sensed >= 0:
+            self._not_before[peer] = self.now + PERIOD // 4 + self._rng.randrange(PERIOD)
+            return
+        call, sent = self.call_for(peer)
+        call.stamp = 0
+        if peer == NOBODY:
+            yield from self.strobe(call, DRONE_CHANNEL, ends, _TONE, "broadcasts")
+            return
+        copies_left = _LAST_COPIES
+        while copies_left:
+            left = min(max(ends - self.now, 0), PERIOD)
+            tone = left if left < 3 * _TONE // 2 else _TONE
+            copies_left -= int(tone == left)
+            yield Send(DRONE_CHANNEL, tone, self.copies(call, 1, tone), "calling")
+            if (yield from self.lead(peer, sent, ANSWER_QUIET if tone == left else SAMPLE_TICKS)):
+                return
+            if not self.now - ends + 2 * PERIOD >= 0:  # the clock has jumped
+                break
+        self.note_failure(peer, _ATTEMPTS)
+        self._not_before[peer] = self.now + self._rng.randrange(first.attempts + 1) * PERIOD
+
+    def _hear_call(self) -> Steps:
+        sender, call = yield from self.hear_call(DRONE_CHANNEL, _TONE)
+        if call and call.peer == self._mote:
+            yield from self.answer(sender, call, True)
+        elif call:
+            for frame in call.inner:
+                self.deliver(sender, frame)
+
+    def note_stamp(self, sender: int, frame: PollFrame) -> None:
+        if lock := self._locks.pop(sender, None):
+            lock.follow(self.now, lock.offset(self.now, frame.stamp))
+            lock.settle()
+        else:
+            lock = ScheduleTime()
+            lock.reset(self.now, frame.stamp - lock.at(self.now))
+        self._locks[sender] = lock
+        if len(self._locks) > NEIGHBOURS_MAX:
+            del self._locks[next(iter(self._locks))]

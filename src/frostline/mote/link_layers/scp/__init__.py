@@ -1,1 +1,0 @@
-"""Scheduled channel polling, after SCP-MAC: a rival to the default link layer."""
