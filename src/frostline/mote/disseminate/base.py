@@ -355,7 +355,7 @@ class Disseminator(ABC):
     def _must_pull(self, peer: int) -> bool:
         if peer in self._peers.detoured or peer in self._full:
             return True
-        is_unsure = self._assignment.is_fading > 0 and not self._radio.is_addressed
+        is_unsure = self._assignment.is_fading > 0 and self._radio.overhears
         return is_unsure and self._need_of(peer)[1] >= LONG_BURST
 
     def _await_ack(self, peer: int) -> None:

@@ -71,7 +71,7 @@ class RelayCost:
 
     def log_load(self) -> int:
         """The load that one mote would need to be as costly as this whole neighbourhood."""
-        if self._radio.is_addressed:  # no neighbour pays to hear what is not for it
+        if not self._radio.overhears:  # no neighbour pays to hear what is not for it
             return self._load
         links = self._radio.neighbours.table.values()
         loads = [
@@ -110,7 +110,7 @@ class RelayCost:
         upwards = _frames_to_pass(self._strategy.shape(self._config).generation_size, prr)
         downwards = _frames_to_pass(self._strategy.rows_for(report.indexed, self._config), prr)
         left = self._radio.budget.bulk_left() - report.readings
-        if self._radio.is_addressed:
+        if not self._radio.overhears:
             apart = self._frames_apart(children) / prr
             upwards += apart
             downwards += apart

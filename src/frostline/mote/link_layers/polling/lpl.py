@@ -18,10 +18,12 @@ from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, Listen, Order, Sampling, Send, Sleep, ticks
 from frostline.mote.link_layers.polling.backlog import Entry
 from frostline.mote.link_layers.polling.schedule_time import CYCLE, ScheduleTime
-from frostline.mote.link_layers.polling.turns import ANSWER_QUIET, CONTENTION, LEAD, TurnTaker
+from frostline.mote.link_layers.polling.turns import ANSWER_QUIET, CONTENTION, HELLOS, LEAD, TurnTaker
 
-PERIOD = CYCLE // 256  # it divides the cycle of the stamps
+PERIOD = CYCLE // 128  # it divides the cycle of the stamps
+_OPENING_PERIOD: Final = CYCLE // 1024  # while a survey begins, or all its Hellos would fill the channel
 _TONE = ticks(5e-3)  # between two copies: a listener waits for half of it
+_BUSY: Final = ticks(50e-3)  # the least wait after the channel was busy
 _ATTEMPTS = 5
 _LOCKED_ATTEMPTS = 4  # after so many, the neighbour's phase is taken to have changed
 _LAST_COPIES: Final = 2  # of a call, for a callee that has sensed it but lost the frame
@@ -37,6 +39,7 @@ class LowPowerListening(TurnTaker):
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
         self.time.reset(0, context.rng.randrange(CYCLE))
+        self._is_first_boot = context.is_first_boot
         self._locks: dict[int, ScheduleTime] = {}  # by neighbour
         self._not_before: dict[int, int] = {}  # by the peer of a waiting frame
 
@@ -66,6 +69,9 @@ class LowPowerListening(TurnTaker):
             if self.now == begins - LEAD and (first := self.backlog.first(peer)):
                 yield from self._attempt(first, ends)
 
+    def _period(self, until: int) -> int:
+        return _OPENING_PERIOD if self._is_first_boot and 0 <= self.now < until else PERIOD
+
     def _span(self, peer: int) -> tuple[int, int, int]:
         """When the next call to that peer must begin and end, and the peer."""
         earliest = max(self.now, min(self._not_before[peer], self.now + _ATTEMPTS * PERIOD)) + LEAD
@@ -77,12 +83,15 @@ class LowPowerListening(TurnTaker):
             if 2 * guard < PERIOD:
                 sample = lock.next_tick(PERIOD, 0, earliest + int(guard) + CONTENTION + 1)
                 return int(sample - guard) - head_start, int(sample + guard) + SAMPLE_TICKS, peer
-        return earliest + head_start, earliest + head_start + PERIOD + SAMPLE_TICKS, peer
+        begins = earliest + head_start
+        return begins, begins + self._period(HELLOS - PERIOD) + SAMPLE_TICKS, peer
 
     def _sleep(self, until: int) -> Steps:
         self.is_idle = True
-        samples = Sampling((DRONE_CHANNEL,), self.time.next_tick(PERIOD, 0, self.now), PERIOD, "sampling")
-        result = yield Sleep((samples,), until)
+        period = self._period(HELLOS)
+        purpose = "sampling" if period == PERIOD else "discovery"
+        samples = Sampling((DRONE_CHANNEL,), self.time.next_tick(period, 0, self.now), period, purpose)
+        result = yield Sleep((samples,), until if period == PERIOD else min(until, HELLOS))
         if result.is_late:
             self._locks.clear()
         elif result.sensed >= 0:
@@ -92,7 +101,7 @@ class LowPowerListening(TurnTaker):
         peer = first.peer
         result = yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "calling")
         if result.sensed >= 0:
-            self._not_before[peer] = self.now + PERIOD // 4 + self._rng.randrange(PERIOD)
+            self._not_before[peer] = self.now + self._rng.randrange(PERIOD) + _BUSY
             return
         call, sent = self.call_for(peer)
         call.stamp = 0

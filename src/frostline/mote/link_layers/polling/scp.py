@@ -28,7 +28,14 @@ from frostline.mote.link.orders import (
 )
 from frostline.mote.link_layers.polling.backlog import Entry
 from frostline.mote.link_layers.polling.schedule_time import CYCLE
-from frostline.mote.link_layers.polling.turns import ANSWER_QUIET, CONTENTION, LEAD, TurnTaker, channel_of
+from frostline.mote.link_layers.polling.turns import (
+    ANSWER_QUIET,
+    CONTENTION,
+    HELLOS,
+    LEAD,
+    TurnTaker,
+    channel_of,
+)
 
 SLOW_PERIOD: Final = CYCLE // 16  # short of the drone's call
 FAST_POLLS = 32  # in a slow period
@@ -44,7 +51,6 @@ _ATTEMPTS_BEFORE_WAKING: Final = 3
 _ALERT: Final = ticks(6)  # of fast polls, after any sign of traffic
 _GROWING = ticks(20)  # of them, after entering a round or sending a beacon
 _JOIN_SPREAD = 3  # polls, since one beacon brings several Joins
-_BOOT: Final = ticks(13 * 60)  # for which motes send Hellos
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
 _WAIT_MIN_S: Final = 70.0
 _ROOT_DELAY_S: Final = 0.5  # so that its neighbours are polling already
@@ -147,9 +153,9 @@ class ScheduledPolling(TurnTaker):
         """While clocks still agree within a fast period, and as soon as the links are measured."""
         if not self._is_opening():
             return 0.0
-        self._due_from = _BOOT
-        self._due_until = _BOOT + self._wave
-        return _BOOT / TICKS_PER_S + _ROOT_DELAY_S
+        self._due_from = HELLOS
+        self._due_until = HELLOS + self._wave
+        return HELLOS / TICKS_PER_S + _ROOT_DELAY_S
 
     def _is_opening(self) -> bool:
         return self._is_first_boot and 0 <= self.now < TICKS_PER_S
@@ -172,10 +178,10 @@ class ScheduledPolling(TurnTaker):
     # The main loop
 
     def run(self) -> Steps:
-        self._booting_until = self.now + _BOOT
+        self._booting_until = self.now + HELLOS
         if self._is_opening():
             self._is_lost = False
-            self._awake_until = _BOOT
+            self._awake_until = HELLOS
             self._plan_sweep()
         else:
             self._lose_time()
@@ -353,7 +359,7 @@ class ScheduledPolling(TurnTaker):
             return
         if sender == self._reference:
             self.time.calibrate(self.now, self.time.offset(self.now, call.stamp))
-        elif self.now < _BOOT and self._is_first_boot:
+        elif self.now < HELLOS and self._is_first_boot:
             self.time.blend(self.now, self.time.offset(self.now, call.stamp))
 
     def _lose_time(self) -> None:
@@ -363,7 +369,7 @@ class ScheduledPolling(TurnTaker):
         self._sweep_at = self.now + self._rng.randrange(_SWEEP_SPREAD)
         self._sweep_gap = _SWEEP_SPREAD
         self._tell_time_at = FOREVER
-        self._booting_until = min(self._booting_until, self.now + _BOOT)
+        self._booting_until = min(self._booting_until, self.now + HELLOS)
         self._due_from = self._due_until = self._alert_until = self._awake_until = self._not_before = self.now
 
     def _plan_sweep(self) -> None:

@@ -32,6 +32,7 @@ from frostline.mote.link_layers.polling.schedule_time import CYCLE, ScheduleTime
 Heard = Generator[Order, Result, PollFrame | None]
 
 LEAD: Final = WAKE_TICKS + SAMPLE_TICKS + TURN_TICKS  # to wake and assess the channel before a call
+HELLOS: Final = ticks(13 * 60)  # after a boot, by when a mote has sent them all
 CONTENTION = 48  # ticks of random head start, so that one of two callers senses the other
 COPIES = 2  # a listener has had to sense the tone already, so a single copy would square the link's PRR
 CALL_CHANNELS = 9  # the rest are for turns, so that no train wakes anybody
