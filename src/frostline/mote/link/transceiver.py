@@ -25,6 +25,7 @@ from frostline.mote.link.rtt import RttEstimator
 from frostline.mote.time.timers import STEP_S
 
 _COALESCE_S = 3 * STEP_S
+_CALL_HOPS = 20.0
 _NO_SEQUENCE = -1
 _BEACONS: frozenset[type] = frozenset((Hello, RoundQuery, TreeBeacon))
 _SHORT_KINDS: frozenset[type] = frozenset(KINDS) - {Fragment}
@@ -72,6 +73,14 @@ class Transceiver:
         key, name = self._mesh_key, self.round_name
         allowed = burst[: self.budget.bulk_left()]
         self.layer.share([(pack_frame(key, name, self.mote, 0, coded), to) for coded, to in allowed])
+
+    def link_cost(self, neighbour: int) -> float:
+        """In hops. Calls and headers must cross both ways, so there a lossy link costs far more."""
+        neighbours = self.neighbours
+        lost = (
+            neighbours.typical_prr**2 / neighbours[neighbour].prr_round_trip - 1 if self.is_addressed else 0
+        )
+        return neighbours.link_cost(neighbour) + _CALL_HOPS * max(lost, 0)
 
     def paced(self, policy: RetryPolicy, neighbour: int, timeout_scale: float = 1.0) -> RetryPolicy:
         """The policy, slowed so that the neighbour has woken between any two tries."""

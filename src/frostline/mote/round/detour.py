@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from functools import partial
 from math import ceil, log
 from typing import NamedTuple
+from zlib import crc32
 
 from frostline.formats.frames import (
     DETOUR_BYTES,
@@ -35,7 +36,8 @@ from frostline.mote.time.timers import STEP_S, Timers
 _RINGS = 1, 2, 2, 3, 3, HELPERS_MAX  # how many helpers each search in turn may take
 _WIDE_RING = 3  # from here on, a search also takes links that are poor but not grey
 _SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
-_CALLED_MAX = 6  # neighbours, each of which then counts as a search
+_SLEEPY_SEARCHES_MAX = 8  # that a mote starts in one round
+_CALLED_MAX = 6  # neighbours, each of which then counts as two searches
 _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
 _DEAD_LINK_WAIT_S = STEP_S / 4  # a search waits longer after a poorer link, so the best route arrives first
 _FADED_STREAK = 4  # so many messages in a row by a detour, and none directly, are no bad luck
@@ -48,6 +50,7 @@ _TRAIL_S = STEP_S / 2
 _BURST_GAP_S = STEP_S / 8  # a trail lasts for as long as codewords come this closely
 _TRAIL_FRAMES = 160  # a few whole batches, after which a trail that has closed into a loop dies out
 _TRAILS_MAX = 4
+_REPEATED_MAX = 64  # codewords, remembered so that helpers on crossing trails do not echo one another
 
 MessageFor = Callable[[list[int]], Message]  # what to say to these peers, in one frame
 
@@ -67,11 +70,12 @@ class Router:
         self._unanswered: dict[int, int] = {}  # by peer: questions since it was last heard
         self._radio = radio
         self._number = 0
+        self._searches = 0
 
     def send(self, message: Message, peer: int) -> None:
         if route := self.routes.get(peer):
             _forward(self._radio, route.helpers[0], self._wrap(message, peer, route.helpers, 0))
-        else:
+        if not route or self._radio.is_addressed:  # nothing else would show that the link is back
             self._radio.send(message, (peer,))
 
     def round_trip_s(self, peer: int) -> float:
@@ -106,6 +110,7 @@ class Router:
                 in_reach.append(peer)
             if searches >= 0:
                 if self._radio.is_addressed:
+                    self._searches += 1
                     self.routes.pop(peer, None)
                 ring = _RINGS[searches % len(_RINGS)]
                 _flood(self._radio, self._wrap(message_for([peer]), peer, (), ring))
@@ -118,6 +123,8 @@ class Router:
         tries = self._radio.neighbours.tries_before_search(peer)
         if not self._radio.overhears and peer not in self.routes:  # each of its failures is several tries
             if self._radio.layer.failures(peer) <= asked:
+                return -1
+            if self._searches >= _SLEEPY_SEARCHES_MAX:
                 return -1
             tries //= 2
         self._unanswered[peer] = asked + 1
@@ -165,6 +172,7 @@ class DetourHelper:
         self._timers = timers
         self._seen: deque[tuple[int, int]] = deque(maxlen=_REMEMBERED_MAX)  # origins and numbers
         self._trails: dict[tuple[int, bool], Trail] = {}  # by the next hop, and whether that is a helper
+        self._repeated: deque[int] = deque(maxlen=_REPEATED_MAX)  # checksums
         self._searches = 0
         self._sleepy_s = 2 * HELPERS_MAX * _SLEEPY_HOP_S / timers.timeout_scale if radio.is_addressed else 0.0
 
@@ -207,7 +215,7 @@ class DetourHelper:
 
     def _extend(self, sender: int, search: Detour) -> None:
         self._searches += (
-            _CALLED_MAX if self._radio.is_addressed and search.route_length <= search.ring else 1
+            2 * _CALLED_MAX if self._radio.is_addressed and search.route_length <= search.ring else 1
         )
         neighbours = self._radio.neighbours
         prr = neighbours[sender].prr_min
@@ -236,7 +244,8 @@ class DetourHelper:
         return self._timers.now_s < trail.until_s and trail.frames_left > 0 and not trail.done >> number & 1
 
     def on_coded(self, sender: int, coded: Coded) -> None:
-        if self.awaits(sender, coded.number, coded.is_repeated):
+        if self.awaits(sender, coded.number, coded.is_repeated) and crc32(coded.body) not in self._repeated:
+            self._repeated.append(crc32(coded.body))
             trail = self._trails[sender, coded.is_repeated]
             trail.frames_left -= 1
             trail.until_s = max(trail.until_s, self._timers.now_s + _BURST_GAP_S)

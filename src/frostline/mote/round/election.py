@@ -6,7 +6,7 @@ earlier name wins. Motes share no clock, so every wait is relative, and a replay
 
 Rounds may overlap or be missed, since each seals on its own votes or not at all. Only two rules here bear on
 safety (repair/freshness.py). A mote never joins a round of an older roster than its own, and never returns to
-a round that it has left or holds codewords of.
+a round that it holds codewords of, or has left since its boot.
 """
 
 from collections.abc import Callable, Iterable
@@ -33,7 +33,7 @@ from frostline.mote.round.states import RoundState
 from frostline.mote.source import Source
 from frostline.mote.storage.roster import RosterStore
 from frostline.mote.storage.store import Store
-from frostline.mote.time.timers import STEP_S, Action, Timers
+from frostline.mote.time.timers import Action, Timers
 
 _FIRST_ROUND_S = 25 * 60  # after a boot, once links are measured
 _OPENING_ROOT = 0  # of a survey's first round, where the link layer makes an appointment for it
@@ -44,7 +44,8 @@ _BACKOFF_S = 8 * 60
 _RETRY_S = 2 * 60
 _PARENT_LOST_S = 35 * 60  # beyond the likely end of a round: a root that has lost a branch comes back by then
 _SETTLING_S = 5 * 60  # beyond that end, before even an overdue reading starts another
-_ASKING_S = 12 * STEP_S
+_REPLY_AGE_S = 30  # at most, from rounding and from waiting to be sent
+_FADES_A_ROUND = 2  # that the rest of the tree may have to wait out meanwhile
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02  # of an hour's readings
 _NONCE_BITS = 32
@@ -83,6 +84,7 @@ class RootElection:
         self._on_missed = on_missed
         self._rate_limit = RoundRateLimit(store.clock, config.stripes)
         self._last: Decision | None = None
+        self._is_fading = False  # as the last assignment said, or any decision since
         self._expected: set[int] | None = None  # the last tree joined everyone, so its links can again
         self._newcomers: set[int] = set()
         self._declined: tuple[int, TreeBeacon] | None = None
@@ -177,6 +179,9 @@ class RootElection:
             self._remember(before.name, -inf)
             if before.ranges:
                 self._expected = set(before.tree.heard_s)
+                self._is_fading = before.ranges.assignment.is_fading > 0
+        if self._is_fading:  # which a root that has been cut off does not know
+            beacon = beacon._replace(is_fading=1)
         for action in self._ask_first, self._start_unnamed, self._take_turn:
             self._timers.cancel(action)
         self._is_forced = False
@@ -200,6 +205,7 @@ class RootElection:
 
     def _on_end(self, ended: Round, decision: Decision) -> None:
         self._due_s = None
+        self._is_fading |= decision.is_fading > 0
         if ended.report:
             self._rate_limit.draw()
         if decision.outcome == Outcome.PARENT_LOST:
@@ -214,11 +220,16 @@ class RootElection:
     def _after_leaving(self, ended: Round) -> None:
         now_s = self._clock.monotonic_s
         left_s = max(ended.ends_s - now_s, 0)
-        settled_s = now_s + left_s + _SETTLING_S * ended.timers.timeout_scale
+        settling_s = _SETTLING_S + _FADES_A_ROUND * ended.tree.fade_s
+        settled_s = now_s + left_s + settling_s * ended.timers.timeout_scale
         self._quiet_until_s = max(self._quiet_until_s, settled_s)
         self._source.note_orphaned()
         self._back_off(left_s + _PARENT_LOST_S / self._config.stripes)
         self._timers.after(0, self._reconsider)
+        if self._is_fading and ended.report and 2 * ended.report.motes > self._config.deployed:
+            # It is the root that was lost, and that may not come back. Few motes have such a subtree.
+            wait_s = self._rng.uniform(_RETRY_S / 2, 2 * _RETRY_S)
+            self._timers.after(self._rate_limit.wait_s() + wait_s, self._take_turn)
 
     def _after_abort(self, ended: Round, decision: Decision) -> None:
         self._last = decision
@@ -234,7 +245,9 @@ class RootElection:
         due_in_s = min(max(left_ticks * TICK_S, 60, self._rate_limit.wait_s()), ROUND_LIMIT_S)
         due_in_s = self._radio.layer.expect_round(due_in_s)
         self._due_s = self._clock.monotonic_s + due_in_s
-        self._quiet_until_s = self._due_s if decision.starved >= STARVED_AT_A_NECK else 0.0
+        # Where links fade, an early round would cut the decision off on its slow way to the sources.
+        must_wait = decision.starved >= STARVED_AT_A_NECK or decision.is_fading
+        self._quiet_until_s = self._due_s if must_wait else 0.0
         self._back_off(due_in_s + _GRACE_S)
         if ended.ranges and ended.ranges.is_next_root(decision):
             self._timers.after(due_in_s, self._take_turn)
@@ -272,7 +285,7 @@ class RootElection:
             self._back_off(wait_s)
             return
         self.queries.ask()
-        self._timers.after(_ASKING_S, self._start_unnamed)
+        self._timers.after(self.queries.asking_s, self._start_unnamed)
 
     def due_in_s(self) -> int:
         """For a neighbour that is about to start a round: how long to wait, or 0 if unknown."""
@@ -289,7 +302,7 @@ class RootElection:
         if not self.queries.take_reply(reply) or not reply.due_in_s or self._is_busy:
             return
         if _RETRY_S < reply.due_in_s <= ROUND_LIMIT_S:
-            self._radio.layer.expect_round(reply.due_in_s + _ASKING_S)
+            self._radio.layer.expect_round(reply.due_in_s + _REPLY_AGE_S)
         if self._is_forced and reply.due_in_s > _RETRY_S:
             return
         if self._timers.is_set(self._start_unnamed):
@@ -316,7 +329,6 @@ class RootElection:
             nonce=draw * stripes + stripe,  # so that the name tells the stripe whose turn it is
             roster_version=self._roster.version,
             timeout_eighths=self._radio.rtt.timeout_eighths,
-            is_fading=self._last.is_fading if self._last else 0,
         )
         started = self._enter(beacon)
         self._telemetry.report(RoundStarted(beacon.nonce, reason))

@@ -64,9 +64,9 @@ class SeekingParent(RoundPhase):
             self._consider(sender)
 
     def _consider(self, candidate: int) -> None:
-        wait_s = self._radio.neighbours.link_cost(candidate) * HOP_S
+        wait_s = self._radio.link_cost(candidate) * HOP_S
         delay_s = min(wait_s, LINK_WAIT_MAX_S)
-        if self._radio.is_addressed:  # the sender has served that much
+        if self._radio.is_addressed and self._radio.neighbours.is_sound(candidate):  # it has served that
             wait_s -= delay_s
             delay_s = 0.0
         self._candidates[candidate] = self._timers.now_s + wait_s
@@ -122,7 +122,7 @@ class SeekingParent(RoundPhase):
     def _try_another(self) -> None:
         assert self._asking is not None
         self._note_tries(self._asking, was_answered=False)
-        wait_s = self._radio.neighbours.link_cost(self._asking) * HOP_S
+        wait_s = self._radio.link_cost(self._asking) * HOP_S
         self._candidates[self._asking] = self._timers.now_s + max(wait_s, LINK_WAIT_MAX_S)
         self._choose()
 
