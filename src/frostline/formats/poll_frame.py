@@ -1,4 +1,4 @@
-"""The link frame of the `scp` link layer (journal/link-layer-peers.md). It carries the mote's short frames.
+"""The link frame of `scp` and `lpl` (journal/link-layer-peers.md). It carries the mote's short frames.
 
 flags (1) | wait (2) | peer (3, if any) | stamp (4, if any) | each frame, after its length (1) | MAC (4)
 

@@ -75,7 +75,7 @@ class Backlog:
             self.entries = [entry for entry in self.entries if entry not in entries]
 
     def note_failure(self, peer: int, attempts_max: int) -> bool:
-        """Put the peer's frames last. Give up on any that has been tried so often, and return whether one was."""
+        """Put the peer's frames last, but drop any that has been tried so often. Return whether one was."""
         failed = [entry for entry in self.entries if entry.peer == peer]
         self.remove(failed)
         for entry in failed:

@@ -1,9 +1,9 @@
 """Low-power listening, after ContikiMAC (Dunkels, 2011).
 
-Every mote samples the drone's channel on a fixed period of its own clock. A broadcast is *strobed* for a whole
-period. A call to one neighbour is strobed until it answers, and a burst may follow. Every link frame tells when
-its sender samples, so later calls are *phase-locked*: they cover only the doubt about that instant, with the
-neighbour's drift measured and allowed for. A mote that senses a frame for another gives up after its first bytes.
+Every mote samples the drone's channel on a fixed period of its own clock, and all frames go on that channel.
+A broadcast is *strobed* for a whole period. A call to one neighbour is strobed until it answers, and a burst
+may follow. Calls and answers tell when their sender samples, so later calls are *phase-locked*: they cover
+only the doubt about that instant, with the neighbour's drift measured and allowed for.
 
 The copies of a strobe have tones between them, so that one sample does what takes ContikiMAC two.
 """
@@ -31,7 +31,7 @@ _LATENCY_PERIODS = 3  # that a call and its repeats may take
 
 
 class LowPowerListening(TurnTaker):
-    """A peer, which is not held to promise 6: the budget counts each frame once, however often it is strobed."""
+    """A peer, which is not held to promise 6: its budget counts a frame once, however long the strobe."""
 
     is_addressed = True
     needs_hellos = True

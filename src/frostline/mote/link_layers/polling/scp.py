@@ -1,10 +1,11 @@
 """Scheduled channel polling, after SCP-MAC (Ye, Silva and Heidemann, 2006).
 
-All motes poll the drone's channel at the same instants: slowly between rounds, and fast while a round is due or
-under way. So a *call* needs only a tone as long as the clocks' error, and then reaches every neighbour. Those
-that have no use for it give up after its first bytes. A call may name one neighbour, which then answers.
+All motes poll at the same instants, so a *call* needs only a tone as long as the clocks' error.
+*Common* polls are on the drone's channel. They are fast while a round is due or its tree grows, and slow
+otherwise. Beacons and first Joins go there, and all neighbours hear them.
+In a round each mote also polls its *own* channel, where the rest of its calls come and wake few others.
 
-A frame that the neighbours do not expect is preceded by a bare tone at a slow poll, which makes them poll fast.
+A frame that the neighbours do not expect follows a bare tone at a slow poll, which makes them poll fast.
 A mote that has lost the time *sweeps*: it calls for a whole slow period, and its neighbours then tell it.
 """
 
@@ -421,7 +422,7 @@ class ScheduledPolling(TurnTaker):
 
 
 def _is_common(entry: Entry) -> bool:
-    """Whether it goes at a common poll. A first Join does, since it tells all that its sender is in the round."""
+    """Whether it goes at a common poll. A first Join does, to tell all that its sender is in the round."""
     if entry.kind is frames.Join:
         return not entry.attempts
     return entry.peer == NOBODY or not frames.is_of_a_round(entry.kind)

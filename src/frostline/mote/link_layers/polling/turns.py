@@ -1,8 +1,8 @@
-"""What follows a call to one neighbour: the two take turns until neither has more to say.
+"""Calls, and what follows a call to one neighbour: the two take turns until neither has more to say.
 
-This is SCP-MAC's adaptive polling, made private. The turns are on a channel that follows from the caller's
-id, so they wake no third mote. A turn is a train of long frames, if there are any, and then a link frame in a
-few copies. Any turn acknowledges the one before it. Nothing is repeated here, since a later call does that.
+This does the work of SCP-MAC's adaptive polling and of ContikiMAC's bursts. A turn is a train of long frames,
+if there are any, and then a link frame in a few copies. Any turn acknowledges the one before it. Nothing is
+repeated within an exchange, since a later call does that.
 """
 
 from collections.abc import Generator, Sequence
@@ -46,7 +46,7 @@ _EXCHANGE_MAX: Final = ticks(2)  # well within the drone's call
 
 
 class TurnTaker(DutyCycled):
-    """The exchange between a caller and the neighbour whom it has named."""
+    """What both polling layers do once they have chosen when to call."""
 
     overhears = False
 
@@ -142,7 +142,7 @@ class TurnTaker(DutyCycled):
     def hear_call(
         self, channel: int, tone_max: int
     ) -> Generator[Order, Result, tuple[int, PollFrame | None]]:
-        """Something has been sensed. Return the sender and its call, unless that is of no use to this mote."""
+        """Something has been sensed. Return the sender and its call, unless that is of no use here."""
         most = 2 * (tone_max + _CALL_QUIET)
         result = yield Listen(channel, _CALL_QUIET, most, "listening", peek=True)
         if result.is_partial and not is_of_no_use(result.frame, self._mote):
