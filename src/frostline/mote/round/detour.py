@@ -85,7 +85,7 @@ class Router:
 
     def is_overheard_by(self, peer: int) -> bool:
         """Whether that peer also hears what this mote says to others."""
-        return not self._radio.is_addressed and peer not in self.routes
+        return self._radio.overhears and peer not in self.routes
 
     def send_codeword(self, coded: Coded, peer: int) -> None:
         """It has no room for a route, so it goes to the nearest helper, which has the trail."""
@@ -95,7 +95,7 @@ class Router:
     def send_all(self, message_for: MessageFor, peers: Sequence[int]) -> None:
         """Those that are in direct reach share a frame. With no peers, it is sent to be overheard."""
         together = list(filter(self.is_overheard_by, peers))
-        if together or not (peers or self._radio.is_addressed):
+        if together or (self._radio.overhears and not peers):
             self._radio.send(message_for(together), together)
         for peer in peers:
             if peer not in together:
@@ -106,7 +106,7 @@ class Router:
         in_reach = []
         for peer in peers:
             searches = self._searches_so_far(peer)
-            if searches < 0 or self._radio.is_addressed:
+            if searches < 0 or not self._radio.overhears:
                 in_reach.append(peer)
             if searches >= 0:
                 if self._radio.is_addressed:
@@ -121,7 +121,7 @@ class Router:
         """Count a question. The result is negative unless it should go as a search."""
         asked = self._unanswered.get(peer, 0)
         tries = self._radio.neighbours.tries_before_search(peer)
-        if self._radio.is_addressed and peer not in self.routes:  # each of its failures is several tries
+        if not self._radio.overhears and peer not in self.routes:  # each of its failures is several tries
             if self._radio.layer.failures(peer) <= asked:
                 return -1
             if self._searches >= _SLEEPY_SEARCHES_MAX:
