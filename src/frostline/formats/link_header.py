@@ -6,8 +6,8 @@ Its MAC binds the sender and the receiver, so that neither costs any bytes.
 from typing import Final, NamedTuple
 
 from frostline.errors import Malformed
-from frostline.formats.packing import Codec
 from frostline.formats.frames import MAC_BYTES
+from frostline.formats.packing import Codec
 from frostline.formats.survey import MOTES_MAX, mac
 
 ANYONE: Final = MOTES_MAX  # as a receiver

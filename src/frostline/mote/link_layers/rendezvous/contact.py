@@ -5,7 +5,7 @@ from typing import Final
 from frostline.formats.frames import Join, Probe, RankReport, RoundQuery
 from frostline.formats.link_header import SubtreeTime
 from frostline.mote.link.orders import FOREVER, ticks
-from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR, Consensus
+from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, Slot
 from frostline.mote.link_layers.rendezvous.shared_train import Appointment
 

@@ -17,18 +17,18 @@ from frostline.formats.link_header import (
     PROBE_FRAME,
     PRR_STEPS,
     LinkHeader,
-    is_header,
     SearchShare,
     SubtreeTime,
-    open_note,
+    is_header,
     open_header,
+    open_note,
 )
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.link.estimator import LinkEstimator
 from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, Listen, Order, Result, Send, air_ticks, ticks
 from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact
-from frostline.mote.link_layers.rendezvous.mesh_time import CYCLE, LOST_BITS, Consensus, MeshTime, signed
+from frostline.mote.link_layers.rendezvous.mesh_time import CYCLE, LOST_BITS, MeshTime, signed
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD
 from frostline.mote.link_layers.rendezvous.shared_train import Appointment
 

@@ -17,9 +17,11 @@ from frostline.formats.link_header import (
     ANYONE,
     DELAY_MAX,
     LinkHeader,
+    SearchShare,
+    SubtreeTime,
     is_header,
     open_header,
-    SearchShare, SubtreeTime, pack_note,
+    pack_note,
 )
 from frostline.formats.survey import MOTES_MAX
 from frostline.mote.link.layer import LinkContext, Steps

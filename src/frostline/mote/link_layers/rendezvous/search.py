@@ -92,7 +92,9 @@ class Searches:
             return 0
         credit = self._credit.tokens(now)
         self._credit.rate = min(_SEARCH_SHARE * self.motes_each, _SHARE_MAX) if silent else _SEARCH_SHARE / 3
-        longest = _AIMED_MAX if self.is_aimed and silent else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
+        longest = (
+            _AIMED_MAX if self.is_aimed and silent else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
+        )
         length = int(min(credit, longest, STANDBY_PERIOD - 1))
         return length if length >= SEARCH_TONE else 0
 
