@@ -45,7 +45,9 @@ class Discovery:
 
     def say_hello(self, times: int = 1, flags: int = 0) -> None:
         if not self._radio.says_hellos:
-            self._radio.send(Hello(flags, self._roster.version, ()))
+            for mote in filter(self._radio.neighbours.is_sound, self._radio.neighbours.worth_calling()):
+                self._radio.send(Hello(flags, self._roster.version, ()), (mote,))
+                self._radio.layer.try_briefly(mote)
             return
         self._hellos_left = max(self._hellos_left, times)
         self._flags |= flags

@@ -13,7 +13,8 @@ _DOUBTED_FRAMES = 0.3  # taken off those heard
 _FEW_FRAMES = 8
 _SILENT_HOUR_FRAMES = 4  # taken as lost
 _FLUKE = 0.001  # a streak as unlikely as this means that the link has changed
-_FALL = 0.1
+_FALL = 0.2
+_BEST_LOST_AN_HOUR = 0.005  # so that a lasting change is accepted within days
 _STREAK_MIN = 6
 _STREAK_MAX = 15
 
@@ -43,6 +44,7 @@ class LinkEstimator:
         "_tries",
         "best",
         "frames",
+        "has_bursts",
         "load",
         "sent",
         "told",
@@ -51,6 +53,7 @@ class LinkEstimator:
     def __init__(self, sequence: int, missed: float = 0) -> None:
         self.frames = 1  # heard lately
         self.load = 0
+        self.has_bursts = False  # which measure it well
         self.best = 0.0  # the most that `prr_min` has surely been, by bursts
         self.told = 0.0  # how well it thinks that we hear it
         self.sent = 1.0 + min(missed, _FEW_FRAMES)
@@ -104,6 +107,7 @@ class LinkEstimator:
     def note_burst(self, heard: float, sent: int) -> None:
         """A link layer that announces its frames knows how many it missed, and needs no numbers."""
         self.frames += 1
+        self.has_bursts = True
         self._heard += heard
         self.sent += sent
         while self.sent > _MEMORY_FRAMES:
@@ -165,6 +169,7 @@ class LinkEstimator:
         """Call this hourly. A link that has delivered only a frame or two and then nothing is a poor one."""
         if not self.frames and self._heard < _FEW_FRAMES:
             self.sent = min(self.sent + _SILENT_HOUR_FRAMES, _MEMORY_FRAMES)
+        self.best = max(self.best - _BEST_LOST_AN_HOUR, 0.0)
         self.frames //= 2
         self._tries /= 2
         self._arrived /= 2

@@ -175,7 +175,7 @@ class NeighbourTable:
 
     def likely_prr_out(self, mote: int) -> float:
         """A fair guess at the link to it, where `prr_out` is a wary one."""
-        if self[mote].best:  # measured by whole bursts
+        if self[mote].has_bursts:
             return max(self[mote].prr_out, _TYPICAL_MIN)
         return max(self[mote].prr_out, self.typical_prr if self.is_good(mote) else _TYPICAL_MIN)
 

@@ -151,7 +151,7 @@ class AntiEntropy:
         self._cursors[self._standbys.pop(0)] = _AFTER_ALL_ROUNDS
 
     def _peer_cost(self, mote: int) -> tuple[bool, bool, float]:
-        is_silent = not self._neighbours[mote].frames
+        is_silent = not self._neighbours[mote].frames or self._radio.layer.failures(mote) > 0
         needs_proxy = self._config.stripe_of(mote) != self._config.stripe
         return is_silent, needs_proxy, self._neighbours.link_cost(mote) + self._rng.random()
 

@@ -199,7 +199,8 @@ class Inviter(TreeBuilder):
 
     def _missed(self) -> list[int]:
         """Those that must be reached and have not been, unless bad luck is by now too unlikely a reason."""
-        silent = filter(self._radio.layer.failures, sorted(self._expected - self._in_round))
-        return [
-            mote for mote in silent if self._repeats < self._radio.neighbours.tries_before_search(mote) // 4
-        ]
+        failures = self._radio.layer.failures
+        tries = self._radio.neighbours.tries_before_search
+        outside = sorted(self._expected - self._in_round)
+        silent = [mote for mote in outside if failures(mote)]
+        return [mote for mote in silent if max(failures(mote) - 1, self._repeats) < tries(mote) // 4]

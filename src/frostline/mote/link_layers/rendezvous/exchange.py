@@ -39,7 +39,7 @@ _DRONE_OVERDUE: Final = DRONE_DUE + ticks(0.1)  # and by now no more turns may b
 
 _TONE_MIN = ticks(7e-3)  # between two headers of a strobe; a sample that falls in a pause is missed
 _TONE_MAX: Final = ticks(40e-3)
-_TONES: Final = 10  # in one strobe, within those bounds
+_TONES: Final = 3  # in one strobe, within those bounds
 _HEADER_MAX: Final = air_ticks(HEADER_BYTES + INNER_BYTES + 3)
 _EMPTY_REPLY: Final = air_ticks(HEADER_BYTES) + 2  # the wait before a header is first repeated
 _TRAIN_QUIET: Final = 2 * air_ticks(FRAME_BYTES) + 2  # a train whose header was lost has probably ended
@@ -181,7 +181,8 @@ class Exchanger(DutyCycled):
     # Sending a turn
 
     def _train(self, peer: Contact, owes_probes: bool) -> list[bytes]:
-        train = peer.take_train() or ([PROBE_FRAME] * _PROBES if owes_probes and not peer.is_held else [])
+        can_probe = not peer.is_held and not self._budget.is_low
+        train = peer.take_train() or ([PROBE_FRAME] * _PROBES if owes_probes and can_probe else [])
         return train[: self._budget.bulk_left()]
 
     def _header(self, peer: Contact, turn: int, train: list[bytes], is_first: bool) -> LinkHeader:
@@ -198,7 +199,7 @@ class Exchanger(DutyCycled):
             is_measured = link.sent > _SOME_FRAMES
             header.prr_in = max(round(link.prr_in * PRR_STEPS), 1) if is_measured else 0
             header.prr_out = round(link.reported * PRR_STEPS)
-            header.wants_probes = is_first and _needs_probes(link)
+            header.wants_probes = is_first and _needs_probes(link) and not self._budget.is_low
         return header
 
     def _turn(

@@ -454,7 +454,9 @@ class Rendezvous(Exchanger):
             level += attempts // 3
         earliest = max(self.now + _LEAD, peer.not_before)
         offset, guard = self._aim(peer, earliest + period_of(level))
-        if is_missing and self._vain_calls.tokens(self.now) > 0:  # it may have missed some rounds
+        if (
+            is_missing and self._vain_calls.tokens(self.now) > 0 and peer.failures < _SILENT_CALLS
+        ):  # it may have missed some rounds
             guard = max(_WIDER * guard, _WIDE_GUARD, 2 * self.time.error_since(self._sealed_at, earliest))
         elif attempts >= 3:
             guard *= 2
