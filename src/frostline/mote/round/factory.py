@@ -70,6 +70,6 @@ class RoundFactory(NamedTuple):
         self, nonce: int, rule: SealRule, last: Decision | None, report: SubtreeReport, grew_s: float
     ) -> Root:
         room = flash_batches(self.store, self.shape)
-        pacing = Pacing(self.config, self.shape, self.rng, self.radio.neighbours, room, last, report, grew_s)
+        pacing = Pacing(self.config, self.shape, self.rng, self.radio, room, last, report, grew_s)
         previous = self.freshness.last_round_of(nonce % self.config.stripes)
         return Root(nonce, previous, rule, pacing, self.telemetry)

@@ -10,7 +10,7 @@ from frostline.formats.frames import BATCHES_MAX, FULL_SHARE, Assignment, Decisi
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.link.neighbours import NeighbourTable
+from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.round.relay_cost import LOAD_PER_E_FOLD, seconds_to_fill_backbone
 from frostline.mote.seal_bound import usual_slack
 from frostline.mote.storage.store import Store
@@ -20,6 +20,7 @@ _ROUNDS_TO_SEAL = 2.7  # a reading must outlast a round that fails slowly, and t
 _PERIOD_MAX_S = 57 * 60
 _PERIOD_MIN_S = 25 * 60  # for want of frames; any closer, and growing trees would eat the gain
 _WARY_PERIOD_S = 35 * 60  # no closer, or three rounds would draw on one hour's frames
+_SECOND_TREE_S = 14 * 60
 _FADING_PERIOD_S = 20 * 60  # a round then takes few batches, and is slow
 FADING_BATCHES_MAX = 8  # the busiest helper, whom no report speaks for, spends about 140 frames on each
 _PERIOD_GROWTH = 1.4  # from one calm period to the next
@@ -33,6 +34,7 @@ _YIELD_S = 10 * 60  # at most, to a rival round that had more of the mesh
 _SLOT_STEPS = 5  # between batches, were no frame ever lost
 _GROWTH_MIN_S = 120  # to grow the tree and collect the reports,
 _GROWTH_PER_MOTE_S = 5.5  # and more for each mote across the basin
+_SLEEPY_GROWTH = 2.0  # times as long, where each hop must wait for its neighbour to wake
 _BUSIEST_LOAD_MIN = LOAD_PER_E_FOLD  # no offset makes the busiest neighbourhood cheaper than this
 _COST_OFFSET_MAX = 1 << 12
 _CALM = Decision(Outcome.SEALED, passed=1, due_ticks=_PERIOD_MAX_S // TICK_S)  # assumed after a boot
@@ -68,7 +70,7 @@ class Pacing:
         config: MoteConfig,
         shape: BatchShape,
         rng: Random,
-        neighbours: NeighbourTable,
+        radio: Transceiver,
         flash_batches: int,
         last: Decision | None,
         report: SubtreeReport,
@@ -80,7 +82,8 @@ class Pacing:
         self._config = config
         self._shape = shape
         self._rng = rng
-        self._neighbours = neighbours
+        self._neighbours = radio.neighbours
+        self._is_addressed = radio.is_addressed
         self._grew_s = grew_s
 
     def slot_steps(self) -> int:
@@ -124,6 +127,7 @@ class Pacing:
     def _with_costs(self, decision: Decision) -> Decision:
         """Relay costs are paid in time. Where they make the tree slow to grow, all are lowered alike."""
         target_s = _GROWTH_MIN_S + _GROWTH_PER_MOTE_S * sqrt(self._config.deployed)
+        target_s *= _SLEEPY_GROWTH if self._is_addressed else 1
         offset = self.last.cost_offset + round(LOAD_PER_E_FOLD * log(max(self._grew_s, 1) / target_s))
         mean = self.report.log_load_sum // self.report.motes
         offset_max = min(self.report.log_load_max - mean - _BUSIEST_LOAD_MIN, _COST_OFFSET_MAX)
@@ -149,6 +153,10 @@ class Pacing:
             self._period_max_s(backed) / stripes,
             max(filling_s, _PERIOD_MIN_S / stripes),
         )
+        if self._is_addressed and report.batches > assignment.batches:
+            # Calls take frames too, so a busy fork often turns a few batches away. Another tree will not.
+            left_s = _SEAL_WITHIN_S - self.last.due_ticks * TICK_S - _ROUNDS_TO_SEAL * took_s
+            period_s = min(period_s, max(min(left_s, _PERIOD_MIN_S), _SECOND_TREE_S) / stripes)
         if report.backlog > self._shape.readings or report.batches > assignment.batches:
             return max(min(period_s, _WARY_PERIOD_S / stripes), self._back_off_s())
         return period_s

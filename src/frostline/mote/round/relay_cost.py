@@ -34,6 +34,7 @@ _OFFSET_E_FOLDS_MAX = 3  # that apply to a penalty, at half their worth
 _SEVERAL_LISTENERS = 1.08  # a burst must go on until the unluckiest has enough
 _CONTROL_FRAMES_PER_BATCH = 2.4  # were none lost
 _HEADERS_PER_BURST = 4  # were none lost
+_OWN_BURSTS = 0.3  # that are not already reckoned among the control frames
 _FEW_MOTES = 8  # a subtree this small may go short rather than hold the whole round back
 
 
@@ -124,7 +125,7 @@ class RelayCost:
         """For each batch: the short bursts that cannot share the long one, and the headers of every burst."""
         size = self._strategy.shape(self._config).generation_size
         rows = [self._strategy.rows_for(child.indexed, self._config) for child in children]
-        bursts = 1 + sum(count for count in rows if count >= LONG_BURST) / size
+        bursts = _OWN_BURSTS + sum(count for count in rows if count >= LONG_BURST) / size
         apart = sum(count for count in rows if count < LONG_BURST)
         return bursts * _HEADERS_PER_BURST / prr**2 + 1.5 * apart / prr
 

@@ -153,7 +153,7 @@ class Inviter(TreeBuilder):
     """
 
     def _await_turn(self) -> None:
-        self._wait(self._cost_s * _INVITER_COST + self._penalty_s)
+        self._wait((self._cost_s + self._penalty_s) * _INVITER_COST)
 
     def _send_first_beacon(self) -> None:
         neighbours = self._radio.neighbours
@@ -203,4 +203,4 @@ class Inviter(TreeBuilder):
         tries = self._radio.neighbours.tries_before_search
         outside = sorted(self._expected - self._in_round)
         silent = [mote for mote in outside if failures(mote)]
-        return [mote for mote in silent if max(failures(mote) - 1, self._repeats) < tries(mote) // 4]
+        return [mote for mote in silent if max(failures(mote) - 1, self._repeats) < max(tries(mote) // 4, 1)]

@@ -5,8 +5,8 @@ samples a channel of its own, on a period given by its *level*. Each level's ins
 level below, so a caller who guesses too slow a level is never wrong.
 """
 
+from hashlib import blake2s
 from typing import Final
-from zlib import crc32
 
 from frostline.formats.cc2420 import CHANNELS, DRONE_CHANNEL
 from frostline.mote.link_layers.rendezvous.mesh_time import CYCLE
@@ -32,7 +32,7 @@ class Slot:
     """One mote's phase and channel."""
 
     def __init__(self, mote: int) -> None:
-        draw = crc32(crc32(mote.to_bytes(4)).to_bytes(4).hex().encode())
+        draw = int.from_bytes(blake2s(mote.to_bytes(4), digest_size=4).digest())
         self._phase, channel = divmod(draw, CHANNELS - 1)
         self._channel = channel + 1
 
