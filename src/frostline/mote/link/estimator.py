@@ -47,12 +47,14 @@ class LinkEstimator:
         "has_bursts",
         "load",
         "sent",
+        "shared",
         "told",
     )
 
     def __init__(self, sequence: int, missed: float = 0) -> None:
         self.frames = 1  # heard lately
         self.load = 0
+        self.shared = -1  # neighbours that the two have in common, if it has listed its own
         self.has_bursts = False  # which measure it well
         self.best = 0.0  # the most that `prr_min` has surely been, by bursts
         self.told = 0.0  # how well it thinks that we hear it

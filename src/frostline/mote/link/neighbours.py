@@ -95,7 +95,9 @@ class NeighbourTable:
         """It rests on a few bursts, so a mote that it leaves out may only have been unlucky."""
         link = self.table.get(sender)
         if link and isinstance(hello, Hello):
-            heard = {pair[0]: pair[1] for pair in in_groups(hello.links, 2)}.get(self._mote)
+            listed = {pair[0]: pair[1] for pair in in_groups(hello.links, 2)}
+            link.shared = sum(prr >= 100 * _PROMISED and mote in self.table for mote, prr in listed.items())
+            heard = listed.get(self._mote)
             if heard or hello.flags & HELLO_ALL:
                 link.take_report(heard / 100 if heard else _UNLUCKY)
 

@@ -88,6 +88,10 @@ class RelayCost:
         cost = exp(min(max(e_folds, log(_COST_MIN)), log(_COST_MAX)))
         return cost * self._rng.uniform(0.9, 1.1)
 
+    def draw(self, motes: list[int], count: int) -> list[int]:
+        """So many of them at random, so that each tree is a new one."""
+        return motes if len(motes) <= count else self._rng.sample(motes, count)
+
     def budget_penalty(self, timeout_scale: float) -> float:
         """In hops, since one relay that is short of frames holds a whole round back.
 

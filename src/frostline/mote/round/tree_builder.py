@@ -26,7 +26,9 @@ _REPEATS_WHEN_CUT_OFF = 6  # with the first beacon, 99% cross a link that delive
 # Children may join for this long. It adds to a round once, not at every hop, so it can be generous.
 OPEN_S = _FIRST_REPEAT_S + _REPEATS_MAX * _REPEAT_S + LINK_WAIT_MAX_S
 
-_INVITED_MAX = 48
+_INVITED_MAX = 9  # neighbours, with those that it knows to be in the round
+_FROM_A_CROWD_MIN = 2
+_FEW_SHARED = 3  # neighbours in common
 _INVITER_COST = 2.0  # times the relay cost, as if a usual number of neighbours were outside the tree
 _LAST_JOIN_S = 6 * STEP_S  # for a Join that was lost at first
 
@@ -157,12 +159,7 @@ class Inviter(TreeBuilder):
 
     def _send_first_beacon(self) -> None:
         neighbours = self._radio.neighbours
-        others = neighbours.worth_calling()
-        if self._repeats_min:  # it is cut off, so any link may be the way out
-            others = [mote for mote in neighbours.table if not neighbours.is_grey(mote)]
-        elif not self._is_in_trouble:
-            others = [mote for mote in others if neighbours.is_sound(mote) or neighbours[mote].has_fallen]
-            others = sorted(others, key=neighbours.link_cost)[:_INVITED_MAX]
+        others = self._others()
         now_s = self._timers.now_s
         self._invited = self._expected.union(others)
         if self._is_in_trouble:
@@ -173,6 +170,20 @@ class Inviter(TreeBuilder):
             wait_s = min(self._radio.link_cost(mote) * HOP_S, longest_s)
             self._due_s[mote] = now_s + wait_s
         self._repeat()
+
+    def _others(self) -> list[int]:
+        """In a crowd it invites only a few, and those that few of its other neighbours could invite."""
+        neighbours = self._radio.neighbours
+        others = neighbours.worth_calling()
+        if self._repeats_min:  # it is cut off, so any link may be the way out
+            others = [mote for mote in neighbours.table if not neighbours.is_grey(mote)]
+        elif not self._is_in_trouble:
+            others = [mote for mote in others if neighbours.is_sound(mote) or neighbours[mote].has_fallen]
+        others = [mote for mote in others if mote not in self._in_round]
+        remote = [mote for mote in others if 0 <= neighbours[mote].shared <= _FEW_SHARED]
+        crowd = [mote for mote in others if mote not in remote]
+        room = (2 * _INVITED_MAX if self._repeats_min else _INVITED_MAX) - len(self._in_round) - len(remote)
+        return remote + self._cost.draw(crowd, max(room, _FROM_A_CROWD_MIN))
 
     def note_in_round(self, mote: int) -> None:
         super().note_in_round(mote)

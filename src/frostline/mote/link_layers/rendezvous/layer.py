@@ -82,10 +82,11 @@ _SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is call
 _VAIN_TICKS_MAX: Final = ticks(0.8)  # of unanswered calls
 _VAIN_FRAMES_MAX: Final = 200  # to silent peers in a round
 _VAIN_FRAMES_PER_TICK: Final = 200 / 3_600 / TICKS_PER_S
-_VAIN_SHARE: Final = 0.3 / 3_600  # of the time, in the long run
+_VAIN_SHARE: Final = 0.2 / 3_600  # of the time, in the long run
 _WORTH_CALLING_BACK: Final = 0.3  # a link's PRR
 _POOR_ROUND_TRIP = 0.5
 _CALL_BACK: Final = ticks(15)  # the answers to a search are spread over so long
+_APART: Final = ticks(90 * 60)  # from the majority
 _RATE_CALL: Final = ticks(65)  # after taking a neighbour's time, to measure its rate
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
 _WAIT_MIN_S: Final = 70.0
@@ -122,6 +123,7 @@ class Rendezvous(Exchanger):
         self._reference = -1  # the neighbour against which it is measuring its rate
         self._shared: list[bytes] = []  # the train for which it has made appointments
         self._shared_at = 0
+        self._has_agreed_start = False  # and has taken no step since
         self._mean_offset = 0.0  # of its subtree's time
         self._sealed_at = 0  # when it last took the time of a majority
         self._credit_s = 0.0
@@ -175,7 +177,10 @@ class Rendezvous(Exchanger):
         """A silent neighbour is called ever more seldom, and a peer only while that costs few frames."""
         if peer.is_in_round:
             return self._vain_frames.tokens(self.now) > 0
-        return self._rng.random() * peer.failures < _SILENT_CALLS
+        has_tokens = self._vain_calls.tokens(self.now) > 0
+        return peer.failures < _SILENT_CALLS or (
+            has_tokens and self._rng.random() * peer.failures < _SILENT_CALLS
+        )
 
     def latency_s(self, neighbour: int) -> float:
         peer = self.contacts.get(neighbour)
@@ -254,11 +259,13 @@ class Rendezvous(Exchanger):
         if parent and parent.heard_at > -FOREVER:
             self._step(parent.offset, 0.0)
             parent.leave_round()
-            if not self.time.knows_rate and parent.knows_rate:
-                self._reference = parent.mote
+            self._reference = -1
         elif source == self._mote and children:
             self._step(self._mean_offset, 0.0)
         if has_sealed:
+            if abs(self.now - self._sealed_at) > _APART:  # those that it could not reach may be back
+                for peer in self.contacts.values():
+                    peer.failures = min(peer.failures, _SILENT_FAILURES)
             self._sealed_at = self.now
         elif source is not None and children:
             self.send(pack_note(SearchShare(self._searches.motes_each)), SearchShare, children)
@@ -314,6 +321,7 @@ class Rendezvous(Exchanger):
     def run(self) -> Steps:
         if self._is_first_boot and 0 <= self.now < TICKS_PER_S:  # the survey begins, and all clocks agree
             self.time.step(self.now, 0.0, 0.0)
+            self._has_agreed_start = True
         self._sealed_at = self.now
         self._searches.boot(self.now, self.time.is_lost)
         while True:
@@ -573,20 +581,25 @@ class Rendezvous(Exchanger):
 
     def take_time_of(self, peer: Contact, header: LinkHeader) -> None:
         """Two neighbours' times differ a little, so a rate must be measured against one of them."""
-        if peer.mote != self._reference and not self.time.knows_rate:
+        is_reference = peer.mote == self._reference
+        if not is_reference and not self.time.knows_rate:
             self.time.is_lost = True
         self._reference = peer.mote if header.knows_rate else -1
-        self._step(peer.offset, peer.error)
+        self._step(peer.offset, peer.error, is_reference)
         for other in self.contacts.values():
             if other.is_lost:
                 self._call_later(other, self._rng.randrange(_CALL_BACK))
 
-    def _step(self, step: float, error: float) -> None:
-        self.time.step(self.now, step, error)
+    def _step(self, step: float, error: float, is_reference: bool = False) -> None:
+        is_far = abs(step) > _WIDE_GUARD
+        self.time.step(self.now, step, error, is_reference or self._has_agreed_start)
+        self._has_agreed_start = False
         self._samplings = ()
         for peer in self.contacts.values():
             peer.is_planned = False
             peer.drift = None
+            if is_far:  # so it may have been this mote's time that was wrong
+                peer.failures = min(peer.failures, 1)
             if peer.heard_at > -FOREVER:
                 peer.offset -= step
 

@@ -20,13 +20,14 @@ RATE_ERROR: Final = 4e-6  # of one that has, up to an hour later
 _RATE_CHANGE: Final = 7.3e-10 / TICKS_PER_S  # a tick, at most: a daily swing of 10 ppm
 _USUAL_BASELINE: Final = 3_400 * TICKS_PER_S
 _PATH_ERROR: Final = 24  # ticks, from rounding at each hop of the tree
-_FIRST_BASELINE: Final = 60 * TICKS_PER_S
+_SAME_SOURCE_BASELINE: Final = 60 * TICKS_PER_S
+_FIRST_BASELINE: Final = 15 * 60 * TICKS_PER_S
 _BASELINE: Final = 30 * 60 * TICKS_PER_S
 _USUAL_ERROR: Final = 150  # ticks that a step may well be, however lately the last was
 _STEP_ERRORS: Final = 4  # a step of more than so many times the error is a change of phase, not of rate
 _TREND_KEPT = 0.9
 _TREND_ERROR = 0.3  # of the drift that the trend corrects
-_RATE_MAX: Final = 200e-6
+_RATE_MAX: Final = 2 * CRYSTAL_ERROR
 _SAME_TIME: Final = TICKS_PER_S // 8  # two groups that differ by more are not averaged
 
 
@@ -90,8 +91,11 @@ class MeshTime:
     def error_bits(self, tick: int) -> int:
         return LOST_BITS if self.is_lost else min(int(self.error(tick)).bit_length(), LOST_BITS)
 
-    def step(self, tick: int, step: float, error: float) -> None:
-        """Take the time of a mote that is `step` ahead, and is wrong by `error` at most."""
+    def step(self, tick: int, step: float, error: float, is_same_source: bool = False) -> None:
+        """Take a time that is `step` ahead, and is wrong by `error` at most.
+
+        Two sources differ a little, so only steps from the same one show a rate after a short baseline.
+        """
         is_drift = abs(step) < _STEP_ERRORS * max(self.error(tick), _USUAL_ERROR)
         is_drift &= self.knows_rate or not self.is_lost
         self._phase = self.phase_at(tick) + step
@@ -105,7 +109,9 @@ class MeshTime:
             return
         self._steps += step
         baseline = tick - self._baseline_tick
-        if baseline >= (_BASELINE if self.knows_rate else _FIRST_BASELINE):
+        if baseline >= (
+            _BASELINE if self.knows_rate else _SAME_SOURCE_BASELINE if is_same_source else _FIRST_BASELINE
+        ):
             self._take_rate(self.rate + self._steps / baseline, baseline)
             self.restart_baseline(tick)
 
