@@ -18,6 +18,8 @@ from setuptools import Extension, setup
 
 PACKAGE = Path("src/frostline")
 HOT_MODULES = (
+    "formats/cc2420.py",
+    "formats/link_header.py",
     "formats/packing.py",
     "mote/**/*.py",
     "testbed/air.py",

@@ -25,7 +25,7 @@ from frostline.mote.link.rtt import RttEstimator
 from frostline.mote.time.timers import STEP_S
 
 _COALESCE_S = 3 * STEP_S
-_CALL_HOPS = 20.0
+_CALL_HOPS = 30.0
 _NO_SEQUENCE = -1
 _BEACONS: frozenset[type] = frozenset((Hello, RoundQuery, TreeBeacon))
 _SHORT_KINDS: frozenset[type] = frozenset(KINDS) - {Fragment}
@@ -77,9 +77,7 @@ class Transceiver:
     def link_cost(self, neighbour: int) -> float:
         """In hops. Calls and headers must cross both ways, so there a lossy link costs far more."""
         neighbours = self.neighbours
-        lost = (
-            neighbours.typical_prr**2 / neighbours[neighbour].prr_round_trip - 1 if self.is_addressed else 0
-        )
+        lost = (neighbours.typical_prr / neighbours[neighbour].prr_min) ** 2 - 1 if self.is_addressed else 0
         return neighbours.link_cost(neighbour) + _CALL_HOPS * max(lost, 0)
 
     def paced(self, policy: RetryPolicy, neighbour: int, timeout_scale: float = 1.0) -> RetryPolicy:

@@ -168,7 +168,8 @@ class Exchanger(DutyCycled):
     def _reply(
         self, peer: Contact, channel: int, mine: LinkHeader, train: list[bytes], theirs: LinkHeader
     ) -> Heard:
-        quiet = SAMPLE_TICKS if mine.is_empty and not theirs.more else _PATIENCE
+        is_poor = self._neighbours[peer.mote].prr_in < _SURELY_GOOD
+        quiet = SAMPLE_TICKS if mine.is_empty and not theirs.more else _PATIENCE * (3 if is_poor else 1)
         for _ in range(_TURN_REPEATS + 1):
             yield self._turn(peer, channel, mine, train, "trains" if train else "turns")
             reply = yield from self._hear(peer, channel, quiet, "turns", _TONE_MAX)

@@ -626,7 +626,7 @@ class Rendezvous(Exchanger):
     def _search(self) -> Steps:
         searches = self._searches
         silent = self._silent()
-        length = searches.length(self.now, self.time.is_lost, len(silent))
+        length = searches.length(self.now, self.time.is_lost, len(silent) if self._neighbours.usable() else 1)
         if not length or self._budget.bulk_left() < self._budget.backbone_frames / 2:
             searches.done(self.now, 0)
             return

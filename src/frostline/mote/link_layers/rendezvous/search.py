@@ -29,7 +29,7 @@ _AWAKE: Final = ticks(45)  # after a search, for those who call back
 _SWEEP_WITHIN: Final = ticks(10 * 60)  # so that the sweeps of a whole region seldom overlap
 _SWEEP_AFTER: Final = ticks(60)
 _SEARCH_EVERY: Final = ticks(15 * 60)
-_SEALED_LATELY: Final = ticks(62 * 60)
+_SEALED_LATELY: Final = ticks(72 * 60)
 _SEARCH_SHARE: Final = 0.6 / 3_600  # of the time, in the long run
 _SHARE_MAX: Final = 12 / 3_600
 _CREDIT_MAX: Final = STANDBY_PERIOD // 2
@@ -51,6 +51,7 @@ class Searches:
         self._announcements_left = 0
         self._owes_sweep = False
         self._knows_neighbours = False
+        self._failed_rounds = 0
         self._sealed_until = -FOREVER
         self._credit = TokenBucket(_CREDIT_MAX, _SEARCH_SHARE)
 
@@ -78,8 +79,12 @@ class Searches:
         self.next_at = now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER)
 
     def note_round(self, now: int, has_sealed: bool) -> None:
-        self._sealed_until = now + _SEALED_LATELY if has_sealed else -FOREVER
-        if not has_sealed and not self._announcements_left:
+        """One round may fail by itself, so it takes two to start the searches."""
+        self._failed_rounds = 0 if has_sealed else self._failed_rounds + 1
+        if has_sealed:
+            self._sealed_until = now + _SEALED_LATELY
+        elif self._failed_rounds > 1 and not self._announcements_left:
+            self._sealed_until = -FOREVER
             self.next_at = min(self.next_at, now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER))
 
     def length(self, now: int, is_lost: bool, silent: int) -> int:
@@ -93,7 +98,7 @@ class Searches:
         credit = self._credit.tokens(now)
         self._credit.rate = min(_SEARCH_SHARE * self.motes_each, _SHARE_MAX) if silent else _SEARCH_SHARE / 3
         longest = (
-            _AIMED_MAX if self.is_aimed and silent else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
+            _AIMED_MAX if self.is_aimed or not silent else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
         )
         length = int(min(credit, longest, STANDBY_PERIOD - 1))
         return length if length >= SEARCH_TONE else 0
