@@ -12,7 +12,7 @@ from matplotlib.ticker import NullFormatter, StrMethodFormatter
 from benchmarks.peers.entrants import ENTRANTS
 from benchmarks.peers.table import KIB, column
 from benchmarks.peers.trial import Row
-from frostline.formats.survey import FLASH_BYTES, quorum_of
+from frostline.formats.survey import FLASH_BYTES
 from frostline.testbed.scenario.resolved import ResolvedScenario
 
 _COLOURS = "#9ecae1", "#2171b5", "#d95f02"
@@ -46,7 +46,7 @@ def draw_chart(
         _Panel(
             "Motes needed to decode all",
             {kind: columns(f"needed_{kind}") for kind in ("random", "patch", "adversary")},
-            ("quorum", quorum_of(season.readings_per_hour)),
+            ("quorum", season.quorum),
             logarithmic=False,
         ),
     )

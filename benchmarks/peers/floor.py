@@ -10,13 +10,12 @@ import numpy as np
 from scipy.sparse.csgraph import shortest_path
 
 from benchmarks.peers.oracle import link_matrix
-from frostline.formats.survey import quorum_of
 from frostline.testbed.scenario.resolved import ResolvedScenario
 
 
 def floor_frames(season: ResolvedScenario) -> float:
     """Frames a mote-hour, each with one reading's worth, when sources are spread evenly."""
-    motes, quorum = len(season.basin), quorum_of(season.readings_per_hour)
+    motes, quorum = len(season.basin), season.quorum
     most = 0
     for hops in shortest_path(link_matrix(season.basin), unweighted=True).astype(int):
         ring = np.bincount(hops)

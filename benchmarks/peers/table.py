@@ -11,7 +11,7 @@ from statistics import median
 from benchmarks.peers.entrants import ENTRANTS
 from benchmarks.peers.trial import Row
 from frostline.errors import UserError
-from frostline.formats.survey import FLASH_BYTES, FRAMES_PER_HOUR, quorum_of
+from frostline.formats.survey import FLASH_BYTES, FRAMES_PER_HOUR
 from frostline.testbed.scenario.resolved import ResolvedScenario
 
 START, END = "<!-- table: `make peers` rewrites from here -->", "<!-- to here -->"
@@ -51,7 +51,7 @@ def column(rows: Sequence[Row], field: str, unit: int = 1) -> list[float]:
 
 
 def _figures(rows: Sequence[Row], season: ResolvedScenario) -> list[str]:
-    quorum = quorum_of(season.readings_per_hour)
+    quorum = season.quorum
     needed = (column(rows, f"needed_{kind}") for kind in ("random", "patch", "adversary"))
     return [
         *(_cell(column(rows, field), FRAMES_PER_HOUR) for field in ("frames", "busiest_frames")),

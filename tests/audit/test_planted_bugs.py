@@ -13,7 +13,7 @@ from frostline.drone import pollution, verdicts
 from frostline.formats import reading
 from frostline.formats.frames import RosterRequest
 from frostline.formats.records import ReadingState
-from frostline.formats.survey import MoteConfig
+from frostline.formats.survey import DEFAULT_HOLDERS, MoteConfig
 from frostline.mote import seal_bound
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.mote import Mote
@@ -92,7 +92,7 @@ def pledge_without_storing(patch: Patch) -> None:
 
 
 def seal_at_forty_holders(patch: Patch) -> None:
-    replace_everywhere(patch, seal_bound.backed_needed, lambda *arguments: seal_bound.HOLDERS_MIN + 1)
+    replace_everywhere(patch, seal_bound.backed_needed, lambda *arguments: DEFAULT_HOLDERS + 1)
 
 
 def count_each_mote_twice(patch: Patch) -> None:

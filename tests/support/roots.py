@@ -10,7 +10,7 @@ from tests.support.mote_host import MoteHost
 
 def root_of(config: MoteConfig, roster: int, report: SubtreeReport, last: Decision) -> Root:
     rounds = MoteHost(config=config).mote.rounds
-    rule = SealRule(config.quorum, Electorate(roster, roster), rounds.shape, rounds.strategy)
+    rule = SealRule(config.quorum, config.holders, Electorate(roster, roster), rounds.shape, rounds.strategy)
     return rounds.new_root(0, rule, last, report, 100)
 
 

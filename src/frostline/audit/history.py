@@ -6,7 +6,7 @@ from functools import cached_property
 from frostline.audit.clocks import Clocks
 from frostline.audit.excuses import Excuses
 from frostline.audit.knowledge import RosterKnowledge
-from frostline.audit.record import HOLDERS_MIN, LedgerRow
+from frostline.audit.record import LedgerRow
 from frostline.audit.timeline import Timeline
 
 
@@ -31,12 +31,13 @@ class History(Timeline):
 
         A part too small for promise 1 can seal nothing, so then all are silent.
         """
+        holders = self.record.survey.holders
         counts = []
         for interval, part in enumerate(self.settled):
             known = self.rosters.versions[self.knowledge.roster_of(interval, part)]
             silent = max((self.roster[interval] & ~part).sum(), (known.members & ~part).sum())
             quarter = (len(part) - known.retired) // 4
-            can_spread = part.sum() > max(HOLDERS_MIN, quarter + HOLDERS_MIN // 2)
+            can_spread = part.sum() > max(holders, quarter + math.ceil(holders / 2))
             counts.append(int(silent) if can_spread else max(len(part), self.record.survey.quorum))
         return counts
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from frostline.audit.record import HOLDERS_MIN, FaultRow, LedgerRow, Mask, Motes
+from frostline.audit.record import FaultRow, LedgerRow, Mask, Motes
 from frostline.audit.timeline import Timeline
 
 _LEARNING_HOURS = 0.5
@@ -87,6 +87,6 @@ class RosterKnowledge:
     def _can_seal_unaware(self, part: Mask, number: int, at: float) -> bool:
         roster = self._versions[number].members
         size = int(roster.sum())
-        quorum = self._timeline.record.survey.quorum
-        is_enough = (part & roster).sum() > max(size - quorum, size // 2, HOLDERS_MIN)
+        survey = self._timeline.record.survey
+        is_enough = (part & roster).sum() > max(size - survey.quorum, size // 2, survey.holders)
         return bool(is_enough) and self._versions[number].closed_at <= at

@@ -20,8 +20,6 @@ from frostline.testbed.fading import Fading
 from frostline.testbed.faults import KINDS, Fault
 from frostline.testbed.scenario.resolved import ResolvedScenario
 
-HOLDERS_MIN = 40  # of promise 1
-
 # Kinds of fault, by what they do. A battery that runs out is in the record as a fault of the kind "drained".
 BOOTS = tuple(name for name, kind in KINDS.items() if kind.reboots)
 DATA_LOSSES = tuple(name for name, kind in KINDS.items() if kind.loses_data)

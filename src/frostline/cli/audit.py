@@ -92,6 +92,7 @@ def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
     default="discs",
     help="Links within a fixed range, or by the shadowing model and fading too.",
 )
+@click.option("--settings", is_flag=True, help="Draw `quorum`, `holders` and `window_hours` too.")
 @jobs_option
 @scheduler_option
 @click.option("--processes", is_flag=True, help="Use one process a mote, and by default one seed at a time.")
@@ -109,6 +110,7 @@ def torture(
     branches: bool,
     motes: int,
     ground: str,
+    settings: bool,
     jobs: int | None,
     scheduler: str | None,
     processes: bool,
@@ -137,9 +139,14 @@ def torture(
         options = f" --motes {motes}"
     is_monitored = aimed and not processes
     method = campaign.Method(
-        playing, drawing, is_monitored and shrink, branches, needs_a_decode=not is_monitored
+        playing,
+        partial(drawing, draws_settings=settings),
+        is_monitored and shrink,
+        branches,
+        needs_a_decode=not is_monitored,
     )
     options += f" --ground {ground} --protocol {protocol}"
+    options += " --settings" if settings else ""
     options += " --processes" if processes else ""
     options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""
     jobs = jobs or (1 if processes else None)

@@ -39,6 +39,9 @@ _POSITIVE = _Number(0, 1e9, min_open=True)
 @click.argument("site", type=Path)
 @click.option("--motes", type=_COUNT, metavar="N", help="How many to scatter inside an outline.")
 @click.option("-k", "--readings-per-hour", type=_COUNT, metavar="K", help="What the survey is sized for.")
+@click.option("--quorum", type=_COUNT, metavar="Q", help="Any this many motes decode; ⌈1.15 k⌉ by default.")
+@click.option("--window-hours", type=_COUNT, metavar="H", help="How long readings are kept; 48 by default.")
+@click.option("--holders", type=_COUNT, metavar="N", help="The fewest motes behind a seal; 40 by default.")
 @click.option(
     "--shadowing", type=click.Choice(get_args(GradeName)), help="How uneven links are; rough by default."
 )
@@ -104,7 +107,7 @@ def _print_plan(made: "SurveyPlan") -> None:
     runs = made.runs
     click.echo(
         f"{scenario.name}: {len(site.basin):,} motes, k = {scenario.readings_per_hour:,},"
-        f" range {site.range_m:,.0f} m, {made.hours} calm hours simulated"
+        f" quorum {scenario.quorum:,}, range {site.range_m:,.0f} m, {made.hours} calm hours simulated"
     )
     heads = ["as given", f"with {len(made.extra_m)} more"][: len(runs)]
     table = Table("", *heads, box=box.SIMPLE_HEAD)

@@ -13,7 +13,6 @@ from frostline.cli.findings import print_findings
 from frostline.cli.options import json_option, print_json
 from frostline.cli.progress import progress_bar
 from frostline.errors import UserError
-from frostline.formats.survey import quorum_of
 from frostline.logs import start_logging
 
 if TYPE_CHECKING:
@@ -172,7 +171,7 @@ def demo(out: Path | None, hour_seconds: float | None) -> None:
         (out / "flights" / "0").glob("*.bin"),
         key=lambda path: -sum(resolved.basin.positions_m[int(path.stem)]),
     )
-    quorum = quorum_of(resolved.readings_per_hour)
+    quorum = resolved.quorum
     recoveries = {
         f"all {len(answers)} motes that answered": recover(out, answers),
         f"only the {len(answers[:quorum])} in the north-east, a quorum": recover(out, answers[:quorum]),

@@ -16,11 +16,12 @@ FRAMES_PER_HOUR = 1_500
 HOUR_S = 3_600
 DEFAULT_WINDOW_HOURS = 48
 WINDOW_S = DEFAULT_WINDOW_HOURS * HOUR_S
+DEFAULT_HOLDERS = 40  # the fewest other motes behind a seal (promise 1)
 MOTES_MAX = 1 << 20  # a mote's id has 20 bits
 
 
 def quorum_of(readings_per_hour: int) -> int:
-    """⌈1.15 k⌉, in integers so that no rounding can make it one too many."""
+    """The default quorum, ⌈1.15 k⌉, in integers so that no rounding can make it one too many."""
     return -(-115 * readings_per_hour // 100)
 
 
@@ -52,6 +53,7 @@ class MoteConfig:
     stripe: int
     quorum: int  # of one stripe
     window_s: int
+    holders: int
 
     @property
     def stripe_motes(self) -> int:
@@ -75,6 +77,8 @@ class Survey:
     protocol: str
     master_key: bytes
     window_hours: int = DEFAULT_WINDOW_HOURS
+    chosen_quorum: int | None = None  # in place of the default
+    holders: int = DEFAULT_HOLDERS
 
     @property
     def window_s(self) -> int:
@@ -82,7 +86,7 @@ class Survey:
 
     @property
     def quorum(self) -> int:
-        return quorum_of(self.readings_per_hour)
+        return self.chosen_quorum or quorum_of(self.readings_per_hour)
 
     @property
     def stripes(self) -> int:
@@ -120,4 +124,5 @@ class Survey:
             stripe=self.stripe_of(mote),
             quorum=self.stripe_quorum,
             window_s=self.window_s,
+            holders=self.holders,
         )

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from frostline.coding.gf256 import POLYNOMIAL
 from frostline.errors import UserError
 from frostline.formats.reading import TICK_S
-from frostline.formats.survey import MOTES_MAX, PAYLOAD_BYTES, Survey
+from frostline.formats.survey import DEFAULT_HOLDERS, MOTES_MAX, PAYLOAD_BYTES, Survey, quorum_of
 
 _KEY_BYTES_MAX = 32  # BLAKE2s takes no more
 # Written for outside readers. A file that disagrees was made for other formats than these.
@@ -28,6 +28,8 @@ def write_survey(path: Path, survey: Survey) -> None:
         "deployed": survey.deployed,
         "readings_per_hour": survey.readings_per_hour,
         "window_hours": survey.window_hours,
+        "quorum": survey.quorum,
+        "holders": survey.holders,
         **_derived(survey),
         **_FIXED,
         "master_key": survey.master_key.hex(),
@@ -48,18 +50,25 @@ def read_survey(path: Path) -> Survey:
 
 
 def _parse(values: dict[str, Any]) -> Survey:
+    values.setdefault("holders", DEFAULT_HOLDERS)  # older files have none
+    readings_per_hour = _take(values, "readings_per_hour", int)
+    quorum = _take(values, "quorum", int)
     survey = Survey(
         name=_take(values, "name", str),
         deployed=_take(values, "deployed", int),
-        readings_per_hour=_take(values, "readings_per_hour", int),
+        readings_per_hour=readings_per_hour,
         protocol=_take(values, "protocol", str),
         master_key=bytes.fromhex(_take(values, "master_key", str)),
         window_hours=_take(values, "window_hours", int),
+        chosen_quorum=None if quorum == quorum_of(readings_per_hour) else quorum,
+        holders=_take(values, "holders", int),
     )
     if not 1 <= survey.deployed <= MOTES_MAX or survey.readings_per_hour < 1:
         raise ValueError(f"deployed must be from 1 to {MOTES_MAX}, and readings_per_hour at least 1")
-    if survey.window_hours < 1:
-        raise ValueError("window_hours must be at least 1")
+    if min(survey.window_hours, quorum, survey.holders) < 1:
+        raise ValueError("window_hours, quorum and holders must each be at least 1")
+    if (survey.chosen_quorum or 0) > survey.deployed:
+        raise ValueError("quorum must be at most deployed")
     if not 1 <= len(survey.master_key) <= _KEY_BYTES_MAX:
         raise ValueError(f"master_key must be at most {_KEY_BYTES_MAX} bytes in hex, and not empty")
     for key, expected in (_FIXED | _derived(survey)).items():
@@ -70,7 +79,7 @@ def _parse(values: dict[str, Any]) -> Survey:
 
 def _derived(survey: Survey) -> dict[str, int]:
     striped = {"stripes": survey.stripes, "stripe_quorum": survey.stripe_quorum}
-    return {"quorum": survey.quorum} | (striped if survey.stripes > 1 else {})
+    return striped if survey.stripes > 1 else {}
 
 
 def _take(values: dict[str, Any], key: str, kind: type[_Value]) -> _Value:

@@ -46,9 +46,8 @@ class BatchShape:
     def footprint(self) -> int:
         return codeword_footprint(self.row_bytes)
 
-    @property
-    def spare_holders(self) -> int:
-        return seal_bound.spare_holders(self.generation_size, self.degree)
+    def spare_holders(self, holders: int) -> int:
+        return seal_bound.spare_holders(holders, self.generation_size, self.degree)
 
     def is_fit_to_store(self, row: bytes) -> bool:
         """Whether it is dense, or need not be (seal_bound.py)."""
@@ -72,16 +71,17 @@ class BatchShape:
         """What it takes to pass on an hour's batches whole, over middling links."""
         return 1.5 * self.generation_size * (readings_per_hour / self.readings + 1)
 
-    def hour_bytes(self, config: MoteConfig) -> float:
-        """The flash that an hour takes at the survey's rate, with a part batch."""
-        return (config.stripe_readings_per_hour / self.readings + 1) * self.footprint
+    def hour_bytes(self, readings_per_hour: int) -> float:
+        """The flash that an hour takes at a stripe's rate, with a part batch."""
+        return (readings_per_hour / self.readings + 1) * self.footprint
 
-    def longest_window_hours(self, config: MoteConfig) -> int:
+    def longest_window_hours(self, readings_per_hour: int) -> int:
         """The longest that fits the flash, and the index of rounds in RAM."""
-        flash_s = HOUR_S * (CAPACITY_BYTES - _OWN_BYTES) / self.hour_bytes(config)
+        flash_s = HOUR_S * (CAPACITY_BYTES - _OWN_BYTES) / self.hour_bytes(readings_per_hour)
         return int((min(flash_s, ROUNDS_MAX * _USUAL_PERIOD_S_MIN) - retention_s(0)) // HOUR_S)
 
     def retention(self, config: MoteConfig) -> Retention:
         period_s = retention_s(config.window_s)
         readings = config.stripe_readings_per_hour * period_s // HOUR_S
-        return Retention(period_s, int(self.hour_bytes(config) * period_s / HOUR_S), readings, self.readings)
+        flash_bytes = int(self.hour_bytes(config.stripe_readings_per_hour) * period_s / HOUR_S)
+        return Retention(period_s, flash_bytes, readings, self.readings)

@@ -12,13 +12,12 @@ Elsewhere a seal takes a few spare holders.
 from functools import lru_cache
 from math import lgamma, log
 
-from frostline.formats.survey import quorum_of
+from frostline.formats.survey import DEFAULT_HOLDERS, quorum_of
 
-HOLDERS_MIN = 40
 _RISK = -32 * log(2)  # the chance, for one batch, that a larger blind set exists at all
 _FIELD = log(256)
-_WIDEST_DENSE = 20  # over GF(256). Wider batches go with quorums, and so majorities, far above 41
-_SPARE_HOLDERS = 10  # that more of some thirty have one coefficient zero is far rarer than the risk
+_WIDEST_DENSE = 20  # over GF(256)
+_HOLDERS_PER_SPARE = 4  # that over a fifth of 50 or more have one coefficient zero is far rarer than the risk
 _QUORUM_PER_SYMBOL = 33  # about 20 batches an hour
 
 
@@ -30,8 +29,10 @@ def is_dense(generation_size: int, degree: int) -> bool:
     return degree > 1 or generation_size <= _WIDEST_DENSE
 
 
-def spare_holders(generation_size: int, degree: int) -> int:
-    return 0 if is_dense(generation_size, degree) else _SPARE_HOLDERS
+def spare_holders(holders: int, generation_size: int, degree: int) -> int:
+    if is_dense(generation_size, degree):
+        return 0
+    return -(-max(holders, DEFAULT_HOLDERS) // _HOLDERS_PER_SPARE)
 
 
 def most_by_chance(motes: int, log_hyperplanes: float, generation_size: int, degree: int) -> int:
@@ -81,6 +82,11 @@ def blind_with_rows(motes: int, generation_size: int, group: int, rows_each: int
     return most
 
 
+def most_silent(quorum: int) -> int:
+    """With so many motes silent, sealing must still go on (promise 7)."""
+    return 2 * quorum // 3
+
+
 @lru_cache(maxsize=4)
 def widest_batch(deployed: int, quorum: int, readings_per_hour: int, most: int, degree: int = 1) -> int:
     """The most symbols in a batch that can still seal with two thirds of a quorum silent (promise 7).
@@ -88,7 +94,7 @@ def widest_batch(deployed: int, quorum: int, readings_per_hour: int, most: int, 
     Where the motes are very many for their readings, chance alone uses up that margin. Batches then stay wide
     enough for a window of them to fit the flash, and fewer motes may be silent.
     """
-    allowed, heard = 0.9 * quorum / 3, max(deployed - 2 * quorum // 3, 1)
+    allowed, heard = 0.9 * quorum / 3, max(deployed - most_silent(quorum), 1)
     least = min(-(-quorum_of(readings_per_hour) // _QUORUM_PER_SYMBOL), most)
     return max(
         (w for w in range(least, most + 1) if blind_at_full_rank(heard, w, degree) < allowed),
@@ -101,18 +107,18 @@ def usual_slack(quorum: int) -> int:
     return 4 + quorum // 100
 
 
-def fewest_holders(in_service: int, roster: int, spare: int = 0, non_voting: int = 0) -> int:
+def fewest_holders(in_service: int, roster: int, holders: int, spare: int = 0, non_voting: int = 0) -> int:
     """How many members: most of the roster, so that a roll call can close it, and enough for promise 1.
 
-    That asks for forty others, twenty of them outside any quarter of the basin.
+    That asks for `holders` besides the source, and for half that number outside any quarter of the basin.
     Non-voting motes will do.
     """
-    spread = max(HOLDERS_MIN + 1, in_service // 4 + HOLDERS_MIN // 2 + 1 + spare)
+    spread = max(holders, in_service // 4 + -(-holders // 2)) + 1 + spare
     return max(roster // 2 + 1, spread - non_voting)
 
 
 def backed_needed(
-    in_service: int, roster: int, quorum: int, blind: int, spare: int = 0, non_voting: int = 0
+    in_service: int, roster: int, quorum: int, blind: int, holders: int, spare: int = 0, non_voting: int = 0
 ) -> int:
     """How many members must hold a backed codeword of a batch for it to seal (promises 1 and 2)."""
-    return max(roster - quorum + blind + 1, fewest_holders(in_service, roster, spare, non_voting))
+    return max(roster - quorum + blind + 1, fewest_holders(in_service, roster, holders, spare, non_voting))

@@ -90,7 +90,7 @@ class CalmRun:
         window = (window_hours + 1) * self.record.survey.readings_per_hour
         needed_bytes = float(used_bytes) / sealed * window
         detail = f"{window_hours} hours take {needed_bytes / 1024:,.0f} of {CAPACITY_BYTES / 1024:,.0f} KB"
-        return Budget("Flash", needed_bytes <= CAPACITY_BYTES, detail, "lower k")
+        return Budget("Flash", needed_bytes <= CAPACITY_BYTES, detail, "lower k, or shorten the window")
 
     def _sealing(self) -> Budget:
         due = [row for row in self.record.ledger if row.at + FAST_TIER.hours <= self.record.hours]
@@ -104,4 +104,4 @@ class CalmRun:
         left = len(self.joined) * _SURVIVING_PERCENT // 100
         quorum = self.record.survey.quorum
         detail = f"{left:,} for {quorum:,} after losing 40%"
-        return Budget("Quorum", left >= quorum, detail, "add motes, or lower k")
+        return Budget("Quorum", left >= quorum, detail, "add motes, or lower k or the quorum")

@@ -3,7 +3,6 @@
 import numpy as np
 
 from frostline.errors import writing
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS
 from frostline.plan.calm_run import CalmRun
 from frostline.plan.survey_plan import RUNS, SurveyPlan
 from frostline.report.basin_map import BasinMap, Layer, Pin, Style
@@ -18,20 +17,24 @@ _ROLES = (
     Style("cut off", PURPLE, "ring"),
     Style("extra", TEAL, "diamond"),
 )
-_SCENARIO_HOURS = DEFAULT_WINDOW_HOURS + 2
+_HOURS_PAST_THE_WINDOW = 2
 
 
 def write_outputs(plan: SurveyPlan) -> None:
     scenario = plan.proposal.scenario
     run = RUNS[len(plan.runs) - 1]
+    hours = scenario.window_hours + _HOURS_PAST_THE_WINDOW
     table = {
         "name": scenario.name,
         "seed": scenario.seed,
-        "hours": _SCENARIO_HOURS,
+        "hours": hours,
         "readings_per_hour": scenario.readings_per_hour,
+        **({"quorum": scenario.quorum} if scenario.chosen_quorum else {}),
+        "window_hours": scenario.window_hours,
+        "holders": scenario.holders,
         "basin": {"layout": f"{run}/motes.csv"},
         "radio": {"links": f"{run}/links.csv"},
-        "flight": [{"at": _SCENARIO_HOURS - 0.1}],
+        "flight": [{"at": hours - 0.1}],
     }
     with writing(plan.out):
         write_scenario(plan.out / "scenario.toml", table)

@@ -6,6 +6,9 @@ from typing import NamedTuple
 
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
+from frostline.formats.survey import DEFAULT_HOLDERS, DEFAULT_WINDOW_HOURS
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.settings import check_settings
 from frostline.plan.site import Site
 from frostline.testbed.scenario import placement
 from frostline.testbed.scenario.resolve import load_scenario, make_basin
@@ -30,6 +33,9 @@ class Options(NamedTuple):
     battery_j: float | None = None
     seed: int | None = None
     shadowing: GradeName | None = None
+    quorum: int | None = None
+    window_hours: int | None = None
+    holders: int | None = None
 
 
 @dataclass(frozen=True)
@@ -54,8 +60,16 @@ def read_proposal(path: Path, options: Options) -> Proposal:
         outline = None if path.suffix == ".csv" else path
         seed = 1 if options.seed is None else options.seed
         scenario = ResolvedScenario(
-            path.stem, seed, 0, options.readings_per_hour, _basin(path, outline, seed, options)
+            path.stem,
+            seed,
+            0,
+            options.readings_per_hour,
+            _basin(path, outline, seed, options),
+            window_hours=options.window_hours or DEFAULT_WINDOW_HOURS,
+            chosen_quorum=options.quorum,
+            holders=options.holders or DEFAULT_HOLDERS,
         )
+        check_settings(scenario.survey(DEFAULT_PROTOCOL, b""))
     if outline is None:
         return Proposal(scenario, Site.of(scenario.basin, None, options.range_m), None)
     site = Site.of(scenario.basin, placement.read_outline(outline, ""), options.range_m)

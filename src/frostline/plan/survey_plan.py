@@ -9,7 +9,6 @@ import numpy as np
 from frostline.audit.record import Mask
 from frostline.audit.workers import share_out
 from frostline.errors import UserError, writing
-from frostline.formats.survey import quorum_of
 from frostline.plan.advice import advise
 from frostline.plan.calm_run import CalmRun, play
 from frostline.plan.necks import find_necks
@@ -50,7 +49,7 @@ class SurveyPlan:
         self.hours = hours
         scenario = proposal.scenario
         site = proposal.site
-        self.quorum = quorum_of(scenario.readings_per_hour)
+        self.quorum = scenario.quorum
         say("looking for necks")
         self.necks = find_necks(site, self.quorum)
         self.chains_m = advise(site, self.quorum, extra, lambda done: say(f"placed {done} of {extra} motes"))

@@ -21,7 +21,6 @@ from frostline.audit.promises.p1_durability import Quarters, bits_of
 from frostline.audit.record import (
     BOOTS,
     DATA_LOSSES,
-    HOLDERS_MIN,
     FaultRow,
     LedgerRow,
     Mask,
@@ -35,7 +34,7 @@ from frostline.testbed.sim.simulator import Simulator
 _LOOKS_PER_HOUR = 50
 _JUST_AFTER_HOURS = 1e-9
 _STRUCK = (-1, 0)  # what was last seen of a flash that a fault has just hit
-_FEW = f"promise 1: sealed on fewer than {HOLDERS_MIN} other motes"
+_FEW = "promise 1: sealed on fewer than {holders} other motes"
 _CONCENTRATED = "promise 1: holders concentrated in one quarter of the basin"
 _BLIND = "promise 2: a quorum could not decode"
 _ERASED = "promise 2: sealed data erased, but not the oldest or not for room"
@@ -112,9 +111,9 @@ class Monitor:
         outside, quarter = self._quarters.fewest_outside(holders)
         self._finding.count("seals")
         self._finding.least("fewest_holders", holders.bit_count())
-        if holders.bit_count() < HOLDERS_MIN:
-            self._note(_FEW, [row], f"is on {holders.bit_count()}")
-        if 2 * outside < HOLDERS_MIN:
+        if holders.bit_count() < self._survey.holders:
+            self._note(_FEW.format(holders=self._survey.holders), [row], f"is on {holders.bit_count()}")
+        if 2 * outside < self._survey.holders:
             self._note(_CONCENTRATED, [row], f"has {outside} outside {quarter}")
         if len(group.readings) == 1 or group.blind >= self._survey.stripe_quorum - 1:
             self._search(group, self._counted())

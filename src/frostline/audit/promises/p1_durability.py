@@ -1,5 +1,5 @@
-"""Promise 1: a sealed reading is mixed into codewords on 40 other motes, 20 of them outside any quarter of
-the basin, and its source never takes the seal back.
+"""Promise 1: a sealed reading is mixed into codewords on the survey's `holders` other motes, half that
+number outside any quarter of the basin, and its source never takes the seal back.
 
 A mote that no flight has seen with its flash whole since the seal may have been a holder, if it was up and
 not cut off from the source while the reading waited. Only what fails with all of those counted is a breach.
@@ -16,7 +16,7 @@ import numpy as np
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
-from frostline.audit.record import DATA_LOSSES, HOLDERS_MIN, LedgerRow, Mask, Points
+from frostline.audit.record import DATA_LOSSES, LedgerRow, Mask, Points
 from frostline.audit.subsets import contiguous
 
 
@@ -95,11 +95,11 @@ class Durability(Checker):
             self.finding.least("fewest_holders", possible.bit_count())
             self.finding.least("fewest_holders_seen", (holders & possible).bit_count())
             self.finding.least("fewest_outside_a_quarter", outside)
-            if possible.bit_count() < HOLDERS_MIN:
+            if possible.bit_count() < survey.holders:
                 few.append(f"{row.reading} is on {possible.bit_count()} at most")
-            if 2 * outside < HOLDERS_MIN:
+            if 2 * outside < survey.holders:
                 concentrated.append(f"{row.reading} has {outside} at most outside {quarter}")
-        self.finding.breach(f"{evidence.name}: sealed on fewer than {HOLDERS_MIN} other motes", few)
+        self.finding.breach(f"{evidence.name}: sealed on fewer than {survey.holders} other motes", few)
         self.finding.breach(
             f"{evidence.name}: holders concentrated in one quarter of the basin", concentrated
         )
@@ -107,9 +107,10 @@ class Durability(Checker):
 
     def conclude(self) -> None:
         figures = self.finding.figures
+        holders = self.record.survey.holders
         if figures:
             self.finding.margin = (
-                f"{figures['fewest_holders'] - HOLDERS_MIN:+,} holders over {HOLDERS_MIN},"
+                f"{figures['fewest_holders'] - holders:+,} holders over {holders},"
                 f" counting unseen motes; {figures['fewest_outside_a_quarter']:,} or more outside a quarter"
             )
 

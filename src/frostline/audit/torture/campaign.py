@@ -127,7 +127,8 @@ def _play_and_check(play: Play, drawn: DrawnScenario, folder: Path) -> SeedResul
         f"promise {promise}: {breach}" for promise in findings for breach in findings[promise].breaches
     ]
     sealing = findings["7"].figures
-    may_seal = 6 * sealing["silent_at_end"] <= quorum_of(drawn.table["readings_per_hour"])
+    quorum = drawn.table.get("quorum", quorum_of(drawn.table["readings_per_hour"]))
+    may_seal = 6 * sealing["silent_at_end"] <= quorum
     if may_seal and sealing["newest_sealed_hour"] < drawn.healed_at:
         failures.append(f"sealing did not resume after the roll call of hour {drawn.healed_at:g}")
     return outcome(failures, findings)

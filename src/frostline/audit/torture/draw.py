@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from frostline.audit.promises.p7_liveness import PACED_MOTES
 from frostline.audit.torture.fault_schedule import FaultSchedule, Table
+from frostline.audit.torture.settings import draw_settings
 from frostline.audit.torture.terrain import GROUNDS, Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import TRAFFIC, draw_traffic
 from frostline.formats.survey import quorum_of
@@ -36,12 +37,20 @@ class DrawnScenario(NamedTuple):
     healed_at: float
 
 
-def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: bool = False) -> DrawnScenario:
+def draw(
+    seed: int,
+    folder: Path,
+    fewest_motes: int = USUAL_MOTES,
+    shadowed: bool = False,
+    draws_settings: bool = False,
+) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links also fade."""
     rng = stream(seed, "torture")
     motes = fewest_motes * rng.choice((20, 20, 21, 22)) // 20
     motes = min(motes, max(fewest_motes, PACED_MOTES))  # promise 7 sets no pace beyond
     k = 4 * motes // 15
+    settings = draw_settings(seed, motes, k) if draws_settings else {}
+    quorum = settings.get("quorum", quorum_of(k))
     ground = rng.choice(GROUNDS)
     grey = rng.random() < 0.4
     traffic = rng.choice(TRAFFIC)
@@ -60,7 +69,7 @@ def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: boo
         schedule = _draw_schedule(
             FaultSchedule(terrain.positions_m, frail, rng, shadowed), healed_at, is_long, rng
         )
-        if 6 * max(terrain.stranded(set()), terrain.stranded(schedule.dead)) <= quorum_of(k):
+        if 6 * max(terrain.stranded(set()), terrain.stranded(schedule.dead)) <= quorum:
             break
     schedule.fly(healed_at)
     schedule.fly(hours - rng.uniform(0.001, 0.01))
@@ -73,6 +82,7 @@ def draw(seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: boo
         "seed": seed,
         "hours": hours,
         "readings_per_hour": k,
+        **settings,
         "basin": {"layout": "motes.csv"},
         "radio": {"links": "links.csv"},
         "traffic": {"readings": "readings.csv"},

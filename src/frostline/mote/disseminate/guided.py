@@ -18,13 +18,14 @@ from frostline.coding import outer
 from frostline.coding.basis import Basis
 from frostline.coding.outer import WHOLE, RowRange
 from frostline.formats.frames import CODED_BYTES, Assignment, Coded
-from frostline.formats.survey import MoteConfig
+from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import Disseminator, OpenBatch, Peers
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.seal_bound import (
     blind_at_full_rank,
     blind_with_rows,
+    most_silent,
     usual_slack,
     widest_batch,
 )
@@ -42,7 +43,7 @@ class Guided(Disseminator):
 
     @staticmethod
     def shape(config: MoteConfig) -> BatchShape:
-        return _shape(config.stripe_motes, config.quorum, config.stripe_readings_per_hour)
+        return _shape(config.stripe_motes, config.quorum, config.stripe_readings_per_hour, config.window_s)
 
     @staticmethod
     def motes_per_row(motes: int, shape: BatchShape, blind_allowed: int) -> int:
@@ -201,10 +202,11 @@ def _burst_for(
 
 
 @lru_cache(maxsize=4)
-def _shape(deployed: int, quorum: int, readings_per_hour: int) -> BatchShape:
+def _shape(deployed: int, quorum: int, readings_per_hour: int, window_s: int) -> BatchShape:
     """GF(256), if its rows go round with a sixth of a quorum silent, and chance leaves room for two thirds.
 
-    The larger field costs more flash.
+    The larger field costs more flash for a batch of the same size. But it leaves less to chance, and so may
+    allow batches so much wider that a longer window fits.
     """
     allowed = quorum - 1 - usual_slack(quorum)
     plain, larger = (
@@ -217,11 +219,17 @@ def _shape(deployed: int, quorum: int, readings_per_hour: int) -> BatchShape:
         for degree in (1, 2)
     )
     few = quorum // 6
-    many = 2 * quorum // 3
     served = outer.rows_in(1) * Guided.motes_per_row(deployed - few, plain, allowed - few)
     goes_round = deployed <= outer.rows_in(1) or served >= deployed - few
-    has_room = many + Guided.blind_max(max(deployed - many, 0), plain, FULL_RANK) < quorum
-    return plain if goes_round and has_room else larger
+    wanted_hours = min(window_s // HOUR_S, larger.longest_window_hours(readings_per_hour))
+    fits = plain.longest_window_hours(readings_per_hour) >= wanted_hours
+    return plain if goes_round and has_room_for_silent(deployed, quorum, plain) and fits else larger
+
+
+def has_room_for_silent(deployed: int, quorum: int, shape: BatchShape) -> bool:
+    """Whether a batch can seal, at full rank, with as many motes silent as promise 7 allows."""
+    silent = most_silent(quorum)
+    return silent + Guided.blind_max(max(deployed - silent, 0), shape, FULL_RANK) < quorum
 
 
 def _best_shape(deployed: int, widest: int, allowed: int, degree: int) -> BatchShape:

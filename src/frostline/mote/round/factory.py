@@ -50,7 +50,7 @@ class RoundFactory(NamedTuple):
             self.config, self.shape, self.store, self.freshness, self.source, self.telemetry, beacon, last
         )
         electorate = self.freshness.roster.electorate(participant.stripe)
-        rule = SealRule(self.config.quorum, electorate, self.shape, self.strategy)
+        rule = SealRule(self.config.quorum, self.config.holders, electorate, self.shape, self.strategy)
         tree = Tree(self.radio, timers, self.telemetry, usual_slack(self.config.quorum), beacon.is_fading > 0)
         load = own_load(self.radio, has_just_booted=last is None)
         cost = RelayCost(self.config, self.strategy, self.rng, self.radio, load, last)

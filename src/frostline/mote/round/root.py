@@ -26,9 +26,14 @@ class SealRule(NamedTuple):
     """The inequality of seal_bound.py, for one round's roster and one way of disseminating."""
 
     quorum: int
+    holders: int
     electorate: Electorate
     shape: BatchShape
     strategy: type[Disseminator]
+
+    @property
+    def spare_holders(self) -> int:
+        return self.shape.spare_holders(self.holders)
 
     def blind_max(self, indexed: int, motes_per_row: int) -> int:
         return self.strategy.blind_max(indexed, self.shape, motes_per_row)
@@ -36,7 +41,7 @@ class SealRule(NamedTuple):
     def votes_needed(self, assignment: Assignment, spare: int, non_voting: int) -> int:
         members, in_service = self.electorate
         blind = self.blind_max(assignment.indexed, assignment.motes_per_row)
-        return backed_needed(in_service, members, self.quorum, blind, spare, non_voting)
+        return backed_needed(in_service, members, self.quorum, blind, self.holders, spare, non_voting)
 
     def cannot_seal(self, assignment: Assignment, lost: int) -> bool:
         """Whether the loss of so many votes leaves too few, in a round that set out to seal something."""
@@ -94,8 +99,10 @@ class Root:
     def _has_enough_members(self) -> bool:
         members, in_service = self._rule.electorate
         non_voting = self._report.indexed - self._report.members
-        spare = self._rule.shape.spare_holders
-        return self._report.members >= fewest_holders(in_service, members, spare, non_voting)
+        spare = self._rule.spare_holders
+        return self._report.members >= fewest_holders(
+            in_service, members, self._rule.holders, spare, non_voting
+        )
 
     def _motes_per_row(self, indexed: int, blind_allowed: int) -> int:
         """In trouble more motes may fail unnoticed, but not so many as would double the rank to send."""
@@ -130,7 +137,7 @@ class Root:
             is_fading=assignment.is_fading,
         )
         if assignment.can_seal:
-            needed = self._rule.votes_needed(assignment, self._rule.shape.spare_holders, count.non_voting)
+            needed = self._rule.votes_needed(assignment, self._rule.spare_holders, count.non_voting)
             passed = sum(1 << number for number, votes in enumerate(count.backed) if votes >= needed)
             decision = decision._replace(outcome=Outcome.SEALED, passed=passed)
             self._explain(decision, self._obstacle(assignment, passed), min(count.backed, default=0), needed)

@@ -11,9 +11,9 @@ from typing import Any
 
 import numpy as np
 
-from frostline.errors import UserError
-from frostline.formats.survey import HOUR_S, Survey
-from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.formats.survey import HOUR_S
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.settings import check_settings
 from frostline.testbed.faults import KINDS, Fault
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario import csv_inputs, placement
@@ -52,7 +52,6 @@ def lone_fault(
 
 def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
     basin = make_basin(scenario.basin, scenario.radio, scenario.seed, path)
-    _check_window(scenario, len(basin), path)
     traffic = None
     if scenario.traffic and scenario.traffic.readings:
         readings = path.parent / scenario.traffic.readings
@@ -60,7 +59,7 @@ def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
     selector = _Selector(basin, path.parent)
     faults = _faults(scenario, selector, path)
     flights = _flights(scenario, selector, path)
-    return ResolvedScenario(
+    resolved = ResolvedScenario(
         scenario.name,
         scenario.seed,
         scenario.hours,
@@ -70,19 +69,11 @@ def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
         flights,
         traffic,
         scenario.window_hours,
+        scenario.quorum,
+        scenario.holders,
     )
-
-
-def _check_window(scenario: Scenario, motes: int, path: Path) -> None:
-    k = scenario.readings_per_hour
-    hours = scenario.window_hours
-    config = Survey(scenario.name, motes, k, DEFAULT_PROTOCOL, b"").config_of(0)
-    longest = PROTOCOLS[DEFAULT_PROTOCOL].shape(config).longest_window_hours(config)
-    if hours > longest:
-        raise UserError(
-            f"{path}: `window_hours` is {hours}, but at {k:,} readings an hour a mote has room for {longest};"
-            f" make it {longest} or less"
-        )
+    check_settings(resolved.survey(DEFAULT_PROTOCOL, b""), f"{path}: ")
+    return resolved
 
 
 def make_basin(

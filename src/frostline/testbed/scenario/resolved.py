@@ -9,7 +9,14 @@ from collections.abc import Container
 from dataclasses import dataclass, field
 from typing import Literal
 
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S, PAYLOAD_BYTES, Survey
+from frostline.formats.survey import (
+    DEFAULT_HOLDERS,
+    DEFAULT_WINDOW_HOURS,
+    HOUR_S,
+    PAYLOAD_BYTES,
+    Survey,
+    quorum_of,
+)
 from frostline.record.ledger import Offer
 from frostline.testbed.faults import Fault
 from frostline.testbed.random_streams import stream
@@ -55,10 +62,16 @@ class ResolvedScenario:
     flights: list[FlightPlan] = field(default_factory=list)
     traffic: dict[int, list[Offer]] | None = None  # by hour; None draws k offers an hour
     window_hours: int = DEFAULT_WINDOW_HOURS
+    chosen_quorum: int | None = None
+    holders: int = DEFAULT_HOLDERS
+
+    @property
+    def quorum(self) -> int:
+        return self.chosen_quorum or quorum_of(self.readings_per_hour)
 
     def survey(self, protocol: str, master_key: bytes) -> Survey:
-        motes = len(self.basin)
-        return Survey(self.name, motes, self.readings_per_hour, protocol, master_key, self.window_hours)
+        settings = self.window_hours, self.chosen_quorum, self.holders
+        return Survey(self.name, len(self.basin), self.readings_per_hour, protocol, master_key, *settings)
 
     def last_hour(self, stop_at: float | None) -> float:
         """Where a run ends that was asked to stop early, or not."""

@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from frostline.errors import UserError
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS
+from frostline.formats.survey import DEFAULT_HOLDERS, DEFAULT_WINDOW_HOURS
 from frostline.testbed.faults import KEYS, KINDS
 from frostline.testbed.scenario.resolved import GradeName
 from frostline.testbed.scenario.values import (
@@ -117,7 +117,9 @@ class Scenario(Struct):
     readings_per_hour: Count
     basin: BasinTable
     radio: RadioTable
+    quorum: Count | None = None
     window_hours: Count = DEFAULT_WINDOW_HOURS
+    holders: Count = DEFAULT_HOLDERS
     traffic: TrafficTable | None = None
     fault: list[FaultTable] = []
     flight: list[FlightTable] = []

@@ -11,6 +11,7 @@ from frostline.audit.torture.aimed.flights import draw_flights, draw_roll_calls
 from frostline.audit.torture.aimed.steps import hour_of_a_step
 from frostline.audit.torture.draw import DrawnScenario, write_terrain
 from frostline.audit.torture.fault_schedule import Table
+from frostline.audit.torture.settings import draw_settings
 from frostline.audit.torture.terrain import Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import draw_traffic
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, PAYLOAD_BYTES, quorum_of
@@ -40,6 +41,7 @@ def draw(
     protocol: str = DEFAULT_PROTOCOL,
     window_hours: int | None = None,
     shadowed: bool = False,
+    draws_settings: bool = False,
 ) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links may also fade."""
     rng = stream(seed, "aimed")
@@ -47,7 +49,9 @@ def draw(
     motes, k = _SIZES[0] if is_loaded else rng.choice(_SIZES)
     short = _WINDOWS_HOURS[0] if is_loaded else rng.choice(_WINDOWS_HOURS)
     window = window_hours or (DEFAULT_WINDOW_HOURS if seed % _WHOLE_WINDOW_EVERY == 1 else short)
-    ground, terrain = _draw_ground(motes, k, shadowed, rng)
+    settings = draw_settings(seed, motes, k, window) if draws_settings else {}
+    quorum = settings.get("quorum", quorum_of(k))
+    ground, terrain = _draw_ground(motes, quorum, shadowed, rng)
     write_terrain(folder, terrain, {})
     roll_calls = draw_roll_calls(window, _LOADED_HOURS if is_loaded else 0, rng)
     hours = round(roll_calls[-1] + rng.uniform(0.01, 0.5), 2)
@@ -57,13 +61,14 @@ def draw(
         "hours": hours,
         "readings_per_hour": k,
         "window_hours": window,
+        **settings,
         "basin": {"layout": "motes.csv"},
         "radio": {"links": "links.csv"},
         "traffic": {"readings": "readings.csv"},
     }
     by_turns = rng.random() < _TURNS_CHANCE
     while True:
-        schedule = AimedFaults(terrain.positions_m, quorum_of(k), roll_calls, window, hours, rng)
+        schedule = AimedFaults(terrain.positions_m, quorum, roll_calls, window, hours, rng)
         if by_turns:
             schedule.add_turns()
         for _ in range(rng.randint(0, 3) if by_turns else rng.randint(3, 7)):
@@ -79,7 +84,7 @@ def draw(
     return DrawnScenario(table, [], 0)
 
 
-def _draw_ground(motes: int, k: int, shadowed: bool, rng: random.Random) -> tuple[str, Terrain]:
+def _draw_ground(motes: int, quorum: int, shadowed: bool, rng: random.Random) -> tuple[str, Terrain]:
     ground = rng.choice(_GROUNDS)
     grey = rng.random() < 0.15
     if shadowed:
@@ -88,7 +93,7 @@ def _draw_ground(motes: int, k: int, shadowed: bool, rng: random.Random) -> tupl
         return f"{ground}-{grade}", draw_shadowed_terrain(ground, grade, motes, rng)
     while True:
         terrain = draw_terrain(ground, grey, motes, rng)
-        if 12 * terrain.stranded(set()) <= quorum_of(k):
+        if 12 * terrain.stranded(set()) <= quorum:
             return ground, terrain
 
 
