@@ -54,6 +54,7 @@ class MoteConfig:
     quorum: int  # of one stripe
     window_s: int
     holders: int
+    has_default_quorum: bool
 
     @property
     def stripe_motes(self) -> int:
@@ -125,4 +126,5 @@ class Survey:
             quorum=self.stripe_quorum,
             window_s=self.window_s,
             holders=self.holders,
+            has_default_quorum=self.quorum == quorum_of(self.readings_per_hour),
         )

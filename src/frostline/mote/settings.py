@@ -14,37 +14,46 @@ from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote.disseminate.guided import Guided, has_room_for_silent
 from frostline.mote.seal_bound import fewest_holders, most_silent
 
+_SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and higher ones are slow to work out
+
 
 def check_settings(survey: Survey, where: str = "") -> None:
     """Raise `UserError` if it must be refused. `where` begins the message.
 
-    The default quorum and holders are never refused, though a basin may be too small for them to seal.
+    With the default quorum and holders only the window is checked, though a basin may be too small to seal.
     """
-    if refusal := _quorum_refusal(survey) or _holders_refusal(survey) or _window_refusal(survey):
-        raise UserError(where + refusal)
+    is_default = survey.chosen_quorum is None and survey.holders == DEFAULT_HOLDERS
+    checks = [] if is_default else [_quorum_too_high, _quorum_too_low, _too_many_holders]
+    for check in (*checks, _window_too_long):
+        if refusal := check(survey):
+            raise UserError(where + refusal)
 
 
-def _quorum_refusal(survey: Survey) -> str | None:
-    motes = survey.deployed
-    quorum = survey.quorum
-    largest = _last(1, motes, lambda other: 2 * most_silent(other) < motes)
-    if survey.chosen_quorum is None:
-        if survey.holders == DEFAULT_HOLDERS or quorum <= motes:
-            return None
-        return f"the default quorum is {quorum:,}, of only {motes:,} motes; set `quorum` to {largest} or less"
-    if quorum > largest:
-        return (
-            f"`quorum` is {quorum}, but two thirds of a quorum may be silent, and a seal takes"
-            f" most of the {motes:,} motes; make it {largest} or less"
-        )
-    if _has_room(survey):
+def _highest_quorum(survey: Survey) -> int:
+    """A seal takes a majority, which must be left when as many are silent as promise 7 allows."""
+    return _last(1, survey.deployed, lambda quorum: 2 * most_silent(quorum) < survey.deployed)
+
+
+def _quorum_too_high(survey: Survey) -> str | None:
+    highest = _highest_quorum(survey)
+    if survey.quorum <= (highest if survey.chosen_quorum else survey.deployed):
+        return None
+    return (
+        f"the quorum is {survey.quorum:,}, but a seal takes most of the {survey.deployed:,} motes, and two"
+        f" thirds of a quorum may be silent; make `quorum` {highest} or less"
+    )
+
+
+def _quorum_too_low(survey: Survey) -> str | None:
+    if survey.chosen_quorum is None or _has_room(survey):
         return None
     k = survey.readings_per_hour
-    smallest = 1 + _last(quorum, largest, lambda other: not _has_room(replace(survey, chosen_quorum=other)))
-    most_readings = _last(1, k, lambda other: _has_room(replace(survey, readings_per_hour=other)))
-    higher = f"make it {smallest} or more, or " if smallest <= largest else ""
+    highest = min(_highest_quorum(survey), _SEARCHED_QUORUM_MAX * survey.stripes)
+    lowest = 1 + _last(survey.quorum, highest, lambda one: not _has_room(replace(survey, chosen_quorum=one)))
+    most_readings = _last(1, k, lambda one: _has_room(replace(survey, readings_per_hour=one)))
+    higher = f"make it {lowest} or more, or " if lowest <= highest else ""
     return (
-        f"`quorum` is {quorum}, which is too few to be sure of decoding {k:,} readings an hour;"
+        f"`quorum` is {survey.quorum}, which is too few to be sure of decoding {k:,} readings an hour;"
         f" {higher}make `readings_per_hour` {most_readings} or less"
     )
 
@@ -54,33 +63,40 @@ def _has_room(survey: Survey) -> bool:
     return has_room_for_silent(config.stripe_motes, config.quorum, Guided.shape(config))
 
 
-def _holders_refusal(survey: Survey) -> str | None:
+def _too_many_holders(survey: Survey) -> str | None:
     config = survey.config_of(0)
     shape = Guided.shape(config)
     motes = survey.deployed // survey.stripes
 
     def can_be_found(holders: int) -> bool:
-        """The checker excuses a part too small for promise 1, but knows nothing of spare holders."""
+        """Too few motes for promise 1 excuse a wait, but too few for the spare holders do not."""
         spare = shape.spare_holders(holders)
         heard = motes - most_silent(config.quorum) if spare else motes
         return fewest_holders(config.stripe_motes, 0, holders, spare) <= heard
 
-    if survey.holders == DEFAULT_HOLDERS or can_be_found(survey.holders):
+    if can_be_found(survey.holders):
         return None
     most = _last(1, survey.holders, can_be_found)
-    mend = f"make it {most} or less" if most else "add motes"
-    return f"`holders` is {survey.holders}, but {survey.deployed:,} motes are too few for that; {mend}"
+    mend = f"make `holders` {most} or less" if most else "add motes"
+    return f"a seal takes {survey.holders:,} holders, too many for a basin of {survey.deployed:,}; {mend}"
 
 
-def _window_refusal(survey: Survey) -> str | None:
-    config = survey.config_of(0)
-    longest = Guided.shape(config).longest_window_hours(config.stripe_readings_per_hour)
-    if survey.window_hours <= longest:
+def _window_too_long(survey: Survey) -> str | None:
+    hours = survey.window_hours
+    k = survey.readings_per_hour
+    longest = _longest_window_hours(survey)
+    if hours <= longest:
         return None
+    fewer = _last(1, k, lambda one: hours <= _longest_window_hours(replace(survey, readings_per_hour=one)))
     return (
-        f"`window_hours` is {survey.window_hours}, but at {survey.readings_per_hour:,} readings an hour"
-        f" a mote has room for {longest}; make it {longest} or less"
+        f"`window_hours` is {hours}, but at {k:,} readings an hour a mote has room for {longest};"
+        f" make it {longest} or less" + (f", or make `readings_per_hour` {fewer}" if fewer else "")
     )
+
+
+def _longest_window_hours(survey: Survey) -> int:
+    config = survey.config_of(0)
+    return Guided.shape(config).longest_window_hours(config.stripe_readings_per_hour)
 
 
 def _last(first: int, last: int, holds: Callable[[int], bool]) -> int:

@@ -43,7 +43,8 @@ class Guided(Disseminator):
 
     @staticmethod
     def shape(config: MoteConfig) -> BatchShape:
-        return _shape(config.stripe_motes, config.quorum, config.stripe_readings_per_hour, config.window_s)
+        k = config.stripe_readings_per_hour
+        return _shape(config.stripe_motes, config.quorum, k, config.window_s, config.has_default_quorum)
 
     @staticmethod
     def motes_per_row(motes: int, shape: BatchShape, blind_allowed: int) -> int:
@@ -202,11 +203,12 @@ def _burst_for(
 
 
 @lru_cache(maxsize=4)
-def _shape(deployed: int, quorum: int, readings_per_hour: int, window_s: int) -> BatchShape:
+def _shape(deployed: int, quorum: int, readings_per_hour: int, window_s: int, is_default: bool) -> BatchShape:
     """GF(256), if its rows go round with a sixth of a quorum silent, and chance leaves room for two thirds.
 
-    The larger field costs more flash for a batch of the same size. But it leaves less to chance, and so may
-    allow batches so much wider that a longer window fits.
+    The larger field costs more flash for a batch of one size. But it leaves less to chance, and may allow
+    batches so much wider that they cost less flash, and less energy too (journal/quorum.md). A survey with
+    the default quorum takes it for that reason only if its window needs it, so that its format stays.
     """
     allowed = quorum - 1 - usual_slack(quorum)
     plain, larger = (
@@ -221,9 +223,10 @@ def _shape(deployed: int, quorum: int, readings_per_hour: int, window_s: int) ->
     few = quorum // 6
     served = outer.rows_in(1) * Guided.motes_per_row(deployed - few, plain, allowed - few)
     goes_round = deployed <= outer.rows_in(1) or served >= deployed - few
-    wanted_hours = min(window_s // HOUR_S, larger.longest_window_hours(readings_per_hour))
-    fits = plain.longest_window_hours(readings_per_hour) >= wanted_hours
-    return plain if goes_round and has_room_for_silent(deployed, quorum, plain) and fits else larger
+    is_lean = plain.hour_bytes(readings_per_hour) <= larger.hour_bytes(readings_per_hour)
+    stays = is_default and window_s <= plain.longest_window_hours(readings_per_hour) * HOUR_S
+    can_seal = goes_round and has_room_for_silent(deployed, quorum, plain)
+    return plain if can_seal and (is_lean or stays) else larger
 
 
 def has_room_for_silent(deployed: int, quorum: int, shape: BatchShape) -> bool:
