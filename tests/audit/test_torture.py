@@ -55,6 +55,17 @@ def test_a_storm_has_every_fault_and_kills_no_more_than_is_promised(
     assert (season.hours > 48) == (seed == 25)
 
 
+def test_settings_are_drawn_only_when_asked_for_and_are_never_refused(tmp_path: Path) -> None:
+    assert not {"quorum", "holders", "window_hours"} & draw(1, tmp_path).table.keys()
+    seasons = [
+        resolve_scenario(draw(seed, tmp_path, draws_settings=True).table, tmp_path / "scenario.toml")
+        for seed in range(1, 13)
+    ]
+    assert {season.quorum < season.readings_per_hour for season in seasons} == {False, True}
+    assert {season.holders < 40 for season in seasons} == {False, True}
+    assert {season.window_hours < 48 for season in seasons} == {False, True}
+
+
 def test_a_mote_that_raises_is_a_failure_with_its_scenario_kept(tmp_path: Path) -> None:
     class Broken(Beacon):
         def submit_reading(self, payload: bytes, clock_s: float) -> str:

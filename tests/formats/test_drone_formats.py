@@ -176,7 +176,9 @@ def test_survey_toml_comes_back_whatever_the_name(tmp_path):
     ("right", "wrong", "named"),
     [
         ("285", "283", "field_polynomial"),
-        ("quorum = 23", "quorum = 2", "quorum"),
+        ("quorum = 23", "quorum = 0", "quorum"),
+        ("quorum = 23", "quorum = 3001", "quorum"),
+        ("holders = 40", "holders = 0", "holders"),
         ("3000", '"3000"', "deployed"),
         ('master_key = "', 'master_key = "00', "master_key"),
         ("name =", "name", "line 2"),

@@ -80,3 +80,16 @@ def assert_promises_kept(mesh: LiveMesh) -> None:
     findings = json.loads(frostline("check", mesh.run, "--json", "--jobs", 1).stdout)
     assert findings["kept"], findings
     assert [promise["verdict"] for promise in findings["promises"][:4]] == ["kept"] * 4
+
+
+def test_a_bench_of_six_seals_and_keeps_its_settings_when_it_comes_up_again(tmp_path: Path) -> None:
+    bench = {"basin": {"motes": 6}, "radio": {"neighbours": 5, "loss": 0.05}, "readings_per_hour": 6}
+    with live_mesh(tmp_path, **bench, quorum=3, holders=3) as mesh:
+        assert mesh.wait(mesh.submit(0, b"before").id).state == "sealed"
+        mesh.inject("destroy", motes=[0, 1])
+        assert json.loads(frostline("fly", mesh.run, "--json").stdout)["complete"]
+        mesh.down()
+        assert mesh.up().quorum == 3
+        assert mesh.wait(mesh.submit(2, b"after").id).state == "sealed"
+        mesh.down()
+    assert_promises_kept(mesh)

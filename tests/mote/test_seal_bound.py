@@ -80,10 +80,10 @@ def test_a_mote_that_is_due_several_rows_is_blind_by_design_in_fewer_hyperplanes
 def test_the_chosen_share_seals_with_two_thirds_of_a_quorum_silent(protocol: str, motes: int, k: int) -> None:
     strategy, quorum = PROTOCOLS[protocol], quorum_of(k)
     shape = strategy.shape(Survey("", motes, k, protocol, b"").config_of(0))
-    silent = min(2 * quorum // 3, motes - fewest_holders(motes, motes))
+    silent = min(2 * quorum // 3, motes - fewest_holders(motes, motes, 40))
     motes_per_row = strategy.motes_per_row(motes - silent, shape, quorum - 1 - silent)
     assert (
-        backed_needed(motes, motes, quorum, strategy.blind_max(motes - silent, shape, motes_per_row))
+        backed_needed(motes, motes, quorum, strategy.blind_max(motes - silent, shape, motes_per_row), 40)
         <= motes - silent
     )
 
@@ -94,11 +94,12 @@ def test_a_sealing_count_leaves_no_blind_quorum_and_has_holders_beyond_any_quart
         deployed = rng.randint(41, rng.choice([200, 30_000]))
         roster = rng.randint(1, deployed)
         quorum, blind = rng.randint(1, roster), rng.randrange(roster)
-        backed = backed_needed(deployed, roster, quorum, blind)
+        holders = rng.choice([40, rng.randint(1, deployed)])
+        backed = backed_needed(deployed, roster, quorum, blind, holders)
         assert roster - backed + blind < quorum
-        assert backed - 1 >= 40
+        assert backed - 1 >= holders
         assert 2 * backed > roster, "two sides of a partition could both seal"
-        assert backed - 1 - deployed // 4 >= 20
+        assert backed - 1 - deployed // 4 >= holders / 2
 
 
 @pytest.mark.parametrize("motes", [5_000, 30_000, 100_000])
@@ -115,10 +116,10 @@ def test_at_any_size_a_round_can_seal_with_two_thirds_of_a_quorum_silent(reading
         config = Survey("sizes", deployed, readings_per_hour, "guided", bytes(32)).config_of(0)
         shape, heard = Guided.shape(config), deployed - 2 * config.quorum // 3
         blind = Guided.blind_max(heard, shape, FULL_RANK)
-        assert heard >= backed_needed(deployed, deployed, config.quorum, blind), deployed
+        assert heard >= backed_needed(deployed, deployed, config.quorum, blind, 40), deployed
 
 
 def test_guests_count_towards_forty_holders_but_towards_no_majority_and_no_quorum() -> None:
-    assert backed_needed(90, 50, 37, 10) == 43
-    assert backed_needed(90, 50, 37, 10, non_voting=40) == 26
-    assert backed_needed(90, 50, 37, 20, non_voting=40) == 34
+    assert backed_needed(90, 50, 37, 10, 40) == 43
+    assert backed_needed(90, 50, 37, 10, 40, non_voting=40) == 26
+    assert backed_needed(90, 50, 37, 20, 40, non_voting=40) == 34

@@ -155,6 +155,15 @@ def test_hours_past_the_end_of_a_scenarios_readings_are_refused(tmp_path: Path) 
     assert SurveyPlan(replace(proposal, scenario=scenario), tmp_path / "plan", extra=0, hours=2).runs
 
 
+def test_a_plan_keeps_the_settings_in_its_run_and_in_the_scenario_that_it_leaves(tmp_path: Path) -> None:
+    settings = "--quorum", 3, "--holders", 2, "--window-hours", 168
+    result = plan(tmp_path, LOBE[:3] + LOBE[12:15], "-k", 6, "--extra", 0, "--hours", 3, *settings)
+    assert result.exit_code == 0, result.output
+    assert "168 hours take" in result.output
+    scenario = load_scenario(tmp_path / "plan" / "scenario.toml")
+    assert (scenario.quorum, scenario.holders, scenario.window_hours, scenario.hours) == (3, 2, 168, 170)
+
+
 def test_of_measured_links_only_those_good_both_ways_count(tmp_path: Path) -> None:
     layout, links = tmp_path / "site.csv", tmp_path / "links.csv"
     layout.write_text("id,x,y\n0,0,0\n1,30,0\n2,100,0\n3,0,200\n")
@@ -189,6 +198,7 @@ def test_an_outline_gets_the_layout_of_its_scenario(options: Options, radio: dic
         (OUTLINE, Options(9, 9, range_m=0.1), "no link delivers half"),
         (OUTLINE, Options(1, 9), "no link delivers half"),
         (OUTLINE.with_suffix(".toml"), Options(loss=0), "--loss is given"),
+        (OUTLINE, Options(200, 50, window_hours=200), "`window_hours` is 200"),
         (Path("absent.csv"), Options(readings_per_hour=9), "absent.csv"),
     ],
 )

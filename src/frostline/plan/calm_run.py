@@ -11,8 +11,8 @@ import numpy as np
 from frostline.audit.promises.p7_liveness import FAST_TIER, PERCENT_IN_TIME
 from frostline.audit.record import read_record
 from frostline.errors import UserError
-from frostline.formats.survey import FRAMES_PER_HOUR
-from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.formats.survey import BLOCK_BYTES, FRAMES_PER_HOUR
+from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.storage.retention import CAPACITY_BYTES
 from frostline.plan.site import Site
 from frostline.record.figures import figures_of
@@ -79,7 +79,9 @@ class CalmRun:
     def _flash(self) -> Budget:
         """The usual mote's bytes for each sealed reading, times a full window's readings.
 
-        Only the first window is looked at, since later the log erases what has expired.
+        Only the first window is looked at, since later the log erases what has expired. Flash is metered in
+        whole blocks, and the last may be all but empty. So it is left out, and the answer is at least what
+        the batches' shape needs.
         """
         window_hours = self.record.survey.window_hours
         last_hour = min(self.record.radio[-1].hour, window_hours - 1)
@@ -88,7 +90,9 @@ class CalmRun:
             return Budget("Flash", None, "nothing sealed to judge by", "mend the sealing first")
         used_bytes = np.median([row.flash_bytes for row in self.record.radio if row.hour == last_hour])
         window = (window_hours + 1) * self.record.survey.readings_per_hour
-        needed_bytes = float(used_bytes) / sealed * window
+        config = self.record.survey.config_of(0)
+        by_shape = PROTOCOLS[DEFAULT_PROTOCOL].shape(config).retention(config).flash_bytes
+        needed_bytes = max(float(used_bytes - BLOCK_BYTES) / sealed * window, by_shape)
         detail = f"{window_hours} hours take {needed_bytes / 1024:,.0f} of {CAPACITY_BYTES / 1024:,.0f} KB"
         return Budget("Flash", needed_bytes <= CAPACITY_BYTES, detail, "lower k, or shorten the window")
 

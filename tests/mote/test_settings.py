@@ -1,0 +1,168 @@
+"""A survey's own quorum, holders and window: what is refused, what seals, and what the checker catches."""
+
+import re
+from dataclasses import replace
+from math import comb
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from frostline.audit.check import check_run
+from frostline.errors import UserError
+from frostline.formats.survey import DEFAULT_HOLDERS, Survey, quorum_of
+from frostline.formats.survey_file import read_survey, write_survey
+from frostline.mote.disseminate.guided import Guided
+from frostline.mote.mote import Mote
+from frostline.mote.ports import MoteFactory
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.seal_bound import backed_needed, spare_holders
+from frostline.mote.settings import check_settings
+from frostline.mote.storage.retention import CAPACITY_BYTES
+from frostline.record.figures import figures_of
+from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
+from frostline.testbed.sim.simulator import Simulator
+from tests.support.ram_tables import SMALL_TABLES_BYTES, tables
+from tests.support.small_mesh import breaches, small_mesh
+
+BENCH = Path(__file__).parents[2] / "scenarios" / "bench.toml"
+FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32))
+FIELDS = {"quorum": "chosen_quorum"}  # where a survey's field is not named as the scenario's key
+
+
+def survey_of(motes: int, k: int, **settings: int) -> Survey:
+    changes: dict[str, Any] = {FIELDS.get(key, key): value for key, value in settings.items()}
+    return replace(FULL_SIZE, **{"deployed": motes, "readings_per_hour": k} | changes)
+
+
+def is_accepted(survey: Survey) -> bool:
+    try:
+        check_settings(survey)
+    except UserError:
+        return False
+    return True
+
+
+@pytest.mark.parametrize(
+    ("motes", "k", "settings", "mends"),
+    [
+        (3_000, 800, {"quorum": 100}, {"quorum": 154, "readings_per_hour": 487}),
+        (3_000, 800, {"quorum": 2_500}, {"quorum": 2_249}),
+        (12_000, 3_200, {"quorum": 300}, {"quorum": 847, "readings_per_hour": 1_000}),
+        (3_000, 800, {"quorum": 300, "window_hours": 168}, {"window_hours": 66, "readings_per_hour": 288}),
+        (3_000, 800, {"holders": 2_000}, {"holders": 1_908}),
+        (6, 6, {"holders": 3}, {"quorum": 4}),
+        (6, 6, {"quorum": 3}, {"holders": 5}),
+        (6, 36, {"quorum": 3, "holders": 3}, {"readings_per_hour": 28}),
+    ],
+)
+def test_a_refusal_offers_mends_that_are_each_accepted(
+    motes: int, k: int, settings: dict[str, int], mends: dict[str, int]
+) -> None:
+    with pytest.raises(UserError, match=r"\A.*\Z") as refusal:
+        check_settings(survey_of(motes, k, **settings))
+    subject = re.match(r"`(\w+)`|", str(refusal.value))[1]
+    offered = re.findall(r"make (?:it|`(\w+)`) (\d+)", str(refusal.value))
+    assert {key or subject: int(value) for key, value in offered} == mends
+    for key, value in mends.items():
+        check_settings(survey_of(motes, k, **settings | {key: value}))
+
+
+def test_a_scenario_is_refused_by_its_file_before_anything_starts() -> None:
+    table = {"name": "few", "seed": 1, "hours": 1, "readings_per_hour": 80, "quorum": 5}
+    table |= {"basin": {"motes": 100}, "radio": {"neighbours": 10, "loss": 0.1}}
+    with pytest.raises(UserError, match=r"few\.toml: `quorum` is 5"):
+        resolve_scenario(table, Path("few.toml"))
+
+
+@pytest.mark.parametrize(("motes", "k"), [(6, 6), (64, 40), (300, 80), (3_000, 800), (8_000, 1_600)])
+def test_every_accepted_setting_fits_and_seals_with_two_thirds_of_a_quorum_silent(motes: int, k: int) -> None:
+    quorums = {max(round(share * k), 1) for share in (0.1, 0.2, 0.25, 0.375, 0.5, 0.75, 1.5, 2.5)}
+    surveys = [
+        survey_of(motes, k, quorum=quorum, holders=holders, window_hours=window_hours)
+        for quorum in quorums
+        for holders in (1, motes // 5)
+        for window_hours in (12, 48, 168)
+    ]
+    accepted = list(filter(is_accepted, surveys))
+    assert len(accepted) >= 10
+    for survey in accepted:
+        config = survey.config_of(0)
+        shape = Guided.shape(config)
+        roster = config.stripe_motes
+        silent = 2 * config.quorum // 3
+        motes_per_row = Guided.motes_per_row(roster - silent, shape, config.quorum - 1 - silent)
+        blind = Guided.blind_max(roster - silent, shape, motes_per_row)
+        spare = shape.spare_holders(config.holders)
+        assert backed_needed(roster, roster, config.quorum, blind, config.holders, spare) <= roster - silent
+        assert shape.retention(config).flash_bytes < CAPACITY_BYTES
+        ram_bytes = sum(table.cap * table.entry_bits // 8 for table in tables(config, shape).values())
+        assert ram_bytes + SMALL_TABLES_BYTES <= 64 * 1024
+
+
+@pytest.mark.parametrize("holders", [1, 4, 40, 41, 100, 1_000])
+def test_zero_coefficients_all_but_never_use_up_the_spare_holders(holders: int) -> None:
+    spare = spare_holders(holders, 37, 1)
+    assert comb(holders + spare, spare + 1) * 2**50 < 256 ** (spare + 1)
+
+
+def test_the_larger_field_is_taken_where_its_wider_batches_are_needed_or_cost_less() -> None:
+    def degree(motes: int, k: int, **settings: int) -> int:
+        return Guided.shape(survey_of(motes, k, **settings).config_of(0)).degree
+
+    assert degree(3_000, 800) == degree(3_000, 800, quorum=1_400) == 1
+    assert degree(3_000, 800, quorum=300) == degree(300, 80, quorum=60) == 2
+    assert (degree(3_000, 200), degree(3_000, 200, window_hours=168)) == (1, 2)
+
+
+def test_the_survey_file_carries_the_settings(tmp_path: Path) -> None:
+    path = tmp_path / "survey.toml"
+    survey = survey_of(3_000, 200, quorum=300, holders=7, window_hours=168)
+    write_survey(path, survey)
+    assert read_survey(path) == survey
+    path.write_text(path.read_text().replace("holders = 7\n", ""))
+    assert read_survey(path).holders == DEFAULT_HOLDERS
+
+
+def test_a_bench_of_six_seals_and_any_three_decode(tmp_path: Path) -> None:
+    Simulator(load_scenario(BENCH), tmp_path, DEFAULT_PROTOCOL).run()
+    findings = check_run(tmp_path)
+    assert not any(finding.breaches for finding in findings.values())
+    assert findings["2"].figures["quorums_decoded"]
+    assert findings["7"].figures["newest_sealed_hour"] > 4, "sealing stopped when two motes died"
+
+
+def misconfigured(**config: int) -> MoteFactory:
+    return lambda given, *rest: Mote(replace(given, **config), *rest)
+
+
+def test_a_low_quorum_decodes_and_the_adversary_catches_motes_that_assume_the_default(tmp_path: Path) -> None:
+    season = {"basin": {"motes": 600}, "readings_per_hour": 160, "quorum": 60, "flight": [{"at": 2}]}
+    small_mesh(tmp_path / "sound", **season).run()
+    assert figures_of(tmp_path / "sound").sealed > 100
+    assert not breaches(tmp_path / "sound")
+    small_mesh(tmp_path / "buggy", factory=misconfigured(quorum=quorum_of(160)), **season).run()
+    assert "adversary" in " ".join(breaches(tmp_path / "buggy")["2"])
+
+
+def test_more_holders_are_waited_for_and_the_check_catches_motes_that_assume_forty(tmp_path: Path) -> None:
+    """Of 120 motes, 25 are down. That leaves enough for the quorum, but not for 100 holders."""
+    season = {"basin": {"motes": 120}, "quorum": 80, "holders": 100, "hours": 1.4, "flight": [{"at": 1.4}]}
+    season["fault"] = [{"at": 0, "kind": "crash", "until": 2, "motes": list(range(25))}]
+    small_mesh(tmp_path / "sound", **season).run()
+    assert not figures_of(tmp_path / "sound").sealed
+    small_mesh(tmp_path / "buggy", factory=misconfigured(holders=DEFAULT_HOLDERS), **season).run()
+    assert "fewer than 100" in " ".join(breaches(tmp_path / "buggy")["1"])
+
+
+def test_a_window_of_a_week_outlasts_five_days_without_a_flight_and_a_landslide(tmp_path: Path) -> None:
+    landslide = [
+        {"at": 170, "kind": "destroy", "disc": {"x": 0, "y": 0, "fraction": 0.25}},
+        {"at": 170, "kind": "destroy", "fraction": 0.15},
+    ]
+    season = {"basin": {"motes": 30}, "readings_per_hour": 8, "quorum": 12, "holders": 8, "window_hours": 168}
+    small_mesh(tmp_path, hours=170.1, fault=landslide, flight=[{"at": 50}, {"at": 170.01}], **season).run()
+    findings = check_run(tmp_path)
+    assert not any(finding.breaches for finding in findings.values())
+    assert figures_of(tmp_path).sealed > 168 * 8
+    assert not [note for note in findings["2"].notes if "answered" in note], "a flight had no quorum"
