@@ -80,8 +80,8 @@ class CalmRun:
         """The usual mote's bytes for each sealed reading, times a full window's readings.
 
         Only the first window is looked at, since later the log erases what has expired. Flash is metered in
-        whole blocks, and the last may be all but empty. So it is left out, and the answer is at least what
-        the batches' shape needs.
+        whole blocks, and the last may be all but empty. So that one is not scaled up, and the answer is at
+        least what the batches' shape needs.
         """
         window_hours = self.record.survey.window_hours
         last_hour = min(self.record.radio[-1].hour, window_hours - 1)
@@ -92,7 +92,7 @@ class CalmRun:
         window = (window_hours + 1) * self.record.survey.readings_per_hour
         config = self.record.survey.config_of(0)
         by_shape = PROTOCOLS[DEFAULT_PROTOCOL].shape(config).retention(config).flash_bytes
-        needed_bytes = max(float(used_bytes - BLOCK_BYTES) / sealed * window, by_shape)
+        needed_bytes = max(float(used_bytes - BLOCK_BYTES) / sealed * window + BLOCK_BYTES, by_shape)
         detail = f"{window_hours} hours take {needed_bytes / 1024:,.0f} of {CAPACITY_BYTES / 1024:,.0f} KB"
         return Budget("Flash", needed_bytes <= CAPACITY_BYTES, detail, "lower k, or shorten the window")
 
