@@ -23,7 +23,7 @@ from frostline.record.figures import figures_of
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.ram_tables import SMALL_TABLES_BYTES, tables
-from tests.support.small_mesh import breaches, small_mesh
+from tests.support.small_mesh import breaches, play_mesh
 
 BENCH = Path(__file__).parents[2] / "scenarios" / "bench.toml"
 FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32))
@@ -137,21 +137,21 @@ def misconfigured(**config: int) -> MoteFactory:
 
 
 def test_a_low_quorum_decodes_and_the_adversary_catches_motes_that_assume_the_default(tmp_path: Path) -> None:
-    season = {"basin": {"motes": 600}, "readings_per_hour": 160, "quorum": 60, "flight": [{"at": 2}]}
-    small_mesh(tmp_path / "sound", **season).run()
+    season = {"motes": 600, "k": 160, "quorum": 60, "flight": [{"at": 2}]}
+    play_mesh(tmp_path / "sound", **season)
     assert figures_of(tmp_path / "sound").sealed > 100
     assert not breaches(tmp_path / "sound")
-    small_mesh(tmp_path / "buggy", factory=misconfigured(quorum=quorum_of(160)), **season).run()
+    play_mesh(tmp_path / "buggy", factory=misconfigured(quorum=quorum_of(160)), **season)
     assert "adversary" in " ".join(breaches(tmp_path / "buggy")["2"])
 
 
 def test_more_holders_are_waited_for_and_the_check_catches_motes_that_assume_forty(tmp_path: Path) -> None:
     """Of 120 motes, 25 are down. That leaves enough for the quorum, but not for 100 holders."""
-    season = {"basin": {"motes": 120}, "quorum": 80, "holders": 100, "hours": 1.4, "flight": [{"at": 1.4}]}
+    season = {"motes": 120, "quorum": 80, "holders": 100, "hours": 1.4, "flight": [{"at": 1.4}]}
     season["fault"] = [{"at": 0, "kind": "crash", "until": 2, "motes": list(range(25))}]
-    small_mesh(tmp_path / "sound", **season).run()
+    play_mesh(tmp_path / "sound", **season)
     assert not figures_of(tmp_path / "sound").sealed
-    small_mesh(tmp_path / "buggy", factory=misconfigured(holders=DEFAULT_HOLDERS), **season).run()
+    play_mesh(tmp_path / "buggy", factory=misconfigured(holders=DEFAULT_HOLDERS), **season)
     assert "fewer than 100" in " ".join(breaches(tmp_path / "buggy")["1"])
 
 
@@ -160,8 +160,8 @@ def test_a_window_of_a_week_outlasts_five_days_without_a_flight_and_a_landslide(
         {"at": 170, "kind": "destroy", "disc": {"x": 0, "y": 0, "fraction": 0.25}},
         {"at": 170, "kind": "destroy", "fraction": 0.15},
     ]
-    season = {"basin": {"motes": 30}, "readings_per_hour": 8, "quorum": 12, "holders": 8, "window_hours": 168}
-    small_mesh(tmp_path, hours=170.1, fault=landslide, flight=[{"at": 50}, {"at": 170.01}], **season).run()
+    season = {"motes": 30, "k": 8, "quorum": 12, "holders": 8, "window_hours": 168}
+    play_mesh(tmp_path, hours=170.1, fault=landslide, flight=[{"at": 50}, {"at": 170.01}], **season)
     findings = check_run(tmp_path)
     assert not any(finding.breaches for finding in findings.values())
     assert figures_of(tmp_path).sealed > 168 * 8
