@@ -51,4 +51,5 @@ With the default settings this changes only a survey of under 80 motes whose quo
 
 ## What is left
 - The black-box suite in `checks/` has no season with its own quorum or holders.
+- All these figures were measured before the changes for fading links in [rough-ground.md](rough-ground.md).
 - Narrower batches could serve a quorum below 154 at k = 800, with a shorter window. Rounds have never carried so many batches, so that is refused.
