@@ -47,7 +47,7 @@ With the default settings this changes only a survey of under 80 motes whose quo
 ## What else it showed
 - `plan` scaled a whole 4 KB block up to the window, and so said that a bench of six needed 270 KB for a week. The last block is now counted once.
 - With drawn settings, 24 seeds of the torture and 30 of the aimed one passed. On shadowed ground 15 of 16 did.
-  Seed 32 failed for a reason that has nothing to do with the settings: a mote that had missed a round did not repair, because the next root had been rolled back.
+  Seed 32 failed for a reason that has nothing to do with the settings: a mote that had missed a round did not repair, because the next root had been rolled back ([mended](refill.md#a-stale-root-hid-a-missed-round)).
 
 ## What is left
 - The black-box suite in `checks/` has no season with its own quorum or holders.

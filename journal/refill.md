@@ -39,6 +39,18 @@ A corner of 70 motes in 200 was wiped at hour 6. Three hours later:
 
 Seeds 1 to 30 of the torture passed, with the seed 26 that the earlier mend failed, and so did seeds 1 to 36 of the aimed torture.
 
+## A stale root hid a missed round
+Seed 32 of `frostline torture --ground shadowed --settings` left a mote without four batches for good. It had been cut off through one round, and the next root had been rolled back.
+So the assignment named an old round, which the mote held, and it saw no reason to repair. A round that proved no continuity was a reason only for motes that agreed with its root.
+
+| option | verdict |
+| --- | --- |
+| a mote that disagrees repairs too, if its last round could not seal | passes that seed, but not a mote that misses a round without holding one of its own |
+| **every mote repairs after the first round that proves no continuity** | one state fewer. A stale root now costs each mote one comparison with three peers |
+
+With 5% of 300 motes crashing every hour for 16 hours, seeds 1 to 3 sent 7,322, 7,572 and 7,822 summary requests before, and 8,379, 7,572 and 11,375 after.
+The busiest 1% went from 57.3, 57.9 and 61.8 mJ an hour to 58.6, 57.9 and 64.6.
+
 ## What is left
 - We did not find out why two motes stayed unfilled with stripes. A mote with none of its stripe within two hops cannot refill.
 - If all three peers lack a batch and never gain it, the mote does not ask a fourth.

@@ -36,6 +36,23 @@ def test_a_mote_that_was_cut_off_through_its_first_passes_refills_once_it_is_not
     assert sealed and sealed <= simulator.mesh.cores[0].store.rounds.keys()
 
 
+def test_a_mote_that_was_cut_off_refills_though_the_next_root_knows_of_no_round(tmp_path: Path) -> None:
+    """That root has forgotten its last vote, as a wiped one would have."""
+    simulator = small_mesh(
+        tmp_path, hours=5, fault=[{"at": 1, "kind": "partition", "motes": [0], "until": 2.3}]
+    )
+    simulator.run_until(2.3)
+    cut_off, *others = simulator.mesh.cores.values()
+    sealed = {name for name, index in others[0].store.rounds.items() if index.sealed}
+    assert sealed - cut_off.store.rounds.keys()
+    while not (roots := [core for core in others if core.election.running]):
+        simulator.run_until(simulator.hour + 0.1 / HOUR_S)
+    for root in roots:
+        root.store.last_vote = 0
+    simulator.run()
+    assert sealed <= cut_off.store.rounds.keys()
+
+
 def spreading_root(simulator: Simulator) -> int | None:
     for mote, core in simulator.mesh.cores.items():
         if (running := core.election.running) and running.ranges and running.tree.parent is None:

@@ -62,7 +62,6 @@ class Participant:
         self._sent: list[OwnReading] = []
         self._held_back = 0
         self._assignment: Assignment | None = None
-        self._agrees_with_root = False  # on which round came before
         self._assigned = NEVER  # the timestamp of this round's codewords
         self._room = 0  # for codewords
         self._stored = 0  # the batches of which a codeword has been written
@@ -119,7 +118,6 @@ class Participant:
             self.role = Role.NON_VOTING
         if previous not in (0, self._store.last_vote):
             self.missed_something = all(name.nonce != previous for name in self._store.rounds)
-        self._agrees_with_root = previous == self._store.last_vote != 0
 
     def _batch_name(self, number: int) -> BatchName:
         assert self._assignment
@@ -171,9 +169,9 @@ class Participant:
             self._telemetry.report(event)
 
     def _may_have_missed_a_round(self, decision: Decision) -> bool:
-        """One that its root missed too. Of many rounds that prove no continuity, only the first is a sign."""
+        """One that its root missed or forgot. Of many rounds without continuity, only the first is a sign."""
         was_unproven = self._last is not None and _lacks_continuity(self._last)
-        return self._agrees_with_root and _lacks_continuity(decision) and not was_unproven
+        return _lacks_continuity(decision) and not was_unproven
 
 
 def _lacks_continuity(decision: Decision) -> bool:
