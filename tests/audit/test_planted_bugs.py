@@ -12,7 +12,7 @@ from frostline.drone import pollution, verdicts
 from frostline.formats import reading
 from frostline.formats.frames import RosterRequest
 from frostline.formats.records import ReadingState
-from frostline.formats.survey import MoteConfig, Survey
+from frostline.formats.survey import DEFAULT_HOLDERS, MoteConfig, Survey
 from frostline.mote import seal_bound
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.mote import Mote
@@ -84,7 +84,7 @@ def with_any_quorum(survey: Survey, *rest: Any, judge: Any = verdicts.judge_hour
 BUGS = {
     "seal_on_accepting": (Source, "accept", hasty),
     "pledge_without_storing": (Store, "add_codeword", lambda *_: True),
-    "seal_at_forty_holders": (seal_bound, "backed_needed", lambda *_: seal_bound.HOLDERS_MIN + 1),
+    "seal_at_forty_holders": (seal_bound, "backed_needed", lambda *_: DEFAULT_HOLDERS + 1),
     "count_each_mote_twice": (seal_bound, "backed_needed", halved),
     "call_a_wiped_mote_current": (Freshness, "lost_s", lambda _: 0),
     "skip_the_sync": (FlashLog, "sync", lambda _: None),

@@ -75,3 +75,15 @@ def assert_promises_kept(mesh: LiveMesh) -> None:
     findings = told_in_json("check", mesh.run, "--jobs", 1)
     assert findings["kept"], findings
     assert [promise["verdict"] for promise in findings["promises"][:4]] == ["kept"] * 4
+
+
+def test_a_bench_of_six_seals_and_keeps_its_settings_when_it_comes_up_again(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, motes=6, k=6, neighbours=5, loss=0.05, quorum=3, holders=3) as mesh:
+        assert mesh.wait(mesh.submit(0, b"before").id).state == "sealed"
+        mesh.inject("destroy", motes=[0, 1])
+        assert told_in_json("fly", mesh.run)["complete"]
+        mesh.down()
+        assert mesh.up().quorum == 3
+        assert mesh.wait(mesh.submit(2, b"after").id).state == "sealed"
+        mesh.down()
+    assert_promises_kept(mesh)

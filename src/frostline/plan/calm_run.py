@@ -12,9 +12,9 @@ from frostline.audit.promises.p7_liveness import FAST_TIER, PERCENT_IN_TIME
 from frostline.audit.record import read_record
 from frostline.errors import UserError
 from frostline.formats.cc2420 import ON_S_PER_HOUR
-from frostline.formats.survey import FRAMES_PER_HOUR
+from frostline.formats.survey import BLOCK_BYTES, FRAMES_PER_HOUR
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
-from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.storage.retention import CAPACITY_BYTES
 from frostline.plan.site import Site
 from frostline.record.figures import figures_of
@@ -91,7 +91,9 @@ class CalmRun:
     def _flash(self) -> Budget:
         """The usual mote's bytes for each sealed reading, times a full window's readings.
 
-        Only the first window is looked at, since later the log erases what has expired.
+        Only the first window is looked at, since later the log erases what has expired. Flash is metered in
+        whole blocks, and the last may be all but empty. So that one is not scaled up, and the answer is at
+        least what the batches' shape needs.
         """
         window_hours = self.record.survey.window_hours
         last_hour = min(self.record.radio[-1].hour, window_hours - 1)
@@ -100,9 +102,11 @@ class CalmRun:
             return Budget("Flash", None, "nothing sealed to judge by", "mend the sealing first")
         used_bytes = np.median([row.flash_bytes for row in self.record.radio if row.hour == last_hour])
         window = (window_hours + 1) * self.record.survey.readings_per_hour
-        needed_bytes = float(used_bytes) / sealed * window
+        config = self.record.survey.config_of(0)
+        by_shape = PROTOCOLS[DEFAULT_PROTOCOL].shape(config).retention(config).flash_bytes
+        needed_bytes = max(float(used_bytes - BLOCK_BYTES) / sealed * window + BLOCK_BYTES, by_shape)
         detail = f"{window_hours} hours take {needed_bytes / 1024:,.0f} of {CAPACITY_BYTES / 1024:,.0f} KB"
-        return Budget("Flash", needed_bytes <= CAPACITY_BYTES, detail, "lower k")
+        return Budget("Flash", needed_bytes <= CAPACITY_BYTES, detail, "lower k, or shorten the window")
 
     def _sealing(self) -> Budget:
         due = [row for row in self.record.ledger if row.at + FAST_TIER.hours <= self.record.hours]
@@ -116,4 +120,4 @@ class CalmRun:
         left = len(self.joined) * _SURVIVING_PERCENT // 100
         quorum = self.record.survey.quorum
         detail = f"{left:,} for {quorum:,} after losing 40%"
-        return Budget("Quorum", left >= quorum, detail, "add motes, or lower k")
+        return Budget("Quorum", left >= quorum, detail, "add motes, or lower k or the quorum")

@@ -10,7 +10,15 @@ from dataclasses import dataclass, field, replace
 from typing import Literal
 
 from frostline.errors import UserError
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT, HOUR_S, PAYLOAD_BYTES, Survey
+from frostline.formats.survey import (
+    DEFAULT_HOLDERS,
+    DEFAULT_WINDOW_HOURS,
+    DIRECT,
+    HOUR_S,
+    PAYLOAD_BYTES,
+    Survey,
+    quorum_of,
+)
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.record.ledger import Offer
 from frostline.testbed.faults import Fault
@@ -73,6 +81,8 @@ class ResolvedScenario:
     flights: list[FlightPlan] = field(default_factory=list)
     traffic: dict[int, list[Offer]] | None = None  # by hour; None draws k offers an hour
     window_hours: int = DEFAULT_WINDOW_HOURS
+    chosen_quorum: int | None = None
+    holders: int = DEFAULT_HOLDERS
     link_layer: str = DIRECT  # any other runs on the cc2420 radio
 
     def on_radio(self, radio: str | None, link_layer: str | None = None) -> "ResolvedScenario":
@@ -87,9 +97,13 @@ class ResolvedScenario:
                 'set model = "ideal" under [radio], or play it with `frostline run` or `frostline sim`'
             )
 
+    @property
+    def quorum(self) -> int:
+        return self.chosen_quorum or quorum_of(self.readings_per_hour)
+
     def survey(self, protocol: str, master_key: bytes) -> Survey:
-        survey = Survey(self.name, len(self.basin), self.readings_per_hour, protocol, master_key)
-        return replace(survey, window_hours=self.window_hours, link_layer=self.link_layer)
+        settings = self.window_hours, self.chosen_quorum, self.holders, self.link_layer
+        return Survey(self.name, len(self.basin), self.readings_per_hour, protocol, master_key, *settings)
 
     def last_hour(self, stop_at: float | None) -> float:
         """Where a run ends that was asked to stop early, or not."""
