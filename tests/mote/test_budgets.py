@@ -17,7 +17,8 @@ from frostline.formats.frames import (
 )
 from frostline.formats.reading import LAST_TICK
 from frostline.formats.records import ReadingState
-from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, MOTES_MAX, Survey
+from frostline.formats.survey import DIRECT, FRAMES_PER_HOUR, HOUR_S, MOTES_MAX, Survey
+from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
 from frostline.mote.round.tree import CHILDREN_MAX
 from frostline.mote.storage.index import READINGS_MAX
@@ -41,8 +42,9 @@ ROW = bytes(range(1, 100))
     ("protocol", "motes", "k"),
     [(protocol, 3_000, 800) for protocol in PROTOCOLS] + [(DEFAULT_PROTOCOL, *size) for size in LARGER],
 )
-def test_the_caps_add_up_to_64_kb(protocol: str, motes: int, k: int) -> None:
-    config = Survey("large", motes, k, "", bytes(32)).config_of(0)
+@pytest.mark.parametrize("link_layer", [DIRECT, DEFAULT_SLEEPING])
+def test_the_caps_add_up_to_64_kb(protocol: str, motes: int, k: int, link_layer: str) -> None:
+    config = Survey("large", motes, k, "", bytes(32), link_layer=link_layer).config_of(0)
     shape = PROTOCOLS[protocol].shape(config)
     packed = {name: table.cap * table.entry_bits // 8 for name, table in tables(config, shape).items()}
     assert sum(packed.values()) + SMALL_TABLES_BYTES <= 64 * 1024, packed

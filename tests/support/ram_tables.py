@@ -9,16 +9,24 @@ from typing import Any, NamedTuple, get_args
 
 from frostline.formats.frames import BATCHES_MAX, SubtreeReport
 from frostline.formats.reading import READING_BYTES
-from frostline.formats.survey import FLASH_BYTES, MoteConfig
+from frostline.formats.survey import FLASH_BYTES, FRAME_BYTES, MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import rows_max
 from frostline.mote.events import QUEUED_MAX, MoteEvent
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
+from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact, is_relayed
+from frostline.mote.link_layers.rendezvous.layer import (
+    CONTACTS_MAX,
+    LONG_FRAMES_MAX,
+    RELAYED_FRAMES_MAX,
+    SHORT_FRAMES_MAX,
+)
+from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.mote.mote import Mote
 from frostline.mote.round.aggregate import without_sums
 from frostline.mote.round.collect import COLLECTED_MAX
 from frostline.mote.round.commit import Disseminating
-from frostline.mote.round.tree import CHILDREN_MAX
+from frostline.mote.round.tree import CALLED_CHILDREN_MAX, CHILDREN_MAX
 from frostline.mote.storage.index import READINGS_MAX
 from frostline.mote.storage.retention import ROSTER_PART_BYTES, ROUNDS_MAX
 
@@ -36,9 +44,11 @@ class Table(NamedTuple):
 
 
 def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
-    peers = CHILDREN_MAX + 1
-    return {
-        "open codewords": Table(rows_max(shape), 8 * shape.row_bytes, _open_rows),
+    is_addressed = LINK_LAYERS[config.link_layer].is_addressed
+    children = CALLED_CHILDREN_MAX if is_addressed else CHILDREN_MAX
+    peers = children + 1
+    return (_rendezvous_tables() if config.link_layer == "rendezvous" else {}) | {
+        "open codewords": Table(rows_max(shape, is_addressed), 8 * shape.row_bytes, _open_rows),
         # For each peer: whether it is owed the batch, and the size and age of its last burst.
         "open batches": Table(BATCHES_MAX, 16 + peers * (1 + 6 + 4), lambda mote: len(_open_batches(mote))),
         "bytes of others' readings": Table(COLLECTED_MAX * READING_BYTES, 8, _collected_bytes),
@@ -57,7 +67,7 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
         ),
         # Id, join nonce, report, vote with 29 shortfalls, ranges, and when it was last heard and probed.
         # The rest of the report shares its room with the vote, which `assert_within_caps` holds the mote to.
-        "children": Table(CHILDREN_MAX, 54 + _KEPT_OF_A_REPORT * 16 + (90 + 29 * 12) + 48 + 32, _children),
+        "children": Table(children, 54 + _KEPT_OF_A_REPORT * 16 + (90 + 29 * 12) + 48 + 32, _children),
         # The type, and the fields of the largest: a nonce, two words and five counts.
         "events": Table(QUEUED_MAX, 5 + 32 + 2 * 3 + 5 * 16, lambda mote: len(mote.events)),
         "counters": Table(len(get_args(MoteEvent)), 32, lambda mote: len(mote.telemetry.counters)),
@@ -68,6 +78,32 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
             lambda mote: len(mote.store.roster_parts),
         ),
         "sizes of stripes": Table(config.stripes, 16, lambda mote: len(mote.freshness.roster.stripe_sizes)),
+    }
+
+
+def _rendezvous_tables() -> dict[str, Table]:
+    def contacts(mote: Any) -> list[Contact]:
+        return list(mote.radio.layer.contacts.values())
+
+    def long(mote: Mote) -> list[tuple[type, bytes]]:
+        return [entry for peer in contacts(mote) for entry in peer.long]
+
+    return {
+        # Id; four moments; three offsets and a drift; its error, level, flags and counts; its subtree; a part
+        # of a shared train; the next call; and in its link's estimator, the best PRR and the shared neighbours.
+        "contacts": Table(
+            CONTACTS_MAX, 20 + 4 * 30 + 4 * 22 + 28 + 54 + 40 + 20 + 14, lambda mote: len(contacts(mote))
+        ),
+        "short frames": Table(
+            SHORT_FRAMES_MAX, 8 * INNER_BYTES, lambda mote: sum(len(peer.short) for peer in contacts(mote))
+        ),
+        # A batch, a range of rows and a seed, from which each is made again. So is a shared train.
+        "long frames": Table(
+            LONG_FRAMES_MAX + RELAYED_FRAMES_MAX + TRAIN_FRAMES, 32, lambda mote: len(long(mote))
+        ),
+        "relayed frames": Table(
+            RELAYED_FRAMES_MAX, 8 * FRAME_BYTES, lambda mote: sum(is_relayed(*entry) for entry in long(mote))
+        ),
     }
 
 

@@ -24,6 +24,7 @@ from frostline.mote.time.timers import STEP_S, Timers
 
 _ROWS_MAX = 160  # codewords in RAM, over all open batches
 _ROW_BYTES_MAX = 23_360  # which long ones reach first
+_LINK_LAYER_BYTES = 4_400  # of those, left to an addressed link layer for the frames that it holds
 _CROWDED = 0.7
 _BURST_OVER_S = STEP_S / 4
 _CROSSING_S = STEP_S / 6  # a request this soon after a burst was sent before the burst was heard
@@ -38,8 +39,8 @@ _MISSING_MAX = 24
 _REQUESTS_MAX = 64  # for one batch, so that no confused neighbour can spend the whole budget
 
 
-def rows_max(shape: BatchShape) -> int:
-    return min(_ROWS_MAX, _ROW_BYTES_MAX // shape.row_bytes)
+def rows_max(shape: BatchShape, is_addressed: bool = False) -> int:
+    return min(_ROWS_MAX, (_ROW_BYTES_MAX - (_LINK_LAYER_BYTES if is_addressed else 0)) // shape.row_bytes)
 
 
 class Branch(NamedTuple):
@@ -158,7 +159,7 @@ class Disseminator(ABC):
             timers.now_s + assignment.batches * assignment.slot_steps * STEP_S + self._lull_s
         )
         self._rows = 0
-        self._rows_max = rows_max(shape)
+        self._rows_max = rows_max(shape, radio.is_addressed)
         self._awaited = 0  # the batch of which a codeword last came from upstream
         self._nacks = 0  # sent since then
         # A mote that only relays has no need of its own, so it takes only what it has to pass on.

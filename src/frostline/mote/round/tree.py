@@ -18,6 +18,7 @@ from frostline.mote.round.detour import DetourHelper, Router
 from frostline.mote.time.timers import STEP_S, Timers
 
 CHILDREN_MAX = 48
+CALLED_CHILDREN_MAX = 16  # where each must be called by itself, and the link layer needs the RAM
 _QUIET_S = 48 * STEP_S
 _NAMES_PER_FRAME = 20
 _FADE_S = 6 * 60  # promise 7 counts a link as absent once it has been dead for five minutes
@@ -104,7 +105,8 @@ class Tree:
             child.join_nonce == join_nonce or child_key(other, child.join_nonce) == key
             for other, child in self.children.items()
         )
-        if is_taken or mote == self.parent or len(self.children) >= CHILDREN_MAX:
+        most = CALLED_CHILDREN_MAX if self.radio.is_addressed else CHILDREN_MAX
+        if is_taken or mote == self.parent or len(self.children) >= most:
             return False
         self.children[mote] = Child(join_nonce)
         self.heard_s[mote] = self.timers.now_s

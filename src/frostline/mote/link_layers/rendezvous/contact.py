@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from frostline.formats.frames import Join, Probe, RankReport, RoundQuery
+from frostline.formats.frames import REPEATED, Coded, Fragment, Join, Probe, RankReport, RoundQuery
 from frostline.formats.link_header import SubtreeTime
 from frostline.mote.link.orders import FOREVER, ticks
 from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR
@@ -14,6 +14,11 @@ TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second
 SHORT_MAX: Final = 6
 _DRIFT_BASELINE: Final = ticks(12)  # over which a tick of rounding is less than RATE_ERROR
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
+
+
+def is_relayed(kind: type, frame: bytes) -> bool:
+    """Whether a long frame may hold what this mote keeps nowhere else."""
+    return frame[0] & REPEATED != 0 if kind is Coded else kind is not Fragment
 
 
 class Contact:

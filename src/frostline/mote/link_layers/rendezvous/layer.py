@@ -12,7 +12,7 @@ from math import sqrt
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S, air_s
-from frostline.formats.frames import HELLO_ALL, Coded, Hello, is_of_a_round, open_frame, pack_frame
+from frostline.formats.frames import HELLO_ALL, Hello, is_of_a_round, open_frame, pack_frame
 from frostline.formats.link_header import (
     ANYONE,
     DELAY_MAX,
@@ -40,7 +40,7 @@ from frostline.mote.link.orders import (
     ticks,
 )
 from frostline.mote.link_layers.rendezvous import schedule
-from frostline.mote.link_layers.rendezvous.contact import TRAIN_FRAMES, Contact
+from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact, is_relayed
 from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE, Exchanger
 from frostline.mote.link_layers.rendezvous.mesh_time import (
     CRYSTAL_ERROR,
@@ -91,7 +91,10 @@ _RATE_CALL: Final = ticks(65)  # after taking a neighbour's time, to measure its
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
 _WAIT_MIN_S: Final = 70.0
 _ROOT_DELAY_S: Final = 0.5  # so that its neighbours are sampling already
-LONG_FRAMES_MAX: Final = 160
+CONTACTS_MAX: Final = NEIGHBOURS_MAX + 8
+SHORT_FRAMES_MAX: Final = 28
+LONG_FRAMES_MAX: Final = 128
+RELAYED_FRAMES_MAX: Final = 32
 
 # Promise 6 limits the radio's time. Each frame of the budget pays for some, and time beyond that is charged
 # as frames, so one count on flash serves both limits.
@@ -138,10 +141,7 @@ class Rendezvous(Exchanger):
             is_new = not peer.has_frames
             if is_new and peer.failures and not self._may_try_again(peer):
                 continue
-            if (
-                kind is Coded
-                and sum([len(other.long) for other in self._calling.values()]) >= LONG_FRAMES_MAX
-            ):
+            if not self._has_room(frame, kind):
                 continue
             peer.add(kind, frame)
             peer.is_optional = False
@@ -151,6 +151,16 @@ class Rendezvous(Exchanger):
                 peer.is_planned = False
                 self._calling[mote] = peer
                 self.has_news = True
+
+    def _has_room(self, frame: bytes, kind: type) -> bool:
+        """A mote's own long frames could be made again as they go, but those that it relays must be held."""
+        waiting = self._calling.values()
+        if len(frame) < INNER_BYTES:
+            return sum([len(peer.short) for peer in waiting]) < SHORT_FRAMES_MAX
+        long = [entry for peer in waiting for entry in peer.long]
+        if is_relayed(kind, frame):
+            return sum([is_relayed(*entry) for entry in long]) < RELAYED_FRAMES_MAX
+        return len(long) < LONG_FRAMES_MAX
 
     def can_share(self) -> bool:
         return not self._shared
@@ -306,7 +316,7 @@ class Rendezvous(Exchanger):
     def _contact(self, mote: int) -> Contact:
         if peer := self.contacts.get(mote):
             return peer
-        if len(self.contacts) >= NEIGHBOURS_MAX + 8:
+        if len(self.contacts) >= CONTACTS_MAX:
             table = self._neighbours.table
             least = min(self.contacts.values(), key=lambda p: (p.is_in_round, p.mote in table, p.heard_at))
             del self.contacts[least.mote]

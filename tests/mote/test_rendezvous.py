@@ -1,0 +1,135 @@
+"""Whole meshes on the radio that sleeps: they seal, keep step on drifting clocks, and find each other again."""
+
+from collections import defaultdict
+from pathlib import Path
+from statistics import fmean
+from typing import Any
+
+import pytest
+
+from frostline.csv_files import rows_of, write_rows
+from frostline.formats.cc2420 import ON_S_PER_HOUR
+from frostline.testbed.sim.simulator import Simulator
+from tests.support.ram_tables import assert_within_caps
+from tests.support.small_mesh import CORNER, MOTES, breaches, play_mesh, small_mesh
+
+SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
+ODD_JUMP_HOURS = 5.4321  # no whole number of standby periods
+
+
+def play(out: Path, hours: float, *faults: dict[str, Any], **changes: Any) -> Simulator:
+    keys = {"radio": SLEEPING, "flight": [{"at": hours - 0.01}]} | changes
+    return play_mesh(out, hours=hours, fault=list(faults), **keys)
+
+
+def energies_mj(out: Path, first_hour: int, end_hour: int) -> dict[int, float]:
+    """Each mote's mean over those hours."""
+    hours = defaultdict(list)
+    for row in rows_of(out / "radio.csv"):
+        if first_hour <= int(row["hour"]) < end_hour:
+            hours[int(row["mote"])].append(float(row["energy_mj"]))
+    return {mote: fmean(values) for mote, values in hours.items()}
+
+
+def waits_hours(out: Path, first_hour: float, last_hour: float) -> list[float]:
+    """Of the readings that were accepted then."""
+    accepted = [row for row in rows_of(out / "ledger.csv") if row["outcome"] == "accepted"]
+    times = [(float(row["at"]), float(row["sealed_at"] or "inf")) for row in accepted]
+    waits = [sealed - at for at, sealed in times if first_hour <= at <= last_hour]
+    assert waits
+    return waits
+
+
+def test_a_mesh_keeps_step_through_a_day_of_drift(tmp_path: Path) -> None:
+    play(tmp_path, 26)
+    assert not breaches(tmp_path)
+    assert max(waits_hours(tmp_path, 0, 24)) < 1.5
+    assert max(energies_mj(tmp_path, 3, 26).values()) < 100
+
+
+def test_every_sleeping_mote_answers_the_drone_even_in_the_middle_of_a_round(tmp_path: Path) -> None:
+    flights = [{"at": 0.965 + turn * 0.002, "fraction": 1.0} for turn in range(12)]
+    play(tmp_path, 1.1, flight=flights)
+    for number in range(len(flights)):
+        assert len(rows_of(tmp_path / "flights" / str(number) / "answers.csv")) == MOTES
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"kind": "crash", "until": 2.6, "fraction": 0.2},
+        {"kind": "crash", "until": 2.6},
+        {"kind": "wipe", "until": 2.6, "fraction": 0.2},
+        {"kind": "freeze", "until": 2.6, "fraction": 0.2},
+        {"kind": "skew", "hours": ODD_JUMP_HOURS, "fraction": 0.2},
+        {"kind": "skew", "hours": -ODD_JUMP_HOURS, "disc": CORNER},
+        {"kind": "skew", "hours": 0.0009, "fraction": 0.1},  # too small a jump to be noticed
+    ],
+    ids=["reboot", "blackout", "wipe", "pause", "jump", "a region jumps back", "small jump"],
+)
+def test_motes_regain_step_from_frames_alone(tmp_path: Path, fault: dict[str, Any]) -> None:
+    play(tmp_path, 10, {"at": 2.3} | fault)
+    assert not breaches(tmp_path)
+    assert max(waits_hours(tmp_path, 4.5, 8.4)) < 1.5
+    assert fmean(energies_mj(tmp_path, 7, 10).values()) < 70
+
+
+def test_a_quarter_that_was_cut_off_for_days_rejoins(tmp_path: Path) -> None:
+    play(tmp_path, 66, {"at": 2.3, "until": 60, "kind": "partition", "disc": CORNER})
+    assert max(waits_hours(tmp_path, 60, 64.4)) < 1.5
+
+
+def test_two_halves_that_heal_out_of_phase_meet_across_one_link(tmp_path: Path) -> None:
+    half = MOTES // 2
+    places = [(mote % 4 + 4 * (mote // half), mote % half // 4) for mote in range(MOTES)]
+    near = [
+        (one, other, 0.9)
+        for one, (x, y) in enumerate(places)
+        for other, (other_x, other_y) in enumerate(places)
+        if max(abs(x - other_x), abs(y - other_y)) == 1
+        and (one // half == other // half or y == other_y == 0)
+    ]
+    write_rows(tmp_path / "motes.csv", "id,x,y", [(mote, *place) for mote, place in enumerate(places)])
+    write_rows(tmp_path / "links.csv", "src,dst,delivery", near)
+    side = {"motes": list(range(half))}
+    play(
+        tmp_path / "run",
+        11,
+        {"at": 1.5, "until": 6, "kind": "partition"} | side,
+        {"at": 2.5, "kind": "skew", "hours": ODD_JUMP_HOURS} | side,
+        basin={"layout": str(tmp_path / "motes.csv")},
+        radio={"links": str(tmp_path / "links.csv"), "model": "cc2420"},
+    )
+    assert not breaches(tmp_path / "run")
+    assert max(waits_hours(tmp_path / "run", 7, 9.4)) < 1.5
+
+
+@pytest.mark.parametrize(
+    "side", [{"motes": [5]}, {"disc": CORNER | {"fraction": 0.15}}], ids=["alone", "island"]
+)
+def test_motes_that_are_cut_off_spend_at_most_twice_the_usual(tmp_path: Path, side: dict[str, Any]) -> None:
+    play(tmp_path / "usual", 27)
+    cut_off = play(tmp_path / "cut", 27, {"at": 3, "until": 27, "kind": "partition"} | side)
+    spent_mj = energies_mj(tmp_path / "cut", 3, 27)
+    usual_mj = fmean(energies_mj(tmp_path / "usual", 3, 27).values())
+    assert fmean(spent_mj[mote] for mote in cut_off.scenario.faults[0].motes) <= 2 * usual_mj
+
+
+def test_a_mote_that_reboots_again_and_again_keeps_to_its_time_on_the_air(tmp_path: Path) -> None:
+    crashes = [
+        {"at": 1 + turn * 0.045, "until": 1.001 + turn * 0.045, "kind": "crash", "motes": [5]}
+        for turn in range(60)
+    ]
+    play(tmp_path, 4, *crashes)
+    assert "6" not in breaches(tmp_path)
+    peak_s = max(float(row["peak_on_s"]) for row in rows_of(tmp_path / "radio.csv"))
+    assert ON_S_PER_HOUR / 4 < peak_s <= ON_S_PER_HOUR
+
+
+def test_its_tables_stay_within_their_caps_in_a_crowd(tmp_path: Path) -> None:
+    simulator = small_mesh(tmp_path, radio=SLEEPING | {"neighbours": 60}, motes=90)
+    for second in [*range(0, 400, 2), *range(3_400, 3_800)]:
+        simulator.run_until(second / 3_600)
+        for mote in simulator.mesh.cores.values():
+            assert_within_caps(mote)
+    assert any(entry.sealed_at_s for entry in simulator.ledger)
