@@ -1,4 +1,4 @@
-"""Whole meshes on the radio that sleeps: they seal, keep step on drifting clocks, and find each other again."""
+"""Whole meshes on the radio that sleeps: they seal, keep step as clocks drift, and find each other."""
 
 from collections import defaultdict
 from pathlib import Path

@@ -43,6 +43,7 @@ _GRACE_S = 8 * 60  # for the named root's beacon to arrive
 _BACKOFF_S = 8 * 60
 _RETRY_S = 2 * 60
 _PARENT_LOST_S = 35 * 60  # beyond the likely end of a round: a root that has lost a branch comes back by then
+_UNHEARD_S = 20 * 60
 _SETTLING_S = 5 * 60  # beyond that end, before even an overdue reading starts another
 _REPLY_AGE_S = 30  # at most, from rounding and from waiting to be sent
 _FADES_A_ROUND = 2  # that the rest of the tree may have to wait out meanwhile
@@ -217,6 +218,10 @@ class RootElection:
         if ended.participant.missed_something:
             self._on_missed()
 
+    def _was_alone(self, ended: Round) -> bool:
+        """Then it should ask before it calls every neighbour again."""
+        return self._radio.is_addressed and not ended.tree.heard_s
+
     def _after_leaving(self, ended: Round) -> None:
         now_s = self._clock.monotonic_s
         left_s = max(ended.ends_s - now_s, 0)
@@ -236,7 +241,7 @@ class RootElection:
         wait_s = min(max(decision.due_ticks * TICK_S, self._rate_limit.wait_s()), ROUND_LIMIT_S)
         wait_s = self._radio.layer.expect_round(wait_s)
         self._back_off(wait_s + _GRACE_S)
-        if ended.tree.parent is None:
+        if ended.tree.parent is None and not self._was_alone(ended):
             self._timers.after(wait_s, self._take_turn)
 
     def _after_votes(self, ended: Round, decision: Decision) -> None:
@@ -249,7 +254,7 @@ class RootElection:
         must_wait = decision.starved >= STARVED_AT_A_NECK or decision.is_fading
         self._quiet_until_s = self._due_s if must_wait else 0.0
         self._back_off(due_in_s + _GRACE_S)
-        if ended.ranges and ended.ranges.is_next_root(decision):
+        if ended.ranges and ended.ranges.is_next_root(decision) and not self._was_alone(ended):
             self._timers.after(due_in_s, self._take_turn)
         if decision.outcome == Outcome.STORED_UNSEALED:
             self._source.note_stall()
@@ -318,6 +323,9 @@ class RootElection:
         self._start_round(StartReason.ITS_TURN)
 
     def _start_unnamed(self) -> None:
+        if self.queries.is_unheard:  # at worst, a beacon would get through and hang the mesh on a poor link
+            self._back_off(_UNHEARD_S)
+            return
         self._start_round(StartReason.READINGS_OVERDUE if self._is_forced else StartReason.ELECTED)
 
     def _start_round(self, reason: StartReason) -> None:

@@ -45,6 +45,12 @@ class RoundQueries:
         self._asked += _ASKED_EACH_TIME
         self._radio.send(RoundQuery(self._nonce), self._radio.neighbours.best(self._asked))
 
+    @property
+    def is_unheard(self) -> bool:
+        """Whether the link layer knows that no neighbour has had the last query."""
+        asked = self._radio.neighbours.best(self._asked)
+        return self._radio.is_addressed and all(map(self._radio.layer.failures, asked))
+
     def take_reply(self, reply: RoundReply) -> bool:
         """Return whether it answers this mote's last query."""
         is_fresh = reply.nonce == self._nonce and self._timers.now_s - self._asked_s <= max(

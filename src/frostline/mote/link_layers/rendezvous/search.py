@@ -25,12 +25,12 @@ SEARCH_COPIES: Final = 2  # of the header, after each tone
 _ANNOUNCEMENTS: Final = 5
 _REPORTING: Final = 2  # the last of them also say how well the others were heard
 _ANNOUNCE_EVERY: Final = ticks(10)
-_AWAKE: Final = ticks(45)  # after a search, for those who call back
+_AWAKE: Final = ticks(45)  # after a sweep, for those who call back
 _SWEEP_WITHIN: Final = ticks(10 * 60)  # so that the sweeps of a whole region seldom overlap
 _SWEEP_AFTER: Final = ticks(60)
 _SEARCH_EVERY: Final = ticks(15 * 60)
 _SEALED_LATELY: Final = ticks(72 * 60)
-_SEARCH_SHARE: Final = 0.6 / 3_600  # of the time, in the long run
+_SEARCH_SHARE: Final = 0.35 / 3_600  # of the time, in the long run
 _SHARE_MAX: Final = 12 / 3_600
 _CREDIT_MAX: Final = STANDBY_PERIOD // 2
 _AIMED_MAX: Final = ticks(0.4)
@@ -126,7 +126,7 @@ class Searches:
             if length:
                 self.covered += 0 if self.is_aimed else length
                 self.is_aimed = not self.is_aimed
-        if length:
+        if length == STANDBY_PERIOD:
             self.awake_until = now + length + _AWAKE
         is_second = bool(length) and not self.is_aimed and length < STANDBY_PERIOD
         wait = _AWAKE if is_second else _SEARCH_EVERY
