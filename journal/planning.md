@@ -49,6 +49,28 @@ its trunk is a few radio ranges wide for 30 km, and all that passes must be hear
 
 The flash projection from eight hours, 138 KB, errs on the safe side of the 119 KB that Baltoro's 50 hours gave.
 
+## On the radio that sleeps
+The default link layer there is addressed, so a neighbour no longer pays for all that it could hear. The model has one constant for this, the share that a neighbour still pays.
+Here is the correlation, mote by mote, of the model's load with the energy of hours 1 to 7, on rough links with seed 1, at commit 4be3a3f:
+
+| share | 1 | 0.5 | 0.25 | **0.1** | 0 |
+| --- | --: | --: | --: | --: | --: |
+| the long tongue, 600 motes | 0.51 | 0.55 | 0.60 | **0.64** | 0.62 |
+| Hintereisferner, 1,000 | 0.57 | 0.60 | 0.65 | **0.68** | 0.67 |
+| Baltoro, 1,000 | 0.72 | 0.74 | 0.77 | **0.80** | 0.78 |
+
+The share was chosen on the first site. On open ground the highest load is then 1.6 to 1.9 times the mean, so a neck is still a place with twice the mean.
+
+The better fit was not shown to give better advice. These are the busiest 1% over eight hours, in mJ, with 1% more motes:
+
+| | as given | advised with a share of 0.1 | with a share of 1 |
+| --- | --: | --: | --: |
+| the long tongue | 94 | 85 | not run |
+| Hintereisferner | 102 | 106 | 100 |
+| Baltoro | 120 | 111 | 114 |
+
+Every change is within the noise. About 30 mJ of each mote's hour does not depend on its load, and nobody pays for being in a crowd, so there is less to gain than on the ideal radio.
+
 ## Wrong guesses
 - That a radio's range could be read back from the links. On a grid that gave 42 m for a radio of 45, so a range that is given is now kept.
 - That any neck would show a gain. The first test site had k = 40, where the busiest motes spend only half more than the mean, and its ground
