@@ -1,5 +1,6 @@
 """`survey.toml`: the keys and constants that a drone carries, and nothing about readings."""
 
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -8,7 +9,7 @@ import msgspec
 from frostline.coding.gf256 import POLYNOMIAL
 from frostline.errors import UserError
 from frostline.formats.reading import TICK_S
-from frostline.formats.survey import DIRECT, MOTES_MAX, PAYLOAD_BYTES, Survey
+from frostline.formats.survey import DEFAULT_HOLDERS, DIRECT, MOTES_MAX, PAYLOAD_BYTES, Survey, quorum_of
 
 _KEY_BYTES_MAX = 32  # BLAKE2s takes no more
 
@@ -30,12 +31,17 @@ def read_survey(path: Path) -> Survey:
 
 
 def _parse(values: dict[str, Any]) -> Survey:
+    values.setdefault("holders", DEFAULT_HOLDERS)  # older files have none
     master_key = bytes.fromhex(msgspec.convert(values.get("master_key", ""), str))
     survey = msgspec.convert(values | {"master_key": master_key}, Survey)
     if not 1 <= survey.deployed <= MOTES_MAX or survey.readings_per_hour < 1:
         raise ValueError(f"deployed must be from 1 to {MOTES_MAX}, and readings_per_hour at least 1")
-    if survey.window_hours < 1:
-        raise ValueError("window_hours must be at least 1")
+    if min(survey.window_hours, survey.holders) < 1:
+        raise ValueError("window_hours and holders must be at least 1")
+    if (quorum := values.get("quorum")) != quorum_of(survey.readings_per_hour):
+        if not isinstance(quorum, int) or not 1 <= quorum <= survey.deployed:
+            raise ValueError(f"quorum must be a whole number from 1 to {survey.deployed}")
+        survey = replace(survey, chosen_quorum=quorum)
     if not 1 <= len(survey.master_key) <= _KEY_BYTES_MAX:
         raise ValueError(f"master_key must be at most {_KEY_BYTES_MAX} bytes in hex, and not empty")
     for key, expected in _constants(survey).items():
@@ -54,6 +60,7 @@ def _constants(survey: Survey) -> dict[str, int | str]:
         "window_hours": survey.window_hours,
         **({} if survey.link_layer == DIRECT else {"link_layer": survey.link_layer}),
         "quorum": survey.quorum,
+        "holders": survey.holders,
         **(striped if survey.stripes > 1 else {}),
         # These are written for outside readers. A file that disagrees was made for other formats than these.
         "field_polynomial": POLYNOMIAL,

@@ -4,23 +4,18 @@ Drift needs nothing here, since the simulator draws each mote's crystal from the
 """
 
 import tempfile
-from functools import cache
-from itertools import accumulate
+from contextlib import suppress
 from pathlib import Path
-from statistics import median
-
-import numpy as np
 
 from frostline.audit.torture.fault_schedule import Table
 from frostline.formats.survey import DIRECT
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.scenario.schema import radio_keys
 from frostline.testbed.sim.simulator import Simulator
 
 IDEAL_J_PER_HOUR = 0.47  # the ideal radio's flat charge for listening, and a usual hour's frames
-_REHEARSAL_HOURS = 3  # the first includes start-up
-_REHEARSAL_MOTES = 60
+_SPARE_J = 1e-4  # a few samples, so that a mote which is down at its hour lives until it is up again
 
 
 def radio_table(link_layer: str) -> Table:
@@ -28,32 +23,21 @@ def radio_table(link_layer: str) -> Table:
     return {"links": "links.csv", **radio_keys(link_layer)}
 
 
-def as_lasting(ideal_j: float, link_layer: str) -> float:
-    """The battery that lasts about as long under this link layer as `ideal_j` does on the ideal radio."""
-    if link_layer == DIRECT:
-        return ideal_j
-    hours = ideal_j / IDEAL_J_PER_HOUR
-    hourly_j = _hourly_j(link_layer)
-    spent_j = float(np.interp(hours, range(len(hourly_j) + 1), [0, *accumulate(hourly_j)]))
-    return round(spent_j + max(hours - len(hourly_j), 0) * median(hourly_j[1:]), 4)
+def as_lasting(ideal_j: dict[int, float], scenario: ResolvedScenario) -> dict[int, float]:
+    """By mote, the battery that lasts about as long in this scenario as `ideal_j` does on the ideal radio.
 
-
-@cache
-def _hourly_j(link_layer: str) -> list[float]:
-    """What the median mote of a small calm basin spends. Link layers differ a thousandfold, so it is run."""
-    table = {
-        "name": "rehearsal",
-        "seed": 1,
-        "hours": _REHEARSAL_HOURS,
-        "readings_per_hour": 4 * _REHEARSAL_MOTES // 15,
-        "basin": {"motes": _REHEARSAL_MOTES},
-        "radio": {"neighbours": 10, "loss": 0.1, "link_layer": link_layer},
-    }
-    left_j = []
+    Start-up costs one mote many hours' worth more than another. So the scenario, whose own batteries must be
+    ample, is played once, and each mote is given what it had spent by its hour.
+    """
+    batteries_j = dict(ideal_j)
+    if scenario.link_layer == DIRECT or not ideal_j:
+        return batteries_j
     with tempfile.TemporaryDirectory() as folder:
-        simulator = Simulator(resolve_scenario(table), Path(folder), DEFAULT_PROTOCOL)
-        for hour in range(_REHEARSAL_HOURS + 1):
-            simulator.run_until(hour)
-            left_j.append(median(map(simulator.meter.left_mj, range(_REHEARSAL_MOTES))) / 1_000)
-        simulator.finish()
-    return [float(spent_j) for spent_j in -np.diff(left_j)]
+        simulator = Simulator(scenario, Path(folder), DEFAULT_PROTOCOL)
+        with suppress(Exception):  # a mote that raises will do so again when the scenario is played
+            for mote in sorted(ideal_j, key=ideal_j.__getitem__):
+                simulator.run_until(ideal_j[mote] / IDEAL_J_PER_HOUR)
+                simulator.mesh.read_meters()
+                spent_j = scenario.basin.batteries_j[mote] - simulator.meter.left_mj(mote) / 1_000
+                batteries_j[mote] = round(spent_j + _SPARE_J, 5)
+    return batteries_j

@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from frostline.errors import UserError
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS, DIRECT
+from frostline.formats.survey import DEFAULT_HOLDERS, DEFAULT_WINDOW_HOURS, DIRECT
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.testbed.faults import KEYS, KINDS
 from frostline.testbed.scenario.resolved import GradeName
@@ -124,7 +124,9 @@ class Scenario(Struct):
     readings_per_hour: Count
     basin: BasinTable
     radio: RadioTable
+    quorum: Count | None = None
     window_hours: Count = DEFAULT_WINDOW_HOURS
+    holders: Count = DEFAULT_HOLDERS
     traffic: TrafficTable | None = None
     fault: list[FaultTable] = []
     flight: list[FlightTable] = []
