@@ -19,6 +19,7 @@ from frostline.csv_files import write_rows
 from frostline.formats.survey import DIRECT, quorum_of
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import GradeName
 
 USUAL_MOTES = 300
@@ -76,8 +77,8 @@ def draw(
             break
     schedule.fly(healed_at)
     schedule.fly(hours - rng.uniform(0.001, 0.01))
-    batteries_j = {mote: as_lasting(round(rng.uniform(0.6, 2), 2), link_layer) for mote in sorted(frail)}
-    write_terrain(folder, terrain, batteries_j)
+    batteries_j = {mote: round(rng.uniform(0.6, 2), 2) for mote in sorted(frail)}
+    write_terrain(folder, terrain, {})
     write_rows(
         folder / "readings.csv", "at,mote,payload", draw_traffic(traffic, terrain.positions_m, k, hours, rng)
     )
@@ -93,6 +94,7 @@ def draw(
         "fault": sorted(schedule.faults, key=lambda fault: fault["at"]),
         "flight": sorted(schedule.flights, key=lambda flight: flight["at"]),
     }
+    write_terrain(folder, terrain, as_lasting(batteries_j, resolve_scenario(table, folder / "scenario.toml")))
     return DrawnScenario(
         table, sorted(round(rng.uniform(0.5, healed_at), 5) for _ in range(_SEAL_FLIGHTS)), healed_at
     )

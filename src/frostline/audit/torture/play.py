@@ -61,7 +61,9 @@ def in_simulator(
             is_fresh = simulator.ledger.last_seal_s > (hour - _STEP_HOURS) * HOUR_S
             if is_fresh and not is_in_brown_out(hour * HOUR_S):
                 seal_flights.pop(0)
-                everyone = tuple(range(len(scenario.basin)))
+                fatal = (fault for fault in scenario.faults if fault.is_fatal and fault.at_s <= hour * HOUR_S)
+                destroyed = {mote for fault in fatal for mote in fault.motes}
+                everyone = tuple(mote for mote in range(len(scenario.basin)) if mote not in destroyed)
                 fly(_survey_flight(hour), FlightPlan(0, hour * HOUR_S, everyone, False))
         simulator.run_until(scenario.hours)
     finally:
