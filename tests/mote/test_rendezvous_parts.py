@@ -80,13 +80,15 @@ def test_mesh_time_stays_within_the_error_that_it_claims(seed: int) -> None:
         time.step(tick, step, 0.0)
 
 
-def test_a_far_step_changes_the_phase_and_not_the_rate() -> None:
+def test_a_far_step_changes_only_the_phase_and_a_second_casts_doubt_on_the_rate() -> None:
     time = MeshTime()
     time.step(0, 0.0, 0.0)
     time.step(ROUND_S * TICKS_PER_S, 2_000.0, 0.0)
     rate = time.rate
     time.step(2 * ROUND_S * TICKS_PER_S, 100_000.0, 0.0)
     assert time.rate == rate != 0
+    assert time.knows_rate
+    time.step(3 * ROUND_S * TICKS_PER_S, 100_000.0, 0.0)
     assert not time.knows_rate
 
 

@@ -119,8 +119,8 @@ class LinkLayer:
         """For a root: the wait that it should announce for the next round, which is at most so long."""
         return longest_s
 
-    def expect_round(self, in_s: float) -> float:
-        """A round is due in about so long. Return the wait on which the neighbours will all agree."""
+    def expect_round(self, in_s: float, took_s: float = 0.0) -> float:
+        """A round is due in about so long, and the last took so long. Return the wait on which all agree."""
         return in_s
 
 

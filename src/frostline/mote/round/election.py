@@ -51,6 +51,7 @@ _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has pa
 _WORTH_A_ROUND = 0.02  # of an hour's readings
 _NONCE_BITS = 32
 _NEWCOMERS_MAX = 16
+_CALLED_NEWCOMERS_MAX = 5  # where each must be called by itself
 _REMEMBERED_MAX = 40  # rounds, besides those on flash
 
 
@@ -128,7 +129,7 @@ class RootElection:
 
     def expect(self, mote: int) -> None:
         """Make sure that this neighbour hears of the next round."""
-        if len(self._newcomers) < _NEWCOMERS_MAX:
+        if len(self._newcomers) < (_CALLED_NEWCOMERS_MAX if self._radio.is_addressed else _NEWCOMERS_MAX):
             self._newcomers.add(mote)
 
     # Entering a round
@@ -248,12 +249,14 @@ class RootElection:
         self._last = decision
         left_ticks = decision.due_ticks - decision.took_ticks
         due_in_s = min(max(left_ticks * TICK_S, 60, self._rate_limit.wait_s()), ROUND_LIMIT_S)
-        due_in_s = self._radio.layer.expect_round(due_in_s)
+        due_in_s = self._radio.layer.expect_round(due_in_s, decision.took_ticks * TICK_S)
         self._due_s = self._clock.monotonic_s + due_in_s
         # Where links fade, an early round would cut the decision off on its slow way to the sources.
         must_wait = decision.starved >= STARVED_AT_A_NECK or decision.is_fading
         self._quiet_until_s = self._due_s if must_wait else 0.0
-        self._back_off(due_in_s + _GRACE_S)
+        # A beacon that must wake each hop takes nearly as long to cross the basin as a round does.
+        crossing_s = decision.took_ticks * TICK_S if self._radio.is_addressed else 0
+        self._back_off(due_in_s + _GRACE_S + min(crossing_s, ROUND_LIMIT_S))
         if ended.ranges and ended.ranges.is_next_root(decision) and not self._was_alone(ended):
             self._timers.after(due_in_s, self._take_turn)
         if decision.outcome == Outcome.STORED_UNSEALED:

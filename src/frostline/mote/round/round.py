@@ -99,8 +99,9 @@ class Round:
 
     @property
     def limit_scale(self) -> float:
-        """The scale of limits on how long it lasts. Waiting out fades is slow at any round trip."""
-        return max(self.timers.timeout_scale, 1.0) if self.tree.is_fading else self.timers.timeout_scale
+        """The scale of limits on how long it lasts. Fades and sleep are slow at any round trip."""
+        is_slow = self.tree.is_fading or self.tree.radio.is_addressed
+        return max(self.timers.timeout_scale, 1.0) if is_slow else self.timers.timeout_scale
 
     # The transitions, in their order
 

@@ -8,6 +8,7 @@ has worked both ways.
 from collections.abc import Iterable
 
 from frostline.formats.frames import Decision, Join, Outcome, Phase, Reject, TreeBeacon
+from frostline.mote.link.budget import BULK_BUDGET
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, percent
 from frostline.mote.round.relay_cost import RelayCost
 from frostline.mote.round.tree import Tree
@@ -162,7 +163,7 @@ class Inviter(TreeBuilder):
         others = self._others()
         now_s = self._timers.now_s
         self._invited = self._expected.union(others)
-        if self._is_in_trouble:
+        if self._is_in_trouble and not self._radio.budget.is_low:
             self._expected.update(filter(neighbours.is_sound, others))
         for mote in sorted(self._invited):
             # Over a link that is not usable, it is for the neighbour to wait, since it may know better.
@@ -183,6 +184,8 @@ class Inviter(TreeBuilder):
         remote = [mote for mote in others if 0 <= neighbours[mote].shared <= _FEW_SHARED]
         crowd = [mote for mote in others if mote not in remote]
         room = (2 * _INVITED_MAX if self._repeats_min else _INVITED_MAX) - len(self._in_round) - len(remote)
+        if 2 * self._radio.budget.bulk_left() < BULK_BUDGET:  # it would make a poor relay anyway
+            room = 0
         return remote + self._cost.draw(crowd, max(room, _FROM_A_CROWD_MIN))
 
     def note_in_round(self, mote: int) -> None:
@@ -196,7 +199,7 @@ class Inviter(TreeBuilder):
             self._radio.send(self._beacon, due)
             for mote in due:
                 del self._due_s[mote]
-                if mote not in self._expected and not self._is_in_trouble:
+                if mote not in self._expected and (not self._is_in_trouble or self._radio.budget.is_low):
                     self._radio.layer.try_briefly(mote)
         if self._due_s or self._radio.layer.is_sending(TreeBeacon):
             self._timers.after(min([now_s + _REPEAT_S, *self._due_s.values()]) - now_s, self._repeat)
@@ -214,4 +217,6 @@ class Inviter(TreeBuilder):
         tries = self._radio.neighbours.tries_before_search
         outside = sorted(self._expected - self._in_round)
         silent = [mote for mote in outside if failures(mote)]
+        if 3 * self._radio.budget.bulk_left() < BULK_BUDGET:
+            return []
         return [mote for mote in silent if max(failures(mote) - 1, self._repeats) < max(tries(mote) // 4, 1)]

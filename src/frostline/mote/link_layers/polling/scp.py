@@ -166,7 +166,7 @@ class ScheduledPolling(TurnTaker):
         wait_s = longest_s - (self._phase_s(longest_s) - _LATE_DECISION_S) % (CYCLE / TICKS_PER_S)
         return wait_s if wait_s >= _WAIT_MIN_S else wait_s + CYCLE / TICKS_PER_S
 
-    def expect_round(self, in_s: float) -> float:
+    def expect_round(self, in_s: float, took_s: float = 0.0) -> float:
         in_s = max(in_s - self._phase_s(in_s), 0.0)
         self._due_from = self.now + ticks(in_s)
         self._due_until = self._due_from + self._wave

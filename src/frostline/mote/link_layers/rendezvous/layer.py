@@ -89,6 +89,7 @@ _CALL_BACK: Final = ticks(15)  # the answers to a search are spread over so long
 _APART: Final = ticks(90 * 60)  # from the majority
 _RATE_CALL: Final = ticks(65)  # after taking a neighbour's time, to measure its rate
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
+_WAVE_MAX_S: Final = 900.0
 _WAIT_MIN_S: Final = 70.0
 _ROOT_DELAY_S: Final = 0.5  # so that its neighbours are sampling already
 CONTACTS_MAX: Final = NEIGHBOURS_MAX + 8
@@ -294,10 +295,10 @@ class Rendezvous(Exchanger):
         wait_s = longest_s - (self._phase_s(longest_s) - _LATE_DECISION_S) % (CYCLE / TICKS_PER_S)
         return wait_s if wait_s >= _WAIT_MIN_S else wait_s + CYCLE / TICKS_PER_S
 
-    def expect_round(self, in_s: float) -> float:
+    def expect_round(self, in_s: float, took_s: float = 0.0) -> float:
         in_s = max(in_s - self._phase_s(in_s), 0.0)
         self._awake_from = self.now + ticks(in_s)
-        self._awake_until = self._awake_from + self._wave_ticks
+        self._awake_until = self._awake_from + max(self._wave_ticks, ticks(min(took_s, _WAVE_MAX_S)))
         self.has_news = True
         return in_s + _ROOT_DELAY_S
 

@@ -66,6 +66,7 @@ class MeshTime:
         self._last_mean = 0.0  # the rate over the last baseline
         self._last_baseline = 0
         self._knows_trend = False
+        self._was_far = False  # the last step
 
     def phase_at(self, tick: int) -> float:
         return (self._phase + (tick - self._tick) * (1 + self.rate)) % CYCLE
@@ -96,14 +97,17 @@ class MeshTime:
 
         Two sources differ a little, so only steps from the same one show a rate after a short baseline.
         """
-        is_drift = abs(step) < _STEP_ERRORS * max(self.error(tick), _USUAL_ERROR)
-        is_drift &= self.knows_rate or not self.is_lost
+        is_far = abs(step) > _STEP_ERRORS * max(self.error(tick), _USUAL_ERROR)
+        was_lost = self.is_lost
+        if is_far and not was_lost and self._was_far:  # so it is the rate that is wrong
+            self.knows_rate = False
+        self._was_far = is_far and not was_lost
         self._phase = self.phase_at(tick) + step
         self._tick = tick
         self._error = error
         self.is_lost = False
-        if not is_drift:
-            self.knows_rate = self._knows_trend = False
+        if is_far or was_lost:
+            self._knows_trend = False
             self._last_baseline = 0
             self.restart_baseline(tick)
             return
