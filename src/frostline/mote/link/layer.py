@@ -97,6 +97,9 @@ class LinkLayer:
         """How many times in a row it has given up on that neighbour, unless it `overhears`."""
         return 0
 
+    def note_unheard(self) -> None:
+        """No neighbour has answered the mote."""
+
     # How the round is going
 
     def enter_round(self) -> None:

@@ -327,6 +327,7 @@ class RootElection:
 
     def _start_unnamed(self) -> None:
         if self.queries.is_unheard:  # at worst, a beacon would get through and hang the mesh on a poor link
+            self._radio.layer.note_unheard()
             self._back_off(_UNHEARD_S)
             return
         self._start_round(StartReason.READINGS_OVERDUE if self._is_forced else StartReason.ELECTED)

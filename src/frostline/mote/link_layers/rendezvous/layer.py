@@ -24,6 +24,7 @@ from frostline.formats.link_header import (
     pack_note,
 )
 from frostline.formats.survey import MOTES_MAX
+from frostline.mote.link.budget import BULK_BUDGET
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.link.orders import (
@@ -186,6 +187,8 @@ class Rendezvous(Exchanger):
 
     def _may_try_again(self, peer: Contact) -> bool:
         """A silent neighbour is called ever more seldom, and a peer only while that costs few frames."""
+        if not self._budget.bulk_left() and peer.failures >= _SILENT_FAILURES:
+            return False
         if peer.is_in_round:
             return self._vain_frames.tokens(self.now) > 0
         has_tokens = self._vain_calls.tokens(self.now) > 0
@@ -211,6 +214,13 @@ class Rendezvous(Exchanger):
 
     def failures(self, neighbour: int) -> int:
         return self.contacts[neighbour].failures if neighbour in self.contacts else 0
+
+    def note_unheard(self) -> None:
+        """Its clock may have jumped by too little to notice. It sweeps just once, since it may be alone."""
+        if not self.time.is_lost:
+            self.time.is_lost = True
+            self._searches.lose_time(self.now)
+            self.has_news = True
 
     def enter_round(self) -> None:
         self._release_sharers()
@@ -473,9 +483,8 @@ class Rendezvous(Exchanger):
             level += attempts // 3
         earliest = max(self.now + _LEAD, peer.not_before)
         offset, guard = self._aim(peer, earliest + period_of(level))
-        if (
-            is_missing and self._vain_calls.tokens(self.now) > 0 and peer.failures < _SILENT_CALLS
-        ):  # it may have missed some rounds
+        can_afford = self._vain_calls.tokens(self.now) > 0 and 3 * self._budget.bulk_left() > BULK_BUDGET
+        if is_missing and can_afford and peer.failures < _SILENT_CALLS:  # it may have missed some rounds
             guard = max(_WIDER * guard, _WIDE_GUARD, 2 * self.time.error_since(self._sealed_at, earliest))
         elif attempts >= 3:
             guard *= 2
@@ -536,7 +545,8 @@ class Rendezvous(Exchanger):
         if self.was_busy and self._rng.randrange(4):
             return
         peer.attempts += 1
-        is_brief = peer.is_optional or (peer.failures > 0 and not peer.is_in_round)
+        is_spent = not self._budget.bulk_left()  # its last frames are for answers, or it is taken for dead
+        is_brief = peer.is_optional or ((peer.failures > 0 or is_spent) and not peer.is_in_round)
         if peer.attempts >= (_BRIEF_ATTEMPTS if is_brief else _ATTEMPTS):
             peer.failures += 1
             peer.attempts = 0
