@@ -29,6 +29,7 @@ _BURST_OVER_S = STEP_S / 4
 _CROSSING_S = STEP_S / 6  # a request this soon after a burst was sent before the burst was heard
 _NACK_AGAIN_S = STEP_S / 2
 _NACKS_MAX = 6
+_DETOUR_NACKS_MAX = 2  # each goes in several copies at every hop
 _LULL_SLOTS = 5
 _LONG_BURST = 8  # codewords, which are worth a probe first where links fade
 _FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
@@ -222,7 +223,9 @@ class Disseminator(ABC):
     def _send_nack(self) -> None:
         """Repeat it until codewords come. That takes one frame to get through, where a probe takes two."""
         upstream = self._upstream[self._awaited]
-        if upstream is not None and not self.done >> self._awaited & 1 and self._nacks < _NACKS_MAX:
+        is_detoured = self._assignment.is_fading > 0 and upstream in self._peers.detoured
+        nacks_max = _DETOUR_NACKS_MAX if is_detoured else _NACKS_MAX
+        if upstream is not None and not self.done >> self._awaited & 1 and self._nacks < nacks_max:
             self._nacks += 1
             self._peers.send(self.rank_report(), upstream)
             self._timers.after(_NACK_AGAIN_S, self._send_nack)

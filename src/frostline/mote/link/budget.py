@@ -67,6 +67,11 @@ class TxBudget:
         """Whether the mote has lately sent too much to be at the middle of another round."""
         return self.spent() > BULK_BUDGET / 4
 
+    @property
+    def is_nearly_spent(self) -> bool:
+        """Whether the mote needs what is left for its own place in the tree."""
+        return self.bulk_left() < BULK_BUDGET / 4
+
     def allows(self, is_bulk: bool) -> bool:
         """Whether one more frame may go. A refusal is reported once a minute at most."""
         spent = self.spent()

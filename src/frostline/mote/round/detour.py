@@ -154,7 +154,7 @@ class DetourHelper:
                 return None
             self._seen.append((route[0], detour.number))
             return Arrival(route[0], tuple(reversed(behind[1:])), message)
-        if mote == ahead[0] and self._radio.budget.bulk_left():
+        if mote == ahead[0] and not self._radio.budget.is_nearly_spent:
             self._seen.append((route[0], detour.number))
             self._lay_trail(ahead[1], len(ahead) > 2, inner)
             _forward(self._radio, ahead[1], detour)
@@ -174,7 +174,7 @@ class DetourHelper:
 
     def _can_extend(self, sender: int, search: Detour) -> bool:
         helpers_after = min(search.ring, HELPERS_MAX) - search.route_length
-        if helpers_after < 0 or self._searches >= _SEARCHES_MAX or not self._radio.budget.bulk_left():
+        if helpers_after < 0 or self._searches >= _SEARCHES_MAX or self._radio.budget.is_nearly_spent:
             return False
         return self._is_fit(sender, search) and (helpers_after > 0 or self._is_fit(search.target, search))
 

@@ -311,6 +311,9 @@ class RootElection:
         self._start_round(StartReason.READINGS_OVERDUE if self._is_forced else StartReason.ELECTED)
 
     def _start_round(self, reason: StartReason) -> None:
+        if self._is_fading and self._radio.budget.is_nearly_spent:  # no tree leads round its own root
+            self._back_off(_GRACE_S)
+            return
         stripes = self._config.stripes
         stripe = (self.round.participant.stripe + 1) % stripes if self.round else self._config.stripe
         draw = self._rng.getrandbits(_NONCE_BITS) % ((1 << _NONCE_BITS) // stripes)

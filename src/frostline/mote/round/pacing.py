@@ -22,6 +22,7 @@ _PERIOD_MIN_S = 25 * 60  # for want of frames; any closer, and growing trees wou
 _WARY_PERIOD_S = 35 * 60  # no closer, or three rounds would draw on one hour's frames
 _FADING_PERIOD_S = 20 * 60  # a round then takes few batches, and is slow
 FADING_BATCHES_MAX = 8  # the busiest helper, whom no report speaks for, spends about 140 frames on each
+_FADING_BATCHES_INVITED = 6.5  # the root's last batch is short, and some sources never hear the least age
 _PERIOD_GROWTH = 1.4  # from one calm period to the next
 _UNSEALED_PERIOD_S = (
     25 * 60,
@@ -89,6 +90,9 @@ class Pacing:
     def after_abort(self, decision: Decision, absent: float) -> Decision:
         """Of two rounds that split the mesh, the one from which fewer are `absent` should retry first."""
         wait_s = _REST_S + absent * self._rng.uniform(0, _YIELD_S)
+        if decision.is_fading:  # a report that lacks a branch understates what waits
+            minutes = max(self._age_min_minutes(decision, wait_s), self.last.age_min_s // 60)
+            decision = decision._replace(starved=minutes)
         return self._with_costs(decision._replace(due_ticks=int(wait_s // TICK_S)))
 
     def after_votes(
@@ -114,12 +118,12 @@ class Pacing:
 
     def _age_min_minutes(self, decision: Decision, period_s: float) -> int:
         """A batch mixes readings of all ages, so only their sources can let the oldest go first."""
-        if decision.outcome != Outcome.SEALED:
+        if decision.outcome == Outcome.STORED_UNSEALED:
             return 0
         batch_s = HOUR_S * self._shape.readings / self._config.readings_per_hour
         left = self.report.batches - decision.passed.bit_count()
         waiting_s = self.last.age_min_s + left * batch_s + period_s  # of traffic, by the next round
-        return max(int((waiting_s - FADING_BATCHES_MAX * batch_s) // 60), 0)
+        return max(int((waiting_s - _FADING_BATCHES_INVITED * batch_s) // 60), 0)
 
     def _with_costs(self, decision: Decision) -> Decision:
         """Relay costs are paid in time. Where they make the tree slow to grow, all are lowered alike."""

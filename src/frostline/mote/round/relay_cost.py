@@ -35,6 +35,12 @@ _SEVERAL_LISTENERS = 1.08  # a burst must go on until the unluckiest has enough
 _CONTROL_FRAMES_PER_BATCH = 2.4  # were none lost
 _FEW_MOTES = 8  # a subtree this small may go short rather than hold the whole round back
 
+# Where links fade
+_FEW_IN_FADING = 0.05  # of a quorum; the root then allows for four times as many to be lost
+_FADING_PRR = 0.45  # any link may fade, and a batch then costs a relay about what it does on such a link
+_SPENT_WAIT_S = 120  # for a mote with no frames left; most faded links to other parents are back by then
+_WAIT_E_FOLD_FRAMES = 250  # so that a mote with frames for a whole round waits only a few seconds
+
 
 def own_load(radio: Transceiver, has_just_booted: bool) -> int:
     """The bytes that the mote has sent and heard, scaled. After a boot it goes by its neighbours' loads."""
@@ -97,12 +103,21 @@ class RelayCost:
         short_penalty = _SHORT_PENALTY * weight if budget.bulk_left() < budget.backbone_frames else 0.0
         return _SPENT_PENALTY * shortage * spent_weight + short_penalty
 
-    def batch_budget(self, report: SubtreeReport, peers: Iterable[int]) -> int:
+    def fading_wait_s(self) -> float:
+        """What takes the place of that penalty where links fade, in monotonic time.
+
+        Nearly every mote has then spent much, so only a steep wait tells those that have spent most.
+        """
+        return _SPENT_WAIT_S * exp(-self._radio.budget.bulk_left() / _WAIT_E_FOLD_FRAMES)
+
+    def batch_budget(self, report: SubtreeReport, peers: Iterable[int], is_fading: bool) -> int:
         """How many batches this relay has the frames to pass on. Any more would be sent in vain."""
-        if report.motes <= _FEW_MOTES:
+        if report.motes <= _FEW_MOTES or (is_fading and report.motes <= _FEW_IN_FADING * self._config.quorum):
             return BATCHES_MAX
         neighbours = self._radio.neighbours
         prr = min(map(neighbours.likely_prr_out, peers), default=neighbours.typical_prr)
+        if report.is_fading:
+            prr = min(prr, _FADING_PRR)
         upwards = _frames_to_pass(self._strategy.shape(self._config).generation_size, prr)
         downwards = _frames_to_pass(self._strategy.rows_for(report.indexed, self._config), prr)
         left = self._radio.budget.bulk_left() - report.readings

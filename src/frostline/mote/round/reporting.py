@@ -78,7 +78,8 @@ class Collecting(RoundPhase):
             for mote, child in self._tree.living_children()
             if child.report and 4 * child.report.motes > report.motes
         ]
-        budgets = [self._cost.batch_budget(report, heavy), *(each.batch_budget for each in below)]
+        own_budget = self._cost.batch_budget(report, heavy, self._tree.is_fading)
+        budgets = [own_budget, *(each.batch_budget for each in below)]
         for child in self._tree.children.values():
             child.report = child.report and without_sums(child.report)
         return report._replace(batch_budget=min(budgets))

@@ -19,7 +19,6 @@ from frostline.mote.seal_bound import backed_needed, fewest_holders, usual_slack
 from frostline.mote.storage.roster import Electorate
 
 _SLACK_IN_TROUBLE = 0.2  # of a quorum, besides the usual
-_FADING_COST = 2  # times the usual frames, for a relay to pass on a batch over links that fade
 
 
 class SealRule(NamedTuple):
@@ -89,7 +88,7 @@ class Root:
     @property
     def _batch_budget(self) -> int:
         budget = self._report.batch_budget
-        return min(-(-budget // _FADING_COST), FADING_BATCHES_MAX) if self._report.is_fading else budget
+        return min(budget, FADING_BATCHES_MAX) if self._report.is_fading else budget
 
     def _has_enough_members(self) -> bool:
         members, in_service = self._rule.electorate

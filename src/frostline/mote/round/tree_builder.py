@@ -63,7 +63,10 @@ class TreeBuilder:
         self.is_open = True
         self._on_closed = on_closed
         self._cost_s = self._cost.relay_cost() * HOP_S
-        self._penalty_s = self._cost.budget_penalty(self._timers.timeout_scale) * HOP_S
+        if self._tree.is_fading:
+            delay_s += self._cost.fading_wait_s() / self._timers.timeout_scale
+        else:
+            self._penalty_s = self._cost.budget_penalty(self._timers.timeout_scale) * HOP_S
         self._earliest_s = self._timers.now_s + delay_s
         self._await_turn()
 
