@@ -8,12 +8,16 @@ from random import Random
 import pytest
 
 from frostline.formats.frames import (
+    BATCHES_MAX,
     STARVED_AT_A_NECK,
+    Ack,
     Assignment,
     Coded,
     Decision,
     Detour,
+    Join,
     Outcome,
+    Phase,
     Probe,
     RankReport,
     SubtreeReport,
@@ -27,6 +31,7 @@ from frostline.mote.disseminate.guided import Guided, _layout
 from frostline.mote.events import DeferReason
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.round.detour import DetourHelper
+from frostline.mote.round.relay_cost import RelayCost
 from frostline.mote.round.root import Root
 from frostline.mote.round.tree import Tree
 from frostline.mote.time.timers import Timers
@@ -209,3 +214,90 @@ def test_while_links_fade_a_silent_relay_is_probed_seldom_and_a_leaf_as_usual(ho
     for wait_s, probed in (170, {1}), (120, {1, 2}):
         host.wait(wait_s)
         assert {child for probe in host.said(Probe) for child in probe.motes} == probed
+
+
+def spend(host: MoteHost, frames: int) -> None:
+    for _ in range(frames):
+        host.mote.radio.budget.charge()
+
+
+def seconds_to_beacon(spent: int) -> int:
+    """How long a mote waits to invite children, once it has a parent in a round whose links fade."""
+    host = MoteHost(config=FULL_SIZE)
+    spend(host, spent)
+    host.hear(2, Probe(()))
+    host.mote.election.expect(2)
+    host.hear(1, TreeBeacon(0, 1, 0, 2, is_fading=1))
+    while not host.said(Join):
+        host.wait(0.1)
+    host.hear(1, Ack(Phase.JOIN, 0, (host.said(Join)[0].join_nonce,)))
+    seconds = 0
+    while not host.said(TreeBeacon) and seconds < 300:
+        host.wait(1)
+        seconds += 1
+    return seconds
+
+
+def test_while_links_fade_a_spent_mote_invites_children_long_after_one_that_has_spent_half() -> None:
+    fresh, half_spent, spent = map(seconds_to_beacon, (0, 700, 1_350))
+    assert half_spent - fresh < 10
+    assert spent - half_spent > 60
+
+
+def test_while_links_fade_a_spent_relay_limits_the_round_only_if_its_branch_is_needed() -> None:
+    host = MoteHost(config=FULL_SIZE)
+    cost = RelayCost(FULL_SIZE, Guided, Random(1), host.mote.radio, 1, None)
+
+    def batches(motes: int, is_fading: bool) -> int:
+        report = blank(SubtreeReport, motes=motes, batches=1, faded=5 * is_fading)
+        return cost.batch_budget(report, [], is_fading)
+
+    assert 8 < batches(1_000, True) < 0.6 * batches(1_000, False)
+    spend(host, 1_400)
+    assert batches(30, True) == BATCHES_MAX
+    assert batches(30, False) == batches(300, True) == 0
+
+
+@pytest.mark.parametrize(("spent", "helps"), [(900, True), (1_200, False)])
+def test_a_helper_keeps_the_last_of_its_frames_for_itself(host: MoteHost, spent: int, helps: bool) -> None:
+    spend(host, spent)
+    helper = DetourHelper(host.mote.radio, Timers(host.mote.clock))
+    helper.on_detour(1, Detour.along(1, 2, 0, (1, host.config.mote), pack_inner(Probe((2,)))))
+    host.call("handle_timer")
+    assert bool(host.said(Detour)) == helps
+
+
+@pytest.mark.parametrize(("spent", "leads"), [(0, True), (1_200, False)])
+def test_while_links_fade_a_spent_mote_starts_no_round(host: MoteHost, spent: int, leads: bool) -> None:
+    host.hear(1, TreeBeacon(0, 1, 0, 2))
+    left = host.mote.election.round
+    left._decide(Decision(Outcome.PARENT_LOST, is_fading=1))
+    spend(host, spent)
+    host.wait(50 * 60)
+    assert (host.mote.election.round is not left) == leads
+
+
+def test_while_links_fade_the_oldest_readings_go_first_after_an_abort(host: MoteHost) -> None:
+    aborted = root_without(300, Decision(Outcome.SEALED, passed=0), faded=300, batches=15).abort()
+    assert 20 * 60 < aborted.age_min_s < 50 * 60
+    host.offer()
+    (old,) = host.mote.store.pending.values()
+    old.was_sent = True
+    host.wait(50 * 60)
+    host.offer()
+    later = host.mote.rounds.new_round(TreeBeacon(0, 1, 0, 2), aborted, ())
+    assert later.participant.choose_readings() == ([old], 0)
+
+
+@pytest.mark.parametrize(("detoured", "nacks"), [(set(), 6), ({1}, 2)])
+def test_a_request_is_repeated_less_often_over_a_detour(detoured: set[int], nacks: int) -> None:
+    host, shape = MoteHost(config=FULL_SIZE), Guided.shape(FULL_SIZE)
+    assignment = blank(Assignment, indexed=3_000, batches=1, motes_per_row=23, slot_steps=5, is_fading=1)
+    branches = {1: Branch(1, 1_500, 1_500, 1), 2: Branch(1_501, 1_499, 1_499, 0)}
+    sent = []
+    peers = Peers(branches, False, _ignore, _ignore, lambda message, peer: sent.append(peer), detoured)
+    timers = Timers(host.mote.clock, host.mote.rounds.timers)
+    relay = Guided(shape, Random(1), host.mote.radio, timers, assignment, peers)
+    relay.on_coded(1, Coded(0, bytes(3) + bytes(shape.symbol_bytes), is_repeated=bool(detoured)))
+    host.wait(30)
+    assert sent == nacks * [1]
