@@ -174,6 +174,11 @@ def test_a_fresh_tree_takes_no_more_batches_than_a_helper_has_frames_for() -> No
     assert root_without(0, sealed, faded=300, **sums).assignment().batches == 8
 
 
+def test_the_root_does_not_allow_a_second_time_for_fading_that_the_relays_have_allowed_for() -> None:
+    root = root_without(0, Decision(Outcome.SEALED, passed=1), faded=300, batches=14, batch_budget=7)
+    assert root.assignment().batches == 7
+
+
 def test_while_links_fade_young_readings_wait_until_the_rounds_have_caught_up() -> None:
     last = Decision(Outcome.SEALED, passed=1)
     minutes = []
