@@ -68,6 +68,7 @@ _BOTH_ERRORS = 1.3  # times one mote's bound, since two seldom err fully and in 
 _WIDER: Final = 3  # times the guard, for a neighbour that may have missed a round
 _GUARD_MIN: Final = 4
 _WIDE_GUARD: Final = ticks(0.05)
+_BLIND_GUARD: Final = ticks(0.012)
 _GUARD_MAX: Final = ticks(0.3)
 _CALL_QUIET: Final = ticks(8e-3)  # a callee waits out one part of a strobe that it does not sense
 _CALL_WAIT: Final = SEARCH_TONE + ticks(10e-3)
@@ -220,6 +221,8 @@ class Rendezvous(Exchanger):
         if not self.time.is_lost:
             self.time.is_lost = True
             self._searches.lose_time(self.now)
+            for peer in self.contacts.values():
+                peer.forget_time()
             self.has_news = True
 
     def enter_round(self) -> None:
@@ -488,7 +491,8 @@ class Rendezvous(Exchanger):
             guard = max(_WIDER * guard, _WIDE_GUARD, 2 * self.time.error_since(self._sealed_at, earliest))
         elif attempts >= 3:
             guard *= 2
-        guard = min(guard, _GUARD_MAX)
+        is_blind = self.time.is_lost and peer.heard_at == -FOREVER  # then it is for a search to find the peer
+        guard = min(guard, _BLIND_GUARD if is_blind else _GUARD_MAX)
         instant = self._instant(peer, level, offset, earliest + int(guard) + _CONTENTION)
         if peer.is_in_round and attempts + peer.failures >= 2:  # it may have left the round
             standby = self._instant(peer, STANDBY, offset, earliest + int(guard) + _CONTENTION)
