@@ -26,6 +26,7 @@ _NO_ROOM_S = 5 * STEP_S  # until a batch that did not fit in RAM is tried again
 _CROSSING_S = 2 * STEP_S  # for each mote across the basin, since a batch is repaired at every hop
 
 _SLEEPY_CROSSING = 2  # times as long, where each hop must wait for its peer to wake
+_SLEEPY_CROSSING_MAX = 6
 
 
 class Disseminating(RoundPhase):
@@ -62,9 +63,10 @@ class Disseminating(RoundPhase):
         slot_steps = self.assignment.slot_steps
         for number in ranges.own_batches:
             self._timers.after((number + 1) * slot_steps * STEP_S, partial(self._launch, collector, number))
-        crossing_s = max(crossing_s, _CROSSING_S * sqrt(self._participant.config.deployed))
-        if not self._tree.radio.overhears:
-            crossing_s *= _SLEEPY_CROSSING
+        least_s = _CROSSING_S * sqrt(self._participant.config.deployed)
+        crossing_s = max(crossing_s, least_s)
+        if self._tree.radio.is_addressed:  # a tree that had to wake its motes grew far slower than batches go
+            crossing_s = min(max(crossing_s, _SLEEPY_CROSSING * least_s), _SLEEPY_CROSSING_MAX * least_s)
         wait_s = (
             self.assignment.batches * slot_steps * STEP_S + max(STALLED_S, crossing_s) + self._tree.fade_s
         )

@@ -82,7 +82,9 @@ class SeekingParent(RoundPhase):
             self._asking = best = min(self._candidates, key=self._candidates.__getitem__)
             self._tree.join_nonce = self._nonces.setdefault(best, self._fresh_nonce())
             self._tries = 0
-            policy = self._tree.link_policy(best).short()
+            policy = self._tree.link_policy(best)
+            if len(self._candidates) > 1 or not self._radio.is_addressed:  # so there is somewhere to turn
+                policy = policy.short()
             self._retransmitter.start(self._ask, policy, self._try_another)
         else:
             self._timers.after(OPEN_S, self._choose)  # unless another beacon comes first

@@ -211,7 +211,9 @@ class Inviter(TreeBuilder):
             self._due_s = dict.fromkeys(missed, now_s)
             self._repeat()
         else:
-            hesitant = not all(map(self._radio.neighbours.is_sound, self._invited - self._in_round))
+            neighbours = self._radio.neighbours
+            hesitant = not all(map(neighbours.is_sound, self._invited - self._in_round))
+            hesitant |= not all(map(neighbours.is_good, self._expected - self._in_round))
             self._timers.after(_LAST_JOIN_S + (LINK_WAIT_MAX_S if hesitant else 0), self._close)
 
     def _missed(self) -> list[int]:
