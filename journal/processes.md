@@ -94,3 +94,44 @@ most 20.7 GB**. The check was clean, no datagram was dropped, and sealing resume
 | frames a mote-hour | 43.2 | 43.7 | −1% |
 | mean mJ | 68.6 | 69.5 | −1% |
 | busiest 1% | 104.7 | 101.8 | +3% |
+
+All figures above are of the ideal radio and its always-on link layer.
+
+## The cc2420 radio: the radio layer holds the clock
+**The problem.** A sample lasts 0.33 ms, and the scaled clock above lets a frame wait up to two survey seconds for a processor. Every appointment would be missed.
+
+| option | |
+| --- | --- |
+| the wall clock, not compressed | Not built. Eight hours would take eight hours, and a scheduler's delay would still exceed a sample. |
+| a radio co-processor that carries out timed orders while the clock runs | Not built. A link layer gives its next order on the result of the last, within the 192 µs of a turn. So either the link layer moves out of the mote's process, or the clock must wait after all. |
+| **lock step** | The simulator's `SleepingMesh` keeps the time, the air and the meter, and each call into a mote is a request to its process. There is one radio model, and the fork server, flash files and faults are those that existed. |
+
+The price is that a mote's computing takes no survey time, and that no two motes run at once. Only the ideal radio's runs test those.
+
+The backend holds a `SleepingMesh` and does not inherit from it, because the compiled build allows no interpreted subclass.
+A call takes about 250 µs uncompiled, the mote's own work included. So 100 motes took 65 s for two hours, where the simulator took 11.
+Pinned to one core they took 53 s (one run each). The run does not pin itself, since several at once would then have to agree on cores.
+
+**Agreement is exact, so the comparison of energy measures chance.** With the same keys and randomness, a test finds the same frames at the same instants, and the same ledger and meter.
+Real runs draw their own. Below is `sleeping-landslide.toml` on the rendezvous layer: 300 motes on rough ground for 8 hours, of which 40% die at hour 3.5, with a roll call at hour 5.
+Energy is in mJ a mote-hour, as the mean of the runs and their range. Every run that was made is here.
+
+| commit | where | runs | mean of all motes | busiest 1% | `frostline check` clean |
+| --- | --- | --: | --: | --: | --: |
+| 7414aa1 | processes | 1 | 131 | 234 | 1 |
+| | simulator | 5 | 117 (109 to 125) | 210 (170 to 235) | 3 of the 4 checked |
+| fdfe4fb | processes | 6 | 115 (103 to 134) | 189 (162 to 247) | 3 |
+| | simulator | 20 | 113 (103 to 140) | 187 (163 to 249) | 17 |
+| e0d2da2 | processes | 2 | 124 (124 to 125) | 213 (198 to 228) | 2 |
+| | simulator | 10 | 135 (115 to 187) | 242 (187 to 352) | 8 |
+
+The means agree within 2% at fdfe4fb, which has the most runs, and within 8% and 12% at e0d2da2. **A single run need not be within 15%:** the busiest 1% are three motes, and
+simulated draws differ from each other by more than that. Of the nine runs on processes, seven were within 15% of the simulator's mean on both figures.
+The others were 19% and 32% above it, and 8% and 19% below it.
+A survey hour on processes took 27 to 36 s of the compiled build on a busy machine, and 1.5 GB.
+
+**The breaches were all of promise 7.** After the landslide, 31 motes hang on one usable link, which delivers 56% one way and 73% the other. In the late runs whose rounds were read, on processes and
+simulated alike, those motes stayed out of the main tree for several rounds and held rounds of their own, which cannot seal.
+
+**A wrong guess.** Seed 1 of the aimed torture sealed only 62% of its readings in time on processes, and passed in the simulator (7414aa1). It has 39 crashes, the one kind of fault
+that the exact comparison leaves out, so the runner was suspected. But two of five other simulated draws of that scenario failed too, with 47% and 92%.
