@@ -21,6 +21,8 @@ _PERIOD_MAX_S = 57 * 60
 _PERIOD_MIN_S = 25 * 60  # for want of frames; any closer, and growing trees would eat the gain
 _WARY_PERIOD_S = 35 * 60  # no closer, or three rounds would draw on one hour's frames
 _SECOND_TREE_S = 14 * 60
+_FORK_MARGIN = 0.85  # since the next tree's busiest fork may be busier
+_CAUTIOUS_GROWTH = 1.15
 _FADING_PERIOD_S = 20 * 60  # a round then takes few batches, and is slow
 FADING_BATCHES_MAX = 8  # the busiest helper, whom no report speaks for, spends about 140 frames on each
 _FADING_BATCHES_INVITED = 6.5  # the root's last batch is short, and some sources never hear the least age
@@ -157,13 +159,23 @@ class Pacing:
             self._period_max_s(backed) / stripes,
             max(filling_s, _PERIOD_MIN_S / stripes),
         )
-        if self._is_addressed and report.batches > assignment.batches:
-            # Calls take frames too, so a busy fork often turns a few batches away. Another tree will not.
-            left_s = _SEAL_WITHIN_S - self.last.due_ticks * TICK_S - _ROUNDS_TO_SEAL * took_s
-            period_s = min(period_s, max(min(left_s, _PERIOD_MIN_S), _SECOND_TREE_S) / stripes)
+        if self._is_addressed:
+            period_s = min(period_s, self._period_with_calls_s(assignment, took_s) / stripes)
         if report.backlog > self._shape.readings or report.batches > assignment.batches:
             return max(min(period_s, _WARY_PERIOD_S / stripes), self._back_off_s())
         return period_s
+
+    def _period_with_calls_s(self, assignment: Assignment, took_s: float) -> float:
+        """Calls take frames too, so the busiest fork of a tree has only just enough for an hour's batches."""
+        last_s = self.last.due_ticks * TICK_S * self._config.stripes
+        if self.report.batches > assignment.batches:  # another tree will take those that were turned away
+            left_s = _SEAL_WITHIN_S - last_s - _ROUNDS_TO_SEAL * took_s
+            return max(min(left_s, _PERIOD_MIN_S), _SECOND_TREE_S)
+        fits_s = (
+            HOUR_S * self.report.batch_budget * self._shape.readings / self._config.stripe_readings_per_hour
+        )
+        grown_s = _CAUTIOUS_GROWTH * max(last_s, _WARY_PERIOD_S)
+        return max(min(_FORK_MARGIN * fits_s, grown_s), _WARY_PERIOD_S)
 
     def _back_off_s(self) -> float:
         """With stripes, rounds come so close that their trees alone would use up a spent neck's frames."""
