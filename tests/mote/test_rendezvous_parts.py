@@ -80,16 +80,21 @@ def test_mesh_time_stays_within_the_error_that_it_claims(seed: int) -> None:
         time.step(tick, step, 0.0)
 
 
-def test_a_far_step_changes_only_the_phase_and_a_second_casts_doubt_on_the_rate() -> None:
+@pytest.mark.parametrize(
+    ("is_lost", "step", "keeps_trust"),
+    [(True, 100_000.0, True), (True, 3_000.0, False), (False, 100_000.0, False)],
+)
+def test_a_far_step_changes_only_the_phase_and_casts_doubt_on_the_rate_unless_the_clock_has_jumped(
+    is_lost: bool, step: float, keeps_trust: bool
+) -> None:
     time = MeshTime()
     time.step(0, 0.0, 0.0)
     time.step(ROUND_S * TICKS_PER_S, 2_000.0, 0.0)
     rate = time.rate
-    time.step(2 * ROUND_S * TICKS_PER_S, 100_000.0, 0.0)
+    time.is_lost = is_lost
+    time.step(2 * ROUND_S * TICKS_PER_S, step, 0.0)
     assert time.rate == rate != 0
-    assert time.knows_rate
-    time.step(3 * ROUND_S * TICKS_PER_S, 100_000.0, 0.0)
-    assert not time.knows_rate
+    assert time.knows_rate == keeps_trust
 
 
 def test_groups_average_their_times_unless_one_is_far_off() -> None:

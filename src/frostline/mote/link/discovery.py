@@ -12,6 +12,7 @@ _NEW_HELLOS = 5  # the first of them, which ask for an answer
 _HELLOS_FOR_NEWCOMER = 8
 _HELLOS_WITH_LINKS = 3  # the last of a series, when links are best known
 _HELLO_GAP_S = 30
+_CALLED_MAX = 6  # neighbours, where each must be woken to hear a Hello
 
 
 class Discovery:
@@ -45,13 +46,21 @@ class Discovery:
 
     def say_hello(self, times: int = 1, flags: int = 0) -> None:
         if not self._radio.says_hellos:
-            for mote in filter(self._radio.neighbours.is_sound, self._radio.neighbours.worth_calling()):
-                self._radio.send(Hello(flags, self._roster.version, ()), (mote,))
-                self._radio.layer.try_briefly(mote)
+            self._call_a_few(Hello(flags, self._roster.version, ()))
             return
         self._hellos_left = max(self._hellos_left, times)
         self._flags |= flags
         self._timers.within(self._rng.uniform(0.1, 1) * _HELLO_GAP_S, self._send_hello)
+
+    def _call_a_few(self, hello: Hello) -> None:
+        """The rest will learn of a roster from the next beacon, and of a repair when they retry their own."""
+        radio = self._radio
+        sound = filter(radio.neighbours.is_sound, radio.neighbours.worth_calling())
+        awake = [mote for mote in sound if not radio.layer.failures(mote)]
+        count = 0 if radio.budget.is_nearly_spent else min(len(awake), _CALLED_MAX)
+        for mote in self._rng.sample(awake, count):
+            radio.send(hello, (mote,))
+            radio.layer.try_briefly(mote)
 
     def _send_hello(self) -> None:
         flags = self._flags

@@ -12,12 +12,13 @@ from frostline.formats.cc2420 import BYTE_S, TICKS_PER_S
 from frostline.formats.survey import MoteConfig
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.neighbours import NeighbourTable
-from frostline.mote.link.orders import FOREVER, NOTHING, Order, Result, Send, Sleep
+from frostline.mote.link.orders import FOREVER, NOTHING, Listen, Order, Result, Send, Sleep
 
 Deliver = Callable[[int, bytes], None]  # takes a sender and its frame, and may send frames in reply
 Steps = Generator[Order, Result, None]
 
 EVERYONE: Final[tuple[int, ...]] = ()  # as the neighbours whom a frame is for
+_OVERRUN: Final = 2 * TICKS_PER_S  # more than any order's frames take
 
 
 class LinkContext(NamedTuple):
@@ -29,6 +30,10 @@ class LinkContext(NamedTuple):
     neighbours: NeighbourTable
     is_first_boot: bool
     is_member: Callable[[int], bool]  # of the roster
+
+
+def _ignore(neighbour: int) -> None:
+    pass
 
 
 class LinkLayer:
@@ -49,6 +54,8 @@ class LinkLayer:
         self.outbox: list[bytes] = []
         self.order: Order | None = None  # for a radio that sleeps; the host takes it
         self.air_bytes = 0.0  # the mote's own estimate of its energy, as so many bytes sent or heard
+        # It calls this on meeting a neighbour that it could not reach for long, since their times differ.
+        self.on_other_group: Callable[[int], None] = _ignore
         self._budget = context.budget
 
     def start(self, deliver: Deliver) -> None:
@@ -127,6 +134,13 @@ class LinkLayer:
         return in_s
 
 
+def _ticks_max(order: Order) -> int:
+    """If an order that keeps the radio on seems to have taken longer, the clock has jumped."""
+    return (
+        order.tone if isinstance(order, Send) else order.most if isinstance(order, Listen) else 0
+    ) + _OVERRUN
+
+
 class DutyCycled(LinkLayer):
     """A link layer that drives the radio itself. It is written as a coroutine, like a Contiki protothread.
 
@@ -139,6 +153,7 @@ class DutyCycled(LinkLayer):
         self.now = 0  # in ticks
         self.has_news = False
         self.is_idle = False
+        self.has_jumped = False  # the clock, while the radio was on, so that no sample was late to show it
         self._given: Order = Sleep((), FOREVER)
         self._given_at = 0
         self._is_running = False
@@ -158,7 +173,10 @@ class DutyCycled(LinkLayer):
         self.now = int(clock_s * TICKS_PER_S // 1)
 
     def resume(self, result: Result) -> None:
-        self._account(0 if result.is_late else max(self.now - self._given_at, 0))
+        elapsed = self.now - self._given_at
+        is_jump = not isinstance(self._given, Sleep) and not 0 <= elapsed <= _ticks_max(self._given)
+        self.has_jumped |= is_jump
+        self._account(0 if result.is_late or is_jump else max(elapsed, 0))
         self.has_news = self.is_idle = False
         self._is_running = True
         try:

@@ -23,12 +23,14 @@ from frostline.mote.storage.store import Store
 COPIES_PER_REQUEST = 10
 _PAGE_BYTES = 92  # what a frame has left when a summary's other fields are at their longest
 _RESERVE_FRAMES = 100
+_CALLS_RESERVE = 800  # frames, for a turn on the backbone where links are lossy
 _UNDECIDED_S = 30 * 60  # a round with no decision is listed only once it must be over
 
 
 def has_frames_to_spare(radio: Transceiver) -> bool:
-    """Rounds have the first claim on the transmit budget."""
-    return radio.budget.bulk_left() > radio.budget.backbone_frames / 2 + _RESERVE_FRAMES
+    """Rounds have the first claim on the transmit budget. Calls make even a small one take many frames."""
+    reserve = max(radio.budget.backbone_frames / 2 + _RESERVE_FRAMES, _CALLS_RESERVE * radio.is_addressed)
+    return radio.budget.bulk_left() > reserve
 
 
 class RepairServer:

@@ -44,6 +44,7 @@ _BACKOFF_S = 8 * 60
 _RETRY_S = 2 * 60
 _PARENT_LOST_S = 35 * 60  # beyond the likely end of a round: a root that has lost a branch comes back by then
 _UNHEARD_S = 20 * 60
+_MERGE_S = 90  # the others that have met the same group mostly hear the first one's beacon by then
 _SETTLING_S = 5 * 60  # beyond that end, before even an overdue reading starts another
 _REPLY_AGE_S = 30  # at most, from rounding and from waiting to be sent
 _FADES_A_ROUND = 2  # that the rest of the tree may have to wait out meanwhile
@@ -94,6 +95,7 @@ class RootElection:
         self._due_s: float | None = None  # in monotonic time, if anyone has said
         self._is_forced = False  # by overdue readings, so that only a round under way puts this one off
         self._quiet_until_s = 0.0  # overdue readings start no round before this
+        radio.layer.on_other_group = self._on_other_group
 
     @property
     def running(self) -> Round | None:
@@ -131,6 +133,13 @@ class RootElection:
         """Make sure that this neighbour hears of the next round."""
         if len(self._newcomers) < (_CALLED_NEWCOMERS_MAX if self._radio.is_addressed else _NEWCOMERS_MAX):
             self._newcomers.add(mote)
+
+    def _on_other_group(self, neighbour: int) -> None:
+        """Two groups drift apart again within minutes, so one that cannot seal starts a round for both."""
+        self.expect(neighbour)
+        if self._last and self._last.outcome == Outcome.STORED_UNSEALED and not self.running:
+            wait_s = self._rate_limit.wait_s() + self._rng.uniform(0, _MERGE_S)
+            self._timers.within(wait_s, self._take_turn)
 
     # Entering a round
 

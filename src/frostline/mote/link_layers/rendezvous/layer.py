@@ -68,6 +68,7 @@ _BOTH_ERRORS = 1.3  # times one mote's bound, since two seldom err fully and in 
 _WIDER: Final = 3  # times the guard, for a neighbour that may have missed a round
 _GUARD_MIN: Final = 4
 _WIDE_GUARD: Final = ticks(0.05)
+_OTHER_TIME: Final = ticks(0.01)  # a neighbour that is further off is missed by the usual guard
 _BLIND_GUARD: Final = ticks(0.012)
 _GUARD_MAX: Final = ticks(0.3)
 _CALL_QUIET: Final = ticks(8e-3)  # a callee waits out one part of a strobe that it does not sense
@@ -220,7 +221,7 @@ class Rendezvous(Exchanger):
         """Its clock may have jumped by too little to notice. It sweeps just once, since it may be alone."""
         if not self.time.is_lost:
             self.time.is_lost = True
-            self._searches.lose_time(self.now)
+            self._searches.lose_time(self.now, has_jumped=False)
             for peer in self.contacts.values():
                 peer.forget_time()
             self.has_news = True
@@ -251,11 +252,11 @@ class Rendezvous(Exchanger):
         for peer in self.contacts.values():
             if below := peer.subtree:
                 ahead = (below.offset >> 1) * (-1 if below.offset & 1 else 1)
-                mean = mean.joined(Consensus(below.motes, signed(peer.offset + ahead)))
+                mean = mean.joined(Consensus(below.motes, signed(peer.offset + ahead)), self.time.knows_rate)
                 searchers += below.searchers
         self._mean_offset = offset = signed(mean.offset)
         if parent is None:
-            self._searches.motes_each = motes // max(searchers, 1)
+            self._searches.motes_each = max(motes // max(searchers, 1), 1)
         else:
             note = SubtreeTime(mean.motes, searchers, 2 * round(abs(offset)) + int(offset < 0))
             self.send(pack_note(note), SubtreeTime, (parent,))
@@ -349,6 +350,8 @@ class Rendezvous(Exchanger):
         self._sealed_at = self.now
         self._searches.boot(self.now, self.time.is_lost)
         while True:
+            if self.has_jumped:
+                self._lose_time()
             self._update_level()
             if abs(self.now - self.drone_sampled_at) >= DRONE_DUE:
                 yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "standby")
@@ -566,6 +569,8 @@ class Rendezvous(Exchanger):
         peer.wants_call = peer.mote == self._reference and not self.time.knows_rate
         if peer.wants_call and not peer.has_frames:
             self._call_later(peer, _RATE_CALL)
+        if not (self._is_in_round or self.time.is_lost or peer.is_lost) and abs(peer.offset) > _OTHER_TIME:
+            self.on_other_group(peer.mote)
 
     def _call_later(self, peer: Contact, delay: int) -> None:
         peer.wants_call = True
@@ -610,9 +615,11 @@ class Rendezvous(Exchanger):
         if not is_reference and not self.time.knows_rate:
             self.time.is_lost = True
         self._reference = peer.mote if header.knows_rate else -1
+        knew_rate = self.time.knows_rate
         self._step(peer.offset, peer.error, is_reference)
+        has_learnt_rate = self.time.knows_rate and not knew_rate
         for other in self.contacts.values():
-            if other.is_lost:
+            if other.is_lost or (has_learnt_rate and not other.knows_rate and not other.failures):
                 self._call_later(other, self._rng.randrange(_CALL_BACK))
 
     def _step(self, step: float, error: float, is_reference: bool = False) -> None:
@@ -630,7 +637,9 @@ class Rendezvous(Exchanger):
 
     def _lose_time(self) -> None:
         """The clock has jumped, or the mote was paused and all is well. A neighbour's answer will tell."""
+        was_lost = self.time.is_lost
         self.time.is_lost = True
+        self.has_jumped = False
         self.appointments = []
         self._release_sharers()
         self.drone_sampled_at = -FOREVER
@@ -638,12 +647,12 @@ class Rendezvous(Exchanger):
         self._awake_from = self._awake_until = self.now
         self._round_until = FOREVER if self._is_in_round else -FOREVER
         self._sealed_at = self.now
-        self._searches.lose_time(self.now)
+        self._searches.lose_time(self.now, has_jumped=True)
         for peer in self.contacts.values():
             peer.forget_time()
             peer.is_planned = False
             peer.not_before = -FOREVER
-        for mote in self._neighbours.best(2):
+        for mote in self._neighbours.best(0 if was_lost else 2):
             self._call_later(self._contact(mote), 0)
 
     # Searching

@@ -28,7 +28,7 @@ _STEP_ERRORS: Final = 4  # a step of more than so many times the error is a chan
 _TREND_KEPT = 0.9
 _TREND_ERROR = 0.3  # of the drift that the trend corrects
 _RATE_MAX: Final = 2 * CRYSTAL_ERROR
-_SAME_TIME: Final = TICKS_PER_S // 8  # two groups that differ by more are not averaged
+_SAME_TIME: Final = TICKS_PER_S // 8  # two groups that differ by more are not averaged, even by bare crystals
 
 
 def signed(phase: float) -> float:
@@ -42,11 +42,11 @@ class Consensus(NamedTuple):
     motes: int
     offset: float
 
-    def joined(self, other: "Consensus") -> "Consensus":
-        """Of two groups that keep different times, the larger keeps its own."""
+    def joined(self, other: "Consensus", knows_rate: bool = False) -> "Consensus":
+        """Of two groups that keep different times, the larger keeps its own, and so its rate too."""
         motes = self.motes + other.motes
         gap = signed(other.offset - self.offset)
-        if abs(gap) > _SAME_TIME or not motes:
+        if abs(gap) > (_STEP_ERRORS * _USUAL_ERROR if knows_rate else _SAME_TIME) or not motes:
             return self if self.motes >= other.motes else other
         return Consensus(motes, self.offset + gap * other.motes / motes)
 
@@ -66,7 +66,6 @@ class MeshTime:
         self._last_mean = 0.0  # the rate over the last baseline
         self._last_baseline = 0
         self._knows_trend = False
-        self._was_far = False  # the last step
 
     def phase_at(self, tick: int) -> float:
         return (self._phase + (tick - self._tick) * (1 + self.rate)) % CYCLE
@@ -99,9 +98,9 @@ class MeshTime:
         """
         is_far = abs(step) > _STEP_ERRORS * max(self.error(tick), _USUAL_ERROR)
         was_lost = self.is_lost
-        if is_far and not was_lost and self._was_far:  # so it is the rate that is wrong
+        # Only a jump of the clock explains a far step. Otherwise the rate is wrong, or is another group's.
+        if is_far and (not was_lost or abs(step) < 2 * _RATE_MAX * abs(tick - self._tick)):
             self.knows_rate = False
-        self._was_far = is_far and not was_lost
         self._phase = self.phase_at(tick) + step
         self._tick = tick
         self._error = error
@@ -116,7 +115,9 @@ class MeshTime:
         if baseline >= (
             _BASELINE if self.knows_rate else _SAME_SOURCE_BASELINE if is_same_source else _FIRST_BASELINE
         ):
-            self._take_rate(self.rate + self._steps / baseline, baseline)
+            mean = self.rate + self._steps / baseline
+            if abs(mean) < _RATE_MAX:  # or else the source has taken a step of its own meanwhile
+                self._take_rate(mean, baseline)
             self.restart_baseline(tick)
 
     def _take_rate(self, mean: float, baseline: int) -> None:

@@ -2,7 +2,7 @@
 
 Such a *search* is a strobe on the drone's channel. Every neighbour whose standby sample falls within it hears
 it, whatever its time, and calls back. A *sweep* lasts a whole standby period, reaches them all, and costs as
-much as six usual hours. So a mote sweeps only once after a boot or a jump of its clock. Other searches are
+much as six usual hours. So a mote sweeps only when it has lost the time, and seldom twice. Other searches are
 short, are made only while rounds fail to seal, and draw on a token bucket. Where few motes of an island have
 lost a neighbour, as at a neck, those few may spend the allowance of all.
 
@@ -28,6 +28,8 @@ _ANNOUNCE_EVERY: Final = ticks(10)
 _AWAKE: Final = ticks(45)  # after a sweep, for those who call back
 _SWEEP_WITHIN: Final = ticks(10 * 60)  # so that the sweeps of a whole region seldom overlap
 _SWEEP_AFTER: Final = ticks(60)
+_SWEEPS: Final = 3  # after a boot or a jump, since a lone neighbour may miss one, or be down just then
+_SWEEP_AGAIN: Final = ticks(15 * 60)  # until the second; the third waits six times as long
 _SEARCH_EVERY: Final = ticks(15 * 60)
 _SEALED_LATELY: Final = ticks(72 * 60)
 _SEARCH_SHARE: Final = 0.35 / 3_600  # of the time, in the long run
@@ -49,7 +51,9 @@ class Searches:
         self.covered = rng.randrange(STANDBY_PERIOD)  # the phase at which the other searches go on
         self._rng = rng
         self._announcements_left = 0
-        self._owes_sweep = False
+        self._sweeps_left = 0  # unless it regains the time
+        self._steady_at = -FOREVER  # no sweep before this
+        self._lost_at = -FOREVER
         self._knows_neighbours = False
         self._failed_rounds = 0
         self._sealed_until = -FOREVER
@@ -59,7 +63,7 @@ class Searches:
         self.booting_until = now + _ANNOUNCEMENTS * _ANNOUNCE_EVERY
         self._announcements_left = _ANNOUNCEMENTS
         self._sealed_until = -FOREVER if is_lost else now + _SEARCH_EVERY  # a round comes first
-        self._owes_sweep = is_lost
+        self._sweeps_left = _SWEEPS if is_lost else 0
         self._knows_neighbours = not is_lost
         self._plan_announcement(now)
 
@@ -71,12 +75,16 @@ class Searches:
     def is_reporting(self) -> bool:
         return 0 < self._announcements_left <= _REPORTING
 
-    def lose_time(self, now: int) -> None:
+    def lose_time(self, now: int, has_jumped: bool) -> None:
         self.booting_until = self.awake_until = now
         self._announcements_left = 0
-        self._owes_sweep = True
         self._sealed_until = -FOREVER
-        self.next_at = now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER)
+        self._sweeps_left = _SWEEPS if has_jumped else 1
+        # A sweep is wasted on a clock that is about to jump again.
+        since = abs(now - self._lost_at)
+        self._steady_at = now + (2 * since if since < _SWEEP_WITHIN else 0)
+        self._lost_at = now
+        self.next_at = max(now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER), self._steady_at)
 
     def note_round(self, now: int, has_sealed: bool) -> None:
         """One round may fail by itself, so it takes two to start the searches."""
@@ -91,7 +99,7 @@ class Searches:
         """How long the search that is now due should last. It may be 0."""
         if self._announcements_left:
             return BOOT_PERIOD + SAMPLE_TICKS
-        if self._owes_sweep and (is_lost or not self._knows_neighbours):
+        if self._sweeps_left and now >= self._steady_at and (is_lost or not self._knows_neighbours):
             return STANDBY_PERIOD
         if now < self._sealed_until:
             return 0
@@ -119,7 +127,8 @@ class Searches:
                 self.next_at = now + _SWEEP_AFTER + self._rng.randrange(_SWEEP_WITHIN)
             return
         if length == STANDBY_PERIOD:
-            self._owes_sweep = False
+            self._sweeps_left -= 1
+            self._steady_at = now + (_SWEEP_AGAIN if self._sweeps_left == _SWEEPS - 1 else 6 * _SWEEP_AGAIN)
             self._knows_neighbours = True
         else:
             self._credit.spend(now, length)
