@@ -17,6 +17,7 @@ TRAIN_BYTES: Final = 3  # more, if it announces a train
 DELAY_BYTES: Final = 2  # more again, if that train comes later
 DELAY_MAX: Final = (1 << 16) - 1
 PRR_STEPS: Final = 15
+SHARE_STEPS: Final = 16
 
 _NOTE: Final = b"\x1e"
 _KIND: Final = 0x20  # the first byte of no message has these top three bits
@@ -75,18 +76,18 @@ class LinkHeader:
 class SubtreeTime(NamedTuple):
     """It goes up with a report: so many motes of the subtree are on average so far ahead of the sender.
 
-    `searchers` counts those that have lost touch with a neighbour.
+    `lost_links` counts their sound links to neighbours that no longer answer.
     """
 
     motes: int
-    searchers: int
+    lost_links: int
     offset: int  # in ticks of mesh time, with the sign as its lowest bit
 
 
 class SearchShare(NamedTuple):
-    """It goes down with a decision that seals nothing: the tree has so many motes for each searcher."""
+    """It goes down with a decision that seals nothing: the tree has so many motes for each lost link."""
 
-    motes: int
+    share: int  # out of SHARE_STEPS for one mote
 
 
 _NOTES: Codec[SubtreeTime | SearchShare] = Codec((SubtreeTime, SearchShare))

@@ -182,7 +182,11 @@ class RootElection:
         running = self.running
         if not running or not self._is_busy or sender == running.tree.parent:
             return True
-        return running.ranges is None and name < running.name
+        if running.ranges is None:
+            return name < running.name
+        # Where rounds are slow, two groups that each retry soon would always find the other busy.
+        is_vain = self._radio.is_addressed and not running.ranges.assignment.can_seal
+        return is_vain and self._radio.neighbours.is_sound(sender)
 
     def _enter(self, beacon: TreeBeacon) -> Round:
         if before := self.round:

@@ -16,6 +16,7 @@ from frostline.formats.frames import HELLO_ALL, Hello, is_of_a_round, open_frame
 from frostline.formats.link_header import (
     ANYONE,
     DELAY_MAX,
+    SHARE_STEPS,
     LinkHeader,
     SearchShare,
     SubtreeTime,
@@ -248,24 +249,24 @@ class Rendezvous(Exchanger):
             level = min(level, schedule.AWAITING)
         self._set_round_level(level)
         mean = Consensus(int(not self.time.is_lost), 0.0)
-        searchers = int(bool(self._silent()))
+        lost_links = len(self._silent())
         for peer in self.contacts.values():
             if below := peer.subtree:
                 ahead = (below.offset >> 1) * (-1 if below.offset & 1 else 1)
                 mean = mean.joined(Consensus(below.motes, signed(peer.offset + ahead)), self.time.knows_rate)
-                searchers += below.searchers
+                lost_links += below.lost_links
         self._mean_offset = offset = signed(mean.offset)
         if parent is None:
-            self._searches.motes_each = max(motes // max(searchers, 1), 1)
+            self._searches.share = max(SHARE_STEPS * motes // max(lost_links, 1), 1)
         else:
-            note = SubtreeTime(mean.motes, searchers, 2 * round(abs(offset)) + int(offset < 0))
+            note = SubtreeTime(mean.motes, lost_links, 2 * round(abs(offset)) + int(offset < 0))
             self.send(pack_note(note), SubtreeTime, (parent,))
 
     def take_note(self, peer: Contact, note: SubtreeTime | SearchShare) -> None:
         if isinstance(note, SubtreeTime):
             peer.subtree = note
         else:
-            self._searches.motes_each = note.motes
+            self._searches.share = note.share
 
     def _silent(self) -> list[int]:
         """Members of the roster that it had a sound link to, and cannot reach."""
@@ -293,7 +294,7 @@ class Rendezvous(Exchanger):
                     peer.failures = min(peer.failures, _SILENT_FAILURES)
             self._sealed_at = self.now
         elif source is not None and children:
-            self.send(pack_note(SearchShare(self._searches.motes_each)), SearchShare, children)
+            self.send(pack_note(SearchShare(self._searches.share)), SearchShare, children)
         self._searches.note_round(self.now, has_sealed)
         # The parent will call again if it has missed the acknowledgement.
         self._round_until = self.now + _LINGER_PERIODS * period_of(self._round_level)
@@ -489,12 +490,15 @@ class Rendezvous(Exchanger):
             level += attempts // 3
         earliest = max(self.now + _LEAD, peer.not_before)
         offset, guard = self._aim(peer, earliest + period_of(level))
+        is_blind = self.time.is_lost and peer.heard_at == -FOREVER  # then it is for a search to find the peer
         can_afford = self._vain_calls.tokens(self.now) > 0 and 3 * self._budget.bulk_left() > BULK_BUDGET
-        if is_missing and can_afford and peer.failures < _SILENT_CALLS:  # it may have missed some rounds
-            guard = max(_WIDER * guard, _WIDE_GUARD, 2 * self.time.error_since(self._sealed_at, earliest))
+        wide = max(_WIDER * guard, _WIDE_GUARD, 2 * self.time.error_since(self._sealed_at, earliest))
+        if is_missing and can_afford and peer.failures < _SILENT_CALLS:
+            guard = wide  # it may have missed some rounds
+        elif is_missing and peer.failures >= _SILENT_FAILURES and attempts % 2:
+            offset += self._rng.uniform(-1, 1) * min(wide, _GUARD_MAX)  # many narrow calls cover that too
         elif attempts >= 3:
             guard *= 2
-        is_blind = self.time.is_lost and peer.heard_at == -FOREVER  # then it is for a search to find the peer
         guard = min(guard, _BLIND_GUARD if is_blind else _GUARD_MAX)
         instant = self._instant(peer, level, offset, earliest + int(guard) + _CONTENTION)
         if peer.is_in_round and attempts + peer.failures >= 2:  # it may have left the round
@@ -605,6 +609,8 @@ class Rendezvous(Exchanger):
         """Between rounds a mote takes the time of a neighbour that is far surer of it."""
         if self._is_in_round or header.error_bits == LOST_BITS:
             return False
+        if self._searches.is_cut_off and not self.time.is_lost and abs(peer.offset) > _WIDE_GUARD:
+            return False  # it would leave its group behind, whereas a round brings them all over
         if self.time.knows_rate or not header.knows_rate:
             return header.error_bits + 2 < self.time.error_bits(self.now)
         return peer.mote == self._reference or self._reference < 0 or self.failures(self._reference) > 0

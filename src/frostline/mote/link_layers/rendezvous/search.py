@@ -13,6 +13,7 @@ short searches, its *announcements*, whose copies also measure the links.
 from random import Random
 from typing import Final
 
+from frostline.formats.link_header import SHARE_STEPS
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, ticks
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY_PERIOD
 from frostline.mote.link_layers.rendezvous.token_bucket import TokenBucket
@@ -36,6 +37,7 @@ _SEARCH_SHARE: Final = 0.35 / 3_600  # of the time, in the long run
 _SHARE_MAX: Final = 12 / 3_600
 _CREDIT_MAX: Final = STANDBY_PERIOD // 2
 _AIMED_MAX: Final = ticks(0.4)
+_AIMED_FOR: Final = ticks(10 * 3_600)  # by then two groups have mostly drifted further apart than that
 _NEIGHBOURS_HOPED: Final = 2  # a search is long enough to reach so many silent ones, on average
 
 
@@ -46,7 +48,7 @@ class Searches:
         self.next_at = FOREVER
         self.booting_until = 0
         self.awake_until = 0
-        self.motes_each = 1  # of its part of the mesh, for each that has lost a neighbour
+        self.share = 0  # as the last SearchShare said, if one has come since a round sealed
         self.is_aimed = True  # the next search, at a lost neighbour's usual instant
         self.covered = rng.randrange(STANDBY_PERIOD)  # the phase at which the other searches go on
         self._rng = rng
@@ -56,12 +58,14 @@ class Searches:
         self._lost_at = -FOREVER
         self._knows_neighbours = False
         self._failed_rounds = 0
+        self._in_step_at = 0  # with the rest of the mesh, as far as it knows
         self._sealed_until = -FOREVER
         self._credit = TokenBucket(_CREDIT_MAX, _SEARCH_SHARE)
 
     def boot(self, now: int, is_lost: bool) -> None:
         self.booting_until = now + _ANNOUNCEMENTS * _ANNOUNCE_EVERY
         self._announcements_left = _ANNOUNCEMENTS
+        self._in_step_at = now
         self._sealed_until = -FOREVER if is_lost else now + _SEARCH_EVERY  # a round comes first
         self._sweeps_left = _SWEEPS if is_lost else 0
         self._knows_neighbours = not is_lost
@@ -75,6 +79,11 @@ class Searches:
     def is_reporting(self) -> bool:
         return 0 < self._announcements_left <= _REPORTING
 
+    @property
+    def is_cut_off(self) -> bool:
+        """One round may fail by itself, so it takes two to tell."""
+        return self._failed_rounds > 1
+
     def lose_time(self, now: int, has_jumped: bool) -> None:
         self.booting_until = self.awake_until = now
         self._announcements_left = 0
@@ -83,15 +92,16 @@ class Searches:
         # A sweep is wasted on a clock that is about to jump again.
         since = abs(now - self._lost_at)
         self._steady_at = now + (2 * since if since < _SWEEP_WITHIN else 0)
-        self._lost_at = now
+        self._lost_at = self._in_step_at = now
         self.next_at = max(now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER), self._steady_at)
 
     def note_round(self, now: int, has_sealed: bool) -> None:
-        """One round may fail by itself, so it takes two to start the searches."""
         self._failed_rounds = 0 if has_sealed else self._failed_rounds + 1
         if has_sealed:
             self._sealed_until = now + _SEALED_LATELY
-        elif self._failed_rounds > 1 and not self._announcements_left:
+            self._in_step_at = now
+            self.share = 0
+        elif self.is_cut_off and not self._announcements_left:
             self._sealed_until = -FOREVER
             self.next_at = min(self.next_at, now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER))
 
@@ -104,7 +114,9 @@ class Searches:
         if now < self._sealed_until:
             return 0
         credit = self._credit.tokens(now)
-        self._credit.rate = min(_SEARCH_SHARE * self.motes_each, _SHARE_MAX) if silent else _SEARCH_SHARE / 3
+        # A search is likelier to succeed where more neighbours could hear it, so the allowance goes there.
+        motes = silent * self.share / SHARE_STEPS if self.share else 1.0
+        self._credit.rate = min(_SEARCH_SHARE * motes, _SHARE_MAX) if silent else _SEARCH_SHARE / 3
         longest = (
             _AIMED_MAX
             if self.is_aimed or not silent
@@ -126,6 +138,7 @@ class Searches:
             else:
                 self.next_at = now + _SWEEP_AFTER + self._rng.randrange(_SWEEP_WITHIN)
             return
+        was_aimed = self.is_aimed
         if length == STANDBY_PERIOD:
             self._sweeps_left -= 1
             self._steady_at = now + (_SWEEP_AGAIN if self._sweeps_left == _SWEEPS - 1 else 6 * _SWEEP_AGAIN)
@@ -134,9 +147,9 @@ class Searches:
             self._credit.spend(now, length)
             if length:
                 self.covered += 0 if self.is_aimed else length
-                self.is_aimed = not self.is_aimed
+                self.is_aimed = not self.is_aimed and abs(now - self._in_step_at) < _AIMED_FOR
         if length == STANDBY_PERIOD:
             self.awake_until = now + length + _AWAKE
-        is_second = bool(length) and not self.is_aimed and length < STANDBY_PERIOD
+        is_second = was_aimed and 0 < length < STANDBY_PERIOD
         wait = _AWAKE if is_second else _SEARCH_EVERY
         self.next_at = now + length + self._rng.randrange(wait // 2, 3 * wait // 2)
