@@ -49,6 +49,7 @@ class NeighbourTable:
         self.table: dict[int, LinkEstimator] = {}
         self.typical_prr = _TYPICAL_MAX
         self.faded_hours = 0  # for which it still remembers that a link has faded
+        self.has_link_acks = False  # so that the link layer itself repeats what is lost
         self._mote = mote
 
     def __getitem__(self, mote: int) -> LinkEstimator:
@@ -165,6 +166,8 @@ class NeighbourTable:
 
     def with_redundancy(self, count: int, mote: int) -> int:
         """On a poor link asking again costs several frames, so most of the likely loss is sent unasked."""
+        if self.has_link_acks:
+            return count
         prr = self.likely_prr_out(mote)
         loss = 1 - prr
         extra_each = max(0.75 * loss / prr - 0.06, 0)  # none on a good link

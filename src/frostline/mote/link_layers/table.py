@@ -5,11 +5,13 @@ from frostline.mote.link.layer import LinkLayer
 from frostline.mote.link_layers.csma import Csma
 from frostline.mote.link_layers.preamble import LongPreamble
 from frostline.mote.link_layers.rendezvous.layer import Rendezvous
+from frostline.mote.link_layers.tsch.layer import Tsch
 
 LINK_LAYERS: dict[str, type[LinkLayer]] = {
     DIRECT: LinkLayer,
     "rendezvous": Rendezvous,
     "csma": Csma,
     "preamble": LongPreamble,
+    "tsch": Tsch,
 }
 DEFAULT_SLEEPING = "rendezvous"  # on the cc2420 radio

@@ -1,0 +1,295 @@
+"""The TSCH link layer: which cell to use next, and how to get in step and stay so.
+
+schedule.py     the slotframes and each mote's cells
+slot_clock.py   network time
+peer.py         the queue for each neighbour, its back-off and its keep-alives
+slots.py        frames, acknowledgements and bursts
+
+It is a peer to compare with, and is not held to promise 6. journal/tsch.md says what it does not survive.
+"""
+
+from collections.abc import Sequence
+from math import sqrt
+from typing import Final
+
+from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
+from frostline.formats.frames import is_of_a_round
+from frostline.formats.tsch_frames import BROADCAST, Beacon, goes_bare, open_beacon, open_data, short_address
+from frostline.mote.link.layer import LinkContext, Steps
+from frostline.mote.link.neighbours import NEIGHBOURS_MAX, percent
+from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, WAKE_TICKS, Listen, Sampling, Send, Sleep, ticks
+from frostline.mote.link_layers.tsch import schedule
+from frostline.mote.link_layers.tsch.peer import Peer
+from frostline.mote.link_layers.tsch.schedule import FORMED, STANDBY_SLOTS, Cell, shared_cell
+from frostline.mote.link_layers.tsch.slot_clock import SLOT_S, SlotClock
+from frostline.mote.link_layers.tsch.slots import FRAME_TICKS, WAKING, SlotEngine
+
+_FRAMES_MAX: Final = 192  # in all queues; the last quarter is kept for short frames
+_BROADCASTS_MAX: Final = 8
+_FORMING_BEACONS: Final = 16  # from each mote, which measure the links
+_BEACON_SLOTS: Final = 180_000  # between beacons after that, on average
+_KEPT_IN_STEP = 0.12  # a link that completes fewer round trips gets no keep-alives
+_DRONE_DUE: Final = ticks(STANDBY_SLOTS * SLOT_S + 0.05)
+_OUT_OF_STEP: Final = ticks(15 * 60)  # with no keep-alive either way
+_SCAN: Final = ticks(60)
+_EARLY = ticks(5)  # before a round is due, since the decision that said so reached some motes late
+_LINGER = ticks(10)  # after a round, to pass on its decision
+_ALWAYS_ACTIVE = False
+_AWAIT = 1.0
+_LATENCY = 2.0
+
+
+class Tsch(SlotEngine):
+    """Orchestra's receiver-based schedule, with a short unicast slotframe only while a round needs it."""
+
+    def __init__(self, context: LinkContext) -> None:
+        super().__init__(context)
+        context.neighbours.has_link_acks = True
+        self.peers: dict[int, Peer] = {}
+        self._rng = context.rng
+        self._is_first_boot = context.is_first_boot
+        self._broadcasts: list[bytes] = []
+        self._beacon_from = 0  # a slot
+        self._is_forming = False
+        self._is_in_round = False
+        # In ticks
+        self._due_from = self._due_until = self._lingers_until = 0
+        self._wave_ticks = ticks(
+            _AWAIT * (60 + 4 * sqrt(context.config.deployed))
+        )  # for a tree to cross the basin
+        self._in_step_at = -FOREVER
+        self._drone_heard_at = -FOREVER
+
+    # What the mote asks of it
+
+    def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
+        self.has_news = True
+        if not to and frame not in self._broadcasts and len(self._broadcasts) < _BROADCASTS_MAX:
+            self._broadcasts.append(frame)
+            self._budget.charge()
+        room = _FRAMES_MAX * 3 // 4 if goes_bare(frame) else _FRAMES_MAX
+        for mote in to:
+            waiting = sum([len(peer.queue) for peer in self.peers.values()])
+            if waiting < room and self._peer(mote).add(kind, frame):
+                self._budget.charge()
+
+    def latency_s(self, neighbour: int) -> float:
+        """A question waits for the neighbour's cell, and the answer for this mote's."""
+        peer = self.peers.get(neighbour)
+        return _LATENCY * SLOT_S * (peer.cell.length if peer else STANDBY_SLOTS)
+
+    def is_sending(self, kind: type) -> bool:
+        return any(peer.holds(kind) for peer in self.peers.values())
+
+    def cancel(self, kind: type, neighbour: int) -> None:
+        if peer := self.peers.get(neighbour):
+            peer.discard(kind)
+
+    def is_silent(self, neighbour: int) -> bool:
+        return neighbour not in self.peers or self.peers[neighbour].is_silent
+
+    def enter_round(self) -> None:
+        """If this mote was expecting the round, so were its neighbours."""
+        for peer in self.peers.values():
+            peer.queue = [waiting for waiting in peer.queue if not is_of_a_round(waiting.kind)]
+            peer.is_active |= self.is_active
+        self._due_until = self._due_from
+        self._is_in_round = self.has_news = True
+
+    def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
+        self._is_in_round = False
+        self._lingers_until = self.now + _LINGER
+        self.has_news = True
+
+    def expect_round(self, in_s: float) -> float:
+        self._due_from = self.now + ticks(in_s) - _EARLY
+        self._due_until = self._due_from + self._wave_ticks
+        self.has_news = True
+        return in_s
+
+    def _peer(self, mote: int) -> Peer:
+        if mote not in self.peers:
+            if len(self.peers) >= NEIGHBOURS_MAX:
+                del self.peers[min(self.peers, key=lambda other: self._neighbours[other].prr_in)]
+            self.peers[mote] = Peer(mote, self._rng)
+        return self.peers[mote]
+
+    # The main loop
+
+    def run(self) -> Steps:
+        self.clock = SlotClock(self.now)
+        if self._is_first_boot and 0 <= self.now < TICKS_PER_S:  # the survey begins, and all clocks agree
+            self._in_step_at = self.now
+            self._is_forming = True
+            self._beacon_from = self._rng.randrange(FORMED // _FORMING_BEACONS)
+        while True:
+            if abs(self.now - self._in_step_at) > _OUT_OF_STEP:
+                yield from self._scan()
+            elif abs(self.now - self._drone_heard_at) >= _DRONE_DUE:  # it was busy during its standby cell
+                yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "standby cells")
+                self._drone_heard_at = self.now
+            else:
+                yield from self._use_next_cell()
+
+    def _use_next_cell(self) -> Steps:
+        """Sleep until there is something to send, unless a frame or other news comes first."""
+        soonest = self.clock.slot_after(self.now + WAKE_TICKS)
+        self._update_state(soonest)
+        slot = shared_cell(soonest).slot_from(
+            soonest if self._broadcasts else max(soonest, self._beacon_from)
+        )
+        to: Peer | None = None
+        is_keepalive = False
+        for peer in self.peers.values():
+            if peer.queue and (data_slot := peer.slot_from(soonest)) <= slot:
+                slot, to, is_keepalive = data_slot, peer, False
+            if peer.keepalive_from < slot and self._is_kept_in_step(peer):
+                keepalive_slot = peer.cells.standby.slot_from(max(soonest, peer.keepalive_from))
+                if keepalive_slot < slot:
+                    slot, to, is_keepalive = keepalive_slot, peer, True
+        tick = round(self.clock.instant(slot) - WAKING)
+        samplings = self._samplings(soonest)
+        drone_from = samplings[0].tick_of(samplings[0].number_from(self.now + WAKE_TICKS))
+        self.is_idle = True
+        result = yield Sleep(samplings, self._wake_by(tick, drone_from))
+        if result.is_late:
+            self._in_step_at = -FOREVER
+            return
+        if (heard_at := samplings[0].tick_of(samplings[0].number_from(self.now + 1) - 1)) >= drone_from:
+            self._drone_heard_at = heard_at
+        if result.sensed >= 0:
+            yield from self._receive(result.sensed)
+        elif self.now != tick:
+            return
+        elif to is None:
+            yield self._broadcast(slot)
+        elif is_keepalive:
+            yield from self._keep_alive(to, slot)
+        elif to.queue:
+            yield from self.send_burst(to, slot)
+
+    def _update_state(self, slot: int) -> None:
+        is_due = self._due_from <= self.now < self._due_until
+        is_active = self._is_in_round or is_due or self.now < self._lingers_until or _ALWAYS_ACTIVE
+        if self.is_active and not is_active:
+            for peer in self.peers.values():
+                peer.is_active = False
+        self.is_active = is_active
+        if self._is_forming and slot >= FORMED:
+            self._is_forming = False
+            self._beacon_from = slot + self._rng.randrange(2 * _BEACON_SLOTS)
+            for peer in self.peers.values():
+                peer.start_afresh(slot)
+                if link := self._neighbours.meet(peer.mote):
+                    link.note_burst(peer.beacons_heard - 1, _FORMING_BEACONS - 1)
+
+    def _is_kept_in_step(self, peer: Peer) -> bool:
+        link = self._neighbours.table.get(peer.mote)
+        return link is not None and (link.prr_round_trip >= _KEPT_IN_STEP or link.sent < _FORMING_BEACONS)
+
+    def _samplings(self, slot: int) -> tuple[Sampling, ...]:
+        """The cells that it listens to. The first is the one that hears the drone."""
+        if self._is_forming:
+            return (self._sampling(shared_cell(0), slot, "forming"),)
+        idle = (
+            self._sampling(self._cells.standby, slot, "standby cells"),
+            self._sampling(shared_cell(FORMED), slot, "shared cells"),
+        )
+        if not self.is_active:
+            return idle
+        return *idle, self._sampling(
+            self._cells.unicast, slot, "unicast cells" if self._is_in_round else "awaiting"
+        )
+
+    def _sampling(self, cell: Cell, slot: int, purpose: str) -> Sampling:
+        first = cell.slot_from(slot)
+        turn = first // cell.length % len(cell.channels)
+        opens = self.clock.instant(first) - schedule.GUARD_S * TICKS_PER_S / 2
+        period = cell.length * self.clock.slot_ticks
+        return Sampling(cell.channels, opens - turn * period, period, purpose, schedule.GUARD_S)
+
+    def _wake_by(self, tick: int, drone_from: int) -> int:
+        deadlines = [
+            self._due_from,
+            self._due_until,
+            self._lingers_until,
+            self._in_step_at + _OUT_OF_STEP + 1,
+        ]
+        if self._is_forming:
+            deadlines.append(int(self.clock.instant(FORMED)))
+        if drone_from > self._drone_heard_at + _DRONE_DUE:
+            deadlines.append(self._drone_heard_at + _DRONE_DUE)
+        return min([tick, *[deadline for deadline in deadlines if deadline > self.now]])
+
+    def _receive(self, channel: int) -> Steps:
+        result = yield Listen(channel, SAMPLE_TICKS, FRAME_TICKS, "receiving in cells")
+        sender, frame = result.sender, result.frame
+        if sender < 0:
+            return
+        instant = self.instant_of(frame)
+        slot = round(self.clock.slots_at(instant))
+        if beacon := open_beacon(self._mesh_key, sender, frame):
+            if beacon.slot == slot:
+                yield from self._take_beacon(self._peer(sender), beacon, instant - self.clock.instant(slot))
+        elif open_data(frame):
+            yield from self.receive_burst(self._peer(sender), slot, channel, frame)
+        elif slot == shared_cell(slot).slot_from(slot):
+            self.deliver(sender, frame)
+
+    # Beacons and keep-alives
+
+    def _broadcast(self, slot: int) -> Send:
+        if self._broadcasts:
+            return Send(DRONE_CHANNEL, 0, [self._broadcasts.pop(0)], "broadcasts")
+        if self._is_forming:  # one in each equal part of that time
+            part = FORMED // _FORMING_BEACONS
+            self._beacon_from = ((slot - 1) // part + 1) * part + 1 + self._rng.randrange(part)
+        else:
+            self._beacon_from = slot + self._rng.randrange(1, 2 * _BEACON_SLOTS)
+        beacon = Beacon(self.is_active, BROADCAST, slot, 0)
+        return Send(DRONE_CHANNEL, 0, [beacon.pack(self._mesh_key, self._mote)], "broadcasts")
+
+    def _keep_alive(self, peer: Peer, slot: int) -> Steps:
+        prr_percent = percent(self._neighbours[peer.mote].prr_in)
+        frame = Beacon(self.is_active, short_address(peer.mote), slot, prr_percent).pack(
+            self._mesh_key, self._mote
+        )
+        if ack := (yield from self.exchange(peer, slot, DRONE_CHANNEL, frame, "keep-alives")):
+            self._approach(peer, slot, ack.late_ticks)
+        else:
+            peer.note_keepalive_unanswered(slot)
+
+    def _take_beacon(self, peer: Peer, beacon: Beacon, late_ticks: float) -> Steps:
+        if self._is_forming:
+            peer.beacons_heard += 1
+            self.clock.approach(self.now, -late_ticks)
+        elif beacon.receiver == BROADCAST:
+            if link := self._neighbours.meet(peer.mote):
+                link.note_burst(1, 1)  # so that a link which was given up is tried again in the end
+        elif beacon.receiver == short_address(self._mote):
+            if link := self._neighbours.meet(peer.mote):
+                link.take_report(beacon.prr_percent / 100)
+            peer.note_heard(beacon.is_active)
+            self._approach(peer, beacon.slot, -round(late_ticks))
+            yield self.acknowledge(peer, beacon.slot, DRONE_CHANNEL, round(late_ticks), "keep-alives")
+
+    def _approach(self, peer: Peer, slot: int, ahead_ticks: int) -> None:
+        self.clock.approach(self.now, ahead_ticks)
+        self._in_step_at = self.now
+        peer.note_in_step(slot, ahead_ticks)
+
+    def _scan(self) -> Steps:
+        """Listen for anybody's beacon or keep-alive, and take its time. If none comes, keep the old one."""
+        ends = self.now + _SCAN
+        while 0 < ends - self.now <= _SCAN:
+            result = yield Listen(DRONE_CHANNEL, FOREVER, ends - self.now, "scanning")
+            if beacon := open_beacon(self._mesh_key, result.sender, result.frame):
+                self.clock.set(self.now, beacon.slot, self.instant_of(result.frame))
+                self._neighbours.meet(self._peer(result.sender).mote)
+                break
+        self._in_step_at = self._drone_heard_at = self.now
+        self._is_forming = False
+        self._lingers_until = self.now
+        self._beacon_from = slot = self.clock.slot_after(self.now)
+        for peer in self.peers.values():
+            peer.start_afresh(slot)

@@ -1,0 +1,60 @@
+"""The slotframes. As in Orchestra, a mote's cells follow from its id, so nobody negotiates them.
+
+    slotframe   the cell is        on channel      listened to
+    shared      everybody's        the drone's     always; it is far shorter while the survey begins
+    standby     the receiver's     the drone's     always, which also answers the drone's call
+    unicast     the receiver's     hopping         while the mote is *active*: a round is due or under way
+
+Unicast cells fall on odd slots and the others on even ones, so no two of a mote's cells ever coincide.
+journal/tsch.md has the lengths that were tried.
+"""
+
+from typing import Final
+from zlib import crc32
+
+from frostline.formats.cc2420 import CHANNELS, DRONE_CHANNEL
+
+GUARD_S = 2.2e-3  # for which a cell is listened to, around the instant at which a frame should begin
+
+# Lengths of slotframes, in slots. All are even.
+UNICAST_SLOTS = 32  # it shares no factor with the length of the hopping sequence
+STANDBY_SLOTS: Final = 768  # within the drone's call, with time to spare
+SHARED_SLOTS = 4 * STANDBY_SLOTS
+FORMING_SLOTS: Final = 6  # of the shared slotframe, until the slot FORMED
+FORMED: Final = 12_000
+
+_HOPPING: Final = tuple(channel for channel in range(CHANNELS) if channel != DRONE_CHANNEL)
+
+
+class Cell:
+    """One slot of every slotframe. Its n-th turn is on the n-th of `channels`, which repeat."""
+
+    def __init__(self, length: int, offset: int, channels: tuple[int, ...] = (DRONE_CHANNEL,)) -> None:
+        self.length = length
+        self.offset = offset
+        self.channels = channels
+
+    def slot_from(self, slot: int) -> int:
+        return slot + (self.offset - slot) % self.length
+
+    def channel_in(self, slot: int) -> int:
+        return self.channels[slot // self.length % len(self.channels)]
+
+
+def shared_cell(slot: int) -> Cell:
+    return Cell(FORMING_SLOTS if slot < FORMED else SHARED_SLOTS, 0)
+
+
+class Cells:
+    """The cells in which one mote receives."""
+
+    def __init__(self, mote: int) -> None:
+        draw, self._channel_offset = divmod(crc32(str(crc32(mote.to_bytes(4))).encode()), len(_HOPPING))
+        draw, half = divmod(draw, UNICAST_SLOTS // 2)
+        offset = 2 * half + 1
+        channels = [self.hopping_channel(offset + turn * UNICAST_SLOTS) for turn in range(len(_HOPPING))]
+        self.unicast = Cell(UNICAST_SLOTS, offset, tuple(channels))
+        self.standby = Cell(STANDBY_SLOTS, 2 + 2 * (draw % (STANDBY_SLOTS // 2 - 1)))
+
+    def hopping_channel(self, slot: int) -> int:
+        return _HOPPING[(slot + self._channel_offset) % len(_HOPPING)]
