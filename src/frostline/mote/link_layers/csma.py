@@ -18,7 +18,7 @@ _EXPONENT_MIN: Final = 3
 _EXPONENT_MAX: Final = 5
 _BACKOFFS_MAX: Final = 4
 # The standard drops a frame after those back-offs, which last a tenth of a neighbour's burst of codewords.
-_ACCESSES_MAX: Final = 16
+ACCESSES_MAX: Final = 16
 _QUEUE_MAX: Final = 256
 
 
@@ -54,7 +54,7 @@ class Csma(DutyCycled):
 
     def _access(self) -> Steps:
         """Send the first frame of the queue, or drop it."""
-        for attempt in range(_ACCESSES_MAX * (_BACKOFFS_MAX + 1)):
+        for attempt in range(ACCESSES_MAX * (_BACKOFFS_MAX + 1)):
             exponent = min(_EXPONENT_MIN + attempt % (_BACKOFFS_MAX + 1), _EXPONENT_MAX)
             yield from self._listen_for(ticks(self._rng.randrange(1 << exponent) * _BACKOFF_S))
             result = yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "listening")

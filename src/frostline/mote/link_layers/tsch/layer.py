@@ -34,6 +34,7 @@ _OUT_OF_STEP: Final = ticks(15 * 60)  # with no keep-alive either way
 _SCAN: Final = ticks(60)
 _EARLY = ticks(5)  # before a round is due, since the decision that said so reached some motes late
 _LINGER = ticks(10)  # after a round, to pass on its decision
+_OPENING_S = 5 * 60.0
 _ALWAYS_ACTIVE = False
 _AWAIT = 1.0
 _LATENCY = 2.0
@@ -47,10 +48,9 @@ class Tsch(SlotEngine):
         context.neighbours.has_link_acks = True
         self.peers: dict[int, Peer] = {}
         self._rng = context.rng
-        self._is_first_boot = context.is_first_boot
         self._broadcasts: list[bytes] = []
         self._beacon_from = 0  # a slot
-        self._is_forming = False
+        self._is_forming = context.is_first_boot
         self._is_in_round = False
         # In ticks
         self._due_from = self._due_until = self._lingers_until = 0
@@ -85,8 +85,20 @@ class Tsch(SlotEngine):
         if peer := self.peers.get(neighbour):
             peer.discard(kind)
 
-    def is_silent(self, neighbour: int) -> bool:
-        return neighbour not in self.peers or self.peers[neighbour].is_silent
+    def try_briefly(self, neighbour: int) -> None:
+        if peer := self.peers.get(neighbour):
+            peer.is_optional = len(peer.queue) == 1
+
+    def failures(self, neighbour: int) -> int:
+        return self.peers[neighbour].failures if neighbour in self.peers else 0
+
+    def opening_round_s(self) -> float:
+        """Until then it is active, since keep-alives are at first too many for the standby cells."""
+        if not self._is_opening:
+            return 0.0
+        self.expect_round(_OPENING_S)
+        self._due_from = self.now
+        return _OPENING_S
 
     def enter_round(self) -> None:
         """If this mote was expecting the round, so were its neighbours."""
@@ -107,6 +119,11 @@ class Tsch(SlotEngine):
         self.has_news = True
         return in_s
 
+    @property
+    def _is_opening(self) -> bool:
+        """Whether the survey begins now, so that all clocks agree."""
+        return self._is_forming and 0 <= self.now < TICKS_PER_S
+
     def _peer(self, mote: int) -> Peer:
         if mote not in self.peers:
             if len(self.peers) >= NEIGHBOURS_MAX:
@@ -118,9 +135,8 @@ class Tsch(SlotEngine):
 
     def run(self) -> Steps:
         self.clock = SlotClock(self.now)
-        if self._is_first_boot and 0 <= self.now < TICKS_PER_S:  # the survey begins, and all clocks agree
+        if self._is_opening:
             self._in_step_at = self.now
-            self._is_forming = True
             self._beacon_from = self._rng.randrange(FORMED // _FORMING_BEACONS)
         while True:
             if abs(self.now - self._in_step_at) > _OUT_OF_STEP:
@@ -144,7 +160,7 @@ class Tsch(SlotEngine):
             if peer.queue and (data_slot := peer.slot_from(soonest)) <= slot:
                 slot, to, is_keepalive = data_slot, peer, False
             if peer.keepalive_from < slot and self._is_kept_in_step(peer):
-                keepalive_slot = peer.cells.standby.slot_from(max(soonest, peer.keepalive_from))
+                keepalive_slot = peer.keepalive_cell.slot_from(max(soonest, peer.keepalive_from))
                 if keepalive_slot < slot:
                     slot, to, is_keepalive = keepalive_slot, peer, True
         tick = round(self.clock.instant(slot) - WAKING)
@@ -179,6 +195,7 @@ class Tsch(SlotEngine):
             self._is_forming = False
             self._beacon_from = slot + self._rng.randrange(2 * _BEACON_SLOTS)
             for peer in self.peers.values():
+                peer.is_active = True
                 peer.start_afresh(slot)
                 if link := self._neighbours.meet(peer.mote):
                     link.note_burst(peer.beacons_heard - 1, _FORMING_BEACONS - 1)
@@ -230,7 +247,9 @@ class Tsch(SlotEngine):
         slot = round(self.clock.slots_at(instant))
         if beacon := open_beacon(self._mesh_key, sender, frame):
             if beacon.slot == slot:
-                yield from self._take_beacon(self._peer(sender), beacon, instant - self.clock.instant(slot))
+                yield from self._take_beacon(
+                    self._peer(sender), channel, beacon, instant - self.clock.instant(slot)
+                )
         elif open_data(frame):
             yield from self.receive_burst(self._peer(sender), slot, channel, frame)
         elif slot == shared_cell(slot).slot_from(slot):
@@ -250,16 +269,17 @@ class Tsch(SlotEngine):
         return Send(DRONE_CHANNEL, 0, [beacon.pack(self._mesh_key, self._mote)], "broadcasts")
 
     def _keep_alive(self, peer: Peer, slot: int) -> Steps:
+        channel = peer.keepalive_cell.channel_in(slot)
         prr_percent = percent(self._neighbours[peer.mote].prr_in)
         frame = Beacon(self.is_active, short_address(peer.mote), slot, prr_percent).pack(
             self._mesh_key, self._mote
         )
-        if ack := (yield from self.exchange(peer, slot, DRONE_CHANNEL, frame, "keep-alives")):
+        if ack := (yield from self.exchange(peer, slot, channel, frame, "keep-alives")):
             self._approach(peer, slot, ack.late_ticks)
         else:
             peer.note_keepalive_unanswered(slot)
 
-    def _take_beacon(self, peer: Peer, beacon: Beacon, late_ticks: float) -> Steps:
+    def _take_beacon(self, peer: Peer, channel: int, beacon: Beacon, late_ticks: float) -> Steps:
         if self._is_forming:
             peer.beacons_heard += 1
             self.clock.approach(self.now, -late_ticks)
@@ -271,7 +291,7 @@ class Tsch(SlotEngine):
                 link.take_report(beacon.prr_percent / 100)
             peer.note_heard(beacon.is_active)
             self._approach(peer, beacon.slot, -round(late_ticks))
-            yield self.acknowledge(peer, beacon.slot, DRONE_CHANNEL, round(late_ticks), "keep-alives")
+            yield self.acknowledge(peer, beacon.slot, channel, round(late_ticks), "keep-alives")
 
     def _approach(self, peer: Peer, slot: int, ahead_ticks: int) -> None:
         self.clock.approach(self.now, ahead_ticks)

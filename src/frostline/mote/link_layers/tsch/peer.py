@@ -8,7 +8,7 @@ from frostline.mote.link_layers.tsch.schedule import STANDBY_SLOTS, Cell, Cells
 
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
 _TRIES = 8  # the most that the standard allows
-_TRIES_IF_SILENT: Final = 2
+_FEW_TRIES: Final = 2
 _UNICAST_TRIES = 6  # after these, the neighbour may not be active after all
 _EXPONENT_MAX = 2  # of the back-off
 
@@ -37,7 +37,8 @@ class Peer:
         self.mote = mote
         self.cells = Cells(mote)
         self.is_active = False  # as it last said, or as this mote guesses
-        self.is_silent = False  # the last frame or keep-alive used up its tries
+        self.failures = 0  # frames in a row that used up their tries
+        self.is_optional = False  # what waits is worth only a few tries
         self.queue: list[Waiting] = []
         self.keepalive_from = 0
         self.beacons_heard = 0  # while the network formed
@@ -57,6 +58,7 @@ class Peer:
             self.discard(kind)
         elif any(waiting.frame == frame for waiting in self.queue):
             return False
+        self.is_optional = False
         self._sequence = (self._sequence + 1) % 256
         self.queue.append(Waiting(kind, frame, self._sequence))
         return True
@@ -71,12 +73,17 @@ class Peer:
     def cell(self) -> Cell:
         return self.cells.unicast if self.is_active and self._tries < _UNICAST_TRIES else self.cells.standby
 
+    @property
+    def keepalive_cell(self) -> Cell:
+        is_active = self.is_active and self._keepalive_tries < _UNICAST_TRIES
+        return self.cells.unicast if is_active else self.cells.standby
+
     def slot_from(self, slot: int) -> int:
         return self.cell.slot_from(max(slot, self._not_before))
 
     def note_heard(self, is_active: bool) -> None:
         self.is_active = is_active
-        self.is_silent = False
+        self.failures = 0
         self._tries = 0
 
     def note_unanswered(self, slot: int) -> None:
@@ -84,9 +91,9 @@ class Peer:
         self._tries += 1
         turns = self._rng.randrange(1 << min(self._tries, _EXPONENT_MAX))
         self._not_before = slot + 1 + turns * self.cells.unicast.length
-        if self._tries >= (_TRIES_IF_SILENT if self.is_silent else _TRIES):
+        if self._tries >= (_FEW_TRIES if self.is_optional else _TRIES):
             self.queue = []
-            self.is_silent = True
+            self.failures += 1
             self._tries = 0
 
     def note_in_step(self, slot: int, error_ticks: float) -> None:
@@ -96,10 +103,10 @@ class Peer:
 
     def note_keepalive_unanswered(self, slot: int) -> None:
         self._keepalive_tries += 1
-        self.keepalive_from = slot + 1 + self._rng.randrange(3) // 2 * STANDBY_SLOTS
+        turns = self._rng.randrange(1 << min(self._keepalive_tries, _EXPONENT_MAX))
+        self.keepalive_from = slot + 1 + turns * self.keepalive_cell.length
         if self._keepalive_tries >= _TRIES:
-            self._interval = min(self._interval * (2 if self.is_silent else 1), _SILENT_INTERVAL_MAX)
-            self.is_silent = True
+            self._interval = min(2 * self._interval, _SILENT_INTERVAL_MAX)
             self._await_keepalive(slot)
 
     def start_afresh(self, slot: int) -> None:
