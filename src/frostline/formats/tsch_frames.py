@@ -68,12 +68,15 @@ class LinkAck(NamedTuple):
     """An enhanced acknowledgement."""
 
     is_active: bool
+    is_pending: bool
     number: int  # of the acks sent to that neighbour, whose gaps measure the link
     prr_percent: int
     late_ticks: int  # by how much the frame was late
 
     def pack(self, mesh_key: bytes, sender: int, slot: int) -> bytes:
-        body = bytes((_ACK | _ACTIVE * self.is_active, self.number, self.prr_percent))
+        body = bytes(
+            (_ACK | _PENDING * self.is_pending | _ACTIVE * self.is_active, self.number, self.prr_percent)
+        )
         return _signed(mesh_key, sender, slot, body + self.late_ticks.to_bytes(1, signed=True))
 
 
@@ -97,7 +100,8 @@ def open_ack(mesh_key: bytes, sender: int, slot: int, frame: bytes) -> LinkAck |
         return None
     if _signed(mesh_key, sender, slot, frame[:-MAC_BYTES]) != frame:
         return None
-    return LinkAck(frame[0] & _ACTIVE != 0, frame[1], frame[2], int.from_bytes(frame[3:4], signed=True))
+    is_active, is_pending = frame[0] & _ACTIVE != 0, frame[0] & _PENDING != 0
+    return LinkAck(is_active, is_pending, frame[1], frame[2], int.from_bytes(frame[3:4], signed=True))
 
 
 def _signed(mesh_key: bytes, sender: int, slot: int, body: bytes) -> bytes:

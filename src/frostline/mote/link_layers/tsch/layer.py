@@ -22,14 +22,13 @@ from frostline.mote.link_layers.tsch import schedule
 from frostline.mote.link_layers.tsch.peer import Peer
 from frostline.mote.link_layers.tsch.schedule import FORMED, STANDBY_SLOTS, Cell, shared_cell
 from frostline.mote.link_layers.tsch.slot_clock import SLOT_S, SlotClock
-from frostline.mote.link_layers.tsch.slots import FRAME_TICKS, WAKING, SlotEngine
+from frostline.mote.link_layers.tsch.slots import DRONE_DUE, FRAME_TICKS, WAKING, SlotEngine
 
 _FRAMES_MAX: Final = 192  # in all queues; the last quarter is kept for short frames
 _BROADCASTS_MAX: Final = 8
 _FORMING_BEACONS: Final = 16  # from each mote, which measure the links
 _BEACON_SLOTS: Final = 180_000  # between beacons after that, on average
-_KEPT_IN_STEP = 0.12  # a link that completes fewer round trips gets no keep-alives
-_DRONE_DUE: Final = ticks(STANDBY_SLOTS * SLOT_S + 0.05)
+_KEPT_IN_STEP = 0.2  # a link that completes fewer round trips gets no keep-alives
 _OUT_OF_STEP: Final = ticks(15 * 60)  # with no keep-alive either way
 _SCAN: Final = ticks(60)
 _EARLY = ticks(5)  # before a round is due, since the decision that said so reached some motes late
@@ -58,7 +57,6 @@ class Tsch(SlotEngine):
             _AWAIT * (60 + 4 * sqrt(context.config.deployed))
         )  # for a tree to cross the basin
         self._in_step_at = -FOREVER
-        self._drone_heard_at = -FOREVER
 
     # What the mote asks of it
 
@@ -74,9 +72,8 @@ class Tsch(SlotEngine):
                 self._budget.charge()
 
     def latency_s(self, neighbour: int) -> float:
-        """A question waits for the neighbour's cell, and the answer for this mote's."""
         peer = self.peers.get(neighbour)
-        return _LATENCY * SLOT_S * (peer.cell.length if peer else STANDBY_SLOTS)
+        return _LATENCY * SLOT_S * (peer.cell.length * peer.window if peer else STANDBY_SLOTS)
 
     def is_sending(self, kind: type) -> bool:
         return any(peer.holds(kind) for peer in self.peers.values())
@@ -141,9 +138,9 @@ class Tsch(SlotEngine):
         while True:
             if abs(self.now - self._in_step_at) > _OUT_OF_STEP:
                 yield from self._scan()
-            elif abs(self.now - self._drone_heard_at) >= _DRONE_DUE:  # it was busy during its standby cell
+            elif abs(self.now - self.drone_heard_at) >= DRONE_DUE:  # it was busy during its standby cell
                 yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "standby cells")
-                self._drone_heard_at = self.now
+                self.drone_heard_at = self.now
             else:
                 yield from self._use_next_cell()
 
@@ -172,7 +169,7 @@ class Tsch(SlotEngine):
             self._in_step_at = -FOREVER
             return
         if (heard_at := samplings[0].tick_of(samplings[0].number_from(self.now + 1) - 1)) >= drone_from:
-            self._drone_heard_at = heard_at
+            self.drone_heard_at = heard_at
         if result.sensed >= 0:
             yield from self._receive(result.sensed)
         elif self.now != tick:
@@ -234,8 +231,8 @@ class Tsch(SlotEngine):
         ]
         if self._is_forming:
             deadlines.append(int(self.clock.instant(FORMED)))
-        if drone_from > self._drone_heard_at + _DRONE_DUE:
-            deadlines.append(self._drone_heard_at + _DRONE_DUE)
+        if drone_from > self.drone_heard_at + DRONE_DUE:
+            deadlines.append(self.drone_heard_at + DRONE_DUE)
         return min([tick, *[deadline for deadline in deadlines if deadline > self.now]])
 
     def _receive(self, channel: int) -> Steps:
@@ -291,7 +288,7 @@ class Tsch(SlotEngine):
                 link.take_report(beacon.prr_percent / 100)
             peer.note_heard(beacon.is_active)
             self._approach(peer, beacon.slot, -round(late_ticks))
-            yield self.acknowledge(peer, beacon.slot, channel, round(late_ticks), "keep-alives")
+            yield self.acknowledge(peer, beacon.slot, channel, False, round(late_ticks), "keep-alives")
 
     def _approach(self, peer: Peer, slot: int, ahead_ticks: int) -> None:
         self.clock.approach(self.now, ahead_ticks)
@@ -307,7 +304,7 @@ class Tsch(SlotEngine):
                 self.clock.set(self.now, beacon.slot, self.instant_of(result.frame))
                 self._neighbours.meet(self._peer(result.sender).mote)
                 break
-        self._in_step_at = self._drone_heard_at = self.now
+        self._in_step_at = self.drone_heard_at = self.now
         self._is_forming = False
         self._lingers_until = self.now
         self._beacon_from = slot = self.clock.slot_after(self.now)

@@ -10,12 +10,13 @@ _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQ
 _TRIES = 8  # the most that the standard allows
 _FEW_TRIES: Final = 2
 _UNICAST_TRIES = 6  # after these, the neighbour may not be active after all
-_EXPONENT_MAX = 2  # of the back-off
+_EXPONENT_MAX = 4  # of the back-off
+_STANDBY_EXPONENT_MAX = 2
 
 # The interval between keep-alives follows the error that the last one found.
-_ERROR_TICKS = 4.0  # the aim
+_ERROR_TICKS = 6.0  # the aim
 _FIRST_INTERVAL: Final = 3_000  # slots
-_INTERVAL_MAX = 40_000
+_INTERVAL_MAX = 60_000
 _GROWTH_MAX: Final = 1.5
 _GROWTH_MIN: Final = 0.25
 _SILENT_INTERVAL_MAX: Final = 360_000
@@ -84,13 +85,24 @@ class Peer:
     def note_heard(self, is_active: bool) -> None:
         self.is_active = is_active
         self.failures = 0
-        self._tries = 0
+        if is_active and self._tries >= _UNICAST_TRIES:
+            self._tries = _UNICAST_TRIES - 1
+            self._not_before = 0
+
+    def note_answered(self) -> None:
+        self._tries = self._not_before = 0
+
+    @property
+    def window(self) -> int:
+        """Several may send in a receiver's cell, so after a failure each picks one of so many turns."""
+        return self._window(self.cell, self._tries)
+
+    def _window(self, cell: Cell, tries: int) -> int:
+        return 1 << min(tries, _EXPONENT_MAX if cell is self.cells.unicast else _STANDBY_EXPONENT_MAX)
 
     def note_unanswered(self, slot: int) -> None:
-        """Several may send in a receiver's cell, so each lets a random number of its turns pass."""
         self._tries += 1
-        turns = self._rng.randrange(1 << min(self._tries, _EXPONENT_MAX))
-        self._not_before = slot + 1 + turns * self.cells.unicast.length
+        self._not_before = slot + 1 + self._rng.randrange(self.window) * self.cell.length
         if self._tries >= (_FEW_TRIES if self.is_optional else _TRIES):
             self.queue = []
             self.failures += 1
@@ -103,7 +115,7 @@ class Peer:
 
     def note_keepalive_unanswered(self, slot: int) -> None:
         self._keepalive_tries += 1
-        turns = self._rng.randrange(1 << min(self._keepalive_tries, _EXPONENT_MAX))
+        turns = self._rng.randrange(self._window(self.keepalive_cell, self._keepalive_tries))
         self.keepalive_from = slot + 1 + turns * self.keepalive_cell.length
         if self._keepalive_tries >= _TRIES:
             self._interval = min(2 * self._interval, _SILENT_INTERVAL_MAX)

@@ -1,8 +1,10 @@
 """What happens within a slot, and within a *burst* of slots.
 
 A frame begins at the slot's instant, and is acknowledged as soon as both radios have turned round. If its
-pending bit is set, the two motes take the next slot too, on one channel. In the standard a lost frame ends
-the burst. Here a few may be lost in a row, which suits lossy links better.
+pending bit is set, the two motes take the next slot too, on one channel.
+
+Two things go beyond Contiki's TSCH, both in this peer's favour. A burst survives a few losses in a row. And
+an acknowledgement has a pending bit too, so that an answer need not contend for the asker's cell.
 
 A bare frame has no address and no pending bit. So it never opens a burst, and never ends one.
 """
@@ -10,7 +12,7 @@ A bare frame has no address and no pending bit. So it never opens a burst, and n
 from collections.abc import Generator
 from typing import Final
 
-from frostline.formats.cc2420 import SAMPLE_S, TICKS_PER_S, WAKE_S, air_s
+from frostline.formats.cc2420 import DRONE_CALL_S, SAMPLE_S, TICKS_PER_S, WAKE_S, air_s
 from frostline.formats.survey import FRAME_BYTES
 from frostline.formats.tsch_frames import (
     ACK_BYTES,
@@ -23,18 +25,37 @@ from frostline.formats.tsch_frames import (
 )
 from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
 from frostline.mote.link.neighbours import percent
-from frostline.mote.link.orders import SAMPLE_TICKS, Listen, Order, Result, Send, Sleep, air_ticks, ticks
+from frostline.mote.link.orders import (
+    FOREVER,
+    SAMPLE_TICKS,
+    Listen,
+    Order,
+    Result,
+    Send,
+    Sleep,
+    air_ticks,
+    ticks,
+)
 from frostline.mote.link_layers.tsch import schedule
 from frostline.mote.link_layers.tsch.peer import Peer
-from frostline.mote.link_layers.tsch.schedule import Cells
-from frostline.mote.link_layers.tsch.slot_clock import SLOT_TICKS, SlotClock
+from frostline.mote.link_layers.tsch.schedule import STANDBY_SLOTS, Cells
+from frostline.mote.link_layers.tsch.slot_clock import SLOT_S, SLOT_TICKS, SlotClock
 
 Answered = Generator[Order, Result, LinkAck | None]
+Outcome = Generator[Order, Result, int]
+
+# The outcome of a slot: who sends in the next one, or that a frame was lost.
+_NOBODY: Final = 0
+_THIS_MOTE: Final = 1
+_THE_PEER: Final = 2
+_LOST: Final = 3
 
 WAKING: Final = WAKE_S * TICKS_PER_S
 FRAME_TICKS: Final = air_ticks(FRAME_BYTES) + ticks(SAMPLE_S)
 _ACK_TICKS: Final = air_ticks(ACK_BYTES) + 1
-_BURST_SLOTS = 48  # short enough to hear the drone's call between two bursts
+DRONE_DUE: Final = ticks(STANDBY_SLOTS * SLOT_S + 0.05)  # after listening on its channel, to do so again
+_DRONE_OVERDUE: Final = ticks(DRONE_CALL_S - 0.05)  # and by now a burst must end
+_REPLIES = True
 _BURST_LOSSES = 2  # in a row, that a burst survives
 _ACK_GAP_MAX: Final = 16  # a longer gap in the numbers is a reboot
 
@@ -49,6 +70,7 @@ class SlotEngine(DutyCycled):
         super().__init__(context)
         self.clock = SlotClock(0)
         self.is_active = False
+        self.drone_heard_at = -FOREVER
         self._mote = context.config.mote
         self._mesh_key = context.config.mesh_key
         self._neighbours = context.neighbours
@@ -62,14 +84,6 @@ class SlotEngine(DutyCycled):
     def instant_of(self, frame: bytes) -> float:
         """When the frame began that has just ended. The clock's reading is half a tick early on average."""
         return self.now + 0.5 - air_s(len(frame)) * TICKS_PER_S
-
-    def _nap(self, until: float) -> Generator[Order, Result, bool]:
-        """Between two slots of a burst. Return False if the next has been missed."""
-        tick = round(until - WAKING)
-        if not 0 <= tick - self.now <= SLOT_TICKS:
-            return False
-        yield Sleep((), tick)
-        return self.now == tick
 
     # Sending
 
@@ -87,75 +101,88 @@ class SlotEngine(DutyCycled):
         peer.ack_heard = ack.number
         return ack
 
-    def send_burst(self, peer: Peer, first: int) -> Steps:
-        channel = peer.cell.channel_in(first)
-        losses = 0
-        for slot in range(first, first + _BURST_SLOTS):
-            waiting = peer.queue[0]
-            is_bare = goes_bare(waiting.frame)
-            is_opener = is_bare and slot == first
-            is_pending = is_bare or len(peer.queue) > 1
-            frame = waiting.frame
-            if is_opener or not is_bare:
-                inner = b"" if is_opener else frame
-                frame = Data(
-                    self.is_active, is_pending, waiting.sequence, short_address(peer.mote), inner
-                ).pack()
-            purpose = "long frames" if is_bare else "short frames"
-            if (yield from self.exchange(peer, slot, channel, frame, purpose)):
-                losses = 0
-                if not is_opener and waiting in peer.queue:
-                    peer.queue.remove(waiting)
-                if not is_pending:
-                    return
-            elif slot == first or (losses := losses + 1) > _BURST_LOSSES:
-                peer.note_unanswered(slot)
-                return
-            channel = peer.cells.hopping_channel(first)
-            if not peer.queue or not (yield from self._nap(self.clock.instant(slot + 1))) or not peer.queue:
-                return
+    def _send_next(self, peer: Peer, slot: int, channel: int, is_first: bool) -> Outcome:
+        if not peer.queue:
+            return _NOBODY
+        waiting = peer.queue[0]
+        is_bare = goes_bare(waiting.frame)
+        is_opener = is_bare and is_first
+        is_pending = is_bare or len(peer.queue) > 1
+        frame = waiting.frame
+        if is_opener or not is_bare:
+            inner = b"" if is_opener else frame
+            frame = Data(self.is_active, is_pending, waiting.sequence, short_address(peer.mote), inner).pack()
+        ack = yield from self.exchange(peer, slot, channel, frame, _purpose_of(frame))
+        if ack is None:
+            return _LOST
+        peer.note_answered()
+        if not is_opener and waiting in peer.queue:
+            peer.queue.remove(waiting)
+        return _THIS_MOTE if is_pending else _THE_PEER if ack.is_pending else _NOBODY
 
     # Receiving
 
-    def acknowledge(self, peer: Peer, slot: int, channel: int, late_ticks: int, purpose: str) -> Send:
+    def acknowledge(
+        self, peer: Peer, slot: int, channel: int, is_pending: bool, late_ticks: int, purpose: str
+    ) -> Send:
         peer.acks_sent = (peer.acks_sent + 1) % 256
-        ack = LinkAck(self.is_active, peer.acks_sent, percent(self._neighbours[peer.mote].prr_in), late_ticks)
+        prr_percent = percent(self._neighbours[peer.mote].prr_in)
+        ack = LinkAck(self.is_active, is_pending, peer.acks_sent, prr_percent, late_ticks)
         return Send(channel, 0, [ack.pack(self._mesh_key, self._mote, slot)], purpose)
 
-    def receive_burst(self, peer: Peer, first: int, channel: int, frame: bytes) -> Steps:
+    def _take(self, peer: Peer, slot: int, channel: int, frame: bytes) -> Outcome:
+        data = open_data(frame)
+        if data is None and goes_bare(frame):
+            self.deliver(peer.mote, frame)
+        elif data is None or data.receiver != short_address(self._mote):
+            return _LOST
+        else:
+            peer.note_heard(data.is_active)
+            if data.inner and data.sequence != peer.sequence_heard:
+                peer.sequence_heard = data.sequence
+                self.deliver(peer.mote, data.inner)
+        is_pending = data is None or data.is_pending
+        has_reply = not is_pending and bool(peer.queue) and _REPLIES
+        yield self.acknowledge(peer, slot, channel, has_reply, 0, _purpose_of(frame))
+        return _THE_PEER if is_pending else _THIS_MOTE if has_reply else _NOBODY
+
+    # Bursts
+
+    def send_burst(self, peer: Peer, slot: int) -> Steps:
+        """The slot is one of the peer's cells, and its instant comes as soon as the radio has woken."""
+        turn = yield from self._send_next(peer, slot, peer.cell.channel_in(slot), True)
+        if turn == _LOST:
+            peer.note_unanswered(slot)
+        else:
+            yield from self._go_on(peer, slot, peer.cells.hopping_channel(slot), turn)
+
+    def receive_burst(self, peer: Peer, slot: int, channel: int, frame: bytes) -> Steps:
         """The frame has arrived in one of this mote's cells."""
+        turn = yield from self._take(peer, slot, channel, frame)
+        if turn != _LOST:
+            yield from self._go_on(peer, slot, self._cells.hopping_channel(slot), turn)
+
+    def _go_on(self, peer: Peer, slot: int, channel: int, turn: int) -> Steps:
+        guard = ticks(schedule.GUARD_S)
         losses = 0
-        guard = schedule.GUARD_S * TICKS_PER_S
-        for slot in range(first, first + _BURST_SLOTS):
-            purpose = "long frames" if goes_bare(frame) else "short frames"
-            if slot > first:
-                if not (yield from self._nap(self.clock.instant(slot) - guard / 2)):
-                    return
-                channel = self._cells.hopping_channel(first)
-                frame = yield from self._await_frame(peer, channel, round(guard), purpose)
-            data = open_data(frame)
-            if data and data.receiver == short_address(self._mote):
-                yield self.acknowledge(peer, slot, channel, 0, purpose)
-                self._take(peer, data)
-                if not data.is_pending:
-                    return
-            elif slot > first and not data and goes_bare(frame):
-                yield self.acknowledge(peer, slot, channel, 0, purpose)
-                self.deliver(peer.mote, frame)
-            elif slot == first or (losses := losses + 1) > _BURST_LOSSES:
+        while (
+            turn != _NOBODY
+            and losses <= _BURST_LOSSES
+            and 0 <= self.now - self.drone_heard_at < _DRONE_OVERDUE
+        ):
+            slot += 1
+            wakes = round(self.clock.instant(slot) - WAKING - (0 if turn == _THIS_MOTE else guard / 2))
+            if not 0 <= wakes - self.now <= SLOT_TICKS:
                 return
+            yield Sleep((), wakes)
+            if turn == _THIS_MOTE:
+                after = yield from self._send_next(peer, slot, channel, False)
             else:
-                continue
-            losses = 0
+                result = yield Listen(channel, guard, guard + FRAME_TICKS, "receiving in bursts")
+                frame = result.frame if result.sender == peer.mote else b""
+                after = yield from self._take(peer, slot, channel, frame)
+            losses, turn = (losses + 1, turn) if after == _LOST else (0, after)
 
-    def _await_frame(
-        self, peer: Peer, channel: int, guard: int, purpose: str
-    ) -> Generator[Order, Result, bytes]:
-        result = yield Listen(channel, guard, guard + FRAME_TICKS, purpose)
-        return result.frame if result.sender == peer.mote else b""
 
-    def _take(self, peer: Peer, data: Data) -> None:
-        peer.note_heard(data.is_active)
-        if data.inner and data.sequence != peer.sequence_heard:
-            peer.sequence_heard = data.sequence
-            self.deliver(peer.mote, data.inner)
+def _purpose_of(frame: bytes) -> str:
+    return "long frames" if 2 * len(frame) > FRAME_BYTES else "short frames"
