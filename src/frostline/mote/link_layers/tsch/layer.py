@@ -36,7 +36,7 @@ _LINGER = ticks(10)  # after a round, to pass on its decision
 _OPENING_S = 5 * 60.0
 _ALWAYS_ACTIVE = False
 _AWAIT = 1.0
-_LATENCY = 2.0
+_LATENCY = 8
 
 
 class Tsch(SlotEngine):
@@ -72,8 +72,9 @@ class Tsch(SlotEngine):
                 self._budget.charge()
 
     def latency_s(self, neighbour: int) -> float:
+        """Long enough for a few tries, or the round would give up on a link that is only backing off."""
         peer = self.peers.get(neighbour)
-        return _LATENCY * SLOT_S * (peer.cell.length * peer.window if peer else STANDBY_SLOTS)
+        return SLOT_S * (_LATENCY * schedule.UNICAST_SLOTS if peer and peer.is_active else STANDBY_SLOTS)
 
     def is_sending(self, kind: type) -> bool:
         return any(peer.holds(kind) for peer in self.peers.values())
@@ -154,10 +155,10 @@ class Tsch(SlotEngine):
         to: Peer | None = None
         is_keepalive = False
         for peer in self.peers.values():
-            if peer.queue and (data_slot := peer.slot_from(soonest)) <= slot:
+            if peer.queue and (data_slot := peer.data.slot_from(soonest, peer.is_active)) <= slot:
                 slot, to, is_keepalive = data_slot, peer, False
-            if peer.keepalive_from < slot and self._is_kept_in_step(peer):
-                keepalive_slot = peer.keepalive_cell.slot_from(max(soonest, peer.keepalive_from))
+            if (peer.keepalive.tries or peer.keepalive.not_before < slot) and self._is_kept_in_step(peer):
+                keepalive_slot = peer.keepalive.slot_from(soonest, peer.is_active)
                 if keepalive_slot < slot:
                     slot, to, is_keepalive = keepalive_slot, peer, True
         tick = round(self.clock.instant(slot) - WAKING)
@@ -186,7 +187,7 @@ class Tsch(SlotEngine):
         is_active = self._is_in_round or is_due or self.now < self._lingers_until or _ALWAYS_ACTIVE
         if self.is_active and not is_active:
             for peer in self.peers.values():
-                peer.is_active = False
+                peer.is_active &= bool(peer.queue)
         self.is_active = is_active
         if self._is_forming and slot >= FORMED:
             self._is_forming = False
@@ -266,7 +267,7 @@ class Tsch(SlotEngine):
         return Send(DRONE_CHANNEL, 0, [beacon.pack(self._mesh_key, self._mote)], "broadcasts")
 
     def _keep_alive(self, peer: Peer, slot: int) -> Steps:
-        channel = peer.keepalive_cell.channel_in(slot)
+        channel = peer.cells.channel_in(slot)
         prr_percent = percent(self._neighbours[peer.mote].prr_in)
         frame = Beacon(self.is_active, short_address(peer.mote), slot, prr_percent).pack(
             self._mesh_key, self._mote

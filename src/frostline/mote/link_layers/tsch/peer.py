@@ -4,22 +4,51 @@ from random import Random
 from typing import Final
 
 from frostline.formats.frames import Join, Probe, RankReport, RoundQuery
-from frostline.mote.link_layers.tsch.schedule import STANDBY_SLOTS, Cell, Cells
+from frostline.mote.link_layers.tsch.schedule import STANDBY_SLOTS, Cells
 
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
-_TRIES = 8  # the most that the standard allows
+_TRIES: Final = 8  # the most that the standard allows
 _FEW_TRIES: Final = 2
-_UNICAST_TRIES = 6  # after these, the neighbour may not be active after all
+_DOUBTING_TRIES: Final = 3  # after so many, the neighbour may not be active after all
 _EXPONENT_MAX = 4  # of the back-off
 _STANDBY_EXPONENT_MAX = 2
 
-# The interval between keep-alives follows the error that the last one found.
-_ERROR_TICKS = 6.0  # the aim
-_FIRST_INTERVAL: Final = 3_000  # slots
+# The interval between keep-alives follows the error that the last one found. It is in slots.
+_ERROR_TICKS = 6.0  # the aim, well within half the guard time
+_FIRST_INTERVAL: Final = 3_000.0
 _INTERVAL_MAX = 60_000
 _GROWTH_MAX: Final = 1.5
 _GROWTH_MIN: Final = 0.25
 _SILENT_INTERVAL_MAX: Final = 360_000
+
+
+class Backoff:
+    """Several may send in a receiver's cell, so after a failure each lets a random number of turns pass."""
+
+    def __init__(self, cells: Cells, rng: Random) -> None:
+        self.tries = 0
+        self.not_before = 0  # a slot
+        self._cells = cells
+        self._rng = rng
+
+    def slot_from(self, slot: int, is_active: bool) -> int:
+        """The slot of the next try."""
+        cells = self._cells
+        if not is_active:
+            return cells.standby.slot_from(max(slot, self.not_before))
+        unicast = cells.unicast.slot_from(max(slot, self.not_before))
+        return unicast if self.tries < _DOUBTING_TRIES else min(unicast, cells.standby.slot_from(slot))
+
+    def note_failure(self, slot: int, is_active: bool) -> None:
+        self.tries += 1
+        turns = self._rng.randrange(
+            1 << min(self.tries, _EXPONENT_MAX if is_active else _STANDBY_EXPONENT_MAX)
+        )
+        self.not_before = slot + 1 + turns * (self._cells.unicast.length if is_active else STANDBY_SLOTS)
+
+    def reset(self, not_before: int) -> None:
+        self.tries = 0
+        self.not_before = not_before
 
 
 class Waiting:
@@ -32,29 +61,27 @@ class Waiting:
 
 
 class Peer:
-    """Times are slots."""
+    """Its frames and its keep-alives back off apart, since the next keep-alive is usually minutes away."""
 
     def __init__(self, mote: int, rng: Random) -> None:
         self.mote = mote
         self.cells = Cells(mote)
         self.is_active = False  # as it last said, or as this mote guesses
-        self.failures = 0  # frames in a row that used up their tries
-        self.is_optional = False  # what waits is worth only a few tries
+        self.failures = 0  # times in a row that a frame used up its tries
         self.queue: list[Waiting] = []
-        self.keepalive_from = 0
+        self.is_optional = False  # what waits is worth only a few tries
+        self.data = Backoff(self.cells, rng)
+        self.keepalive = Backoff(self.cells, rng)
         self.beacons_heard = 0  # while the network formed
         self.sequence_heard = -1
         self.acks_sent = 0
         self.ack_heard = -1  # the number of the last
         self._rng = rng
         self._sequence = rng.randrange(256)
-        self._tries = 0
-        self._not_before = 0
-        self._keepalive_tries = 0
-        self._interval = float(_FIRST_INTERVAL)
+        self._interval = _FIRST_INTERVAL
 
     def add(self, kind: type, frame: bytes) -> bool:
-        """Return whether the frame was not waiting already."""
+        """Return whether the frame was queued, which it is not if a copy waits already."""
         if kind in _SUPERSEDED:
             self.discard(kind)
         elif any(waiting.frame == frame for waiting in self.queue):
@@ -69,64 +96,36 @@ class Peer:
 
     def discard(self, kind: type) -> None:
         self.queue = [waiting for waiting in self.queue if waiting.kind is not kind]
-
-    @property
-    def cell(self) -> Cell:
-        return self.cells.unicast if self.is_active and self._tries < _UNICAST_TRIES else self.cells.standby
-
-    @property
-    def keepalive_cell(self) -> Cell:
-        is_active = self.is_active and self._keepalive_tries < _UNICAST_TRIES
-        return self.cells.unicast if is_active else self.cells.standby
-
-    def slot_from(self, slot: int) -> int:
-        return self.cell.slot_from(max(slot, self._not_before))
+        if not self.queue and kind not in _SUPERSEDED:
+            self.data.reset(0)
 
     def note_heard(self, is_active: bool) -> None:
+        if is_active and not self.is_active:
+            self.data.reset(0)
         self.is_active = is_active
         self.failures = 0
-        if is_active and self._tries >= _UNICAST_TRIES:
-            self._tries = _UNICAST_TRIES - 1
-            self._not_before = 0
-
-    def note_answered(self) -> None:
-        self._tries = self._not_before = 0
-
-    @property
-    def window(self) -> int:
-        """Several may send in a receiver's cell, so after a failure each picks one of so many turns."""
-        return self._window(self.cell, self._tries)
-
-    def _window(self, cell: Cell, tries: int) -> int:
-        return 1 << min(tries, _EXPONENT_MAX if cell is self.cells.unicast else _STANDBY_EXPONENT_MAX)
 
     def note_unanswered(self, slot: int) -> None:
-        self._tries += 1
-        self._not_before = slot + 1 + self._rng.randrange(self.window) * self.cell.length
-        if self._tries >= (_FEW_TRIES if self.is_optional else _TRIES):
+        self.data.note_failure(slot, self.is_active)
+        if self.data.tries >= (_FEW_TRIES if self.is_optional else _TRIES):
             self.queue = []
             self.failures += 1
-            self._tries = 0
+            self.data.reset(0)
 
     def note_in_step(self, slot: int, error_ticks: float) -> None:
         growth = min(max(_ERROR_TICKS / max(abs(error_ticks), 1), _GROWTH_MIN), _GROWTH_MAX)
-        self._interval = min(max(self._interval * growth, STANDBY_SLOTS), _INTERVAL_MAX)
-        self._await_keepalive(slot)
+        self._await_keepalive(slot, min(max(self._interval * growth, STANDBY_SLOTS), _INTERVAL_MAX))
 
     def note_keepalive_unanswered(self, slot: int) -> None:
-        self._keepalive_tries += 1
-        turns = self._rng.randrange(self._window(self.keepalive_cell, self._keepalive_tries))
-        self.keepalive_from = slot + 1 + turns * self.keepalive_cell.length
-        if self._keepalive_tries >= _TRIES:
-            self._interval = min(2 * self._interval, _SILENT_INTERVAL_MAX)
-            self._await_keepalive(slot)
+        self.keepalive.note_failure(slot, self.is_active)
+        if self.keepalive.tries >= _TRIES:
+            self._await_keepalive(slot, min(2 * self._interval, _SILENT_INTERVAL_MAX))
 
     def start_afresh(self, slot: int) -> None:
-        self._not_before = 0
-        self._interval = _FIRST_INTERVAL
-        self._await_keepalive(slot)
+        self.data.reset(0)
+        self._await_keepalive(slot, _FIRST_INTERVAL)
 
-    def _await_keepalive(self, slot: int) -> None:
-        """Whichever of the two draws the shorter wait sends it."""
-        self._keepalive_tries = 0
-        self.keepalive_from = slot + int(self._interval * self._rng.uniform(0.5, 1))
+    def _await_keepalive(self, slot: int, interval: float) -> None:
+        """Whichever of the two motes draws the shorter wait sends it."""
+        self._interval = interval
+        self.keepalive.reset(slot + int(interval * self._rng.uniform(0.5, 1)))

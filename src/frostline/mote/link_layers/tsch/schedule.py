@@ -14,7 +14,7 @@ from zlib import crc32
 
 from frostline.formats.cc2420 import CHANNELS, DRONE_CHANNEL
 
-GUARD_S = 2.2e-3  # for which a cell is listened to, around the instant at which a frame should begin
+GUARD_S = 1.4e-3  # for which a cell is listened to, around the instant at which a frame should begin
 
 # Lengths of slotframes, in slots. All are even.
 UNICAST_SLOTS = 32  # it shares no factor with the length of the hopping sequence
@@ -37,9 +37,6 @@ class Cell:
     def slot_from(self, slot: int) -> int:
         return slot + (self.offset - slot) % self.length
 
-    def channel_in(self, slot: int) -> int:
-        return self.channels[slot // self.length % len(self.channels)]
-
 
 def shared_cell(slot: int) -> Cell:
     return Cell(FORMING_SLOTS if slot < FORMED else SHARED_SLOTS, 0)
@@ -55,6 +52,10 @@ class Cells:
         channels = [self.hopping_channel(offset + turn * UNICAST_SLOTS) for turn in range(len(_HOPPING))]
         self.unicast = Cell(UNICAST_SLOTS, offset, tuple(channels))
         self.standby = Cell(STANDBY_SLOTS, 2 + 2 * (draw % (STANDBY_SLOTS // 2 - 1)))
+
+    def channel_in(self, slot: int) -> int:
+        """The slot is one of its cells."""
+        return self.hopping_channel(slot) if slot % 2 else DRONE_CHANNEL
 
     def hopping_channel(self, slot: int) -> int:
         return _HOPPING[(slot + self._channel_offset) % len(_HOPPING)]

@@ -115,7 +115,7 @@ class SlotEngine(DutyCycled):
         ack = yield from self.exchange(peer, slot, channel, frame, _purpose_of(frame))
         if ack is None:
             return _LOST
-        peer.note_answered()
+        peer.data.reset(0)
         if not is_opener and waiting in peer.queue:
             peer.queue.remove(waiting)
         return _THIS_MOTE if is_pending else _THE_PEER if ack.is_pending else _NOBODY
@@ -150,7 +150,7 @@ class SlotEngine(DutyCycled):
 
     def send_burst(self, peer: Peer, slot: int) -> Steps:
         """The slot is one of the peer's cells, and its instant comes as soon as the radio has woken."""
-        turn = yield from self._send_next(peer, slot, peer.cell.channel_in(slot), True)
+        turn = yield from self._send_next(peer, slot, peer.cells.channel_in(slot), True)
         if turn == _LOST:
             peer.note_unanswered(slot)
         else:
