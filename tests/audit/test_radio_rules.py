@@ -45,6 +45,13 @@ def test_a_sound_run_keeps_every_promise(sound: Path) -> None:
     assert not breaches(sound)
 
 
+def test_a_clock_that_was_set_back_never_shows_its_old_time_again(tmp_path: Path) -> None:
+    """A mote that is listening is not told of the jump, so its alarm stays as it was."""
+    skew = {"at": 0.3, "kind": "skew", "hours": -3}
+    mesh = play_mesh(tmp_path, radio=RADIO | {"link_layer": "csma"}, hours=0.31, fault=[skew]).mesh
+    assert not [mote for mote, core in mesh.cores.items() if core.clock.hardware_s > 0.3 * HOUR_S + 1]
+
+
 def test_a_mote_that_hears_while_off_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     deliver = Air._deliver
 

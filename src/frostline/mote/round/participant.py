@@ -95,6 +95,8 @@ class Participant:
         last = self._last
         can_seal = last is None or last.outcome == Outcome.SEALED
         self._sent, backlog = self._source.choose(can_seal, last.backlog_share / FULL_SHARE if last else 0)
+        if last and last.age_min_s:
+            self._sent = [one for one in self._sent if self.clock.age_s(one.created) >= last.age_min_s]
         self._held_back = max(len(self._store.pending) - len(self._sent), 0)
         return self._sent, backlog
 
