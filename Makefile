@@ -3,7 +3,7 @@ BIN := .venv/bin
 PIP := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
 PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 
-.PHONY: setup compiled demo lint quick test blackbox torture torture-aimed model fuzz peers scale clean
+.PHONY: setup compiled demo lint quick test blackbox torture torture-aimed model fuzz peers ns3 scale clean
 
 setup: .venv/ready compiled
 
@@ -61,6 +61,10 @@ fuzz: .venv/ready
 # ONLY="guided gossip" measures just those rows again.
 peers: setup
 	$(BIN)/python -m benchmarks.peers $(addprefix --only=,$(ONLY))
+
+# It does not install ns-3, which takes 520 MB. If that is missing, it says how.
+ns3: .venv/program
+	$(BIN)/python -m benchmarks.ns3
 
 scale: setup
 	$(BIN)/python -m benchmarks.scale

@@ -5,7 +5,7 @@
 It prints a line of CSV for each radio, and needs the extra `ns3`. journal/ns3.md has the figures.
 
     ours            the cc2420 radio, with the link layer `csma`
-    ns3             lr-wpan with its own CSMA-CA, which drops a frame after five back-offs as the standard says
+    ns3             lr-wpan and its own CSMA-CA, which drops a frame after five back-offs
     ns3-persistent  the same, but a dropped frame is offered again as often as `csma` would try it
     ideal           no collisions, for scale
 """
@@ -80,7 +80,7 @@ def main() -> None:
     parser.add_argument("--ground", choices=_GROUNDS, default="calm")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--motes", type=int, default=600)
-    parser.add_argument("--hours", type=float, default=12)
+    parser.add_argument("--hours", type=float, default=6)
     options = parser.parse_args()
     radios = options.radios or RADIOS
     if not set(radios) <= set(RADIOS):

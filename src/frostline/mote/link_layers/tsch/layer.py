@@ -205,23 +205,23 @@ class Tsch(SlotEngine):
     def _samplings(self, slot: int) -> tuple[Sampling, ...]:
         """The cells that it listens to. The first is the one that hears the drone."""
         if self._is_forming:
-            return (self._sampling(shared_cell(0), slot, "forming"),)
+            return (self._sampling(shared_cell(0), slot, "forming", schedule.GUARD_S),)
         idle = (
-            self._sampling(self._cells.standby, slot, "standby cells"),
-            self._sampling(shared_cell(FORMED), slot, "shared cells"),
+            self._sampling(self._cells.standby, slot, "standby cells", schedule.STANDBY_GUARD_S),
+            self._sampling(shared_cell(FORMED), slot, "shared cells", schedule.GUARD_S),
         )
         if not self.is_active:
             return idle
         return *idle, self._sampling(
-            self._cells.unicast, slot, "unicast cells" if self._is_in_round else "awaiting"
+            self._cells.unicast, slot, "unicast cells" if self._is_in_round else "awaiting", schedule.GUARD_S
         )
 
-    def _sampling(self, cell: Cell, slot: int, purpose: str) -> Sampling:
+    def _sampling(self, cell: Cell, slot: int, purpose: str, guard_s: float) -> Sampling:
         first = cell.slot_from(slot)
         turn = first // cell.length % len(cell.channels)
-        opens = self.clock.instant(first) - schedule.GUARD_S * TICKS_PER_S / 2
+        opens = self.clock.instant(first) - guard_s * TICKS_PER_S / 2
         period = cell.length * self.clock.slot_ticks
-        return Sampling(cell.channels, opens - turn * period, period, purpose, schedule.GUARD_S)
+        return Sampling(cell.channels, opens - turn * period, period, purpose, guard_s)
 
     def _wake_by(self, tick: int, drone_from: int) -> int:
         deadlines = [

@@ -14,12 +14,12 @@ _EXPONENT_MAX = 4  # of the back-off
 _STANDBY_EXPONENT_MAX = 2
 
 # The interval between keep-alives follows the error that the last one found. It is in slots.
-_ERROR_TICKS = 6.0  # the aim, well within half the guard time
+_ERROR_TICKS = 4.5  # the aim, well within half the guard time
 _FIRST_INTERVAL: Final = 3_000.0
-_INTERVAL_MAX = 60_000
-_GROWTH_MAX: Final = 1.5
+_INTERVAL_MAX = 45_000
+_GROWTH_MAX = 1.5
 _GROWTH_MIN: Final = 0.25
-_SILENT_INTERVAL_MAX: Final = 360_000
+_SILENT_WAIT_MAX: Final = 360_000
 
 
 class Backoff:
@@ -79,6 +79,7 @@ class Peer:
         self._rng = rng
         self._sequence = rng.randrange(256)
         self._interval = _FIRST_INTERVAL
+        self._silent_wait = STANDBY_SLOTS
 
     def add(self, kind: type, frame: bytes) -> bool:
         """Return whether the frame was queued, which it is not if a copy waits already."""
@@ -117,9 +118,11 @@ class Peer:
         self._await_keepalive(slot, min(max(self._interval * growth, STANDBY_SLOTS), _INTERVAL_MAX))
 
     def note_keepalive_unanswered(self, slot: int) -> None:
+        """A lossy link must be tried again before its ends drift apart, and a dead one ever more seldom."""
         self.keepalive.note_failure(slot, self.is_active)
         if self.keepalive.tries >= _TRIES:
-            self._await_keepalive(slot, min(2 * self._interval, _SILENT_INTERVAL_MAX))
+            self.keepalive.reset(slot + self._silent_wait)
+            self._silent_wait = min(4 * self._silent_wait, _SILENT_WAIT_MAX)
 
     def start_afresh(self, slot: int) -> None:
         self.data.reset(0)
@@ -128,4 +131,5 @@ class Peer:
     def _await_keepalive(self, slot: int, interval: float) -> None:
         """Whichever of the two motes draws the shorter wait sends it."""
         self._interval = interval
+        self._silent_wait = STANDBY_SLOTS
         self.keepalive.reset(slot + int(interval * self._rng.uniform(0.5, 1)))

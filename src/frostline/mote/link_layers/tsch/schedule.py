@@ -14,7 +14,11 @@ from zlib import crc32
 
 from frostline.formats.cc2420 import CHANNELS, DRONE_CHANNEL
 
-GUARD_S = 1.4e-3  # for which a cell is listened to, around the instant at which a frame should begin
+# A cell is listened to for so long, around the instant at which a frame should begin.
+GUARD_S = 1.4e-3
+STANDBY_GUARD_S = (
+    2.2e-3  # the standard's, so that a keep-alive can mend a link that has slipped out of the other
+)
 
 # Lengths of slotframes, in slots. All are even.
 UNICAST_SLOTS = 32  # it shares no factor with the length of the hopping sequence
