@@ -217,7 +217,7 @@ class Disseminator(ABC):
         # A leaf holds nobody up, so it waits to be asked and tells of all its losses in one frame.
         upstream = self._upstream[number]
         is_from_upstream = upstream in self._peers.detoured if coded.is_repeated else sender == upstream
-        if is_from_upstream and not self._peers.is_leaf and not self._radio.is_addressed:
+        if is_from_upstream and not self._peers.is_leaf and self._radio.overhears:
             self._timers.after(_BURST_OVER_S, self._send_nack)
             self._awaited = number
             self._nacks = 0
@@ -284,7 +284,7 @@ class Disseminator(ABC):
         now_s = self._timers.now_s
         at_s, last = batch.bursts.get(need, (0.0, 0))
         count = deficit
-        if self._radio.is_addressed:
+        if not self._radio.overhears:
             pass  # a request answers the probe that followed the last burst, and serves this peer alone
         elif now_s - at_s < _CROSSING_S:
             count -= last
@@ -324,7 +324,7 @@ class Disseminator(ABC):
         return row
 
     def _pass_on(self, number: int, batch: OpenBatch) -> None:
-        if self._radio.is_addressed:
+        if not self._radio.overhears:
             batch.sharers = self._sharers(batch)
             self._share_next()
             self._offer_bursts(batch)
@@ -378,12 +378,12 @@ class Disseminator(ABC):
     def _must_pull(self, peer: int) -> bool:
         if peer in self._peers.detoured or peer in self._full:
             return True
-        is_unsure = self._assignment.is_fading > 0 and not self._radio.is_addressed
+        is_unsure = self._assignment.is_fading > 0 and self._radio.overhears
         return is_unsure and self._need_of(peer)[1] >= LONG_BURST
 
     def _await_ack(self, peer: int) -> None:
         """Leave time for the peer's own NACKs first."""
-        if self._radio.is_addressed:
+        if not self._radio.overhears:
             self._peers.probe(peer, 0)
             return
         prr = self._radio.neighbours.likely_prr_out(peer)

@@ -39,6 +39,7 @@ class LinkLayer:
     # Whether a frame reaches only those whom it is for. If so, nothing is overheard, and the link layer
     # finds the neighbours and measures the links itself.
     is_addressed: ClassVar[bool] = False
+    needs_hellos: ClassVar[bool] = False  # though it is addressed: it can broadcast, and measures no links
     shares_bursts: ClassVar[bool] = False  # see `share`
     # Whether a frame that is for others usually arrives too, so that a gap in sequence numbers is a loss.
     overhears: ClassVar[bool] = True
@@ -92,7 +93,7 @@ class LinkLayer:
         """What now waits for that neighbour is worth only a try or two."""
 
     def failures(self, neighbour: int) -> int:
-        """How many times in a row it has given up on that neighbour, if it `is_addressed`."""
+        """How many times in a row it has given up on that neighbour, unless it `overhears`."""
         return 0
 
     # How the round is going
