@@ -26,9 +26,11 @@ _REPEATS_WHEN_CUT_OFF = 6  # with the first beacon, 99% cross a link that delive
 # Children may join for this long. It adds to a round once, not at every hop, so it can be generous.
 OPEN_S = _FIRST_REPEAT_S + _REPEATS_MAX * _REPEAT_S + LINK_WAIT_MAX_S
 
-_INVITED_MAX = 48
+_INVITED_MAX = 9  # neighbours, with those that it knows to be in the round
+_FROM_A_CROWD_MIN = 2
+_FEW_SHARED = 3  # neighbours in common
 _INVITER_COST = 2.0  # times the relay cost, as if a usual number of neighbours were outside the tree
-_LAST_JOIN_S = 4 * STEP_S  # for a Join that was lost at first
+_LAST_JOIN_S = 6 * STEP_S  # for a Join that was lost at first
 
 
 class TreeBuilder:
@@ -133,7 +135,8 @@ class TreeBuilder:
             link.told = min(join.prr_out / 100, 1.0)
         is_child = sender in self._tree.children
         may_join = (self.is_open or is_child) and join.join_nonce < JOIN_NONCES
-        if link and self.is_open and not is_child and radio.neighbours.is_mistaken(sender):
+        is_mistaken = not radio.is_addressed and radio.neighbours.is_mistaken(sender)
+        if link and self.is_open and not is_child and is_mistaken:
             radio.send(Reject(sender, percent(link.prr_in)), (sender,))
         elif may_join and self._tree.adopt(sender, join.join_nonce):
             self._tree.ack(Phase.JOIN, sender, ANSWER_S if radio.overhears else 0, join.attempt & 0x7F)
@@ -152,26 +155,35 @@ class Inviter(TreeBuilder):
     """
 
     def _await_turn(self) -> None:
-        self._wait(self._cost_s * _INVITER_COST + self._penalty_s)
+        self._wait((self._cost_s + self._penalty_s) * _INVITER_COST)
 
     def _send_first_beacon(self) -> None:
+        neighbours = self._radio.neighbours
+        others = self._others()
+        now_s = self._timers.now_s
+        self._invited = self._expected.union(others)
+        if self._is_in_trouble:
+            self._expected.update(filter(neighbours.is_sound, others))
+        for mote in sorted(self._invited):
+            # Over a link that is not usable, it is for the neighbour to wait, since it may know better.
+            longest_s = LINK_WAIT_MAX_S if neighbours.is_usable(mote) else _LAST_JOIN_S
+            wait_s = min(self._radio.link_cost(mote) * HOP_S, longest_s)
+            self._due_s[mote] = now_s + wait_s
+        self._repeat()
+
+    def _others(self) -> list[int]:
+        """In a crowd it invites only a few, and those that few of its other neighbours could invite."""
         neighbours = self._radio.neighbours
         others = neighbours.worth_calling()
         if self._repeats_min:  # it is cut off, so any link may be the way out
             others = [mote for mote in neighbours.table if not neighbours.is_grey(mote)]
         elif not self._is_in_trouble:
             others = [mote for mote in others if neighbours.is_sound(mote) or neighbours[mote].has_fallen]
-            others = sorted(others, key=neighbours.link_cost)[:_INVITED_MAX]
-        now_s = self._timers.now_s
-        self._invited = self._expected.union(others)
-        for mote in sorted(self._invited):
-            # Over a link that is not sound, it is for the neighbour to wait, since it may know better.
-            wait_s = min(
-                self._radio.link_cost(mote) * HOP_S,
-                LINK_WAIT_MAX_S if neighbours.is_sound(mote) else _LAST_JOIN_S,
-            )
-            self._due_s[mote] = now_s + wait_s
-        self._repeat()
+        others = [mote for mote in others if mote not in self._in_round]
+        remote = [mote for mote in others if 0 <= neighbours[mote].shared <= _FEW_SHARED]
+        crowd = [mote for mote in others if mote not in remote]
+        room = (2 * _INVITED_MAX if self._repeats_min else _INVITED_MAX) - len(self._in_round) - len(remote)
+        return remote + self._cost.draw(crowd, max(room, _FROM_A_CROWD_MIN))
 
     def note_in_round(self, mote: int) -> None:
         super().note_in_round(mote)
@@ -198,7 +210,8 @@ class Inviter(TreeBuilder):
 
     def _missed(self) -> list[int]:
         """Those that must be reached and have not been, unless bad luck is by now too unlikely a reason."""
-        silent = filter(self._radio.layer.failures, sorted(self._expected - self._in_round))
-        return [
-            mote for mote in silent if self._repeats < self._radio.neighbours.tries_before_search(mote) // 4
-        ]
+        failures = self._radio.layer.failures
+        tries = self._radio.neighbours.tries_before_search
+        outside = sorted(self._expected - self._in_round)
+        silent = [mote for mote in outside if failures(mote)]
+        return [mote for mote in silent if max(failures(mote) - 1, self._repeats) < max(tries(mote) // 4, 1)]

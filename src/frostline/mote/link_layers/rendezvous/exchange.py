@@ -17,8 +17,11 @@ from frostline.formats.link_header import (
     PROBE_FRAME,
     PRR_STEPS,
     LinkHeader,
+    SearchShare,
+    SubtreeTime,
     is_header,
     open_header,
+    open_note,
 )
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.link.estimator import LinkEstimator
@@ -36,18 +39,19 @@ _DRONE_OVERDUE: Final = DRONE_DUE + ticks(0.1)  # and by now no more turns may b
 
 _TONE_MIN = ticks(7e-3)  # between two headers of a strobe; a sample that falls in a pause is missed
 _TONE_MAX: Final = ticks(40e-3)
-_TONES: Final = 10  # in one strobe, within those bounds
+_TONES: Final = 3  # in one strobe, within those bounds
 _HEADER_MAX: Final = air_ticks(HEADER_BYTES + INNER_BYTES + 3)
 _EMPTY_REPLY: Final = air_ticks(HEADER_BYTES) + 2  # the wait before a header is first repeated
 _TRAIN_QUIET: Final = 2 * air_ticks(FRAME_BYTES) + 2  # a train whose header was lost has probably ended
 _TRAIN_MAX: Final = TRAIN_FRAMES * air_ticks(FRAME_BYTES)
 _PATIENCE: Final = _TRAIN_QUIET + _HEADER_MAX  # of a callee that awaits the next turn
-_GOOD_ROUND_TRIP = 0.6
+_REPEAT_BELOW = 0.75, 0.5  # a call is repeated once for each of these that a round trip's chance is below
 _TURN_REPEATS: Final = 5
 _STRANGE_FRAMES_MAX: Final = 2  # of other motes, before the channel is given up as busy
 _PROBES: Final = 8
 _APPOINTMENTS_MAX: Final = 4
 _KNOWN_FRAMES: Final = 24  # a link with less evidence is probed
+_SURELY_GOOD: Final = 0.7  # below this PRR, it takes more to tell a sound link from a poor one
 _SOME_FRAMES: Final = 8  # an estimate from fewer is not worth telling
 
 
@@ -74,6 +78,9 @@ class Exchanger(DutyCycled):
     def take_time_of(self, peer: Contact, header: LinkHeader) -> None:
         raise NotImplementedError
 
+    def take_note(self, peer: Contact, note: SubtreeTime | SearchShare) -> None:
+        raise NotImplementedError
+
     def may_go_on(self, channel: int) -> bool:
         if channel == DRONE_CHANNEL:
             self.drone_sampled_at = self.now
@@ -96,7 +103,8 @@ class Exchanger(DutyCycled):
                 break
         if not theirs and not self.was_busy:
             # Over a good link, silence more likely means that the peer was busy than that a frame was lost.
-            repeats = 1 if self._neighbours[peer.mote].prr_round_trip > _GOOD_ROUND_TRIP else 2
+            round_trip = self._neighbours[peer.mote].prr_round_trip
+            repeats = sum([round_trip < bound for bound in _REPEAT_BELOW])
             theirs = yield from self._repeat(peer, channel, mine, repeats, purpose)
         if not theirs or theirs.turn != 1:
             return False
@@ -160,7 +168,8 @@ class Exchanger(DutyCycled):
     def _reply(
         self, peer: Contact, channel: int, mine: LinkHeader, train: list[bytes], theirs: LinkHeader
     ) -> Heard:
-        quiet = SAMPLE_TICKS if mine.is_empty and not theirs.more else _PATIENCE
+        is_poor = self._neighbours[peer.mote].prr_in < _SURELY_GOOD
+        quiet = SAMPLE_TICKS if mine.is_empty and not theirs.more else _PATIENCE * (3 if is_poor else 1)
         for _ in range(_TURN_REPEATS + 1):
             yield self._turn(peer, channel, mine, train, "trains" if train else "turns")
             reply = yield from self._hear(peer, channel, quiet, "turns", _TONE_MAX)
@@ -173,7 +182,8 @@ class Exchanger(DutyCycled):
     # Sending a turn
 
     def _train(self, peer: Contact, owes_probes: bool) -> list[bytes]:
-        train = peer.take_train() or ([PROBE_FRAME] * _PROBES if owes_probes and not peer.is_held else [])
+        can_probe = not peer.is_held and not self._budget.is_low
+        train = peer.take_train() or ([PROBE_FRAME] * _PROBES if owes_probes and can_probe else [])
         return train[: self._budget.bulk_left()]
 
     def _header(self, peer: Contact, turn: int, train: list[bytes], is_first: bool) -> LinkHeader:
@@ -190,7 +200,7 @@ class Exchanger(DutyCycled):
             is_measured = link.sent > _SOME_FRAMES
             header.prr_in = max(round(link.prr_in * PRR_STEPS), 1) if is_measured else 0
             header.prr_out = round(link.reported * PRR_STEPS)
-            header.wants_probes = is_first and _needs_probes(link)
+            header.wants_probes = is_first and _needs_probes(link) and not self._budget.is_low
         return header
 
     def _turn(
@@ -245,7 +255,10 @@ class Exchanger(DutyCycled):
         if header.turn and (link := self._neighbours.table.get(peer.mote)):
             link.note_burst(1, header.repeats + 1)
         for frame in header.inner:
-            self.deliver(peer.mote, frame)
+            if note := open_note(frame):
+                self.take_note(peer, note)
+            else:
+                self.deliver(peer.mote, frame)
 
     def hear_train(self, peer: Contact, channel: int, train: Appointment) -> Steps:
         heard = 0
@@ -307,4 +320,4 @@ def _confirm(peer: Contact, header: LinkHeader) -> None:
 
 
 def _needs_probes(link: LinkEstimator) -> bool:
-    return link.sent < _KNOWN_FRAMES or link.has_fallen
+    return link.sent < (_KNOWN_FRAMES if link.prr_in > _SURELY_GOOD else 3 * _KNOWN_FRAMES) or link.has_fallen
