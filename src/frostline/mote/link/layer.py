@@ -41,6 +41,7 @@ class LinkLayer:
     # finds the neighbours and measures the links itself.
     is_addressed: ClassVar[bool] = False
     needs_hellos: ClassVar[bool] = False  # though it is addressed: it can broadcast, and measures no links
+    keeps_frame_budget: ClassVar[bool] = True  # a peer may not; then no batch waits for want of frames
     shares_bursts: ClassVar[bool] = False  # see `share`
     # Whether a frame that is for others usually arrives too, so that a gap in sequence numbers is a loss.
     overhears: ClassVar[bool] = True

@@ -109,7 +109,7 @@ class RelayCost:
         self, report: SubtreeReport, parent: int | None, peers: Iterable[int], children: list[SubtreeReport]
     ) -> int:
         """How many batches this relay has the frames to pass on. Any more would be sent in vain."""
-        if report.motes <= _FEW_MOTES:
+        if report.motes <= _FEW_MOTES or not self._radio.layer.keeps_frame_budget:
             return BATCHES_MAX
         neighbours = self._radio.neighbours
         prr = min(map(neighbours.likely_prr_out, peers), default=neighbours.typical_prr)

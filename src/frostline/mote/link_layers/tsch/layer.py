@@ -28,15 +28,13 @@ _FRAMES_MAX: Final = 192  # in all queues; the last quarter is kept for short fr
 _BROADCASTS_MAX: Final = 8
 _FORMING_BEACONS: Final = 16  # from each mote, which measure the links
 _BEACON_SLOTS: Final = 180_000  # between beacons after that, on average
-_KEPT_IN_STEP = 0.2  # a link that completes fewer round trips gets no keep-alives
+_KEPT_IN_STEP: Final = 0.2  # a link that completes fewer round trips gets no keep-alives
 _OUT_OF_STEP: Final = ticks(15 * 60)  # with no keep-alive either way
 _SCAN: Final = ticks(60)
-_EARLY = ticks(5)  # before a round is due, since the decision that said so reached some motes late
-_LINGER = ticks(10)  # after a round, to pass on its decision
-_OPENING_S = 5 * 60.0
-_ALWAYS_ACTIVE = False
-_AWAIT = 1.0
-_LATENCY = 8
+_EARLY: Final = ticks(5)  # before a round is due, since the decision that said so reached some motes late
+_LINGER: Final = ticks(10)  # after a round, to pass on its decision
+_OPENING_S: Final = 5 * 60.0  # until the first round, by when keep-alives have measured the links both ways
+_LATENCY_TURNS: Final = 8  # of the unicast slotframe
 
 
 class Tsch(SlotEngine):
@@ -53,9 +51,7 @@ class Tsch(SlotEngine):
         self._is_in_round = False
         # In ticks
         self._due_from = self._due_until = self._lingers_until = 0
-        self._wave_ticks = ticks(
-            _AWAIT * (60 + 4 * sqrt(context.config.deployed))
-        )  # for a tree to cross the basin
+        self._wave_ticks = ticks(60 + 4 * sqrt(context.config.deployed))  # for a tree to cross the basin
         self._in_step_at = -FOREVER
 
     # What the mote asks of it
@@ -64,17 +60,18 @@ class Tsch(SlotEngine):
         self.has_news = True
         if not to and frame not in self._broadcasts and len(self._broadcasts) < _BROADCASTS_MAX:
             self._broadcasts.append(frame)
-            self._budget.charge()
         room = _FRAMES_MAX * 3 // 4 if goes_bare(frame) else _FRAMES_MAX
         for mote in to:
             waiting = sum([len(peer.queue) for peer in self.peers.values()])
-            if waiting < room and self._peer(mote).add(kind, frame):
-                self._budget.charge()
+            if waiting < room:
+                self._peer(mote).add(kind, frame)
 
     def latency_s(self, neighbour: int) -> float:
         """Long enough for a few tries, or the round would give up on a link that is only backing off."""
         peer = self.peers.get(neighbour)
-        return SLOT_S * (_LATENCY * schedule.UNICAST_SLOTS if peer and peer.is_active else STANDBY_SLOTS)
+        return SLOT_S * (
+            _LATENCY_TURNS * schedule.UNICAST_SLOTS if peer and peer.is_active else STANDBY_SLOTS
+        )
 
     def is_sending(self, kind: type) -> bool:
         return any(peer.holds(kind) for peer in self.peers.values())
@@ -184,7 +181,7 @@ class Tsch(SlotEngine):
 
     def _update_state(self, slot: int) -> None:
         is_due = self._due_from <= self.now < self._due_until
-        is_active = self._is_in_round or is_due or self.now < self._lingers_until or _ALWAYS_ACTIVE
+        is_active = self._is_in_round or is_due or self.now < self._lingers_until
         if self.is_active and not is_active:
             for peer in self.peers.values():
                 peer.is_active &= bool(peer.queue)

@@ -10,14 +10,14 @@ _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQ
 _TRIES: Final = 8  # the most that the standard allows
 _FEW_TRIES: Final = 2
 _DOUBTING_TRIES: Final = 3  # after so many, the neighbour may not be active after all
-_EXPONENT_MAX = 4  # of the back-off
-_STANDBY_EXPONENT_MAX = 2
+_EXPONENT_MAX: Final = 4  # of the back-off
+_STANDBY_EXPONENT_MAX: Final = 2
 
 # The interval between keep-alives follows the error that the last one found. It is in slots.
-_ERROR_TICKS = 4.5  # the aim, well within half the guard time
+_ERROR_TICKS: Final = 4.5  # the aim, well within half the guard time
 _FIRST_INTERVAL: Final = 3_000.0
-_INTERVAL_MAX = 45_000
-_GROWTH_MAX = 1.5
+_INTERVAL_MAX: Final = 45_000
+_GROWTH_MAX: Final = 1.5
 _GROWTH_MIN: Final = 0.25
 _SILENT_WAIT_MAX: Final = 360_000
 
@@ -81,16 +81,14 @@ class Peer:
         self._interval = _FIRST_INTERVAL
         self._silent_wait = STANDBY_SLOTS
 
-    def add(self, kind: type, frame: bytes) -> bool:
-        """Return whether the frame was queued, which it is not if a copy waits already."""
+    def add(self, kind: type, frame: bytes) -> None:
         if kind in _SUPERSEDED:
             self.discard(kind)
         elif any(waiting.frame == frame for waiting in self.queue):
-            return False
+            return
         self.is_optional = False
         self._sequence = (self._sequence + 1) % 256
         self.queue.append(Waiting(kind, frame, self._sequence))
-        return True
 
     def holds(self, kind: type) -> bool:
         return any(waiting.kind is kind for waiting in self.queue)

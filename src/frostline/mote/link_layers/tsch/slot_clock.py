@@ -13,8 +13,9 @@ from frostline.formats.cc2420 import TICKS_PER_S
 SLOT_S: Final = 0.01
 SLOT_TICKS: Final = SLOT_S * TICKS_PER_S
 
-_GAIN = 0.35  # of a difference, for each of the two motes
-_RATE_TICKS = 200 * TICKS_PER_S  # a step is taken for so long's drift; much less, and the mesh oscillates
+_GAIN: Final = 0.35  # of a difference, for each of the two motes
+# A step is taken to be the drift of so many ticks. Much fewer, and the mesh oscillates.
+_RATE_TICKS: Final = 200 * TICKS_PER_S
 _FIRST_RATE_TICKS: Final = 10 * TICKS_PER_S  # just after a boot, when crystals differ by up to 80 ppm
 _SETTLING: Final = 8  # ticks, for each one by which that span grows
 _LEAK_TICKS: Final = 10 * 86_400 * TICKS_PER_S  # pulls the mesh's rate to its crystals', or it would wander

@@ -55,8 +55,7 @@ FRAME_TICKS: Final = air_ticks(FRAME_BYTES) + ticks(SAMPLE_S)
 _ACK_TICKS: Final = air_ticks(ACK_BYTES) + 1
 DRONE_DUE: Final = ticks(STANDBY_SLOTS * SLOT_S + 0.05)  # after listening on its channel, to do so again
 _DRONE_OVERDUE: Final = ticks(DRONE_CALL_S - 0.05)  # and by now a burst must end
-_REPLIES = True
-_BURST_LOSSES = 2  # in a row, that a burst survives
+_BURST_LOSSES: Final = 2  # in a row, that a burst survives
 _ACK_GAP_MAX: Final = 16  # a longer gap in the numbers is a reboot
 
 
@@ -65,6 +64,7 @@ class SlotEngine(DutyCycled):
 
     is_addressed = True
     overhears = False
+    keeps_frame_budget = False  # a frame for each receiver, and an acknowledgement of each, are too many
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
@@ -77,7 +77,7 @@ class SlotEngine(DutyCycled):
         self._cells = Cells(self._mote)
 
     def _give(self, order: Order) -> None:
-        """The budget counts each message once. It would not stretch to acknowledgements and retries."""
+        """Nothing is charged to the budget."""
         self.order = self._given = order
         self._given_at = self.now
 
@@ -142,7 +142,7 @@ class SlotEngine(DutyCycled):
                 peer.sequence_heard = data.sequence
                 self.deliver(peer.mote, data.inner)
         is_pending = data is None or data.is_pending
-        has_reply = not is_pending and bool(peer.queue) and _REPLIES
+        has_reply = not is_pending and bool(peer.queue)
         yield self.acknowledge(peer, slot, channel, has_reply, 0, _purpose_of(frame))
         return _THE_PEER if is_pending else _THIS_MOTE if has_reply else _NOBODY
 
