@@ -22,10 +22,6 @@ class Receptions:
         self._ends_s: list[list[float]] = [[] for _ in links]
         self._receivers: list[list[list[int]]] = [[] for _ in links]
 
-    @property
-    def frames(self) -> int:
-        return sum(map(len, self._ends_s))
-
     def tap(self, now_s: float, sender: int, frame: bytes, receivers: list[int]) -> None:
         self._starts_s[sender].append(now_s - air_s(len(frame)))
         self._ends_s[sender].append(now_s)

@@ -18,9 +18,16 @@ from frostline.formats.tsch_frames import BROADCAST, Beacon, goes_bare, open_bea
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, percent
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, WAKE_TICKS, Listen, Sampling, Send, Sleep, ticks
-from frostline.mote.link_layers.tsch import schedule
 from frostline.mote.link_layers.tsch.peer import Peer
-from frostline.mote.link_layers.tsch.schedule import FORMED, STANDBY_SLOTS, Cell, shared_cell
+from frostline.mote.link_layers.tsch.schedule import (
+    FORMED,
+    GUARD_S,
+    STANDBY_GUARD_S,
+    STANDBY_SLOTS,
+    UNICAST_SLOTS,
+    Cell,
+    shared_cell,
+)
 from frostline.mote.link_layers.tsch.slot_clock import SLOT_S, SlotClock
 from frostline.mote.link_layers.tsch.slots import DRONE_DUE, FRAME_TICKS, WAKING, SlotEngine
 
@@ -69,9 +76,7 @@ class Tsch(SlotEngine):
     def latency_s(self, neighbour: int) -> float:
         """Long enough for a few tries, or the round would give up on a link that is only backing off."""
         peer = self.peers.get(neighbour)
-        return SLOT_S * (
-            _LATENCY_TURNS * schedule.UNICAST_SLOTS if peer and peer.is_active else STANDBY_SLOTS
-        )
+        return SLOT_S * (_LATENCY_TURNS * UNICAST_SLOTS if peer and peer.is_active else STANDBY_SLOTS)
 
     def is_sending(self, kind: type) -> bool:
         return any(peer.holds(kind) for peer in self.peers.values())
@@ -146,18 +151,7 @@ class Tsch(SlotEngine):
         """Sleep until there is something to send, unless a frame or other news comes first."""
         soonest = self.clock.slot_after(self.now + WAKE_TICKS)
         self._update_state(soonest)
-        slot = shared_cell(soonest).slot_from(
-            soonest if self._broadcasts else max(soonest, self._beacon_from)
-        )
-        to: Peer | None = None
-        is_keepalive = False
-        for peer in self.peers.values():
-            if peer.queue and (data_slot := peer.data.slot_from(soonest, peer.is_active)) <= slot:
-                slot, to, is_keepalive = data_slot, peer, False
-            if (peer.keepalive.tries or peer.keepalive.not_before < slot) and self._is_kept_in_step(peer):
-                keepalive_slot = peer.keepalive.slot_from(soonest, peer.is_active)
-                if keepalive_slot < slot:
-                    slot, to, is_keepalive = keepalive_slot, peer, True
+        slot, to, is_keepalive = self._next_sending(soonest)
         tick = round(self.clock.instant(slot) - WAKING)
         samplings = self._samplings(soonest)
         drone_from = samplings[0].tick_of(samplings[0].number_from(self.now + WAKE_TICKS))
@@ -178,6 +172,21 @@ class Tsch(SlotEngine):
             yield from self._keep_alive(to, slot)
         elif to.queue:
             yield from self.send_burst(to, slot)
+
+    def _next_sending(self, soonest: int) -> tuple[int, Peer | None, bool]:
+        """The slot, the neighbour or None for a broadcast, and whether it is a keep-alive."""
+        broadcast_from = soonest if self._broadcasts else max(soonest, self._beacon_from)
+        slot = shared_cell(soonest).slot_from(broadcast_from)
+        to: Peer | None = None
+        is_keepalive = False
+        for peer in self.peers.values():
+            if peer.queue and (data_slot := peer.data.slot_from(soonest, peer.is_active)) <= slot:
+                slot, to, is_keepalive = data_slot, peer, False
+            if (peer.keepalive.tries or peer.keepalive.not_before < slot) and self._is_kept_in_step(peer):
+                keepalive_slot = peer.keepalive.slot_from(soonest, peer.is_active)
+                if keepalive_slot < slot:
+                    slot, to, is_keepalive = keepalive_slot, peer, True
+        return slot, to, is_keepalive
 
     def _update_state(self, slot: int) -> None:
         is_due = self._due_from <= self.now < self._due_until
@@ -202,16 +211,15 @@ class Tsch(SlotEngine):
     def _samplings(self, slot: int) -> tuple[Sampling, ...]:
         """The cells that it listens to. The first is the one that hears the drone."""
         if self._is_forming:
-            return (self._sampling(shared_cell(0), slot, "forming", schedule.GUARD_S),)
+            return (self._sampling(shared_cell(0), slot, "forming", GUARD_S),)
         idle = (
-            self._sampling(self._cells.standby, slot, "standby cells", schedule.STANDBY_GUARD_S),
-            self._sampling(shared_cell(FORMED), slot, "shared cells", schedule.GUARD_S),
+            self._sampling(self._cells.standby, slot, "standby cells", STANDBY_GUARD_S),
+            self._sampling(shared_cell(FORMED), slot, "shared cells", GUARD_S),
         )
         if not self.is_active:
             return idle
-        return *idle, self._sampling(
-            self._cells.unicast, slot, "unicast cells" if self._is_in_round else "awaiting", schedule.GUARD_S
-        )
+        purpose = "unicast cells" if self._is_in_round else "awaiting"
+        return *idle, self._sampling(self._cells.unicast, slot, purpose, GUARD_S)
 
     def _sampling(self, cell: Cell, slot: int, purpose: str, guard_s: float) -> Sampling:
         first = cell.slot_from(slot)
@@ -242,9 +250,8 @@ class Tsch(SlotEngine):
         slot = round(self.clock.slots_at(instant))
         if beacon := open_beacon(self._mesh_key, sender, frame):
             if beacon.slot == slot:
-                yield from self._take_beacon(
-                    self._peer(sender), channel, beacon, instant - self.clock.instant(slot)
-                )
+                late_ticks = instant - self.clock.instant(slot)
+                yield from self._take_beacon(self._peer(sender), channel, beacon, late_ticks)
         elif open_data(frame):
             yield from self.receive_burst(self._peer(sender), slot, channel, frame)
         elif slot == shared_cell(slot).slot_from(slot):
@@ -266,9 +273,8 @@ class Tsch(SlotEngine):
     def _keep_alive(self, peer: Peer, slot: int) -> Steps:
         channel = peer.cells.channel_in(slot)
         prr_percent = percent(self._neighbours[peer.mote].prr_in)
-        frame = Beacon(self.is_active, short_address(peer.mote), slot, prr_percent).pack(
-            self._mesh_key, self._mote
-        )
+        beacon = Beacon(self.is_active, short_address(peer.mote), slot, prr_percent)
+        frame = beacon.pack(self._mesh_key, self._mote)
         if ack := (yield from self.exchange(peer, slot, channel, frame, "keep-alives")):
             self._approach(peer, slot, ack.late_ticks)
         else:

@@ -15,15 +15,14 @@ from zlib import crc32
 from frostline.formats.cc2420 import CHANNELS, DRONE_CHANNEL
 
 # A cell is listened to for so long, around the instant at which a frame should begin.
-GUARD_S = 1.4e-3
-STANDBY_GUARD_S = (
-    2.2e-3  # the standard's, so that a keep-alive can mend a link that has slipped out of the other
-)
+# The standby cell has the standard's time, so that a keep-alive can mend a link which has slipped.
+GUARD_S: Final = 1.4e-3
+STANDBY_GUARD_S: Final = 2.2e-3
 
 # Lengths of slotframes, in slots. All are even.
-UNICAST_SLOTS = 32  # it shares no factor with the length of the hopping sequence
+UNICAST_SLOTS: Final = 32  # it shares no factor with the length of the hopping sequence
 STANDBY_SLOTS: Final = 768  # within the drone's call, with time to spare
-SHARED_SLOTS = 4 * STANDBY_SLOTS
+SHARED_SLOTS: Final = 4 * STANDBY_SLOTS
 FORMING_SLOTS: Final = 6  # of the shared slotframe, until the slot FORMED
 FORMED: Final = 12_000
 

@@ -36,9 +36,8 @@ from frostline.mote.link.orders import (
     air_ticks,
     ticks,
 )
-from frostline.mote.link_layers.tsch import schedule
 from frostline.mote.link_layers.tsch.peer import Peer
-from frostline.mote.link_layers.tsch.schedule import STANDBY_SLOTS, Cells
+from frostline.mote.link_layers.tsch.schedule import GUARD_S, STANDBY_SLOTS, Cells
 from frostline.mote.link_layers.tsch.slot_clock import SLOT_S, SLOT_TICKS, SlotClock
 
 Answered = Generator[Order, Result, LinkAck | None]
@@ -163,7 +162,7 @@ class SlotEngine(DutyCycled):
             yield from self._go_on(peer, slot, self._cells.hopping_channel(slot), turn)
 
     def _go_on(self, peer: Peer, slot: int, channel: int, turn: int) -> Steps:
-        guard = ticks(schedule.GUARD_S)
+        guard = ticks(GUARD_S)
         losses = 0
         while (
             turn != _NOBODY
