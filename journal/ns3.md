@@ -17,7 +17,7 @@ motes that have a link, all at one power far above the noise. A frame arrives if
 That was checked: of receptions that nothing overlapped, neither side was off the links' deliveries by more than 0.11% of all that were due.
 
 ## Figures
-600 motes, 160 readings an hour, 6 hours with start-up, and no faults. Each is the mean of seeds 1 to 3, at commit e967299.
+600 motes, 160 readings an hour, 6 hours with start-up, and no faults. Each is the mean of seeds 1 to 3, at commit 60eb22c.
 *Calm* is ten neighbours and a loss of 10%, and *rough* is `shadowing = "rough"`. *Lost* is the share of receptions that the links would have delivered and that did not arrive.
 
 | ground | radio | lost | frames a mote-hour | median seal, min | 99th percentile | a round, s |
@@ -32,7 +32,7 @@ That was checked: of receptions that nothing overlapped, neither side was off th
 | rough | ideal | 0 | 28.3 | 27.0 | 57.3 | 99 |
 
 Ours takes 7% more frames than ns-3 on calm ground, and 11% more on rough. Seal times agree within 1%, but they are mostly the wait for the hourly round, so the
-length of a round is the sharper test. It agrees within 3%. **Ours loses 2.3 to 2.4 times as many receptions.** That is the one difference above a fifth.
+length of a round is the sharper test. It agrees within about 3%. **Ours loses 2.3 to 2.4 times as many receptions.** That is the one difference above a fifth.
 
 ## Why ours loses more
 `benchmarks/ns3/receptions.py` sorts every reception by what else was on the air, in the same way for both sides. A loss is an overlap that was not captured.
@@ -45,11 +45,11 @@ length of a round is the sharper test. It agrees within 3%. **Ours loses 2.3 to 
 | lost | 5.6 | 2.5 | 8.6 | 3.6 |
 
 - **Hidden senders agree.** They depend only on the geometry and the timing.
-- **Capture is 55% to 60% of the difference.** ns-3 locks on to the first frame, and at equal powers its error model usually decodes that one. Ours loses both, as its contract says.
+- **Capture is 54% to 60% of the difference.** ns-3 locks on to the first frame, and at equal powers its error model usually decodes that one. Ours loses both, as its contract says.
   Unequal powers, which real links have, were not tried.
 - **Sensing by draw is most of the rest.** On ours a mote senses a neighbour's frame only if their link's draw succeeds, so it sometimes talks over it. On ns-3 it always senses it.
   With lossless links, that row came to 3.3 on ours and 2.8 on ns-3 (calm, seed 1). What is left may be our longer assessment of the channel, or the gap that ns-3 leaves after each frame. It was not taken apart.
-- **Dropping makes no difference here.** The standard drops a frame after five back-offs, and `csma` tries sixteen times as long. The *persistent* rows make ns-3 do the same, and differ from it by no more than seeds do.
+- **Dropping makes little difference here.** The standard drops a frame after five back-offs, and `csma` tries sixteen times as long. The *persistent* rows make ns-3 do the same, and differ from it by 6% at most.
 
 So our radio is the harsher of the two, by two rules that are meant to be.
 

@@ -31,9 +31,8 @@ def test_a_frail_battery_lasts_about_as_long_as_on_the_ideal_radio(link_layer: s
     radio = {"neighbours": 10, "loss": 0.1, "link_layer": link_layer}
     table = {"name": "frail", "seed": 5, "hours": 5, "readings_per_hour": 20, "basin": {"motes": 70}}
     season = resolve_scenario(table | {"radio": radio})
-    batteries_j = [as_lasting(2.5 * IDEAL_J_PER_HOUR, link_layer)] * 9 + season.basin.batteries_j[9:]
-    Simulator(
-        replace(season, basin=replace(season.basin, batteries_j=batteries_j)), tmp_path, DEFAULT_PROTOCOL
-    ).run()
-    drained_at = sorted(fault.at for fault in read_record(tmp_path).faults for _ in fault.motes)
-    assert 1.25 < drained_at[4] < 5
+    hours = [1.3, 2.5, 4.2]
+    frail_j = as_lasting({mote: hour * IDEAL_J_PER_HOUR for mote, hour in enumerate(hours)}, season)
+    basin = replace(season.basin, batteries_j=[*frail_j.values(), *season.basin.batteries_j[len(hours) :]])
+    Simulator(replace(season, basin=basin), tmp_path, DEFAULT_PROTOCOL).run()
+    assert [fault.at for fault in read_record(tmp_path).faults] == pytest.approx(hours, abs=1)

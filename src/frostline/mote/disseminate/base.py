@@ -24,11 +24,13 @@ from frostline.mote.time.timers import STEP_S, Timers
 
 _ROWS_MAX = 160  # codewords in RAM, over all open batches
 _ROW_BYTES_MAX = 23_360  # which long ones reach first
+_LINK_LAYER_BYTES = 4_400  # of those, left to an addressed link layer for the frames that it holds
 _CROWDED = 0.7
 _BURST_OVER_S = STEP_S / 4
 _CROSSING_S = STEP_S / 6  # a request this soon after a burst was sent before the burst was heard
 _NACK_AGAIN_S = STEP_S / 2
 _NACKS_MAX = 6
+_DETOUR_NACKS_MAX = 2  # each goes in several copies at every hop
 _LULL_SLOTS = 5
 LONG_BURST = 8  # codewords, which are worth a probe first where links fade
 _FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
@@ -38,8 +40,8 @@ _MISSING_MAX = 24
 _REQUESTS_MAX = 64  # for one batch, so that no confused neighbour can spend the whole budget
 
 
-def rows_max(shape: BatchShape) -> int:
-    return min(_ROWS_MAX, _ROW_BYTES_MAX // shape.row_bytes)
+def rows_max(shape: BatchShape, is_addressed: bool = False) -> int:
+    return min(_ROWS_MAX, (_ROW_BYTES_MAX - (_LINK_LAYER_BYTES if is_addressed else 0)) // shape.row_bytes)
 
 
 class Branch(NamedTuple):
@@ -158,7 +160,7 @@ class Disseminator(ABC):
             timers.now_s + assignment.batches * assignment.slot_steps * STEP_S + self._lull_s
         )
         self._rows = 0
-        self._rows_max = rows_max(shape)
+        self._rows_max = rows_max(shape, radio.is_addressed)
         self._awaited = 0  # the batch of which a codeword last came from upstream
         self._nacks = 0  # sent since then
         # A mote that only relays has no need of its own, so it takes only what it has to pass on.
@@ -229,7 +231,9 @@ class Disseminator(ABC):
     def _send_nack(self) -> None:
         """Repeat it until codewords come. That takes one frame to get through, where a probe takes two."""
         upstream = self._upstream[self._awaited]
-        if upstream is not None and not self.done >> self._awaited & 1 and self._nacks < _NACKS_MAX:
+        is_detoured = self._assignment.is_fading > 0 and upstream in self._peers.detoured
+        nacks_max = _DETOUR_NACKS_MAX if is_detoured else _NACKS_MAX
+        if upstream is not None and not self.done >> self._awaited & 1 and self._nacks < nacks_max:
             self._nacks += 1
             self._peers.send(self.rank_report(), upstream)
             self._timers.after(_NACK_AGAIN_S, self._send_nack)

@@ -77,10 +77,10 @@ class Collecting(RoundPhase):
             for mote, child in self._tree.living_children()
             if child.report and 4 * child.report.motes > report.motes
         ]
-        budgets = [
-            self._cost.batch_budget(report, self._tree.parent, heavy, below),
-            *(each.batch_budget for each in below),
-        ]
+        if self._tree.radio.is_addressed and self._tree.parent is not None:
+            heavy.append(self._tree.parent)
+        own_budget = self._cost.batch_budget(report, heavy, self._tree.is_fading, below)
+        budgets = [own_budget, *(each.batch_budget for each in below)]
         for child in self._tree.children.values():
             child.report = child.report and without_sums(child.report)
         return report._replace(batch_budget=min(budgets))

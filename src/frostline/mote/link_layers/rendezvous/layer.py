@@ -12,7 +12,7 @@ from math import sqrt
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S, air_s
-from frostline.formats.frames import HELLO_ALL, Coded, Hello, is_of_a_round, open_frame, pack_frame
+from frostline.formats.frames import HELLO_ALL, Hello, is_of_a_round, open_frame, pack_frame
 from frostline.formats.link_header import (
     ANYONE,
     DELAY_MAX,
@@ -24,6 +24,7 @@ from frostline.formats.link_header import (
     pack_note,
 )
 from frostline.formats.survey import MOTES_MAX
+from frostline.mote.link.budget import BULK_BUDGET
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.link.orders import (
@@ -40,7 +41,7 @@ from frostline.mote.link.orders import (
     ticks,
 )
 from frostline.mote.link_layers.rendezvous import schedule
-from frostline.mote.link_layers.rendezvous.contact import TRAIN_FRAMES, Contact
+from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact, is_relayed
 from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE, Exchanger
 from frostline.mote.link_layers.rendezvous.mesh_time import (
     CRYSTAL_ERROR,
@@ -67,6 +68,7 @@ _BOTH_ERRORS = 1.3  # times one mote's bound, since two seldom err fully and in 
 _WIDER: Final = 3  # times the guard, for a neighbour that may have missed a round
 _GUARD_MIN: Final = 4
 _WIDE_GUARD: Final = ticks(0.05)
+_BLIND_GUARD: Final = ticks(0.012)
 _GUARD_MAX: Final = ticks(0.3)
 _CALL_QUIET: Final = ticks(8e-3)  # a callee waits out one part of a strobe that it does not sense
 _CALL_WAIT: Final = SEARCH_TONE + ticks(10e-3)
@@ -82,16 +84,20 @@ _SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is call
 _VAIN_TICKS_MAX: Final = ticks(0.8)  # of unanswered calls
 _VAIN_FRAMES_MAX: Final = 200  # to silent peers in a round
 _VAIN_FRAMES_PER_TICK: Final = 200 / 3_600 / TICKS_PER_S
-_VAIN_SHARE: Final = 0.2 / 3_600  # of the time, in the long run
+_VAIN_SHARE: Final = 0.1 / 3_600  # of the time, in the long run
 _WORTH_CALLING_BACK: Final = 0.3  # a link's PRR
 _POOR_ROUND_TRIP = 0.5
 _CALL_BACK: Final = ticks(15)  # the answers to a search are spread over so long
 _APART: Final = ticks(90 * 60)  # from the majority
 _RATE_CALL: Final = ticks(65)  # after taking a neighbour's time, to measure its rate
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
+_WAVE_MAX_S: Final = 900.0
 _WAIT_MIN_S: Final = 70.0
 _ROOT_DELAY_S: Final = 0.5  # so that its neighbours are sampling already
-LONG_FRAMES_MAX: Final = 160
+CONTACTS_MAX: Final = NEIGHBOURS_MAX + 8
+SHORT_FRAMES_MAX: Final = 28
+LONG_FRAMES_MAX: Final = 128
+RELAYED_FRAMES_MAX: Final = 32
 
 # Promise 6 limits the radio's time. Each frame of the budget pays for some, and time beyond that is charged
 # as frames, so one count on flash serves both limits.
@@ -138,10 +144,7 @@ class Rendezvous(Exchanger):
             is_new = not peer.has_frames
             if is_new and peer.failures and not self._may_try_again(peer):
                 continue
-            if (
-                kind is Coded
-                and sum([len(other.long) for other in self._calling.values()]) >= LONG_FRAMES_MAX
-            ):
+            if not self._has_room(frame, kind):
                 continue
             peer.add(kind, frame)
             peer.is_optional = False
@@ -151,6 +154,16 @@ class Rendezvous(Exchanger):
                 peer.is_planned = False
                 self._calling[mote] = peer
                 self.has_news = True
+
+    def _has_room(self, frame: bytes, kind: type) -> bool:
+        """A mote's own long frames could be made again as they go, but those that it relays must be held."""
+        waiting = self._calling.values()
+        if len(frame) < INNER_BYTES:
+            return sum([len(peer.short) for peer in waiting]) < SHORT_FRAMES_MAX
+        long = [entry for peer in waiting for entry in peer.long]
+        if is_relayed(kind, frame):
+            return sum([is_relayed(*entry) for entry in long]) < RELAYED_FRAMES_MAX
+        return len(long) < LONG_FRAMES_MAX
 
     def can_share(self) -> bool:
         return not self._shared
@@ -175,6 +188,8 @@ class Rendezvous(Exchanger):
 
     def _may_try_again(self, peer: Contact) -> bool:
         """A silent neighbour is called ever more seldom, and a peer only while that costs few frames."""
+        if not self._budget.bulk_left() and peer.failures >= _SILENT_FAILURES:
+            return False
         if peer.is_in_round:
             return self._vain_frames.tokens(self.now) > 0
         has_tokens = self._vain_calls.tokens(self.now) > 0
@@ -200,6 +215,15 @@ class Rendezvous(Exchanger):
 
     def failures(self, neighbour: int) -> int:
         return self.contacts[neighbour].failures if neighbour in self.contacts else 0
+
+    def note_unheard(self) -> None:
+        """Its clock may have jumped by too little to notice. It sweeps just once, since it may be alone."""
+        if not self.time.is_lost:
+            self.time.is_lost = True
+            self._searches.lose_time(self.now)
+            for peer in self.contacts.values():
+                peer.forget_time()
+            self.has_news = True
 
     def enter_round(self) -> None:
         self._release_sharers()
@@ -284,10 +308,10 @@ class Rendezvous(Exchanger):
         wait_s = longest_s - (self._phase_s(longest_s) - _LATE_DECISION_S) % (CYCLE / TICKS_PER_S)
         return wait_s if wait_s >= _WAIT_MIN_S else wait_s + CYCLE / TICKS_PER_S
 
-    def expect_round(self, in_s: float) -> float:
+    def expect_round(self, in_s: float, took_s: float = 0.0) -> float:
         in_s = max(in_s - self._phase_s(in_s), 0.0)
         self._awake_from = self.now + ticks(in_s)
-        self._awake_until = self._awake_from + self._wave_ticks
+        self._awake_until = self._awake_from + max(self._wave_ticks, ticks(min(took_s, _WAVE_MAX_S)))
         self.has_news = True
         return in_s + _ROOT_DELAY_S
 
@@ -306,7 +330,7 @@ class Rendezvous(Exchanger):
     def _contact(self, mote: int) -> Contact:
         if peer := self.contacts.get(mote):
             return peer
-        if len(self.contacts) >= NEIGHBOURS_MAX + 8:
+        if len(self.contacts) >= CONTACTS_MAX:
             table = self._neighbours.table
             least = min(self.contacts.values(), key=lambda p: (p.is_in_round, p.mote in table, p.heard_at))
             del self.contacts[least.mote]
@@ -462,13 +486,13 @@ class Rendezvous(Exchanger):
             level += attempts // 3
         earliest = max(self.now + _LEAD, peer.not_before)
         offset, guard = self._aim(peer, earliest + period_of(level))
-        if (
-            is_missing and self._vain_calls.tokens(self.now) > 0 and peer.failures < _SILENT_CALLS
-        ):  # it may have missed some rounds
+        can_afford = self._vain_calls.tokens(self.now) > 0 and 3 * self._budget.bulk_left() > BULK_BUDGET
+        if is_missing and can_afford and peer.failures < _SILENT_CALLS:  # it may have missed some rounds
             guard = max(_WIDER * guard, _WIDE_GUARD, 2 * self.time.error_since(self._sealed_at, earliest))
         elif attempts >= 3:
             guard *= 2
-        guard = min(guard, _GUARD_MAX)
+        is_blind = self.time.is_lost and peer.heard_at == -FOREVER  # then it is for a search to find the peer
+        guard = min(guard, _BLIND_GUARD if is_blind else _GUARD_MAX)
         instant = self._instant(peer, level, offset, earliest + int(guard) + _CONTENTION)
         if peer.is_in_round and attempts + peer.failures >= 2:  # it may have left the round
             standby = self._instant(peer, STANDBY, offset, earliest + int(guard) + _CONTENTION)
@@ -525,7 +549,8 @@ class Rendezvous(Exchanger):
         if self.was_busy and self._rng.randrange(4):
             return
         peer.attempts += 1
-        is_brief = peer.is_optional or (peer.failures > 0 and not peer.is_in_round)
+        is_spent = not self._budget.bulk_left()  # its last frames are for answers, or it is taken for dead
+        is_brief = peer.is_optional or ((peer.failures > 0 or is_spent) and not peer.is_in_round)
         if peer.attempts >= (_BRIEF_ATTEMPTS if is_brief else _ATTEMPTS):
             peer.failures += 1
             peer.attempts = 0
