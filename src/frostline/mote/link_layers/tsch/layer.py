@@ -113,7 +113,7 @@ class Tsch(SlotEngine):
         self._lingers_until = self.now + _LINGER
         self.has_news = True
 
-    def expect_round(self, in_s: float) -> float:
+    def expect_round(self, in_s: float, took_s: float = 0.0) -> float:
         self._due_from = self.now + ticks(in_s) - _EARLY
         self._due_until = self._due_from + self._wave_ticks
         self.has_news = True
