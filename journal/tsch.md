@@ -10,13 +10,13 @@ Slots are 10 ms. Each mote's cells follow from its id. Idle cells are declared a
 
 | slotframe | length | channel | guard time | carries |
 | --- | --: | --- | --: | --- |
-| unicast, receiver-based | 0.32 s | hops over 15 | 1.4 ms | everything, while a round is due or under way |
+| unicast, receiver-based | 0.44 s | hops over 15 | 1.4 ms | everything, while a round is due or under way |
 | standby, receiver-based | 7.68 s | the drone's | 2.2 ms | keep-alives, and unicasts between rounds. It also hears the drone's call |
 | shared | 30.72 s | the drone's | 1.4 ms | enhanced beacons and broadcasts. For a survey's first two minutes it is 60 ms, to find the neighbours |
 
 Every unicast is acknowledged, with up to 8 tries and exponential back-off. The pending bit extends a cell into a burst. Five things differ from Contiki-NG:
 
-- **The unicast slotframe runs only around rounds.** Orchestra's always runs, which costs four times as much here.
+- **The unicast slotframe runs only around rounds.** Orchestra's always runs, which cost four times as much at the same length.
 - **An acknowledgement has a pending bit too,** so an answer follows its question in the next slot. A burst also survives two losses in a row.
 - **The acknowledgement follows at once,** and not after 1 ms. Two of the three guard times are shorter than the standard's 2.2 ms.
 - **There is no coordinator.** This mesh has no lasting root or routing tree to take the time from. Neighbours average their times at each keep-alive, and learn their rates from the steps.
@@ -27,29 +27,37 @@ The radio's model gives a link layer no MAC header to write in. So a short frame
 ## The figure
 Rough ground (`ground.py`, seed 1), 3,000 motes, compiled, at commit 927638f, with start-up. Energies are mJ a mote-hour. Each row is one run.
 
-@BIG@
+| unicast slotframe | mean, first 6 hours | busiest 1% | a longer run: mean / busiest 1% | rounds short of votes |
+| --- | --: | --: | --- | --- |
+| 0.32 s | 369 | 470 | 9 hours: 339 / 410 | 1 of 11 |
+| **0.44 s, as built** | **310** | **400** | | 1 of 8 |
+| 0.64 s | 293 | 394 | 8 hours: 286 / 365 | 2 of 11 |
 
-With 0.32 s, `frostline check` finds only promise 6's 1,500 frames broken: the peak was 3,563, acknowledgements included. The radio was on for 22 s in an hour at most, and every mote answered the drone.
-One round in eleven fell short of votes, and cost a second. Over 50 hours the figure should be lower, since start-up weighs less and the busiest turns are shared more widely. That was not run.
+The last two are level, and the shorter has the shorter rounds, of 6 to 8 minutes. The model in the radio's contract expected 541.
+Over 50 hours the figure should be lower, since start-up weighs less and the busiest turns are shared more widely. That was not run.
+At commit 2377f3a, after more changes to the round, 4 hours with 0.32 s gave 329 / 447, and no round fell short.
 
-| with 0.32 s | mean | busiest 1% |
+With 0.32 s and 0.44 s, `frostline check` finds only promise 6's 1,500 frames broken. The peaks were 3,563 and 4,086, acknowledgements included.
+The radio was on for 22 s in an hour at most. The run with 0.32 s ended with a flight, which every mote answered.
+
+| as built, 6 hours | mean | busiest 1% |
 | --- | --: | --: |
-| idle unicast cells, in a round and awaiting one | 178 | 179 |
-| idle standby and shared cells | 71 | 70 |
-| sending, receiving and acknowledging messages | 53 | 120 |
-| keep-alives | 17 | 23 |
-| the first two minutes, over 9 hours | 20 | 20 |
+| idle unicast cells, in a round and awaiting one | 138 | 137 |
+| idle standby and shared cells | 70 | 69 |
+| sending, receiving and acknowledging messages | 53 | 138 |
+| keep-alives | 19 | 26 |
+| the first two minutes | 30 | 30 |
 
-Nearly three quarters of the mean is listening to empty cells. A round takes 6 to 8 minutes, and every mote listens through all of it.
+Two thirds of the mean is listening to empty cells, for every mote listens through the whole of a round.
 
 ## Variants
 Rough ground, 300 motes, 6 hours, seed 1, one run each. A single failed round moves a figure by a fifth or more, so small differences mean nothing.
 
 | variant | mean | busiest 1% | |
 | --- | --: | --: | --- |
-| as built | 228 | 291 | |
-| a unicast slotframe of 0.16 s | 420 | 484 | one round was aborted |
-| 0.64 s | 203 | 261 | 352 repairs, for 31 as built |
+| a unicast slotframe of 0.32 s, as in the rows below unless they say | 228 | 291 | |
+| 0.16 s | 420 | 484 | one round was aborted |
+| 0.64 s | 203 | 261 | 352 repairs, for 31 |
 | 1.28 s | 192 | 243 | 760 repairs; the slowest 1% sealed in 72 minutes, for 59 |
 | a guard time of 2.2 ms in every cell | 289 | 347 | |
 | the unicast slotframe always running, as in Orchestra | 1,156 | 1,239 | at 0.32 s; its best length was not sought |
@@ -59,11 +67,11 @@ Rough ground, 300 motes, 6 hours, seed 1, one run each. A single failed round mo
 ## What failed on the way
 - **Keep-alives jammed the standby cells.** Just after start-up they must be frequent, and 99% collided. A model of the clocks alone had not shown it. Motes now stay active until a first round at minute 5.
 - **Children jammed their parent's cell.** With a back-off of at most 4 turns, and no answers within a burst, a sixth of rank reports got through and no round sealed reliably.
-- **A guard time of 1.4 ms everywhere** lost links for good. At 3,000 motes up to 26 sound links were out of step at once. With 2.2 ms in the standby cell and more keep-alives, @SYNC@
+- **A guard time of 1.4 ms everywhere** lost links for good. At 3,000 motes up to 26 sound links were out of step at once. With 2.2 ms in the standby cell and more keep-alives, at most 3 were seen outside the shorter guard time at once, and they came back.
 - **Keeping the frame budget,** at one frame for each message and receiver. At 3,000 motes relays turned batches away or ran out in the third round. With 0.64 s the mesh then stormed, and sealed 65% of readings in time.
 
 ## What it does not survive
-Rough ground, 200 motes, one run each. No torture was run on it.
+Rough ground, 200 motes, a unicast slotframe of 0.32 s, one run each. No torture was run on it.
 
 | fault | outcome |
 | --- | --- |

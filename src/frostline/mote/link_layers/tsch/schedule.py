@@ -20,7 +20,7 @@ GUARD_S: Final = 1.4e-3
 STANDBY_GUARD_S: Final = 2.2e-3
 
 # Lengths of slotframes, in slots. All are even.
-UNICAST_SLOTS: Final = 32  # it shares no factor with the length of the hopping sequence
+UNICAST_SLOTS: Final = 44  # it shares no factor with the length of the hopping sequence
 STANDBY_SLOTS: Final = 768  # within the drone's call, with time to spare
 SHARED_SLOTS: Final = 4 * STANDBY_SLOTS
 FORMING_SLOTS: Final = 6  # of the shared slotframe, until the slot FORMED
