@@ -39,7 +39,7 @@ class LinkLayer:
     # Whether a frame reaches only those whom it is for. If so, nothing is overheard, and the link layer
     # finds the neighbours and measures the links itself.
     is_addressed: ClassVar[bool] = False
-    needs_hellos: ClassVar[bool] = False  # though it is addressed: it can broadcast, and measures no links
+    needs_hellos: ClassVar[bool] = False  # though it does not overhear: it leaves measuring links to them
     shares_bursts: ClassVar[bool] = False  # see `share`
     # Whether a frame that is for others usually arrives too, so that a gap in sequence numbers is a loss.
     overhears: ClassVar[bool] = True

@@ -52,8 +52,8 @@ class Transceiver:
         self.round_name = b""  # which the MAC of a round's frames binds
         self._mesh_key = context.config.mesh_key
         self._sequence = 0
-        self._numbered = _SHORT_KINDS if overhear and layer.overhears else _BEACONS
-        if layer.is_addressed:
+        self._numbered = _SHORT_KINDS if overhear else _BEACONS
+        if not layer.overhears:
             self._numbered = frozenset((Hello,) if layer.needs_hellos else ())
 
     def send(self, message: Message, to: Sequence[int] = EVERYONE) -> None:

@@ -75,13 +75,13 @@ class Router:
     def send(self, message: Message, peer: int) -> None:
         if route := self.routes.get(peer):
             _forward(self._radio, route.helpers[0], self._wrap(message, peer, route.helpers, 0))
-        if not route or self._radio.is_addressed:  # nothing else would show that the link is back
+        if not route or not self._radio.overhears:  # nothing else would show that the link is back
             self._radio.send(message, (peer,))
 
     def round_trip_s(self, peer: int) -> float:
         """The real time that helpers who sleep add to a question and its answer."""
         route = self.routes.get(peer)
-        return (len(route.helpers) + 1) * _SLEEPY_HOP_S if route and self._radio.is_addressed else 0.0
+        return (len(route.helpers) + 1) * _SLEEPY_HOP_S if route and not self._radio.overhears else 0.0
 
     def is_overheard_by(self, peer: int) -> bool:
         """Whether that peer also hears what this mote says to others."""
@@ -109,7 +109,7 @@ class Router:
             if searches < 0 or not self._radio.overhears:
                 in_reach.append(peer)
             if searches >= 0:
-                if self._radio.is_addressed:
+                if not self._radio.overhears:
                     self._searches += 1
                     self.routes.pop(peer, None)
                 ring = _RINGS[searches % len(_RINGS)]
@@ -174,7 +174,9 @@ class DetourHelper:
         self._trails: dict[tuple[int, bool], Trail] = {}  # by the next hop, and whether that is a helper
         self._repeated: deque[int] = deque(maxlen=_REPEATED_MAX)  # checksums
         self._searches = 0
-        self._sleepy_s = 2 * HELPERS_MAX * _SLEEPY_HOP_S / timers.timeout_scale if radio.is_addressed else 0.0
+        self._sleepy_s = (
+            2 * HELPERS_MAX * _SLEEPY_HOP_S / timers.timeout_scale if not radio.overhears else 0.0
+        )
 
     def on_detour(self, sender: int, detour: Detour) -> Arrival | None:
         mote = self._radio.mote
@@ -215,7 +217,7 @@ class DetourHelper:
 
     def _extend(self, sender: int, search: Detour) -> None:
         self._searches += (
-            2 * _CALLED_MAX if self._radio.is_addressed and search.route_length <= search.ring else 1
+            2 * _CALLED_MAX if not self._radio.overhears and search.route_length <= search.ring else 1
         )
         neighbours = self._radio.neighbours
         prr = neighbours[sender].prr_min
@@ -261,7 +263,7 @@ def _forward(radio: Transceiver, next_hop: int, detour: Detour) -> None:
 
 def _flood(radio: Transceiver, search: Detour) -> None:
     """Where each neighbour must be called by itself, a search goes to the best few."""
-    if not radio.is_addressed:
+    if radio.overhears:
         _send_if_it_fits(radio, search, EVERYONE)
         return
     route, _ = search.opened()

@@ -34,7 +34,6 @@ class LowPowerListening(TurnTaker):
     """A peer, which is not held to promise 6: its budget counts a frame once, however long the strobe."""
 
     is_addressed = True
-    needs_hellos = True
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)

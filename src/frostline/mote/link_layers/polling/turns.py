@@ -49,6 +49,7 @@ class TurnTaker(DutyCycled):
     """What both polling layers do once they have chosen when to call."""
 
     overhears = False
+    needs_hellos = True
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
