@@ -5,7 +5,7 @@ flags (1) | wait (2) | peer (3, if any) | stamp (4, if any) | each frame, after 
 The peer lies within the bytes that a listener may read before it gives up.
 """
 
-from typing import Final
+from typing import Final, NamedTuple
 
 from frostline.formats.frames import MAC_BYTES
 from frostline.formats.survey import FRAME_BYTES, mac
@@ -22,6 +22,7 @@ _SWEEP: Final = 0x08
 _PEER: Final = 0x04
 _STAMP: Final = 0x02
 _FINAL: Final = 0x01
+_INVITATION: Final = b"\x1e"  # the first byte of no message
 _SWEEP_SHIFT: Final = 3  # a sweep is too long to count in single ticks
 
 
@@ -56,6 +57,22 @@ class PollFrame:
         for frame in self.inner:
             body += len(frame).to_bytes(1) + frame
         return body + _mac(mesh_key, sender, body)
+
+
+class Invitation(NamedTuple):
+    """Hear my train from that schedule time, for so many ticks. A link frame carries it, and signs it."""
+
+    time: int
+    ticks: int
+
+    def pack(self) -> bytes:
+        return _INVITATION + self.time.to_bytes(3) + self.ticks.to_bytes(2)
+
+    @staticmethod
+    def opened(frame: bytes) -> "Invitation | None":
+        if frame[:1] != _INVITATION:
+            return None
+        return Invitation(int.from_bytes(frame[1:4]), int.from_bytes(frame[4:6]))
 
 
 def is_poll_frame(frame: bytes) -> bool:

@@ -78,7 +78,7 @@ class Transceiver:
         """In hops. Calls and headers must cross both ways, so there a lossy link costs far more."""
         neighbours = self.neighbours
         lost = (
-            neighbours.typical_prr**2 / neighbours[neighbour].prr_round_trip - 1 if self.is_addressed else 0
+            neighbours.typical_prr**2 / neighbours[neighbour].prr_round_trip - 1 if not self.overhears else 0
         )
         return neighbours.link_cost(neighbour) + _CALL_HOPS * max(lost, 0)
 

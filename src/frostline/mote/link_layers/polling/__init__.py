@@ -5,4 +5,5 @@ lpl.py             each polls on a clock of its own, as in ContikiMAC
 schedule_time.py   following the time by which others poll
 backlog.py         the frames that wait
 turns.py           the exchange with the neighbour that a call has named
+sharing.py         trains that several neighbours hear at once
 """

@@ -6,7 +6,7 @@ from frostline.formats.frames import Coded, Fragment, Join, Probe, RankReport, i
 from frostline.formats.poll_frame import INNER_BYTES
 
 _ENTRIES_MAX: Final = 200
-_TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second
+TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second
 _OPTIONAL_ATTEMPTS: Final = 2
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport))  # by a newer one
 
@@ -54,7 +54,7 @@ class Backlog:
         return sum([entry.peer == peer for entry in self.entries])
 
     def take_train(self, peer: int) -> list[bytes]:
-        train = [entry for entry in self.entries if entry.peer == peer and entry.is_long][:_TRAIN_FRAMES]
+        train = [entry for entry in self.entries if entry.peer == peer and entry.is_long][:TRAIN_FRAMES]
         self.remove(train)
         return [entry.frame for entry in train]
 

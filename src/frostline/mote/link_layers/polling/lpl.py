@@ -8,7 +8,6 @@ only the doubt about that instant, with the neighbour's drift measured and allow
 The copies of a strobe have tones between them, so that one sample does what takes ContikiMAC two.
 """
 
-from collections.abc import Sequence
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
@@ -22,7 +21,9 @@ from frostline.mote.link_layers.polling.turns import ANSWER_QUIET, CONTENTION, H
 
 PERIOD = CYCLE // 128  # it divides the cycle of the stamps
 _OPENING_PERIOD: Final = CYCLE // 1024  # while a survey begins, or all its Hellos would fill the channel
-_TONE = ticks(5e-3)  # between two copies: a listener waits for half of it
+_TONE_MIN: Final = ticks(5e-3)  # between two copies: a listener waits for half of it
+_TONE_MAX: Final = ticks(25e-3)
+_TONES: Final = 8  # in one strobe, within those bounds
 _BUSY: Final = ticks(50e-3)  # the least wait after the channel was busy
 _ATTEMPTS = 5
 _LOCKED_ATTEMPTS = 4  # after so many, the neighbour's phase is taken to have changed
@@ -31,7 +32,7 @@ _LATENCY_PERIODS = 3  # that a call and its repeats may take
 
 
 class LowPowerListening(TurnTaker):
-    """A peer, which is not held to promise 6: its budget counts a frame once, however long the strobe."""
+    """A peer, which is not held to promise 6: it charges no frame to the budget."""
 
     is_addressed = True
 
@@ -41,10 +42,6 @@ class LowPowerListening(TurnTaker):
         self._is_first_boot = context.is_first_boot
         self._locks: dict[int, ScheduleTime] = {}  # by neighbour
         self._not_before: dict[int, int] = {}  # by the peer of a waiting frame
-
-    def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
-        self._budget.charge()
-        super().send(frame, kind, to)
 
     def _give(self, order: Order) -> None:
         self.order = self._given = order
@@ -104,13 +101,14 @@ class LowPowerListening(TurnTaker):
             return
         call, sent = self.call_for(peer)
         call.stamp = 0
+        usual = min(max((ends - self.now) // _TONES, _TONE_MIN), _TONE_MAX)
         if peer == NOBODY:
-            yield from self.strobe(call, DRONE_CHANNEL, ends, _TONE, "broadcasts")
+            yield from self.strobe(call, DRONE_CHANNEL, ends, usual, "broadcasts")
             return
         copies_left = _LAST_COPIES
         while copies_left:
             left = min(max(ends - self.now, 0), PERIOD)
-            tone = left if left < 3 * _TONE // 2 else _TONE
+            tone = left if left < 3 * usual // 2 else usual
             copies_left -= int(tone == left)
             yield Send(DRONE_CHANNEL, tone, self.copies(call, 1, tone), "calling")
             if (yield from self.lead(peer, sent, ANSWER_QUIET if tone == left else SAMPLE_TICKS)):
@@ -121,7 +119,7 @@ class LowPowerListening(TurnTaker):
         self._not_before[peer] = self.now + self._rng.randrange(first.attempts + 1) * PERIOD
 
     def _hear_call(self) -> Steps:
-        sender, call = yield from self.hear_call(DRONE_CHANNEL, _TONE)
+        sender, call = yield from self.hear_call(DRONE_CHANNEL, _TONE_MAX)
         if call and call.peer == self._mote:
             yield from self.answer(sender, call, True)
         elif call:

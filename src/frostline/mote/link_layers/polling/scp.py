@@ -29,12 +29,12 @@ from frostline.mote.link.orders import (
 )
 from frostline.mote.link_layers.polling.backlog import Entry
 from frostline.mote.link_layers.polling.schedule_time import CYCLE
+from frostline.mote.link_layers.polling.sharing import CLEAR, Sharer
 from frostline.mote.link_layers.polling.turns import (
     ANSWER_QUIET,
     CONTENTION,
     HELLOS,
     LEAD,
-    TurnTaker,
     channel_of,
 )
 
@@ -51,7 +51,7 @@ _LATENCY_POLLS = 4  # that a call and its repeats may take
 _ATTEMPTS_BEFORE_WAKING: Final = 3
 _ALERT: Final = ticks(6)  # of fast polls, after any sign of traffic
 _GROWING = ticks(20)  # of them, after entering a round or sending a beacon
-_JOIN_SPREAD = 3  # polls, since one beacon brings several Joins
+_JOIN_SPREAD = 4  # polls, since one beacon brings several Joins
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
 _WAIT_MIN_S: Final = 70.0
 _ROOT_DELAY_S: Final = 0.5  # so that its neighbours are polling already
@@ -68,7 +68,7 @@ _UNPROVEN: Final = 1
 _SEALING: Final = 2
 
 
-class ScheduledPolling(TurnTaker):
+class ScheduledPolling(Sharer):
     """It is not held to promise 6's limit on the radio's time, though it stays far below it."""
 
     def __init__(self, context: LinkContext) -> None:
@@ -117,6 +117,7 @@ class ScheduledPolling(TurnTaker):
         return _LATENCY_POLLS * SLOW_PERIOD / OWN_POLLS / TICKS_PER_S
 
     def enter_round(self) -> None:
+        self.forget_appointments()
         super().enter_round()
         if self._due_from <= self.now < self._due_until:
             self._awake_until = self.now + self._wave
@@ -189,7 +190,9 @@ class ScheduledPolling(TurnTaker):
         while True:
             if self._budget.frames_left() < SLOW_PERIOD // _SWEEP_TONE + 2 and self._sweep_at <= self.now:
                 self._sweep_at = self.now + CYCLE
-            if self._sweep_at <= self.now:
+            if self.appointments and self.appointments[0].begins - CLEAR <= self.now:
+                yield from self.keep_appointment()
+            elif self._sweep_at <= self.now:
                 yield from self._sweep()
             elif self._is_lost or not self._budget.frames_left():
                 yield from self._sleep(self.now + CYCLE // 2)
@@ -294,7 +297,8 @@ class ScheduledPolling(TurnTaker):
                 self._polls(channel_of(self._mote), SLOW_PERIOD // OWN_POLLS, _OWN_PHASE, "own polls")
             )
         ends = self._due_from, self._due_until, self._booting_until, self._alert_until
-        for deadline in *ends, self._sweep_at, self._tell_time_at:
+        booked = self.appointments[0].begins - CLEAR if self.appointments else FOREVER
+        for deadline in *ends, self._sweep_at, self._tell_time_at, booked:
             if now < deadline < until:
                 until = deadline
         self.is_idle = True
@@ -365,6 +369,7 @@ class ScheduledPolling(TurnTaker):
 
     def _lose_time(self) -> None:
         """The mote has booted or been paused, or its clock has jumped."""
+        self.forget_appointments()
         self._is_lost = True
         self._sealed_at = -FOREVER
         self._sweep_at = self.now + self._rng.randrange(_SWEEP_SPREAD)

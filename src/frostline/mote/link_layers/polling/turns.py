@@ -72,8 +72,15 @@ class TurnTaker(DutyCycled):
             self.backlog.add(to_all)
         else:
             for peer in to or self._neighbours.worth_calling():
-                self.backlog.add(Entry(frame, kind, peer))
+                self.enqueue(Entry(frame, kind, peer))
         self.has_news = True
+
+    def enqueue(self, entry: Entry) -> None:
+        self.backlog.add(entry)
+
+    def take(self, sender: int, frame: bytes) -> None:
+        """A link frame for this mote has brought that frame."""
+        self.deliver(sender, frame)
 
     def is_sending(self, kind: type) -> bool:
         return any(entry.kind is kind for entry in self.backlog.entries)
@@ -191,7 +198,7 @@ class TurnTaker(DutyCycled):
         began = self.now
         while 0 <= self.now - began < _EXCHANGE_MAX and self._budget.frames_left() > self._copies_for(peer):
             for frame in theirs.inner:
-                self.deliver(peer, frame)
+                self.take(peer, frame)
             if theirs.is_final or not (is_call or theirs.inner or theirs.more or self.backlog.holds(peer)):
                 return
             train = [] if is_call else self.backlog.take_train(peer)[: self._budget.bulk_left()]
