@@ -50,6 +50,10 @@ class LowPowerListening(TurnTaker):
     def latency_s(self, neighbour: int) -> float:
         return _LATENCY_PERIODS * PERIOD / TICKS_PER_S
 
+    def opening_round_s(self) -> float:
+        """With one root, and while the phases of the neighbours are still fresh."""
+        return HELLOS / TICKS_PER_S if self._is_first_boot and 0 <= self.now < TICKS_PER_S else 0.0
+
     def turn_channel(self, caller: int) -> int:
         return DRONE_CHANNEL
 
@@ -128,8 +132,12 @@ class LowPowerListening(TurnTaker):
 
     def note_stamp(self, sender: int, frame: PollFrame) -> None:
         if lock := self._locks.pop(sender, None):
-            lock.follow(self.now, lock.offset(self.now, frame.stamp))
-            lock.settle()
+            offset = lock.offset(self.now, frame.stamp)
+            if lock.latest.knows_rate:
+                lock.follow(self.now, offset)
+                lock.settle()
+            else:
+                lock.calibrate(self.now, offset)
         else:
             lock = ScheduleTime()
             lock.reset(self.now, frame.stamp - lock.at(self.now))
