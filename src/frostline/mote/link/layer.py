@@ -40,6 +40,7 @@ class LinkLayer:
     # finds the neighbours and measures the links itself.
     is_addressed: ClassVar[bool] = False
     needs_hellos: ClassVar[bool] = False  # though it does not overhear: it leaves measuring links to them
+    is_slow_to_wake: ClassVar[bool] = False  # so an early round is no quicker than the one that is due
     shares_bursts: ClassVar[bool] = False  # see `share`
     # Whether a frame that is for others usually arrives too, so that a gap in sequence numbers is a loss.
     overhears: ClassVar[bool] = True

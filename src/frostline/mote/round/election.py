@@ -247,7 +247,7 @@ class RootElection:
         self._due_s = self._clock.monotonic_s + due_in_s
         # Where links fade, an early round would cut the decision off on its slow way to the sources.
         must_wait = decision.starved >= STARVED_AT_A_NECK or decision.is_fading
-        self._quiet_until_s = self._due_s if must_wait else 0.0
+        self._quiet_until_s = self._due_s if must_wait or self._radio.layer.is_slow_to_wake else 0.0
         self._back_off(due_in_s + _GRACE_S)
         if ended.ranges and ended.ranges.is_next_root(decision):
             self._timers.after(due_in_s, self._take_turn)

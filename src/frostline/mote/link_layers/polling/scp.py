@@ -53,6 +53,7 @@ _ALERT: Final = ticks(6)  # of fast polls, after any sign of traffic
 _GROWING = ticks(20)  # of them, after entering a round or sending a beacon
 _JOIN_SPREAD = 4  # polls, since one beacon brings several Joins
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
+_SECOND_ROUND_S: Final = 25 * 60.0
 _WAIT_MIN_S: Final = 70.0
 _ROOT_DELAY_S: Final = 0.5  # so that its neighbours are polling already
 _SWEEP_TONE: Final = ticks(50e-3)
@@ -70,6 +71,8 @@ _SEALING: Final = 2
 
 class ScheduledPolling(Sharer):
     """It is not held to promise 6's limit on the radio's time, though it stays far below it."""
+
+    is_slow_to_wake = True
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
@@ -164,6 +167,8 @@ class ScheduledPolling(Sharer):
 
     def period_s(self, longest_s: float) -> float:
         """Rounds begin with the cycle, so motes agree however late the decision reaches each."""
+        if self.now < 2 * HELLOS + self._wave:  # the next round shares a budget with the Hellos and this one
+            longest_s = min(longest_s, _SECOND_ROUND_S)
         wait_s = longest_s - (self._phase_s(longest_s) - _LATE_DECISION_S) % (CYCLE / TICKS_PER_S)
         return wait_s if wait_s >= _WAIT_MIN_S else wait_s + CYCLE / TICKS_PER_S
 
