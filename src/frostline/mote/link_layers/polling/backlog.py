@@ -7,7 +7,7 @@ from frostline.formats.poll_frame import INNER_BYTES
 
 _ENTRIES_MAX: Final = 200
 TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second
-_OPTIONAL_ATTEMPTS: Final = 2
+_OPTIONAL_ATTEMPTS: Final = 4  # none of which strobes for a whole period, if the phase is known
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport))  # by a newer one
 
 
@@ -19,7 +19,7 @@ class Entry:
         self.kind = kind
         self.peer = peer
         self.is_long = kind is Coded or kind is Fragment or len(frame) >= INNER_BYTES
-        self.is_optional = False  # worth only a try or two
+        self.is_optional = False  # worth only the cheap tries
         self.attempts = 0  # calls that went unanswered
 
 
