@@ -33,6 +33,7 @@ from frostline.mote.link_layers.polling.sharing import CLEAR, Sharer
 from frostline.mote.link_layers.polling.turns import (
     ANSWER_QUIET,
     CONTENTION,
+    COPIES,
     HELLOS,
     LEAD,
     channel_of,
@@ -45,9 +46,11 @@ BOOT_POLLS = 64  # while every mote sends Hellos
 
 _OWN_PHASE: Final = SLOW_PERIOD // 128  # after a common poll
 
-_TONE_MAX = ticks(4e-3)  # a longer call is strobed, so that no listener waits long
+_GOOD_PRR: Final = 0.8
+_TONE_MAX = ticks(7e-3)  # a longer call is strobed, so that no listener waits long
 _ATTEMPTS = 5
 _LATENCY_POLLS = 4  # that a call and its repeats may take
+_ATTEMPTS_IF_SILENT: Final = 1  # or a neighbour that has no frames left would use up this mote's too
 _ATTEMPTS_BEFORE_WAKING: Final = 3
 _ALERT: Final = ticks(6)  # of fast polls, after any sign of traffic
 _GROWING = ticks(20)  # of them, after entering a round or sending a beacon
@@ -115,6 +118,11 @@ class ScheduledPolling(Sharer):
         self._beacons += 1
         self._alert_until = self.now + _GROWING
         self._wants_waking |= self._beacons == 3
+
+    def copies_for(self, peer: int) -> int:
+        """Every copy counts against the budget of frames, which binds at a fork of the backbone."""
+        is_good = peer != NOBODY and self._neighbours[peer].prr_out >= _GOOD_PRR
+        return 1 if is_good else COPIES
 
     def latency_s(self, neighbour: int) -> float:
         return _LATENCY_POLLS * SLOW_PERIOD / OWN_POLLS / TICKS_PER_S
@@ -332,7 +340,7 @@ class ScheduledPolling(Sharer):
         yield from self.strobe(call, channel, ends, _TONE_MAX, "calling")
         if not (yield from self.lead(peer, sent, ANSWER_QUIET)):
             self._wants_waking |= first.attempts == _ATTEMPTS_BEFORE_WAKING
-            self.note_failure(peer, _ATTEMPTS)
+            self.note_failure(peer, _ATTEMPTS_IF_SILENT if self.failures(peer) else _ATTEMPTS)
             self._back_off(1 + first.attempts)
 
     def _hear_call(self, channel: int, tone_max: int) -> Steps:

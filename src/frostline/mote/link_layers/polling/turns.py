@@ -118,7 +118,7 @@ class TurnTaker(DutyCycled):
         self.backlog.remove([entry for entry in entries if entry.kind is RankReport])
         return frame
 
-    def _copies_for(self, peer: int) -> int:
+    def copies_for(self, peer: int) -> int:
         return COPIES + int(peer != NOBODY and self._neighbours.likely_prr_out(peer) < _POOR_PRR)
 
     def copies(self, frame: PollFrame, count: int, delay: float, later: float = 0.0) -> list[bytes]:
@@ -137,7 +137,7 @@ class TurnTaker(DutyCycled):
         """Fill the time until `ends` with tones and copies by turns, and then send the last copies."""
         air = exact_air_ticks(call.size)
         span = max(ends - self.now - TURN_TICKS, 1) + air
-        last_copies = self._copies_for(call.peer)
+        last_copies = self.copies_for(call.peer)
         tones = max(min(round(span / (tone_max + air)), self._budget.frames_left() - last_copies), 1)
         tone = max(round(span / tones - air), 1)
         delay = float(tone)
@@ -196,7 +196,7 @@ class TurnTaker(DutyCycled):
         """The answer to a call has no train, since a caller who had missed it would be asleep."""
         self._failures.pop(peer, None)
         began = self.now
-        while 0 <= self.now - began < _EXCHANGE_MAX and self._budget.frames_left() > self._copies_for(peer):
+        while 0 <= self.now - began < _EXCHANGE_MAX and self._budget.frames_left() > self.copies_for(peer):
             for frame in theirs.inner:
                 self.take(peer, frame)
             if theirs.is_final or not (is_call or theirs.inner or theirs.more or self.backlog.holds(peer)):
@@ -209,7 +209,7 @@ class TurnTaker(DutyCycled):
             mine.is_final = is_call and not (mine.more or theirs.more) and all(e.kind is Ack for e in sent)
             if train:
                 yield Send(channel, 0, train, "trains")
-            yield Send(channel, 0, self.copies(mine, self._copies_for(peer), 0), "turns")
+            yield Send(channel, 0, self.copies(mine, self.copies_for(peer), 0), "turns")
             if mine.is_final or not (sent or mine.more or theirs.more):
                 self.backlog.remove(sent)
                 return
