@@ -160,10 +160,9 @@ def _batteries(season: Callable[..., ResolvedScenario]) -> tuple[ResolvedScenari
     calm, rng = season(), random.Random(1)
     dying = rng.sample(range(len(calm.basin)), len(calm.basin) // 10)
     batteries_j = list(calm.basin.batteries_j)
-    for mote in dying:
-        batteries_j[mote] = as_lasting(
-            IDEAL_J_PER_HOUR * rng.uniform(UPSET_HOUR, UPSET_HOUR + 3), calm.link_layer
-        )
+    ideal_j = {mote: IDEAL_J_PER_HOUR * rng.uniform(UPSET_HOUR, UPSET_HOUR + 3) for mote in dying}
+    for mote, battery_j in as_lasting(ideal_j, calm).items():
+        batteries_j[mote] = battery_j
     upset = replace(calm, basin=replace(calm.basin, batteries_j=batteries_j))
     return upset, season(fault=[{"at": 0, "kind": "destroy", "motes": dying}]), UPSET_HOUR + 3.5
 

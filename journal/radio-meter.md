@@ -32,4 +32,5 @@ A test therefore counts every sample that 64 motes ask for in 90 minutes, one by
 
 ## Batteries in the torture
 The torture's frail batteries hold 0.6 to 2 J, which last 1.3 to 4.3 hours on the ideal radio. They would last half a minute with the radio always on, and up to a day or more asleep.
-A constant for each link layer would go stale with each change to it. So a calm basin of 60 motes is run for three hours, once in each process, and gives the rate.
+A rate taken from a small calm basin was tried first. On grey links, two of those batteries then ran out in the first ten minutes, since start-up costs one mote many hours' worth more than another.
+So the scenario's own first hours are played once, and each frail mote gets what it had spent by its hour. That adds up to 4.3 simulated hours to a seed.

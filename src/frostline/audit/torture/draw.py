@@ -12,12 +12,14 @@ from typing import NamedTuple
 from frostline.audit.promises.p7_liveness import PACED_MOTES
 from frostline.audit.torture.fault_schedule import FaultSchedule, Table
 from frostline.audit.torture.radio import as_lasting, radio_table
+from frostline.audit.torture.settings import draw_settings
 from frostline.audit.torture.terrain import GROUNDS, Terrain, draw_shadowed_terrain, draw_terrain
 from frostline.audit.torture.traffic import TRAFFIC, draw_traffic
 from frostline.csv_files import write_rows
 from frostline.formats.survey import DIRECT, quorum_of
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J
+from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import GradeName
 
 USUAL_MOTES = 300
@@ -39,13 +41,20 @@ class DrawnScenario(NamedTuple):
 
 
 def draw(
-    seed: int, folder: Path, fewest_motes: int = USUAL_MOTES, shadowed: bool = False, link_layer: str = DIRECT
+    seed: int,
+    folder: Path,
+    fewest_motes: int = USUAL_MOTES,
+    shadowed: bool = False,
+    draws_settings: bool = False,
+    link_layer: str = DIRECT,
 ) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links also fade."""
     rng = stream(seed, "torture")
     motes = fewest_motes * rng.choice((20, 20, 21, 22)) // 20
     motes = min(motes, max(fewest_motes, PACED_MOTES))  # promise 7 sets no pace beyond
     k = 4 * motes // 15
+    settings = draw_settings(seed, motes, k) if draws_settings else {}
+    quorum = settings.get("quorum", quorum_of(k))
     ground = rng.choice(GROUNDS)
     grey = rng.random() < 0.4
     traffic = rng.choice(TRAFFIC)
@@ -64,12 +73,12 @@ def draw(
         schedule = _draw_schedule(
             FaultSchedule(terrain.positions_m, frail, rng, shadowed), healed_at, is_long, rng
         )
-        if 6 * max(terrain.stranded(set()), terrain.stranded(schedule.dead)) <= quorum_of(k):
+        if 6 * max(terrain.stranded(set()), terrain.stranded(schedule.dead)) <= quorum:
             break
     schedule.fly(healed_at)
     schedule.fly(hours - rng.uniform(0.001, 0.01))
-    batteries_j = {mote: as_lasting(round(rng.uniform(0.6, 2), 2), link_layer) for mote in sorted(frail)}
-    write_terrain(folder, terrain, batteries_j)
+    batteries_j = {mote: round(rng.uniform(0.6, 2), 2) for mote in sorted(frail)}
+    write_terrain(folder, terrain, {})
     write_rows(
         folder / "readings.csv", "at,mote,payload", draw_traffic(traffic, terrain.positions_m, k, hours, rng)
     )
@@ -78,12 +87,14 @@ def draw(
         "seed": seed,
         "hours": hours,
         "readings_per_hour": k,
+        **settings,
         "basin": {"layout": "motes.csv"},
         "radio": radio_table(link_layer),
         "traffic": {"readings": "readings.csv"},
         "fault": sorted(schedule.faults, key=lambda fault: fault["at"]),
         "flight": sorted(schedule.flights, key=lambda flight: flight["at"]),
     }
+    write_terrain(folder, terrain, as_lasting(batteries_j, resolve_scenario(table, folder / "scenario.toml")))
     return DrawnScenario(
         table, sorted(round(rng.uniform(0.5, healed_at), 5) for _ in range(_SEAL_FLIGHTS)), healed_at
     )

@@ -50,7 +50,7 @@ class RoundFactory(NamedTuple):
             self.config, self.shape, self.store, self.freshness, self.source, self.telemetry, beacon, last
         )
         electorate = self.freshness.roster.electorate(participant.stripe)
-        rule = SealRule(self.config.quorum, electorate, self.shape, self.strategy)
+        rule = SealRule(self.config.quorum, self.config.holders, electorate, self.shape, self.strategy)
         tree = Tree(self.radio, timers, self.telemetry, usual_slack(self.config.quorum), beacon.is_fading > 0)
         load = own_load(self.radio, has_just_booted=last is None)
         cost = RelayCost(self.config, self.strategy, self.rng, self.radio, load, last)
@@ -70,6 +70,6 @@ class RoundFactory(NamedTuple):
         self, nonce: int, rule: SealRule, last: Decision | None, report: SubtreeReport, grew_s: float
     ) -> Root:
         room = flash_batches(self.store, self.shape)
-        pacing = Pacing(self.config, self.shape, self.rng, self.radio.neighbours, room, last, report, grew_s)
+        pacing = Pacing(self.config, self.shape, self.rng, self.radio, room, last, report, grew_s)
         previous = self.freshness.last_round_of(nonce % self.config.stripes)
         return Root(nonce, previous, rule, pacing, self.telemetry)

@@ -33,7 +33,8 @@ _OFFSET_E_FOLDS_MAX = 3  # that apply to a penalty, at half their worth
 
 _SEVERAL_LISTENERS = 1.08  # a burst must go on until the unluckiest has enough
 _CONTROL_FRAMES_PER_BATCH = 2.4  # were none lost
-_HEADERS_PER_BURST = 3  # were none lost
+_HEADERS_PER_BURST = 4  # were none lost
+_OWN_BURSTS = 0.3  # that are not already reckoned among the control frames
 _FEW_MOTES = 8  # a subtree this small may go short rather than hold the whole round back
 
 
@@ -87,6 +88,10 @@ class RelayCost:
         cost = exp(min(max(e_folds, log(_COST_MIN)), log(_COST_MAX)))
         return cost * self._rng.uniform(0.9, 1.1)
 
+    def draw(self, motes: list[int], count: int) -> list[int]:
+        """So many of them at random, so that each tree is a new one."""
+        return motes if len(motes) <= count else self._rng.sample(motes, count)
+
     def budget_penalty(self, timeout_scale: float) -> float:
         """In hops, since one relay that is short of frames holds a whole round back.
 
@@ -108,7 +113,7 @@ class RelayCost:
             return BATCHES_MAX
         neighbours = self._radio.neighbours
         prr = min(map(neighbours.likely_prr_out, peers), default=neighbours.typical_prr)
-        if self._radio.is_addressed and parent is not None:
+        if not self._radio.overhears and parent is not None:
             prr = min(prr, neighbours.likely_prr_out(parent))
         upwards = _frames_to_pass(self._strategy.shape(self._config).generation_size, prr)
         downwards = _frames_to_pass(self._strategy.rows_for(report.indexed, self._config), prr)
@@ -122,9 +127,11 @@ class RelayCost:
 
     def _frames_apart(self, children: list[SubtreeReport], prr: float) -> float:
         """For each batch: the short bursts that cannot share the long one, and the headers of every burst."""
+        size = self._strategy.shape(self._config).generation_size
         rows = [self._strategy.rows_for(child.indexed, self._config) for child in children]
-        headers = _HEADERS_PER_BURST / prr**2
-        return headers + sum(headers if count >= LONG_BURST else 1.5 * count / prr for count in rows)
+        bursts = _OWN_BURSTS + sum(count for count in rows if count >= LONG_BURST) / size
+        apart = sum(count for count in rows if count < LONG_BURST)
+        return bursts * _HEADERS_PER_BURST / prr**2 + 1.5 * apart / prr
 
 
 def _frames_to_pass(rows: int, prr: float) -> float:

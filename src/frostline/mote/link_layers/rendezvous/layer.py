@@ -13,7 +13,16 @@ from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S, air_s
 from frostline.formats.frames import HELLO_ALL, Coded, Hello, is_of_a_round, open_frame, pack_frame
-from frostline.formats.link_header import ANYONE, DELAY_MAX, LinkHeader, is_header, open_header
+from frostline.formats.link_header import (
+    ANYONE,
+    DELAY_MAX,
+    LinkHeader,
+    SearchShare,
+    SubtreeTime,
+    is_header,
+    open_header,
+    pack_note,
+)
 from frostline.formats.survey import MOTES_MAX
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
@@ -33,7 +42,14 @@ from frostline.mote.link.orders import (
 from frostline.mote.link_layers.rendezvous import schedule
 from frostline.mote.link_layers.rendezvous.contact import TRAIN_FRAMES, Contact
 from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE, Exchanger
-from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR, CYCLE, LOST_BITS, RATE_ERROR
+from frostline.mote.link_layers.rendezvous.mesh_time import (
+    CRYSTAL_ERROR,
+    CYCLE,
+    LOST_BITS,
+    RATE_ERROR,
+    Consensus,
+    signed,
+)
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD, Slot, period_of
 from frostline.mote.link_layers.rendezvous.search import (
     ANNOUNCEMENT_COPIES,
@@ -50,6 +66,7 @@ _CONTENTION: Final = 24  # ticks of random head start, so that one of two caller
 _BOTH_ERRORS = 1.3  # times one mote's bound, since two seldom err fully and in opposite ways
 _WIDER: Final = 3  # times the guard, for a neighbour that may have missed a round
 _GUARD_MIN: Final = 4
+_WIDE_GUARD: Final = ticks(0.05)
 _GUARD_MAX: Final = ticks(0.3)
 _CALL_QUIET: Final = ticks(8e-3)  # a callee waits out one part of a strobe that it does not sense
 _CALL_WAIT: Final = SEARCH_TONE + ticks(10e-3)
@@ -60,14 +77,16 @@ _LINGER_PERIODS: Final = 6
 _NOTICE_PERIODS = 3  # for each neighbour to be told of a shared train
 _CLEAR: Final = ticks(0.2)  # of other exchanges, before one
 _SKIPPED_MAX: Final = 16
+_SILENT_FAILURES: Final = 2  # in a row, before a neighbour is searched for
 _SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is called ever more seldom
 _VAIN_TICKS_MAX: Final = ticks(0.8)  # of unanswered calls
 _VAIN_FRAMES_MAX: Final = 200  # to silent peers in a round
 _VAIN_FRAMES_PER_TICK: Final = 200 / 3_600 / TICKS_PER_S
-_VAIN_SHARE: Final = 0.3 / 3_600  # of the time, in the long run
+_VAIN_SHARE: Final = 0.2 / 3_600  # of the time, in the long run
 _WORTH_CALLING_BACK: Final = 0.3  # a link's PRR
 _POOR_ROUND_TRIP = 0.5
 _CALL_BACK: Final = ticks(15)  # the answers to a search are spread over so long
+_APART: Final = ticks(90 * 60)  # from the majority
 _RATE_CALL: Final = ticks(65)  # after taking a neighbour's time, to measure its rate
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
 _WAIT_MIN_S: Final = 70.0
@@ -90,6 +109,7 @@ class Rendezvous(Exchanger):
         self.contacts: dict[int, Contact] = {}
         context.budget.allow_for_calls()
         self._rng = context.rng
+        self._is_member = context.is_member
         self._is_first_boot = context.is_first_boot
         self._slot = Slot(self._mote)
         self._calling: dict[int, Contact] = {}  # those that may have something waiting
@@ -103,6 +123,9 @@ class Rendezvous(Exchanger):
         self._reference = -1  # the neighbour against which it is measuring its rate
         self._shared: list[bytes] = []  # the train for which it has made appointments
         self._shared_at = 0
+        self._has_agreed_start = False  # and has taken no step since
+        self._mean_offset = 0.0  # of its subtree's time
+        self._sealed_at = 0  # when it last took the time of a majority
         self._credit_s = 0.0
         self._vain_frames = TokenBucket(_VAIN_FRAMES_MAX, _VAIN_FRAMES_PER_TICK)
         self._vain_calls = TokenBucket(_VAIN_TICKS_MAX, _VAIN_SHARE)
@@ -151,10 +174,13 @@ class Rendezvous(Exchanger):
         self.has_news = True
 
     def _may_try_again(self, peer: Contact) -> bool:
-        """A silent neighbour is called ever more seldom, and only while calls in vain have cost little."""
+        """A silent neighbour is called ever more seldom, and a peer only while that costs few frames."""
         if peer.is_in_round:
             return self._vain_frames.tokens(self.now) > 0
-        return self._vain_calls.tokens(self.now) > 0 and self._rng.random() * peer.failures < _SILENT_CALLS
+        has_tokens = self._vain_calls.tokens(self.now) > 0
+        return peer.failures < _SILENT_CALLS or (
+            has_tokens and self._rng.random() * peer.failures < _SILENT_CALLS
+        )
 
     def latency_s(self, neighbour: int) -> float:
         peer = self.contacts.get(neighbour)
@@ -184,6 +210,7 @@ class Rendezvous(Exchanger):
             if not self._is_in_round and peer.heard_at != self.now:
                 peer.level = schedule.AWAITING if was_due else STANDBY
             peer.is_in_round = peer.heard_at == self.now
+            peer.subtree = None
             peer.is_planned = False
         self._awake_until = self._awake_from
         self._round_until = FOREVER
@@ -195,20 +222,53 @@ class Rendezvous(Exchanger):
         if parent is not None and self._neighbours[parent].prr_round_trip < _POOR_ROUND_TRIP:
             level = min(level, schedule.AWAITING)
         self._set_round_level(level)
+        mean = Consensus(int(not self.time.is_lost), 0.0)
+        searchers = int(bool(self._silent()))
+        for peer in self.contacts.values():
+            if below := peer.subtree:
+                ahead = (below.offset >> 1) * (-1 if below.offset & 1 else 1)
+                mean = mean.joined(Consensus(below.motes, signed(peer.offset + ahead)))
+                searchers += below.searchers
+        self._mean_offset = offset = signed(mean.offset)
+        if parent is None:
+            self._searches.motes_each = motes // max(searchers, 1)
+        else:
+            note = SubtreeTime(mean.motes, searchers, 2 * round(abs(offset)) + int(offset < 0))
+            self.send(pack_note(note), SubtreeTime, (parent,))
+
+    def take_note(self, peer: Contact, note: SubtreeTime | SearchShare) -> None:
+        if isinstance(note, SubtreeTime):
+            peer.subtree = note
+        else:
+            self._searches.motes_each = note.motes
+
+    def _silent(self) -> list[int]:
+        """Members of the roster that it had a sound link to, and cannot reach."""
+        links = self._neighbours.table
+        silent = [mote for mote in links if self.failures(mote) >= _SILENT_FAILURES]
+        return [mote for mote in silent if self._neighbours.is_sound(mote) and self._is_member(mote)]
 
     def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
-        """Every mote of the tree takes the root's time now, so only its children are known to differ."""
+        """Every mote of the tree now takes the mean time, so only its children are known to differ."""
         parent = self.contacts.get(source) if source is not None else None
         for peer in self.contacts.values():
             if peer.mote not in children and peer is not parent:
-                if source is not None and (peer.is_in_round or self._is_in_step(peer)):
+                if source is not None and self._is_in_step(peer):
                     peer.forget_time()
                 peer.leave_round()
         if parent and parent.heard_at > -FOREVER:
             self._step(parent.offset, 0.0)
             parent.leave_round()
+            self._reference = -1
         elif source == self._mote and children:
-            self._step(self.time.root_step(self.now), 0.0)
+            self._step(self._mean_offset, 0.0)
+        if has_sealed:
+            if abs(self.now - self._sealed_at) > _APART:  # those that it could not reach may be back
+                for peer in self.contacts.values():
+                    peer.failures = min(peer.failures, _SILENT_FAILURES)
+            self._sealed_at = self.now
+        elif source is not None and children:
+            self.send(pack_note(SearchShare(self._searches.motes_each)), SearchShare, children)
         self._searches.note_round(self.now, has_sealed)
         # The parent will call again if it has missed the acknowledgement.
         self._round_until = self.now + _LINGER_PERIODS * period_of(self._round_level)
@@ -261,6 +321,8 @@ class Rendezvous(Exchanger):
     def run(self) -> Steps:
         if self._is_first_boot and 0 <= self.now < TICKS_PER_S:  # the survey begins, and all clocks agree
             self.time.step(self.now, 0.0, 0.0)
+            self._has_agreed_start = True
+        self._sealed_at = self.now
         self._searches.boot(self.now, self.time.is_lost)
         while True:
             self._update_level()
@@ -390,9 +452,9 @@ class Rendezvous(Exchanger):
         """Each failure makes it likelier that the peer samples more slowly, or keeps another time."""
         attempts = peer.attempts
         level = peer.level
-        if not peer.is_in_round and not peer.is_optional and (attempts >= 3 or peer.failures):
-            level = STANDBY
-        elif not self._is_in_round and peer.failures and attempts % 2:  # it may have the decision already
+        is_missing = not peer.is_in_round and not peer.is_optional and (attempts >= 3 or peer.failures > 0)
+        may_have_decision = not self._is_in_round and peer.failures > 0 and attempts % 2 == 1
+        if is_missing or may_have_decision:
             level = STANDBY
         elif peer.is_in_round and peer.is_optional:  # not a peer in the tree, so it may have slowed since
             level = max(level, schedule.SLOWEST)
@@ -400,10 +462,13 @@ class Rendezvous(Exchanger):
             level += attempts // 3
         earliest = max(self.now + _LEAD, peer.not_before)
         offset, guard = self._aim(peer, earliest + period_of(level))
-        is_last_resort = attempts >= 3 or (
-            peer.failures > 0 and not peer.is_optional and not peer.is_in_round
-        )
-        guard = min(guard * (_WIDER if is_last_resort else 1), _GUARD_MAX)
+        if (
+            is_missing and self._vain_calls.tokens(self.now) > 0 and peer.failures < _SILENT_CALLS
+        ):  # it may have missed some rounds
+            guard = max(_WIDER * guard, _WIDE_GUARD, 2 * self.time.error_since(self._sealed_at, earliest))
+        elif attempts >= 3:
+            guard *= 2
+        guard = min(guard, _GUARD_MAX)
         instant = self._instant(peer, level, offset, earliest + int(guard) + _CONTENTION)
         if peer.is_in_round and attempts + peer.failures >= 2:  # it may have left the round
             standby = self._instant(peer, STANDBY, offset, earliest + int(guard) + _CONTENTION)
@@ -504,7 +569,7 @@ class Rendezvous(Exchanger):
     # Time
 
     def _is_in_step(self, peer: Contact) -> bool:
-        return not peer.is_lost and abs(peer.offset) < _WIDER * 2 * self.time.error(self.now)
+        return not peer.is_lost and abs(peer.offset) < _WIDER * self.time.error(self.now)
 
     def wants_time_of(self, peer: Contact, header: LinkHeader) -> bool:
         """Between rounds a mote takes the time of a neighbour that is far surer of it."""
@@ -516,20 +581,25 @@ class Rendezvous(Exchanger):
 
     def take_time_of(self, peer: Contact, header: LinkHeader) -> None:
         """Two neighbours' times differ a little, so a rate must be measured against one of them."""
-        if peer.mote != self._reference and not self.time.knows_rate:
+        is_reference = peer.mote == self._reference
+        if not is_reference and not self.time.knows_rate:
             self.time.is_lost = True
         self._reference = peer.mote if header.knows_rate else -1
-        self._step(peer.offset, peer.error)
+        self._step(peer.offset, peer.error, is_reference)
         for other in self.contacts.values():
             if other.is_lost:
                 self._call_later(other, self._rng.randrange(_CALL_BACK))
 
-    def _step(self, step: float, error: float) -> None:
-        self.time.step(self.now, step, error)
+    def _step(self, step: float, error: float, is_reference: bool = False) -> None:
+        is_far = abs(step) > _WIDE_GUARD
+        self.time.step(self.now, step, error, is_reference or self._has_agreed_start)
+        self._has_agreed_start = False
         self._samplings = ()
         for peer in self.contacts.values():
             peer.is_planned = False
             peer.drift = None
+            if is_far:  # so it may have been this mote's time that was wrong
+                peer.failures = min(peer.failures, 1)
             if peer.heard_at > -FOREVER:
                 peer.offset -= step
 
@@ -542,6 +612,7 @@ class Rendezvous(Exchanger):
         self._samplings = ()
         self._awake_from = self._awake_until = self.now
         self._round_until = FOREVER if self._is_in_round else -FOREVER
+        self._sealed_at = self.now
         self._searches.lose_time(self.now)
         for peer in self.contacts.values():
             peer.forget_time()
@@ -554,14 +625,18 @@ class Rendezvous(Exchanger):
 
     def _search(self) -> Steps:
         searches = self._searches
-        silent = [self.contacts[mote] for mote in self._neighbours.worth_calling() if self.failures(mote)]
-        length = searches.length(self.now, self.time.is_lost, len(silent))
+        silent = self._silent()
+        length = searches.length(self.now, self.time.is_lost, len(silent) if self._neighbours.usable() else 1)
         if not length or self._budget.bulk_left() < self._budget.backbone_frames / 2:
             searches.done(self.now, 0)
             return
-        if silent and length < STANDBY_PERIOD:  # where one of them would be, had its time not drifted
-            middle = self._instant(self._rng.choice(silent), STANDBY, 0.0, self.now + _LEAD + length // 2)
-            starts = int(middle) - length // 2 - _LEAD
+        if not self._is_booting and length < STANDBY_PERIOD:
+            earliest = self.now + _LEAD
+            if silent and searches.is_aimed:  # where one of them would be, had its time only drifted
+                phase = self.contacts[self._rng.choice(silent)].slot.phase(STANDBY) - length // 2
+            else:
+                phase = searches.covered
+            starts = int(self.time.next_tick(phase, STANDBY_PERIOD, earliest)) - _LEAD
             while 0 < starts - self.now <= STANDBY_PERIOD:
                 yield from self._sleep(starts, True)
                 if abs(self.now - self.drone_sampled_at) >= DRONE_DUE:
