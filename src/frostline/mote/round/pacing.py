@@ -83,7 +83,7 @@ class Pacing:
         self._shape = shape
         self._rng = rng
         self._neighbours = radio.neighbours
-        self._must_call = not radio.overhears
+        self._is_addressed = radio.is_addressed
         self._grew_s = grew_s
 
     def slot_steps(self) -> int:
@@ -127,7 +127,7 @@ class Pacing:
     def _with_costs(self, decision: Decision) -> Decision:
         """Relay costs are paid in time. Where they make the tree slow to grow, all are lowered alike."""
         target_s = _GROWTH_MIN_S + _GROWTH_PER_MOTE_S * sqrt(self._config.deployed)
-        target_s *= _SLEEPY_GROWTH if self._must_call else 1
+        target_s *= _SLEEPY_GROWTH if self._is_addressed else 1
         offset = self.last.cost_offset + round(LOAD_PER_E_FOLD * log(max(self._grew_s, 1) / target_s))
         mean = self.report.log_load_sum // self.report.motes
         offset_max = min(self.report.log_load_max - mean - _BUSIEST_LOAD_MIN, _COST_OFFSET_MAX)
@@ -153,7 +153,7 @@ class Pacing:
             self._period_max_s(backed) / stripes,
             max(filling_s, _PERIOD_MIN_S / stripes),
         )
-        if self._must_call and report.batches > assignment.batches:
+        if self._is_addressed and report.batches > assignment.batches:
             # Calls take frames too, so a busy fork often turns a few batches away. Another tree will not.
             left_s = _SEAL_WITHIN_S - self.last.due_ticks * TICK_S - _ROUNDS_TO_SEAL * took_s
             period_s = min(period_s, max(min(left_s, _PERIOD_MIN_S), _SECOND_TREE_S) / stripes)
