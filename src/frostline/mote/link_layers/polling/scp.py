@@ -50,7 +50,6 @@ _GOOD_PRR: Final = 0.8
 _TONE_MAX = ticks(7e-3)  # a longer call is strobed, so that no listener waits long
 _ATTEMPTS = 5
 _LATENCY_POLLS = 4  # that a call and its repeats may take
-_ATTEMPTS_IF_SILENT: Final = 1  # or a neighbour that has no frames left would use up this mote's too
 _ATTEMPTS_BEFORE_WAKING: Final = 3
 _ALERT: Final = ticks(6)  # of fast polls, after any sign of traffic
 _GROWING = ticks(20)  # of them, after entering a round or sending a beacon
@@ -340,7 +339,7 @@ class ScheduledPolling(Sharer):
         yield from self.strobe(call, channel, ends, _TONE_MAX, "calling")
         if not (yield from self.lead(peer, sent, ANSWER_QUIET)):
             self._wants_waking |= first.attempts == _ATTEMPTS_BEFORE_WAKING
-            self.note_failure(peer, _ATTEMPTS_IF_SILENT if self.failures(peer) else _ATTEMPTS)
+            self.note_failure(peer, _ATTEMPTS)
             self._back_off(1 + first.attempts)
 
     def _hear_call(self, channel: int, tone_max: int) -> Steps:
