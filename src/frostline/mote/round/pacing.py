@@ -21,8 +21,11 @@ _PERIOD_MAX_S = 57 * 60
 _PERIOD_MIN_S = 25 * 60  # for want of frames; any closer, and growing trees would eat the gain
 _WARY_PERIOD_S = 35 * 60  # no closer, or three rounds would draw on one hour's frames
 _SECOND_TREE_S = 14 * 60
+_FORK_MARGIN = 0.85  # since the next tree's busiest fork may be busier
+_CAUTIOUS_GROWTH = 1.15
 _FADING_PERIOD_S = 20 * 60  # a round then takes few batches, and is slow
 FADING_BATCHES_MAX = 8  # the busiest helper, whom no report speaks for, spends about 140 frames on each
+_FADING_BATCHES_INVITED = 6.5  # the root's last batch is short, and some sources never hear the least age
 _PERIOD_GROWTH = 1.4  # from one calm period to the next
 _UNSEALED_PERIOD_S = (
     25 * 60,
@@ -92,6 +95,9 @@ class Pacing:
     def after_abort(self, decision: Decision, absent: float) -> Decision:
         """Of two rounds that split the mesh, the one from which fewer are `absent` should retry first."""
         wait_s = _REST_S + absent * self._rng.uniform(0, _YIELD_S)
+        if decision.is_fading:  # a report that lacks a branch understates what waits
+            minutes = max(self._age_min_minutes(decision, wait_s), self.last.age_min_s // 60)
+            decision = decision._replace(starved=minutes)
         return self._with_costs(decision._replace(due_ticks=int(wait_s // TICK_S)))
 
     def after_votes(
@@ -117,12 +123,12 @@ class Pacing:
 
     def _age_min_minutes(self, decision: Decision, period_s: float) -> int:
         """A batch mixes readings of all ages, so only their sources can let the oldest go first."""
-        if decision.outcome != Outcome.SEALED:
+        if decision.outcome == Outcome.STORED_UNSEALED:
             return 0
         batch_s = HOUR_S * self._shape.readings / self._config.readings_per_hour
         left = self.report.batches - decision.passed.bit_count()
         waiting_s = self.last.age_min_s + left * batch_s + period_s  # of traffic, by the next round
-        return max(int((waiting_s - FADING_BATCHES_MAX * batch_s) // 60), 0)
+        return max(int((waiting_s - _FADING_BATCHES_INVITED * batch_s) // 60), 0)
 
     def _with_costs(self, decision: Decision) -> Decision:
         """Relay costs are paid in time. Where they make the tree slow to grow, all are lowered alike."""
@@ -153,13 +159,23 @@ class Pacing:
             self._period_max_s(backed) / stripes,
             max(filling_s, _PERIOD_MIN_S / stripes),
         )
-        if self._is_addressed and report.batches > assignment.batches:
-            # Calls take frames too, so a busy fork often turns a few batches away. Another tree will not.
-            left_s = _SEAL_WITHIN_S - self.last.due_ticks * TICK_S - _ROUNDS_TO_SEAL * took_s
-            period_s = min(period_s, max(min(left_s, _PERIOD_MIN_S), _SECOND_TREE_S) / stripes)
+        if self._is_addressed:
+            period_s = min(period_s, self._period_with_calls_s(assignment, took_s) / stripes)
         if report.backlog > self._shape.readings or report.batches > assignment.batches:
             return max(min(period_s, _WARY_PERIOD_S / stripes), self._back_off_s())
         return period_s
+
+    def _period_with_calls_s(self, assignment: Assignment, took_s: float) -> float:
+        """Calls take frames too, so the busiest fork of a tree has only just enough for an hour's batches."""
+        last_s = self.last.due_ticks * TICK_S * self._config.stripes
+        if self.report.batches > assignment.batches:  # another tree will take those that were turned away
+            left_s = _SEAL_WITHIN_S - last_s - _ROUNDS_TO_SEAL * took_s
+            return max(min(left_s, _PERIOD_MIN_S), _SECOND_TREE_S)
+        fits_s = (
+            HOUR_S * self.report.batch_budget * self._shape.readings / self._config.stripe_readings_per_hour
+        )
+        grown_s = _CAUTIOUS_GROWTH * max(last_s, _WARY_PERIOD_S)
+        return max(min(_FORK_MARGIN * fits_s, grown_s), _WARY_PERIOD_S)
 
     def _back_off_s(self) -> float:
         """With stripes, rounds come so close that their trees alone would use up a spent neck's frames."""

@@ -7,7 +7,7 @@ the largest load small: each round's tree goes where the earlier ones have not.
 A *backbone* relay is one that passes on every batch whole.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from math import exp, log
 from random import Random
 
@@ -36,6 +36,12 @@ _CONTROL_FRAMES_PER_BATCH = 2.4  # were none lost
 _HEADERS_PER_BURST = 4  # were none lost
 _OWN_BURSTS = 0.3  # that are not already reckoned among the control frames
 _FEW_MOTES = 8  # a subtree this small may go short rather than hold the whole round back
+
+# Where links fade
+_FEW_IN_FADING = 0.05  # of a quorum; the root then allows for four times as many to be lost
+_FADING_PRR = 0.45  # any link may fade, and a batch then costs a relay about what it does on such a link
+_SPENT_WAIT_S = 120  # for a mote with no frames left; most faded links to other parents are back by then
+_WAIT_E_FOLD_FRAMES = 250  # so that a mote with frames for a whole round waits only a few seconds
 
 
 def own_load(radio: Transceiver, has_just_booted: bool) -> int:
@@ -105,16 +111,27 @@ class RelayCost:
         short_penalty = _SHORT_PENALTY * weight if budget.bulk_left() < budget.backbone_frames else 0.0
         return _SPENT_PENALTY * shortage * spent_weight + short_penalty
 
+    def fading_wait_s(self) -> float:
+        """What takes the place of that penalty where links fade, in monotonic time.
+
+        Nearly every mote has then spent much, so only a steep wait tells those that have spent most.
+        """
+        return _SPENT_WAIT_S * exp(-self._radio.budget.bulk_left() / _WAIT_E_FOLD_FRAMES)
+
     def batch_budget(
-        self, report: SubtreeReport, parent: int | None, peers: Iterable[int], children: list[SubtreeReport]
+        self,
+        report: SubtreeReport,
+        peers: Iterable[int],
+        is_fading: bool,
+        children: Sequence[SubtreeReport] = (),
     ) -> int:
         """How many batches this relay has the frames to pass on. Any more would be sent in vain."""
-        if report.motes <= _FEW_MOTES:
+        if report.motes <= _FEW_MOTES or (is_fading and report.motes <= _FEW_IN_FADING * self._config.quorum):
             return BATCHES_MAX
         neighbours = self._radio.neighbours
         prr = min(map(neighbours.likely_prr_out, peers), default=neighbours.typical_prr)
-        if not self._radio.overhears and parent is not None:
-            prr = min(prr, neighbours.likely_prr_out(parent))
+        if report.is_fading:
+            prr = min(prr, _FADING_PRR)
         upwards = _frames_to_pass(self._strategy.shape(self._config).generation_size, prr)
         downwards = _frames_to_pass(self._strategy.rows_for(report.indexed, self._config), prr)
         left = self._radio.budget.bulk_left() - report.readings
@@ -125,7 +142,7 @@ class RelayCost:
         from_below = min(report.batches, left / upwards)
         return max(int(from_below + (left - from_below * upwards) / downwards), 0)
 
-    def _frames_apart(self, children: list[SubtreeReport], prr: float) -> float:
+    def _frames_apart(self, children: Sequence[SubtreeReport], prr: float) -> float:
         """For each batch: the short bursts that cannot share the long one, and the headers of every burst."""
         size = self._strategy.shape(self._config).generation_size
         rows = [self._strategy.rows_for(child.indexed, self._config) for child in children]

@@ -8,6 +8,7 @@ has worked both ways.
 from collections.abc import Iterable
 
 from frostline.formats.frames import Decision, Join, Outcome, Phase, Reject, TreeBeacon
+from frostline.mote.link.budget import BULK_BUDGET
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, percent
 from frostline.mote.round.relay_cost import RelayCost
 from frostline.mote.round.tree import Tree
@@ -73,7 +74,10 @@ class TreeBuilder:
         self.is_open = True
         self._on_closed = on_closed
         self._cost_s = self._cost.relay_cost() * HOP_S
-        self._penalty_s = self._cost.budget_penalty(self._timers.timeout_scale) * HOP_S
+        if self._tree.is_fading:
+            delay_s += self._cost.fading_wait_s() / self._timers.timeout_scale
+        else:
+            self._penalty_s = self._cost.budget_penalty(self._timers.timeout_scale) * HOP_S
         self._earliest_s = self._timers.now_s + delay_s
         self._await_turn()
 
@@ -162,7 +166,7 @@ class Inviter(TreeBuilder):
         others = self._others()
         now_s = self._timers.now_s
         self._invited = self._expected.union(others)
-        if self._is_in_trouble:
+        if self._is_in_trouble and not self._radio.budget.is_low:
             self._expected.update(filter(neighbours.is_sound, others))
         for mote in sorted(self._invited):
             # Over a link that is not usable, it is for the neighbour to wait, since it may know better.
@@ -183,6 +187,8 @@ class Inviter(TreeBuilder):
         remote = [mote for mote in others if 0 <= neighbours[mote].shared <= _FEW_SHARED]
         crowd = [mote for mote in others if mote not in remote]
         room = (2 * _INVITED_MAX if self._repeats_min else _INVITED_MAX) - len(self._in_round) - len(remote)
+        if 2 * self._radio.budget.bulk_left() < BULK_BUDGET:  # it would make a poor relay anyway
+            room = 0
         return remote + self._cost.draw(crowd, max(room, _FROM_A_CROWD_MIN))
 
     def note_in_round(self, mote: int) -> None:
@@ -196,7 +202,7 @@ class Inviter(TreeBuilder):
             self._radio.send(self._beacon, due)
             for mote in due:
                 del self._due_s[mote]
-                if mote not in self._expected and not self._is_in_trouble:
+                if mote not in self._expected and (not self._is_in_trouble or self._radio.budget.is_low):
                     self._radio.layer.try_briefly(mote)
         if self._due_s or self._radio.layer.is_sending(TreeBeacon):
             self._timers.after(min([now_s + _REPEAT_S, *self._due_s.values()]) - now_s, self._repeat)
@@ -205,7 +211,9 @@ class Inviter(TreeBuilder):
             self._due_s = dict.fromkeys(missed, now_s)
             self._repeat()
         else:
-            hesitant = not all(map(self._radio.neighbours.is_sound, self._invited - self._in_round))
+            neighbours = self._radio.neighbours
+            hesitant = not all(map(neighbours.is_sound, self._invited - self._in_round))
+            hesitant |= not all(map(neighbours.is_good, self._expected - self._in_round))
             self._timers.after(_LAST_JOIN_S + (LINK_WAIT_MAX_S if hesitant else 0), self._close)
 
     def _missed(self) -> list[int]:
@@ -214,4 +222,6 @@ class Inviter(TreeBuilder):
         tries = self._radio.neighbours.tries_before_search
         outside = sorted(self._expected - self._in_round)
         silent = [mote for mote in outside if failures(mote)]
+        if 3 * self._radio.budget.bulk_left() < BULK_BUDGET:
+            return []
         return [mote for mote in silent if max(failures(mote) - 1, self._repeats) < max(tries(mote) // 4, 1)]
