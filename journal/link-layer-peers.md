@@ -12,7 +12,6 @@ Seed 1, no faults, no flights, start-up included, compiled. Each is one run, end
 | --- | --- | --: | --: | --: | --: | --: | --: |
 | `lpl`, a sample every 0.94 s | d213ff3 | 29 | 212 | **319** | 353 | 99.98% | 2,999 |
 | `scp`, with the budget raised to 4,000 frames | d213ff3 | 20 | 147 | **250** | 270 | 99.98% | 2,922 |
-S6ROW
 
 Without hour 0 the busiest 1% of the first two rows spent 291 and 228. In the second row, from 1 to 36 motes were over 1,500 frames in each hour.
 The raised budget was a change to `_BUDGET` and `BULK_BUDGET` in `mote/link/budget.py`, for that run alone.
