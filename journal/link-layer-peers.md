@@ -3,7 +3,7 @@
 The default link layer needs something honest to be measured against. `--link-layer lpl` is low-power listening after ContikiMAC, which a user would pick instead.
 `--link-layer scp` is scheduled channel polling after SCP-MAC, built as a rival that could win. Both are in `mote/link_layers/polling/`.
 
-**Neither is fit to be the default.** `scp` is cheap while it may send more frames than promise 6 allows, and it is not dependable within that budget.
+**Neither is fit to be the default.** `scp` is cheap while it may send more frames than promise 6 allows, and within that budget it fails at 3,000 motes.
 
 ## At 3,000 motes on rough ground
 Seed 1, no faults, no flights, start-up included, compiled. Each is one run, ended after as many hours as there was time for. Energy is in mJ a mote-hour.
@@ -12,9 +12,12 @@ Seed 1, no faults, no flights, start-up included, compiled. Each is one run, end
 | --- | --- | --: | --: | --: | --: | --: | --: |
 | `lpl`, a sample every 0.94 s | d213ff3 | 29 | 212 | **319** | 353 | 99.98% | 2,999 |
 | `scp`, with the budget raised to 4,000 frames | d213ff3 | 20 | 147 | **250** | 270 | 99.98% | 2,922 |
+| `scp`, within the budget, as it now stands | 9570463 | 4 | 400 | **559** | 613 | 87.08% | 1,480 |
 
 Without hour 0 the busiest 1% of the first two rows spent 291 and 228. In the second row, from 1 to 36 motes were over 1,500 frames in each hour.
 The raised budget was a change to `_BUDGET` and `BULK_BUDGET` in `mote/link/budget.py`, for that run alone.
+That run also sent two copies of every call and turn, where `scp` now sends one on a good link.
+In the third row three rounds sealed. The fourth overlapped a round that nobody expected, and the mesh had not settled when the run ended. The cause was not isolated.
 
 | `lpl` | mean | busiest 1% | `scp`, raised budget | mean | busiest 1% |
 | --- | --: | --: | --- | --: | --: |
