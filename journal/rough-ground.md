@@ -35,6 +35,9 @@ Each cell is the median of five seeds, and their range.
 | harsh, seeds 11 to 15 | 56.3 (55.4–57.5) | 84.7 | **167.7** (166.4–175.8) | 1.46 | 99.98% |
 | calm, one seed | 42.8 | 68.7 | **94.7** | 1.36 | 100% |
 
+A week in which one mote in a thousand dies every two hours, with a roll call each day, was clean too. On rough ground it took 50.8 frames and 128.4 mJ, with a storm ratio of 1.63,
+and on harsh ground 62.0 and 187.3, with 1.85. They sealed 99.96% and 99.80% within 90 minutes.
+
 Calm ground cost 95.4 before this work. With stripes, 12,000 motes at k = 3,200 on rough ground sealed every reading that was due within 90 minutes, over 7 hours,
 at 142 frames and 360 mJ for the busiest 1%.
 
