@@ -177,7 +177,7 @@ class Disseminator(ABC):
         The last place in RAM is kept for the first batch that is missing, so flows that meet cannot deadlock.
         """
         two_batches = 2 * self._generation_size
-        is_pulled = self._assignment.is_fading > 0 or self._radio.is_addressed
+        is_pulled = self._assignment.is_fading > 0 or not self._radio.overhears
         if not is_pulled or self._rows + two_batches <= self._rows_max:
             return 0
         free = self._rows_max - sum(batch.basis.rank for batch in self._open.values() if batch.unacked)
@@ -250,7 +250,7 @@ class Disseminator(ABC):
 
     def _is_spent(self) -> bool:
         """Where bursts wait, a relay's last frames must go to those, or no batch would reach everybody."""
-        if not self._radio.is_addressed or self._peers.is_leaf:
+        if self._radio.overhears or self._peers.is_leaf:
             return False
         owed = sum(self._need_of(peer)[1] for batch in self._open.values() for peer in batch.unacked)
         next_batch = min(sum(self._need_of(peer)[1] for peer in self._branches), 2 * self._generation_size)
@@ -338,7 +338,7 @@ class Disseminator(ABC):
         self._shrink(number, batch)
         self._make_room()
         # Leaves are asked at the end. If the next batch is held up, that would be after they have voted.
-        is_last = self._radio.is_addressed and self._timers.now_s > self._all_launched_s
+        is_last = not self._radio.overhears and self._timers.now_s > self._all_launched_s
         self._timers.after(2 * STEP_S if is_last else self._lull_s, self._probe_unacked)
         return row
 
