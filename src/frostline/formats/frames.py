@@ -306,6 +306,7 @@ class Outcome(IntEnum):
 
 STARVED_AT_A_NECK = 2  # a second tree found no way round the spent relays either
 AGE_MIN_MINUTES_MAX = 45  # which leaves a reading time for three rounds
+OVERLOADED = 127  # more readings were turned away than could still seal in time
 FULL_SHARE = 127  # of the backlog
 
 
@@ -322,7 +323,7 @@ class Decision(NamedTuple):
     mean_log_load: int = 0
     cost_offset: int = 0
     # How far rounds lag for want of frames. That is how many in a row turned batches away, up to
-    # STARVED_AT_A_NECK, or where links fade it is `age_min_s` in minutes.
+    # STARVED_AT_A_NECK, or where links fade it is `age_min_s` in minutes. At worst it is OVERLOADED.
     starved: int = 0
     motes_per_row: int = 0  # as it was assigned
     is_fading: int = 0
@@ -331,7 +332,8 @@ class Decision(NamedTuple):
     @property
     def age_min_s(self) -> int:
         """Younger readings stay out of the next round, so that the older ones all fit."""
-        return 60 * min(self.starved, AGE_MIN_MINUTES_MAX) if self.is_fading else 0
+        is_set = self.is_fading and self.starved != OVERLOADED
+        return 60 * min(self.starved, AGE_MIN_MINUTES_MAX) if is_set else 0
 
     @property
     def follows_votes(self) -> bool:

@@ -211,6 +211,8 @@ class Mote:
 
     def _heartbeat(self) -> None:
         self._timers.after(HEARTBEAT_S, self._heartbeat)
+        if self.radio.neighbours.have_improved():  # until the neighbours know, they shun every link to it
+            self._discovery.say_hello(2)
         if self.store.pending:
             self.election.mind_deadlines()
             self.source.expire()

@@ -1,5 +1,6 @@
 """A mote's own readings, from their submission to their seal or expiry (promises 1 and 3)."""
 
+from math import inf
 from random import Random
 
 from frostline.formats.reading import SALT_BITS, reading_id, sign_reading
@@ -17,6 +18,7 @@ _SALTS = 1 << SALT_BITS
 _KEYS_PER_RECORD = 24
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
 _URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the last stall
+_URGENT_IN_OVERLOAD_S = 40 * 60  # as a round begins; such a reading has time for two more
 _STILL_IN_TIME_S = HOUR_S / 3
 _EXPIRY_MARGIN_S = GAP_S + 60  # a jump too small to notice must not expire a reading early
 
@@ -33,6 +35,7 @@ class Source:
         self._telemetry = telemetry
         self._asked_s = store.clock.monotonic_s
         self._stalled_s = store.clock.monotonic_s
+        self._backlog_before_s = -inf  # in monotonic time
         # A counter on flash would come back from the past with a rollback, so each later boot starts from a
         # random one. The first starts from 0, since a batch writes its readings' shared bytes only once.
         self._salt = 0 if store.is_first_boot else rng.randrange(_SALTS)
@@ -70,6 +73,7 @@ class Source:
         chosen = []
         backlog = 0
         urgent_s = min(max(self._clock.monotonic_s - self._stalled_s, _URGENT_S_MIN), _URGENT_S_MAX)
+        urgent_s = min(urgent_s, self._clock.monotonic_s - self._backlog_before_s)
         for reading in self._store.pending.values():
             if reading.was_sent and not (can_seal and self._clock.age_s(reading.created) < urgent_s):
                 backlog += 1
@@ -82,6 +86,10 @@ class Source:
     def note_stall(self) -> None:
         """A round was too small to seal."""
         self._stalled_s = self._clock.monotonic_s
+
+    def note_overload(self, began_s: float) -> None:
+        """The round that began then met far more readings than can seal in time, so the older ones yield."""
+        self._backlog_before_s = began_s - _URGENT_IN_OVERLOAD_S
 
     def note_orphaned(self) -> None:
         """The round that overdue readings may have started is lost, so they count as newly overdue again."""

@@ -13,6 +13,7 @@ _WORTH_KEEPING = 0.55  # a link better than this keeps its place in a full table
 # Reports
 _LINKS_PER_HELLO = 24
 _NEWS = 0.15  # a change in a link that is worth telling
+_LINKS_FOR_A_TREND = 3
 _WORTH_TELLING = 0.15  # a neighbour that is left out of a whole list knows that it is heard worse than this
 
 # Judging a link
@@ -94,6 +95,11 @@ class NeighbourTable:
 
     def has_news(self) -> bool:
         return any(abs(link.prr_in - link.told) > _NEWS for link in self.table.values())
+
+    def have_improved(self) -> bool:
+        """Whether its links on the whole are much better than the neighbours think, as after heavy loss."""
+        gains = [link.prr_in - link.told for link in self.table.values() if link.told >= _WORTH_TELLING]
+        return len(gains) >= _LINKS_FOR_A_TREND and sum(gains) > _NEWS * len(gains)
 
     def is_mistaken(self, mote: int) -> bool:
         """Whether that neighbour takes a poor link to this mote for a much better one."""

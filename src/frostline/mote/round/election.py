@@ -14,6 +14,7 @@ from math import inf, log
 from random import Random
 
 from frostline.formats.frames import (
+    OVERLOADED,
     STARVED_AT_A_NECK,
     Decision,
     Outcome,
@@ -84,6 +85,7 @@ class RootElection:
         self._rate_limit = RoundRateLimit(store.clock, config.stripes)
         self._last: Decision | None = None
         self._is_fading = False  # as the last assignment said, or any decision since
+        self._gave_up_last = False  # it left the round before this one with no decision
         self._expected: set[int] | None = None  # the last tree joined everyone, so its links can again
         self._newcomers: set[int] = set()
         self._declined: tuple[int, TreeBeacon] | None = None
@@ -102,7 +104,9 @@ class RootElection:
         running = self.running
         if not running or running.is_stale or running.is_idle or not running.has_prospects:
             return False
-        return running.participant.elapsed_s < _BUSY_S * running.limit_scale
+        # Were rounds slower than the limit, each would be given up for the next, and none would ever end.
+        scale = max(running.limit_scale, 1.0) if self._gave_up_last else running.limit_scale
+        return running.participant.elapsed_s < _BUSY_S * scale
 
     def in_round_s(self) -> int:
         """For the drone: how long the mote can have been in a round in which it has yet to vote, or 0."""
@@ -172,6 +176,7 @@ class RootElection:
     def _enter(self, beacon: TreeBeacon) -> Round:
         if before := self.round:
             before.abandon()
+            self._gave_up_last = before.state is RoundState.LEFT
             self._remember(before.name, -inf)
             if before.ranges:
                 self._expected = set(before.tree.heard_s)
@@ -245,6 +250,8 @@ class RootElection:
             self._timers.after(due_in_s, self._take_turn)
         if decision.outcome == Outcome.STORED_UNSEALED:
             self._source.note_stall()
+        elif decision.starved == OVERLOADED:
+            self._source.note_overload(ended.participant.joined_s)
 
     # Starting a round
 

@@ -6,7 +6,16 @@ None of this bears on the safety of a seal.
 from math import log, sqrt
 from random import Random
 
-from frostline.formats.frames import BATCHES_MAX, FULL_SHARE, Assignment, Decision, Outcome, SubtreeReport
+from frostline.formats.frames import (
+    AGE_MIN_MINUTES_MAX,
+    BATCHES_MAX,
+    FULL_SHARE,
+    OVERLOADED,
+    Assignment,
+    Decision,
+    Outcome,
+    SubtreeReport,
+)
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
@@ -22,6 +31,8 @@ _PERIOD_MIN_S = 25 * 60  # for want of frames; any closer, and growing trees wou
 _WARY_PERIOD_S = 35 * 60  # no closer, or three rounds would draw on one hour's frames
 _FADING_PERIOD_S = 20 * 60  # a round then takes few batches, and is slow
 FADING_BATCHES_MAX = 8  # the busiest helper, whom no report speaks for, spends about 140 frames on each
+_FADING_COST = 2  # times the usual frames, for a relay to pass on a batch over links that fade
+_OVERLOAD_HOURS = 1.5  # of traffic; a round that turns more away leaves readings that cannot all be in time
 _PERIOD_GROWTH = 1.4  # from one calm period to the next
 _UNSEALED_PERIOD_S = (
     25 * 60,
@@ -83,6 +94,11 @@ class Pacing:
         self._neighbours = neighbours
         self._grew_s = grew_s
 
+    @property
+    def batch_budget(self) -> int:
+        budget = self.report.batch_budget
+        return min(-(-budget // _FADING_COST), FADING_BATCHES_MAX) if self.report.is_fading else budget
+
     def slot_steps(self) -> int:
         return round(_SLOT_STEPS / self._neighbours.typical_prr**2)
 
@@ -102,8 +118,11 @@ class Pacing:
             period_s = soonest_s
         else:
             period_s = max(self._period_sealed_s(assignment, backed, took_s), soonest_s)
-            backlog_share = self._backlog_share(period_s)
-        if decision.is_fading:
+            backlog_share = self._backlog_share(assignment, period_s)
+        if decision.outcome == Outcome.SEALED and self._is_overloaded(assignment):
+            decision = decision._replace(starved=OVERLOADED)
+            backlog_share = 0  # the next round will count the backlog that this makes
+        elif decision.is_fading:
             decision = decision._replace(starved=self._age_min_minutes(decision, period_s))
         return self._with_costs(decision)._replace(
             due_ticks=int(period_s // TICK_S),
@@ -112,6 +131,13 @@ class Pacing:
             backlog_share=backlog_share,
         )
 
+    def _turned_away(self, assignment: Assignment) -> int:
+        """The readings for which this round had no room."""
+        return (self.report.batches - assignment.batches) * self._shape.readings
+
+    def _is_overloaded(self, assignment: Assignment) -> bool:
+        return self._turned_away(assignment) > _OVERLOAD_HOURS * self._config.readings_per_hour
+
     def _age_min_minutes(self, decision: Decision, period_s: float) -> int:
         """A batch mixes readings of all ages, so only their sources can let the oldest go first."""
         if decision.outcome != Outcome.SEALED:
@@ -119,7 +145,7 @@ class Pacing:
         batch_s = HOUR_S * self._shape.readings / self._config.readings_per_hour
         left = self.report.batches - decision.passed.bit_count()
         waiting_s = self.last.age_min_s + left * batch_s + period_s  # of traffic, by the next round
-        return max(int((waiting_s - FADING_BATCHES_MAX * batch_s) // 60), 0)
+        return min(max(int((waiting_s - FADING_BATCHES_MAX * batch_s) // 60), 0), AGE_MIN_MINUTES_MAX)
 
     def _with_costs(self, decision: Decision) -> Decision:
         """Relay costs are paid in time. Where they make the tree slow to grow, all are lowered alike."""
@@ -140,8 +166,9 @@ class Pacing:
         stripes = self._config.stripes
         if report.backlog and self.last.outcome == Outcome.STORED_UNSEALED:
             return 0.0
+        has_backlog = report.backlog > self._shape.readings or self._is_overloaded(assignment)
         if assignment.is_fading:
-            is_behind = report.batches > assignment.batches or self.last.age_min_s
+            is_behind = has_backlog or report.batches > assignment.batches or self.last.age_min_s
             return 0.0 if is_behind else _FADING_PERIOD_S / stripes
         filling_s = seconds_to_fill_backbone(self._config, self._shape, self._neighbours.typical_prr)
         period_s = min(
@@ -149,8 +176,10 @@ class Pacing:
             self._period_max_s(backed) / stripes,
             max(filling_s, _PERIOD_MIN_S / stripes),
         )
-        if report.backlog > self._shape.readings or report.batches > assignment.batches:
-            return max(min(period_s, _WARY_PERIOD_S / stripes), self._back_off_s())
+        if has_backlog or report.batches > assignment.batches:
+            # A round takes no more than one relay can pass on, so only more trees can clear a backlog sooner.
+            longest_s = _PERIOD_MIN_S if has_backlog else _WARY_PERIOD_S
+            return max(min(period_s, longest_s / stripes), self._back_off_s())
         return period_s
 
     def _back_off_s(self) -> float:
@@ -168,15 +197,17 @@ class Pacing:
         last_s = self.last.due_ticks * TICK_S * self._config.stripes
         return min(max(_PERIOD_GROWTH * last_s, _WARY_PERIOD_S), _PERIOD_MAX_S)
 
-    def _backlog_share(self, period_s: float) -> int:
+    def _backlog_share(self, assignment: Assignment, period_s: float) -> int:
         """At a neck any two rounds in a row draw on one budget, so each may take half of it."""
         report = self.report
-        two_rounds = report.batch_budget + self.last.passed.bit_count()
+        two_rounds = self.batch_budget + self.last.passed.bit_count()
         batches = min(two_rounds / 2, self.flash_batches, BATCHES_MAX)
         size = self._shape.readings
         # Room is kept for as many new readings as this round met, or a narrow neck would have none to spare.
         met = report.batches * size - report.backlog * self.last.backlog_share / FULL_SHARE
         fresh = min(self._config.readings_per_hour * period_s / HOUR_S, max(met, 0))
+        # Those of them that it turned away will come again.
+        fresh += max(met, 0) * self._turned_away(assignment) / max(report.batches * size, 1)
         # Some always goes, or the last few readings, too few to hurry for, could wait for ever.
         spare = max(batches * size - fresh, size)
         return min(max(int(FULL_SHARE * spare / max(report.backlog, 1)), 0), FULL_SHARE)

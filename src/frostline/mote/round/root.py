@@ -14,12 +14,11 @@ from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.events import Obstacle, RoundDecided, Telemetry
 from frostline.mote.round.aggregate import VoteCount
-from frostline.mote.round.pacing import FADING_BATCHES_MAX, Pacing
+from frostline.mote.round.pacing import Pacing
 from frostline.mote.seal_bound import backed_needed, fewest_holders, usual_slack
 from frostline.mote.storage.roster import Electorate
 
 _SLACK_IN_TROUBLE = 0.2  # of a quorum, besides the usual
-_FADING_COST = 2  # times the usual frames, for a relay to pass on a batch over links that fade
 
 
 class SealRule(NamedTuple):
@@ -79,17 +78,12 @@ class Root:
             can_seal=can_seal,
             previous=self._previous,
             indexed=indexed,
-            batches=min(report.batches, self._batch_budget, self._pacing.flash_batches, BATCHES_MAX),
+            batches=min(report.batches, self._pacing.batch_budget, self._pacing.flash_batches, BATCHES_MAX),
             motes_per_row=motes_per_row,
             slot_steps=self._pacing.slot_steps(),
             max_age_hours=report.max_age_hours,
             is_fading=report.is_fading,
         )
-
-    @property
-    def _batch_budget(self) -> int:
-        budget = self._report.batch_budget
-        return min(-(-budget // _FADING_COST), FADING_BATCHES_MAX) if self._report.is_fading else budget
 
     def _has_enough_members(self) -> bool:
         members, in_service = self._rule.electorate
@@ -145,7 +139,9 @@ class Root:
             return Obstacle.NONE
         if assignment.batches == BATCHES_MAX:
             return Obstacle.ROUND_FULL
-        return Obstacle.RELAY_BUDGET if assignment.batches == self._batch_budget else Obstacle.FLASH_FULL
+        return (
+            Obstacle.RELAY_BUDGET if assignment.batches == self._pacing.batch_budget else Obstacle.FLASH_FULL
+        )
 
     def _explain(self, decision: Decision, obstacle: Obstacle, votes: int, needed: int) -> None:
         event = RoundDecided(
