@@ -47,6 +47,9 @@ class Peer(ABC):
         self._spread(name + payload, clock_s)
         return name.hex()
 
+    def warn_of_battery(self) -> None:
+        """No peer spares a failing battery."""
+
     def handle_timer(self, clock_s: float) -> None:
         timers = self._timers
         while timers and timers[0][0] <= clock_s:

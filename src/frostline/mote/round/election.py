@@ -246,7 +246,8 @@ class RootElection:
         must_wait = decision.starved >= STARVED_AT_A_NECK or decision.is_fading
         self._quiet_until_s = self._due_s if must_wait else 0.0
         self._back_off(due_in_s + _GRACE_S)
-        if ended.ranges and ended.ranges.is_next_root(decision):
+        is_fit = not self._radio.budget.is_battery_failing  # or else the others elect a root
+        if is_fit and ended.ranges and ended.ranges.is_next_root(decision):
             self._timers.after(due_in_s, self._take_turn)
         if decision.outcome == Outcome.STORED_UNSEALED:
             self._source.note_stall()

@@ -24,6 +24,7 @@ _E_FOLD_BYTES_PER_BACKBONE_FRAME = 100  # which is about a quarter of what a tur
 _COST_MIN = 0.04  # in hops; any less is lost in the handshake
 _COST_MAX = 24.0  # any more would stall the tree
 _SPENT_PENALTY = 50  # in hops, for a mote with no frames left
+_FAILING_PENALTY = 75  # the longest wait, for one whose battery may end in the round and so fail it
 _SHORT_PENALTY = 1.5  # for one without the frames for a turn on the backbone
 _SHORT_PERIOD_S = 45 * 60  # between rounds
 _SHORT_PERIOD_WEIGHT = 0.6
@@ -95,7 +96,8 @@ class RelayCost:
         weight = exp(-min(self._cost_offset / LOAD_PER_E_FOLD, _OFFSET_E_FOLDS_MAX) / 2)
         spent_weight = max(weight, _SHORT_PERIOD_WEIGHT / timeout_scale) if self._is_short_period else weight
         short_penalty = _SHORT_PENALTY * weight if budget.bulk_left() < budget.backbone_frames else 0.0
-        return _SPENT_PENALTY * shortage * spent_weight + short_penalty
+        battery_penalty = _FAILING_PENALTY if budget.is_battery_failing else 0.0
+        return _SPENT_PENALTY * shortage * spent_weight + short_penalty + battery_penalty
 
     def batch_budget(self, report: SubtreeReport, peers: Iterable[int]) -> int:
         """How many batches this relay has the frames to pass on. Any more would be sent in vain."""

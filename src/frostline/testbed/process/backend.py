@@ -127,6 +127,8 @@ class ProcessBackend:
     def open_hour(self, low_motes: set[int], check_battery: Callable[[int], None]) -> None:
         self._low_motes = low_motes
         self._check_battery = check_battery
+        for mote in low_motes:
+            self._shared.battery_warning[mote] = float(self._meter.is_failing(mote, self.now_s()))
 
     def stop(self, motes: Collection[int]) -> None:
         self._pool.freeze(self._living(motes))
