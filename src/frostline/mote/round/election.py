@@ -225,7 +225,8 @@ class RootElection:
         self._source.note_orphaned()
         self._back_off(left_s + _PARENT_LOST_S / self._config.stripes)
         self._timers.after(0, self._reconsider)
-        if self._is_fading and ended.report and 2 * ended.report.motes > self._config.deployed:
+        members = self._roster.electorate(ended.participant.stripe).members
+        if ended.report and 2 * ended.report.members > members:
             # It is the root that was lost, and that may not come back. Few motes have such a subtree.
             wait_s = self._rng.uniform(_RETRY_S / 2, 2 * _RETRY_S)
             self._timers.after(self._rate_limit.wait_s() + wait_s, self._take_turn)
