@@ -1,0 +1,112 @@
+"""After an upset, rounds must end, and fresh readings must not queue behind old ones (docs/stability.md)."""
+
+from pathlib import Path
+
+import pytest
+
+from frostline.formats.frames import OVERLOADED, Decision, Hello, Outcome, SubtreeReport, TreeBeacon
+from frostline.formats.reading import TICK_S
+from frostline.mote.link.neighbours import NeighbourTable
+from frostline.mote.mote import Mote
+from frostline.mote.round.relay_cost import RelayCost
+from tests.support.mote_host import MoteHost, blank
+from tests.support.roots import decide, root_of
+from tests.support.small_mesh import FULL_SIZE, MOTES, play_mesh
+
+MINUTE_S = 60
+
+
+def decision_on(**sums: int) -> Decision:
+    report = blank(SubtreeReport, motes=3_000, members=3_000, **sums)
+    return decide(root_of(FULL_SIZE, 3_000, report, Decision(Outcome.SEALED, passed=1)), 3_000)
+
+
+@pytest.mark.parametrize("faded", [0, 300])
+def test_a_root_that_turns_hours_of_readings_away_says_so(faded: int) -> None:
+    assert decision_on(batches=20, batch_budget=14, faded=faded).starved != OVERLOADED
+    decision = decision_on(batches=48, batch_budget=14, faded=faded)
+    assert (decision.starved, decision.age_min_s, decision.backlog_share) == (OVERLOADED, 0, 0)
+
+
+@pytest.mark.parametrize(("starved", "chosen"), [(1, 2), (OVERLOADED, 1)])
+def test_after_an_overload_the_older_readings_are_backlog(host: MoteHost, starved: int, chosen: int) -> None:
+    for minutes in 50, 10:
+        host.offer()
+        host.wait(minutes * MINUTE_S)
+    for reading in host.mote.store.pending.values():
+        reading.was_sent = True
+    overloaded = host.mote.election._enter(TreeBeacon(0, 1, 0, 2))
+    overloaded.lead()
+    overloaded._decide(Decision(Outcome.SEALED, starved=starved))
+    readings, backlog = host.mote.source.choose(can_seal=True, backlog_share=0)
+    assert (len(readings), backlog) == (chosen, 2 - chosen)
+    assert host.mote.clock.age_s(readings[-1].created) < 11 * MINUTE_S
+
+
+def test_rounds_come_closer_while_there_is_a_backlog() -> None:
+    sums = {"batches": 10, "batch_budget": 14}
+    assert decision_on(backlog=2_000, **sums).due_ticks * TICK_S <= 25 * MINUTE_S
+    assert decision_on(**sums).due_ticks * TICK_S > 30 * MINUTE_S
+
+
+def test_the_backlog_gets_only_the_room_that_a_round_has_while_links_fade() -> None:
+    sums = {"batches": 6, "batch_budget": 28, "backlog": 2_000}
+    assert 2 * decision_on(faded=300, **sums).backlog_share < decision_on(**sums).backlog_share
+
+
+def test_a_mote_that_gave_up_one_round_stays_longer_in_the_next(host: MoteHost) -> None:
+    election = host.mote.election
+    stays = []
+    for nonce in 1, 2:
+        election._enter(TreeBeacon(0, nonce, 0, 2)).lead()
+        election.round.participant.joined_s -= 20 * MINUTE_S
+        stays.append(election._is_busy)
+    assert stays == [False, True]
+
+
+@pytest.mark.parametrize(("members", "starts"), [(MOTES // 2, False), (MOTES // 2 + 1, True)])
+def test_a_lost_branch_with_most_of_the_roster_starts_the_next_round(
+    host: MoteHost, members: int, starts: bool
+) -> None:
+    lost = host.mote.election._enter(TreeBeacon(0, 1, 0, 2))
+    lost.report = blank(SubtreeReport, motes=members, members=members)
+    lost._decide(Decision(Outcome.PARENT_LOST))
+    host.wait(5 * MINUTE_S)
+    assert bool(host.said(TreeBeacon)) == starts
+
+
+def hear_frames(neighbours: NeighbourTable, motes: range, sequences: range) -> None:
+    for sequence in sequences:
+        for mote in motes:
+            neighbours.note_frame(mote, sequence)
+
+
+@pytest.mark.parametrize(("improved", "tells"), [(1, False), (6, True)])
+def test_a_mote_tells_at_once_when_all_its_links_improve(host: MoteHost, improved: int, tells: bool) -> None:
+    host.wait(15 * MINUTE_S)
+    neighbours = host.mote.radio.neighbours
+    hear_frames(neighbours, range(1, 7), range(1, 100, 3))
+    neighbours.links_to_tell()
+    hear_frames(neighbours, range(1, 1 + improved), range(100, 115))
+    host.sent.clear()
+    host.wait(3 * MINUTE_S)
+    assert any(hello.links for hello in host.said(Hello)) == tells
+
+
+def test_a_mote_whose_battery_is_failing_is_the_last_to_offer_itself_as_a_relay(host: MoteHost) -> None:
+    rounds = host.mote.rounds
+    cost = RelayCost(host.config, rounds.strategy, rounds.rng, rounds.radio, 1, None)
+    assert cost.budget_penalty(1) == 0
+    host.mote.warn_of_battery()
+    assert cost.budget_penalty(1) > 50
+
+
+def test_sealing_goes_on_when_every_battery_is_failing(tmp_path: Path) -> None:
+    def warned(*arguments: object) -> Mote:
+        mote = Mote(*arguments)
+        mote.warn_of_battery()
+        return mote
+
+    simulator = play_mesh(tmp_path, factory=warned, hours=5)
+    early = [entry for entry in simulator.ledger if entry.offer.at_s < 200 * MINUTE_S]
+    assert all(entry.sealed_at_s and entry.sealed_at_s < entry.offer.at_s + 90 * MINUTE_S for entry in early)
