@@ -93,12 +93,17 @@ def test_a_mote_tells_at_once_when_all_its_links_improve(host: MoteHost, improve
     assert any(hello.links for hello in host.said(Hello)) == tells
 
 
-def test_a_mote_whose_battery_is_failing_is_the_last_to_offer_itself_as_a_relay(host: MoteHost) -> None:
+def test_a_failing_battery_makes_a_relay_costly_unless_all_have_one(host: MoteHost) -> None:
     rounds = host.mote.rounds
-    cost = RelayCost(host.config, rounds.strategy, rounds.rng, rounds.radio, 1, None)
-    assert cost.budget_penalty(1) == 0
+
+    def cost(mean_log_load: int) -> RelayCost:
+        last = Decision(Outcome.SEALED, mean_log_load=mean_log_load)
+        return RelayCost(host.config, rounds.strategy, rounds.rng, rounds.radio, 10, last)
+
+    assert cost(10).relay_cost() < 1.2
     host.mote.warn_of_battery()
-    assert cost.budget_penalty(1) > 50
+    assert cost(10).relay_cost() > 20
+    assert cost(cost(10).log_load()).relay_cost() < 1.2
 
 
 def test_sealing_goes_on_when_every_battery_is_failing(tmp_path: Path) -> None:

@@ -23,8 +23,8 @@ LOAD_PER_E_FOLD = 16  # the load that makes a mote e times as costly
 _E_FOLD_BYTES_PER_BACKBONE_FRAME = 100  # which is about a quarter of what a turn on the backbone costs
 _COST_MIN = 0.04  # in hops; any less is lost in the handshake
 _COST_MAX = 24.0  # any more would stall the tree
+_FAILING_E_FOLDS = 6  # for a failing battery; about the whole range of costs
 _SPENT_PENALTY = 50  # in hops, for a mote with no frames left
-_FAILING_PENALTY = 75  # the longest wait, for one whose battery may end in the round and so fail it
 _SHORT_PENALTY = 1.5  # for one without the frames for a turn on the backbone
 _SHORT_PERIOD_S = 45 * 60  # between rounds
 _SHORT_PERIOD_WEIGHT = 0.6
@@ -69,7 +69,11 @@ class RelayCost:
         self._is_short_period = last is not None and last.due_ticks * TICK_S < _SHORT_PERIOD_S
 
     def log_load(self) -> int:
-        """The load that one mote would need to be as costly as this whole neighbourhood."""
+        """The load that one mote would need to be as costly as this whole neighbourhood.
+
+        A relay that dies fails the round, so a failing battery counts as load. Since costs are measured
+        against the mean, that changes nothing where all batteries fail.
+        """
         links = self._radio.neighbours.table.values()
         loads = [
             (self._load, 1.0),
@@ -77,7 +81,8 @@ class RelayCost:
         ]
         top = max(load for load, _ in loads)
         weight = sum(prr * exp((load - top) / LOAD_PER_E_FOLD) for load, prr in loads)
-        return round(top + LOAD_PER_E_FOLD * log(weight))
+        failing = _FAILING_E_FOLDS if self._radio.budget.is_battery_failing else 0
+        return round(top + LOAD_PER_E_FOLD * (log(weight) + failing))
 
     def relay_cost(self) -> float:
         """In hops. The jitter breaks ties, and makes each tree a new one."""
@@ -96,8 +101,7 @@ class RelayCost:
         weight = exp(-min(self._cost_offset / LOAD_PER_E_FOLD, _OFFSET_E_FOLDS_MAX) / 2)
         spent_weight = max(weight, _SHORT_PERIOD_WEIGHT / timeout_scale) if self._is_short_period else weight
         short_penalty = _SHORT_PENALTY * weight if budget.bulk_left() < budget.backbone_frames else 0.0
-        battery_penalty = _FAILING_PENALTY if budget.is_battery_failing else 0.0
-        return _SPENT_PENALTY * shortage * spent_weight + short_penalty + battery_penalty
+        return _SPENT_PENALTY * shortage * spent_weight + short_penalty
 
     def batch_budget(self, report: SubtreeReport, peers: Iterable[int]) -> int:
         """How many batches this relay has the frames to pass on. Any more would be sent in vain."""
