@@ -47,7 +47,7 @@ class Peer(ABC):
         self._spread(name + payload, clock_s)
         return name.hex()
 
-    def warn_of_battery(self) -> None:
+    def warn_of_battery(self) -> None:  # noqa: B027
         """No peer spares a failing battery."""
 
     def handle_timer(self, clock_s: float) -> None:

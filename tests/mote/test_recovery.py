@@ -49,6 +49,15 @@ def test_rounds_come_closer_while_there_is_a_backlog() -> None:
     assert decision_on(**sums).due_ticks * TICK_S > 30 * MINUTE_S
 
 
+@pytest.mark.parametrize(("passed", "starved", "hurries"), [(0, 0, True), (1, 0, False), (0, 2, False)])
+def test_what_a_retry_turns_away_goes_at_once_but_not_at_a_neck(
+    passed: int, starved: int, hurries: bool
+) -> None:
+    report = blank(SubtreeReport, motes=3_000, members=3_000, batches=16, batch_budget=13)
+    root = root_of(FULL_SIZE, 3_000, report, Decision(Outcome.SEALED, passed, starved=starved))
+    assert (decide(root, 3_000).due_ticks * TICK_S < 10 * MINUTE_S) == hurries
+
+
 def test_the_backlog_gets_only_the_room_that_a_round_has_while_links_fade() -> None:
     sums = {"batches": 6, "batch_budget": 28, "backlog": 2_000}
     assert 2 * decision_on(faded=300, **sums).backlog_share < decision_on(**sums).backlog_share

@@ -11,6 +11,7 @@ from frostline.formats.frames import (
     BATCHES_MAX,
     FULL_SHARE,
     OVERLOADED,
+    STARVED_AT_A_NECK,
     Assignment,
     Decision,
     Outcome,
@@ -170,6 +171,9 @@ class Pacing:
         if assignment.is_fading:
             is_behind = has_backlog or report.batches > assignment.batches or self.last.age_min_s
             return 0.0 if is_behind else _FADING_PERIOD_S / stripes
+        is_retry = not self.last.sealed and self.last.starved < STARVED_AT_A_NECK
+        if is_retry and report.batches > assignment.batches > 0:
+            return 0.0  # what it turned away has already waited for a round that failed
         filling_s = seconds_to_fill_backbone(self._config, self._shape, self._neighbours.typical_prr)
         period_s = min(
             _SEAL_WITHIN_S - _ROUNDS_TO_SEAL * took_s,
