@@ -64,16 +64,50 @@ When the outer code's rows do not go round, each mote is now due several, and no
 With 12% and 15% dead it spent 96 and 92, for 83 and 84 before. Each is one run of 5 hours.
 
 ## Recovery
-`stability recovery --motes 600`, one seed. Each cell is the energy from the third hour after the backlog cleared, against the same survivors with no upset.
-The aim was at most 1.5. No promise was breached. It has not been run at 3,000 motes, where budgets bind sooner.
+`stability recovery` at 600 motes breached no promise, and its worst cell was 1.32. At 3,000, where budgets bind sooner, seven runs of 21 breached promise 7.
+Each cell is the energy from the third hour after the backlog cleared, against the same survivors with no upset. The aim is at most 1.5. Breaches are in bold.
 
-| | reboots | fog | blackout | burst | batteries | fading | landslide |
+| before, seed 1 | reboots | fog | blackout | burst | batteries | fading | landslide |
 | --- | --: | --: | --: | --: | --: | --: | --: |
-| rough | 0.93 | 1.18 | 1.07 | 1.02 | 1.16 | 1.03 | 0.97 |
-| harsh | 1.05 | 1.16 | 1.05 | 0.99 | 1.32 | 1.04 | 0.82 |
-| branching | 1.01 | 0.91 | 1.02 | 0.95 | 0.86 | 1.05 | 1.11 |
+| rough | 1.21 | **1.21** | 0.96 | 0.98 | **0.97** | 0.93 | 1.29 |
+| harsh | 1.00 | **0.68** | 1.00 | 1.02 | 0.66 | 1.03 | 0.62 |
+| branching | 1.07 | **2.15** | 1.12 | **1.12** | **0.90** | 1.06 | **1.19** |
 
-While the fog lasts, an hour costs up to seven times the usual.
+Those seven were played again after the mends, most for fewer than the 17 hours, and none breached a promise. The shares are of the readings that were owed within 90 minutes.
+Before, they are of runs cut short after 8 to 10 hours.
+
+| seed 1 | before | cleared at hour | after | cleared at hour | hours played |
+| --- | --- | --: | --- | --: | --: |
+| rough, fog | 94.8% | 9.7 | 100% | 8.5 | 13 |
+| harsh, fog | breached | 12.2 | 100% | 10.8 | 13 |
+| branching, fog | breached | 15.2 | 99.85% | 11.6 | 17 |
+| rough, batteries | 64.8% | 7.1 | 100% | 7.4 | 10 |
+| branching, batteries | 64.5% | 10.3 | 100% | 7.4 | 12 |
+| branching, burst | 96.6% | 7.2 | 100% | 6.7 | 11 |
+| branching, landslide | 1,251 of a backlog of 2,104 in time | 16.9 | all in time | 11.3 | 17 |
+
+The branching fog's cell is now 1.05, and its burst's 0.88 over two hours. With no upset, that ground costs what it did, to the rounding of the earlier figures.
+On seed 2 the branching burst kept the promise with 99.25%, and its batteries with 100%. So did the three fogs and the landslide, before the last two changes to batteries and retries.
+**The other cells have not been measured again,** and all of these runs came before spent motes were [spared while links fade](#fading).
+
+| cause | seen as | mend |
+| --- | --- | --- |
+| Fresh readings had no priority over those up to three hours old. | After a fog or a burst, rounds met 40 to 75 batches and took 4 to 16, of all ages. | The root declares an overload, and older readings become backlog. |
+| Rounds displaced one another. | After a fog a tree took about 15 minutes, but a mote gave it up at 11 for the next. On the branching ground nothing sealed until 84 minutes after the fog. | A mote that left one round undecided allows the next 45 minutes. |
+| A mote told of better links only hourly. | This was inferred from the slow trees, and was not measured alone. | It tells at once when its links improve as a whole. |
+| A round carries only what one relay can. | A backlog drained at about 250 readings an hour, in rounds 35 minutes apart. | They are 25 minutes apart while there is a backlog. |
+| The root was lost, on a poor link. | 1,389 of 1,393 motes then waited 35 minutes. | A branch with most of the roster starts the next round. |
+| A turn on the backbone is what empties a weak battery. | Ten rounds or more in a row failed. Each failure drained more motes, at up to 447 mJ an hour. | The host warns of a failing battery, and that counts as load. |
+| What a retry turned away waited a further period. | 39 readings were late, or 1.9%, with the other mends in place. | The next round comes at once. |
+
+The warning is a new input to the mote, as a low-voltage comparator would give. Smaller rounds were not tried in its place: deaths follow the frames relayed, so they would recur with the same traffic.
+It does not make rounds safe. On the branching ground failing motes still become relays, and three rounds in a row failed in the run above.
+
+Wrong guesses:
+- That a failing battery should simply wait the longest before its beacon. That mended both runs. But with every battery failing, rounds took 9 to 24 minutes and
+  turned a third to four fifths of their batches away, probably because a large equal cost favours few, poor hops. As load it is measured against the mean, and such a basin seals as usual.
+- That closer rounds would clear the landslide's backlog. They left 532 readings late, since lost roots cost more than was gained.
+- That the rule for necks would excuse the burst. It excuses the burst's own hour, and rightly not the next, whose readings fit.
 
 ## Fading
 The first torture with `fade` showed that no estimator helps there. With links dead for 30% of the time in spells of ten minutes, a round of two minutes loses one link
