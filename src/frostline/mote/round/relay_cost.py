@@ -23,6 +23,7 @@ LOAD_PER_E_FOLD = 16  # the load that makes a mote e times as costly
 _E_FOLD_BYTES_PER_BACKBONE_FRAME = 100  # which is about a quarter of what a turn on the backbone costs
 _COST_MIN = 0.04  # in hops; any less is lost in the handshake
 _COST_MAX = 24.0  # any more would stall the tree
+_FAILING_E_FOLDS = 6  # for a failing battery; about the whole range of costs
 _SPENT_PENALTY = 50  # in hops, for a mote with no frames left
 _SHORT_PENALTY = 1.5  # for one without the frames for a turn on the backbone
 _SHORT_PERIOD_S = 45 * 60  # between rounds
@@ -86,7 +87,8 @@ class RelayCost:
         ]
         top = max(load for load, _ in loads)
         weight = sum(prr * exp((load - top) / LOAD_PER_E_FOLD) for load, prr in loads)
-        return round(top + LOAD_PER_E_FOLD * log(weight))
+        failing = _FAILING_E_FOLDS if self._radio.budget.is_battery_failing else 0
+        return round(top + LOAD_PER_E_FOLD * (log(weight) + failing))
 
     def relay_cost(self) -> float:
         """In hops. The jitter breaks ties, and makes each tree a new one."""
