@@ -100,11 +100,14 @@ On seed 2 the branching burst kept the promise with 99.25%, and its batteries wi
 | A mote told of better links only hourly. | This was inferred from the slow trees, and was not measured alone. | It tells at once when its links improve as a whole. |
 | A round carries only what one relay can. | A backlog drained at about 250 readings an hour, in rounds 35 minutes apart. | They are 25 minutes apart while there is a backlog. |
 | The root was lost, on a poor link. | 1,389 of 1,393 motes then waited 35 minutes. | A branch with most of the roster starts the next round. |
-| A turn on the backbone is what empties a weak battery. | Ten rounds or more in a row failed. Each failure drained more motes, at up to 447 mJ an hour. | The host warns of a failing battery, and that counts as load. |
+| A turn on the backbone is what empties a weak battery. | Ten rounds or more in a row failed. Each failure drained more motes, at up to 447 mJ an hour. | The host warned of a failing battery, and that counted as load. **This was taken out again.** |
 | What a retry turned away waited a further period. | 39 readings were late, or 1.9%, with the other mends in place. | The next round comes at once. |
 
-The warning is a new input to the mote, as a low-voltage comparator would give. Smaller rounds were not tried in its place: deaths follow the frames relayed, so they would recur with the same traffic.
-It does not make rounds safe. On the branching ground failing motes still become relays, and three rounds in a row failed in the run above.
+The warning was a new input to the mote, as a low-voltage comparator would give. But a mote may learn only from frames, its sensor, its flash and its clock, so it was taken out.
+Its code is in commits 714735e and 595dc28, and the two rows for batteries above are with it. @@BATT@@
+
+Smaller rounds were not tried in its place: deaths follow the frames relayed, so they would recur with the same traffic.
+The warning did not make rounds safe either. On the branching ground failing motes still became relays, and three rounds in a row failed in the run above.
 
 Wrong guesses:
 - That a failing battery should simply wait the longest before its beacon. That mended both runs. But with every battery failing, rounds took 9 to 24 minutes and

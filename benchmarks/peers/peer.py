@@ -47,9 +47,6 @@ class Peer(ABC):
         self._spread(name + payload, clock_s)
         return name.hex()
 
-    def warn_of_battery(self) -> None:  # noqa: B027
-        """No peer spares a failing battery."""
-
     def handle_timer(self, clock_s: float) -> None:
         timers = self._timers
         while timers and timers[0][0] <= clock_s:

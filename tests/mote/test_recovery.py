@@ -1,17 +1,13 @@
 """After an upset, rounds must end, and fresh readings must not queue behind old ones (docs/stability.md)."""
 
-from pathlib import Path
-
 import pytest
 
 from frostline.formats.frames import OVERLOADED, Decision, Hello, Outcome, SubtreeReport, TreeBeacon
 from frostline.formats.reading import TICK_S
 from frostline.mote.link.neighbours import NeighbourTable
-from frostline.mote.mote import Mote
-from frostline.mote.round.relay_cost import RelayCost
 from tests.support.mote_host import MoteHost, blank
 from tests.support.roots import decide, root_of
-from tests.support.small_mesh import FULL_SIZE, MOTES, play_mesh
+from tests.support.small_mesh import FULL_SIZE, MOTES
 
 MINUTE_S = 60
 
@@ -100,27 +96,3 @@ def test_a_mote_tells_at_once_when_all_its_links_improve(host: MoteHost, improve
     host.sent.clear()
     host.wait(3 * MINUTE_S)
     assert any(hello.links for hello in host.said(Hello)) == tells
-
-
-def test_a_failing_battery_makes_a_relay_costly_unless_all_have_one(host: MoteHost) -> None:
-    rounds = host.mote.rounds
-
-    def cost(mean_log_load: int) -> RelayCost:
-        last = Decision(Outcome.SEALED, mean_log_load=mean_log_load)
-        return RelayCost(host.config, rounds.strategy, rounds.rng, rounds.radio, 10, last)
-
-    assert cost(10).relay_cost() < 1.2
-    host.mote.warn_of_battery()
-    assert cost(10).relay_cost() > 20
-    assert cost(cost(10).log_load()).relay_cost() < 1.2
-
-
-def test_sealing_goes_on_when_every_battery_is_failing(tmp_path: Path) -> None:
-    def warned(*arguments: object) -> Mote:
-        mote = Mote(*arguments)
-        mote.warn_of_battery()
-        return mote
-
-    simulator = play_mesh(tmp_path, factory=warned, hours=5)
-    early = [entry for entry in simulator.ledger if entry.offer.at_s < 200 * MINUTE_S]
-    assert all(entry.sealed_at_s and entry.sealed_at_s < entry.offer.at_s + 90 * MINUTE_S for entry in early)

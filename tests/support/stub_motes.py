@@ -36,7 +36,6 @@ class Beacon:
         self.booted_at_s = clock_s
         self.heard: list[tuple[int, bytes, float]] = []
         self.woke_at_s: list[float] = []
-        self.was_warned = False
         self._flash, self._rng = flash, rng
         self._pending: list[str] = []
         self._end = 0
@@ -53,9 +52,6 @@ class Beacon:
         self.outbox.append(self._rng.randbytes(BEACON_BYTES))
         self.notices += [ReadingEvent(reading, "sealed") for reading in self._pending]
         self._pending.clear()
-
-    def warn_of_battery(self) -> None:
-        self.was_warned = True
 
     def submit_reading(self, payload: bytes, clock_s: float) -> str:
         if not any(payload):

@@ -93,12 +93,6 @@ def test_a_battery_is_spent_by_frames_and_idling_together(tmp_path: Path) -> Non
     assert sum(float(row["at"]) > 2 for row in rows(tmp_path, "ledger.csv")) == 3
 
 
-def test_a_mote_is_warned_once_its_battery_is_failing(tmp_path: Path) -> None:
-    (tmp_path / "layout.csv").write_text("id,x,y,battery_j\n0,0,0,4\n1,1,0,5.3\n2,0,1,50\n3,1,1,\n")
-    cores = play_toys(tmp_path, basin={"layout": "layout.csv"}).mesh.cores
-    assert [cores[mote].was_warned for mote in range(4)] == [True, True, False, False]
-
-
 class Burst(Beacon):
     size = FRAME_BYTES
 

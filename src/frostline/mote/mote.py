@@ -173,9 +173,6 @@ class Mote:
         self._timers.fire()
         self._finish_call()
 
-    def warn_of_battery(self) -> None:
-        self.radio.budget.is_battery_failing = True
-
     def submit_reading(self, payload: bytes, clock_s: float) -> str:
         self._read_clock(clock_s)
         try:

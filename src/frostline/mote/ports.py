@@ -50,9 +50,6 @@ class MoteProtocol(Protocol):
     def handle_timer(self, clock_s: float) -> None:
         """Do what is due. Calling early is harmless."""
 
-    def warn_of_battery(self) -> None:
-        """Take the power supply's warning that the battery may not last an hour. It may come again."""
-
     def submit_reading(self, payload: bytes, clock_s: float) -> str:
         """Take a reading from the sensor and return its id once it is on flash, or raise `Refused`."""
 

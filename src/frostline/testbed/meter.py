@@ -19,7 +19,6 @@ SEND_MJ_PER_BYTE = 1.67e-3
 RECEIVE_MJ_PER_BYTE = 1.80e-3
 IDLE_MJ_PER_S = 400 / HOUR_S
 LOW_BATTERY_MJ = 100_000  # over twenty times what an hour within the frame budget costs at ten neighbours
-FAILING_BATTERY_MJ = LOW_BATTERY_MJ / 20  # below this, a mote's power supply warns it
 
 
 class Tally:
@@ -92,9 +91,6 @@ class Meter:
     def spent_at_s(self, mote: int) -> float:
         """When idling alone ends this battery. It is spent once that time is no longer ahead."""
         return self.left_mj(mote) / IDLE_MJ_PER_S
-
-    def is_failing(self, mote: int, now_s: float) -> bool:
-        return self.spent_at_s(mote) < now_s + FAILING_BATTERY_MJ / IDLE_MJ_PER_S
 
     def low_batteries(self, now_s: float) -> set[int]:
         """The motes whose battery may end within an hour. No other need be watched until then."""

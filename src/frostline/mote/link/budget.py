@@ -30,7 +30,6 @@ class TxBudget:
 
     def __init__(self, store: Store, backbone_frames: float, telemetry: Telemetry) -> None:
         self.backbone_frames = backbone_frames
-        self.is_battery_failing = False  # so that a turn as a relay may well be its last
         self._store = store
         self._clock = store.clock
         self._telemetry = telemetry

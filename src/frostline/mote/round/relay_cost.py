@@ -23,7 +23,7 @@ LOAD_PER_E_FOLD = 16  # the load that makes a mote e times as costly
 _E_FOLD_BYTES_PER_BACKBONE_FRAME = 100  # which is about a quarter of what a turn on the backbone costs
 _COST_MIN = 0.04  # in hops; any less is lost in the handshake
 _COST_MAX = 24.0  # any more would stall the tree
-_FAILING_E_FOLDS = 6  # for a failing battery; about the whole range of costs
+
 _SPENT_PENALTY = 50  # in hops, for a mote with no frames left
 _SHORT_PENALTY = 1.5  # for one without the frames for a turn on the backbone
 _SHORT_PERIOD_S = 45 * 60  # between rounds
@@ -34,6 +34,7 @@ _OFFSET_E_FOLDS_MAX = 3  # that apply to a penalty, at half their worth
 
 _SEVERAL_LISTENERS = 1.08  # a burst must go on until the unluckiest has enough
 _CONTROL_FRAMES_PER_BATCH = 2.4  # were none lost
+_POOR_LINK_MARGIN = 0.4
 _HEADERS_PER_BURST = 4  # were none lost
 _OWN_BURSTS = 0.3  # that are not already reckoned among the control frames
 _FEW_MOTES = 8  # a subtree this small may go short rather than hold the whole round back
@@ -87,8 +88,7 @@ class RelayCost:
         ]
         top = max(load for load, _ in loads)
         weight = sum(prr * exp((load - top) / LOAD_PER_E_FOLD) for load, prr in loads)
-        failing = _FAILING_E_FOLDS if self._radio.budget.is_battery_failing else 0
-        return round(top + LOAD_PER_E_FOLD * (log(weight) + failing))
+        return round(top + LOAD_PER_E_FOLD * log(weight))
 
     def relay_cost(self) -> float:
         """In hops. The jitter breaks ties, and makes each tree a new one."""
@@ -132,6 +132,10 @@ class RelayCost:
             return BATCHES_MAX
         neighbours = self._radio.neighbours
         prr = min(map(neighbours.likely_prr_out, peers), default=neighbours.typical_prr)
+        if (
+            self._radio.is_addressed
+        ):  # too hopeful a guess fails the round, and a poor link is known least well
+            prr -= _POOR_LINK_MARGIN * (1 - prr) * prr
         if report.is_fading:
             prr = min(prr, _FADING_PRR)
         upwards = _frames_to_pass(self._strategy.shape(self._config).generation_size, prr)

@@ -94,8 +94,6 @@ class ProcessBackend(PoolBackend):
     def open_hour(self, low_motes: set[int], check_battery: Callable[[int], None]) -> None:
         self._low_motes = low_motes
         self._check_battery = check_battery
-        for mote in low_motes:
-            self._shared.battery_warning[mote] = float(self._meter.is_failing(mote, self.now_s()))
 
     def skew(self, motes: Collection[int], jump_s: float) -> None:
         for mote in motes:

@@ -65,8 +65,6 @@ class MoteProcess:
         watched = [self._link]
         while True:
             self._pass_on()
-            if shared.battery_warning[self._mote]:
-                core.warn_of_battery()
             due_s = max(core.wake_at_s - shared.skew_s[self._mote], self._now_s)
             shared.due_s[self._mote] = due_s
             longest_wall_s = wire.REPEAT_WALL_S if self._unreceipted else _SLEEP_WALL_S_MAX

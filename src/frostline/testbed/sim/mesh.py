@@ -120,8 +120,6 @@ class Mesh:
     def open_hour(self, low_motes: set[int], check_battery: Callable[[int], None]) -> None:
         self._low_motes = low_motes
         self._check_battery = check_battery
-        for mote in low_motes & self.cores.keys():
-            self._warn_of_battery(mote)
         if len(self.flashes) >= _HUGE_PAGES_MOTES_MIN:
             gather_into_huge_pages()
 
@@ -184,11 +182,6 @@ class Mesh:
         self.cores[mote] = self._mote_factory(
             self._survey.config_of(mote), self.flashes[mote], rng, self.clock_s(mote), self._survey.protocol
         )
-        self._warn_of_battery(mote)
-
-    def _warn_of_battery(self, mote: int) -> None:
-        if self._meter.is_failing(mote, self.now_s()):
-            self.cores[mote].warn_of_battery()
 
     def _lose_core(self, mote: int) -> None:
         self.cores.pop(mote, None)
