@@ -31,9 +31,10 @@ Rough ground (`ground.py`, seed 1), 3,000 motes, compiled, at commit 927638f, wi
 | --- | --: | --: | --- | --- |
 | 0.32 s | 369 | 470 | 9 hours: 339 / 410 | 1 of 11 |
 | **0.44 s, as built** | **310** | **400** | | 1 of 8 |
-| 0.64 s | 293 | 394 | 8 hours: 286 / 365 | 2 of 11 |
+| 0.64 s | 293 | 394 | 9 hours: 342 / 458 | 2 of 11, and then a storm of rival rounds |
 
-The last two are level, and the shorter has the shorter rounds, of 6 to 8 minutes. The model in the radio's contract expected 541.
+The last two are level at first. But with 0.64 s the mesh stormed in its ninth hour, and only 93% of readings sealed within 90 minutes, which breaks promise 7.
+The run with 0.44 s was shorter than that, so it does not show that such a storm cannot come. The model in the radio's contract expected 541.
 Over 50 hours the figure should be lower, since start-up weighs less and the busiest turns are shared more widely. That was not run.
 At commit 2377f3a, after more changes to the round, 4 hours with 0.32 s gave 329 / 447, and no round fell short.
 

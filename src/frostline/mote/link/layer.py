@@ -40,8 +40,9 @@ class LinkLayer:
     # Whether a frame reaches only those whom it is for. If so, nothing is overheard, and the link layer
     # finds the neighbours and measures the links itself.
     is_addressed: ClassVar[bool] = False
-    needs_hellos: ClassVar[bool] = False  # though it is addressed: it can broadcast, and measures no links
     keeps_frame_budget: ClassVar[bool] = True  # a peer may not; then no batch waits for want of frames
+    needs_hellos: ClassVar[bool] = False  # though it does not overhear: it leaves measuring links to them
+    is_slow_to_wake: ClassVar[bool] = False  # so an early round is no quicker than the one that is due
     shares_bursts: ClassVar[bool] = False  # see `share`
     # Whether a frame that is for others usually arrives too, so that a gap in sequence numbers is a loss.
     overhears: ClassVar[bool] = True
