@@ -14,6 +14,7 @@ _WORTH_KEEPING = 0.55  # a link better than this keeps its place in a full table
 _LINKS_PER_HELLO = 24
 _UNLUCKY = 0.25
 _NEWS = 0.15  # a change in a link that is worth telling
+_LINKS_FOR_A_TREND = 3
 _WORTH_TELLING = 0.15  # a neighbour that is left out of a whole list knows that it is heard worse than this
 
 # Judging a link
@@ -51,6 +52,7 @@ class NeighbourTable:
         self.table: dict[int, LinkEstimator] = {}
         self.typical_prr = _TYPICAL_MAX
         self.faded_hours = 0  # for which it still remembers that a link has faded
+        self.has_link_acks = False  # so that the link layer itself repeats what is lost
         self._mote = mote
 
     def __getitem__(self, mote: int) -> LinkEstimator:
@@ -113,6 +115,11 @@ class NeighbourTable:
 
     def has_news(self) -> bool:
         return any(abs(link.prr_in - link.told) > _NEWS for link in self.table.values())
+
+    def have_improved(self) -> bool:
+        """Whether its links on the whole are much better than the neighbours think, as after heavy loss."""
+        gains = [link.prr_in - link.told for link in self.table.values() if link.told >= _WORTH_TELLING]
+        return len(gains) >= _LINKS_FOR_A_TREND and sum(gains) > _NEWS * len(gains)
 
     def is_mistaken(self, mote: int) -> bool:
         """Whether that neighbour takes a poor link to this mote for a much better one."""
@@ -183,6 +190,8 @@ class NeighbourTable:
 
     def with_redundancy(self, count: int, mote: int) -> int:
         """On a poor link asking again costs several frames, so most of the likely loss is sent unasked."""
+        if self.has_link_acks:
+            return count
         prr = self.likely_prr_out(mote)
         loss = 1 - prr
         extra_each = max(0.75 * loss / prr - 0.06, 0)  # none on a good link

@@ -52,8 +52,8 @@ class Transceiver:
         self.round_name = b""  # which the MAC of a round's frames binds
         self._mesh_key = context.config.mesh_key
         self._sequence = 0
-        self._numbered = _SHORT_KINDS if overhear and layer.overhears else _BEACONS
-        if layer.is_addressed:
+        self._numbered = _SHORT_KINDS if overhear else _BEACONS
+        if not layer.overhears:
             self._numbered = frozenset((Hello,) if layer.needs_hellos else ())
 
     def send(self, message: Message, to: Sequence[int] = EVERYONE) -> None:
@@ -77,7 +77,7 @@ class Transceiver:
     def link_cost(self, neighbour: int) -> float:
         """In hops. Calls and headers must cross both ways, so there a lossy link costs far more."""
         neighbours = self.neighbours
-        lost = (neighbours.typical_prr / neighbours[neighbour].prr_min) ** 2 - 1 if self.is_addressed else 0
+        lost = 0 if self.overhears else (neighbours.typical_prr / neighbours[neighbour].prr_min) ** 2 - 1
         return neighbours.link_cost(neighbour) + _CALL_HOPS * max(lost, 0)
 
     def paced(self, policy: RetryPolicy, neighbour: int, timeout_scale: float = 1.0) -> RetryPolicy:

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
+from frostline.formats.frames import TreeBeacon
 from frostline.formats.poll_frame import NOBODY, PollFrame
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
@@ -22,37 +23,50 @@ from frostline.mote.link_layers.polling.turns import ANSWER_QUIET, CONTENTION, H
 
 PERIOD = CYCLE // 128  # it divides the cycle of the stamps
 _OPENING_PERIOD: Final = CYCLE // 1024  # while a survey begins, or all its Hellos would fill the channel
-_TONE = ticks(5e-3)  # between two copies: a listener waits for half of it
+_TONE_MIN: Final = ticks(5e-3)  # between two copies: a listener waits for half of it
+_TONE_MAX: Final = ticks(25e-3)
+_TONES: Final = 8  # in one strobe, within those bounds
 _BUSY: Final = ticks(50e-3)  # the least wait after the channel was busy
 _ATTEMPTS = 5
 _LOCKED_ATTEMPTS = 4  # after so many, the neighbour's phase is taken to have changed
 _LAST_COPIES: Final = 2  # of a call, for a callee that has sensed it but lost the frame
+_JOIN_WAIT: Final = ticks(20)
 _LATENCY_PERIODS = 3  # that a call and its repeats may take
 
 
 class LowPowerListening(TurnTaker):
-    """A peer, which is not held to promise 6: its budget counts a frame once, however long the strobe."""
+    """A peer, which is not held to promise 6: it charges no frame to the budget."""
 
     is_addressed = True
-    needs_hellos = True
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
         self.time.reset(0, context.rng.randrange(CYCLE))
         self._is_first_boot = context.is_first_boot
+        self._invited_at = -FOREVER
         self._locks: dict[int, ScheduleTime] = {}  # by neighbour
         self._not_before: dict[int, int] = {}  # by the peer of a waiting frame
-
-    def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
-        self._budget.charge()
-        super().send(frame, kind, to)
 
     def _give(self, order: Order) -> None:
         self.order = self._given = order
         self._given_at = self.now
 
+    def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
+        super().send(frame, kind, to)
+        if kind is TreeBeacon:
+            self._invited_at = self.now
+
+    def is_sending(self, kind: type) -> bool:
+        """A parent stays open while it sends beacons, and a Join may need calls of its own to reach it."""
+        is_inviting = kind is TreeBeacon and 0 <= self.now - self._invited_at < _JOIN_WAIT
+        return is_inviting or super().is_sending(kind)
+
     def latency_s(self, neighbour: int) -> float:
         return _LATENCY_PERIODS * PERIOD / TICKS_PER_S
+
+    def opening_round_s(self) -> float:
+        """With one root, and while the phases of the neighbours are still fresh."""
+        return HELLOS / TICKS_PER_S if self._is_first_boot and 0 <= self.now < TICKS_PER_S else 0.0
 
     def turn_channel(self, caller: int) -> int:
         return DRONE_CHANNEL
@@ -105,13 +119,14 @@ class LowPowerListening(TurnTaker):
             return
         call, sent = self.call_for(peer)
         call.stamp = 0
+        usual = min(max((ends - self.now) // _TONES, _TONE_MIN), _TONE_MAX)
         if peer == NOBODY:
-            yield from self.strobe(call, DRONE_CHANNEL, ends, _TONE, "broadcasts")
+            yield from self.strobe(call, DRONE_CHANNEL, ends, usual, "broadcasts")
             return
         copies_left = _LAST_COPIES
         while copies_left:
             left = min(max(ends - self.now, 0), PERIOD)
-            tone = left if left < 3 * _TONE // 2 else _TONE
+            tone = left if left < 3 * usual // 2 else usual
             copies_left -= int(tone == left)
             yield Send(DRONE_CHANNEL, tone, self.copies(call, 1, tone), "calling")
             if (yield from self.lead(peer, sent, ANSWER_QUIET if tone == left else SAMPLE_TICKS)):
@@ -122,7 +137,7 @@ class LowPowerListening(TurnTaker):
         self._not_before[peer] = self.now + self._rng.randrange(first.attempts + 1) * PERIOD
 
     def _hear_call(self) -> Steps:
-        sender, call = yield from self.hear_call(DRONE_CHANNEL, _TONE)
+        sender, call = yield from self.hear_call(DRONE_CHANNEL, _TONE_MAX)
         if call and call.peer == self._mote:
             yield from self.answer(sender, call, True)
         elif call:
@@ -131,8 +146,12 @@ class LowPowerListening(TurnTaker):
 
     def note_stamp(self, sender: int, frame: PollFrame) -> None:
         if lock := self._locks.pop(sender, None):
-            lock.follow(self.now, lock.offset(self.now, frame.stamp))
-            lock.settle()
+            offset = lock.offset(self.now, frame.stamp)
+            if lock.latest.knows_rate:
+                lock.follow(self.now, offset)
+                lock.settle()
+            else:
+                lock.calibrate(self.now, offset)
         else:
             lock = ScheduleTime()
             lock.reset(self.now, frame.stamp - lock.at(self.now))

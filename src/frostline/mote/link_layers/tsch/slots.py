@@ -1,0 +1,187 @@
+"""What happens within a slot, and within a *burst* of slots.
+
+A frame begins at the slot's instant, and is acknowledged as soon as both radios have turned round. If its
+pending bit is set, the two motes take the next slot too, on one channel.
+
+Two things go beyond Contiki's TSCH, both in this peer's favour. A burst survives a few losses in a row. And
+an acknowledgement has a pending bit too, so that an answer need not contend for the asker's cell.
+
+A bare frame has no address and no pending bit. So it never opens a burst, and never ends one.
+"""
+
+from collections.abc import Generator
+from typing import Final
+
+from frostline.formats.cc2420 import DRONE_CALL_S, SAMPLE_S, TICKS_PER_S, WAKE_S, air_s
+from frostline.formats.survey import FRAME_BYTES
+from frostline.formats.tsch_frames import (
+    ACK_BYTES,
+    Data,
+    LinkAck,
+    goes_bare,
+    open_ack,
+    open_data,
+    short_address,
+)
+from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
+from frostline.mote.link.neighbours import percent
+from frostline.mote.link.orders import (
+    FOREVER,
+    SAMPLE_TICKS,
+    Listen,
+    Order,
+    Result,
+    Send,
+    Sleep,
+    air_ticks,
+    ticks,
+)
+from frostline.mote.link_layers.tsch.peer import Peer
+from frostline.mote.link_layers.tsch.schedule import GUARD_S, STANDBY_SLOTS, Cells
+from frostline.mote.link_layers.tsch.slot_clock import SLOT_S, SLOT_TICKS, SlotClock
+
+Answered = Generator[Order, Result, LinkAck | None]
+Outcome = Generator[Order, Result, int]
+
+# The outcome of a slot: who sends in the next one, or that a frame was lost.
+_NOBODY: Final = 0
+_THIS_MOTE: Final = 1
+_THE_PEER: Final = 2
+_LOST: Final = 3
+
+WAKING: Final = WAKE_S * TICKS_PER_S
+FRAME_TICKS: Final = air_ticks(FRAME_BYTES) + ticks(SAMPLE_S)
+_ACK_TICKS: Final = air_ticks(ACK_BYTES) + 1
+DRONE_DUE: Final = ticks(STANDBY_SLOTS * SLOT_S + 0.05)  # after listening on its channel, to do so again
+_DRONE_OVERDUE: Final = ticks(DRONE_CALL_S - 0.05)  # and by now a burst must end
+_BURST_LOSSES: Final = 2  # in a row, that a burst survives
+_ACK_GAP_MAX: Final = 16  # a longer gap in the numbers is a reboot
+
+
+class SlotEngine(DutyCycled):
+    """Sends and receives in slots that have been chosen already."""
+
+    is_addressed = True
+    overhears = False
+    keeps_frame_budget = False  # a frame for each receiver, and an acknowledgement of each, are too many
+
+    def __init__(self, context: LinkContext) -> None:
+        super().__init__(context)
+        self.clock = SlotClock(0)
+        self.is_active = False
+        self.drone_heard_at = -FOREVER
+        self._mote = context.config.mote
+        self._mesh_key = context.config.mesh_key
+        self._neighbours = context.neighbours
+        self._cells = Cells(self._mote)
+
+    def _give(self, order: Order) -> None:
+        """Nothing is charged to the budget."""
+        self.order = self._given = order
+        self._given_at = self.now
+
+    def instant_of(self, frame: bytes) -> float:
+        """When the frame began that has just ended. The clock's reading is half a tick early on average."""
+        return self.now + 0.5 - air_s(len(frame)) * TICKS_PER_S
+
+    # Sending
+
+    def exchange(self, peer: Peer, slot: int, channel: int, frame: bytes, purpose: str) -> Answered:
+        yield Send(channel, 0, [frame], purpose)
+        result = yield Listen(channel, SAMPLE_TICKS, _ACK_TICKS, purpose)
+        ack = open_ack(self._mesh_key, peer.mote, slot, result.frame)
+        if ack is None:
+            return None
+        peer.note_heard(ack.is_active)
+        if link := self._neighbours.meet(peer.mote):
+            gap = (ack.number - peer.ack_heard) % 256
+            link.note_burst(1, gap if peer.ack_heard >= 0 and 0 < gap <= _ACK_GAP_MAX else 1)
+            link.take_report(ack.prr_percent / 100)
+        peer.ack_heard = ack.number
+        return ack
+
+    def _send_next(self, peer: Peer, slot: int, channel: int, is_first: bool) -> Outcome:
+        if not peer.queue:
+            return _NOBODY
+        waiting = peer.queue[0]
+        is_bare = goes_bare(waiting.frame)
+        is_opener = is_bare and is_first
+        is_pending = is_bare or len(peer.queue) > 1
+        frame = waiting.frame
+        if is_opener or not is_bare:
+            inner = b"" if is_opener else frame
+            frame = Data(self.is_active, is_pending, waiting.sequence, short_address(peer.mote), inner).pack()
+        ack = yield from self.exchange(peer, slot, channel, frame, _purpose_of(frame))
+        if ack is None:
+            return _LOST
+        peer.data.reset(0)
+        if not is_opener and waiting in peer.queue:
+            peer.queue.remove(waiting)
+        return _THIS_MOTE if is_pending else _THE_PEER if ack.is_pending else _NOBODY
+
+    # Receiving
+
+    def acknowledge(
+        self, peer: Peer, slot: int, channel: int, is_pending: bool, late_ticks: int, purpose: str
+    ) -> Send:
+        peer.acks_sent = (peer.acks_sent + 1) % 256
+        prr_percent = percent(self._neighbours[peer.mote].prr_in)
+        ack = LinkAck(self.is_active, is_pending, peer.acks_sent, prr_percent, late_ticks)
+        return Send(channel, 0, [ack.pack(self._mesh_key, self._mote, slot)], purpose)
+
+    def _take(self, peer: Peer, slot: int, channel: int, frame: bytes) -> Outcome:
+        data = open_data(frame)
+        if data is None and goes_bare(frame):
+            self.deliver(peer.mote, frame)
+        elif data is None or data.receiver != short_address(self._mote):
+            return _LOST
+        else:
+            peer.note_heard(data.is_active)
+            if data.inner and data.sequence != peer.sequence_heard:
+                peer.sequence_heard = data.sequence
+                self.deliver(peer.mote, data.inner)
+        is_pending = data is None or data.is_pending
+        has_reply = not is_pending and bool(peer.queue)
+        yield self.acknowledge(peer, slot, channel, has_reply, 0, _purpose_of(frame))
+        return _THE_PEER if is_pending else _THIS_MOTE if has_reply else _NOBODY
+
+    # Bursts
+
+    def send_burst(self, peer: Peer, slot: int) -> Steps:
+        """The slot is one of the peer's cells, and its instant comes as soon as the radio has woken."""
+        turn = yield from self._send_next(peer, slot, peer.cells.channel_in(slot), True)
+        if turn == _LOST:
+            peer.note_unanswered(slot)
+        else:
+            yield from self._go_on(peer, slot, peer.cells.hopping_channel(slot), turn)
+
+    def receive_burst(self, peer: Peer, slot: int, channel: int, frame: bytes) -> Steps:
+        """The frame has arrived in one of this mote's cells."""
+        turn = yield from self._take(peer, slot, channel, frame)
+        if turn != _LOST:
+            yield from self._go_on(peer, slot, self._cells.hopping_channel(slot), turn)
+
+    def _go_on(self, peer: Peer, slot: int, channel: int, turn: int) -> Steps:
+        guard = ticks(GUARD_S)
+        losses = 0
+        while (
+            turn != _NOBODY
+            and losses <= _BURST_LOSSES
+            and 0 <= self.now - self.drone_heard_at < _DRONE_OVERDUE
+        ):
+            slot += 1
+            wakes = round(self.clock.instant(slot) - WAKING - (0 if turn == _THIS_MOTE else guard / 2))
+            if not 0 <= wakes - self.now <= SLOT_TICKS:
+                return
+            yield Sleep((), wakes)
+            if turn == _THIS_MOTE:
+                after = yield from self._send_next(peer, slot, channel, False)
+            else:
+                result = yield Listen(channel, guard, guard + FRAME_TICKS, "receiving in bursts")
+                frame = result.frame if result.sender == peer.mote else b""
+                after = yield from self._take(peer, slot, channel, frame)
+            losses, turn = (losses + 1, turn) if after == _LOST else (0, after)
+
+
+def _purpose_of(frame: bytes) -> str:
+    return "long frames" if 2 * len(frame) > FRAME_BYTES else "short frames"
