@@ -45,7 +45,7 @@ _BACKOFF_S = 8 * 60
 _RETRY_S = 2 * 60
 _PARENT_LOST_S = 35 * 60  # beyond the likely end of a round: a root that has lost a branch comes back by then
 _UNHEARD_S = 20 * 60
-_MERGE_S = 90  # the others that have met the same group mostly hear the first one's beacon by then
+_MERGE_S = 20, 120  # drawn at random, so that of several who have met that group, one starts first
 _SETTLING_S = 5 * 60  # beyond that end, before even an overdue reading starts another
 _REPLY_AGE_S = 30  # at most, from rounding and from waiting to be sent
 _FADES_A_ROUND = 2  # that the rest of the tree may have to wait out meanwhile
@@ -141,9 +141,16 @@ class RootElection:
     def _on_other_group(self, neighbour: int) -> None:
         """Two groups drift apart again within minutes, so one that cannot seal starts a round for both."""
         self.expect(neighbour)
-        if self._last and self._last.outcome == Outcome.STORED_UNSEALED and not self.running:
-            wait_s = self._rate_limit.wait_s() + self._rng.uniform(0, _MERGE_S)
-            self._timers.within(wait_s, self._take_turn)
+        if not self._radio.neighbours.is_grey(neighbour):
+            self._timers.within(self._rng.uniform(*_MERGE_S), self._merge)
+
+    def _merge(self) -> None:
+        if self.running or not self._last or self._last.outcome != Outcome.STORED_UNSEALED:
+            return
+        if wait_s := self._rate_limit.wait_s():
+            self._timers.after(wait_s + _MERGE_S[0], self._merge)
+        else:
+            self._take_turn()
 
     # Entering a round
 
@@ -202,7 +209,7 @@ class RootElection:
                 self._is_fading = before.ranges.assignment.is_fading > 0
         if self._is_fading:  # which a root that has been cut off does not know
             beacon = beacon._replace(is_fading=1)
-        for action in self._ask_first, self._start_unnamed, self._take_turn:
+        for action in self._ask_first, self._start_unnamed, self._take_turn, self._merge:
             self._timers.cancel(action)
         self._is_forced = False
         self._declined = None

@@ -70,6 +70,7 @@ _WIDER: Final = 3  # times the guard, for a neighbour that may have missed a rou
 _GUARD_MIN: Final = 4
 _WIDE_GUARD: Final = ticks(0.05)
 _OTHER_TIME: Final = ticks(0.01)  # a neighbour that is further off is missed by the usual guard
+_MET_LATELY: Final = ticks(10 * 60)
 _BLIND_GUARD: Final = ticks(0.012)
 _GUARD_MAX: Final = ticks(0.3)
 _CALL_QUIET: Final = ticks(8e-3)  # a callee waits out one part of a strobe that it does not sense
@@ -249,7 +250,7 @@ class Rendezvous(Exchanger):
             level = min(level, schedule.AWAITING)
         self._set_round_level(level)
         mean = Consensus(int(not self.time.is_lost), 0.0)
-        lost_links = len(self._silent())
+        lost_links = self._searches.lost_links = len(self._silent())
         for peer in self.contacts.values():
             if below := peer.subtree:
                 ahead = (below.offset >> 1) * (-1 if below.offset & 1 else 1)
@@ -296,6 +297,10 @@ class Rendezvous(Exchanger):
         elif source is not None and children:
             self.send(pack_note(SearchShare(self._searches.share)), SearchShare, children)
         self._searches.note_round(self.now, has_sealed)
+        for peer in self.contacts.values():  # one that was busy with its own group's round may be free by now
+            is_fresh = self.now - peer.heard_at < _MET_LATELY and peer.mote not in children
+            if is_fresh and not has_sealed and self._keeps_other_time(peer):
+                self.on_other_group(peer.mote)
         # The parent will call again if it has missed the acknowledgement.
         self._round_until = self.now + _LINGER_PERIODS * period_of(self._round_level)
         self.has_news = True
@@ -525,6 +530,8 @@ class Rendezvous(Exchanger):
         may_have_stepped = not (self._is_in_round and peer.is_in_round) and abs(peer.offset) > guard
         if may_have_stepped and peer.attempts % 2:
             return 0.0, shared
+        if self._keeps_other_time(peer) and peer.failures < _SILENT_FAILURES:  # and so another rate
+            return peer.offset, max(guard, _GUARD_MIN + CRYSTAL_ERROR * (tick - peer.heard_at))
         return peer.offset, min(
             guard, shared + max(peer.error - self.time.error(peer.heard_at), 0)
         ) if peer.knows_rate else guard
@@ -573,7 +580,7 @@ class Rendezvous(Exchanger):
         peer.wants_call = peer.mote == self._reference and not self.time.knows_rate
         if peer.wants_call and not peer.has_frames:
             self._call_later(peer, _RATE_CALL)
-        if not (self._is_in_round or self.time.is_lost or peer.is_lost) and abs(peer.offset) > _OTHER_TIME:
+        if not self._is_in_round and self._keeps_other_time(peer):
             self.on_other_group(peer.mote)
 
     def _call_later(self, peer: Contact, delay: int) -> None:
@@ -604,6 +611,9 @@ class Rendezvous(Exchanger):
 
     def _is_in_step(self, peer: Contact) -> bool:
         return not peer.is_lost and abs(peer.offset) < _WIDER * self.time.error(self.now)
+
+    def _keeps_other_time(self, peer: Contact) -> bool:
+        return abs(peer.offset) > _OTHER_TIME and not self.time.is_lost and not peer.is_lost
 
     def wants_time_of(self, peer: Contact, header: LinkHeader) -> bool:
         """Between rounds a mote takes the time of a neighbour that is far surer of it."""

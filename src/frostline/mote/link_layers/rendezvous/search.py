@@ -48,6 +48,7 @@ class Searches:
         self.next_at = FOREVER
         self.booting_until = 0
         self.awake_until = 0
+        self.lost_links = 0  # that it counted in its last report
         self.share = 0  # as the last SearchShare said, if one has come since a round sealed
         self.is_aimed = True  # the next search, at a lost neighbour's usual instant
         self.covered = rng.randrange(STANDBY_PERIOD)  # the phase at which the other searches go on
@@ -115,7 +116,7 @@ class Searches:
             return 0
         credit = self._credit.tokens(now)
         # A search is likelier to succeed where more neighbours could hear it, so the allowance goes there.
-        motes = silent * self.share / SHARE_STEPS if self.share else 1.0
+        motes = self.lost_links * self.share / SHARE_STEPS or 1.0
         self._credit.rate = min(_SEARCH_SHARE * motes, _SHARE_MAX) if silent else _SEARCH_SHARE / 3
         longest = (
             _AIMED_MAX
