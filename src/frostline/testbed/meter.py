@@ -88,6 +88,10 @@ class Meter:
     def left_mj(self, mote: int) -> float:
         return self._budgets_mj[mote] - self.energy_mj(mote)
 
+    def drain(self, mote: int, energy_mj: float) -> None:
+        """Take so much from a battery, without counting it as the radio's."""
+        self._budgets_mj[mote] -= energy_mj
+
     def spent_at_s(self, mote: int) -> float:
         """When idling alone ends this battery. It is spent once that time is no longer ahead."""
         return self.left_mj(mote) / IDLE_MJ_PER_S
