@@ -140,7 +140,7 @@ Runs of 4.6 hours, judged by `frostline check`. The mends were made while watchi
 | 40%/1, for 3.3 hours | 1 | 0.3 | | **80.14%** |
 
 **Those in bold breach promise 7.** Every run after the mends kept the 3 hours. The old code did not always fail: seed 1 from hour 1.5 gave 99.92%, and seed 3 from hour 1 gave 99.84%.
-In each breach that is left, a relay ran out of frames and a round sealed few batches or none, while readings were already waiting. On seed 5 the fading began in the middle of a round.
+In each of these breaches, a relay ran out of frames and a round sealed few batches or none, while readings were already waiting. On seed 5 the fading began in the middle of a round.
 
 These were tried and left out:
 - Asking better links of a search's first rings, preferring helpers with frames to spare, and fewer copies on a detour. Together they lowered the busiest mote's frames for a batch from about 130 to
@@ -149,7 +149,46 @@ These were tried and left out:
 - Watching leaves less often too. Two rounds hung for 45 minutes, most likely because a leaf that is overheard now and then was never asked for its lost vote.
 - Repeating beacons for two minutes, and renewing the ration of searches with time. Each was played too seldom to judge.
 
-The next things to try are to keep a spent relay from limiting the whole round, and to count a helper's frames in the reports.
+### At 3,000 motes: keeping spent motes out of the way
+Captures of those breaches showed, for each round, which relay limited it, what that relay had spent, and what it then used.
+
+| found | mend |
+| --- | --- |
+| The penalty for spent frames was linear, and capped at 15 seconds. Most motes had spent 300 to 700, so one that had spent 1,350 cost only two or three hops more, and still got a branch of 347. | The wait is 120 s for a spent mote, and falls by e for each 250 frames that are left. |
+| Most rounds were limited by a relay that had spent under 500. Its estimate of a link already showed the fading, and the root halved the result again: 200 frames a batch, where it used under 100. | The relay reckons on a PRR of 0.45, which is 100 frames a batch, and the root takes its word. |
+| A spent relay of 10 motes limited a round to no batch. | A branch of up to a twentieth of a quorum limits nothing. |
+| A relay that had run out of frames, and so lost its parent, became the next root. | A mote with under a quarter of its frames starts no round. |
+| A relay of 216 motes spent about 1,000 frames as a helper. | Such a mote helps no detour either. So a helper's frames need no place in the reports. |
+| Requests were repeated six times over a detour, in three copies at each hop: 400 frames of one mote in a round. | They are repeated twice. |
+| After a failed round and an abort, readings that had already been sent stayed out of the next round, and they were the oldest. | Where links fade they go again, and the abort names a least age. |
+| Inviting eight batches brought nine or ten, so some of the oldest were turned away. | Six and a half are invited. |
+
+The runs are judged as above. Seeds 11 to 17 were played only afterwards, once each, together with the changes for overloads and failing batteries.
+The other runs of the last table were not repeated. The mends were not measured one by one, and the digests of `benchmarks/digests.py` did not change.
+
+| fading | seed | from hour | before | after |
+| --- | --: | --: | --: | --: |
+| 30%/1 | 5 | 1.4 | **94.84%** | 100% |
+| 30%/1 | 6 | 0.8 | **97.78%** | 99.96% |
+| 30%/3 | 2 | 0.6 | **98.96%** | 100% |
+| 30%/1 | 3 | 1.38 | | 100% |
+| 30%/1 | 11 | 0.5 | | 99.96% |
+| 30%/1 | 12 | 1.4 | | 100% |
+| 30%/3 | 13 | 0.9 | | 99.88% |
+| 30%/1 | 14 | 1.0 | | 100% |
+| 30%/3 | 15 | 1.39 | | 99.96% |
+| 40%/1, for 3.3 hours | 1 | 0.3 | **80.14%** | **98.54%** |
+| 40%/1, for 3.8 hours | 16 | 0.7 | | **96.41%** |
+| 40%/1, for 3.8 hours | 17 | 0.3 | | **86.66%** |
+
+On seed 15, motes ran out of frames in two of the last three rounds, which sealed no batch and five of seven. That was too near the run's end to count.
+On seed 17 nothing sealed after minute 133: one round failed after 39 minutes, and the mesh then split among several.
+
+The first guess was that rounds could simply carry more. Ten batches, a larger reserve for control and short bursts of fragments on a detour, with the old penalty, made four runs of five
+fail rounds or take almost nothing, as more relays ran out of frames. All three were left out.
+
+At 40% the trouble is more often time than frames. One round of 37 minutes failed with no mote out of frames, and 218 motes used up their ration of searches in it, against 22 in a round of 11 minutes.
+Renewing that ration, and ending a stalled round sooner, are the next things to try.
 
 ## The overloaded neck
 Two lobes joined by a file of five links of 0.52, offered 8,000 readings in 10 hours (`stability neck`). Four seeds sealed 5,606, 5,983, 6,221 and 6,084, with no breach of the
