@@ -141,6 +141,9 @@ class Mote:
         self._timers.fire()
         self._finish_call()
 
+    def warn_of_battery(self) -> None:
+        self.radio.budget.is_battery_failing = True
+
     def submit_reading(self, payload: bytes, clock_s: float) -> str:
         self._read_clock(clock_s)
         try:
@@ -211,6 +214,8 @@ class Mote:
 
     def _heartbeat(self) -> None:
         self._timers.after(HEARTBEAT_S, self._heartbeat)
+        if self.radio.neighbours.have_improved():  # until the neighbours know, they shun every link to it
+            self._discovery.say_hello(2)
         if self.store.pending:
             self.election.mind_deadlines()
             self.source.expire()

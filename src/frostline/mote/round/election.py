@@ -14,6 +14,7 @@ from math import inf, log
 from random import Random
 
 from frostline.formats.frames import (
+    OVERLOADED,
     STARVED_AT_A_NECK,
     Decision,
     Outcome,
@@ -84,6 +85,7 @@ class RootElection:
         self._rate_limit = RoundRateLimit(store.clock, config.stripes)
         self._last: Decision | None = None
         self._is_fading = False  # as the last assignment said, or any decision since
+        self._gave_up_last = False  # it left the round before this one with no decision
         self._expected: set[int] | None = None  # the last tree joined everyone, so its links can again
         self._newcomers: set[int] = set()
         self._declined: tuple[int, TreeBeacon] | None = None
@@ -102,7 +104,9 @@ class RootElection:
         running = self.running
         if not running or running.is_stale or running.is_idle or not running.has_prospects:
             return False
-        return running.participant.elapsed_s < _BUSY_S * running.limit_scale
+        # Were rounds slower than the limit, each would be given up for the next, and none would ever end.
+        scale = max(running.limit_scale, 1.0) if self._gave_up_last else running.limit_scale
+        return running.participant.elapsed_s < _BUSY_S * scale
 
     def in_round_s(self) -> int:
         """For the drone: how long the mote can have been in a round in which it has yet to vote, or 0."""
@@ -172,6 +176,7 @@ class RootElection:
     def _enter(self, beacon: TreeBeacon) -> Round:
         if before := self.round:
             before.abandon()
+            self._gave_up_last = before.state is RoundState.LEFT
             self._remember(before.name, -inf)
             if before.ranges:
                 self._expected = set(before.tree.heard_s)
@@ -220,7 +225,8 @@ class RootElection:
         self._source.note_orphaned()
         self._back_off(left_s + _PARENT_LOST_S / self._config.stripes)
         self._timers.after(0, self._reconsider)
-        if self._is_fading and ended.report and 2 * ended.report.motes > self._config.deployed:
+        members = self._roster.electorate(ended.participant.stripe).members
+        if ended.report and 2 * ended.report.members > members:
             # It is the root that was lost, and that may not come back. Few motes have such a subtree.
             wait_s = self._rng.uniform(_RETRY_S / 2, 2 * _RETRY_S)
             self._timers.after(self._rate_limit.wait_s() + wait_s, self._take_turn)
@@ -241,10 +247,13 @@ class RootElection:
         must_wait = decision.starved >= STARVED_AT_A_NECK or decision.is_fading
         self._quiet_until_s = self._due_s if must_wait else 0.0
         self._back_off(due_in_s + _GRACE_S)
-        if ended.ranges and ended.ranges.is_next_root(decision):
+        is_fit = not self._radio.budget.is_battery_failing  # or else the others elect a root
+        if is_fit and ended.ranges and ended.ranges.is_next_root(decision):
             self._timers.after(due_in_s, self._take_turn)
         if decision.outcome == Outcome.STORED_UNSEALED:
             self._source.note_stall()
+        elif decision.starved == OVERLOADED:
+            self._source.note_overload(ended.participant.joined_s)
 
     # Starting a round
 

@@ -23,6 +23,7 @@ LOAD_PER_E_FOLD = 16  # the load that makes a mote e times as costly
 _E_FOLD_BYTES_PER_BACKBONE_FRAME = 100  # which is about a quarter of what a turn on the backbone costs
 _COST_MIN = 0.04  # in hops; any less is lost in the handshake
 _COST_MAX = 24.0  # any more would stall the tree
+_FAILING_E_FOLDS = 6  # for a failing battery; about the whole range of costs
 _SPENT_PENALTY = 50  # in hops, for a mote with no frames left
 _SHORT_PENALTY = 1.5  # for one without the frames for a turn on the backbone
 _SHORT_PERIOD_S = 45 * 60  # between rounds
@@ -74,7 +75,11 @@ class RelayCost:
         self._is_short_period = last is not None and last.due_ticks * TICK_S < _SHORT_PERIOD_S
 
     def log_load(self) -> int:
-        """The load that one mote would need to be as costly as this whole neighbourhood."""
+        """The load that one mote would need to be as costly as this whole neighbourhood.
+
+        A relay that dies fails the round, so a failing battery counts as load. Since costs are measured
+        against the mean, that changes nothing where all batteries fail.
+        """
         links = self._radio.neighbours.table.values()
         loads = [
             (self._load, 1.0),
@@ -82,7 +87,8 @@ class RelayCost:
         ]
         top = max(load for load, _ in loads)
         weight = sum(prr * exp((load - top) / LOAD_PER_E_FOLD) for load, prr in loads)
-        return round(top + LOAD_PER_E_FOLD * log(weight))
+        failing = _FAILING_E_FOLDS if self._radio.budget.is_battery_failing else 0
+        return round(top + LOAD_PER_E_FOLD * (log(weight) + failing))
 
     def relay_cost(self) -> float:
         """In hops. The jitter breaks ties, and makes each tree a new one."""
