@@ -9,6 +9,9 @@ import pytest
 
 from frostline.csv_files import rows_of, write_rows
 from frostline.formats.cc2420 import ON_S_PER_HOUR
+from frostline.formats.frames import Probe
+from frostline.mote.link.orders import NOTHING, Sleep, ticks
+from frostline.mote.link_layers.rendezvous.layer import Rendezvous
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.ram_tables import assert_within_caps
 from tests.support.small_mesh import CORNER, MOTES, breaches, play_mesh, small_mesh
@@ -72,6 +75,23 @@ def test_motes_regain_step_from_frames_alone(tmp_path: Path, fault: dict[str, An
     assert not breaches(tmp_path)
     assert max(waits_hours(tmp_path, 4.5, 8.4)) < 1.5
     assert fmean(energies_mj(tmp_path, 7, 10).values()) < 70
+
+
+def test_a_jump_while_the_radio_is_on_is_not_charged_as_time_on_the_air(tmp_path: Path) -> None:
+    simulator = small_mesh(tmp_path, radio=SLEEPING)
+    simulator.run_until(0.5)
+    mote = simulator.mesh.cores[5]
+    layer, budget = mote.radio.layer, mote.radio.budget
+    assert isinstance(layer, Rendezvous)
+    layer.send(bytes(8), Probe, (6,))
+    layer.poll()
+    while isinstance(layer.order, Sleep):
+        layer.now = layer.order.until
+        layer.resume(NOTHING)
+    spent = budget.spent()
+    layer.now += ticks(100)
+    layer.resume(NOTHING)
+    assert budget.spent() < spent + 10
 
 
 def test_a_quarter_that_was_cut_off_for_days_rejoins(tmp_path: Path) -> None:
