@@ -19,8 +19,6 @@ So there are three costs to avoid: sampling while nothing can come, hearing what
 | staggered appointments, as in DMAC | a wave crosses the tree in one period | paper only. Batches flow both ways, and it saves at most the 10 that sampling in a round costs |
 | **receiver-based sampling on a shared time** | each mote has its own phase and channel | built: `rendezvous`, the default |
 
-@@RESULTS@@
-
 ## What it took
 Each step was found by breaking one round down: by the purpose of each order, by why each call failed, or by what the mote with the most frames had sent.
 

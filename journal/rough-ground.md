@@ -104,7 +104,7 @@ On seed 2 the branching burst kept the promise with 99.25%, and its batteries wi
 | What a retry turned away waited a further period. | 39 readings were late, or 1.9%, with the other mends in place. | The next round comes at once. |
 
 The warning was a new input to the mote, as a low-voltage comparator would give. But a mote may learn only from frames, its sensor, its flash and its clock, so it was taken out.
-Its code is in commits 714735e and 595dc28, and the two rows for batteries above are with it. @@BATT@@
+Its code is in commits 714735e and 595dc28, and the two rows for batteries above are with it. Without it, both breached promise 7 again: 85.1% sealed within 90 minutes on rough ground, and 80.3% on the branching one (commit 25a791d).
 
 Smaller rounds were not tried in its place: deaths follow the frames relayed, so they would recur with the same traffic.
 The warning did not make rounds safe either. On the branching ground failing motes still became relays, and three rounds in a row failed in the run above.

@@ -59,7 +59,8 @@ class RosterKnowledge:
 
     def _after_events(self, interval: int, known: Motes) -> Motes:
         for fault in self._losses.get(interval, ()):
-            then = bisect_left(self._timeline.starts, fault.to) - 1
+            to = min(fault.to, fault.at)  # equal times may differ in the last bit, once turned into seconds
+            then = bisect_left(self._timeline.starts, to) - 1
             known = known.copy()
             known[fault.motes] = self.known[then][fault.motes] if then >= 0 else 0
             self._listened_hours[fault.motes] = 0
