@@ -83,6 +83,8 @@ class Survey:
     chosen_quorum: int | None = None  # in place of the default
     holders: int = DEFAULT_HOLDERS
     link_layer: str = DIRECT
+    start_unix_s: int | None = None  # hour 0 of a survey on real devices
+    clock_speed: float = 1.0  # on their clocks, survey seconds to a real one
 
     @property
     def window_s(self) -> int:

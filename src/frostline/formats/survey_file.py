@@ -1,6 +1,7 @@
 """`survey.toml`: the keys and constants that a drone carries, and nothing about readings."""
 
 from dataclasses import replace
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -38,6 +39,8 @@ def _parse(values: dict[str, Any]) -> Survey:
         raise ValueError(f"deployed must be from 1 to {MOTES_MAX}, and readings_per_hour at least 1")
     if min(survey.window_hours, survey.holders) < 1:
         raise ValueError("window_hours and holders must be at least 1")
+    if not 0 < survey.clock_speed < inf:
+        raise ValueError("clock_speed must be above 0")
     if (quorum := values.get("quorum")) != quorum_of(survey.readings_per_hour):
         if not isinstance(quorum, int) or not 1 <= quorum <= survey.deployed:
             raise ValueError(f"quorum must be a whole number from 1 to {survey.deployed}")
@@ -50,7 +53,7 @@ def _parse(values: dict[str, Any]) -> Survey:
     return survey
 
 
-def _constants(survey: Survey) -> dict[str, int | str]:
+def _constants(survey: Survey) -> dict[str, float | str]:
     striped = {"stripes": survey.stripes, "stripe_quorum": survey.stripe_quorum}
     return {
         "name": survey.name,
@@ -62,6 +65,8 @@ def _constants(survey: Survey) -> dict[str, int | str]:
         "quorum": survey.quorum,
         "holders": survey.holders,
         **(striped if survey.stripes > 1 else {}),
+        **({} if survey.start_unix_s is None else {"start_unix_s": survey.start_unix_s}),
+        **({} if survey.clock_speed == 1 else {"clock_speed": survey.clock_speed}),
         # These are written for outside readers. A file that disagrees was made for other formats than these.
         "field_polynomial": POLYNOMIAL,
         "payload_bytes": PAYLOAD_BYTES,
