@@ -70,7 +70,7 @@ class OpenBatch:
     """A batch in RAM, which this mote is still receiving or some peer has yet to acknowledge."""
 
     basis: Basis
-    unacked: set[int] = field(default_factory=set)
+    unacked: list[int] = field(default_factory=list)  # peers, in the order in which they are served
     ahead: set[int] = field(default_factory=set)  # peers that overheard enough before this mote was done
     sharers: list[int] = field(default_factory=list)  # peers that wait for one burst to them all
     requests: int = 0
@@ -332,7 +332,9 @@ class Disseminator(ABC):
 
     def _finish(self, number: int, batch: OpenBatch) -> bytes:
         self.done |= 1 << number
-        batch.unacked = self._branches.keys() - self._released - batch.ahead - {self._upstream[number]}
+        batch.unacked = sorted(
+            self._branches.keys() - self._released - batch.ahead - {self._upstream[number]}
+        )
         row = self._to_store(batch.basis)
         self._pass_on(number, batch)
         self._shrink(number, batch)
@@ -364,7 +366,7 @@ class Disseminator(ABC):
         """At a fork of the backbone, a burst for each peer would take more frames than the budget has."""
         if not self._radio.layer.shares_bursts:
             return []
-        needs = {peer: self._need_of(peer)[1] for peer in sorted(batch.unacked) if not self._must_pull(peer)}
+        needs = {peer: self._need_of(peer)[1] for peer in batch.unacked if not self._must_pull(peer)}
         heavy = [peer for peer, need in needs.items() if need >= LONG_BURST]
         return heavy if sum(needs[peer] for peer in heavy) >= self._generation_size + LONG_BURST else []
 

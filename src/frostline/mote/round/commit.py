@@ -72,7 +72,7 @@ class Disseminating(RoundPhase):
         )
         self._deadline_s = self._timers.now_s + wait_s
         self._timers.after(0 if self._has_every_batch else wait_s, self._finish)
-        for child in self._tree.children.keys() - self._tree.heard_s.keys():
+        for child in sorted(self._tree.children.keys() - self._tree.heard_s.keys()):
             self.disseminator.release(child)
         if children := list(ranges.children):
             self._broadcast.start(ranges.assignment_for, children, list(filter(ranges.passes_on, children)))

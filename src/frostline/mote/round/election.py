@@ -217,7 +217,7 @@ class RootElection:
         neighbours = self._radio.neighbours
         neighbours.refresh()
         at_first = [] if self._radio.is_addressed else neighbours.usable()
-        expected = at_first if self._expected is None else self._expected | self._newcomers
+        expected = at_first if self._expected is None else sorted(self._expected | self._newcomers)
         self._newcomers = set()
         self.round = entered = self._new_round(beacon, self._last, expected)
         self._radio.round_name = entered.name.pack()

@@ -212,8 +212,8 @@ class Inviter(TreeBuilder):
             self._repeat()
         else:
             neighbours = self._radio.neighbours
-            hesitant = not all(map(neighbours.is_sound, self._invited - self._in_round))
-            hesitant |= not all(map(neighbours.is_good, self._expected - self._in_round))
+            hesitant = not all(map(neighbours.is_sound, sorted(self._invited - self._in_round)))
+            hesitant |= not all(map(neighbours.is_good, sorted(self._expected - self._in_round)))
             self._timers.after(_LAST_JOIN_S + (LINK_WAIT_MAX_S if hesitant else 0), self._close)
 
     def _missed(self) -> list[int]:
