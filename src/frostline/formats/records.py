@@ -73,6 +73,13 @@ class DeploymentRecord(NamedTuple):
     unused: int = 0
 
 
+class OwnerRecord(NamedTuple):
+    """Whose flash this is, so that a real device can refuse to run it under another key."""
+
+    mote: int
+    fingerprint: bytes  # a MAC under its own key
+
+
 FlashRecord = (
     CodewordRecord
     | OutcomeRecord
@@ -82,6 +89,7 @@ FlashRecord = (
     | RosterPart
     | SyncRecord
     | DeploymentRecord
+    | OwnerRecord
 )
 RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 

@@ -16,10 +16,12 @@ _KEY_BYTES_MAX = 32  # BLAKE2s takes no more
 
 
 def write_survey(path: Path, survey: Survey) -> None:
+    path.write_bytes(pack_survey(survey))
+
+
+def pack_survey(survey: Survey) -> bytes:
     heading = b"# Keep this secret: every key of the survey derives from master_key.\n"
-    path.write_bytes(
-        heading + msgspec.toml.encode(_constants(survey) | {"master_key": survey.master_key.hex()})
-    )
+    return heading + msgspec.toml.encode(_constants(survey) | {"master_key": survey.master_key.hex()})
 
 
 def read_survey(path: Path) -> Survey:

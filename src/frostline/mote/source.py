@@ -64,6 +64,10 @@ class Source:
         self._telemetry.report(ReadingRefused(reason))
         return Refused(reason)
 
+    def is_pending(self, reading: str) -> bool:
+        raws = map(self._store.raw_of, self._store.pending.values())
+        return any(raw and reading_id(raw) == reading for raw in raws)
+
     def choose(self, can_seal: bool, backlog_share: float) -> tuple[list[OwnReading], int]:
         """The readings to put in a round, and how many are backlog.
 

@@ -50,6 +50,7 @@ class Transceiver:
         self.coalesce_s = _COALESCE_S if layer.overhears else 0.0
         self.rtt = RttEstimator()
         self.round_name = b""  # which the MAC of a round's frames binds
+        self.opened = 0  # authentic frames, by which a host can tell that its key is the neighbours'
         self._mesh_key = context.config.mesh_key
         self._sequence = 0
         self._numbered = _SHORT_KINDS if overhear else _BEACONS
@@ -90,6 +91,7 @@ class Transceiver:
         opened = open_frame(self._mesh_key, self.round_name, sender, frame)
         if opened is None:
             return None
+        self.opened += 1
         message, sequence = opened
         self.neighbours.note_frame(sender, sequence if type(message) in self._numbered else _NO_SEQUENCE)
         return message

@@ -19,6 +19,7 @@ from frostline.formats.records import (
     FinalStateRecord,
     FlashRecord,
     OutcomeRecord,
+    OwnerRecord,
     ReadingRecord,
     ReadingState,
     StateRecord,
@@ -78,7 +79,9 @@ class LogIndex:
         self.pending: dict[bytes, OwnReading] = {}  # those of the readings that are still pending
         self.state: StateRecord | None = None
         self.roster_parts: dict[tuple[int, int], int] = {}  # addresses, by version and part
+        self.owner: OwnerRecord | None = None  # only a real device has one
         self.is_damaged = False  # at this boot, beyond what earlier ones found
+        self._owner_address = -1
         self._state_address = -1
         self._sync_record = SyncRecord(())
         self._sync_address = -1
@@ -101,7 +104,7 @@ class LogIndex:
         for address, outcome in outcomes:  # last, as their codewords may have been copied to the head since
             self._enter(address, outcome)
         self.is_damaged |= log.has_new_damage(self.state.known_damage if self.state else -1)
-        return kinds == {DeploymentRecord} and not self.is_damaged
+        return kinds - {OwnerRecord} == {DeploymentRecord} and not self.is_damaged
 
     def _enter(self, address: int, record: FlashRecord) -> None:
         match record:
@@ -123,6 +126,9 @@ class LogIndex:
             case SyncRecord():
                 self._sync_record = record
                 self._sync_address = address
+            case OwnerRecord():
+                self.owner = record
+                self._owner_address = address
             case RosterPart():
                 self.roster_parts[record.version, record.part] = address
 

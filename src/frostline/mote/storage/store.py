@@ -187,6 +187,8 @@ class Store(LogIndex):
                 self.roster_parts[key] = self._append(part)
         if self._sync_address in block:
             self._sync_address = self._append(self._sync_record)
+        if self.owner and self._owner_address in block:
+            self._owner_address = self._append(self.owner)
         # An erase takes the evidence of a loss with it, so the loss must be on flash first.
         if not self.state or self.state.lost_until < self.lost_until or self._state_address in block:
             state = self._state_now()

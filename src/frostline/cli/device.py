@@ -1,0 +1,234 @@
+"""The commands of a survey on real devices: making it, provisioning motes, running one, and feeding it."""
+
+import logging
+import os
+import signal
+import sys
+import time
+from math import inf
+from pathlib import Path
+
+import click
+
+from frostline.cli.options import all_of, json_option, parse_ids, print_result
+from frostline.device.radio import RADIO_HELP
+from frostline.device.sensor import NoReply, NotAccepted, Sensor
+from frostline.errors import UserError
+from frostline.formats.survey import DEFAULT_HOLDERS, DEFAULT_WINDOW_HOURS, Survey, quorum_of
+
+NOT_SEALED = 1
+IN_TROUBLE = 1
+NO_REPLY = 3
+
+_POSITIVE = click.IntRange(min=1)
+
+
+@click.group()
+def survey() -> None:
+    """Make a survey for real devices.
+
+    For example: frostline survey new glacier --motes 300 --readings-per-hour 80
+    """
+
+
+@survey.command()
+@click.argument("folder", type=Path)
+@click.option("--motes", type=_POSITIVE, required=True, metavar="N", help="Their ids are 0 to N - 1.")
+@click.option(
+    "--readings-per-hour", type=_POSITIVE, required=True, metavar="K", help="Of all motes together."
+)
+@click.option("--quorum", type=_POSITIVE, metavar="N", help="Any so many motes decode; 1.15 K by default.")
+@click.option(
+    "--holders",
+    type=_POSITIVE,
+    default=DEFAULT_HOLDERS,
+    metavar="N",
+    show_default=True,
+    help="The fewest motes besides its source that hold a sealed reading.",
+)
+@click.option(
+    "--window-hours",
+    type=_POSITIVE,
+    default=DEFAULT_WINDOW_HOURS,
+    metavar="H",
+    show_default=True,
+    help="How long before a flight the readings must still be there.",
+)
+@click.option(
+    "--speed",
+    type=click.FloatRange(1, 3_600),
+    default=1.0,
+    metavar="X",
+    help="For a bench: the clocks of the motes and the drone run X times as fast as real time.",
+)
+def new(
+    folder: Path,
+    motes: int,
+    readings_per_hour: int,
+    quorum: int | None,
+    holders: int,
+    window_hours: int,
+    speed: float,
+) -> None:
+    """Make a survey's keys and constants, in FOLDER/survey.toml. Its hour 0 is now.
+
+    For example: frostline survey new bench --motes 6 --readings-per-hour 6 --quorum 3 --holders 3
+    """
+    from frostline.device.provision import create_survey, new_master_key
+    from frostline.mote.protocols import DEFAULT_PROTOCOL
+
+    made = Survey(
+        name=folder.resolve().name,
+        deployed=motes,
+        readings_per_hour=readings_per_hour,
+        protocol=DEFAULT_PROTOCOL,
+        master_key=new_master_key(),
+        window_hours=window_hours,
+        chosen_quorum=None if quorum == quorum_of(readings_per_hour) else quorum,
+        holders=holders,
+        start_unix_s=int(time.time()),
+        clock_speed=speed,
+    )
+    path = create_survey(folder, made)
+    click.echo(f"{path}: {motes:,} motes, of which any {made.quorum:,} decode the last {window_hours} hours.")
+    click.echo("Keep it secret, and keep a copy: no reading can be recovered without it.")
+
+
+@click.command()
+@click.argument("survey_file", metavar="SURVEY", type=Path)
+@click.option("--motes", metavar="ID,ID,...", callback=parse_ids, help="3-7 is a range; all by default.")
+@click.option("--out", type=Path, required=True, metavar="DIR", help="Each mote gets a folder in here.")
+def provision(survey_file: Path, motes: list[int] | None, out: Path) -> None:
+    """Make each mote's settings and first flash image, from the survey's file.
+
+    A mote's first image is made only once. Move its folder to its device, and keep no copy.
+
+    For example: frostline provision bench/survey.toml --out motes
+    """
+    from frostline.device.provision import SURVEY_FILE, provision_motes
+    from frostline.formats.survey_file import read_survey
+
+    path = survey_file / SURVEY_FILE if survey_file.is_dir() else survey_file
+    found = read_survey(path)
+    chosen = range(found.deployed) if motes is None else sorted(set(motes))
+    again = provision_motes(found, path.resolve().parent, chosen, out)
+    click.echo(f"{out}: folders for {len(chosen):,} of the survey's motes. Move each to its device.")
+    if again:
+        click.echo(
+            f"Provisioned before, and so given no first image: {', '.join(map(str, again))}."
+            " With its old flash such a mote carries on. With a blank one it is behind until it catches up."
+        )
+
+
+@click.command()
+@click.argument("folder", type=Path)
+@click.option("--radio", required=True, metavar="RADIO", help=RADIO_HELP)
+@click.option("--flash", type=Path, metavar="PATH", help="An MTD device or a file; FOLDER/flash by default.")
+@click.option("--socket", type=Path, metavar="PATH", help="For the sensor; FOLDER/sensor.sock by default.")
+def mote(folder: Path, radio: str, flash: Path | None, socket: Path | None) -> None:
+    """Run one mote on this device, from its provisioned FOLDER, until it is stopped.
+
+    Its radio is always on. It logs to the standard error, and may be killed at any moment.
+
+    For example: frostline mote /var/lib/frostline --radio wpan:wpan0 --flash /dev/mtd0
+    """
+    from frostline.device.daemon import run_daemon
+
+    logging.basicConfig(format="%(levelname)s: %(message)s", level=logging.INFO)
+    for number in signal.SIGTERM, signal.SIGINT:
+        signal.signal(number, lambda *_: sys.exit())
+    run_daemon(folder, radio, flash, socket)
+
+
+@click.group()
+def sensor() -> None:
+    """Give readings to the mote on this device, and learn their fate.
+
+    MOTE is the daemon's socket, or its folder if the socket is in there.
+
+    For example: frostline sensor submit /run/frostline/sensor.sock "frost at 0.4 m"
+    """
+
+
+_mote_argument = click.argument("client", metavar="MOTE", type=Sensor)
+_waiting_options = all_of(
+    click.option("--wait", is_flag=True, help="Wait for the seal, and exit 1 if none comes."),
+    click.option(
+        "--timeout", type=click.FloatRange(min=0), metavar="S", help="As --wait, for S real seconds at most."
+    ),
+    json_option,
+)
+
+
+def _wait(client: Sensor, reading: str, timeout: float | None, as_json: bool) -> None:
+    state = client.wait(reading, inf if timeout is None else timeout)
+    _print_fate(reading, state, as_json)
+    if state != "sealed":
+        sys.exit(NOT_SEALED)
+
+
+def _print_fate(reading: str, state: str, as_json: bool) -> None:
+    print_result({"reading": reading, "state": state}, [f"{reading} {state}"], as_json)
+
+
+@sensor.command()
+@_mote_argument
+@click.argument("payload")
+@click.option("--hex", "in_hex", is_flag=True, help="PAYLOAD is hex digits, not text.")
+@_waiting_options
+def submit(
+    client: Sensor, payload: str, in_hex: bool, wait: bool, timeout: float | None, as_json: bool
+) -> None:
+    """Submit a reading, and print its id once it is on the mote's flash.
+
+    Zeros fill PAYLOAD up to 64 bytes. Exits 1 if it was not accepted, and 3 if the mote did not say.
+
+    For example: frostline sensor submit motes/2 "frost at 0.4 m" --wait
+    """
+    try:
+        raw = bytes.fromhex(payload) if in_hex else os.fsencode(payload)
+    except ValueError as error:
+        raise UserError("the payload is not hex; give two digits a byte, or leave --hex out") from error
+    try:
+        reading = client.submit(raw)
+    except (NotAccepted, NoReply) as error:
+        click.echo(f"frostline: {error}", err=True)
+        sys.exit(NO_REPLY if isinstance(error, NoReply) else NOT_SEALED)
+    _print_fate(reading, "pending", as_json)  # at once, so that the id outlives a wait that is cut short
+    if wait or timeout is not None:
+        _wait(client, reading, timeout, as_json)
+
+
+@sensor.command()
+@_mote_argument
+@click.argument("reading", metavar="ID")
+@_waiting_options
+def fate(client: Sensor, reading: str, wait: bool, timeout: float | None, as_json: bool) -> None:
+    """Say whether a reading is pending, sealed, expired, or unknown to this mote.
+
+    For example: frostline sensor fate motes/2 2-000012-1f1c09a4e --timeout 60
+    """
+    if wait or timeout is not None:
+        _wait(client, reading, timeout, as_json)
+    else:
+        _print_fate(reading, client.fate(reading), as_json)
+
+
+@sensor.command()
+@_mote_argument
+@json_option
+def status(client: Sensor, as_json: bool) -> None:
+    """Show the mote's time, neighbours, readings and troubles. Exits 1 if it has any trouble.
+
+    For example: frostline sensor status motes/2
+    """
+    found = client.status()
+    lines = [
+        "mote {mote} of {survey} at hour {hour:.2f}, with {neighbours} neighbours".format_map(found),
+        "readings: {pending:,} pending, {sealed:,} sealed, {expired:,} expired".format_map(found),
+        "flash: room for {room_bytes:,} more bytes".format_map(found),
+        *(f"trouble: {trouble}" for trouble in found["troubles"]),
+    ]
+    print_result(found, lines, as_json)
+    if found["troubles"]:
+        sys.exit(IN_TROUBLE)

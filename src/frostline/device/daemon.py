@@ -1,0 +1,168 @@
+"""`frostline mote`: one mote on this device's radio, flash and clock, with a socket for its sensor."""
+
+import logging
+import os
+from collections import deque
+from collections.abc import Callable
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+from socket import socket
+from typing import Any, NoReturn
+
+from frostline.device.fates import Fates
+from frostline.device.files import open_locked
+from frostline.device.first_image import owner_record, prepare_flash
+from frostline.device.flash import DeviceFlash, open_flash
+from frostline.device.folder import MoteFolder
+from frostline.device.host import Host
+from frostline.device.key_watch import KeyWatch
+from frostline.device.radio import DRONE, Radio, radio_opener
+from frostline.device.radio_port import RadioPort
+from frostline.device.sensor_server import SensorServer, listen_at
+from frostline.device.settings_file import MoteSettings, read_settings
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.mote.events import ClockGap, DamageFound, MoteEvent, ReadingRefused, ReadingsExpired
+from frostline.mote.mote import Mote
+from frostline.mote.ports import ReadingEvent, Refused
+
+_WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired
+_TEND_EVERY_REAL_S = 10.0
+
+_log = logging.getLogger("frostline.mote")
+
+
+def run_daemon(path: Path, radio: str, flash_path: Path | None, socket_path: Path | None) -> NoReturn:
+    """Nothing is written until this process has the folder, the flash and the socket to itself."""
+    folder = MoteFolder(path)
+    settings = read_settings(folder.settings)
+    open_radio = radio_opener(radio, settings.config.mote)
+    socket_path = socket_path or folder.socket
+    with ExitStack() as stack:
+        stack.callback(os.close, open_locked(path, os.O_RDONLY, "another daemon; stop that one first"))
+        flash = stack.enter_context(closing(open_flash(flash_path or folder.flash)))
+        listener = stack.enter_context(listen_at(socket_path))
+        stack.callback(socket_path.unlink, missing_ok=True)
+        try:
+            prepare_flash(flash, settings.config, folder.first_image)
+            daemon = Daemon(settings, flash, open_radio, listener, Fates(folder.fates))
+        except OSError as error:
+            if not flash.last_error:
+                raise
+            raise UserError(f"the mote cannot boot: {flash.last_error}; mend or replace the flash") from error
+        _log.info(
+            "mote %d of %s is up, on %s and %s", settings.config.mote, settings.survey, radio, flash.path
+        )
+        daemon.run()
+
+
+class Daemon:
+    """Boots the mote when it is made, and is its host's `Outputs`."""
+
+    def __init__(
+        self,
+        settings: MoteSettings,
+        flash: DeviceFlash,
+        open_radio: Callable[[], Radio],
+        listener: socket,
+        fates: Fates,
+    ) -> None:
+        self._settings = settings
+        self._flash = flash
+        self._fates = fates
+        self._clock = settings.clock
+        self._host = Host(Mote, settings.config, settings.protocol, flash, self._clock)
+        self._mote = self._host.mote
+        self._keys = KeyWatch()
+        self._radio = RadioPort(self._host, open_radio, self._take_frame)
+        SensorServer(self._host, listener, self._answer_sensor)
+        self._tend()
+
+    def run(self) -> NoReturn:
+        self._host.run(self)
+
+    def broadcast(self, frames: list[bytes]) -> None:
+        self._radio.send(frames)
+
+    def notify(self, notices: list[ReadingEvent]) -> None:
+        self._fates.add(notices)
+
+    def report(self, events: deque[MoteEvent]) -> None:
+        for event in events:
+            fields = ", ".join(f"{name} {value}" for name, value in event._asdict().items())
+            level = logging.WARNING if isinstance(event, _WARNED_OF) else logging.INFO
+            _log.log(level, "hour %.3f: %s: %s", self._clock.now_s() / HOUR_S, type(event).__name__, fields)
+
+    def note_timer(self) -> None:
+        pass
+
+    def _tend(self) -> None:
+        self._host.later(_TEND_EVERY_REAL_S, self._tend)
+        mote = self._mote
+        # The clock was set back, and the mote's deadline would otherwise be that much later.
+        if (clock_s := self._clock.now_s()) < mote.clock.hardware_s - 1:
+            mote.handle_timer(clock_s)
+        if mote.store.owner is None:  # its flash was wiped or damaged
+            with suppress(OSError):
+                mote.store.write(owner_record(mote.config), sync=True)
+
+    def _take_frame(self, sender: int, frame: bytes) -> None:
+        mote = self._mote
+        if sender == DRONE:
+            reply = list(mote.handle_request(frame, self._clock.now_s()))
+            self._keys.note_request(frame, mote.config.own_key)
+            self._radio.send(reply, DRONE)
+        else:
+            opened = mote.radio.opened
+            mote.receive_frame(sender, frame, self._clock.now_s())
+            self._keys.note_frame(frame, mote.radio.opened > opened)
+
+    # The sensor's requests
+
+    def _answer_sensor(self, request: dict[str, Any]) -> dict[str, Any]:
+        match request:
+            case {"do": "submit", "payload": str(digits)}:
+                return self._submit(digits)
+            case {"do": "fate", "reading": str(reading)}:
+                return self._fate(reading)
+            case {"do": "status"}:
+                return self._status()
+        return {"error": "the requests are submit with a payload, fate with a reading, and status"}
+
+    def _submit(self, digits: str) -> dict[str, Any]:
+        try:
+            payload = bytes.fromhex(digits).ljust(PAYLOAD_BYTES, b"\0")
+        except ValueError:
+            return {"error": "the payload is not hex"}
+        if len(payload) > PAYLOAD_BYTES:
+            return {"error": f"a reading has {PAYLOAD_BYTES} bytes at most, and this has {len(payload)}"}
+        try:
+            return {"reading": self._mote.submit_reading(payload, self._clock.now_s())}
+        except Refused as refusal:
+            return {"refused": str(refusal)}
+
+    def _fate(self, reading: str) -> dict[str, Any]:
+        if state := self._fates.states.get(reading):
+            return {"state": state}
+        try:
+            return {"state": "pending" if self._mote.source.is_pending(reading) else "unknown"}
+        except OSError:
+            return {"error": f"the flash failed: {self._flash.last_error}"}
+
+    def _status(self) -> dict[str, Any]:
+        mote = self._mote
+        fates = list(self._fates.states.values())
+        troubles = self._radio.trouble, self._flash.last_error, *self._keys.troubles()
+        return {
+            "survey": self._settings.survey,
+            "mote": mote.config.mote,
+            "hour": (self._clock.now_s() + mote.clock.correction_s) / HOUR_S,
+            "neighbours": len(mote.radio.neighbours.table),
+            "in_round": mote.election.round is not None,
+            "pending": len(mote.store.pending),
+            "sealed": fates.count("sealed"),
+            "expired": fates.count("expired"),
+            "room_bytes": max(mote.store.room_bytes(), 0),
+            "troubles": [trouble for trouble in troubles if trouble],
+            "counters": mote.telemetry.counters,
+        }

@@ -1,0 +1,211 @@
+"""A real device's flash: an MTD partition, or a file. Both implement `mote.ports.Flash`."""
+
+import errno
+import fcntl
+import logging
+import os
+import stat
+import struct
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from math import inf
+from pathlib import Path
+
+from frostline.device.files import open_locked, sync_folder
+from frostline.errors import UserError
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
+
+ERASED = b"\xff"
+
+# From the kernel's mtd/mtd-abi.h. The numbers of the ioctls are those of x86, Arm and RISC-V.
+_MEMGETINFO = 0x80204D01
+_MEMERASE = 0x40084D02
+_MTD_INFO = struct.Struct("BIIIIIQ")  # type, flags, size, erase size, write size, and two more
+_MTD_BIT_WRITEABLE = 0x800
+
+_COMPLAIN_EVERY_S = 60.0
+
+_log = logging.getLogger("frostline.mote")
+
+
+class ImageFlash:
+    """A flash in memory, from which an image is made or read."""
+
+    def __init__(self, image: bytes = ERASED * FLASH_BYTES) -> None:
+        self.image = bytearray(image)
+
+    def read(self, offset: int, size: int) -> bytes:
+        return bytes(self.image[offset : offset + size])
+
+    def program(self, offset: int, data: bytes) -> None:
+        self.image[offset : offset + len(data)] = _programmed(self.read(offset, len(data)), data)
+
+    def erase(self, block: int) -> None:
+        self.image[block * BLOCK_BYTES : (block + 1) * BLOCK_BYTES] = ERASED * BLOCK_BYTES
+
+    def sync(self) -> None:
+        pass
+
+
+class _Device:
+    """What the two kinds share: the locked descriptor, and saying so when it fails."""
+
+    def __init__(self, path: Path, descriptor: int) -> None:
+        self.path = path
+        self.last_error = ""  # since the daemon started
+        self._descriptor = descriptor
+        self._complained_s = -inf
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+    def _read(self, offset: int, size: int) -> bytes:
+        with self._doing("read"):
+            if len(data := os.pread(self._descriptor, size, offset)) < size:
+                raise OSError(errno.EIO, "it has become too short")
+            return data
+
+    def _write(self, offset: int, data: bytes) -> None:
+        while data:
+            written = os.pwrite(self._descriptor, data, offset)
+            if not written:
+                raise OSError(errno.EIO, "it takes no more bytes")
+            offset += written
+            data = data[written:]
+
+    @contextmanager
+    def _doing(self, operation: str) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            self.last_error = f"cannot {operation} {self.path}: {error.strerror}"
+            if time.monotonic() >= self._complained_s + _COMPLAIN_EVERY_S:
+                self._complained_s = time.monotonic()
+                _log.error(
+                    "the flash is failing: %s. Until it works, this mote refuses readings and does not vote",
+                    self.last_error,
+                )
+            raise
+
+
+class MtdFlash(_Device):
+    """The first 256 KB of a NOR partition. The kernel's writes and erases are done when they return.
+
+    Worn NOR may fail without a word, so each is read back.
+    """
+
+    def __init__(self, path: Path, descriptor: int) -> None:
+        super().__init__(path, descriptor)
+        try:
+            info = fcntl.ioctl(descriptor, _MEMGETINFO, bytes(_MTD_INFO.size))
+        except OSError as error:
+            raise UserError(f"{path} is not an MTD device; /proc/mtd lists those that are") from error
+        _, flags, size, erase_bytes, write_bytes, _, _ = _MTD_INFO.unpack(info)
+        if not flags & _MTD_BIT_WRITEABLE or write_bytes != 1:
+            raise UserError(f"{path} cannot program single bits as NOR flash does; use a file on it instead")
+        if size < FLASH_BYTES or BLOCK_BYTES % erase_bytes:
+            raise UserError(
+                f"{path} has {size:,} bytes in erase blocks of {erase_bytes:,},"
+                f" and a mote needs {FLASH_BYTES:,} in blocks of {BLOCK_BYTES:,} or less"
+            )
+
+    def read(self, offset: int, size: int) -> bytes:
+        return self._read(offset, size)
+
+    def program(self, offset: int, data: bytes) -> None:
+        expected = _programmed(self.read(offset, len(data)), data)
+        with self._doing("program"):
+            self._write(offset, expected)
+            self._verify(offset, expected)
+
+    def erase(self, block: int) -> None:
+        with self._doing("erase"):
+            fcntl.ioctl(self._descriptor, _MEMERASE, struct.pack("II", block * BLOCK_BYTES, BLOCK_BYTES))
+            self._verify(block * BLOCK_BYTES, ERASED * BLOCK_BYTES)
+
+    def sync(self) -> None:
+        pass
+
+    def _verify(self, offset: int, expected: bytes) -> None:
+        if os.pread(self._descriptor, len(expected), offset) != expected:
+            raise OSError(errno.EIO, f"block {offset // BLOCK_BYTES} reads back wrong")
+
+
+class FileFlash(_Device):
+    """A file of 256 KB. Blocks that were written stay in memory until a `sync` has succeeded.
+
+    After a failed fsync Linux forgets which pages it has yet to write, and the next one succeeds without
+    them. So every `sync` writes those blocks again.
+    """
+
+    def __init__(self, path: Path, descriptor: int) -> None:
+        super().__init__(path, descriptor)
+        self._unsynced: dict[int, bytes] = {}  # by block
+        size = os.fstat(descriptor).st_size
+        # A new or half-made file is written in full, so that it never needs more of the disk.
+        if size < FLASH_BYTES and not self._read(0, size).strip(ERASED):
+            try:
+                self._write(0, ERASED * FLASH_BYTES)
+                os.fsync(descriptor)
+                sync_folder(path.parent)
+            except OSError as error:
+                raise UserError(f"cannot make the flash {path}: {error.strerror}; make room") from error
+        elif size != FLASH_BYTES:
+            raise UserError(
+                f"{path} has {size:,} bytes, and a mote's flash has {FLASH_BYTES:,}; give another file."
+                f" If this one was cut short, `truncate -s {FLASH_BYTES}` saves what is left of it"
+            )
+
+    def read(self, offset: int, size: int) -> bytes:
+        if not self._unsynced:
+            return self._read(offset, size)
+        blocks = b"".join(map(self._block, _blocks_of(offset, size)))
+        return blocks[offset % BLOCK_BYTES :][:size]
+
+    def program(self, offset: int, data: bytes) -> None:
+        numbers = _blocks_of(offset, len(data))
+        blocks = ImageFlash(b"".join(map(self._block, numbers)))
+        blocks.program(offset % BLOCK_BYTES, data)
+        for place, number in enumerate(numbers):
+            self._unsynced[number] = blocks.read(place * BLOCK_BYTES, BLOCK_BYTES)
+
+    def erase(self, block: int) -> None:
+        self._unsynced[block] = ERASED * BLOCK_BYTES
+
+    def sync(self) -> None:
+        with self._doing("write"):
+            for number, block in self._unsynced.items():
+                self._write(number * BLOCK_BYTES, block)
+            os.fdatasync(self._descriptor)
+        self._unsynced.clear()
+
+    def _block(self, number: int) -> bytes:
+        return self._unsynced.get(number) or self._read(number * BLOCK_BYTES, BLOCK_BYTES)
+
+
+DeviceFlash = MtdFlash | FileFlash
+
+
+def open_flash(path: Path) -> DeviceFlash:
+    """It is this process's alone until it is closed. A file that does not exist is made, and is blank."""
+    # A mistyped device must not become a file in memory, which the next boot would find gone.
+    flags = os.O_RDWR if path.resolve().is_relative_to("/dev") else os.O_RDWR | os.O_CREAT
+    descriptor = open_locked(path, flags, "another daemon, and two would ruin it; stop that one first")
+    try:
+        mode = os.fstat(descriptor).st_mode
+        if not stat.S_ISCHR(mode) and not stat.S_ISREG(mode):
+            raise UserError(f"{path} cannot be a flash; give a file, or a device such as /dev/mtd0")
+        return MtdFlash(path, descriptor) if stat.S_ISCHR(mode) else FileFlash(path, descriptor)
+    except BaseException:
+        os.close(descriptor)
+        raise
+
+
+def _blocks_of(offset: int, size: int) -> range:
+    return range(offset // BLOCK_BYTES, -(-(offset + size) // BLOCK_BYTES))
+
+
+def _programmed(held: bytes, data: bytes) -> bytes:
+    """Programming only clears bits."""
+    return (int.from_bytes(held) & int.from_bytes(data)).to_bytes(len(data))

@@ -1,0 +1,15 @@
+"""A mote's folder: all that its device keeps, but for a flash that is elsewhere."""
+
+from pathlib import Path
+
+
+class MoteFolder:
+    """The paths of its files."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.settings = path / "mote.toml"
+        self.first_image = path / "first-flash.img"  # the first start moves it onto the flash
+        self.flash = path / "flash"  # unless the daemon is given another
+        self.fates = path / "fates.txt"
+        self.socket = path / "sensor.sock"  # unless the daemon is given another

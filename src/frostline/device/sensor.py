@@ -1,0 +1,93 @@
+"""The client for a sensor's program. It needs only Python's standard library.
+
+    sensor = Sensor("/run/frostline/sensor.sock")
+    reading = sensor.submit(b"frost at 0.4 m")  # it is on the mote's flash now
+    sensor.wait(reading)                        # "sealed", an hour or so later
+
+A request is one line of JSON on a new connection to the daemon's Unix socket, and so is its reply.
+docs/deploy.md lists them, for programs in other languages.
+"""
+
+import json
+import os
+import socket
+import time
+from math import inf
+from pathlib import Path
+from typing import Any, Literal, cast
+
+from frostline.device.folder import MoteFolder
+from frostline.errors import UserError
+
+# A reading is "unknown" if this mote never took it, has lost its flash since, or took it very long ago.
+Fate = Literal["pending", "sealed", "expired", "unknown"]
+
+_REPLY_WITHIN_S = 60.0
+_POLL_S = 0.5
+
+
+class NotAccepted(UserError):
+    """The mote did not take the reading, and the message says why. The sensor should offer it again."""
+
+
+class NoDaemon(NotAccepted):
+    """No daemon listens on the socket, so nothing was sent."""
+
+
+class NoReply(UserError):
+    """The daemon stopped or hung before it answered. If a reading was sent, it may have been accepted."""
+
+
+class Sensor:
+    """Speaks to the daemon of one mote, given its socket or its folder. It outlasts the daemon's restarts."""
+
+    def __init__(self, path: str | os.PathLike[str], reply_within_s: float = _REPLY_WITHIN_S) -> None:
+        self.socket = MoteFolder(Path(path)).socket if Path(path).is_dir() else Path(path)
+        self._reply_within_s = reply_within_s
+
+    def submit(self, payload: bytes) -> str:
+        """Return the reading's id once it is on flash. Zeros fill the payload up to 64 bytes."""
+        reply = self._ask({"do": "submit", "payload": payload.hex()})
+        if "refused" in reply:
+            raise NotAccepted(f"the mote refused the reading: {reply['refused']}")
+        return str(reply["reading"])
+
+    def fate(self, reading: str) -> Fate:
+        return cast(Fate, self._ask({"do": "fate", "reading": reading})["state"])
+
+    def wait(self, reading: str, timeout_s: float = inf) -> Fate:
+        """The reading's fate once it is no longer pending, or as it stands after so many real seconds."""
+        deadline_s = time.monotonic() + timeout_s
+        while True:
+            is_last = time.monotonic() >= deadline_s
+            try:
+                if (fate := self.fate(reading)) != "pending" or is_last:
+                    return fate
+            except (NoDaemon, NoReply):
+                if is_last:
+                    raise
+            time.sleep(_POLL_S)
+
+    def status(self) -> dict[str, Any]:
+        return self._ask({"do": "status"})
+
+    def _ask(self, request: dict[str, str]) -> dict[str, Any]:
+        with socket.socket(socket.AF_UNIX) as link:
+            link.settimeout(self._reply_within_s)
+            try:
+                link.connect(os.fspath(self.socket))
+            except PermissionError as error:
+                raise UserError(f"{self.socket} is for the daemon's user and group; join it") from error
+            except OSError as error:
+                raise NoDaemon(f"no mote listens at {self.socket}; start `frostline mote`") from error
+            try:
+                link.sendall(json.dumps(request).encode() + b"\n")
+                with link.makefile("rb") as lines:
+                    reply: dict[str, Any] = json.loads(lines.readline())
+            except (OSError, ValueError) as error:
+                raise NoReply(
+                    f"the mote at {self.socket} did not answer, so it may or may not have acted on this"
+                ) from error
+        if "error" in reply:
+            raise UserError(reply["error"])
+        return reply

@@ -1,0 +1,64 @@
+"""`mote.toml`: one mote's constants, the mesh key and its own key. It holds no other secret."""
+
+import json
+from dataclasses import dataclass
+from hashlib import blake2s
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from frostline.device.clock import SurveyClock
+from frostline.device.files import require_private, write_private
+from frostline.errors import UserError
+from frostline.formats.survey import MoteConfig
+
+FORMAT = 1
+
+_HEADING = b"# Keep this secret, and do not edit it. `frostline provision` wrote it for one mote.\n"
+_CHECKSUM_BYTES = 8
+
+
+@dataclass(frozen=True, slots=True)
+class MoteSettings:
+    """What `frostline provision` gives a mote."""
+
+    survey: str  # its name
+    protocol: str
+    start_unix_s: int
+    clock_speed: float
+    config: MoteConfig
+
+    @property
+    def clock(self) -> SurveyClock:
+        return SurveyClock(self.start_unix_s, self.clock_speed)
+
+
+def write_settings(path: Path, settings: MoteSettings) -> None:
+    values = {"format": FORMAT} | msgspec.to_builtins(settings)
+    values["config"] = {key: value for key, value in values["config"].items() if value is not None}
+    write_private(path, _HEADING + msgspec.toml.encode({"checksum": _checksum(values)} | values))
+
+
+def read_settings(path: Path) -> MoteSettings:
+    try:
+        require_private(path)
+        values = msgspec.toml.decode(path.read_bytes())
+        if msgspec.convert(values.get("format", FORMAT), int) > FORMAT:
+            raise UserError(
+                f"{path} is in format {values['format']}, and this program reads up to {FORMAT}; upgrade it"
+            )
+        # With one wrong digit in its own key, a mote would seal readings that the drone takes for forgeries.
+        if values.pop("checksum", None) != _checksum(values):
+            raise ValueError("a key or another setting is wrong, since it does not match the checksum")
+        return msgspec.convert(values, MoteSettings)
+    except OSError as error:
+        raise UserError(f"{path}: {error.strerror}; give a folder that `frostline provision` made") from error
+    except (ValueError, msgspec.DecodeError) as error:
+        raise UserError(f"{path} is damaged or was edited: {error}; provision this mote again") from error
+
+
+def _checksum(values: dict[str, Any]) -> str:
+    return blake2s(
+        json.dumps(values, sort_keys=True, default=str).encode(), digest_size=_CHECKSUM_BYTES
+    ).hexdigest()
