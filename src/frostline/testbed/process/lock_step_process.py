@@ -83,7 +83,7 @@ class LockStepProcess:
             if call.number > last.number:
                 last = self._answer(call)
             self._link.sendto(wire.pack(wire.REPLY, last), source)
-            if last.at_s >= self._collect_s:  # for the same reason as in `MoteProcess`
+            if last.at_s >= self._collect_s:  # for the same reason as in `device.host.Host`
                 self._collect_s = last.at_s + HOUR_S
                 gc.collect()
 

@@ -1,27 +1,24 @@
-"""One boot of one mote: the thin adapter between a mote and its socket, its flash file and the clock.
+"""One boot of one mote: a real device's host (device/host.py) on the testbed's adapters.
 
-Whatever waits in the socket is taken before any timer, so that a mote which was kept waiting for a processor
-does not give up on a neighbour whose answer has already come.
+One socket carries its frames, its sensor's calls and the drone's. Its flash is a file that faults can reach,
+and its clock is the shared one, which it tells how late it is.
 """
 
-import gc
-import random
-import select
 import socket
-import time
+from collections import deque
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
-from frostline.formats.survey import FRAME_BYTES, HOUR_S, MoteConfig
-from frostline.mote.ports import MoteFactory, Refused
+from frostline.device.host import Host
+from frostline.formats.survey import FRAME_BYTES, MoteConfig
+from frostline.mote.events import MoteEvent
+from frostline.mote.ports import MoteFactory, ReadingEvent, Refused
 from frostline.record.mote_events import take_events
 from frostline.testbed.channel import OversizedFrame
 from frostline.testbed.process import wire
 from frostline.testbed.process.flash_file import FileFlash
 from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.wire import Address, Call, Notice, Reply
-
-_SLEEP_WALL_S_MAX = 60.0
 
 
 class MoteSlot(NamedTuple):
@@ -36,8 +33,41 @@ class MoteSlot(NamedTuple):
     trusted: frozenset[Address]  # all that it listens to
 
 
+class SharedClock:
+    """The host's `HardwareClock`: true time plus this mote's skew. The runner is paced by what it notes."""
+
+    def __init__(self, shared: SharedState, mote: int) -> None:
+        self.true_s = shared.now_s()  # at the last reading. It never steps back
+        self._shared = shared
+        self._mote = mote
+        self._due_s = self.true_s
+
+    def now_s(self) -> float:
+        self.true_s = max(self.true_s, self._shared.now_s())
+        return self.true_s + self._shared.skew_s[self._mote]
+
+    def real_s_until(self, at_s: float) -> float:
+        shared = self._shared
+        self._due_s = shared.due_s[self._mote] = max(at_s - shared.skew_s[self._mote], self.true_s)
+        return shared.wall_s_until(self._due_s)
+
+    def note_timer(self) -> None:
+        self._note_lateness(self._due_s)
+
+    def note_frame(self, sent_s: float) -> None:
+        if (late_s := self._note_lateness(sent_s)) > self._shared.frame_late_s[self._mote]:
+            self._shared.frame_late_s[self._mote] = late_s
+
+    def _note_lateness(self, due_s: float) -> float:
+        shared = self._shared
+        late_s = self.true_s - max(due_s, shared.up_since_s[self._mote])
+        if late_s > shared.late_s[self._mote]:
+            shared.late_s[self._mote] = late_s
+        return late_s
+
+
 class MoteProcess:
-    """It boots the mote when it is made. `sensors` is the address to which notices go."""
+    """The host's `Outputs`. It boots the mote when it is made. `sensors` is the address for notices."""
 
     def __init__(
         self, shared: SharedState, slot: MoteSlot, link: socket.socket, sensors: Address, factory: MoteFactory
@@ -50,108 +80,81 @@ class MoteProcess:
         self._trusted = slot.trusted
         self._events = slot.events
         self._boot = shared.boot[self._mote]
-        self._booted_s = self._now_s = shared.now_s()
+        self._clock = SharedClock(shared, self._mote)
+        self._booted_s = self._clock.true_s
         self._offers: dict[int, Reply] = {}  # by call, so that a repeated call is not a second reading
         self._served = Reply(0, 0.0, False, b"")  # to the drone's last call
         self._unreceipted: dict[bytes, None] = {}
-        self._remind_wall_s = 0.0
-        self._collect_s = self._now_s + self._mote % HOUR_S  # so that not all do it at once
         flash = FileFlash(slot.flash, shared, self._mote)
-        self._core = factory(slot.config, flash, random.SystemRandom(), self._clock_s(), slot.protocol)
+        self._host = Host(factory, slot.config, slot.protocol, flash, self._clock)
+        self._core = self._host.mote
+        self._host.watch(link.fileno(), self._take)
 
     def run(self) -> NoReturn:
-        shared = self._shared
-        core = self._core
-        watched = [self._link]
-        while True:
-            self._pass_on()
-            due_s = max(core.wake_at_s - shared.skew_s[self._mote], self._now_s)
-            shared.due_s[self._mote] = due_s
-            longest_wall_s = wire.REPEAT_WALL_S if self._unreceipted else _SLEEP_WALL_S_MAX
-            if select.select(watched, (), (), min(shared.wall_s_until(due_s), longest_wall_s))[0]:
-                self._take(*self._link.recvfrom(wire.DATAGRAM_BYTES))
-            elif (clock_s := self._clock_s()) >= core.wake_at_s:
-                self._note_lateness(due_s)
-                core.handle_timer(clock_s)
-                self._collect_hourly()
+        self._host.run(self)
 
-    def _collect_hourly(self) -> None:
-        """Ended rounds are cycles, and a mote makes too few objects for Python to look for them unasked."""
-        if self._now_s >= self._collect_s:
-            self._collect_s = self._now_s + HOUR_S
-            gc.collect()
+    def broadcast(self, frames: list[bytes]) -> None:
+        if (size := max(map(len, frames))) > FRAME_BYTES:
+            raise OversizedFrame(self._mote, size)
+        now_s = self._clock.true_s
+        packed = [wire.pack_frame(self._mote, now_s, frame) for frame in frames]
+        self._shared.sent_s[self._mote] = now_s
+        wire.send_frames(self._link, packed, self._shard)
 
-    def _clock_s(self) -> float:
-        """Notes true time, which never steps back here, and gives the mote's own."""
-        self._now_s = max(self._now_s, self._shared.now_s())
-        return self._now_s + self._shared.skew_s[self._mote]
+    def notify(self, notices: list[ReadingEvent]) -> None:
+        self._clock.now_s()
+        for event in notices:
+            self._unreceipted[wire.pack(wire.NOTICE, Notice(self._mote, self._clock.true_s, event))] = None
+        self._remind()
 
-    def _note_lateness(self, due_s: float, is_frame: bool = False) -> None:
-        shared = self._shared
-        mote = self._mote
-        late_s = self._now_s - max(due_s, shared.up_since_s[mote])
-        if late_s > shared.late_s[mote]:
-            shared.late_s[mote] = late_s
-        if is_frame and late_s > shared.frame_late_s[mote]:
-            shared.frame_late_s[mote] = late_s
+    def report(self, events: deque[MoteEvent]) -> None:
+        take_events(self._events, self._mote, self._clock.true_s, events)
 
-    def _take(self, datagram: bytes, client: Address) -> None:
+    def note_timer(self) -> None:
+        self._clock.note_timer()
+
+    def _remind(self) -> None:
+        for notice in self._unreceipted:
+            self._link.sendto(notice, self._sensors)
+        if self._unreceipted:
+            self._host.later(wire.REPEAT_WALL_S, self._remind)
+
+    def _take(self) -> None:
+        datagram, client = self._link.recvfrom(wire.DATAGRAM_BYTES)
         if client not in self._trusted:
             return
         # Read for a nudge too: an alarm that a skew has brought forward is due only from now.
         kind = datagram[:1]
-        clock_s = self._clock_s()
+        clock_s = self._clock.now_s()
         if kind == wire.AIR:
             for sender, sent_s, frame in wire.frames_in(datagram):
                 if sent_s >= self._booted_s:  # the socket outlives a crash, but a radio's buffer does not
-                    self._note_lateness(sent_s, is_frame=True)
+                    self._clock.note_frame(sent_s)
                     self._core.receive_frame(sender, frame, clock_s)
         elif kind == wire.CALL:
-            self._answer(wire.unpack(datagram, Call), client)
+            self._answer(wire.unpack(datagram, Call), client, clock_s)
         elif kind == wire.RECEIPT:
             self._unreceipted.pop(wire.NOTICE + datagram[1:], None)
 
-    def _answer(self, call: Call, client: Address) -> None:
+    def _answer(self, call: Call, client: Address, clock_s: float) -> None:
         if call.boot != self._boot or (call.verb == wire.SERVE and call.number < self._served.number):
             return
         if call.verb == wire.OFFER:
             if call.number not in self._offers:
-                self._offers[call.number] = self._offer(call)
+                self._offers[call.number] = self._offer(call, clock_s)
             reply = self._offers[call.number]
         elif call.verb == wire.SERVE:
             if call.number != self._served.number:
-                burst = b"".join(self._core.handle_request(call.body, self._clock_s()))
-                self._served = Reply(call.number, self._now_s, bool(burst), burst)
+                burst = b"".join(self._core.handle_request(call.body, clock_s))
+                self._served = Reply(call.number, self._clock.true_s, bool(burst), burst)
             reply = self._served
         else:
-            reply = Reply(call.number, self._now_s, not self._unreceipted, b"")
+            reply = Reply(call.number, self._clock.true_s, not self._unreceipted, b"")
         self._link.sendto(wire.pack(wire.REPLY, reply), client)
 
-    def _offer(self, call: Call) -> Reply:
+    def _offer(self, call: Call, clock_s: float) -> Reply:
         try:
-            reading = self._core.submit_reading(call.body, self._clock_s())
+            reading = self._core.submit_reading(call.body, clock_s)
         except Refused as refusal:
-            return Reply(call.number, self._now_s, False, str(refusal).encode())
-        return Reply(call.number, self._now_s, True, reading.encode())
-
-    def _pass_on(self) -> None:
-        core = self._core
-        if core.events:
-            take_events(self._events, self._mote, self._now_s, core.events)
-        if core.notices:
-            self._clock_s()
-            for event in core.notices:
-                self._unreceipted[wire.pack(wire.NOTICE, Notice(self._mote, self._now_s, event))] = None
-            core.notices.clear()
-            self._remind_wall_s = 0.0
-        if self._unreceipted and time.monotonic() >= self._remind_wall_s:
-            self._remind_wall_s = time.monotonic() + wire.REPEAT_WALL_S
-            for notice in self._unreceipted:
-                self._link.sendto(notice, self._sensors)
-        if core.outbox:
-            if (size := max(map(len, core.outbox))) > FRAME_BYTES:
-                raise OversizedFrame(self._mote, size)
-            packed = [wire.pack_frame(self._mote, self._now_s, frame) for frame in core.outbox]
-            core.outbox.clear()
-            self._shared.sent_s[self._mote] = self._now_s
-            wire.send_frames(self._link, packed, self._shard)
+            return Reply(call.number, self._clock.true_s, False, str(refusal).encode())
+        return Reply(call.number, self._clock.true_s, True, reading.encode())
