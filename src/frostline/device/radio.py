@@ -123,6 +123,9 @@ class UdpRadio:
             link.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # many motes may share a machine
             link.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
             link.bind(self._network)
+            # Other interfaces lose their addresses when they go down. This one keeps them, and drops all.
+            if IPv4Address(self._network[0]).is_loopback and not _is_up(link, "lo"):
+                raise OSError(errno.ENETDOWN, os.strerror(errno.ENETDOWN))
         except OSError as error:
             link.close()
             raise self._down(error) from error
@@ -204,13 +207,13 @@ class WpanRadio:
     def _pan_of_interface(self) -> int:
         name = self._interface
         try:
-            (flags,) = struct.unpack_from("H", self._ask_interface(_SIOCGIFFLAGS))
+            is_up = _is_up(self._socket, name)
         except OSError as error:
             raise RadioDown(f"there is no interface {name}; `iwpan dev` lists them") from error
-        if not flags & _IFF_UP:
+        if not is_up:
             raise RadioDown(f"{name} is down; run `ip link set {name} up`")
         try:
-            _, _, pan, address = _SOCKET_ADDRESS.unpack_from(self._ask_interface(_SIOCGIFADDR))
+            _, _, pan, address = _SOCKET_ADDRESS.unpack_from(_ask_interface(self._socket, name, _SIOCGIFADDR))
         except OSError:
             pan = address = _NO_PAN
         if pan == _NO_PAN or address != self._address:
@@ -219,10 +222,6 @@ class WpanRadio:
                 f" run `iwpan dev {name} set pan_id PAN`, and then `set short_addr {self._address}` likewise"
             )
         return int(pan)
-
-    def _ask_interface(self, request: int) -> bytes:
-        question = self._interface.encode().ljust(_IFREQ_BYTES, b"\0")
-        return fcntl.ioctl(self._socket, request, question)[_INTERFACE_NAME_BYTES:]
 
     def _socket_address(self, address: int) -> bytes:
         return _SOCKET_ADDRESS.pack(_AF_IEEE802154, _SHORT_ADDRESSING, self._pan, address)
@@ -234,3 +233,11 @@ class WpanRadio:
             self._pan_of_interface()  # which usually raises, with a better message
             raise RadioDown(f"{self._interface} failed in {function}: {os.strerror(number)}")
         return result
+
+
+def _ask_interface(link: socket.socket, interface: str, request: int) -> bytes:
+    return fcntl.ioctl(link, request, interface.encode().ljust(_IFREQ_BYTES, b"\0"))[_INTERFACE_NAME_BYTES:]
+
+
+def _is_up(link: socket.socket, interface: str) -> bool:
+    return bool(struct.unpack_from("H", _ask_interface(link, interface, _SIOCGIFFLAGS))[0] & _IFF_UP)

@@ -1,0 +1,151 @@
+"""The host's loop and its adapters, each by itself. `make devices` tries those for the kernel's devices."""
+
+import errno
+import os
+import socket
+from collections import deque
+from contextlib import closing
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import pytest
+
+from frostline.device import fates
+from frostline.device.clock import SurveyClock
+from frostline.device.fates import Fates
+from frostline.device.first_image import first_image, owner_record, prepare_flash
+from frostline.device.flash import ERASED, ImageFlash, open_flash
+from frostline.device.host import Host
+from frostline.device.radio import DRONE, open_radio
+from frostline.errors import UserError
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, FRAME_BYTES, Survey
+from frostline.mote.mote import Mote
+from frostline.mote.ports import ReadingEvent
+from frostline.testbed.flash import MemoryFlash
+from tests.support.bench import free_radio
+
+CONFIG = Survey("bench", 6, 6, "guided", b"key", chosen_quorum=3, holders=3).config_of(2)
+
+
+def test_a_frame_reaches_whom_it_is_for_and_not_its_sender() -> None:
+    spec = free_radio()
+    radios = one, two, drone = [open_radio(spec, address) for address in (1, 2, DRONE)]
+    one.send(bytes(FRAME_BYTES))
+    drone.send(b"request", 2)
+    two.send(b"reply", DRONE)
+    heard = [list(iter(radio.receive, None)) for radio in radios]
+    for radio in radios:
+        radio.close()
+    mesh = 1, bytes(FRAME_BYTES)
+    assert heard == [[], [mesh, (DRONE, b"request")], [mesh, (2, b"reply")]]
+
+
+@pytest.mark.parametrize("spec", ["", "wpan0", "wpan:", "udp:", "udp:70000", "udp:bench:9", "tcp:9"])
+def test_a_misspelt_radio_is_refused(spec: str) -> None:
+    with pytest.raises(UserError, match="make it wpan:INTERFACE"):
+        open_radio(spec, 0)
+
+
+def test_a_file_behaves_as_the_simulators_chip(tmp_path: Path, rng: Random) -> None:
+    chip = MemoryFlash()
+    with closing(open_flash(tmp_path / "flash")) as file:
+        for _ in range(1_000):
+            offset = rng.randrange(3 * BLOCK_BYTES)
+            calls = [("program", offset, rng.randbytes(rng.randint(1, 300)))] * 6
+            name, *arguments = rng.choice([*calls, ("erase", offset // BLOCK_BYTES), ("sync",)])
+            for flash in chip, file:
+                getattr(flash, name)(*arguments)
+            span = rng.randrange(3 * BLOCK_BYTES), rng.randrange(2 * BLOCK_BYTES)
+            assert file.read(*span) == chip.read(*span)
+    assert (tmp_path / "flash").read_bytes() == MemoryFlash(chip.snapshot()).read(0, FLASH_BYTES)
+
+
+def test_what_a_failed_fsync_dropped_is_written_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def fail(descriptor: int) -> None:
+        os.pwrite(descriptor, ERASED * BLOCK_BYTES, 0)
+        raise OSError(errno.EIO, "Input/output error")
+
+    with closing(open_flash(tmp_path / "flash")) as flash:
+        flash.program(0, b"first")
+        with monkeypatch.context() as patch, pytest.raises(OSError):
+            patch.setattr(os, "fdatasync", fail)
+            flash.sync()
+        flash.program(BLOCK_BYTES, b"second")
+        flash.sync()
+    assert (tmp_path / "flash").read_bytes().replace(ERASED, b"") == b"firstsecond"
+
+
+def test_what_is_no_flash_is_not_written_to(tmp_path: Path) -> None:
+    path = tmp_path / "notes"
+    image = tmp_path / "first-flash.img"
+    image.write_bytes(first_image(CONFIG))
+    for contents, mend in (b"notes", "give another file"), (b"n" * FLASH_BYTES, "is not blank"):
+        path.write_bytes(contents)
+        with pytest.raises(UserError, match=mend), closing(open_flash(path)) as flash:
+            prepare_flash(flash, CONFIG, image)
+        assert path.read_bytes() == contents
+    with pytest.raises(UserError, match="not an MTD device"):
+        open_flash(Path("/dev/zero"))
+    with pytest.raises(FileNotFoundError):
+        open_flash(Path("/dev/mtd-mistyped"))
+
+
+def test_a_first_image_that_was_cut_short_is_finished(tmp_path: Path) -> None:
+    image = first_image(CONFIG)
+    (tmp_path / "image").write_bytes(image)
+    (tmp_path / "flash").write_bytes(image[:20].ljust(FLASH_BYTES, ERASED))
+    with closing(open_flash(tmp_path / "flash")) as flash:
+        prepare_flash(flash, CONFIG, tmp_path / "image")
+    assert [path.read_bytes() for path in tmp_path.iterdir()] == [image]
+
+
+def test_a_flash_keeps_its_owner_lap_after_lap(rng: Random) -> None:
+    flash = ImageFlash(first_image(CONFIG))
+    store = Mote(CONFIG, flash, rng, 0.0).store
+    for _ in range(FLASH_BYTES // 8):  # a record takes more than 16 bytes
+        store.save_state()
+    store = Mote(CONFIG, flash, rng, 0.0).store
+    assert (store.owner, store.is_first_boot) == (owner_record(CONFIG), False)
+
+
+def test_fates_outlast_a_torn_line_and_are_capped(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(fates, "KEPT", 3)
+    path = tmp_path / "fates.txt"
+    Fates(path).add([ReadingEvent("a", "expired")])
+    path.write_bytes(path.read_bytes() + b"\nb sea")
+    Fates(path).add([ReadingEvent("c", "sealed")])
+    assert Fates(path).states == {"a": "expired", "c": "sealed"}
+    Fates(path).add([ReadingEvent(name, "sealed") for name in "defg"])
+    assert list(Fates(path).states) == ["e", "f", "g"]
+
+
+class _Woken(Exception):
+    """Ends the host's loop."""
+
+
+class _Overdue:
+    """A mote whose timer is always due, and outputs that take nothing."""
+
+    def __init__(self, *_: object) -> None:
+        self.outbox: list[bytes] = []
+        self.notices: list[ReadingEvent] = []
+        self.events: deque[Any] = deque()
+        self.wake_at_s = 0.0
+
+    def note_timer(self) -> None:
+        raise _Woken
+
+
+@pytest.mark.parametrize("waiting", [5, None])
+def test_input_goes_before_a_timer_but_a_flood_cannot_stop_it(waiting: int | None) -> None:
+    host = Host(_Overdue, CONFIG, "guided", ImageFlash(), SurveyClock(0))
+    taken = []
+    near, far = socket.socketpair()
+    with near, far, pytest.raises(_Woken):
+        far.send(bytes(waiting or 1))
+        host.watch(near.fileno(), lambda: taken.append(near.recv(1, 0 if waiting else socket.MSG_PEEK)))
+        host.run(_Overdue())
+    assert len(taken) == (waiting or 1_000)
