@@ -6,6 +6,7 @@ from functools import partial
 
 import pytest
 
+from frostline.formats.version import FORMAT
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
 from frostline.formats.batch import BatchName
@@ -65,7 +66,7 @@ def test_a_lost_frame_costs_only_itself_again() -> None:
 
 
 def test_every_byte_of_a_request_and_of_a_reply_is_guarded(host: MoteHost) -> None:
-    exchange = Exchange(host.config.own_key, b"", OpenRequest(bytes(8)))
+    exchange = Exchange(host.config.own_key, b"", OpenRequest(FORMAT, bytes(8)))
     frame = exchange.request_frame(had=2)
     (reply,) = host.ask(frame)
     for at in range(len(frame)):
@@ -73,7 +74,7 @@ def test_every_byte_of_a_request_and_of_a_reply_is_guarded(host: MoteHost) -> No
     for at in range(len(reply)):
         with pytest.raises(Malformed):
             exchange.open_frame(reply[:at] + bytes([reply[at] ^ 1]) + reply[at + 1 :])
-    assert not host.ask(Exchange(SURVEY.key_of(1), b"", OpenRequest(bytes(8))).request_frame(0))
+    assert not host.ask(Exchange(SURVEY.key_of(1), b"", OpenRequest(FORMAT, bytes(8))).request_frame(0))
     assert not host.ask(Exchange(host.config.own_key, b"", ShortIdsRequest()).request_frame(0))
 
 

@@ -1,34 +1,42 @@
 """The drone's archive: one SQLite file with all that its flights have learnt.
 
-It holds what is finished (readings, what each flight covers, each mote's health) and what is not (the
-codewords of batches still short of rank). Writes are made inside `saving()`, which is all or nothing, so a
-flight that is killed leaves an archive that the next one simply continues. It holds no key. Times are survey
-seconds.
+It holds what is finished (readings, what each flight covers, each mote's health), what is not (the codewords
+of batches still short of rank), and the drone's record of rosters. Writes are made inside `saving()`, which
+is all or nothing, so a flight that is killed leaves an archive that the next one simply continues. It holds
+no key. Times are survey seconds.
 """
 
+import fcntl
+import os
 import sqlite3
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from math import isfinite
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
+
+import msgspec
 
 from frostline.drone.coverage import Cover, CoverChain, spans_of
 from frostline.drone.decode import HourSummary, Recovered
+from frostline.drone.rosters import Rosters
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
-from frostline.formats.survey import HOUR_S, Survey, mac
+from frostline.formats.health import Battery, Link, Vitals
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey, mac
+from frostline.formats.version import refuse_newer
 
-_APPLICATION_ID = 0x46524F32  # "FRO2"; another layout of the tables takes another number
+_APPLICATION_ID = 0x46524F32  # "FRO2". The format is SQLite's `user_version`
 _SCHEMA = """
 CREATE TABLE survey (name TEXT NOT NULL, fingerprint BLOB NOT NULL);
 CREATE TABLE flights (
     flight INTEGER PRIMARY KEY, at_s REAL NOT NULL, since_s REAL NOT NULL, in_round_s INTEGER NOT NULL,
     finished INTEGER NOT NULL DEFAULT 0, given_up_s REAL NOT NULL DEFAULT 0);
 CREATE TABLE motes (
-    mote INTEGER PRIMARY KEY, x REAL NOT NULL, y REAL NOT NULL, state TEXT NOT NULL DEFAULT 'unvisited',
+    mote INTEGER PRIMARY KEY, x REAL, y REAL, state TEXT NOT NULL DEFAULT 'unvisited',
     heard_s REAL, pending INTEGER, codewords INTEGER, room_bytes INTEGER, neighbours INTEGER,
     clock_error_s REAL, roster_version INTEGER);
 CREATE TABLE readings (
@@ -44,6 +52,18 @@ CREATE TABLE awaiting_seal (name BLOB NOT NULL, reading TEXT NOT NULL, PRIMARY K
 CREATE TABLE codewords (
     name BLOB NOT NULL, mote INTEGER NOT NULL, row BLOB NOT NULL,
     PRIMARY KEY (name, mote, row)) WITHOUT ROWID;
+"""
+# Archives from before formats were numbered have `user_version` 0, and lack these tables.
+_SCHEMA_1 = f"""
+CREATE TABLE start (unix_s REAL NOT NULL);
+CREATE TABLE rosters (record TEXT NOT NULL);
+CREATE TABLE health (
+    mote INTEGER NOT NULL, flight INTEGER NOT NULL, heard_s REAL NOT NULL,
+    {" INTEGER, ".join(Battery._fields + Vitals._fields)} INTEGER, PRIMARY KEY (mote, flight)) WITHOUT ROWID;
+CREATE TABLE links (
+    mote INTEGER NOT NULL, neighbour INTEGER NOT NULL, percent_in INTEGER NOT NULL,
+    percent_out INTEGER NOT NULL, PRIMARY KEY (mote, neighbour)) WITHOUT ROWID;
+PRAGMA user_version = 1;
 """
 _READING = ", ".join(Recovered._fields)
 # A reading is kept once: sealed if anyone says so, and with a sealed batch's name if it has one.
@@ -73,10 +93,25 @@ class MoteRow(NamedTuple):
     """A mote as the archive knows it."""
 
     mote: int
-    x: float  # metres
-    y: float
+    x: float | None  # metres. The drone need not know where its motes are
+    y: float | None
     state: MoteState
     health: Health | None  # None if it was never heard
+
+
+class HealthRow(NamedTuple):
+    """One mote's health report to one flight."""
+
+    mote: int
+    flight: int
+    heard_s: float
+    battery: Battery
+    vitals: Vitals
+
+    @property
+    def erase_cycles(self) -> float:
+        """Of each block of its flash."""
+        return round(self.vitals.blocks_written * BLOCK_BYTES / FLASH_BYTES, 2)
 
 
 class ArchivedFlight(NamedTuple):
@@ -114,18 +149,36 @@ def open_archive(path: Path, create: bool = False, scratch: bool = False) -> Ite
     try:
         connection = sqlite3.connect(path, isolation_level=None)
         try:
-            if scratch:
-                connection.execute("PRAGMA synchronous = OFF")
+            connection.execute(f"PRAGMA synchronous = {'OFF' if scratch else 'FULL'}")
             if create and not connection.execute("SELECT * FROM sqlite_master").fetchone():
                 connection.execute("PRAGMA journal_mode = WAL")
                 connection.executescript(f"BEGIN; {_SCHEMA} PRAGMA application_id = {_APPLICATION_ID}; END")
             if connection.execute("PRAGMA application_id").fetchone() != (_APPLICATION_ID,):
                 raise UserError(f"{path} is not a drone's archive; name another file")
+            (found,) = connection.execute("PRAGMA user_version").fetchone()
+            refuse_newer(str(path), found)
+            if not found:
+                connection.executescript(f"BEGIN IMMEDIATE; {_SCHEMA_1} END")
             yield Archive(path, connection)
         finally:
             connection.close()
     except sqlite3.Error as error:
         raise UserError(f"{path}: {error}; what earlier flights saved there is untouched") from error
+
+
+@contextmanager
+def open_for_flight(path: Path) -> Iterator["Archive"]:
+    """Two flights with one record of rosters could give one version two meanings, so a second is refused."""
+    folder = os.open(path.parent, os.O_RDONLY)  # SQLite has locks of its own on the file
+    try:
+        try:
+            fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise UserError(f"another flight is using {path}; wait until it has landed") from error
+        with open_archive(path, create=True) as archive:
+            yield archive
+    finally:
+        os.close(folder)
 
 
 class Archive:
@@ -148,6 +201,32 @@ class Archive:
 
     def survey_name(self) -> str:
         return "".join(name for (name,) in self._run("SELECT name FROM survey"))
+
+    def start(self) -> datetime | None:
+        """When hour 0 was. A testbed's survey has no such time."""
+        row = self._run("SELECT unix_s FROM start").fetchone()
+        return datetime.fromtimestamp(row[0], UTC) if row else None
+
+    def rosters(self) -> Rosters | None:
+        """The record as it was last kept, or None before the first flight."""
+        row = self._run("SELECT record FROM rosters").fetchone()
+        try:
+            return msgspec.json.decode(row[0], type=Rosters) if row else None
+        except msgspec.DecodeError as error:
+            raise UserError(f"{self.path}: its record of rosters is damaged ({error})") from error
+
+    def health(self) -> Iterator[HealthRow]:
+        """Every report, by mote and then by flight."""
+        return map(_health_row, self._run("SELECT * FROM health ORDER BY mote, flight"))
+
+    def last_health(self) -> dict[int, HealthRow]:
+        """By mote, for those that ever gave a report."""
+        query = "SELECT *, max(flight) FROM health GROUP BY mote"  # SQLite takes the rest from that row
+        return {row[0]: _health_row(row[:-1]) for row in self._run(query)}
+
+    def links(self) -> Iterator[tuple[int, Link]]:
+        """Each mote's, as it last told them."""
+        return ((mote, Link(*link)) for mote, *link in self._run("SELECT * FROM links ORDER BY 1, 2"))
 
     def readings(self) -> Iterator[Recovered]:
         """In order of time."""
@@ -234,6 +313,20 @@ class Archive:
         with self._connection:
             yield
 
+    def keep_rosters(self, rosters: Rosters) -> None:
+        """The record is on disk when this returns. Do not call it inside `saving`."""
+        with self.saving():
+            self._run("DELETE FROM rosters")
+            self._run("INSERT INTO rosters VALUES (?)", (msgspec.json.encode(rosters).decode(),))
+        # So that a copy of this one file, without SQLite's log beside it, has the record too.
+        self._run("PRAGMA wal_checkpoint(PASSIVE)")
+
+    def note_start(self, unix_s: float) -> None:
+        self._run("INSERT INTO start SELECT ? WHERE NOT EXISTS (SELECT * FROM start)", (unix_s,))
+
+    def add_motes(self, motes: Iterable[int]) -> None:
+        self._connection.executemany("INSERT OR IGNORE INTO motes (mote) VALUES (?)", ((m,) for m in motes))
+
     def begin_flight(self, survey: Survey, positions_m: Sequence[tuple[float, float]], at_s: float) -> int:
         fingerprint = mac(survey.master_key, b"archive", b"", 16)
         known = self._run("SELECT name, fingerprint FROM survey").fetchone()
@@ -246,7 +339,8 @@ class Archive:
         self._flight, last_s = self._run("SELECT count(*), coalesce(max(at_s), 0) FROM flights").fetchone()
         if at_s < last_s:
             raise UserError(
-                f"{self.path} already has a later flight, at hour {last_s / HOUR_S:g}; name another archive"
+                f"{self.path} already has a later flight, at hour {last_s / HOUR_S:g}; set this machine's"
+                " clock right, or, to fly over a finished run, name another archive"
             )
         self._run("INSERT INTO flights VALUES (?, ?, ?, ?, 0, 0)", (self._flight, *Cover(at_s)))
         return int(self._flight)
@@ -256,6 +350,13 @@ class Archive:
         if health:
             columns = ", ".join(f"{field} = ?" for field in Health._fields)
             self._run(f"UPDATE motes SET {columns} WHERE mote = ?", (*health, mote))
+
+    def note_health(self, row: HealthRow, links: Iterable[Link]) -> None:
+        values = (row.mote, row.flight, row.heard_s, *row.battery, *row.vitals)
+        self._run(f"INSERT OR REPLACE INTO health VALUES ({', '.join('?' * len(values))})", values)
+        self._run("DELETE FROM links WHERE mote = ?", (row.mote,))
+        rows = ((row.mote, *link) for link in links)
+        self._connection.executemany("INSERT OR REPLACE INTO links VALUES (?, ?, ?, ?)", rows)
 
     def add_codeword(self, name: BatchName, mote: int, row: bytes) -> None:
         self._run("INSERT OR IGNORE INTO codewords VALUES (?, ?, ?)", (name.pack(), mote, row))
@@ -277,7 +378,8 @@ class Archive:
         packed = name.pack()
         self._run(
             "UPDATE readings SET state = 'sealed', batch = ?"
-            " WHERE state = 'pending' AND reading IN (SELECT reading FROM awaiting_seal WHERE name = ?)",
+            " WHERE (state = 'pending' OR batch = '')"
+            " AND reading IN (SELECT reading FROM awaiting_seal WHERE name = ?)",
             (str(name), packed),
         )
         self._run("DELETE FROM awaiting_seal WHERE name = ?", (packed,))
@@ -304,3 +406,8 @@ class Archive:
 
     def _chain(self) -> CoverChain:
         return CoverChain(self._covers())
+
+
+def _health_row(row: tuple[Any, ...]) -> HealthRow:
+    mote, flight, heard_s, battery_mv, battery_percent, *vitals = row
+    return HealthRow(mote, flight, heard_s, Battery(battery_mv, battery_percent), Vitals(*vitals))

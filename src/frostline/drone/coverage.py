@@ -17,9 +17,9 @@ from frostline.formats.survey import HOUR_S, Survey
 class Cover(NamedTuple):
     """What one flight made sure of. One that was cut off made sure of nothing."""
 
-    at_s: float
+    at_s: float  # when it began
     since_s: float = inf  # X
-    in_round_s: int = 0  # the longest that a mote had been in a round in which it had yet to vote
+    in_round_s: int = 0  # the longest that a mote had by then been in a round in which it had yet to vote
 
     @property
     def until_s(self) -> float:

@@ -1,17 +1,20 @@
 """A flight for the archive: the drone visits motes one by one, decodes as it goes, and stops when it is sure.
 
 It must bring home all that was sealed when it set out. Whatever a request brings is saved before the next is
-sent, so it can be killed at any instant. A testbed's flight (`dump.py`) makes the same visits.
+sent, so it can be killed at any instant. The mesh's time may run on meanwhile (docs/drone.md, "While the mesh
+runs on"). A testbed's flight (`dump.py`) makes the same visits.
 """
 
 import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from math import floor
 from typing import NamedTuple, Protocol, TypeVar
 
-from frostline.drone.archive import Archive, Health, MoteState
+from frostline.drone.archive import Archive, Health, HealthRow, MoteState
+from frostline.drone.encounters import Encounters, Meet, in_turn
 from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, Fetcher, FetchPolicy
 from frostline.drone.incremental import IncrementalDecoder, VisitEnd
 from frostline.drone.index_cache import IndexCache
@@ -20,7 +23,7 @@ from frostline.drone.rosters import RollCall, Rosters
 from frostline.drone.routes import Point
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
 from frostline.drone.visit_client import Dialogue, VisitClient, VisitContext, run_dialogue, visit_mote
-from frostline.errors import UserError
+from frostline.errors import Malformed, UserError
 from frostline.formats.answer import FlightId
 from frostline.formats.survey import Survey
 from frostline.formats.visit import parse_fetched, short_id_of
@@ -39,7 +42,7 @@ class RadioLink(Protocol):
     def now_s(self) -> float:
         """True survey time."""
 
-    def ask(self, mote: int, frame: bytes) -> list[bytes]:
+    def ask(self, mote: int, frame: bytes) -> Iterable[bytes]:
         """Send one frame, and return those that came back."""
 
 
@@ -47,9 +50,9 @@ class FlightSetup(NamedTuple):
     """What the drone is told before it sets out."""
 
     survey: Survey
-    positions_m: Sequence[Point]  # by mote
+    positions_m: Sequence[Point]  # by mote; empty if it is not told
     rosters: Rosters  # which a flight changes
-    keep: Callable[[Rosters], None]  # must make them durable
+    keep: Callable[[Rosters], None]  # a testbed's own durable copy. The archive always gets one first
 
 
 @dataclass(slots=True)
@@ -72,7 +75,7 @@ class FlightResult(NamedTuple):
 
 
 class Flight:
-    """One flight. Call `retire` if need be, exhaust `fly` and perhaps `call_roll`, and then `land`."""
+    """One flight. Call `retire` if need be, exhaust `fly` or `fly_past` and perhaps `call_roll`, and then `land`."""
 
     def __init__(self, setup: FlightSetup, link: RadioLink, archive: Archive) -> None:
         survey = setup.survey
@@ -86,18 +89,25 @@ class Flight:
         self._survey = survey
         self._link = link
         self._archive = archive
-        self._keep = setup.keep
+        self._keep_copy = setup.keep
         # The same flight always goes alike, yet no mote can foresee its null vectors and searches.
         self._rng = random.Random(survey.master_key + self.at_s.hex().encode())
         self._index_cache = IndexCache()
         self._roster_versions: dict[int, int] = {}  # by mote that answered
+        self._has_reported: set[int] = set()  # their health
         with archive.saving():
             self.number = archive.begin_flight(survey, setup.positions_m, self.at_s)
+            archive.add_motes(range(survey.deployed))
         size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
         self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
         self._context = VisitContext(
             survey, self.rosters, link.now_s, self.decoder.window_start_s, TRIES_PER_REQUEST
         )
+
+    @property
+    def other_formats(self) -> dict[int, int]:
+        """By mote that has another format than the drone, so that one of the two refused the visit."""
+        return self._context.other_formats
 
     def retire(self, motes: Iterable[int]) -> None:
         self.rosters.retire(self._survey, motes, self._link.now_s())
@@ -119,15 +129,26 @@ class Flight:
         # quorum, the error matters only to a batch that lacks a single rank.
         most_missing = decoder.generation_size if decoder.has_heard_a_quorum() else 1
         yield from self._go_back(FETCH_ALL, partial(decoder.unfetched, most_missing=most_missing))
-        with self._archive.saving():
-            decoder.after_visit(at_any_cost=True)
-            decoder.salvage()
+        self._finish_decoding()
         if not decoder.is_sure():  # so a source's own copy may be the only one
             for mote in decoder.heard:
                 self._call_on(mote, partial(self._pull_own, sealed_too=True))
                 yield self.visits[mote]
 
-    def call_roll(self) -> Iterator[int]:
+    def fly_past(self, encounters: Encounters) -> Iterator[VisitSummary]:
+        """Meet every mote that comes into reach. There is no going back, so nothing is left for later."""
+        motes = [mote for mote in range(self._survey.deployed) if mote not in self.rosters.retired]
+        for mote in encounters.meet(motes, self._visit_for_good):
+            yield self.visits[mote]
+        if not encounters.is_cut_short():
+            with self._archive.saving():
+                for mote in motes:
+                    if mote not in self.visits:
+                        self.visits[mote] = VisitSummary(mote)
+                        self._archive.note_mote(mote, "silent", None)
+        self._finish_decoding()
+
+    def call_roll(self, meet: Meet = in_turn) -> Iterator[int]:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
         versions = self._roster_versions
         old = self.rosters.standing
@@ -138,9 +159,7 @@ class Flight:
             return
         self._keep(self.rosters)
         # The old roster closes as its members move on, and only then can the others be admitted.
-        for mote in sorted(versions, key=lambda mote: mote not in old):
-            self._call_on(mote, VisitClient.synchronise)  # if that fails, its neighbours will tell it
-            yield mote
+        yield from meet(sorted(versions, key=lambda mote: mote not in old), self._brief)
 
     def land(self) -> FlightResult:
         archive = self._archive
@@ -158,6 +177,28 @@ class Flight:
         verdicts = {hour: judged[hour].verdict for hour in self.hours}
         return FlightResult(verdicts, ranks, max(short, default=0), archive.gaps())
 
+    def _keep(self, rosters: Rosters) -> None:
+        self._archive.keep_rosters(rosters)
+        self._keep_copy(rosters)
+
+    def _brief(self, mote: int) -> bool:
+        """If this fails, the mote's neighbours will give it the roster."""
+
+        def synchronise(client: VisitClient) -> Dialogue[bool]:
+            yield from client.synchronise()
+            return True
+
+        return bool(self._call_on(mote, synchronise))
+
+    def _finish_decoding(self) -> None:
+        with self._archive.saving():
+            self.decoder.after_visit(at_any_cost=True)
+            self.decoder.salvage()
+
+    def _visit_for_good(self, mote: int) -> bool:
+        self._visit(mote, FETCH_ALL, 0, sealed_too=not self.decoder.is_sure())
+        return self.decoder.heard.get(mote) is not None
+
     def _go_back(self, policy: FetchPolicy, passed_over: _Whom) -> Iterator[VisitSummary]:
         decoder = self.decoder
         for mote in reversed(list(decoder.heard)):
@@ -168,17 +209,17 @@ class Flight:
         return run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
 
     def _visit(
-        self, mote: int, policy: FetchPolicy, motes_to_come: int, only: _Whom | None = None
+        self, mote: int, policy: FetchPolicy, motes_to_come: int, only: _Whom | None = None, sealed_too: bool = False
     ) -> VisitSummary:
         self.visits.setdefault(mote, VisitSummary(mote))
-        health = self._call_on(mote, partial(self._pull, policy, motes_to_come, only))
+        health = self._call_on(mote, partial(self._pull, policy, motes_to_come, only, sealed_too))
         with self._archive.saving():
             self._archive.note_mote(mote, self.visits[mote].state, health)
             self.decoder.after_visit()
         return self.visits[mote]
 
     def _pull(
-        self, policy: FetchPolicy, motes_to_come: int, only: _Whom | None, client: VisitClient
+        self, policy: FetchPolicy, motes_to_come: int, only: _Whom | None, sealed_too: bool, client: VisitClient
     ) -> Dialogue[Health]:
         opened_s = self._link.now_s()
         self._roster_versions[client.mote] = client.report.roster_version
@@ -186,7 +227,7 @@ class Flight:
         visit.state = "behind"  # until the visit's end shows better
         index = yield from self._index_cache.read_index(client)
         fetcher = Fetcher(self.decoder, client.mote, policy, motes_to_come, self._rng)
-        for batches in self.decoder.take_index(client, index):
+        for batches in self.decoder.take_index(client, index, self._link.now_s()):
             wanted = [batch for batch in batches if not only or client.mote in only(batch)]
             for some, request in fetcher.requests(wanted):
                 rows = list(parse_fetched((yield from client.fetch(request))))
@@ -194,13 +235,23 @@ class Flight:
                     gains = fetcher.take(some, request, rows)
                 visit.codewords += len(gains)
                 visit.useful += sum(gains)
-        if client.freshness.pending:  # which may be in no batch yet
-            yield from self._pull_own(client, sealed_too=False)
+        if client.freshness.pending or sealed_too:  # a pending reading may be in no batch yet
+            yield from self._pull_own(client, sealed_too)
+        if client.report.has_health and client.mote not in self._has_reported:
+            with suppress(Malformed):  # which says nothing of its codewords
+                yield from self._pull_health(client, opened_s)
         yield from client.close()
-        self.decoder.end_visit(client.mote, VisitEnd(client.horizon_s, client.in_round_s))
+        self.decoder.end_visit(client.mote, VisitEnd(opened_s, client.horizon_s, client.in_round_s))
         if client.is_current:
             visit.state = "current"
         return _health_of(client, opened_s, sum(entry.held.bit_count() for entry in index))
+
+    def _pull_health(self, client: VisitClient, opened_s: float) -> Dialogue[None]:
+        vitals, battery = yield from client.fetch_health()
+        links = yield from client.fetch_links()
+        with self._archive.saving():
+            self._archive.note_health(HealthRow(client.mote, self.number, opened_s, battery, vitals), links)
+        self._has_reported.add(client.mote)
 
     def _pull_own(self, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
         """The mote's own readings that the archive lacks."""

@@ -8,9 +8,9 @@ age, so no wrong time in its name can make a flight stop too soon.
 
 import random
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
-from math import inf
+from math import ceil, inf
 from typing import NamedTuple
 
 from frostline.drone.archive import Archive, MissingBatch
@@ -44,6 +44,7 @@ class BatchReports:
     by_mote: dict[int, MoteReport] = field(default_factory=dict)
     tally: Counter[BatchState] = field(default_factory=Counter)
     unfetched: set[int] = field(default_factory=set)  # hold a codeword that this flight has not seen
+    sealed_by_s: float = inf  # when the drone had heard enough motes say that it sealed
 
     @property
     def has_outcome(self) -> bool:
@@ -58,6 +59,7 @@ class BatchReports:
 class VisitEnd(NamedTuple):
     """How a mote stood at the end of its visit."""
 
+    opened_s: float  # its index was read after this
     horizon_s: float
     in_round_s: int
 
@@ -88,9 +90,11 @@ class IncrementalDecoder:
             self._done[_round_of(name)] |= sealed << name.number
             self._rebuilt_in.update(name.hours())
 
-    def take_index(self, client: VisitClient, index: Iterable[IndexEntry]) -> list[list[PartialBatch]]:
+    def take_index(self, client: VisitClient, index: Sequence[IndexEntry], now_s: float) -> list[list[PartialBatch]]:
         """Note what a mote holds. Returns the batches that it could help with, round by round."""
         mote = client.mote
+        if mote in self.heard:
+            self._forget_what_is_gone(mote, index)
         self.heard[mote] = None
         self.reaching.discard(mote)
         rounds = []
@@ -99,7 +103,7 @@ class IncrementalDecoder:
                 names = [entry.name_of(number) for number in batches_in(held)]
                 for name in names:
                     state = entry.state_of(name.number)
-                    self._note(name, MoteReport(mote, self._flight, client.is_current, state))
+                    self._note(name, MoteReport(mote, self._flight, client.is_current, state), now_s)
                 rounds.append([self.partial[name] for name in names if name in self.partial])
         return rounds
 
@@ -165,8 +169,9 @@ class IncrementalDecoder:
 
     def cover(self) -> Cover:
         since_s = quorum_horizon_s(self._survey, self._horizons_s(self._unfetched()))
-        in_round_s = max((end.in_round_s for end in self.heard.values() if end), default=0)
-        return Cover(self._flight.at_s, since_s, in_round_s)
+        at_s = self._flight.at_s
+        joined_s = (end.opened_s - end.in_round_s for end in self.heard.values() if end)
+        return Cover(at_s, since_s, max(ceil(round(at_s - min(joined_s, default=at_s), 3)), 0))
 
     def missing(self, cover: Cover) -> list[MissingBatch]:
         """The batches that failed, with the hours that they may have held."""
@@ -176,8 +181,8 @@ class IncrementalDecoder:
             name = batch.name
             reports = self.reports[name].by_mote.values()
             hours = name.hours()
-            is_unexcused = cover.since_s == 0 or (cover.since_s <= self.window_start_s and batch.is_polluted)
-            if is_unexcused and was_sealed(reports):
+            is_false = cover.since_s <= self.window_start_s and batch.is_polluted
+            if was_sealed(reports) and (is_false or self._should_decode(name)):
                 affected = hours_affected(name, window)
                 first = min(hours.start, affected.start)
                 found.append(MissingBatch(name, first, affected.stop - 1, True, batch.missing_rank))
@@ -198,6 +203,21 @@ class IncrementalDecoder:
             for hour, count in known.items()
         }
 
+    def _should_decode(self, name: BatchName) -> bool:
+        """Whether a quorum that has lost nothing was met after the seal. Motes met before it prove nothing."""
+        sealed_by_s = self.reports[name].sealed_by_s
+        early = {mote for mote, end in self.heard.items() if end and end.opened_s < sealed_by_s}
+        return quorum_horizon_s(self._survey, self._horizons_s(self._unfetched() | early)) == 0
+
+    def _forget_what_is_gone(self, mote: int, index: Sequence[IndexEntry]) -> None:
+        """The mote cannot give what it has evicted since an earlier visit. Its new horizon allows for that."""
+        held = {entry[:3]: entry.held for entry in index}
+        for name in self.partial:
+            reports = self.reports[name]
+            if mote in reports.unfetched and not held.get(_round_of(name), 0) >> name.number & 1:
+                reports.unfetched.remove(mote)
+                reports.tally[reports.by_mote.pop(mote).state] -= 1
+
     def _unfetched(self) -> set[int]:
         return set[int]().union(*(self.reports[batch.name].unfetched for batch in self.wanted()))
 
@@ -214,12 +234,14 @@ class IncrementalDecoder:
             if self.suspects:  # without their rows it may now be whole
                 self.solve([batch])
 
-    def _note(self, name: BatchName, report: MoteReport) -> None:
+    def _note(self, name: BatchName, report: MoteReport, now_s: float) -> None:
         reports = self.reports[name]
         if report.mote not in reports.by_mote:
             reports.by_mote[report.mote] = report
             reports.unfetched.add(report.mote)
             reports.tally[report.state] += 1
+            if reports.tally[BatchState.SEALED] >= WITNESSES_OF_A_SEAL:
+                reports.sealed_by_s = min(reports.sealed_by_s, now_s)
         if name in self._rebuilt:
             self._awaiting_seal.add(name)
         elif name not in self.partial:

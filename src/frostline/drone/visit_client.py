@@ -2,9 +2,9 @@
 sent the frames that came back. So it serves both a drone with one radio and a testbed with many sockets."""
 
 import secrets
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import ceil, floor, inf
 from typing import TypeVar
 
@@ -12,7 +12,9 @@ from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
 from frostline.formats import visit
 from frostline.formats.answer import SourceReading
+from frostline.formats.health import LINKS_PER_REPLY, Battery, Link, Vitals, parse_health, parse_links
 from frostline.formats.survey import Survey
+from frostline.formats.version import FORMAT, NewerFormat
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
     SHORT_ID_BYTES,
@@ -24,6 +26,7 @@ from frostline.formats.visit import (
     Request,
     in_pieces,
 )
+from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.storage.roster import parts_of
 from frostline.mote.time.clock import LAST_S
 
@@ -34,7 +37,8 @@ _BAD_REPLIES_MAX = 3
 _Result = TypeVar("_Result")
 _Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data)
 
-Dialogue = Generator[bytes, list[bytes], _Result]
+# It takes no more frames than it needs, so a radio may yield them as they come.
+Dialogue = Generator[bytes, Iterable[bytes], _Result]
 
 
 class VisitFailed(Exception):
@@ -50,6 +54,7 @@ class VisitContext:
     now_s: Callable[[], float]  # true survey time
     window_start_s: int
     tries: int  # of a request that brings nothing, before the mote is taken for silent
+    other_formats: dict[int, int] = field(default_factory=dict)  # by mote with which no visit could open
 
 
 class VisitClient:
@@ -78,7 +83,15 @@ class VisitClient:
     def open(self) -> Dialogue[None]:
         context = self._context
         earliest_s = floor(context.now_s())
-        self.report = yield from self._ask(visit.OpenRequest(secrets.token_bytes(CHALLENGE_BYTES)), OpenReply)
+        request = visit.OpenRequest(FORMAT, secrets.token_bytes(CHALLENGE_BYTES))
+        try:
+            self.report = yield from self._ask(request, OpenReply)
+        except NewerFormat as newer:
+            context.other_formats[self.mote] = newer.found
+            raise VisitFailed from newer
+        if self.report.format < FORMAT:  # which has refused this drone
+            context.other_formats[self.mote] = self.report.format
+            raise VisitFailed
         self._bracket_s = earliest_s, max(ceil(context.now_s()), earliest_s)
         self._challenge = self.report.challenge
 
@@ -110,6 +123,21 @@ class VisitClient:
             readings += given[: len(some) // SHORT_ID_BYTES]
         return readings
 
+    def fetch_health(self) -> Dialogue[tuple[Vitals, Battery]]:
+        """Raises `Malformed` at nonsense."""
+        return parse_health((yield from self._ask(visit.HealthRequest(), Data)).raw)
+
+    def fetch_links(self) -> Dialogue[list[Link]]:
+        """Raises `Malformed` at nonsense."""
+        links: list[Link] = []
+        while len(links) < min(self.report.neighbours, NEIGHBOURS_MAX):
+            first = links[-1].neighbour + 1 if links else 0
+            some = parse_links((yield from self._ask(visit.LinksRequest(first), Data)).raw)
+            links += some
+            if len(some) < LINKS_PER_REPLY:
+                break
+        return links[:NEIGHBOURS_MAX]
+
     def close(self) -> Dialogue[None]:
         """Ask again how fresh it is, since reading may have found damage. After a reboot it is silent."""
         if self._has_data:
@@ -128,7 +156,7 @@ class VisitClient:
         """Repeat a request until every fragment of its reply is in."""
         parts: dict[int, bytes] = {}
         fruitless = 0
-        while (reply := exchange.join(parts)) is None:
+        while True:
             fruitless += 1
             if fruitless > self._context.tries:
                 raise VisitFailed
@@ -140,7 +168,8 @@ class VisitClient:
                 if place not in parts:
                     parts[place] = part
                     fruitless = 0
-        return reply
+                    if (reply := exchange.join(parts)) is not None:
+                        return reply
 
 
 def visit_mote(
@@ -158,7 +187,7 @@ def visit_mote(
     return None
 
 
-def run_dialogue(dialogue: Dialogue[_Result], ask: Callable[[bytes], list[bytes]]) -> _Result:
+def run_dialogue(dialogue: Dialogue[_Result], ask: Callable[[bytes], Iterable[bytes]]) -> _Result:
     """`ask` sends one frame, and returns those that came back."""
     try:
         frame = next(dialogue)

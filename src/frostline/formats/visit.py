@@ -24,9 +24,10 @@ from frostline.errors import Malformed
 from frostline.formats.answer import BatchState, SourceReading
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName, in_groups
-from frostline.formats.packing import Codec, pack_integers, unpack_integers
+from frostline.formats.packing import Codec, pack_integers, split_integers, unpack_integers
 from frostline.formats.reading import MAC_BYTES, READING_BYTES, TICK_S
 from frostline.formats.survey import FRAME_BYTES, HOUR_S, mac
+from frostline.formats.version import refuse_newer
 
 CHALLENGE_BYTES = 8
 DIGEST_BYTES = 8
@@ -50,8 +51,9 @@ TAIL_BYTES = FRAME_BYTES - 1 - _BITMAP_BYTES_MAX - _REQUEST_MAC_BYTES - 16  # ro
 
 
 class OpenRequest(NamedTuple):
-    """Opens a visit. The reply is an `OpenReply`."""
+    """Opens a visit in that format. The reply is an `OpenReply`. No later format may change this layout."""
 
+    format: int
     nonce: bytes
 
 
@@ -114,6 +116,18 @@ class FreshnessRequest(NamedTuple):
     unused: int = 0
 
 
+class HealthRequest(NamedTuple):
+    """The reply is `Data`: the mote's vitals and battery (formats/health.py)."""
+
+    unused: int = 0
+
+
+class LinksRequest(NamedTuple):
+    """The reply is `Data`: the first of its links, in order of the neighbours' ids, from this id on."""
+
+    neighbour: int
+
+
 Request = (
     OpenRequest
     | RosterPart
@@ -124,6 +138,8 @@ Request = (
     | ShortIdsRequest
     | ReadingsRequest
     | FreshnessRequest
+    | HealthRequest
+    | LinksRequest
 )
 
 
@@ -131,8 +147,12 @@ Request = (
 
 
 class OpenReply(NamedTuple):
-    """A mote's particulars. Its wall time, room and neighbours mean nothing unless `has_health`."""
+    """A mote's particulars. Its wall time, room and neighbours mean nothing unless `has_health`.
 
+    A mote that refuses the visit's format gives no challenge. No later format may move the first field.
+    """
+
+    format: int
     roster_version: int
     generation_size: int  # of its batches
     has_health: int
@@ -339,7 +359,11 @@ class Exchange:
         if not parts or max(parts) >= len(parts) or not any(part[0] & _LAST for part in parts.values()):
             return None
         message = b"".join(parts[place][1:] for place in range(len(parts)))
-        return _REPLIES.unpack(self._verify(self._message_digest, message))
+        body = self._verify(self._message_digest, message)
+        if type(self.request) is OpenRequest:
+            for found in split_integers(body[1:], 1)[0]:
+                refuse_newer("the mote", found)
+        return _REPLIES.unpack(body)
 
     def _with_mac(self, message: Iterable[bytes]) -> Iterator[bytes]:
         digest = self._message_digest.copy()

@@ -1,8 +1,8 @@
 """What a mote did and why, as typed events.
 
 A part reports an event to the mote's `Telemetry`, which counts it and queues it. The host takes events from
-the queue after each call, adds the time and the mote's id, and logs or records them. Nothing in the mote
-reads them. Fields are numbers and words, so `_asdict()` is ready for JSON. A `round` is that round's nonce.
+the queue after each call, adds the time and the mote's id, and logs or records them. No decision of the
+mote reads them. Fields are numbers and words, so `_asdict()` is ready for JSON. A `round` is that round's nonce.
 """
 
 from collections import deque
@@ -187,6 +187,13 @@ class RepairEnded(NamedTuple):
     will_retry: bool
 
 
+class VisitRefused(NamedTuple):
+    """The drone spoke a newer format than this mote knows. Upgrade the mote, or fly an older drone."""
+
+    drone_format: int
+    own_format: int
+
+
 MoteEvent = (
     RoundStarted
     | RoundDeferred
@@ -205,6 +212,7 @@ MoteEvent = (
     | RosterAdopted
     | RepairStarted
     | RepairEnded
+    | VisitRefused
 )
 
 
@@ -219,3 +227,6 @@ class Telemetry:
         name = type(event).__name__
         self.counters[name] = self.counters.get(name, 0) + 1
         self.events.append(event)
+
+    def count(self, kind: type) -> int:
+        return self.counters.get(kind.__name__, 0)

@@ -92,7 +92,7 @@ class Mote:
         )
         take_roster_part = partial(gossip.on_part, config.mote)
         self._view = MoteView(
-            shape, store, freshness, radio.neighbours, take_roster_part, election.in_round_s
+            shape, store, freshness, radio.neighbours, take_roster_part, election.in_round_s, telemetry
         )
         self._visit_server = VisitServer(config.own_key, self._view, rng)
         self.outbox = layer.outbox
@@ -188,6 +188,10 @@ class Mote:
             pass  # the drone takes a reply that has no last frame for none
         finally:
             self._finish_call()
+
+    def attach_to_health(self, attachment: bytes) -> None:
+        """The host's own figures for the drone, such as the battery's. They are passed on, and never read."""
+        self._view.attachment = attachment
 
     def _read_clock(self, clock_s: float) -> bool:
         """Begin a call. Return False if the clock had a gap."""

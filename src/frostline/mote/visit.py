@@ -15,8 +15,10 @@ from frostline.errors import Malformed
 from frostline.formats import visit
 from frostline.formats.answer import SourceReading
 from frostline.formats.frames import RosterPart, RoundName, batches_in
+from frostline.formats.health import LINKS_PER_REPLY, Link, Vitals, pack_health
 from frostline.formats.packing import pack_integers
 from frostline.formats.records import ReadingState
+from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
     SHORT_ID_BYTES,
@@ -25,8 +27,10 @@ from frostline.formats.visit import (
     OpenReply,
     TimeSync,
 )
+from frostline.mote import events
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.link.neighbours import NeighbourTable
+from frostline.mote.events import Telemetry
+from frostline.mote.link.neighbours import NeighbourTable, percent
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S
@@ -47,6 +51,11 @@ class StoreView(Protocol):
     def index(self) -> Iterator[IndexEntry]:
         """The entries come in the order of the rounds' names."""
 
+    def health(self) -> bytes:
+        """As `pack_health` makes it. The drone asks for this and the links only if `has_health`."""
+
+    def links(self) -> list[Link]: ...
+    def note_refusal(self, drone_format: int) -> None: ...
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]: ...
     def readings(self, sealed_too: bool) -> Iterator[SourceReading]: ...
     def take_time_sync(self, sync: TimeSync) -> None: ...
@@ -70,8 +79,8 @@ class VisitServer:
 
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
         match request:
-            case visit.OpenRequest(nonce):
-                return visit.pack_reply(self._open(nonce))
+            case visit.OpenRequest():
+                return visit.pack_reply(self._open(request))
             case RosterPart():
                 self._view.take_roster_part(request)
                 return visit.pack_data(())
@@ -90,8 +99,20 @@ class VisitServer:
                 return visit.pack_data(reading.short_id for reading in readings)
             case visit.ReadingsRequest(short_ids):
                 return visit.pack_data(self._readings(short_ids))
+            case visit.HealthRequest():
+                return visit.pack_data([self._view.health()])
+            case visit.LinksRequest():
+                return visit.pack_data(self._links(request.neighbour))
 
-    def _open(self, nonce: bytes) -> OpenReply:
+    def _links(self, first: int) -> list[bytes]:
+        links = sorted([link for link in self._view.links() if link.neighbour >= first])
+        return [pack_integers(link) for link in links[:LINKS_PER_REPLY]]
+
+    def _open(self, request: visit.OpenRequest) -> OpenReply:
+        if request.format > FORMAT:
+            self._view.note_refusal(request.format)
+            return self._view.report()
+        nonce = request.nonce
         if nonce != self._nonce or not self._challenge:  # a repeat must not undo the reply that got through
             self._challenge = b""  # a challenge stands for one instant, even if the flash now fails
             self._view.begin_visit()
@@ -147,7 +168,11 @@ class MoteView:
         neighbours: NeighbourTable,
         take_roster_part: Callable[[RosterPart], None],
         in_round_s: Callable[[], int],
+        telemetry: Telemetry,
     ) -> None:
+        self.attachment = b""  # the host's, which goes into the health report unread
+        self._telemetry = telemetry
+        self._booted_s = store.clock.monotonic_s
         self._shape = shape
         self._store = store
         self._freshness = freshness
@@ -162,6 +187,7 @@ class MoteView:
 
     def report(self) -> OpenReply:
         return OpenReply(
+            format=FORMAT,
             roster_version=self._freshness.roster.version,
             generation_size=self._shape.coefficient_bytes,
             has_health=True,
@@ -170,6 +196,31 @@ class MoteView:
             neighbours=len(self._neighbours.table),
             challenge=b"",
         )
+
+    def note_refusal(self, drone_format: int) -> None:
+        self._telemetry.report(events.VisitRefused(drone_format, FORMAT))
+
+    def health(self) -> bytes:
+        count = self._telemetry.count
+        vitals = Vitals(
+            blocks_written=self._store.blocks_written,
+            up_s=int(self._store.clock.monotonic_s - self._booted_s),
+            rounds_started=count(events.RoundStarted),
+            rounds_joined=count(events.RoundJoined),
+            rounds_left=count(events.RoundLeft),
+            links_dropped=count(events.LinkDropped),
+            budget_exhausted=count(events.BudgetExhausted),
+            flash_errors=count(events.FlashFailed),
+            damage_found=count(events.DamageFound),
+            clock_gaps=count(events.ClockGap),
+            readings_refused=count(events.ReadingRefused),
+            repairs=count(events.RepairStarted),
+        )
+        return pack_health(vitals, self.attachment)
+
+    def links(self) -> list[Link]:
+        table = self._neighbours.table
+        return [Link(mote, percent(link.prr_in), percent(link.prr_out)) for mote, link in table.items()]
 
     def freshness(self) -> FreshnessReport:
         return FreshnessReport(

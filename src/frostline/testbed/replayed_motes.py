@@ -20,8 +20,10 @@ from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed, UserError
 from frostline.formats.answer import Answer, BatchState, SourceReading, parse_answer_file
 from frostline.formats.frames import RosterPart, RoundName
+from frostline.formats.health import Link
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
+from frostline.formats.version import FORMAT
 from frostline.formats.visit import FreshnessReport, IndexEntry, OpenReply, TimeSync
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import VisitServer
@@ -115,7 +117,7 @@ class AnswerView:
 
     def report(self) -> OpenReply:
         generation_size = self._answer.codewords[0].generation_size if self._answer.codewords else 0
-        return OpenReply(self._answer.roster_version, generation_size, False, 0, 0, 0, b"")
+        return OpenReply(FORMAT, self._answer.roster_version, generation_size, False, 0, 0, 0, b"")
 
     def freshness(self) -> FreshnessReport:
         answer = self._answer
@@ -130,6 +132,15 @@ class AnswerView:
 
     def readings(self, sealed_too: bool) -> Iterator[SourceReading]:
         return (own for own in self._answer.readings if sealed_too or not own.sealed)
+
+    def health(self) -> bytes:
+        return b""
+
+    def links(self) -> list[Link]:
+        return []
+
+    def note_refusal(self, drone_format: int) -> None:
+        pass
 
     def begin_visit(self) -> None:
         pass

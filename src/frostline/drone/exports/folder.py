@@ -10,7 +10,7 @@ from frostline.drone.archive import Archive
 from frostline.drone.exports.boreholes import Borehole, LeftOut, read_boreholes, write_tsp
 from frostline.drone.exports.geojson import write_motes
 from frostline.drone.exports.metadata import SurveyMetadata
-from frostline.drone.exports.tables import write_hours, write_readings
+from frostline.drone.exports.tables import write_health, write_hours, write_links, write_readings
 from frostline.errors import UserError
 
 
@@ -25,6 +25,7 @@ class Exported(NamedTuple):
     profiles: int
     other_payloads: int  # not packed for the probe, so in readings.csv alone
     clashing: int  # likewise, because another profile of their mote has the same time
+    motes_with_health: int
 
 
 def write_exports(
@@ -43,6 +44,8 @@ def write_exports(
     profiles = []
     with archive.snapshot(), atomic_writes() as draft:
         motes = archive.motes()
+        for mote, (x_m, y_m) in zip(range(len(motes)), metadata.places_m or (), strict=False):
+            motes[mote] = motes[mote]._replace(x=x_m, y=y_m)
         for mote, borehole in read_boreholes(archive, motes, metadata, left_out):
             say(f"writing boreholes: mote {mote:,} of {len(motes):,}")
             profiles.append(len(borehole.series))
@@ -54,7 +57,10 @@ def write_exports(
             )
         write_readings(archive, metadata, draft(folder / "readings.csv"))
         write_hours(archive, metadata, draft(folder / "hours.csv"))
-        write_motes(archive, metadata, draft(folder / "motes.geojson"))
+        write_motes(archive, motes, metadata, draft(folder / "motes.geojson"))
+        if reporting := len(archive.last_health()):
+            write_health(archive, metadata, draft(folder / "health.csv"))
+            write_links(archive, draft(folder / "links.csv"))
         return Exported(
             readings=sum(archive.reading_counts().values()),
             motes=len(motes),
@@ -64,4 +70,5 @@ def write_exports(
             profiles=sum(profiles),
             other_payloads=left_out["other_payloads"],
             clashing=left_out["clashing"],
+            motes_with_health=reporting,
         )

@@ -1,27 +1,30 @@
 """The motes and their health as a layer of points for a GIS."""
 
 import json
+from collections.abc import Iterable
 from pathlib import Path
 
-from frostline.drone.archive import Archive, Health, MoteRow
+from frostline.drone.archive import Archive, Health, HealthRow, MoteRow
 from frostline.drone.exports.metadata import SurveyMetadata, iso
+from frostline.formats.health import Battery
 from frostline.formats.survey import HOUR_S
 
 # GeoJSON is in degrees unless it says otherwise. GDAL, and so QGIS, takes this as a plain grid in metres.
 _LOCAL_METRES = {"type": "name", "properties": {"name": 'LOCAL_CS["basin",UNIT["metre",1]]'}}
 
 
-def write_motes(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
+def write_motes(archive: Archive, motes: Iterable[MoteRow], metadata: SurveyMetadata, path: Path) -> None:
     counts = archive.reading_counts()
+    reports = archive.last_health()
     layer = {
         "type": "FeatureCollection",
         **({} if metadata.origin else {"crs": _LOCAL_METRES}),
-        "features": [_feature(mote, counts.get(mote.mote, 0), metadata) for mote in archive.motes()],
+        "features": [_feature(row, counts.get(row.mote, 0), reports.get(row.mote), metadata) for row in motes],
     }
     path.write_text(json.dumps(layer) + "\n")
 
 
-def _feature(row: MoteRow, readings: int, metadata: SurveyMetadata) -> dict[str, object]:
+def _feature(row: MoteRow, readings: int, report: HealthRow | None, metadata: SurveyMetadata) -> dict[str, object]:
     mote, x_m, y_m, state, health = row
     told = health._asdict() if health else dict.fromkeys(Health._fields)
     del told["heard_s"]
@@ -32,8 +35,12 @@ def _feature(row: MoteRow, readings: int, metadata: SurveyMetadata) -> dict[str,
         "heard_at": round(health.heard_s / HOUR_S, 5) if health else None,
         "heard_time": iso(metadata.time_of(health.heard_s)) if health else None,
         **told,
+        **(report.battery if report else Battery())._asdict(),
+        "erase_cycles": report.erase_cycles if report else None,
         "x": x_m,
         "y": y_m,
     }
+    if x_m is None or y_m is None:
+        return {"type": "Feature", "geometry": None, "properties": properties}
     place = metadata.origin.locate(x_m, y_m) if metadata.origin else (x_m, y_m)
     return {"type": "Feature", "geometry": {"type": "Point", "coordinates": place}, "properties": properties}

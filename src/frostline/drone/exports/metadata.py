@@ -1,5 +1,6 @@
 """What the archive cannot know and a survey team declares: when hour 0 was, where, and what payloads hold."""
 
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ class SurveyMetadata(NamedTuple):
     start: datetime | None = None
     origin: Origin | None = None
     probe: ProbeLayout | None = None
+    places_m: Sequence[tuple[float, float]] | None = None  # by mote, instead of any in the archive
 
     def time_of(self, at_s: float) -> datetime | None:
         return self.start + timedelta(seconds=at_s) if self.start else None

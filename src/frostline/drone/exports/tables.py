@@ -1,10 +1,11 @@
-"""Plain CSV: the tables of a decode's folder, with a UTC time beside each survey hour."""
+"""Plain CSV: the tables of a decode's folder, with a UTC time beside each survey hour, and the motes' health."""
 
 from pathlib import Path
 
 from frostline.csv_files import write_rows
 from frostline.drone.archive import Archive
 from frostline.drone.exports.metadata import SurveyMetadata, iso
+from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.survey import HOUR_S
 
 
@@ -22,3 +23,24 @@ def write_hours(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
         for hour, judged in zip(archive.hours(), archive.judged(), strict=True)
     )
     write_rows(path, "hour,verdict,readings,pending,time,complete_until_flight", rows)
+
+
+def write_health(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
+    header = "mote", "flight", "at", "time", *Battery._fields, "erase_cycles", *Vitals._fields
+    rows = (
+        (
+            row.mote,
+            row.flight,
+            f"{row.heard_s / HOUR_S:.5f}",
+            iso(metadata.time_of(row.heard_s)),
+            *row.battery,
+            row.erase_cycles,
+            *row.vitals,
+        )
+        for row in archive.health()
+    )
+    write_rows(path, ",".join(header), rows)
+
+
+def write_links(archive: Archive, path: Path) -> None:
+    write_rows(path, ",".join(["mote", *Link._fields]), ((mote, *link) for mote, link in archive.links()))

@@ -84,6 +84,18 @@ def _number_in_header(block: bytes, index: int) -> int | None:
     return None
 
 
+def newest_format(flash: Flash) -> int:
+    """The highest format among the blocks' headers. The first byte of a lap is the format, less one."""
+    newest = 1
+    for index in range(BLOCKS):
+        for offset in _HEADER_OFFSETS:
+            address = index * BLOCK_BYTES + offset
+            lap = log_entry.unpack(flash.read(address, _HEADER_BYTES), 0, address)
+            if lap is not None and len(lap) == _LAP_BYTES:
+                newest = max(newest, lap[0] + 1)
+    return newest
+
+
 def records_in(block: bytes, index: int, start: int = 0) -> tuple[list[bytes], int]:
     """For the audit: the records of a block from an offset on, and the offset at which they end."""
     number = _number_in_header(block, index)
@@ -188,6 +200,11 @@ class FlashLog:
     @property
     def free_blocks(self) -> int:
         return BLOCKS - len(self._numbers())
+
+    @property
+    def blocks_opened(self) -> int:
+        """Since the flash was blank. Each costs one erase, sooner or later."""
+        return self._newest + 1
 
     def oldest_block(self) -> range:
         start = _address_of(self._oldest)

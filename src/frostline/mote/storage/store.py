@@ -281,6 +281,10 @@ class Store(LogIndex):
         """How much more can be pinned, with no protected round evicted."""
         return CAPACITY_BYTES - sum(index.pinned_bytes for index in self.protected()) - self._own_bytes()
 
+    @property
+    def blocks_written(self) -> int:
+        return self._log.blocks_opened
+
     def _least_wanted(self) -> RoundName:
         return min(self.rounds, key=lambda name: (self.rounds[name].sealed != 0, self.rounds[name].created))
 

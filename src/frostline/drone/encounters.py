@@ -1,0 +1,54 @@
+"""The order in which a flight meets motes, when it is the pilot who chooses the route and not this program.
+
+The drone calls, visits those that answered, and calls again. A mote whose visit broke off is visited afresh
+when it next answers. One whose visit came to its end is left alone.
+"""
+
+from collections import Counter, deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+
+from frostline.formats.call import EXCUSED_MAX
+
+Visit = Callable[[int], bool]  # visits a mote, and returns whether the visit came to its end
+Meet = Callable[[Sequence[int], Visit], Iterator[int]]  # visits these motes, and yields each after a visit
+
+
+def in_turn(motes: Sequence[int], visit: Visit) -> Iterator[int]:
+    """The `Meet` of a testbed, where the drone can be at any mote at once."""
+    for mote in motes:
+        visit(mote)
+        yield mote
+
+
+@dataclass
+class Encounters:
+    """`meet` is the `Meet` of a real flight."""
+
+    call: Callable[[Iterable[int]], Collection[int]]  # takes the motes to excuse, and returns those heard
+    now_s: Callable[[], float]
+    wait_s: float  # since the last visit that came to its end, before the remaining motes are given up
+    is_cut_short: Callable[[], bool] = lambda: False
+    answered: set[int] = field(default_factory=set)  # a call, which anybody could have forged
+
+    def meet(self, motes: Sequence[int], visit: Visit) -> Iterator[int]:
+        """Of those that are in reach together, the earlier in `motes` comes first."""
+        waiting = {mote: place for place, mote in enumerate(motes)}
+        failures = Counter[int]()
+        done = deque[int](maxlen=EXCUSED_MAX)
+        deadline_s = self.now_s() + self.wait_s
+        while waiting and self.now_s() < deadline_s and not self.is_cut_short():
+            heard = self.call(done)
+            self.answered.update(heard)
+            # A mote that answers calls but fails its visits must not keep the drone from the others.
+            for mote in sorted(waiting.keys() & heard, key=lambda mote: (failures[mote], waiting[mote])):
+                has_ended = visit(mote)
+                yield mote
+                if not has_ended:
+                    failures[mote] += 1
+                    break  # the drone has probably moved on, so the other answers are stale too
+                del waiting[mote]
+                done.append(mote)
+                deadline_s = self.now_s() + self.wait_s
+                if self.is_cut_short():
+                    return

@@ -1,0 +1,25 @@
+"""The number of the formats that this program writes (docs/formats.md, "Versions").
+
+One number covers the survey's file, a mote's flash, a visit and the archive. Each carries it in a place that
+no later format may move, so that an older program can refuse what it would misread.
+"""
+
+from frostline.errors import UserError
+
+FORMAT = 1  # raise it with any change of a layout that an older program would misread
+
+
+class NewerFormat(UserError):
+    """Something was made by a later release. Nothing of it has been used or changed."""
+
+    def __init__(self, what: str, found: int) -> None:
+        super().__init__(
+            f"{what} has format {found}, and this program knows only up to {FORMAT}; upgrade Frostline here"
+        )
+        self.found = found
+
+
+def refuse_newer(what: str, found: object) -> None:
+    """Call this before reading anything else of it, since all else may have changed."""
+    if isinstance(found, int) and found > FORMAT:
+        raise NewerFormat(what, found)
