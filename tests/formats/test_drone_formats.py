@@ -6,7 +6,6 @@ from dataclasses import replace
 
 import pytest
 
-from frostline.formats.version import FORMAT
 from frostline.errors import Malformed, UserError
 from frostline.formats.answer import (
     Answer,
@@ -28,6 +27,7 @@ from frostline.formats.reading import (
 )
 from frostline.formats.roster import Roster
 from frostline.formats.survey_file import read_survey, write_survey
+from frostline.formats.version import FORMAT
 from frostline.formats.visit import Exchange, OpenRequest, TimeSync, parse_request_frame
 from tests.drone.synthetic import SURVEY, answer_file
 

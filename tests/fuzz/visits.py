@@ -11,13 +11,13 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import get_args
 
-from frostline.formats.version import FORMAT
 from frostline.drone.decode import decode
 from frostline.drone.rosters import Rosters
 from frostline.formats import visit
 from frostline.formats.answer import parse_answer_file
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES
+from frostline.formats.version import FORMAT
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.visit import VisitServer
 from frostline.testbed.replayed_motes import AnswerView
@@ -49,7 +49,8 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
     likely = [0, 1, 255, *(field for line in lines for field in line)]
     for _ in range(cases):
         assert host.call(
-            "handle_request", visit.Exchange(key, b"", visit.OpenRequest(FORMAT, rng.randbytes(8))).request_frame(0)
+            "handle_request",
+            visit.Exchange(key, b"", visit.OpenRequest(FORMAT, rng.randbytes(8))).request_frame(0),
         )
         challenge = host.mote._visit_server._challenge
         request = invent(rng, rng.choice(get_args(visit.Request)), likely)

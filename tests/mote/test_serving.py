@@ -6,7 +6,6 @@ from functools import partial
 
 import pytest
 
-from frostline.formats.version import FORMAT
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
 from frostline.formats.batch import BatchName
@@ -15,6 +14,7 @@ from frostline.formats.reading import sign_reading
 from frostline.formats.records import ReadingRecord, ReadingState
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
+from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     DumpRequest,
     Exchange,

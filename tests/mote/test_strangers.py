@@ -6,10 +6,10 @@ from pathlib import Path
 
 import pytest
 
-from frostline.formats.version import FORMAT
 from frostline.drone.rosters import Rosters
 from frostline.formats.frames import RosterPart, RoundQuery, RoundReply, pack_frame
 from frostline.formats.roster import Roster
+from frostline.formats.version import FORMAT
 from frostline.formats.visit import Exchange, OpenRequest, TimeSync
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.protocols import PROTOCOLS
@@ -70,7 +70,11 @@ def test_a_roster_of_nobody_is_not_adopted(host: MoteHost) -> None:
 def test_a_request_under_another_key_gets_no_answer(host: MoteHost) -> None:
     host.pull()
     for key in SURVEY.key_of(1), SURVEY.mesh_key, replace(SURVEY, master_key=b"other").key_of(0):
-        for request in OpenRequest(FORMAT, bytes(8)), TimeSync(9_000, 9_000, 0, b""), *parts_of(WITHOUT_MOTE_0):
+        for request in (
+            OpenRequest(FORMAT, bytes(8)),
+            TimeSync(9_000, 9_000, 0, b""),
+            *parts_of(WITHOUT_MOTE_0),
+        ):
             assert not host.ask(Exchange(key, host.mote._visit_server._challenge, request).request_frame(0))
     assert host.mote.clock.correction_s == 0
     assert host.pull().roster_version == 0

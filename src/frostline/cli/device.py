@@ -125,7 +125,8 @@ def provision(survey_file: Path, motes: list[int] | None, out: Path) -> None:
 @click.option("--radio", required=True, metavar="RADIO", help=RADIO_HELP)
 @click.option("--flash", type=Path, metavar="PATH", help="An MTD device or a file; FOLDER/flash by default.")
 @click.option("--socket", type=Path, metavar="PATH", help="For the sensor; FOLDER/sensor.sock by default.")
-def mote(folder: Path, radio: str, flash: Path | None, socket: Path | None) -> None:
+@click.option("--battery", type=Path, metavar="DIR", help="For the drone: as /sys/class/power_supply/BAT0.")
+def mote(folder: Path, radio: str, flash: Path | None, socket: Path | None, battery: Path | None) -> None:
     """Run one mote on this device, from its provisioned FOLDER, until it is stopped.
 
     Its radio is always on. It logs to the standard error, and may be killed at any moment.
@@ -137,7 +138,7 @@ def mote(folder: Path, radio: str, flash: Path | None, socket: Path | None) -> N
     logging.basicConfig(format="%(levelname)s: %(message)s", level=logging.INFO)
     for number in signal.SIGTERM, signal.SIGINT:
         signal.signal(number, lambda *_: sys.exit())
-    run_daemon(folder, radio, flash, socket)
+    run_daemon(folder, radio, flash, socket, battery)
 
 
 @click.group()

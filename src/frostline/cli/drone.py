@@ -1,28 +1,46 @@
-"""`frostline fly`, which fills the drone's archive, and `export`, which writes it out for other tools."""
+"""`frostline fly`, which fills the drone's archive, and `export` and `health`, which read it."""
 
 import math
 import sys
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
 from contextlib import nullcontext
 from datetime import UTC, datetime
+from itertools import zip_longest
 from pathlib import Path
+from typing import Any
 
 import click
+from click.core import ParameterSource
 
 from frostline.cli.decode import INCOMPLETE
 from frostline.cli.options import json_option, parse_ids, print_result
 from frostline.cli.progress import status_line
-from frostline.drone.archive import open_archive
+from frostline.device.radio import RADIO_HELP
+from frostline.drone.archive import Archive, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.exports.folder import Exported, write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
+from frostline.formats.survey import HOUR_S
+
+_TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
+_GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
 
 
 @click.command()
-@click.argument("run", type=Path)
+@click.argument("run", type=Path, metavar="RUN|SURVEY.toml")
+@click.option("--radio", metavar="SPEC", help=f"Fly over real motes, with the survey's file. {RADIO_HELP}")
+@click.option(
+    "--wait",
+    "wait_s",
+    default=60.0,
+    show_default=True,
+    metavar="S",
+    help="With --radio: give up the remaining motes after so many seconds without a new one.",
+)
 @click.option(
     "--flight", type=int, metavar="N", help="Meet the motes as this flight did.  [default: live, or the last]"
 )
@@ -45,10 +63,17 @@ from frostline.formats.probe import ProbeLayout
     callback=parse_ids,
     help="Your word that these motes will never speak again; 3-7 is a range.",
 )
-@click.option("--out", type=Path, metavar="DIR", help="The drone's folder.  [default: RUN/drone]")
+@click.option(
+    "--out",
+    type=Path,
+    metavar="DIR",
+    help="The drone's folder.  [default: drone, in RUN or beside SURVEY.toml]",
+)
 @json_option
 def fly(
     run: Path,
+    radio: str | None,
+    wait_s: float,
     flight: int | None,
     route: str,
     reach_m: float,
@@ -59,17 +84,54 @@ def fly(
     out: Path | None,
     as_json: bool,
 ) -> None:
-    """Fly over a live mesh or a finished run, decode on the way, and stop when sure.
+    """Fly over real motes, a live mesh or a finished run, and decode on the way.
 
     Readings go into DIR/archive.sqlite, so the next flight pulls only what is new. Exits 0 if every hour
     since the survey began is complete, 1 if the archive has a gap, and 2 on misuse.
 
     \b
-    Example:
+    Examples:
+      frostline fly survey/survey.toml --radio wpan:wpan0 --out drone
       frostline sim scenarios/small.toml --out runs/small
       frostline fly runs/small --route lawnmower
     """
-    from frostline.cli.flying import fly_and_file, lines_of, plan_route
+    _refuse_other_options(_TESTBED_OPTIONS if radio else {"wait_s"}, "with" if radio else "without")
+    if radio:
+        from frostline.cli.flying_by_radio import fly_by_radio, radio_lines
+
+        if not 0 < wait_s < math.inf:
+            raise UserError(f"--wait is {wait_s:g}; make it a number of seconds above 0")
+        facts = fly_by_radio(run, radio, wait_s, roll_call, retire or (), out or run.parent / "drone")
+        lines = radio_lines(facts)
+    else:
+        from frostline.cli.flying import testbed_lines
+
+        facts = _fly_in_the_testbed(run, flight, route, reach_m, loss, seed, roll_call, retire, out)
+        lines = testbed_lines(facts)
+    print_result(facts, lines, as_json)
+    if not facts["complete"]:
+        sys.exit(INCOMPLETE)
+
+
+def _refuse_other_options(names: set[str], with_or_without: str) -> None:
+    context = click.get_current_context()
+    for option in context.command.params:
+        if option.name in names and context.get_parameter_source(option.name) is ParameterSource.COMMANDLINE:
+            raise UserError(f"{option.opts[0]} means nothing {with_or_without} --radio; leave it out")
+
+
+def _fly_in_the_testbed(
+    run: Path,
+    flight: int | None,
+    route: str,
+    reach_m: float,
+    loss: float,
+    seed: int,
+    roll_call: bool,
+    retire: list[int] | None,
+    out: Path | None,
+) -> dict[str, Any]:
+    from frostline.cli.flying import fly_and_file, plan_route
     from frostline.testbed.drone_link import DroneLink
     from frostline.testbed.live import LiveMesh
     from frostline.testbed.live.folder import is_live
@@ -77,6 +139,8 @@ def fly(
     from frostline.testbed.replayed_motes import ReplayedMotes
     from frostline.testbed.scenario.csv_inputs import mote_id
 
+    if run.is_file():
+        raise UserError(f"{run} is no run's folder; to fly over real motes, give --radio too")
     if not 0 <= loss < 1:
         raise UserError(f"--loss is {loss:g}; make it at least 0 and less than 1")
     if not 1 <= reach_m < math.inf:
@@ -86,16 +150,74 @@ def fly(
         plan = plan_route(route, motes.setup.positions_m, reach_m, stream(seed, "route", motes.now_s()))
         link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
         retired = [mote_id(mote, motes.setup.survey.deployed, "--retire: ") for mote in retire or ()]
-        facts = fly_and_file(motes.setup, link, plan, roll_call, retired, out or run / "drone")
-    print_result(facts, lines_of(facts), as_json)
-    if not facts["complete"]:
-        sys.exit(INCOMPLETE)
+        return fly_and_file(motes.setup, link, plan, roll_call, retired, out or run / "drone")
+
+
+@click.command()
+@click.argument("path", type=Path, metavar="ARCHIVE")
+@json_option
+def health(path: Path, as_json: bool) -> None:
+    """Show each mote's battery, flash wear, links and counters, as the drone last heard them.
+
+    Counters run from the mote's last boot. `frostline export` writes every flight's figures.
+
+    \b
+    Example:
+      frostline health drone/archive.sqlite
+    """
+    with open_archive(path) as archive, archive.snapshot():
+        motes = list(_last_health(archive))
+    print_result(motes, _health_table(motes), as_json)
+
+
+def _last_health(archive: Archive) -> Iterator[dict[str, Any]]:
+    reports = archive.last_health()
+    links = defaultdict(list)
+    for mote, link in archive.links():
+        links[mote].append(link._asdict())
+    for row in archive.motes():
+        told: dict[str, Any] = {"mote": row.mote, "state": row.state}
+        if report := reports.get(row.mote):
+            told |= {"heard_at": round(report.heard_s / HOUR_S, 5), "erase_cycles": report.erase_cycles}
+            told |= report.battery._asdict() | report.vitals._asdict() | {"links": links[row.mote]}
+        yield told
+
+
+def _health_table(motes: list[dict[str, Any]]) -> Iterator[str]:
+    header = "mote,state,heard at,up hours,mV,%,erase cycles,good links,rounds,left early,flash faults"
+    rows = [header.split(",")]
+    for told in motes:
+        cells = [told["mote"], told["state"], *(_health_cells(told) if "links" in told else ())]
+        rows.append(["-" if cell is None else str(cell) for cell in cells])
+    columns = zip_longest(*rows, fillvalue="")
+    widths = [max(map(len, column)) for column in columns]
+    return ("  ".join(map(str.rjust, row, widths)) for row in rows)
+
+
+def _health_cells(told: Mapping[str, Any]) -> list[object]:
+    worse_ways = [min(link["percent_in"], link["percent_out"]) for link in told["links"]]
+    return [
+        f"{told['heard_at']:.1f}",
+        f"{told['up_s'] / HOUR_S:.1f}",
+        told["battery_mv"],
+        told["battery_percent"],
+        told["erase_cycles"],
+        f"{sum(percent >= _GOOD_LINK_PERCENT for percent in worse_ways)} of {len(worse_ways)}",
+        told["rounds_started"] + told["rounds_joined"],
+        told["rounds_left"],
+        told["flash_errors"] + told["damage_found"],
+    ]
 
 
 @click.command()
 @click.argument("path", type=Path, metavar="ARCHIVE")
 @click.option("--out", required=True, type=Path, metavar="DIR", help="The folder for the files.")
-@click.option("--start", metavar="TIME", help="When survey hour 0 was, in ISO 8601; UTC if no zone is given.")
+@click.option(
+    "--start",
+    metavar="TIME",
+    help="When survey hour 0 was, in ISO 8601; UTC if no zone is given. A real survey's archive knows it.",
+)
+@click.option("--places", type=Path, metavar="FILE", help="Where the motes are: a CSV of id,x,y in metres.")
 @click.option("--depths", metavar="M,M,...", help="The probes' depths: adds a file for `tsp` for each mote.")
 @click.option("--netcdf", is_flag=True, help="With --depths, also write each mote as CF NetCDF.")
 @click.option("--origin", metavar="LON,LAT", help="Where x = y = 0 is, in degrees.")
@@ -105,6 +227,7 @@ def export(
     path: Path,
     out: Path,
     start: str | None,
+    places: Path | None,
     depths: str | None,
     netcdf: bool,
     origin: str | None,
@@ -120,11 +243,15 @@ def export(
     """
     if netcdf and depths is None:
         raise UserError("--netcdf writes ground temperatures; give --depths too, as in --depths 0,0.2,0.5")
-    metadata = SurveyMetadata(_start(start), _origin(origin, outline), _probe(depths))
+    metadata = SurveyMetadata(_start(start), _origin(origin, outline), _probe(depths), _places(places))
     with open_archive(path) as archive, status_line() as say:
+        metadata = metadata._replace(start=metadata.start or archive.start())
+        has_places = bool(places) or any(row.x is not None for row in archive.motes())
         exported = write_exports(archive, metadata, out, netcdf, say)
     print_result(exported._asdict(), _summary(exported, out), as_json)
-    if metadata.origin is None and not as_json:
+    if not has_places and not as_json:
+        click.echo("the motes have no places; --places gives them")
+    elif metadata.origin is None and not as_json:
         click.echo("places are in the basin's metres; --origin or --outline gives longitude and latitude")
 
 
@@ -158,6 +285,14 @@ def _origin(text: str | None, outline: Path | None) -> Origin | None:
     raise UserError(f"--origin is {text!r}; make it longitude then latitude, such as -145.58,65.41")
 
 
+def _places(path: Path | None) -> list[tuple[float, float]] | None:
+    if path is None:
+        return None
+    from frostline.testbed.scenario.csv_inputs import read_layout
+
+    return read_layout(path, "--places: ")[0]
+
+
 def _probe(text: str | None) -> ProbeLayout | None:
     try:
         return None if text is None else ProbeLayout([float(depth) for depth in text.split(",")])
@@ -172,6 +307,8 @@ def _summary(exported: Exported, out: Path) -> Iterator[str]:
     if exported.gaps:
         yield f"GAP: {name_spans(exported.gaps)} may lack sealed readings"
     yield f"{out / 'motes.geojson'}: {exported.motes:,} motes"
+    if exported.motes_with_health:
+        yield f"{out / 'health.csv'} and links.csv: the reports of {exported.motes_with_health:,} motes"
     if exported.boreholes:
         yield f"{out / 'boreholes'}: {exported.profiles:,} profiles from {exported.boreholes:,} motes"
     if exported.other_payloads:

@@ -16,7 +16,8 @@ _SECTIONS = {
         ["up", "status", "submit", "reading", "fault", "snapshot", "down"], "live"
     ),
     "Deploy a survey": dict.fromkeys(["survey", "provision", "mote", "sensor"], "device"),
-    "Bring the readings home": {"fly": "drone", "export": "drone", "decode": "decode", "inspect": "decode"},
+    "Bring the readings home": dict.fromkeys(["fly", "export", "health"], "drone")
+    | dict.fromkeys(["decode", "inspect"], "decode"),
     "See whether the promises held": dict.fromkeys(["check", "report", "torture"], "audit"),
     "Use many machines": dict.fromkeys(["key", "host", "observe", "merge"], "cluster"),
 }

@@ -9,6 +9,7 @@ from pathlib import Path
 from socket import socket
 from typing import Any, NoReturn
 
+from frostline.device.battery import check_battery, read_battery
 from frostline.device.fates import Fates
 from frostline.device.files import open_locked
 from frostline.device.first_image import owner_record, prepare_flash
@@ -21,8 +22,11 @@ from frostline.device.radio_port import RadioPort
 from frostline.device.sensor_server import SensorServer, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
 from frostline.errors import UserError
+from frostline.formats.call import ANSWER, is_call, is_excused
+from frostline.formats.health import pack_battery
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
-from frostline.mote.events import ClockGap, DamageFound, MoteEvent, ReadingRefused, ReadingsExpired
+from frostline.formats.version import NewerFormat
+from frostline.mote.events import ClockGap, DamageFound, MoteEvent, ReadingRefused, ReadingsExpired, VisitRefused
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 
@@ -32,11 +36,13 @@ _TEND_EVERY_REAL_S = 10.0
 _log = logging.getLogger("frostline.mote")
 
 
-def run_daemon(path: Path, radio: str, flash_path: Path | None, socket_path: Path | None) -> NoReturn:
+def run_daemon(path: Path, radio: str, flash_path: Path | None, socket_path: Path | None, battery: Path | None = None) -> NoReturn:
     """Nothing is written until this process has the folder, the flash and the socket to itself."""
     folder = MoteFolder(path)
     settings = read_settings(folder.settings)
     open_radio = radio_opener(radio, settings.config.mote)
+    if battery:
+        check_battery(battery)
     socket_path = socket_path or folder.socket
     with ExitStack() as stack:
         stack.callback(os.close, open_locked(path, os.O_RDONLY, "another daemon; stop that one first"))
@@ -45,7 +51,7 @@ def run_daemon(path: Path, radio: str, flash_path: Path | None, socket_path: Pat
         stack.callback(socket_path.unlink, missing_ok=True)
         try:
             prepare_flash(flash, settings.config, folder.first_image)
-            daemon = Daemon(settings, flash, open_radio, listener, Fates(folder.fates))
+            daemon = Daemon(settings, flash, open_radio, listener, Fates(folder.fates), battery)
         except OSError as error:
             if not flash.last_error:
                 raise
@@ -66,7 +72,9 @@ class Daemon:
         open_radio: Callable[[], Radio],
         listener: socket,
         fates: Fates,
+        battery: Path | None = None,
     ) -> None:
+        self._battery = battery
         self._settings = settings
         self._flash = flash
         self._fates = fates
@@ -89,6 +97,9 @@ class Daemon:
 
     def report(self, events: deque[MoteEvent]) -> None:
         for event in events:
+            if isinstance(event, VisitRefused):
+                _log.error("%s", NewerFormat("a drone was refused: it", event.drone_format))
+                continue
             fields = ", ".join(f"{name} {value}" for name, value in event._asdict().items())
             level = logging.WARNING if isinstance(event, _WARNED_OF) else logging.INFO
             _log.log(level, "hour %.3f: %s: %s", self._clock.now_s() / HOUR_S, type(event).__name__, fields)
@@ -102,13 +113,18 @@ class Daemon:
         # The clock was set back, and the mote's deadline would otherwise be that much later.
         if (clock_s := self._clock.now_s()) < mote.clock.hardware_s - 1:
             mote.handle_timer(clock_s)
+        if self._battery:
+            mote.attach_to_health(pack_battery(read_battery(self._battery)))
         if mote.store.owner is None:  # its flash was wiped or damaged
             with suppress(OSError):
                 mote.store.write(owner_record(mote.config), sync=True)
 
     def _take_frame(self, sender: int, frame: bytes) -> None:
         mote = self._mote
-        if sender == DRONE:
+        if sender == DRONE and is_call(frame):
+            if not is_excused(frame, mote.config.mote):
+                self._radio.send([ANSWER], DRONE)
+        elif sender == DRONE:
             reply = list(mote.handle_request(frame, self._clock.now_s()))
             self._keys.note_request(frame, mote.config.own_key)
             self._radio.send(reply, DRONE)

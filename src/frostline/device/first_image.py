@@ -13,7 +13,8 @@ from frostline.device.flash import ERASED, DeviceFlash, ImageFlash
 from frostline.errors import Malformed, UserError
 from frostline.formats.records import RECORDS, OwnerRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, MoteConfig, mac
-from frostline.mote.storage.log import BLOCKS, FlashLog
+from frostline.formats.version import refuse_newer
+from frostline.mote.storage.log import BLOCKS, FlashLog, newest_format
 from frostline.mote.storage.store import deploy
 
 _FINGERPRINT_BYTES = 8
@@ -35,8 +36,9 @@ def first_image(config: MoteConfig) -> bytes:
 
 
 def prepare_flash(flash: DeviceFlash, config: MoteConfig, image_path: Path) -> None:
-    """Refuse another mote's flash without writing to it. Move the first image onto it, if there is one."""
+    """Refuse another mote's flash, or a newer format, without writing. Move any first image onto it."""
     held = flash.read(0, FLASH_BYTES)
+    refuse_newer(f"the flash {flash.path}", newest_format(ImageFlash(held)))
     owner = _owner_of(held)
     if owner is not None and owner != owner_record(config):
         whose = f"mote {owner.mote}" + (" under another key" if owner.mote == config.mote else "")

@@ -7,7 +7,7 @@ from frostline.formats.frames import KINDS, Hello
 from frostline.formats.visit import REQUESTS, OpenRequest, parse_request_frame
 
 _HELLO = bytes([KINDS.index(Hello)])
-_OPENING = bytes(1) + REQUESTS.pack(OpenRequest(b""))[:1]  # after an empty bitmap of fragments
+_OPENING = bytes(1) + REQUESTS.pack(OpenRequest(0, b""))[:1]  # after an empty bitmap of fragments
 _REJECTED_MIN = 5  # with nothing authentic between them; one or two may be strays
 _OTHER_MESH_KEY = (
     "wrong key: this mote hears others, but none that has its mesh key. Either it is of another survey than"

@@ -12,8 +12,7 @@ from frostline.device.clock import SurveyClock
 from frostline.device.files import require_private, write_private
 from frostline.errors import UserError
 from frostline.formats.survey import MoteConfig
-
-FORMAT = 1
+from frostline.formats.version import FORMAT, refuse_newer
 
 _HEADING = b"# Keep this secret, and do not edit it. `frostline provision` wrote it for one mote.\n"
 _CHECKSUM_BYTES = 8
@@ -44,10 +43,7 @@ def read_settings(path: Path) -> MoteSettings:
     try:
         require_private(path)
         values = msgspec.toml.decode(path.read_bytes())
-        if msgspec.convert(values.get("format", FORMAT), int) > FORMAT:
-            raise UserError(
-                f"{path} is in format {values['format']}, and this program reads up to {FORMAT}; upgrade it"
-            )
+        refuse_newer(str(path), values.get("format"))
         # With one wrong digit in its own key, a mote would seal readings that the drone takes for forgeries.
         if values.pop("checksum", None) != _checksum(values):
             raise ValueError("a key or another setting is wrong, since it does not match the checksum")

@@ -321,21 +321,18 @@ class Archive:
         # So that a copy of this one file, without SQLite's log beside it, has the record too.
         self._run("PRAGMA wal_checkpoint(PASSIVE)")
 
-    def note_start(self, unix_s: float) -> None:
-        self._run("INSERT INTO start SELECT ? WHERE NOT EXISTS (SELECT * FROM start)", (unix_s,))
-
-    def add_motes(self, motes: Iterable[int]) -> None:
-        self._connection.executemany("INSERT OR IGNORE INTO motes (mote) VALUES (?)", ((m,) for m in motes))
-
     def begin_flight(self, survey: Survey, positions_m: Sequence[tuple[float, float]], at_s: float) -> int:
         fingerprint = mac(survey.master_key, b"archive", b"", 16)
         known = self._run("SELECT name, fingerprint FROM survey").fetchone()
         if known is None:
             self._run("INSERT INTO survey VALUES (?, ?)", (survey.name, fingerprint))
-            places = ((mote, x, y) for mote, (x, y) in enumerate(positions_m))
-            self._connection.executemany("INSERT INTO motes (mote, x, y) VALUES (?, ?, ?)", places)
+            if survey.start_unix_s is not None:
+                self._run("INSERT INTO start VALUES (?)", (survey.start_unix_s,))
         elif known[1] != fingerprint:
             raise UserError(f"{self.path} belongs to another survey ({known[0]}); name another archive")
+        places = [*positions_m, *[(None, None)] * (survey.deployed - len(positions_m))]
+        motes = ((mote, x, y) for mote, (x, y) in enumerate(places))
+        self._connection.executemany("INSERT OR IGNORE INTO motes (mote, x, y) VALUES (?, ?, ?)", motes)
         self._flight, last_s = self._run("SELECT count(*), coalesce(max(at_s), 0) FROM flights").fetchone()
         if at_s < last_s:
             raise UserError(

@@ -75,7 +75,7 @@ class FlightResult(NamedTuple):
 
 
 class Flight:
-    """One flight. Call `retire` if need be, exhaust `fly` or `fly_past` and perhaps `call_roll`, and then `land`."""
+    """One flight. Perhaps `retire`, exhaust `fly` or `fly_past` and perhaps `call_roll`, and then `land`."""
 
     def __init__(self, setup: FlightSetup, link: RadioLink, archive: Archive) -> None:
         survey = setup.survey
@@ -97,7 +97,6 @@ class Flight:
         self._has_reported: set[int] = set()  # their health
         with archive.saving():
             self.number = archive.begin_flight(survey, setup.positions_m, self.at_s)
-            archive.add_motes(range(survey.deployed))
         size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
         self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
         self._context = VisitContext(
@@ -209,7 +208,12 @@ class Flight:
         return run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
 
     def _visit(
-        self, mote: int, policy: FetchPolicy, motes_to_come: int, only: _Whom | None = None, sealed_too: bool = False
+        self,
+        mote: int,
+        policy: FetchPolicy,
+        motes_to_come: int,
+        only: _Whom | None = None,
+        sealed_too: bool = False,
     ) -> VisitSummary:
         self.visits.setdefault(mote, VisitSummary(mote))
         health = self._call_on(mote, partial(self._pull, policy, motes_to_come, only, sealed_too))
@@ -219,7 +223,12 @@ class Flight:
         return self.visits[mote]
 
     def _pull(
-        self, policy: FetchPolicy, motes_to_come: int, only: _Whom | None, sealed_too: bool, client: VisitClient
+        self,
+        policy: FetchPolicy,
+        motes_to_come: int,
+        only: _Whom | None,
+        sealed_too: bool,
+        client: VisitClient,
     ) -> Dialogue[Health]:
         opened_s = self._link.now_s()
         self._roster_versions[client.mote] = client.report.roster_version

@@ -90,7 +90,9 @@ class IncrementalDecoder:
             self._done[_round_of(name)] |= sealed << name.number
             self._rebuilt_in.update(name.hours())
 
-    def take_index(self, client: VisitClient, index: Sequence[IndexEntry], now_s: float) -> list[list[PartialBatch]]:
+    def take_index(
+        self, client: VisitClient, index: Sequence[IndexEntry], now_s: float
+    ) -> list[list[PartialBatch]]:
         """Note what a mote holds. Returns the batches that it could help with, round by round."""
         mote = client.mote
         if mote in self.heard:
@@ -204,13 +206,13 @@ class IncrementalDecoder:
         }
 
     def _should_decode(self, name: BatchName) -> bool:
-        """Whether a quorum that has lost nothing was met after the seal. Motes met before it prove nothing."""
+        """Whether a quorum that has lost nothing was met after the seal. Those met before prove nothing."""
         sealed_by_s = self.reports[name].sealed_by_s
         early = {mote for mote, end in self.heard.items() if end and end.opened_s < sealed_by_s}
         return quorum_horizon_s(self._survey, self._horizons_s(self._unfetched() | early)) == 0
 
     def _forget_what_is_gone(self, mote: int, index: Sequence[IndexEntry]) -> None:
-        """The mote cannot give what it has evicted since an earlier visit. Its new horizon allows for that."""
+        """The mote cannot give what it has evicted since an earlier visit. Its horizon allows for that."""
         held = {entry[:3]: entry.held for entry in index}
         for name in self.partial:
             reports = self.reports[name]

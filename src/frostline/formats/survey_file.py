@@ -11,6 +11,7 @@ from frostline.coding.gf256 import POLYNOMIAL
 from frostline.errors import UserError
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import DEFAULT_HOLDERS, DIRECT, MOTES_MAX, PAYLOAD_BYTES, Survey, quorum_of
+from frostline.formats.version import FORMAT, refuse_newer
 
 _KEY_BYTES_MAX = 32  # BLAKE2s takes no more
 
@@ -21,12 +22,15 @@ def write_survey(path: Path, survey: Survey) -> None:
 
 def pack_survey(survey: Survey) -> bytes:
     heading = b"# Keep this secret: every key of the survey derives from master_key.\n"
-    return heading + msgspec.toml.encode(_constants(survey) | {"master_key": survey.master_key.hex()})
+    values = {"format": FORMAT, **_constants(survey), "master_key": survey.master_key.hex()}
+    return heading + msgspec.toml.encode(values)
 
 
 def read_survey(path: Path) -> Survey:
     try:
-        return _parse(msgspec.toml.decode(path.read_bytes()))
+        values = msgspec.toml.decode(path.read_bytes())
+        refuse_newer(str(path), values.get("format"))
+        return _parse(values)
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}; give the survey.toml of a run") from error
     except (ValueError, msgspec.DecodeError) as error:

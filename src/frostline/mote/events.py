@@ -2,7 +2,7 @@
 
 A part reports an event to the mote's `Telemetry`, which counts it and queues it. The host takes events from
 the queue after each call, adds the time and the mote's id, and logs or records them. No decision of the
-mote reads them. Fields are numbers and words, so `_asdict()` is ready for JSON. A `round` is that round's nonce.
+mote uses them. Fields are numbers and words, so `_asdict()` is ready for JSON. A `round` is a nonce.
 """
 
 from collections import deque

@@ -40,7 +40,11 @@ def read_boreholes(
     survey = re.sub(r"\W+", "-", archive.survey_name())  # `tsp` cannot read a name with "=" or a line break
     for mote, x_m, y_m, _, _ in motes:
         if series := _series(archive.readings_of(mote), metadata, metadata.probe, left_out):
-            place = metadata.origin.locate(x_m, y_m) if metadata.origin and x_m is not None and y_m is not None else None
+            place = (
+                metadata.origin.locate(x_m, y_m)
+                if metadata.origin and x_m is not None and y_m is not None
+                else None
+            )
             yield mote, Borehole(f"{survey}-mote-{mote}", place, metadata.probe.depths_m, series)
 
 

@@ -19,12 +19,16 @@ def write_motes(archive: Archive, motes: Iterable[MoteRow], metadata: SurveyMeta
     layer = {
         "type": "FeatureCollection",
         **({} if metadata.origin else {"crs": _LOCAL_METRES}),
-        "features": [_feature(row, counts.get(row.mote, 0), reports.get(row.mote), metadata) for row in motes],
+        "features": [
+            _feature(row, counts.get(row.mote, 0), reports.get(row.mote), metadata) for row in motes
+        ],
     }
     path.write_text(json.dumps(layer) + "\n")
 
 
-def _feature(row: MoteRow, readings: int, report: HealthRow | None, metadata: SurveyMetadata) -> dict[str, object]:
+def _feature(
+    row: MoteRow, readings: int, report: HealthRow | None, metadata: SurveyMetadata
+) -> dict[str, object]:
     mote, x_m, y_m, state, health = row
     told = health._asdict() if health else dict.fromkeys(Health._fields)
     del told["heard_s"]

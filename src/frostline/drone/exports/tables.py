@@ -1,4 +1,4 @@
-"""Plain CSV: the tables of a decode's folder, with a UTC time beside each survey hour, and the motes' health."""
+"""Plain CSV: the tables of a decode's folder and the motes' health, with UTC times beside survey hours."""
 
 from pathlib import Path
 

@@ -1,0 +1,180 @@
+"""What the pilot sees of any flight: progress by hour, the facts once it has landed, and `visits.csv`."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import astuple
+from pathlib import Path
+from typing import Any
+
+from rich.console import Console
+from rich.live import Live
+from rich.text import Text
+
+from frostline.csv_files import append_rows
+from frostline.drone.archive import Archive
+from frostline.drone.coverage import name_spans
+from frostline.drone.flight import Flight, FlightResult
+from frostline.drone.routes import Point
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.formats.version import FORMAT
+
+ARCHIVE = "archive.sqlite"
+
+_VISITS = "flight,at,order,mote,x,y,state,codewords,useful,received_bytes,sent_bytes,energy_mj"
+_BARS = "·▁▂▃▄▅▆▇█"
+_SHOWN_MAX = 8
+
+
+def show_progress(flight: Flight, quorum: int, visits: Iterable[object], briefings: Iterable[int]) -> None:
+    """Exhaust the visits, and then the briefings. On a terminal each hour's bar fills with its rank."""
+    console = Console(stderr=True)
+    with Live(console=console, transient=True) as live:
+        for _ in visits:
+            if console.is_terminal:
+                live.update(Text(_progress_of(flight, quorum)))
+        for told, _ in enumerate(briefings, 1):
+            live.update(f"handing out the roster: {told:,} motes")
+
+
+def _progress_of(flight: Flight, quorum: int) -> str:
+    ranks = flight.decoder.ranks()
+    hours = flight.hours
+    bars = (_BARS[(len(_BARS) - 1) * have // need] for have, need in (ranks.get(h, (0, 1)) for h in hours))
+    return (
+        f"hour {hours.start} {''.join(bars)} {hours.stop - 1}\n{len(flight.decoder.partial):,} batches short"
+        f" of rank; heard {len(flight.decoder.reaching):,} motes that count, of a quorum of {quorum:,}"
+    )
+
+
+def facts_of(flight: Flight, outcome: FlightResult, archive: Archive, quorum: int) -> dict[str, Any]:
+    """Those that do not depend on the link."""
+    roster = flight.rosters.standing
+    states = Counter(visit.state for visit in flight.visits.values())
+    return {
+        "flight": flight.number,
+        "at": round(flight.at_s / HOUR_S, 6),
+        "complete": not outcome.gaps,
+        "gaps": outcome.gaps,
+        "new_readings": archive.flights()[flight.number].new_readings,
+        "hours": [
+            hour._asdict() | {"missing_rank": outcome.missing_rank.get(hour.hour, 0)}
+            for hour in archive.hours()[flight.hours.start :]
+        ],
+        "motes": {state: states[state] for state in ("current", "behind", "silent")},
+        "motes_pulled": sum(visit.useful > 0 for visit in flight.visits.values()),
+        "quorum": quorum,
+        "suspects": sorted(flight.decoder.suspects),
+        "other_formats": dict(sorted(flight.other_formats.items())),
+        "health": _health_of(archive, flight.number),
+        "roster": {"version": roster.version, "motes": roster.size, "called": flight.roll_call is not None},
+        "roll_call": flight.roll_call and flight.roll_call._asdict(),
+        "retired": len(flight.rosters.retired),
+        "folder": str(archive.path.parent),
+    }
+
+
+def _health_of(archive: Archive, flight: int) -> dict[str, Any]:
+    rows = [row for row in archive.last_health().values() if row.flight == flight]
+    voltages = [(row.battery.battery_mv, row.mote) for row in rows if row.battery.battery_mv is not None]
+    lowest_mv, lowest_mote = min(voltages, default=(None, None))
+    return {
+        "motes": len(rows),
+        "lowest_battery_mv": lowest_mv,
+        "lowest_battery_mote": lowest_mote,
+        "most_erase_cycles": max((row.erase_cycles for row in rows), default=None),
+        "with_flash_faults": [row.mote for row in rows if row.vitals.flash_errors or row.vitals.damage_found],
+    }
+
+
+def lines_of(
+    facts: Mapping[str, Any], of_the_link: Iterable[str], advice: str | None = None
+) -> Iterator[str]:
+    """`advice` takes the place of the usual last line."""
+    motes = facts["motes"]
+    verdicts = Counter(hour["verdict"] for hour in facts["hours"])
+    tally = ", ".join(f"{count} {verdict}" for verdict, count in sorted(verdicts.items()))
+    new = facts["new_readings"]
+    yield f"flight {facts['flight']} at hour {facts['at']:g}: {new:,} new readings; window's hours: {tally}"
+    flown = "" if facts.get("flown_m") is None else f", in {facts['flown_m'] / 1_000:.1f} km"
+    yield (
+        f"motes: {motes['current']:,} current (a quorum is {facts['quorum']:,}), {motes['behind']:,} behind,"
+        f" {motes['silent']:,} silent; {facts['motes_pulled']:,} added rank{flown}"
+    )
+    yield from of_the_link
+    if facts["health"]["motes"]:
+        yield _health_line(facts["health"])
+    yield from _format_lines(facts["other_formats"])
+    if facts["roll_call"]:
+        yield _roll_call_line(facts)
+    if facts["suspects"]:
+        yield f"dropped false codewords from motes {some(facts['suspects'])}"
+    yield f"archive: {Path(facts['folder']) / ARCHIVE}"
+    if facts["gaps"]:
+        yield f"GAP: {name_spans(facts['gaps'])} of the archive may lack sealed readings"
+    if short := [f"{h['hour']} lacks {h['missing_rank']}" for h in facts["hours"] if h["missing_rank"]]:
+        yield f"rank missing, by hour: {some(short)}"
+    if advice:
+        yield advice
+    elif short or not motes["current"] + motes["behind"]:
+        yield "fly again later, or elsewhere: no mote on this route that answered has what is missing"
+    elif set(verdicts) != {"complete"}:
+        yield f"all that is known of is rebuilt; to be sure, one flight must hear {facts['quorum']:,} current"
+    elif facts["gaps"]:
+        yield f"no {facts['quorum']:,} motes on this route still hold all that sealed since those hours"
+
+
+def traffic_line(facts: Mapping[str, Any]) -> str:
+    new = facts["new_readings"]
+    ratio = f" ({facts['received_bytes'] / (new * PAYLOAD_BYTES):.2f} times the readings)" if new else ""
+    return f"radio: {facts['received_bytes']:,} bytes received{ratio}, {facts['sent_bytes']:,} sent"
+
+
+def _health_line(health: Mapping[str, Any]) -> str:
+    parts = [f"health: {health['motes']:,} motes reported"]
+    if health["lowest_battery_mv"] is not None:
+        parts.append(
+            f"lowest battery {health['lowest_battery_mv']:,} mV, at mote {health['lowest_battery_mote']}"
+        )
+    parts.append(f"most worn flash {health['most_erase_cycles']:g} erase cycles")
+    if health["with_flash_faults"]:
+        parts.append(f"flash faults at motes {some(health['with_flash_faults'])}")
+    return "; ".join(parts)
+
+
+def _format_lines(other_formats: Mapping[int, int]) -> Iterator[str]:
+    for found in sorted(set(other_formats.values())):
+        motes = some([mote for mote, its in other_formats.items() if its == found])
+        if found > FORMAT:
+            yield f"refused motes {motes}: their format {found} is newer than the drone's {FORMAT}; upgrade"
+        else:
+            yield f"motes {motes} refused this drone: its format {FORMAT} is newer than their {found}"
+
+
+def _roll_call_line(facts: Mapping[str, Any]) -> str:
+    roster = facts["roster"]
+    call = facts["roll_call"]
+    if call["stands"]:
+        return f"roll call: the roster is version {roster['version']}, of {roster['motes']:,} motes"
+    return (
+        f"roll call: it fell short, and wrote nobody off. It heard {call['members_heard']:,} of the roster's"
+        f" {call['members']:,} and {call['heard']:,} in all, and needs more than half and"
+        f" {facts['quorum']:,}; --retire the motes that are gone for good"
+    )
+
+
+def some(items: Sequence[object]) -> str:
+    more = len(items) - _SHOWN_MAX
+    return ", ".join(map(str, items[:_SHOWN_MAX])) + (f" and {more} more" if more > 0 else "")
+
+
+def add_visits(
+    folder: Path, flight: Flight, positions_m: Sequence[Point], costs_of: Callable[[int], Iterable[object]]
+) -> None:
+    """`costs_of` gives a mote's last three columns."""
+    path = folder / "visits.csv"
+    when = flight.number, round(flight.at_s / HOUR_S, 6)
+    rows = []
+    for order, (mote, *visit) in enumerate(map(astuple, flight.visits.values())):
+        place = positions_m[mote] if mote < len(positions_m) else (None, None)
+        rows.append((*when, order, mote, *place, *visit, *costs_of(mote)))
+    append_rows(path, rows if path.exists() else [_VISITS.split(","), *rows])

@@ -1,0 +1,94 @@
+"""`frostline fly --radio`: a flight over real motes, with nothing but the survey's file and the archive."""
+
+import signal
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager
+from dataclasses import astuple
+from pathlib import Path
+from typing import Any
+
+from frostline.cli.flight_report import (
+    ARCHIVE,
+    add_visits,
+    facts_of,
+    lines_of,
+    show_progress,
+    some,
+    traffic_line,
+)
+from frostline.device.clock import SurveyClock
+from frostline.device.drone_radio import DroneRadio
+from frostline.device.radio import DRONE, open_radio
+from frostline.drone.archive import open_for_flight
+from frostline.drone.encounters import Encounters
+from frostline.drone.flight import Flight, FlightSetup
+from frostline.drone.rosters import Rosters
+from frostline.errors import UserError, writing
+from frostline.formats.survey_file import read_survey
+
+_LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
+
+
+def fly_by_radio(
+    survey_path: Path, radio_spec: str, wait_s: float, roll_call: bool, retire: Sequence[int], out: Path
+) -> dict[str, Any]:
+    """Fly, leave the drone's files in `out`, and return the facts of the flight. `wait_s` is real time."""
+    survey = read_survey(survey_path)
+    clock = SurveyClock.of(survey)
+    if clock.now_s() < 0:
+        raise UserError("this machine's clock is before the survey's start; set it right")
+    with writing(out):
+        out.mkdir(parents=True, exist_ok=True)
+    with (
+        closing(open_radio(radio_spec, DRONE)) as radio,
+        open_for_flight(out / ARCHIVE) as archive,
+        _noting_signals() as is_cut_short,
+    ):
+        link = DroneRadio(radio, clock)
+        rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
+        flight = Flight(FlightSetup(survey, (), rosters, keep=lambda _: None), link, archive)
+        if retire:
+            flight.retire(retire)
+        encounters = Encounters(link.call, link.now_s, wait_s * clock.speed, is_cut_short)
+
+        def briefings() -> Iterator[int]:
+            if roll_call and not is_cut_short():  # or those not yet met would be written off
+                yield from flight.call_roll(encounters.meet)
+
+        show_progress(flight, survey.quorum, flight.fly_past(encounters), briefings())
+        facts = facts_of(flight, flight.land(), archive, survey.quorum)
+    add_visits(out, flight, (), lambda mote: (*astuple(link.traffic[mote]), None))
+    tried = {mote for mote, visit in flight.visits.items() if visit.state == "silent"} & encounters.answered
+    return facts | {
+        "received_bytes": sum(traffic.received_bytes for traffic in link.traffic.values()),
+        "sent_bytes": sum(traffic.sent_bytes for traffic in link.traffic.values()),
+        "flown_s": round((link.now_s() - flight.at_s) / clock.speed, 1),
+        "cut_short": is_cut_short(),
+        "heard_but_not_visited": sorted(tried - flight.other_formats.keys()),
+    }
+
+
+@contextmanager
+def _noting_signals() -> Iterator[Callable[[], bool]]:
+    """A flight that lands is sure of what it has heard so far, and one that is killed is sure of nothing."""
+    noted: list[int] = []
+    before = [signal.signal(number, lambda got, _: noted.append(got)) for number in _LANDING_SIGNALS]
+    try:
+        yield lambda: bool(noted)
+    finally:
+        for number, handler in zip(_LANDING_SIGNALS, before, strict=True):
+            signal.signal(number, handler)
+
+
+def radio_lines(facts: Mapping[str, Any]) -> Iterator[str]:
+    of_the_link = [f"{traffic_line(facts)}, in {facts['flown_s']:g} s"]
+    if facts["cut_short"]:
+        of_the_link.append(
+            "landed early, at a signal" + ("" if facts["roll_call"] else ", with no roll call")
+        )
+    if unvisited := facts["heard_but_not_visited"]:
+        of_the_link.append(
+            f"heard motes {some(unvisited)}, but they answered no request:"
+            " they left the drone's reach, or have the keys of another survey"
+        )
+    return lines_of(facts, of_the_link)

@@ -1,0 +1,93 @@
+"""The drone's link to real motes: requests and calls over a `Radio`, and true time.
+
+The drone repeats a request when the mote has been quiet for a while. Silence cannot tell a loss from a slow
+mote, but a reply that comes twice can: the request was repeated too soon. Only that lengthens the wait, so
+a lossy link does not. A late reply still counts, during the request's next try.
+"""
+
+import select
+import time
+from collections import defaultdict, deque
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from frostline.device.clock import SurveyClock
+from frostline.device.radio import Radio
+from frostline.formats.call import ANSWER, pack_call
+
+# These are real seconds.
+_QUIET_S_MIN = 0.1  # a mote reads and perhaps syncs its flash before it replies
+_QUIET_S_MAX = 2.0
+_CALL_S = 0.25  # in which 50 answers have time on the air, with their back-offs
+
+_QUIET_GROWTH = 1.5  # at each try that meets a duplicate
+_QUIET_KEPT = 0.97  # at any other
+_FRAMES_REMEMBERED = 64  # a whole reply
+_FRAMES_PER_TRY_MAX = 256  # so that a mote that never stops sending cannot keep the drone
+
+
+@dataclass(slots=True)
+class Traffic:
+    """The payloads that the drone exchanged with one mote. It cannot see the frames that were lost."""
+
+    received_bytes: int = 0
+    sent_bytes: int = 0
+
+
+class DroneRadio:
+    """Implements `drone.flight.RadioLink`, and the `call` of `drone.encounters.Encounters`."""
+
+    def __init__(self, radio: Radio, clock: SurveyClock) -> None:
+        self.traffic: dict[int, Traffic] = defaultdict(Traffic)  # by mote
+        self.quiet_s = _QUIET_S_MIN
+        self._radio = radio
+        self._speed = clock.speed
+        # The system's clock is read once, since the verdicts need the visits' times to be in order.
+        self._offset_s = clock.now_s() - self._speed * _real_s()
+        self._recent: deque[bytes] = deque(maxlen=_FRAMES_REMEMBERED)
+
+    def now_s(self) -> float:
+        return self._offset_s + self._speed * _real_s()
+
+    def call(self, excused: Iterable[int]) -> set[int]:
+        """Any frame of a mote's shows that it is in reach."""
+        self._radio.check()
+        self._radio.send(pack_call(excused))
+        until_s = _real_s() + max(_CALL_S, self.quiet_s)
+        heard = set()
+        while received := self._receive(until_s):
+            heard.add(received[0])
+        return heard
+
+    def ask(self, mote: int, frame: bytes) -> Iterator[bytes]:
+        """Its frames as they come, until it falls quiet. Those for its neighbours are among them."""
+        traffic = self.traffic[mote]
+        traffic.sent_bytes += len(frame)
+        self._radio.send(frame, mote)
+        longer_s = min(self.quiet_s * _QUIET_GROWTH, _QUIET_S_MAX)
+        self.quiet_s = max(self.quiet_s * _QUIET_KEPT, _QUIET_S_MIN)
+        until_s = _real_s() + self.quiet_s
+        frames = 0
+        while frames < _FRAMES_PER_TRY_MAX and (received := self._receive(until_s)):
+            sender, payload = received
+            if sender != mote or payload == ANSWER:
+                continue
+            if payload in self._recent:
+                self.quiet_s = longer_s
+            self._recent.append(payload)
+            frames += 1
+            traffic.received_bytes += len(payload)
+            until_s = _real_s() + self.quiet_s
+            yield payload
+
+    def _receive(self, until_s: float) -> tuple[int, bytes] | None:
+        while (left_s := until_s - _real_s()) > 0:
+            if received := self._radio.receive():
+                return received
+            select.select([self._radio], [], [], left_s)
+        return None
+
+
+def _real_s() -> float:
+    """Unlike `time.monotonic`, this goes on while the machine is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
