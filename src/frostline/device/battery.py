@@ -1,4 +1,4 @@
-"""The battery as the kernel's power supply class shows it. Only the drone's health report uses the figures."""
+"""The battery as the kernel's power supply class shows it. Only the drone's health report uses it."""
 
 from pathlib import Path
 

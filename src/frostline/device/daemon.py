@@ -26,7 +26,14 @@ from frostline.formats.call import ANSWER, is_call, is_excused
 from frostline.formats.health import pack_battery
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.version import NewerFormat
-from frostline.mote.events import ClockGap, DamageFound, MoteEvent, ReadingRefused, ReadingsExpired, VisitRefused
+from frostline.mote.events import (
+    ClockGap,
+    DamageFound,
+    MoteEvent,
+    ReadingRefused,
+    ReadingsExpired,
+    VisitRefused,
+)
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 
@@ -36,7 +43,9 @@ _TEND_EVERY_REAL_S = 10.0
 _log = logging.getLogger("frostline.mote")
 
 
-def run_daemon(path: Path, radio: str, flash_path: Path | None, socket_path: Path | None, battery: Path | None = None) -> NoReturn:
+def run_daemon(
+    path: Path, radio: str, flash_path: Path | None, socket_path: Path | None, battery: Path | None = None
+) -> NoReturn:
     """Nothing is written until this process has the folder, the flash and the socket to itself."""
     folder = MoteFolder(path)
     settings = read_settings(folder.settings)

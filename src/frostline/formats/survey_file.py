@@ -22,7 +22,7 @@ def write_survey(path: Path, survey: Survey) -> None:
 
 def pack_survey(survey: Survey) -> bytes:
     heading = b"# Keep this secret: every key of the survey derives from master_key.\n"
-    values = {"format": FORMAT, **_constants(survey), "master_key": survey.master_key.hex()}
+    values = _constants(survey) | {"format": FORMAT, "master_key": survey.master_key.hex()}
     return heading + msgspec.toml.encode(values)
 
 
