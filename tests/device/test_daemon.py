@@ -15,6 +15,7 @@ from frostline.device.radio import DRONE, open_radio
 from frostline.device.sensor import NoDaemon, NotAccepted
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
+from frostline.formats.version import FORMAT
 from frostline.formats.visit import Exchange, OpenRequest
 from tests.support.bench import PATIENCE_S, Bench, wait_until
 from tests.support.commands import assert_one_line, frostline, program
@@ -118,7 +119,7 @@ def test_a_mote_among_another_surveys_says_so(bench: Bench, tmp_path_factory: py
 
 
 def test_a_drone_with_the_wrong_key_is_told_of_and_the_right_one_answered(bench: Bench) -> None:
-    opening = OpenRequest(b"a nonce.")
+    opening = OpenRequest(FORMAT, b"a nonce.")
     bench.start(0)
     with closing(open_radio(bench.radio, DRONE)) as drone:
 
