@@ -33,7 +33,7 @@ class Clocks:
                 self._settings[mote].append(flight.at)
         self._times: dict[int, list[float]] = {}
         self._totals: dict[int, list[Jumps]] = {}
-        for mote in range(timeline.record.survey.deployed):
+        for mote in range(timeline.record.survey.motes):
             if skews := sorted(timeline.faults_of(mote, ["skew"]), key=lambda fault: fault.at):
                 back = accumulate((max(-fault.hours, 0) for fault in skews), initial=0.0)
                 forward = accumulate((max(fault.hours, 0) for fault in skews), initial=0.0)

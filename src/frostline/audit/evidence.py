@@ -142,7 +142,7 @@ class FlightEvidence:
     def places(self, order: Iterable[int] | Motes) -> Motes:
         """Each mote's place in `order`. Those left out come after all others."""
         motes = np.fromiter(order, dtype=np.intp)
-        places = np.full(self.record.survey.deployed, len(motes))
+        places = np.full(self.record.survey.motes, len(motes))
         places[motes] = np.arange(len(motes))
         return places
 

@@ -19,7 +19,7 @@ class Excuses:
     def __init__(self, record: Record, rosters: RosterHistory) -> None:
         self._record = record
         self._rosters = rosters
-        never = np.full(record.survey.deployed, -math.inf)
+        never = np.full(record.survey.motes, -math.inf)
         self._fault_times: list[float] = []
         self._stale_until = [never]  # by mote, after each of those faults
         for fault in sorted(record.faults, key=lambda fault: fault.at):

@@ -39,7 +39,7 @@ class RosterKnowledge:
         self._handed: dict[int, list[Motes]] = defaultdict(list)
         for flight, handed in zip(timeline.rosters.flights, timeline.rosters.handed, strict=True):
             self._handed[timeline.interval_at(flight.at)].append(handed)
-        known = best_ever = np.zeros(timeline.record.survey.deployed, dtype=np.intp)
+        known = best_ever = np.zeros(timeline.record.survey.motes, dtype=np.intp)
         self._listened_hours = np.zeros(len(known))
         for interval, start in enumerate(timeline.starts):
             self.known.append(known := self._after_events(interval, known))

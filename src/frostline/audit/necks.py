@@ -93,7 +93,7 @@ def _describe(history: History, motes: Motes) -> str:
 
 def _offers_by_hour(history: History) -> dict[int, Motes]:
     """How many readings each mote was offered while it was in the largest part."""
-    offers: dict[int, Motes] = defaultdict(lambda: np.zeros(history.record.survey.deployed, dtype=np.intp))
+    offers: dict[int, Motes] = defaultdict(lambda: np.zeros(history.record.survey.motes, dtype=np.intp))
     for row in history.record.ledger:
         offers[int(row.at)][row.mote] += history.joined[history.interval_at(row.at), row.mote]
     return offers

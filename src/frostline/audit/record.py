@@ -100,16 +100,16 @@ class Record:
         return self.survey.link_layer != DIRECT
 
     def mask(self, motes: Collection[int] | Motes) -> Mask:
-        chosen = np.zeros(self.survey.deployed, dtype=np.bool_)
+        chosen = np.zeros(self.survey.motes, dtype=np.bool_)
         chosen[list(motes)] = True
         return chosen
 
     def covered(self, flight: FlightRow) -> list[int]:
         """The motes that a flight went over, or none if that is not on record."""
         if flight.roll_call:
-            return list(range(self.survey.deployed))
+            return list(range(self.survey.motes))
         path = self.path / "flights" / str(flight.number) / COVERED
-        return _Reader(self.path, self.survey.deployed).motes(path) if path.exists() else []
+        return _Reader(self.path, self.survey.motes).motes(path) if path.exists() else []
 
     def answer(self, flight: FlightRow, mote: int) -> bytes:
         return (self.path / "flights" / str(flight.number) / f"{mote}.bin").read_bytes()
@@ -125,7 +125,7 @@ def read_record(path: Path) -> Record:
         lag_hours = float(facts["lag_s"]) / HOUR_S
     except (ValueError, KeyError, TypeError) as error:
         raise UserError(f"{path / 'run.json'} is damaged ({error!r}); run the scenario again") from error
-    return _Reader(path, survey.deployed).record(survey, hours, lag_hours)
+    return _Reader(path, survey.motes).record(survey, hours, lag_hours)
 
 
 def read_unfinished(path: Path) -> Record:
@@ -133,7 +133,7 @@ def read_unfinished(path: Path) -> Record:
     motes may have done more than they had time to tell."""
     refresh_views(path)
     survey = read_survey(path / "survey.toml")
-    record = _Reader(path, survey.deployed).record(survey, 0, 0)
+    record = _Reader(path, survey.motes).record(survey, 0, 0)
     times = [row.hour + 1.0 for row in record.radio] + [one.at for one in record.faults]
     times += [one.at for one in record.flights]
     times += [at for row in record.ledger for at in (row.at, row.sealed_at, row.expired_at) if at < math.inf]
@@ -142,7 +142,7 @@ def read_unfinished(path: Path) -> Record:
 
 def read_flights(path: Path, survey: Survey) -> list[FlightRow]:
     """Those that a run has flown so far."""
-    return _Reader(path, survey.deployed).flights()
+    return _Reader(path, survey.motes).flights()
 
 
 def planned_record(scenario: ResolvedScenario, survey: Survey) -> Record:

@@ -39,7 +39,7 @@ class RosterHistory:
 
     def __init__(self, record: Record) -> None:
         self._record = record
-        self._nobody = np.zeros(record.survey.deployed, dtype=np.bool_)
+        self._nobody = np.zeros(record.survey.motes, dtype=np.bool_)
         self.flights = sorted(record.flights, key=lambda flight: flight.at)
         self.versions = [RosterVersion(0.0, ~self._nobody, 0)]
         self.handed: list[Motes] = []

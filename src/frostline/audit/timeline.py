@@ -34,7 +34,7 @@ class Timeline:
 
     def __init__(self, record: Record) -> None:
         self.record = record
-        self.stripes = np.array([record.survey.stripe_of(mote) for mote in range(record.survey.deployed)])
+        self.stripes = np.array([record.survey.stripe_of(mote) for mote in range(record.survey.motes)])
         self._faults_of: dict[tuple[int, str], list[FaultRow]] = defaultdict(list)
         for fault in record.faults:
             for mote in fault.motes:
@@ -150,7 +150,7 @@ class Timeline:
 
     def _up_for(self, outages: list[tuple[FaultRow, float]], hours: float) -> Mask:
         """By interval, then mote: those that are up, and have been for so long."""
-        steps = np.zeros((len(self.starts) + 1, self.record.survey.deployed), dtype=np.int32)
+        steps = np.zeros((len(self.starts) + 1, self.record.survey.motes), dtype=np.int32)
         for fault, until in outages:
             steps[bisect_left(self.starts, fault.at), fault.motes] += 1
             steps[bisect_left(self.starts, until + hours), fault.motes] -= 1
@@ -170,7 +170,7 @@ def _stoppages(record: Record) -> Iterator[FaultRow]:
 
     The clock is a mote's only timer, so promise 7 takes this for an outage.
     """
-    lost_hours = np.zeros(record.survey.deployed)
+    lost_hours = np.zeros(record.survey.motes)
     recent = deque[FaultRow]()
     for fault in sorted((fault for fault in record.faults if fault.hours < 0), key=lambda fault: fault.at):
         while recent and recent[0].at < fault.at - 1:

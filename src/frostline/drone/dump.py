@@ -98,9 +98,9 @@ class Drone:
         self, answered: Collection[int], link: MeshLink, briefs: Collection[int] | None = None
     ) -> None:
         """The second half. With `briefs`, the drone falls once it has handed the new roster to those."""
-        old = self.rosters.standing
+        old, news = self.rosters.standing, self.rosters.news
         self.rosters.call_roll(self._survey, answered, link.now_s())
-        if self.rosters.standing == old:
+        if self.rosters.news == news:
             return
         context = self._context(link.now_s(), link)
         told = sorted(answered if briefs is None else set(answered).intersection(briefs))
@@ -119,7 +119,8 @@ class Drone:
     def _pull(self, flight: FlightId, motes: Sequence[int], link: MeshLink) -> Iterator[MoteDump]:
         context = self._context(flight.at_s, link)
         work = partial(take_all, flight, IndexCache())
-        for file in visit_all(link, motes, lambda mote: visit_mote(context, mote, work)):
+        trusted = [mote for mote in motes if not self.rosters.is_shut_out(mote)]
+        for file in visit_all(link, trusted, lambda mote: visit_mote(context, mote, work)):
             yield MoteDump.of(file, pack_answer_file(self._survey, file))
 
 

@@ -72,7 +72,7 @@ class FlightResult(NamedTuple):
 
 
 class Flight:
-    """One flight. Call `retire` if need be, exhaust `fly` and perhaps `call_roll`, and then `land`."""
+    """One flight. Perhaps `retire` and `change_key`, exhaust `fly` and perhaps `call_roll`, then `land`."""
 
     def __init__(self, setup: FlightSetup, link: RadioLink, archive: Archive) -> None:
         survey = setup.survey
@@ -103,6 +103,11 @@ class Flight:
         self.rosters.retire(self._survey, motes, self._link.now_s())
         self._keep(self.rosters)
 
+    def change_key(self) -> None:
+        """Each visit hands out a new mesh key, which the next roll call that stands puts to use."""
+        self.rosters.change_key()
+        self._keep(self.rosters)
+
     def fly(
         self, route: Sequence[int], to_the_end: bool = False, policy: FetchPolicy = DEFAULT_POLICY
     ) -> Iterator[VisitSummary]:
@@ -130,11 +135,11 @@ class Flight:
     def call_roll(self) -> Iterator[int]:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
         versions = self._roster_versions
-        old = self.rosters.standing
+        old, news = self.rosters.standing, self.rosters.news
         if sum(version > old.version for version in versions.values()) >= WITNESSES_OF_A_SEAL:
             raise UserError("motes have a newer roster than the drone's, so it may not call the roll")
         self.roll_call = self.rosters.call_roll(self._survey, versions.keys(), self._link.now_s())
-        if self.rosters.standing == old:
+        if self.rosters.news == news:
             return
         self._keep(self.rosters)
         # The old roster closes as its members move on, and only then can the others be admitted.
@@ -146,7 +151,7 @@ class Flight:
         archive = self._archive
         cover = self.decoder.cover()
         missing = self.decoder.missing(cover)
-        tried_all = len(self.visits.keys() | self.rosters.retired) == self._survey.deployed
+        tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
         with archive.saving():
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
         self._keep(self.rosters)
@@ -165,6 +170,8 @@ class Flight:
                 yield self._visit(mote, policy, 0, passed_over if policy == FETCH_ALL else None)
 
     def _call_on(self, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]) -> _Result | None:
+        if self.rosters.is_shut_out(mote):
+            return None
         return run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
 
     def _visit(
@@ -185,6 +192,8 @@ class Flight:
         visit = self.visits[client.mote]
         visit.state = "behind"  # until the visit's end shows better
         index = yield from self._index_cache.read_index(client)
+        if client.freshness.roster_version < client.report.roster_version:  # it has dropped a false roster
+            self._roster_versions[client.mote] = client.freshness.roster_version
         fetcher = Fetcher(self.decoder, client.mote, policy, motes_to_come, self._rng)
         for batches in self.decoder.take_index(client, index):
             wanted = [batch for batch in batches if not only or client.mote in only(batch)]

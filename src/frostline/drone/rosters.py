@@ -4,12 +4,12 @@ A roster that has been replaced is *open* while enough of its members may still 
 Such a seal takes no account of motes that are not on it. So the record keeps each open roster, and for every
 mote the time at which the last roster without it was known to be closed.
 
-It is plain data. Whoever keeps it must make a new roster durable before any mote hears of it. The rest may be
-saved late, since to forget that a roster closed only makes the drone more careful.
+It is plain data. Whoever keeps it must make a new roster or key durable before any mote hears of it. The rest
+may be saved late, since to forget that a roster closed only makes the drone more careful.
 """
 
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from math import ceil, inf
 from typing import NamedTuple
 
@@ -47,29 +47,53 @@ class Rosters:
     retired: set[int] = field(default_factory=set)
     open: list[OpenRoster] = field(default_factory=list)
     off_until_s: dict[int, int] = field(default_factory=dict)  # by mote that a closed roster left out
+    added: set[int] = field(default_factory=set)  # later motes that have answered a roll call which stood
+    key_epoch: int = 0  # of the mesh key in use
+    next_key_epoch: int = 0  # if higher, of the key that the next roll call to stand will put to use
 
     @classmethod
     def at_deployment(cls, deployed: int) -> "Rosters":
         return cls(Roster.everyone(deployed))
 
+    @property
+    def news(self) -> tuple[int, int]:
+        """It changes when a roll call leaves the drone with something to tell the motes."""
+        return self.standing.version, self.key_epoch
+
+    def in_service(self, survey: Survey) -> set[int]:
+        """The motes that are thought to be in the basin. A spare is not, until a roll call has heard it."""
+        return self.added.union(range(survey.deployed)) - self.retired
+
+    def change_key(self) -> None:
+        """Make a mesh key that no mote which is retired by now will ever be given (docs/upkeep.md)."""
+        self.next_key_epoch += 1
+
+    def is_shut_out(self, mote: int) -> bool:
+        """Whether the drone must not call on it. A change of key says that a retired mote may be captured."""
+        return self.next_key_epoch > 0 and mote in self.retired
+
     def retire(self, survey: Survey, motes: Iterable[int], now_s: float) -> None:
         """Take the operator's word that these will never speak again."""
         named = set(motes)
-        if unknown := [mote for mote in named if not 0 <= mote < survey.deployed]:
-            raise UserError(f"there is no mote {min(unknown)} to retire; ids run to {survey.deployed - 1}")
+        if unknown := [mote for mote in named if not 0 <= mote < survey.motes]:
+            raise UserError(f"there is no mote {min(unknown)} to retire; ids run to {survey.motes - 1}")
         self.retired |= named
         for mote in sorted(named):
             self.note_version(survey, mote, self.standing.version, now_s)
 
     def call_roll(self, survey: Survey, answered: Collection[int], now_s: float) -> RollCall:
-        """Those who answered become the roster. One that falls short writes nobody off."""
+        """Those who answered become the roster, under the newest key. If too few did, nothing changes."""
         old = self.standing
         heard = set(answered) - self.retired
         members = old.size - sum(mote in old for mote in self.retired)
         members_heard = sum(mote in old for mote in heard)
         stands = (2 * members_heard > members or not members) and survey.is_quorum(heard)
-        called = Roster.of(old.version + 1, heard, survey.deployed, len(self.retired))
-        if stands and (called.members, called.retired) != (old.members, old.retired):
+        if stands:
+            self.added.update(mote for mote in heard if mote >= survey.deployed)
+            self.key_epoch = self.next_key_epoch
+        called = Roster.of(old.version + 1, heard, survey.deployed)
+        called = replace(called, in_service=len(self.in_service(survey)))
+        if stands and (called.members, called.in_service) != (old.members, old.in_service):
             sizes = stripe_sizes(survey.mesh_key, survey.stripes, old.members)
             self.open.append(OpenRoster(old, set(), [size - size // 2 for size in sizes]))
             self.standing = called
@@ -100,6 +124,6 @@ class Rosters:
 
     def _close(self, closed: OpenRoster, deployed: int, now_s: float) -> None:
         self.open.remove(closed)
-        for mote in range(deployed):
+        for mote in (*range(deployed), *sorted(self.added)):
             if mote not in closed.roster:
                 self.off_until_s[mote] = max(self.off_until_s.get(mote, 0), ceil(now_s))

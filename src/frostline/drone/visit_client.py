@@ -20,11 +20,13 @@ from frostline.formats.visit import (
     Data,
     Exchange,
     FreshnessReport,
+    KeyGrant,
+    KeyReport,
     OpenReply,
     Request,
     in_pieces,
 )
-from frostline.mote.storage.roster import parts_of
+from frostline.mote.storage.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
 
 ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old `OpenRequest` replayed
@@ -32,7 +34,7 @@ PAGES_MAX = 128  # more than a flash can fill, so that a captured mote cannot ke
 _BAD_REPLIES_MAX = 3
 
 _Result = TypeVar("_Result")
-_Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data)
+_Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data, KeyReport)
 
 Dialogue = Generator[bytes, list[bytes], _Result]
 
@@ -83,17 +85,36 @@ class VisitClient:
         self._challenge = self.report.challenge
 
     def synchronise(self, expected: bytes = b"") -> Dialogue[None]:
-        """Hand over the standing roster if the mote lacks it, and the time."""
+        """Hand over the standing roster if the mote lacks it, any change of key, and the time."""
         context = self._context
         rosters = self._context.rosters
-        if self.report.roster_version < rosters.standing.version:
-            for part in parts_of(rosters.standing):
-                yield from self._ask(part, Data)
+        yield from self._hand_roster(self.report.roster_version)
+        if self.mote not in rosters.retired:
+            has_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
+            if has_key and rosters.next_key_epoch > rosters.key_epoch:
+                yield from self._hand_key(rosters.next_key_epoch)
         admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) else 0
         sync = visit.TimeSync(*self._bracket_s, admitted, expected)
         self.freshness = yield from self._ask(sync, FreshnessReport)
         rosters.note_version(context.survey, self.mote, self.freshness.roster_version, context.now_s())
         self.horizon_s = rosters.horizon_s(self.mote, self.freshness)
+
+    def _hand_roster(self, its_version: int) -> Dialogue[None]:
+        standing = self._context.rosters.standing
+        for part in parts_of(standing) if its_version < standing.version else ():
+            yield from self._ask(part, Data)
+
+    def _hand_key(self, epoch: int) -> Dialogue[bool]:
+        """Return whether the mote has it. One with a false roster drops that, and needs the true one."""
+        rosters = self._context.rosters
+        wrapped = visit.wrap_key(self._own_key, epoch, self._context.survey.mesh_key_of(epoch))
+        body = digest_of(parts_of(rosters.standing)) + wrapped
+        grant = KeyGrant(epoch, epoch == rosters.key_epoch, rosters.standing.version, body)
+        told = yield from self._ask(grant, KeyReport)
+        if told.epoch < epoch:
+            yield from self._hand_roster(told.roster_version)
+            told = yield from self._ask(grant, KeyReport)
+        return told.epoch >= epoch
 
     def fetch(self, request: Request) -> Dialogue[Data]:
         self._has_data = True

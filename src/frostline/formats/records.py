@@ -73,6 +73,15 @@ class DeploymentRecord(NamedTuple):
     unused: int = 0
 
 
+class KeyRecord(NamedTuple):
+    """The mesh key in use, and then the next if `next_epoch` is the higher. Only the newest counts."""
+
+    epoch: int
+    next_epoch: int
+    doubted_until: int  # rounds up to this timestamp may have come under a key that had been given up
+    keys: bytes
+
+
 FlashRecord = (
     CodewordRecord
     | OutcomeRecord
@@ -82,6 +91,7 @@ FlashRecord = (
     | RosterPart
     | SyncRecord
     | DeploymentRecord
+    | KeyRecord
 )
 RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 

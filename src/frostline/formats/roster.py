@@ -10,19 +10,21 @@ class Roster:
 
     version: int
     members: bytes  # mote m is bit m % 8 of byte m // 8, the lowest bit first
-    retired: int = 0  # how many of the motes deployed. Promise 1's quarter is of the others
+    in_service: int  # motes deployed or added, and not retired. Promise 1's quarter is of these
 
     @classmethod
     def of(cls, version: int, motes: Iterable[int], deployed: int, retired: int = 0) -> "Roster":
-        members = bytearray(-(-deployed // 8))
-        for mote in motes:
+        """The bitmap has a bit for each mote deployed, and goes on as far as the last member."""
+        listed = list(motes)
+        members = bytearray(-(-max(deployed, max(listed, default=0) + 1) // 8))
+        for mote in listed:
             members[mote >> 3] |= 1 << (mote & 7)
-        return cls(version, bytes(members), retired)
+        return cls(version, bytes(members), deployed - retired)
 
     @classmethod
     def everyone(cls, deployed: int) -> "Roster":
         """The roster before any roll call."""
-        return cls(0, ((1 << deployed) - 1).to_bytes(-(-deployed // 8), "little"))
+        return cls(0, ((1 << deployed) - 1).to_bytes(-(-deployed // 8), "little"), deployed)
 
     @property
     def size(self) -> int:

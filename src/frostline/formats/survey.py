@@ -19,6 +19,14 @@ WINDOW_S = DEFAULT_WINDOW_HOURS * HOUR_S
 DIRECT = "direct"  # the link layer of a radio that is always listening, such as the ideal one
 DEFAULT_HOLDERS = 40  # the fewest other motes behind a seal (promise 1)
 MOTES_MAX = 1 << 20  # a mote's id has 20 bits
+MESH_KEY_BYTES = 32
+_IDS_PER_MOTE = 4  # deployed: enough to replace every mote three times, with rosters that stay small on flash
+_IDS_MIN = 4_096  # which take only six parts of a roster
+
+
+def ids_max(deployed: int) -> int:
+    """How many motes a survey can have in its life. An id is never given twice."""
+    return min(max(_IDS_PER_MOTE * deployed, _IDS_MIN), MOTES_MAX)
 
 
 def quorum_of(readings_per_hour: int) -> int:
@@ -37,8 +45,8 @@ def _key_of(master_key: bytes, mote: int) -> bytes:
 
 
 @lru_cache(maxsize=4)  # so that simulated motes share one copy
-def _mesh_key_of(master_key: bytes) -> bytes:
-    return mac(master_key, b"mesh", b"", 32)
+def _mesh_key_of(master_key: bytes, epoch: int) -> bytes:
+    return mac(master_key, b"mesh", epoch.to_bytes(4) if epoch else b"", MESH_KEY_BYTES)
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,7 +56,7 @@ class MoteConfig:
     mote: int
     deployed: int
     readings_per_hour: int
-    mesh_key: bytes
+    mesh_key: bytes  # the first. Stripes and batches' digests keep to it when that of frames has changed
     own_key: bytes
     stripes: int
     stripe: int
@@ -57,6 +65,11 @@ class MoteConfig:
     holders: int
     has_default_quorum: bool
     link_layer: str = DIRECT
+
+    @property
+    def is_added(self) -> bool:
+        """Whether it came after the deployment."""
+        return self.mote >= self.deployed
 
     @property
     def stripe_motes(self) -> int:
@@ -83,6 +96,12 @@ class Survey:
     chosen_quorum: int | None = None  # in place of the default
     holders: int = DEFAULT_HOLDERS
     link_layer: str = DIRECT
+    added: int = 0  # motes provisioned after the deployment, whose ids follow those of the others
+
+    @property
+    def motes(self) -> int:
+        """How many ids have been given. `deployed` sizes the survey for all its life, and never changes."""
+        return self.deployed + self.added
 
     @property
     def window_s(self) -> int:
@@ -112,7 +131,12 @@ class Survey:
 
     @property
     def mesh_key(self) -> bytes:
-        return _mesh_key_of(self.master_key)
+        """The first, which every mote is provisioned with."""
+        return self.mesh_key_of(0)
+
+    def mesh_key_of(self, epoch: int) -> bytes:
+        """The mesh key after so many changes."""
+        return _mesh_key_of(self.master_key, epoch)
 
     def key_of(self, mote: int) -> bytes:
         return _key_of(self.master_key, mote)

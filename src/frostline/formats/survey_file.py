@@ -9,7 +9,15 @@ import msgspec
 from frostline.coding.gf256 import POLYNOMIAL
 from frostline.errors import UserError
 from frostline.formats.reading import TICK_S
-from frostline.formats.survey import DEFAULT_HOLDERS, DIRECT, MOTES_MAX, PAYLOAD_BYTES, Survey, quorum_of
+from frostline.formats.survey import (
+    DEFAULT_HOLDERS,
+    DIRECT,
+    MOTES_MAX,
+    PAYLOAD_BYTES,
+    Survey,
+    ids_max,
+    quorum_of,
+)
 
 _KEY_BYTES_MAX = 32  # BLAKE2s takes no more
 
@@ -36,6 +44,8 @@ def _parse(values: dict[str, Any]) -> Survey:
     survey = msgspec.convert(values | {"master_key": master_key}, Survey)
     if not 1 <= survey.deployed <= MOTES_MAX or survey.readings_per_hour < 1:
         raise ValueError(f"deployed must be from 1 to {MOTES_MAX}, and readings_per_hour at least 1")
+    if not survey.deployed <= survey.motes <= ids_max(survey.deployed):
+        raise ValueError(f"added must be from 0 to {ids_max(survey.deployed) - survey.deployed}")
     if min(survey.window_hours, survey.holders) < 1:
         raise ValueError("window_hours and holders must be at least 1")
     if (quorum := values.get("quorum")) != quorum_of(survey.readings_per_hour):
@@ -56,6 +66,7 @@ def _constants(survey: Survey) -> dict[str, int | str]:
         "name": survey.name,
         "protocol": survey.protocol,
         "deployed": survey.deployed,
+        **({"added": survey.added} if survey.added else {}),
         "readings_per_hour": survey.readings_per_hour,
         "window_hours": survey.window_hours,
         **({} if survey.link_layer == DIRECT else {"link_layer": survey.link_layer}),

@@ -26,7 +26,7 @@ from frostline.formats.batch import BatchName
 from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName, in_groups
 from frostline.formats.packing import Codec, pack_integers, unpack_integers
 from frostline.formats.reading import MAC_BYTES, READING_BYTES, TICK_S
-from frostline.formats.survey import FRAME_BYTES, HOUR_S, mac
+from frostline.formats.survey import FRAME_BYTES, HOUR_S, MESH_KEY_BYTES, mac
 
 CHALLENGE_BYTES = 8
 DIGEST_BYTES = 8
@@ -114,6 +114,30 @@ class FreshnessRequest(NamedTuple):
     unused: int = 0
 
 
+class KeyGrant(NamedTuple):
+    """A mesh key, for a mote that holds the drone's own roster. The reply is a `KeyReport`."""
+
+    epoch: int  # how many changes there had been when it was made
+    is_in_use: int  # or else the mote is to keep it as its next
+    roster_version: int
+    body: bytes  # the roster's digest, and then the key, encrypted
+
+    @property
+    def roster_digest(self) -> bytes:
+        return self.body[:DIGEST_BYTES]
+
+    def key_for(self, own_key: bytes) -> bytes:
+        return wrap_key(own_key, self.epoch, self.body[DIGEST_BYTES:])
+
+
+def wrap_key(own_key: bytes, epoch: int, key: bytes) -> bytes:
+    """Encrypt a mesh key for one mote, or decrypt it. An epoch has one key, so no pad ever hides two."""
+    if len(key) != MESH_KEY_BYTES:
+        raise Malformed(f"a mesh key has {MESH_KEY_BYTES} bytes")
+    pad = mac(own_key, b"wrap", pack_integers((epoch,)), MESH_KEY_BYTES)
+    return (int.from_bytes(key) ^ int.from_bytes(pad)).to_bytes(MESH_KEY_BYTES)
+
+
 Request = (
     OpenRequest
     | RosterPart
@@ -124,6 +148,7 @@ Request = (
     | ShortIdsRequest
     | ReadingsRequest
     | FreshnessRequest
+    | KeyGrant
 )
 
 
@@ -159,7 +184,14 @@ class Data(NamedTuple):
     raw: bytes
 
 
-VisitReply = OpenReply | FreshnessReport | Data
+class KeyReport(NamedTuple):
+    """The epoch of the newest key that the mote holds. It drops a roster that the drone does not know."""
+
+    epoch: int
+    roster_version: int
+
+
+VisitReply = OpenReply | FreshnessReport | Data | KeyReport
 
 REQUESTS: Codec[Request] = Codec(get_args(Request))
 _REPLIES: Codec[VisitReply] = Codec(get_args(VisitReply))

@@ -174,6 +174,13 @@ class RosterAdopted(NamedTuple):
     is_member: bool
 
 
+class KeyChanged(NamedTuple):
+    """The mote uses another mesh key from now on. It `is_late` if the mesh had changed over without it."""
+
+    epoch: int
+    is_late: bool
+
+
 class RepairStarted(NamedTuple):
     """The mote has begun to compare its codewords with its neighbours'."""
 
@@ -203,6 +210,7 @@ MoteEvent = (
     | ReadingRefused
     | ReadingsExpired
     | RosterAdopted
+    | KeyChanged
     | RepairStarted
     | RepairEnded
 )

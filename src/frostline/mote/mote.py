@@ -7,6 +7,7 @@ link/          frames, neighbours and the transmit budget
 link_layers/   when the radio is on
 storage/       the log on flash
 repair/        what it may have lost or missed, and fetching that from neighbours
+keys.py        changes of the mesh key
 visit.py       answering the drone
 """
 
@@ -20,6 +21,7 @@ from frostline.formats import frames
 from frostline.formats.frames import BATCH_BITS, CODED, REPEATED
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.events import ClockGap, Telemetry
+from frostline.mote.keys import MeshKeys
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.discovery import Discovery
 from frostline.mote.link.layer import LinkContext
@@ -58,6 +60,7 @@ class Mote:
         self.shape = shape = strategy.shape(config)
         self.telemetry = telemetry = Telemetry()
         self.store = store = Store(flash, clock_s, shape.retention(config), telemetry)
+        store.is_first_boot &= not config.is_added  # whatever its flash says, it has missed what came before
         self.clock = store.clock
         self._timers = timers = Timers(store.clock)
         budget = TxBudget(store, shape.backbone_frames(config.stripe_readings_per_hour), telemetry)
@@ -66,10 +69,12 @@ class Mote:
         neighbours = NeighbourTable(config.mote)
         context = LinkContext(config, rng, budget, neighbours, store.is_first_boot, freshness.roster.lists)
         self._layer = layer = LINK_LAYERS[config.link_layer](context)
+        self.keys = keys = MeshKeys(config, store, freshness, telemetry, self._on_key_change)
+        layer.mesh_key = keys.key
         self.radio = radio = Transceiver(context, layer, strategy.numbers_overheard)
         self.source = source = Source(config, store, rng, telemetry)
         self._discovery = discovery = Discovery(radio, timers, rng, freshness.roster)
-        self._roster_gossip = gossip = RosterGossip(radio, timers, discovery, freshness)
+        self._roster_gossip = gossip = RosterGossip(radio, timers, discovery, freshness, keys)
         announce = partial(discovery.say_hello, 2, frames.HELLO_REPAIRED)
         self.repair = repair = AntiEntropy(
             config, shape, rng, timers, radio, radio.neighbours, store, telemetry, announce
@@ -90,9 +95,8 @@ class Mote:
             rounds.new_round,
             on_missed,
         )
-        take_roster_part = partial(gossip.on_part, config.mote)
         self._view = MoteView(
-            shape, store, freshness, radio.neighbours, take_roster_part, election.in_round_s
+            shape, store, freshness, keys, radio.neighbours, gossip.take_part, election.in_round_s
         )
         self._visit_server = VisitServer(config.own_key, self._view, rng)
         self.outbox = layer.outbox
@@ -135,11 +139,14 @@ class Mote:
     def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         if not self._read_clock(clock_s):
             self._finish_call()
+        self._follow_key(sender, frame)
         if self._take_frame(sender, frame):
             self._finish_call()
 
     def handle_radio(self, result: Result, clock_s: float) -> None:
         self._read_clock(clock_s)
+        if result.sender >= 0:
+            self._follow_key(result.sender, result.frame)
         self._layer.resume(result)
         self._finish_call()
 
@@ -147,6 +154,12 @@ class Mote:
         order = self._layer.order
         self._layer.order = None
         return order
+
+    def _follow_key(self, sender: int, frame: bytes) -> None:
+        """Only the drone can have told the first mote to use the next key."""
+        next_key = self.keys.next_key
+        if next_key and self._layer.is_under(next_key, sender, frame):
+            self.keys.use_next()
 
     def _deliver(self, sender: int, frame: bytes) -> None:
         """A reply that is due at once can go while the sender still listens."""
@@ -236,6 +249,16 @@ class Mote:
     def _catch_up(self) -> None:
         self.election.queries.ask()
         self.repair.start(_REPAIR_AFTER_S)
+
+    def _on_key_change(self, is_late: bool) -> None:
+        self._layer.mesh_key = self.keys.key
+        self.election.on_key_change()
+        if is_late:
+            self._layer.rejoin()
+            self._discovery.start()
+            self._catch_up()
+        else:
+            self._discovery.say_hello(2)  # which changes its neighbours over
 
     def _on_damage(self) -> None:
         self.store.found_damage = False

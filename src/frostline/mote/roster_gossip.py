@@ -3,6 +3,7 @@
 from functools import partial
 
 from frostline.formats.frames import RosterPart, RosterRequest
+from frostline.mote.keys import MeshKeys
 from frostline.mote.link.discovery import Discovery
 from frostline.mote.link.layer import EVERYONE
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
@@ -17,12 +18,13 @@ class RosterGossip:
     """Fetches a newer roster from the neighbour that told of it, and serves this mote's own."""
 
     def __init__(
-        self, radio: Transceiver, timers: Timers, discovery: Discovery, freshness: Freshness
+        self, radio: Transceiver, timers: Timers, discovery: Discovery, freshness: Freshness, keys: MeshKeys
     ) -> None:
         self._radio = radio
         self._timers = timers
         self._discovery = discovery
         self._freshness = freshness
+        self._keys = keys
         self._retransmitter = Retransmitter(timers)
         self._wanted_version = 0
 
@@ -30,7 +32,7 @@ class RosterGossip:
         own_version = self._freshness.roster.version
         if version < own_version:
             self._discovery.tell_version(sender)
-        elif version > max(own_version, self._wanted_version):
+        elif version > max(own_version, self._wanted_version) and not self._keys.next_key:
             self._wanted_version = version
             ask = partial(self._radio.send, RosterRequest(sender), (sender,))
             self._retransmitter.start(ask, self._radio.paced(_RETRIES, sender), self._stop)
@@ -52,6 +54,10 @@ class RosterGossip:
             self._radio.send(part, to)
 
     def on_part(self, sender: int, part: RosterPart) -> None:
+        if not self._keys.next_key:  # or it came under a key that is being given up
+            self.take_part(part)
+
+    def take_part(self, part: RosterPart) -> None:
         if roster := self._freshness.roster.take(part):
             self._stop()
             self._freshness.adopt(roster)

@@ -22,10 +22,13 @@ from frostline.formats.visit import (
     SHORT_ID_BYTES,
     FreshnessReport,
     IndexEntry,
+    KeyGrant,
+    KeyReport,
     OpenReply,
     TimeSync,
 )
 from frostline.mote.batch_shape import BatchShape
+from frostline.mote.keys import MeshKeys
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.store import Store
@@ -51,6 +54,7 @@ class StoreView(Protocol):
     def readings(self, sealed_too: bool) -> Iterator[SourceReading]: ...
     def take_time_sync(self, sync: TimeSync) -> None: ...
     def take_roster_part(self, part: RosterPart) -> None: ...
+    def take_key_grant(self, grant: KeyGrant) -> KeyReport: ...
 
 
 class VisitServer:
@@ -75,6 +79,8 @@ class VisitServer:
             case RosterPart():
                 self._view.take_roster_part(request)
                 return visit.pack_data(())
+            case KeyGrant():
+                return visit.pack_reply(self._view.take_key_grant(request))
             case TimeSync():
                 return visit.pack_reply(self._take_time_sync(request))
             case visit.FreshnessRequest():
@@ -144,6 +150,7 @@ class MoteView:
         shape: BatchShape,
         store: Store,
         freshness: Freshness,
+        keys: MeshKeys,
         neighbours: NeighbourTable,
         take_roster_part: Callable[[RosterPart], None],
         in_round_s: Callable[[], int],
@@ -151,13 +158,16 @@ class MoteView:
         self._shape = shape
         self._store = store
         self._freshness = freshness
+        self._keys = keys
         self._neighbours = neighbours
         self._take_roster_part = take_roster_part
         self._in_round_s = in_round_s
         self._opened = store.clock.sample()
+        self._opening_version = freshness.roster.version
 
     def begin_visit(self) -> None:
         self._opened = self._store.clock.sample()
+        self._opening_version = self._freshness.roster.version
         self._store.scrub()
 
     def report(self) -> OpenReply:
@@ -207,3 +217,6 @@ class MoteView:
     def take_roster_part(self, part: RosterPart) -> None:
         with suppress(OSError):
             self._take_roster_part(part)
+
+    def take_key_grant(self, grant: KeyGrant) -> KeyReport:
+        return self._keys.take_grant(grant, self._opening_version)

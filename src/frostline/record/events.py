@@ -123,12 +123,13 @@ class HourClosed(Event, omit_defaults=True):
 
 
 class Flown(Event):
-    """A flight's answers are all in its folder. `retire` and `briefs` are as in a scenario."""
+    """A flight's answers are all in its folder. `retire`, `briefs` and `new_key` are as in a scenario."""
 
     number: int
     roll_call: bool
     retire: tuple[int, ...] = ()
     briefs: tuple[int, ...] | None = None
+    new_key: bool = False
 
 
 class RostersKept(Event):

@@ -37,6 +37,7 @@ from frostline.record.state import RunState
 
 ROSTERS = "rosters.json"  # in a flight's folder
 COVERED = "covered.csv"  # there too on the cc2420 radio, unless it was a roll call
+NEW_KEY = "new_key"  # an empty file there, if the flight set out with a new mesh key
 _LEDGER_HEADER = "at,mote,payload,outcome,reading,sealed_at,expired_at"
 _FAULTS_HEADER = "at,until,kind,mote,fault"
 _ANSWERS_HEADER = "mote,bytes,state,horizon,in_round_s"
@@ -93,6 +94,8 @@ class RunFolder:
         with writing(folder):
             folder.mkdir(parents=True)
             (folder / ROSTERS).write_bytes(msgspec.json.encode(rosters))
+            if flight.new_key:
+                (folder / NEW_KEY).touch()
         answers = []
         for mote, file, current, horizon_s, in_round_s in pulled:
             with writing(folder / f"{mote}.bin"):

@@ -67,7 +67,7 @@ class Energy:
     def __init__(self, record: Record, sleep_ua: float = SLEEP_UA) -> None:
         self._record = record
         self.standing = StandingCost.of(record, sleep_ua)
-        shape = max((row.hour + 1 for row in record.radio), default=0), record.survey.deployed
+        shape = max((row.hour + 1 for row in record.radio), default=0), record.survey.motes
         cells = [row.hour for row in record.radio], [row.mote for row in record.radio]
         self.hourly_mj = np.full(shape, math.nan)
         self.peak_frames = np.full(shape, math.nan)

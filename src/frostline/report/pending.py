@@ -93,7 +93,7 @@ class _Judge:
         roster = int(history.roster[-1].sum())
         joined = int(history.joined[-1].sum())
         can_write_off = history.makes_a_roster(history.up[-1], history.roster[-1])
-        least_joined = fewest_holders(self._survey.deployed, min(roster, joined), self._survey.holders)
+        least_joined = fewest_holders(self._survey.motes, min(roster, joined), self._survey.holders)
         self._are_too_few = joined < least_joined or (self._is_stalled and not can_write_off)
 
     def cause_of(self, row: LedgerRow) -> Cause:

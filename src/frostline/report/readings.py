@@ -33,7 +33,7 @@ class Readings:
         return np.asarray(begun - ended)
 
     def by_mote(self, chosen: Mask) -> NDArray[np.intp]:
-        return np.bincount(self.mote[chosen], minlength=self._record.survey.deployed)
+        return np.bincount(self.mote[chosen], minlength=self._record.survey.motes)
 
     def seal_charts(self) -> list[Chart]:
         sealed = self.sealed_at < math.inf

@@ -132,7 +132,7 @@ def run_map(history: History, readings: Readings, energy: Energy, necks: Sequenc
         note = "Who answered the latest flight up to this hour. A mote that is behind is no part of a quorum."
         layers.append(Layer("Drone", note, _PULLS, [_pulls(history, hour) for hour in hours], each))
     if (archive := record.path / "drone" / "archive.sqlite").exists():
-        layers.append(_archive_layer(archive, record.survey.deployed, len(hours)))
+        layers.append(_archive_layer(archive, record.survey.motes, len(hours)))
     pins = [
         Pin(
             "neck",

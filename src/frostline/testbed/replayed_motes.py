@@ -22,7 +22,7 @@ from frostline.formats.answer import Answer, BatchState, SourceReading, parse_an
 from frostline.formats.frames import RosterPart, RoundName
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
-from frostline.formats.visit import FreshnessReport, IndexEntry, OpenReply, TimeSync
+from frostline.formats.visit import FreshnessReport, IndexEntry, KeyGrant, KeyReport, OpenReply, TimeSync
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import VisitServer
 from frostline.record.run_folder import ROSTERS
@@ -34,8 +34,8 @@ from frostline.testbed.scenario.csv_inputs import read_layout
 def fly_again(run: Path, number: int, archive_path: Path) -> FlightResult:
     """What `frostline fly RUN --flight N` does, into a scratch archive. That exits 1 if there are `gaps`."""
     motes = ReplayedMotes(run, number)
-    deployed = motes.setup.survey.deployed
-    route = stream(1, "route", motes.now_s()).sample(range(deployed), deployed)
+    ids = motes.setup.survey.motes
+    route = stream(1, "route", motes.now_s()).sample(range(ids), ids)
     link = DroneLink(motes.serve, motes.now_s, 0.0, stream(1, "drone link"))
     with open_archive(archive_path, create=True, scratch=True) as archive:
         flight = Flight(motes.setup, link, archive)
@@ -67,14 +67,13 @@ class ReplayedMotes:
             self._folder = run / "flights" / str(flight)
             self._now_s = round(float(flights[flight]["at"]) * HOUR_S, 5)
             found = msgspec.json.decode((self._folder / ROSTERS).read_bytes(), type=Rosters)
-            if len(positions_m) != survey.deployed or not 0 <= self._now_s < LAST_S:
+            if len(positions_m) != survey.motes or not 0 <= self._now_s < LAST_S:
                 raise ValueError("its files disagree")
         except (KeyError, IndexError, TypeError, ValueError, FileNotFoundError, msgspec.DecodeError) as error:
             raise UserError(f"{run} is damaged ({error!r}); run its scenario again") from error
         # The horizons already allow for the older rosters.
-        self.setup = FlightSetup(
-            survey, positions_m, Rosters(found.standing, found.retired), keep=lambda _: None
-        )
+        rosters = Rosters(found.standing, found.retired, added=found.added)
+        self.setup = FlightSetup(survey, positions_m, rosters, keep=lambda _: None)
         self._serving = lru_cache(maxsize=1)(self._load)  # the drone talks to one mote at a time
 
     def now_s(self) -> float:
@@ -139,3 +138,6 @@ class AnswerView:
 
     def take_roster_part(self, part: RosterPart) -> None:
         pass
+
+    def take_key_grant(self, grant: KeyGrant) -> KeyReport:
+        return KeyReport(grant.epoch, self._answer.roster_version)

@@ -78,7 +78,9 @@ def fly_planned(
 ) -> None:
     """Make a scenario's flight while the clock stands still, and record it."""
     drone.rosters.retire(survey, flight.retire, backend.now_s())
-    flown = Flown(flight.at_s, flight.number, flight.roll_call, flight.retire, flight.briefs)
+    if flight.new_key:
+        drone.rosters.change_key()
+    flown = Flown(flight.at_s, flight.number, flight.roll_call, flight.retire, flight.briefs, flight.new_key)
     folder.add_flight(flown, drone.rosters, drone.fly(flight.motes, backend, flight.roll_call, flight.briefs))
     if survey.link_layer != DIRECT and not flight.roll_call:  # only a mote that sleeps can miss the drone
         folder.add_coverage(flown, flight.motes)

@@ -55,7 +55,7 @@ class Monitor:
         times = {at for fault in self._record.faults for at in (fault.at, fault.until)}
         self._stops = sorted(at + _JUST_AFTER_HOURS for at in {math.inf, *times})
         self._faults = self._record.faults[::-1]  # those to come, the next one last
-        self._seen = [_STRUCK] * self._survey.deployed  # by mote: its flash's operations, and rounds listed
+        self._seen = [_STRUCK] * self._survey.motes  # by mote: its flash's operations, and rounds listed
         self._corrupted: set[int] = set()
         self._unscrubbed: set[int] = set()  # those of them that the drone has not visited since
         self._pool = 0

@@ -57,7 +57,7 @@ class Holdings:
         self._shape = PROTOCOLS[survey.protocol].shape(survey.config_of(0))
         self._batches: dict[tuple[bytes, int], StoredBatch] = {}  # by name and length of a row
         self._given_up: list[StoredBatch] = []
-        self._flashes = [_FlashView() for _ in range(survey.deployed)]
+        self._flashes = [_FlashView() for _ in range(survey.motes)]
 
     def update(self, mote: int, blocks: Snapshot, listed: Collection[RoundKey] | None) -> list[StoredBatch]:
         """Returns the batches of which the mote no longer has a codeword to give."""

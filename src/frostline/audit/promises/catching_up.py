@@ -110,7 +110,7 @@ class CatchingUp(Checker):
         graph = history.graph(interval, history.up[interval])
         if self.record.survey.stripes > 1:  # a neighbour may fetch from its own
             graph = graph + graph @ graph
-        holding = np.zeros((len(evidence.groups), self.record.survey.deployed), dtype=np.bool_)
+        holding = np.zeros((len(evidence.groups), self.record.survey.motes), dtype=np.bool_)
         for place, group in enumerate(evidence.groups):
             for number in group.batches:
                 holding[place, evidence.batches[number].holders] = True
@@ -124,7 +124,7 @@ class CatchingUp(Checker):
         # By mote, when its last disruption ended.
         recovering = [
             max((disruption.until for disruption in self._disruptions_by(mote, at)), default=-math.inf)
-            for mote in range(self.record.survey.deployed)
+            for mote in range(self.record.survey.motes)
         ]
         unearned = []
         unfilled = []
@@ -172,7 +172,7 @@ class CatchingUp(Checker):
             without[batch.holders] = False
             return batch.state == BatchState.SEALED and int(without.sum()) < survey.stripe_quorum
 
-        owing = np.ones((len(evidence.groups), survey.deployed), dtype=np.bool_)
+        owing = np.ones((len(evidence.groups), survey.motes), dtype=np.bool_)
         for place, group in enumerate(evidence.groups):
             if any(map(is_saved, group.batches)):
                 batches = (evidence.batches[number] for number in group.batches)

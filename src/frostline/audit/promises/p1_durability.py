@@ -76,7 +76,7 @@ class Durability(Checker):
         def mixers(number: int) -> list[int]:
             """For each of a batch's symbols, the motes with a codeword in which it has some weight."""
             batch = evidence.batches[number]
-            masks = np.zeros((batch.vectors.shape[1], survey.deployed), dtype=np.bool_)
+            masks = np.zeros((batch.vectors.shape[1], survey.motes), dtype=np.bool_)
             rows, symbols = batch.vectors.nonzero()
             masks[symbols, batch.holders[rows]] = True
             return [bits_of(mask) for mask in masks]

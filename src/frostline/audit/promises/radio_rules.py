@@ -100,7 +100,7 @@ class RadioRules(Checker):
         history = self.history
         hours = math.floor(self.record.hours)
         samples: Counter[tuple[int, int]] = Counter()
-        for mote in range(self.record.survey.deployed):
+        for mote in range(self.record.survey.motes):
             for start, end in history.stretches(history.up[:, mote]):
                 end = min(end - BROWN_OUT_S / HOUR_S, hours)
                 for hour in range(math.floor(start), math.ceil(end)):

@@ -24,13 +24,13 @@ class Discovery:
         self._rng = rng
         self._roster = roster
         self._hellos_left = 0
-        self._new_hellos_left = _NEW_HELLOS
+        self._new_hellos_left = 0
         self._flags = 0
 
     def start(self) -> None:
-        if not self._radio.says_hellos:  # such a link layer finds the neighbours itself
-            self._new_hellos_left = 0
-        else:
+        """The neighbours may not know this mote."""
+        if self._radio.says_hellos:  # any other link layer finds the neighbours itself
+            self._new_hellos_left = _NEW_HELLOS
             self.say_hello(_FIRST_HELLOS)
 
     def tell_news(self) -> None:

@@ -9,6 +9,7 @@ from random import Random
 from typing import ClassVar, Final, NamedTuple
 
 from frostline.formats.cc2420 import BYTE_S, TICKS_PER_S
+from frostline.formats.frames import open_frame
 from frostline.formats.survey import MoteConfig
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.neighbours import NeighbourTable
@@ -59,6 +60,7 @@ class LinkLayer:
         # It calls this on meeting a neighbour that it could not reach for long, since their times differ.
         self.on_other_group: Callable[[int], None] = _ignore
         self._budget = context.budget
+        self.mesh_key = context.config.mesh_key  # until the mote changes it
 
     def start(self, deliver: Deliver) -> None:
         """The mote has booted."""
@@ -108,6 +110,13 @@ class LinkLayer:
 
     def note_unheard(self) -> None:
         """No neighbour has answered the mote."""
+
+    def is_under(self, key: bytes, sender: int, frame: bytes) -> bool:
+        """Whether a frame that has just come off the air shows that its sender uses that key."""
+        return open_frame(key, b"", sender, frame) is not None
+
+    def rejoin(self) -> None:
+        """The mote has been out of touch with the mesh for long, and can now be understood again."""
 
     # How the round is going
 

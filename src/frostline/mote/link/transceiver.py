@@ -50,7 +50,6 @@ class Transceiver:
         self.coalesce_s = _COALESCE_S if layer.overhears else 0.0
         self.rtt = RttEstimator()
         self.round_name = b""  # which the MAC of a round's frames binds
-        self._mesh_key = context.config.mesh_key
         self._sequence = 0
         self._numbered = _SHORT_KINDS if overhear else _BEACONS
         if not layer.overhears:
@@ -64,13 +63,13 @@ class Transceiver:
             return
         if kind in self._numbered:
             self._sequence += 1
-        frame = pack_frame(self._mesh_key, self.round_name, self.mote, self._sequence, message)
+        frame = pack_frame(self.layer.mesh_key, self.round_name, self.mote, self._sequence, message)
         self.layer.note_bytes(len(frame) + OVERHEAD_BYTES)
         self.layer.send(frame, kind, to)
 
     def share(self, burst: list[tuple[Coded, Sequence[int]]]) -> None:
         """Send codewords to several neighbours at once, over a link layer that `can_share`."""
-        key, name = self._mesh_key, self.round_name
+        key, name = self.layer.mesh_key, self.round_name
         allowed = burst[: self.budget.bulk_left()]
         self.layer.share([(pack_frame(key, name, self.mote, 0, coded), to) for coded, to in allowed])
 
@@ -87,7 +86,7 @@ class Transceiver:
     def receive(self, sender: int, frame: bytes) -> Message | None:
         """The frame's message, if it is authentic."""
         self.layer.note_bytes(len(frame) + OVERHEAD_BYTES)
-        opened = open_frame(self._mesh_key, self.round_name, sender, frame)
+        opened = open_frame(self.layer.mesh_key, self.round_name, sender, frame)
         if opened is None:
             return None
         message, sequence = opened

@@ -86,15 +86,33 @@ class Freshness:
     def adopt(self, roster: Roster) -> None:
         """Move to a newer roster, durably."""
         stays = self._stays_on(roster)
-        if self._store.cleared_boot != NEVER:
-            self._store.lost_until = self._lost_under_newer_roster()
-            self._store.save_state()
+        self._suspect_cleared_boot()
         self.roster.commit(roster)
         self._telemetry.report(RosterAdopted(roster.version, roster.size, self.roster.is_member))
         if not stays:
-            self.is_on_every_roster = False
-            self._is_admitted = False
-            self.awaits_continuity = True
+            self._forget_standing()
+
+    def discard_roster(self) -> None:
+        """The mote's roster is false, and so may be any proof of continuity that it has heard."""
+        self.doubt_continuity()
+        self.roster.discard()
+
+    def doubt_continuity(self) -> None:
+        """Take back what rounds have proved since the drone last admitted this mote."""
+        self._forget_standing()
+        self._missed_until = self._clock.timestamp()
+        self._vote = None
+        self._suspect_cleared_boot()
+
+    def _forget_standing(self) -> None:
+        self.is_on_every_roster = False
+        self._is_admitted = False
+        self.awaits_continuity = True
+
+    def _suspect_cleared_boot(self) -> None:
+        if self._store.cleared_boot != NEVER:
+            self._store.lost_until = self._lost_under_newer_roster()
+            self._store.save_state()
 
     def preview(self, hardware_s: float, now_s: float, roster: Roster) -> tuple[int, int]:
         """`lost_s` and `missed_s` if the drone came now with this roster. It changes nothing."""

@@ -71,7 +71,8 @@ class RepairServer:
         for name, index in sorted(self._store.rounds.items(), reverse=True):
             age_s = max(self._store.clock.age_s(index.created), 0)
             may_be_sealed = age_s > _UNDECIDED_S if index.sealed is None else index.sealed != 0
-            if name < before and may_be_sealed and age_s < self._config.window_s + HOUR_S:
+            is_offered = may_be_sealed and index.created > self._store.doubted_until
+            if name < before and is_offered and age_s < self._config.window_s + HOUR_S:
                 sealed = (index.sealed or 0) % (1 << BATCHES_MAX)  # a false one must not overfill a frame
                 yield SummaryEntry(*name, index.max_age_hours, int(age_s // TICK_S), sealed, index.held)
 

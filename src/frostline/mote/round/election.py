@@ -199,7 +199,19 @@ class RootElection:
         is_vain = self._radio.is_addressed and not running.ranges.assignment.can_seal
         return is_vain and self._radio.neighbours.is_sound(sender)
 
-    def _enter(self, beacon: TreeBeacon) -> Round:
+    def on_key_change(self) -> None:
+        """What it has heard of a round under the old key may be forged, so that must not lead to a seal."""
+        if self.running:
+            self._radio.layer.leave_round(None, (), has_sealed=False)
+            self._source.note_orphaned()
+            self._due_s = None
+            self._back_off(_RETRY_S)
+        self._abandon()
+        self.round = None
+        self._declined = None
+        self._radio.round_name = b""
+
+    def _abandon(self) -> None:
         if before := self.round:
             before.abandon()
             self._gave_up_last = before.state is RoundState.LEFT
@@ -207,6 +219,9 @@ class RootElection:
             if before.ranges:
                 self._expected = set(before.tree.heard_s)
                 self._is_fading = before.ranges.assignment.is_fading > 0
+
+    def _enter(self, beacon: TreeBeacon) -> Round:
+        self._abandon()
         if self._is_fading:  # which a root that has been cut off does not know
             beacon = beacon._replace(is_fading=1)
         for action in self._ask_first, self._start_unnamed, self._take_turn, self._merge:

@@ -18,6 +18,7 @@ from frostline.formats.records import (
     DeploymentRecord,
     FinalStateRecord,
     FlashRecord,
+    KeyRecord,
     OutcomeRecord,
     ReadingRecord,
     ReadingState,
@@ -25,7 +26,7 @@ from frostline.formats.records import (
     SyncRecord,
 )
 from frostline.mote.storage.log import FlashLog, footprint
-from frostline.mote.time.clock import Timestamp
+from frostline.mote.time.clock import NEVER, Timestamp
 
 READINGS_MAX = 960  # its own; a finalised one makes way for a new one
 _CODEWORD_HEAD_BYTES = 5  # its record's kind and timestamp
@@ -82,6 +83,8 @@ class LogIndex:
         self._state_address = -1
         self._sync_record = SyncRecord(())
         self._sync_address = -1
+        self.keys = KeyRecord(0, 0, NEVER, b"")
+        self._keys_address = -1
         self.is_first_boot = self._replay(log)
 
     def _replay(self, log: FlashLog) -> bool:
@@ -123,6 +126,11 @@ class LogIndex:
             case SyncRecord():
                 self._sync_record = record
                 self._sync_address = address
+            case KeyRecord():
+                self.keys = record
+                self._keys_address = address
+            case RosterPart(version=0):  # every roster before it was discarded
+                self.roster_parts.clear()
             case RosterPart():
                 self.roster_parts[record.version, record.part] = address
 

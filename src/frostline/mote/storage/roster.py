@@ -1,25 +1,31 @@
-"""A mote's copy of the roster. It takes a bit for every mote deployed, so it stays on flash.
+"""A mote's copy of the roster. It takes a bit for every mote of the survey, so it stays on flash.
 
 RAM holds only what follows from it. The parts of a newer roster go to flash as they come, and that roster
-stands once an empty part has been written after the last.
+stands once an empty part has been written after the last. Rosters grow as motes are added, so the last part
+is known by being shorter than the others.
 """
 
+from collections.abc import Iterable
+from hashlib import blake2s
 from typing import NamedTuple
 
 from frostline.formats.frames import RosterPart
+from frostline.formats.packing import pack_integers
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
-from frostline.formats.survey import MoteConfig
+from frostline.formats.survey import MoteConfig, ids_max
+from frostline.formats.visit import DIGEST_BYTES
 from frostline.mote.storage.retention import ROSTER_PART_BYTES
 from frostline.mote.storage.store import Store
 
 _VERSIONS = 1 << 16
-_RETIRED_BYTES = 3  # after the members
+_IN_SERVICE_BYTES = 3  # after the members
 
 
 def parts_of(roster: Roster) -> list[RosterPart]:
     """The roster, cut into parts that each fit a frame and a record."""
-    members = roster.members + roster.retired.to_bytes(_RETIRED_BYTES)
+    would_end_full = (len(roster.members) + _IN_SERVICE_BYTES) % ROSTER_PART_BYTES == 0
+    members = roster.members + bytes(would_end_full) + roster.in_service.to_bytes(_IN_SERVICE_BYTES)
     starts = range(0, len(members), ROSTER_PART_BYTES)
     return [
         RosterPart(roster.version, part, members[at : at + ROSTER_PART_BYTES])
@@ -27,11 +33,23 @@ def parts_of(roster: Roster) -> list[RosterPart]:
     ]
 
 
+def parts_max(deployed: int) -> int:
+    """The most parts that a roster of this survey can have."""
+    return (-(-ids_max(deployed) // 8) + _IN_SERVICE_BYTES) // ROSTER_PART_BYTES + 1
+
+
+def digest_of(parts: Iterable[RosterPart]) -> bytes:
+    digest = blake2s(digest_size=DIGEST_BYTES)
+    for part in parts:
+        digest.update(pack_integers((part.version, part.part)) + part.members)
+    return digest.digest()
+
+
 class Electorate(NamedTuple):
     """What a seal in one stripe is counted against."""
 
     members: int
-    in_service: int  # deployed, and not retired
+    in_service: int  # deployed or added, and not retired
 
 
 class RosterStore:
@@ -40,12 +58,8 @@ class RosterStore:
     def __init__(self, config: MoteConfig, store: Store) -> None:
         self._config = config
         self._store = store
-        self._bytes = -(-config.deployed // 8) + _RETIRED_BYTES
-        self._end = -(-self._bytes // ROSTER_PART_BYTES)  # the number of the empty part
-        committed = [
-            version for version, part in store.roster_parts if part == self._end and version < _VERSIONS
-        ]
-        stored = next(filter(None, map(self._read, sorted(committed, reverse=True))), None)
+        versions = sorted({version for version, _ in store.roster_parts if version < _VERSIONS}, reverse=True)
+        stored = next(filter(None, map(self._read_committed, versions)), None)
         self._install(stored or Roster.everyone(config.deployed))
 
     def parts(self) -> list[RosterPart]:
@@ -58,6 +72,8 @@ class RosterStore:
 
     def lists(self, mote: int) -> bool:
         """Whether that mote is a member, or may be, since its part of the roster cannot be read."""
+        if mote >= self._ids:
+            return False
         number, byte = divmod(mote >> 3, ROSTER_PART_BYTES)
         part = self._store.roster_part(self.version, number) if self.version else None
         return part is None or byte >= len(part.members) or part.members[byte] >> (mote & 7) & 1 == 1
@@ -65,45 +81,78 @@ class RosterStore:
     def take(self, part: RosterPart) -> Roster | None:
         """Keep a part of a newer roster, in place of any other that was arriving. Return it once whole."""
         version, number, members = part
-        size = min(self._bytes - number * ROSTER_PART_BYTES, ROSTER_PART_BYTES)
-        if not self.version < version < _VERSIONS or not 0 < len(members) == size:
+        fits = number < parts_max(self._config.deployed) and 0 < len(members) <= ROSTER_PART_BYTES
+        if not self.version < version < _VERSIONS or not fits:
             return None
         self._keep_only(self.version, version)
         if self._store.roster_part(version, number) != part:
             self._store.write(part)
-        return self._read(version)
+        if len(members) < ROSTER_PART_BYTES:
+            self._forget_after(version, number)
+        return self._read(version) if self._has_last_part(version) else None
 
     def commit(self, roster: Roster) -> None:
         """Make a newer roster the standing one, durably."""
         self._keep_only(self.version, roster.version)
-        for part in parts_of(roster):
+        parts = parts_of(roster)
+        for part in parts:
             if self._store.roster_part(part.version, part.part) != part:
                 self._store.write(part)
-        self._store.write(RosterPart(roster.version, self._end, b""), sync=True)
+        self._store.write(RosterPart(roster.version, len(parts), b""), sync=True)
         self._install(roster)
 
+    def discard(self) -> None:
+        """Go back to the roster of the deployment, durably, since the drone does not know this one."""
+        self._store.write(RosterPart(0, 0, b""), sync=True)
+        self._install(Roster.everyone(self._config.deployed))
+
+    def forget_arriving(self) -> None:
+        self._keep_only(self.version)
+
+    def _has_last_part(self, version: int) -> bool:
+        """It reads one part, so that a long roster is not read again as each part comes."""
+        count = 0
+        while (version, count) in self._store.roster_parts:
+            count += 1
+        last = self._store.roster_part(version, count - 1)
+        return last is not None and len(last.members) < ROSTER_PART_BYTES
+
     def _read(self, version: int) -> Roster | None:
-        if any((version, number) not in self._store.roster_parts for number in range(self._end)):
-            return None
-        parts = (self._store.roster_part(version, number) for number in range(self._end))
-        raw = b"".join(part.members for part in parts if part)
-        roster = Roster(version, raw[:-_RETIRED_BYTES], int.from_bytes(raw[-_RETIRED_BYTES:]))
+        raw = b""
+        while len(raw) % ROSTER_PART_BYTES == 0:
+            part = self._store.roster_part(version, len(raw) // ROSTER_PART_BYTES)
+            if not part or not part.members:
+                return None
+            raw += part.members
+        roster = Roster(version, raw[:-_IN_SERVICE_BYTES], int.from_bytes(raw[-_IN_SERVICE_BYTES:]))
         # No roll call writes everyone off.
-        return roster if len(raw) == self._bytes and roster.size else None
+        return roster if 8 * len(roster.members) >= self._config.deployed and roster.size else None
+
+    def _read_committed(self, version: int) -> Roster | None:
+        roster = self._read(version)
+        end = self._store.roster_part(version, len(parts_of(roster))) if roster else None
+        return roster if end and not end.members else None
 
     def _install(self, roster: Roster) -> None:
         config = self._config
         self.version = roster.version
         self.is_member = config.mote in roster
         self.stripe_sizes = stripe_sizes(config.mesh_key, config.stripes, roster.members)
-        self._in_service = -(-max(config.deployed - roster.retired, 0) // config.stripes)
+        self._in_service = -(-roster.in_service // config.stripes)
+        self._ids = 8 * len(roster.members)
+        self._end = len(parts_of(roster))  # the number of the empty part
         self._keep_only(roster.version)
+        self._forget_after(roster.version, self._end)
 
     def electorate(self, stripe: int) -> Electorate:
         return Electorate(self.stripe_sizes[stripe], self._in_service)
 
     def _keep_only(self, *versions: int) -> None:
         parts = self._store.roster_parts
-        for version, number in list(parts):
-            if version not in versions or number > self._end:
-                del parts[version, number]
+        for key in [key for key in parts if key[0] not in versions]:
+            del parts[key]
+
+    def _forget_after(self, version: int, number: int) -> None:
+        parts = self._store.roster_parts
+        for key in [key for key in parts if key[0] == version and key[1] > number]:
+            del parts[key]

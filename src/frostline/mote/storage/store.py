@@ -77,6 +77,7 @@ class Store(LogIndex):
         self.cleared_boot = state.cleared_boot  # a newer roster makes that boot suspect again
         self.last_vote = state.last_vote
         self.frames = state.frames
+        self.doubted_until = self.keys.doubted_until  # no neighbour is offered the rounds up to then
         self.found_damage = self.is_damaged  # since the mote last began a repair
         may_have_newer_state = not self.state or self._log.is_damaged_after(self._state_address)
         self.has_stale_state = self.is_damaged and may_have_newer_state
@@ -187,6 +188,9 @@ class Store(LogIndex):
                 self.roster_parts[key] = self._append(part)
         if self._sync_address in block:
             self._sync_address = self._append(self._sync_record)
+        if self._keys_address in block:
+            self._append(self.keys)  # twice, as it was written
+            self._keys_address = self._append(self.keys)
         # An erase takes the evidence of a loss with it, so the loss must be on flash first.
         if not self.state or self.state.lost_until < self.lost_until or self._state_address in block:
             state = self._state_now()

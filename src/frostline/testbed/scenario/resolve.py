@@ -5,16 +5,18 @@ All that can be wrong with a scenario is found here or in `schema`, before anyth
 
 import math
 import random
+from bisect import bisect_right
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
-from frostline.formats.survey import HOUR_S
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S, ids_max
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import check_settings
-from frostline.testbed.faults import KINDS, Fault
+from frostline.testbed.faults import KINDS, Fault, Wipe
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario import csv_inputs, placement
 from frostline.testbed.scenario.resolved import Basin, FlightPlan, ResolvedScenario
@@ -52,12 +54,13 @@ def lone_fault(
 
 def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
     basin = make_basin(scenario.basin, scenario.radio, scenario.seed, path)
+    selector = _Selector(basin, path.parent)
+    _add_motes(scenario, basin, selector, path)
     traffic = None
     if scenario.traffic and scenario.traffic.readings:
         readings = path.parent / scenario.traffic.readings
         traffic = csv_inputs.read_traffic(readings, f"{path}: traffic: `readings`: ", len(basin))
-    selector = _Selector(basin, path.parent)
-    faults = _faults(scenario, selector, path)
+    faults = _absences(scenario, selector) + _faults(scenario, selector, path)
     flights = _flights(scenario, selector, path)
     resolved = ResolvedScenario(
         scenario.name,
@@ -71,6 +74,7 @@ def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
         scenario.window_hours,
         scenario.quorum,
         scenario.holders,
+        added_at_s=tuple(at * HOUR_S for at in selector.added_at),
     ).on_radio(scenario.radio.model, scenario.radio.link_layer)
     check_settings(resolved.survey(DEFAULT_PROTOCOL, b""), f"{path}: ")
     return resolved
@@ -113,20 +117,26 @@ def make_basin(
 
 
 class _Selector:
-    """Picks the motes of a selection, knowing when each was destroyed."""
+    """Picks the motes of a selection, knowing when each was added or destroyed."""
 
     def __init__(self, basin: Basin, folder: Path) -> None:
         self._positions_m = basin.positions_m
         self._folder = folder
+        self.deployed = len(basin)
+        self.added_at: list[float] = []  # of each later mote
         self.destroyed_at = [math.inf] * len(basin)
 
+    def _placed_by(self, at: float) -> int:
+        return self.deployed + bisect_right(self.added_at, at)
+
     def select(self, event: Selection, where: str, rng: random.Random) -> list[int]:
-        motes = len(self._positions_m)
+        motes = self._placed_by(event.at)
         chosen = list(range(motes))
         if event.motes is not None:
             chosen = list(self.named(event.motes, f"{where}`motes`: "))
         elif event.motes_file is not None:
-            chosen = csv_inputs.read_ids(self._folder / event.motes_file, f"{where}`motes_file`: ", motes)
+            file = self._folder / event.motes_file
+            chosen = csv_inputs.read_ids(file, f"{where}`motes_file`: ", len(self._positions_m))
         elif event.fraction is not None:
             standing = self.standing(chosen, event.at)
             chosen = rng.sample(standing, min(round(event.fraction * motes), len(standing)))
@@ -140,7 +150,31 @@ class _Selector:
         return tuple(sorted({csv_inputs.mote_id(mote, len(self._positions_m), where) for mote in motes}))
 
     def standing(self, motes: list[int], at: float) -> list[int]:
-        return [mote for mote in motes if self.destroyed_at[mote] > at]
+        placed = self._placed_by(at)
+        return [mote for mote in motes if mote < placed and self.destroyed_at[mote] > at]
+
+
+def _add_motes(scenario: Scenario, basin: Basin, selector: _Selector, path: Path) -> None:
+    """They take the next ids, in order of time and then of the motes that they stand beside."""
+    for place, table in sorted(enumerate(scenario.add), key=lambda entry: entry[1].at):
+        where = f"{path}: add {place + 1}: "
+        for old in selector.select(table, where, stream(scenario.seed, "add", place)):
+            basin.add_beside(old, csv_inputs.DEFAULT_BATTERY_J)
+            selector.added_at.append(table.at)
+            selector.destroyed_at.append(math.inf)
+        if len(basin) > ids_max(selector.deployed):
+            raise UserError(f"{where}this survey has ids for {ids_max(selector.deployed):,} motes; add fewer")
+
+
+def _absences(scenario: Scenario, selector: _Selector) -> list[Fault]:
+    """A later mote is down from hour 0 and then boots on blank flash, which every runner knows as a wipe."""
+    by_hour: dict[float, list[int]] = {}
+    for mote, at in enumerate(selector.added_at, selector.deployed):
+        by_hour.setdefault(at, []).append(mote)
+    return [
+        Wipe(number=number, at_s=0.0, motes=tuple(motes), until_s=at * HOUR_S)
+        for number, (at, motes) in enumerate(by_hour.items(), len(scenario.fault))
+    ]
 
 
 def _faults(scenario: Scenario, selector: _Selector, path: Path) -> list[Fault]:
@@ -171,5 +205,6 @@ def _flights(scenario: Scenario, selector: _Selector, path: Path) -> list[Flight
         retire = selector.named(table.retire or [], f"{where}`retire`: ")
         briefs = None if table.briefs is None else selector.named(table.briefs, f"{where}`briefs`: ")
         roll_call = not table.selections
-        flights.append(FlightPlan(len(flights), table.at * HOUR_S, tuple(motes), roll_call, retire, briefs))
+        upkeep = retire, briefs, bool(table.new_key)
+        flights.append(FlightPlan(len(flights), table.at * HOUR_S, tuple(motes), roll_call, *upkeep))
     return flights

@@ -5,6 +5,7 @@ Times are survey seconds. Each purpose draws from a stream of its own, so a run 
 of the whole one, and adding a flight moves no mote.
 """
 
+from bisect import bisect_right
 from collections.abc import Container
 from dataclasses import dataclass, field, replace
 from typing import Literal
@@ -55,6 +56,16 @@ class Basin:
     def __len__(self) -> int:
         return len(self.positions_m)
 
+    def add_beside(self, old: int, battery_j: float) -> None:
+        """One more mote in the same place, which has the same links and a perfect one to the old mote."""
+        new = len(self)
+        self.positions_m.append(self.positions_m[old])
+        self.batteries_j.append(battery_j)
+        for out in self.links:
+            out += [(new, delivery) for receiver, delivery in out if receiver == old]
+        self.links.append([*self.links[old], (old, 1.0)])
+        self.links[old].append((new, 1.0))
+
 
 @dataclass(frozen=True, slots=True)
 class FlightPlan:
@@ -66,6 +77,7 @@ class FlightPlan:
     roll_call: bool
     retire: tuple[int, ...] = ()  # the operator's word before it
     briefs: tuple[int, ...] | None = None  # the drone falls after handing the outcome to these alone
+    new_key: bool = False  # it hands out a new mesh key
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,6 +96,7 @@ class ResolvedScenario:
     chosen_quorum: int | None = None
     holders: int = DEFAULT_HOLDERS
     link_layer: str = DIRECT  # any other runs on the cc2420 radio
+    added_at_s: tuple[float, ...] = ()  # of each mote that comes later. They are the last of the basin
 
     def on_radio(self, radio: str | None, link_layer: str | None = None) -> "ResolvedScenario":
         """The same season on another radio or link layer. None leaves either as it is."""
@@ -103,7 +116,12 @@ class ResolvedScenario:
 
     def survey(self, protocol: str, master_key: bytes) -> Survey:
         settings = self.window_hours, self.chosen_quorum, self.holders, self.link_layer
-        return Survey(self.name, len(self.basin), self.readings_per_hour, protocol, master_key, *settings)
+        survey = Survey(self.name, self.deployed, self.readings_per_hour, protocol, master_key, *settings)
+        return replace(survey, added=len(self.added_at_s))
+
+    @property
+    def deployed(self) -> int:
+        return len(self.basin) - len(self.added_at_s)
 
     def last_hour(self, stop_at: float | None) -> float:
         """Where a run ends that was asked to stop early, or not."""
@@ -117,7 +135,8 @@ class ResolvedScenario:
         destroyed = {
             mote for fault in self.faults if fault.is_fatal and fault.at_s <= start_s for mote in fault.motes
         }
-        living = [mote for mote in range(len(self.basin)) if mote not in destroyed and mote not in drained]
+        placed = self.deployed + bisect_right(self.added_at_s, start_s)
+        living = [mote for mote in range(placed) if mote not in destroyed and mote not in drained]
         rng = stream(self.seed, "offers", hour)
         sources = rng.sample(living, min(self.readings_per_hour, len(living)))
         return sorted(

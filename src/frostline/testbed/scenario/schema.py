@@ -113,6 +113,11 @@ class FlightTable(Selection, kw_only=True):
 
     retire: Ids | None = None
     briefs: Ids | None = None
+    new_key: Annotated[bool, Meta(description="true or false")] | None = None
+
+
+class AddTable(Selection, kw_only=True):
+    """One [[add]]: a new mote is put beside each that is selected, whether that one lives or not."""
 
 
 class Scenario(Struct):
@@ -130,6 +135,7 @@ class Scenario(Struct):
     traffic: TrafficTable | None = None
     fault: list[FaultTable] = []
     flight: list[FlightTable] = []
+    add: list[AddTable] = []
 
 
 _Table = TypeVar("_Table", bound=Struct)
@@ -177,11 +183,15 @@ def scenario_from(table: Mapping[str, Any], path: Path) -> Scenario:
         _check_fault(fault, f"{path}: fault {number}: ")
     for number, flight in enumerate(scenario.flight, 1):
         _check_event(flight, scenario.hours, f"{path}: flight {number}: ")
-        if flight.selections and (keys := _given(flight, ("retire", "briefs"))):
+        if flight.selections and (keys := _given(flight, ("retire", "briefs", "new_key"))):
             raise UserError(
                 f"{path}: flight {number}: `{keys[0]}` belongs to a roll call; remove it,"
                 f" or `{flight.selections[0]}`"
             )
+    for number, addition in enumerate(scenario.add, 1):
+        _check_event(addition, scenario.hours, f"{path}: add {number}: ")
+        if not addition.selections:
+            raise UserError(f"{path}: add {number}: say beside which motes, with `motes` or `fraction`")
     return scenario
 
 

@@ -410,9 +410,7 @@ class ScheduledPolling(Sharer):
         ends = self.now + _SWEEP_ANSWERS
         while 0 < ends - self.now <= _SWEEP_ANSWERS:
             result = yield Listen(DRONE_CHANNEL, FOREVER, ends - self.now, "sweeps")
-            told = (
-                open_poll_frame(self._mesh_key, result.sender, result.frame) if result.sender >= 0 else None
-            )
+            told = open_poll_frame(self.mesh_key, result.sender, result.frame) if result.sender >= 0 else None
             if told and told.stamp >= 0 and not told.is_sweep and told.trust > self._trust():
                 self.time.reset(self.now, self.time.offset(self.now, told.stamp))
                 self._reference = result.sender

@@ -60,7 +60,6 @@ class TurnTaker(DutyCycled):
         ] = {}  # by neighbour: times in a row that it was given up, in this round
         self._rng = context.rng
         self._mote = context.config.mote
-        self._mesh_key = context.config.mesh_key
         self._neighbours = context.neighbours
 
     # What the mote asks of it
@@ -130,7 +129,7 @@ class TurnTaker(DutyCycled):
             frame.wait = round((count - done) * air + later)
             if frame.stamp >= 0:
                 frame.stamp = round(time + done * air) % CYCLE
-            copies.append(frame.pack(self._mesh_key, self._mote))
+            copies.append(frame.pack(self.mesh_key, self._mote))
         return copies
 
     def strobe(self, call: PollFrame, channel: int, ends: int, tone_max: int, purpose: str) -> Steps:
@@ -160,7 +159,7 @@ class TurnTaker(DutyCycled):
         return result.sender, self._open(result)
 
     def _open(self, result: Result) -> PollFrame | None:
-        frame = open_poll_frame(self._mesh_key, result.sender, result.frame)
+        frame = open_poll_frame(self.mesh_key, result.sender, result.frame)
         if frame and frame.stamp >= 0:
             self.note_stamp(result.sender, frame)
         return frame

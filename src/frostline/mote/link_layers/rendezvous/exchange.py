@@ -69,7 +69,6 @@ class Exchanger(DutyCycled):
         self.drone_sampled_at = -FOREVER
         self.was_busy = False  # something else was on the channel during the last wait for a header
         self._mote = context.config.mote
-        self._mesh_key = context.config.mesh_key
         self._neighbours = context.neighbours
 
     def wants_time_of(self, peer: Contact, header: LinkHeader) -> bool:
@@ -209,7 +208,7 @@ class Exchanger(DutyCycled):
         ends = self.stamp(header, tone)
         if header.train_delay and peer.invitation:
             header.train_delay = min(max(int(peer.invitation.at - ends), 1), DELAY_MAX)
-        return Send(channel, tone, [header.pack(self._mesh_key, self._mote, peer.mote), *train], purpose)
+        return Send(channel, tone, [header.pack(self.mesh_key, self._mote, peer.mote), *train], purpose)
 
     def stamp(self, header: LinkHeader, delay: float) -> float:
         """The header will begin so many ticks after the radio has turned round. Return when it will end."""
@@ -238,7 +237,7 @@ class Exchanger(DutyCycled):
                 self._take_frame(peer, result.frame)
                 quiet = max(quiet, _TRAIN_QUIET)
             else:
-                return open_header(self._mesh_key, peer.mote, self._mote, result.frame)
+                return open_header(self.mesh_key, peer.mote, self._mote, result.frame)
         return None
 
     def _take(self, peer: Contact, channel: int, header: LinkHeader) -> Steps:

@@ -228,6 +228,12 @@ class Rendezvous(Exchanger):
                 peer.forget_time()
             self.has_news = True
 
+    def is_under(self, key: bytes, sender: int, frame: bytes) -> bool:
+        return any(open_header(key, sender, to, frame) for to in (self._mote, ANYONE))
+
+    def rejoin(self) -> None:
+        self.has_jumped = self.has_news = True  # as far as the mesh's time goes, it is the same
+
     def enter_round(self) -> None:
         self._release_sharers()
         was_due = self._awake_from <= self.now < self._awake_until
@@ -598,12 +604,12 @@ class Rendezvous(Exchanger):
             sender, frame = result.sender, result.frame
             if sender < 0 or not is_header(frame):
                 return
-            if (header := open_header(self._mesh_key, sender, self._mote, frame)) and not header.turn:
+            if (header := open_header(self.mesh_key, sender, self._mote, frame)) and not header.turn:
                 peer = self._contact(sender)
                 yield from self.answer(peer, channel, header)
                 self._after_exchange(peer)
                 return
-            if header := open_header(self._mesh_key, sender, ANYONE, frame):
+            if header := open_header(self.mesh_key, sender, ANYONE, frame):
                 yield from self._hear_search(self._contact(sender), header)
                 return
 
@@ -708,7 +714,7 @@ class Rendezvous(Exchanger):
 
     def _report(self) -> list[bytes]:
         links, is_all = self._neighbours.links_to_tell()
-        return [pack_frame(self._mesh_key, b"", self._mote, 0, Hello(HELLO_ALL if is_all else 0, 0, links))]
+        return [pack_frame(self.mesh_key, b"", self._mote, 0, Hello(HELLO_ALL if is_all else 0, 0, links))]
 
     def _call_anyone(self, tone: int, copies: int, report: list[bytes]) -> Send:
         frames = []
@@ -718,7 +724,7 @@ class Rendezvous(Exchanger):
             each = air_s(header.size) * TICKS_PER_S
             header.train_ticks = int((copies - copy - 1) * each) + sum([air_ticks(len(f)) for f in report])
             self.stamp(header, tone + copy * each)
-            frames.append(header.pack(self._mesh_key, self._mote, ANYONE))
+            frames.append(header.pack(self.mesh_key, self._mote, ANYONE))
         return Send(DRONE_CHANNEL, tone, frames + report, "discovery")
 
     def _hear_search(self, peer: Contact, header: LinkHeader) -> Steps:
@@ -742,7 +748,7 @@ class Rendezvous(Exchanger):
                 break
             if is_header(result.frame):
                 heard += 1
-            elif opened := open_frame(self._mesh_key, b"", peer.mote, result.frame):
+            elif opened := open_frame(self.mesh_key, b"", peer.mote, result.frame):
                 self._neighbours.take_early_report(peer.mote, opened[0])
         if link := self._neighbours.table.get(peer.mote):
             link.note_burst(min(heard, ANNOUNCEMENT_COPIES), ANNOUNCEMENT_COPIES)

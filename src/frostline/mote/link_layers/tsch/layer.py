@@ -248,7 +248,7 @@ class Tsch(SlotEngine):
             return
         instant = self.instant_of(frame)
         slot = round(self.clock.slots_at(instant))
-        if beacon := open_beacon(self._mesh_key, sender, frame):
+        if beacon := open_beacon(self.mesh_key, sender, frame):
             if beacon.slot == slot:
                 late_ticks = instant - self.clock.instant(slot)
                 yield from self._take_beacon(self._peer(sender), channel, beacon, late_ticks)
@@ -268,13 +268,13 @@ class Tsch(SlotEngine):
         else:
             self._beacon_from = slot + self._rng.randrange(1, 2 * _BEACON_SLOTS)
         beacon = Beacon(self.is_active, BROADCAST, slot, 0)
-        return Send(DRONE_CHANNEL, 0, [beacon.pack(self._mesh_key, self._mote)], "broadcasts")
+        return Send(DRONE_CHANNEL, 0, [beacon.pack(self.mesh_key, self._mote)], "broadcasts")
 
     def _keep_alive(self, peer: Peer, slot: int) -> Steps:
         channel = peer.cells.channel_in(slot)
         prr_percent = percent(self._neighbours[peer.mote].prr_in)
         beacon = Beacon(self.is_active, short_address(peer.mote), slot, prr_percent)
-        frame = beacon.pack(self._mesh_key, self._mote)
+        frame = beacon.pack(self.mesh_key, self._mote)
         if ack := (yield from self.exchange(peer, slot, channel, frame, "keep-alives")):
             self._approach(peer, slot, ack.late_ticks)
         else:
@@ -304,7 +304,7 @@ class Tsch(SlotEngine):
         ends = self.now + _SCAN
         while 0 < ends - self.now <= _SCAN:
             result = yield Listen(DRONE_CHANNEL, FOREVER, ends - self.now, "scanning")
-            if beacon := open_beacon(self._mesh_key, result.sender, result.frame):
+            if beacon := open_beacon(self.mesh_key, result.sender, result.frame):
                 self.clock.set(self.now, beacon.slot, self.instant_of(result.frame))
                 self._neighbours.meet(self._peer(result.sender).mote)
                 break

@@ -71,7 +71,6 @@ class SlotEngine(DutyCycled):
         self.is_active = False
         self.drone_heard_at = -FOREVER
         self._mote = context.config.mote
-        self._mesh_key = context.config.mesh_key
         self._neighbours = context.neighbours
         self._cells = Cells(self._mote)
 
@@ -89,7 +88,7 @@ class SlotEngine(DutyCycled):
     def exchange(self, peer: Peer, slot: int, channel: int, frame: bytes, purpose: str) -> Answered:
         yield Send(channel, 0, [frame], purpose)
         result = yield Listen(channel, SAMPLE_TICKS, _ACK_TICKS, purpose)
-        ack = open_ack(self._mesh_key, peer.mote, slot, result.frame)
+        ack = open_ack(self.mesh_key, peer.mote, slot, result.frame)
         if ack is None:
             return None
         peer.note_heard(ack.is_active)
@@ -127,7 +126,7 @@ class SlotEngine(DutyCycled):
         peer.acks_sent = (peer.acks_sent + 1) % 256
         prr_percent = percent(self._neighbours[peer.mote].prr_in)
         ack = LinkAck(self.is_active, is_pending, peer.acks_sent, prr_percent, late_ticks)
-        return Send(channel, 0, [ack.pack(self._mesh_key, self._mote, slot)], purpose)
+        return Send(channel, 0, [ack.pack(self.mesh_key, self._mote, slot)], purpose)
 
     def _take(self, peer: Peer, slot: int, channel: int, frame: bytes) -> Outcome:
         data = open_data(frame)

@@ -1,0 +1,88 @@
+"""The mesh key that a mote uses, and its change (docs/upkeep.md).
+
+Only the drone hands out a key, under each mote's own. A mote keeps it as its *next* key, and goes on with the
+old one. It changes over when the drone says so, or at the first frame that is authentic under the next key.
+So the mesh is in two parts only for the minutes that this takes to spread, however long the flight was.
+
+Whoever holds the old key can give a mote a false roster, which must not reach others under the new one. So a
+mote takes a key only together with the drone's own roster, and takes none from neighbours until it uses it.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+
+from frostline.formats.records import KeyRecord
+from frostline.formats.survey import MESH_KEY_BYTES, MoteConfig
+from frostline.formats.visit import KeyGrant, KeyReport
+from frostline.mote.events import KeyChanged, Telemetry
+from frostline.mote.repair.freshness import Freshness
+from frostline.mote.storage.roster import digest_of
+from frostline.mote.storage.store import Store
+from frostline.mote.time.clock import NEVER
+
+
+class MeshKeys:
+    """The key in use, and perhaps the next. `on_change` is told whether the mesh changed over without it."""
+
+    def __init__(
+        self,
+        config: MoteConfig,
+        store: Store,
+        freshness: Freshness,
+        telemetry: Telemetry,
+        on_change: Callable[[bool], None],
+    ) -> None:
+        self._config = config
+        self._store = store
+        self._freshness = freshness
+        self._telemetry = telemetry
+        self._on_change = on_change
+        saved = store.keys
+        self._epoch = saved.epoch
+        self._next_epoch = saved.next_epoch  # the same as `_epoch` if there is no next key
+        self.key = saved.keys[:MESH_KEY_BYTES] or config.mesh_key
+        self.next_key = saved.keys[MESH_KEY_BYTES:]
+
+    def take_grant(self, grant: KeyGrant, opening_version: int) -> KeyReport:
+        """`opening_version` is that of the mote's roster when the visit opened."""
+        roster = self._freshness.roster
+        is_new = grant.epoch > self._next_epoch
+        if is_new and digest_of(roster.parts()) == grant.roster_digest:
+            roster.forget_arriving()
+            self.next_key = grant.key_for(self._config.own_key)
+            self._next_epoch = grant.epoch
+        elif is_new and grant.roster_version <= roster.version == opening_version:
+            # One that came since the opening may be true, and newer than a grant that was held back.
+            with suppress(OSError):
+                self._freshness.discard_roster()
+        if grant.is_in_use and self._epoch < grant.epoch == self._next_epoch:
+            if is_new:
+                self._doubt_the_past()
+            self.use_next(is_late=is_new)
+        self._save()
+        return KeyReport(self._next_epoch, roster.version)
+
+    def use_next(self, is_late: bool = False) -> None:
+        self._epoch = self._next_epoch
+        self.key = self.next_key
+        self.next_key = b""
+        self._save()
+        self._telemetry.report(KeyChanged(self._epoch, is_late))
+        self._on_change(is_late)
+
+    def _doubt_the_past(self) -> None:
+        """It has been using a key that had been given up, so whatever it was told may be false."""
+        store = self._store
+        offered = [index.created for index in store.rounds.values() if index.sealed != 0]
+        store.doubted_until = max(offered, default=NEVER)
+        with suppress(OSError):
+            self._freshness.doubt_continuity()
+
+    def _save(self) -> None:
+        """If the flash fails the keys stay in RAM, and a boot is then like a rollback."""
+        store = self._store
+        record = KeyRecord(self._epoch, self._next_epoch, store.doubted_until, self.key + self.next_key)
+        if self._next_epoch and record != store.keys:
+            with suppress(OSError):
+                store.write(record)  # twice, so that one damaged record cannot bring the old key back
+                store.write(record, sync=True)
