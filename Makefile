@@ -49,6 +49,7 @@ torture: setup
 
 torture-aimed: setup
 	$(BIN)/frostline torture --aimed --seeds 1..2000
+	$(BIN)/frostline torture --aimed --upkeep --seeds 1..500
 	$(BIN)/frostline torture --aimed --seeds 1..100 --branches
 
 # JOBS=2 needs less memory. ONLY="rosters losses" makes just those searches.

@@ -36,7 +36,7 @@ class History(Timeline):
         for interval, part in enumerate(self.settled):
             known = self.rosters.versions[self.knowledge.roster_of(interval, part)]
             silent = max((self.roster[interval] & ~part).sum(), (known.members & ~part).sum())
-            quarter = (len(part) - known.retired) // 4
+            quarter = int(known.in_service.sum()) // 4
             can_spread = part.sum() > max(holders, quarter + math.ceil(holders / 2))
             counts.append(int(silent) if can_spread else max(len(part), self.record.survey.quorum))
         return counts

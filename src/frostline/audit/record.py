@@ -15,7 +15,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.record.events import OnTimeRow, RadioRow
-from frostline.record.run_folder import COVERED, refresh_views
+from frostline.record.run_folder import COVERED, NEW_KEY, refresh_views
 from frostline.testbed.fading import Fading
 from frostline.testbed.faults import KINDS, Fault
 from frostline.testbed.scenario.csv_inputs import read_layout, read_links
@@ -71,6 +71,7 @@ class FlightRow(NamedTuple):
     current: dict[int, bool]  # of each mote that answered
     retire: tuple[int, ...] = ()
     briefs: tuple[int, ...] | None = None  # if it was cut short
+    new_key: bool = False
 
     @property
     def briefed(self) -> set[int]:
@@ -225,7 +226,8 @@ class _Reader:
         states = read_table(answers, lambda row: (self._mote(row["mote"]), row["state"] == "current"))
         retire, briefs = (tuple(map(self._mote, row[key].split())) for key in ("retire", "briefs"))
         when = number, float(row["at"]), row["roll_call"] == "1"
-        return FlightRow(*when, dict(states), retire, briefs if row["cut_short"] == "1" else None)
+        new_key = (answers.parent / NEW_KEY).exists()
+        return FlightRow(*when, dict(states), retire, briefs if row["cut_short"] == "1" else None, new_key)
 
 
 def _fault(row: dict[str, str]) -> FaultRow:

@@ -24,7 +24,7 @@ class RosterVersion:
 
     at: float
     members: Mask
-    retired: int  # how many motes were by then
+    in_service: Mask  # deployed, or added and heard at a roll call, and not retired
     closed_at: float = math.inf
 
 
@@ -35,17 +35,22 @@ def stands(survey: Survey, answered: Mask, roster: Mask) -> bool:
 
 
 class RosterHistory:
-    """`handed` has a row for each of `flights`: the version that it gave each mote, or -1."""
+    """`handed` has a row for each of `flights`: the version that it gave each mote, or -1.
+
+    `stood` says of each whether it was a roll call that stood.
+    """
 
     def __init__(self, record: Record) -> None:
         self._record = record
         self._nobody = np.zeros(record.survey.motes, dtype=np.bool_)
+        deployed = record.mask(range(record.survey.deployed))
         self.flights = sorted(record.flights, key=lambda flight: flight.at)
-        self.versions = [RosterVersion(0.0, ~self._nobody, 0)]
+        self.versions = [RosterVersion(0.0, deployed, deployed)]
+        self.stood: list[bool] = []
         self.handed: list[Motes] = []
         self._times = [flight.at for flight in self.flights]
         self._retired = [self._nobody]
-        self._off_until = [np.full(len(self._nobody), -math.inf)]
+        self._off_until = [np.where(deployed, -math.inf, math.inf)]
         newest = np.zeros(len(self._nobody), dtype=np.intp)
         for flight in self.flights:
             self._retired.append(self._retired[-1] | self._record.mask(flight.retire))
@@ -59,6 +64,12 @@ class RosterHistory:
     def retired(self, at: float) -> Mask:
         return self._retired[bisect_right(self._times, at)]
 
+    def out_of_service(self, at: float) -> Mask:
+        """Promise 1's quarter leaves out the retired, and motes added since the oldest open roster."""
+        versions = self.versions[: self.number_at(at) + 1]
+        oldest = next(version for version in versions if version.closed_at >= at)
+        return self.retired(at) | ~oldest.in_service
+
     def off_until(self, at: float) -> Hours:
         """When the last roster without each mote closed, as the flights before that hour left it."""
         return self._off_until[bisect_left(self._times, at)]
@@ -68,13 +79,13 @@ class RosterHistory:
         retired = self._retired[-1]
         answered = self._record.mask(flight.current)
         handed = np.where(answered, len(self.versions) - 1, -1)
-        called = RosterVersion(flight.at, answered & ~retired, int(retired.sum()))
-        is_new = (called.members != standing.members).any() or called.retired != standing.retired
-        if (
-            flight.roll_call
-            and is_new
-            and stands(self._record.survey, called.members, standing.members & ~retired)
-        ):
+        called = RosterVersion(flight.at, answered & ~retired, (standing.in_service | answered) & ~retired)
+        is_new = (called.members != standing.members).any() or (
+            called.in_service != standing.in_service
+        ).any()
+        is_enough = stands(self._record.survey, called.members, standing.members & ~retired)
+        self.stood.append(flight.roll_call and is_enough)
+        if self.stood[-1] and is_new:
             handed[list(flight.briefed)] = len(self.versions)
             self.versions.append(called)
         return handed

@@ -1,5 +1,5 @@
-"""The basin through time, worked out from links, faults and roll calls: who was up, who was in the largest
-well-joined part, who was on the roster, and so how many were silent.
+"""The basin through time, worked out from links, faults, roll calls and keys: who was up, who was in the
+largest well-joined part, who was on the roster, and so how many were silent.
 
 Time is cut into *intervals*, at every instant when any of that can change.
 """
@@ -15,6 +15,7 @@ from scipy.sparse import coo_array, csr_array
 from scipy.sparse.csgraph import connected_components
 
 from frostline.audit.fades import FadeEffect
+from frostline.audit.keys import KeyHistory
 from frostline.audit.record import DATA_LOSSES, OUTAGES, FaultRow, Mask, Motes, Record
 from frostline.audit.rosters import RosterHistory, stands
 
@@ -54,7 +55,13 @@ class Timeline:
         self._link_changes = sorted(cut_at.union(*(fade.changes for fade in self._fades.values())))
         self._labels: dict[tuple[int, bytes], Motes] = {}
         self.rosters = RosterHistory(record)
-        changes = {0.0, *self._link_changes, *(flight.at for flight in self.rosters.flights)}
+        self.keys = KeyHistory(record, self.rosters)
+        changes = {
+            0.0,
+            *self._link_changes,
+            *self.keys.changes,
+            *(flight.at for flight in self.rosters.flights),
+        }
         self.stoppages = [(fault, fault.at) for fault in _stoppages(record)]
         for fault, until in self._outages + self.stoppages:
             changes.update((fault.at, until, until + _SETTLING_HOURS))
@@ -107,14 +114,15 @@ class Timeline:
         return stands(self.record.survey, answered & ~retired, roster & ~retired)
 
     def graph(self, interval: int, among: Mask) -> csr_array:
-        """The links that deliver at least half both ways, between those of `among` that are up."""
+        """The links that deliver at least half both ways, among those that are up and share a key."""
         return (self.deliveries(interval, among) > 0).astype(float)
 
     def deliveries(self, interval: int, among: Mask) -> csr_array:
         """As `graph`, with the delivery of each link's worse direction."""
         one, other = self._ends
         living = among & self.up[interval]
-        delivery = self._delivery * (living[one] & living[other])
+        keys = self.keys.used_at(self.starts[interval])
+        delivery = self._delivery * (living[one] & living[other] & (keys[one] == keys[other]))
         for fault in (fault for fault, until in self._cuts if fault.at <= self.starts[interval] < until):
             hit = self.record.mask(fault.motes)
             if fault.kind == "partition":
@@ -131,7 +139,9 @@ class Timeline:
 
     def labels(self, interval: int, among: Mask) -> Motes:
         """By mote, a number for its part of `graph`. A reboot loop asks the same thousands of times."""
-        key = bisect_right(self._link_changes, self.starts[interval]), (among & self.up[interval]).tobytes()
+        start = self.starts[interval]
+        changes = bisect_right(self._link_changes, start) + bisect_right(self.keys.changes, start)
+        key = changes, (among & self.up[interval]).tobytes()
         if key not in self._labels:
             self._labels[key] = connected_components(self.graph(interval, among), directed=False)[1]
         return self._labels[key]

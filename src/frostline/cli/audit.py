@@ -83,6 +83,7 @@ def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
 @click.option(
     "--window-hours", type=click.IntRange(4), metavar="H", help="With --aimed: this window for every seed."
 )
+@click.option("--upkeep", is_flag=True, help="With --aimed: add and replace motes, and change the key.")
 @click.option("--shrink/--no-shrink", default=True, help="With --aimed: find a failure's fewest faults.")
 @click.option(
     "--branches", is_flag=True, help="List the mote's branches that no seed took. Several times slower."
@@ -111,6 +112,7 @@ def torture(
     seeds: range,
     aimed: bool,
     window_hours: int | None,
+    upkeep: bool,
     shrink: bool,
     branches: bool,
     motes: int,
@@ -142,6 +144,11 @@ def torture(
     if aimed:
         drawing = partial(aimed_draw.draw, protocol=protocol, window_hours=window_hours, shadowed=shadowed)
         options = " --aimed" + (f" --window-hours {window_hours}" if window_hours else "")
+        if upkeep:
+            drawing = partial(drawing, with_upkeep=True)
+            options += " --upkeep"
+    elif upkeep:
+        raise UserError("--upkeep belongs to the aimed torture; add --aimed")
     else:
         drawing = partial(draw.draw, fewest_motes=motes, shadowed=shadowed)
         options = f" --motes {motes}"

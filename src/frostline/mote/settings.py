@@ -29,6 +29,11 @@ def check_settings(survey: Survey, where: str = "") -> None:
             raise UserError(where + refusal)
 
 
+def most_in_service(deployed: int) -> int:
+    """How far a basin may grow. Its batches keep the shape that suits the number deployed."""
+    return deployed + -(-deployed // 2)
+
+
 def _highest_quorum(survey: Survey) -> int:
     """A seal takes a majority, which must be left when as many are silent as promise 7 allows."""
     return _last(1, survey.deployed, lambda quorum: 2 * most_silent(quorum) < survey.deployed)

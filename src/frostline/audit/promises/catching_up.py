@@ -126,6 +126,9 @@ class CatchingUp(Checker):
             max((disruption.until for disruption in self._disruptions_by(mote, at)), default=-math.inf)
             for mote in range(self.record.survey.motes)
         ]
+        was_late = (
+            history.keys.late_at(at) >= evidence.window_start - 1
+        )  # so it offers only part of the window
         unearned = []
         unfilled = []
         for mote in current:
@@ -137,7 +140,7 @@ class CatchingUp(Checker):
                 if one != mote
             ]
             neighbours = [one for one in near if history.stripes[one] == history.stripes[mote]]
-            givers = [neighbour for neighbour in neighbours if current.get(neighbour)]
+            givers = [one for one in neighbours if current.get(one) and not was_late[one]]
             is_at_hand = 2 * holding[:, givers].sum(axis=1) > len(neighbours)
             lacking = owing[:, mote] & ~holding[:, mote] & is_at_hand
             is_due = bool(givers) and _is_due(disruptions, [recovering[one] for one in near], at)

@@ -124,7 +124,7 @@ class Durability(Checker):
         self.finding.breach(f"{evidence.name}: sealed, but pending again at its source", forgotten)
 
     def _quarters_at(self, at: float) -> Quarters:
-        retired = self.history.rosters.retired(at)
+        retired = self.history.rosters.out_of_service(at)
         if retired.tobytes() not in self._quarters:
             self._quarters[retired.tobytes()] = Quarters(self.record.positions_m, retired)
         return self._quarters[retired.tobytes()]

@@ -44,10 +44,11 @@ class RadioRules(Checker):
         if called_at < 0:
             return
         was_up: Mask = history.up[history.intervals(called_at, flight.at + self.record.lag_hours)].min(axis=0)
+        shut_out = history.keys.shut_out(flight.at)
         owed = [
             mote
             for mote in self.record.covered(flight)
-            if was_up[mote] and not self._slips(mote, called_at, flight.at)
+            if was_up[mote] and not shut_out[mote] and not self._slips(mote, called_at, flight.at)
         ]
         self.finding.count("answers_owed", len(owed))
         silent = [f"mote {mote}" for mote in owed if mote not in flight.current]

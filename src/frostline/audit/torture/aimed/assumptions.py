@@ -23,5 +23,6 @@ def keeps_the_assumptions(table: Table, folder: Path) -> bool:
         if not all(unflown.faults_of(mote, DEATHS, at) for mote in flight.retire):
             return False
         answered = {mote: True for mote in flight.motes if unflown.up[unflown.interval_at(at), mote]}
-        flights.append(FlightRow(flight.number, at, flight.roll_call, answered, flight.retire, flight.briefs))
+        orders = flight.retire, flight.briefs, flight.new_key
+        flights.append(FlightRow(flight.number, at, flight.roll_call, answered, *orders))
     return not History(replace(record, flights=flights)).knowledge.split_brains

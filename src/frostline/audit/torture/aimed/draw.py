@@ -9,6 +9,7 @@ from frostline.audit.torture.aimed.assumptions import keeps_the_assumptions
 from frostline.audit.torture.aimed.faults import AimedFaults
 from frostline.audit.torture.aimed.flights import draw_flights, draw_roll_calls
 from frostline.audit.torture.aimed.steps import hour_of_a_step
+from frostline.audit.torture.aimed.upkeep import draw_upkeep
 from frostline.audit.torture.draw import DrawnScenario, write_terrain
 from frostline.audit.torture.fault_schedule import Table
 from frostline.audit.torture.radio import radio_table
@@ -44,6 +45,7 @@ def draw(
     shadowed: bool = False,
     draws_settings: bool = False,
     link_layer: str = DIRECT,
+    with_upkeep: bool = False,
 ) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links may also fade."""
     rng = stream(seed, "aimed")
@@ -79,6 +81,9 @@ def draw(
         if keeps_the_assumptions(table, folder):
             break
     offers = _draw_offers(terrain.positions_m, schedule, k * (_LOAD if is_loaded else 1), hours, rng)
+    if with_upkeep and (upkeep := draw_upkeep(table, schedule, motes, folder, stream(seed, "upkeep"))):
+        table = upkeep.table | {"name": f"{table['name']}-upkeep"}
+        offers = [(at, upkeep.source_for(mote, at), payload) for at, mote, payload in offers]
     write_rows(folder / "readings.csv", "at,mote,payload", offers)
     if rng.random() < _STEP_CHANCE and not is_loaded:
         aimed = _with_a_fault_at_a_step(table, schedule, folder, protocol, rng)
@@ -119,7 +124,9 @@ def _with_a_fault_at_a_step(
     kind = rng.choice(("roll call", "roll call", "crash", "freeze", "partition", "wipe", "rollback"))
     motes = schedule.whom()
     if kind == "roll call":
-        flight = {"at": at} | rng.choice(({}, {"briefs": motes}))
+        flight = (
+            {"at": at} | rng.choice(({}, {"briefs": motes})) | ({"new_key": True} if "add" in table else {})
+        )
         return table | {"flight": [*table["flight"], flight]}
     fault = {"at": at, "kind": kind, "until": round(at + until - after, 6), "motes": motes}
     if kind == "rollback":
