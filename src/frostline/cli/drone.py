@@ -85,7 +85,7 @@ def fly(
     with LiveMesh(run).take_off() if live else nullcontext(ReplayedMotes(run, flight)) as motes:
         plan = plan_route(route, motes.setup.positions_m, reach_m, stream(seed, "route", motes.now_s()))
         link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
-        retired = [mote_id(mote, motes.setup.survey.deployed, "--retire: ") for mote in retire or ()]
+        retired = [mote_id(mote, motes.setup.survey.motes, "--retire: ") for mote in retire or ()]
         facts = fly_and_file(motes.setup, link, plan, roll_call, retired, out or run / "drone")
     print_result(facts, lines_of(facts), as_json)
     if not facts["complete"]:

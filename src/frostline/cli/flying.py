@@ -50,7 +50,7 @@ def fly_and_file(
 ) -> dict[str, Any]:
     """Fly, leave the drone's files in `out`, and return the facts of the flight."""
     if roll_call and (
-        left_out := setup.survey.deployed - len({*route.motes, *retire, *setup.rosters.retired})
+        left_out := len(setup.rosters.in_service(setup.survey).difference(route.motes, retire))
     ):
         raise UserError(f"a roll call must cover the basin, but this route leaves out {left_out:,} motes")
     with writing(out):
@@ -69,7 +69,7 @@ def fly_and_file(
     roster = flight.rosters.standing
     states = Counter(visit.state for visit in visits.values())
     tried = [mote for mote, visit in visits.items() if visit.state != "silent"]
-    untried = [mote for mote in range(setup.survey.deployed) if mote in roster and mote not in visits]
+    untried = [mote for mote in range(setup.survey.motes) if mote in roster and mote not in visits]
     places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
     waypoints = where_next(setup.positions_m, tried, untried, places) if untried and places else []
     if waypoints:

@@ -73,6 +73,13 @@ class DeploymentRecord(NamedTuple):
     unused: int = 0
 
 
+class OwnerRecord(NamedTuple):
+    """Whose flash this is, so that a real device can refuse to run it under another key."""
+
+    mote: int
+    fingerprint: bytes  # a MAC under its own key
+
+
 class KeyRecord(NamedTuple):
     """The mesh key in use, and then the next if `next_epoch` is the higher. Only the newest counts."""
 
@@ -91,6 +98,7 @@ FlashRecord = (
     | RosterPart
     | SyncRecord
     | DeploymentRecord
+    | OwnerRecord
     | KeyRecord
 )
 RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))

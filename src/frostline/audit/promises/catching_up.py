@@ -126,9 +126,8 @@ class CatchingUp(Checker):
             max((disruption.until for disruption in self._disruptions_by(mote, at)), default=-math.inf)
             for mote in range(self.record.survey.motes)
         ]
-        was_late = (
-            history.keys.late_at(at) >= evidence.window_start - 1
-        )  # so it offers only part of the window
+        # A mote that came late to a key offers its neighbours nothing from before then.
+        was_late = history.keys.late_at(at) >= evidence.window_start - 1
         unearned = []
         unfilled = []
         for mote in current:

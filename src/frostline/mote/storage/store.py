@@ -188,6 +188,8 @@ class Store(LogIndex):
                 self.roster_parts[key] = self._append(part)
         if self._sync_address in block:
             self._sync_address = self._append(self._sync_record)
+        if self.owner and self._owner_address in block:
+            self._owner_address = self._append(self.owner)
         if self._keys_address in block:
             self._append(self.keys)  # twice, as it was written
             self._keys_address = self._append(self.keys)

@@ -102,6 +102,14 @@ class ResolvedScenario:
         """The same season on another radio or link layer. None leaves either as it is."""
         return replace(self, link_layer=choose_link_layer(radio, link_layer, self.link_layer))
 
+    def require_no_upkeep(self, setting: str) -> None:
+        """A `setting` that can be resumed keeps no record of added motes or of keys."""
+        if self.added_at_s or any(flight.new_key for flight in self.flights):
+            raise UserError(
+                f"{setting} cannot add motes or change the key, as {self.name!r} does; "
+                "play it with `frostline run` or `frostline sim`"
+            )
+
     def require_ideal_radio(self, setting: str) -> None:
         """The cc2420 radio must hold the clock, so a `setting` that follows the wall clock cannot have it."""
         if self.link_layer != DIRECT:
