@@ -80,9 +80,7 @@ class RosterHistory:
         answered = self._record.mask(flight.current)
         handed = np.where(answered, len(self.versions) - 1, -1)
         called = RosterVersion(flight.at, answered & ~retired, (standing.in_service | answered) & ~retired)
-        is_new = (called.members != standing.members).any() or (
-            called.in_service != standing.in_service
-        ).any()
+        is_new = ((called.members != standing.members) | (called.in_service != standing.in_service)).any()
         is_enough = stands(self._record.survey, called.members, standing.members & ~retired)
         self.stood.append(flight.roll_call and is_enough)
         if self.stood[-1] and is_new:

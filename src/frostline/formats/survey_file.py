@@ -19,6 +19,7 @@ from frostline.formats.survey import (
     ids_max,
     quorum_of,
 )
+from frostline.formats.version import FORMAT, refuse_newer
 
 _KEY_BYTES_MAX = 32  # BLAKE2s takes no more
 
@@ -29,12 +30,15 @@ def write_survey(path: Path, survey: Survey) -> None:
 
 def pack_survey(survey: Survey) -> bytes:
     heading = b"# Keep this secret: every key of the survey derives from master_key.\n"
-    return heading + msgspec.toml.encode(_constants(survey) | {"master_key": survey.master_key.hex()})
+    values = _constants(survey) | {"format": FORMAT, "master_key": survey.master_key.hex()}
+    return heading + msgspec.toml.encode(values)
 
 
 def read_survey(path: Path) -> Survey:
     try:
-        return _parse(msgspec.toml.decode(path.read_bytes()))
+        values = msgspec.toml.decode(path.read_bytes())
+        refuse_newer(str(path), values.get("format"))
+        return _parse(values)
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}; give the survey.toml of a run") from error
     except (ValueError, msgspec.DecodeError) as error:
