@@ -196,8 +196,10 @@ class RootElection:
         if running.ranges is None:
             return name < running.name
         # Where rounds are slow, two groups that each retry soon would always find the other busy.
-        is_vain = self._radio.is_addressed and not running.ranges.assignment.can_seal
-        return is_vain and self._radio.neighbours.is_sound(sender)
+        assignment = running.ranges.assignment
+        members = self._roster.electorate(running.participant.stripe).members
+        is_vain = not assignment.can_seal and 2 * assignment.indexed < members
+        return is_vain and self._radio.is_addressed and self._radio.neighbours.is_sound(sender)
 
     def _enter(self, beacon: TreeBeacon) -> Round:
         if before := self.round:

@@ -85,7 +85,7 @@ _SKIPPED_MAX: Final = 16
 _SILENT_FAILURES: Final = 2  # in a row, before a neighbour is searched for
 _SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is called ever more seldom
 _VAIN_TICKS_MAX: Final = ticks(0.8)  # of unanswered calls
-_VAIN_FRAMES_MAX: Final = 200  # to silent peers in a round
+_VAIN_FRAMES_MAX: Final = 200  # to silent neighbours
 _VAIN_FRAMES_PER_TICK: Final = 200 / 3_600 / TICKS_PER_S
 _VAIN_SHARE: Final = 0.1 / 3_600  # of the time, in the long run
 _WORTH_CALLING_BACK: Final = 0.3  # a link's PRR
@@ -195,7 +195,9 @@ class Rendezvous(Exchanger):
             return False
         if peer.is_in_round:
             return self._vain_frames.tokens(self.now) > 0
+        # Others may take only half of those frames, since a peer that is given up costs the round a branch.
         has_tokens = self._vain_calls.tokens(self.now) > 0
+        has_tokens &= 2 * self._vain_frames.tokens(self.now) > _VAIN_FRAMES_MAX
         return peer.failures < _SILENT_CALLS or (
             has_tokens and self._rng.random() * peer.failures < _SILENT_CALLS
         )
@@ -551,7 +553,7 @@ class Rendezvous(Exchanger):
             return
         if not peer.is_in_round:
             self._vain_calls.spend(self.now, self.now - began)
-        elif peer.failures:
+        if peer.failures >= (1 if peer.is_in_round else _SILENT_CALLS):
             self._vain_frames.spend(self.now, frames_left - self._budget.frames_left())
         # Two callers that cannot sense each other would meet at every sample, unless one lets some pass.
         # Once bad luck is an unlikely reason for the silence, it lets more and more pass.
