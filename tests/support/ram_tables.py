@@ -14,13 +14,9 @@ from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import rows_max
 from frostline.mote.events import QUEUED_MAX, MoteEvent
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
+from frostline.mote.link_layers.rendezvous.caller import LONG_FRAMES_MAX, RELAYED_FRAMES_MAX, SHORT_FRAMES_MAX
 from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact, is_relayed
-from frostline.mote.link_layers.rendezvous.layer import (
-    CONTACTS_MAX,
-    LONG_FRAMES_MAX,
-    RELAYED_FRAMES_MAX,
-    SHORT_FRAMES_MAX,
-)
+from frostline.mote.link_layers.rendezvous.timekeeper import CONTACTS_MAX
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.mote.mote import Mote
 from frostline.mote.round.aggregate import without_sums

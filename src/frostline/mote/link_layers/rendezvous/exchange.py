@@ -37,7 +37,7 @@ Heard = Generator[Order, Result, LinkHeader | None]
 DRONE_DUE: Final = STANDBY_PERIOD + ticks(0.1)  # after a sample of the drone's channel, another is due
 _DRONE_OVERDUE: Final = DRONE_DUE + ticks(0.1)  # and by now no more turns may begin
 
-_TONE_MIN = ticks(7e-3)  # between two headers of a strobe; a sample that falls in a pause is missed
+_TONE_MIN: Final = ticks(7e-3)  # between two headers of a strobe; a sample that falls in a pause is missed
 _TONE_MAX: Final = ticks(40e-3)
 _TONES: Final = 3  # in one strobe, within those bounds
 _HEADER_MAX: Final = air_ticks(HEADER_BYTES + INNER_BYTES + 3)
@@ -45,7 +45,7 @@ _EMPTY_REPLY: Final = air_ticks(HEADER_BYTES) + 2  # the wait before a header is
 _TRAIN_QUIET: Final = 2 * air_ticks(FRAME_BYTES) + 2  # a train whose header was lost has probably ended
 _TRAIN_MAX: Final = TRAIN_FRAMES * air_ticks(FRAME_BYTES)
 _PATIENCE: Final = _TRAIN_QUIET + _HEADER_MAX  # of a callee that awaits the next turn
-_REPEAT_BELOW = 0.75, 0.5  # a call is repeated once for each of these that a round trip's chance is below
+_REPEAT_BELOW: Final = 0.75, 0.5  # a call is repeated once for each that a round trip's chance is below
 _TURN_REPEATS: Final = 5
 _STRANGE_FRAMES_MAX: Final = 2  # of other motes, before the channel is given up as busy
 _PROBES: Final = 8

@@ -25,8 +25,8 @@ _FIRST_BASELINE: Final = 15 * 60 * TICKS_PER_S
 _BASELINE: Final = 30 * 60 * TICKS_PER_S
 _USUAL_ERROR: Final = 150  # ticks that a step may well be, however lately the last was
 _STEP_ERRORS: Final = 4  # a step of more than so many times the error is a change of phase, not of rate
-_TREND_KEPT = 0.9
-_TREND_ERROR = 0.3  # of the drift that the trend corrects
+_TREND_KEPT: Final = 0.9
+_TREND_ERROR: Final = 0.3  # of the drift that the trend corrects
 _RATE_MAX: Final = 2 * CRYSTAL_ERROR
 _SAME_TIME: Final = TICKS_PER_S // 8  # two groups that differ by more are not averaged, even by bare crystals
 

@@ -15,9 +15,9 @@ STANDBY: Final = 6  # as a level: only the standby samples
 STANDBY_PERIOD: Final = CYCLE // 16  # short of the drone's call by enough to finish a burst first
 _FINEST_PERIOD: Final = STANDBY_PERIOD >> STANDBY
 
-AWAITING = 2  # the level while a round is due, and while the tree grows
-SLOWEST = 4  # in a round
-_LEVELS = (60, 1), (8, 2), (2, 3)  # by the motes in a subtree, all of which wait on its top
+AWAITING: Final = 2  # the level while a round is due, and while the tree grows
+SLOWEST: Final = 4  # in a round
+_LEVELS: Final = (60, 1), (8, 2), (2, 3)  # by the motes in a subtree, all of which wait on its top
 
 
 def period_of(level: int) -> int:

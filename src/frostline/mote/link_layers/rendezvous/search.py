@@ -19,24 +19,24 @@ from frostline.mote.link_layers.rendezvous.schedule import STANDBY_PERIOD
 from frostline.mote.link_layers.rendezvous.token_bucket import TokenBucket
 
 BOOT_PERIOD: Final = STANDBY_PERIOD // 240  # between samples, just after a boot
-ANNOUNCEMENT_COPIES: Final = 8
-SEARCH_TONE: Final = ticks(80e-3)
+ANNOUNCEMENT_COPIES: Final = 8  # of the header, which is enough for a first estimate of a link
+SEARCH_TONE: Final = ticks(80e-3)  # between headers; a shorter one would take more frames to a sweep
 SEARCH_COPIES: Final = 2  # of the header, after each tone
 
-_ANNOUNCEMENTS: Final = 5
+_ANNOUNCEMENTS: Final = 5  # so that two which collide still leave enough
 _REPORTING: Final = 2  # the last of them also say how well the others were heard
-_ANNOUNCE_EVERY: Final = ticks(10)
+_ANNOUNCE_EVERY: Final = ticks(10)  # within which those of a neighbourhood seldom overlap
 _AWAKE: Final = ticks(45)  # after a sweep, for those who call back
 _SWEEP_WITHIN: Final = ticks(10 * 60)  # so that the sweeps of a whole region seldom overlap
-_SWEEP_AFTER: Final = ticks(60)
+_SWEEP_AFTER: Final = ticks(60)  # at least, since a call to a known neighbour may make it needless
 _SWEEPS: Final = 3  # after a boot or a jump, since a lone neighbour may miss one, or be down just then
 _SWEEP_AGAIN: Final = ticks(15 * 60)  # until the second; the third waits six times as long
-_SEARCH_EVERY: Final = ticks(15 * 60)
-_SEALED_LATELY: Final = ticks(72 * 60)
+_SEARCH_EVERY: Final = ticks(15 * 60)  # on average, so that several fit into the 90 minutes of promise 7
+_SEALED_LATELY: Final = ticks(72 * 60)  # by then the next round is overdue
 _SEARCH_SHARE: Final = 0.35 / 3_600  # of the time, in the long run
-_SHARE_MAX: Final = 12 / 3_600
-_CREDIT_MAX: Final = STANDBY_PERIOD // 2
-_AIMED_MAX: Final = ticks(0.4)
+_SHARE_MAX: Final = 12 / 3_600  # of the time, for a mote that spends for its island; a sixth of promise 6
+_CREDIT_MAX: Final = STANDBY_PERIOD // 2  # so that what is saved up costs at most half a sweep
+_AIMED_MAX: Final = ticks(0.4)  # which spans what two groups drift apart in some hours
 _AIMED_FOR: Final = ticks(10 * 3_600)  # by then two groups have mostly drifted further apart than that
 _NEIGHBOURS_HOPED: Final = 2  # a search is long enough to reach so many silent ones, on average
 

@@ -1,0 +1,86 @@
+"""Searching: the strobe that is addressed to anyone. search.py says when one is due, and how long it is."""
+
+from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S, air_s
+from frostline.formats.frames import HELLO_ALL, Hello, pack_frame
+from frostline.formats.link_header import (
+    ANYONE,
+    LinkHeader,
+)
+from frostline.mote.link.layer import LinkContext, Steps
+from frostline.mote.link.orders import (
+    SAMPLE_TICKS,
+    Listen,
+    Send,
+    air_ticks,
+)
+from frostline.mote.link_layers.rendezvous.caller import LEAD, SILENT_FAILURES
+from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE
+from frostline.mote.link_layers.rendezvous.listener import Listener
+from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD
+from frostline.mote.link_layers.rendezvous.search import (
+    ANNOUNCEMENT_COPIES,
+    SEARCH_COPIES,
+    SEARCH_TONE,
+)
+
+
+class Searcher(Listener):
+    """Sends searches and announcements."""
+
+    def __init__(self, context: LinkContext) -> None:
+        super().__init__(context)
+        self._is_member = context.is_member
+
+    def _silent(self) -> list[int]:
+        """Members of the roster that it had a sound link to, and cannot reach."""
+        links = self._neighbours.table
+        silent = [mote for mote in links if self.failures(mote) >= SILENT_FAILURES]
+        return [mote for mote in silent if self._neighbours.is_sound(mote) and self._is_member(mote)]
+
+    def _search(self) -> Steps:
+        searches = self._searches
+        silent = self._silent()
+        length = searches.length(self.now, self.time.is_lost, len(silent) if self._neighbours.usable() else 1)
+        if not length or self._budget.bulk_left() < self._budget.backbone_frames / 2:
+            searches.done(self.now, 0)
+            return
+        if not self._is_booting and length < STANDBY_PERIOD:
+            earliest = self.now + LEAD
+            if silent and searches.is_aimed:  # where one of them would be, had its time only drifted
+                phase = self.contacts[self._rng.choice(silent)].slot.phase(STANDBY) - length // 2
+            else:
+                phase = searches.covered
+            starts = int(self.time.next_tick(phase, STANDBY_PERIOD, earliest)) - LEAD
+            while 0 < starts - self.now <= STANDBY_PERIOD:
+                yield from self._sleep(starts, True)
+                if abs(self.now - self.drone_sampled_at) >= DRONE_DUE:
+                    break
+        result = yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "discovery")
+        self.drone_sampled_at = self.now
+        if result.sensed >= 0:
+            searches.defer(self.now)
+            return
+        copies = ANNOUNCEMENT_COPIES if self._is_booting else SEARCH_COPIES
+        report = self._report() if searches.is_reporting else []
+        ends = self.now + length
+        searches.done(self.now, length)
+        self._update_level()
+        while 0 < (left := ends - self.now) <= length and self._budget.frames_left() >= copies:
+            yield self._call_anyone(min(left, SEARCH_TONE), copies, report)
+            yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "discovery")
+            self.drone_sampled_at = self.now
+
+    def _report(self) -> list[bytes]:
+        links, is_all = self._neighbours.links_to_tell()
+        return [pack_frame(self._mesh_key, b"", self._mote, 0, Hello(HELLO_ALL if is_all else 0, 0, links))]
+
+    def _call_anyone(self, tone: int, copies: int, report: list[bytes]) -> Send:
+        frames = []
+        for copy in range(copies):
+            header = LinkHeader()
+            header.train_frames = copies
+            each = air_s(header.size) * TICKS_PER_S
+            header.train_ticks = int((copies - copy - 1) * each) + sum([air_ticks(len(f)) for f in report])
+            self.stamp(header, tone + copy * each)
+            frames.append(header.pack(self._mesh_key, self._mote, ANYONE))
+        return Send(DRONE_CHANNEL, tone, frames + report, "discovery")
