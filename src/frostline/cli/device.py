@@ -97,22 +97,33 @@ def new(
 @click.command()
 @click.argument("survey_file", metavar="SURVEY", type=Path)
 @click.option("--motes", metavar="ID,ID,...", callback=parse_ids, help="3-7 is a range; all by default.")
+@click.option("--add", type=click.IntRange(1), metavar="N", help="So many new motes, for a running survey.")
 @click.option("--out", type=Path, required=True, metavar="DIR", help="Each mote gets a folder in here.")
-def provision(survey_file: Path, motes: list[int] | None, out: Path) -> None:
+def provision(survey_file: Path, motes: list[int] | None, add: int | None, out: Path) -> None:
     """Make each mote's settings and first flash image, from the survey's file.
 
     A mote's first image is made only once. Move its folder to its device, and keep no copy.
+    With --add the survey's file changes, and the drone needs the new one.
 
     For example: frostline provision bench/survey.toml --out motes
     """
-    from frostline.device.provision import SURVEY_FILE, provision_motes
+    from frostline.device.provision import SURVEY_FILE, add_motes, provision_motes
     from frostline.formats.survey_file import read_survey
 
     path = survey_file / SURVEY_FILE if survey_file.is_dir() else survey_file
     found = read_survey(path)
     chosen = range(found.deployed) if motes is None else sorted(set(motes))
+    if add and motes is not None:
+        raise UserError("--add chooses the new motes' ids itself; leave --motes out")
+    if add:
+        found, chosen = add_motes(path, add)
     again = provision_motes(found, path.resolve().parent, chosen, out)
     click.echo(f"{out}: folders for {len(chosen):,} of the survey's motes. Move each to its device.")
+    if add:
+        click.echo(
+            f"New motes: {', '.join(map(str, chosen))}. Give the drone the new {path.name}."
+            " They join the roster at the first roll call that they answer."
+        )
     if again:
         click.echo(
             f"Provisioned before, and so given no first image: {', '.join(map(str, again))}."

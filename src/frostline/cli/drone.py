@@ -64,6 +64,11 @@ _GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
     help="Your word that these motes will never speak again; 3-7 is a range.",
 )
 @click.option(
+    "--new-key",
+    is_flag=True,
+    help="With --radio: change the mesh key, which shuts the retired motes out. It calls the roll too.",
+)
+@click.option(
     "--out",
     type=Path,
     metavar="DIR",
@@ -81,6 +86,7 @@ def fly(
     seed: int,
     roll_call: bool,
     retire: list[int] | None,
+    new_key: bool,
     out: Path | None,
     as_json: bool,
 ) -> None:
@@ -95,13 +101,16 @@ def fly(
       frostline sim scenarios/small.toml --out runs/small
       frostline fly runs/small --route lawnmower
     """
-    _refuse_other_options(_TESTBED_OPTIONS if radio else {"wait_s"}, "with" if radio else "without")
+    _refuse_other_options(
+        _TESTBED_OPTIONS if radio else {"wait_s", "new_key"}, "with" if radio else "without"
+    )
     if radio:
         from frostline.cli.flying_by_radio import fly_by_radio, radio_lines
 
         if not 0 < wait_s < math.inf:
             raise UserError(f"--wait is {wait_s:g}; make it a number of seconds above 0")
-        facts = fly_by_radio(run, radio, wait_s, roll_call, retire or (), out or run.parent / "drone")
+        folder = out or run.parent / "drone"
+        facts = fly_by_radio(run, radio, wait_s, roll_call or new_key, retire or (), folder, new_key)
         lines = radio_lines(facts)
     else:
         from frostline.cli.flying import testbed_lines

@@ -25,12 +25,19 @@ from frostline.drone.flight import Flight, FlightSetup
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError, writing
 from frostline.formats.survey_file import read_survey
+from frostline.mote.settings import most_in_service
 
 _LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
 
 
 def fly_by_radio(
-    survey_path: Path, radio_spec: str, wait_s: float, roll_call: bool, retire: Sequence[int], out: Path
+    survey_path: Path,
+    radio_spec: str,
+    wait_s: float,
+    roll_call: bool,
+    retire: Sequence[int],
+    out: Path,
+    new_key: bool = False,
 ) -> dict[str, Any]:
     """Fly, leave the drone's files in `out`, and return the facts of the flight. `wait_s` is real time."""
     survey = read_survey(survey_path)
@@ -49,6 +56,8 @@ def fly_by_radio(
         flight = Flight(FlightSetup(survey, (), rosters, keep=lambda _: None), link, archive)
         if retire:
             flight.retire(retire)
+        if new_key:
+            flight.change_key()
         encounters = Encounters(link.call, link.now_s, wait_s * clock.speed, is_cut_short)
 
         def briefings() -> Iterator[int]:
@@ -63,6 +72,8 @@ def fly_by_radio(
         "received_bytes": sum(traffic.received_bytes for traffic in link.traffic.values()),
         "sent_bytes": sum(traffic.sent_bytes for traffic in link.traffic.values()),
         "flown_s": round((link.now_s() - flight.at_s) / clock.speed, 1),
+        "key": {"in_use": rosters.key_epoch, "next": rosters.next_key_epoch},
+        "in_service": {"motes": len(rosters.in_service(survey)), "most": most_in_service(survey.deployed)},
         "cut_short": is_cut_short(),
         "heard_but_not_visited": sorted(tried - flight.other_formats.keys()),
     }
@@ -91,4 +102,18 @@ def radio_lines(facts: Mapping[str, Any]) -> Iterator[str]:
             f"heard motes {some(unvisited)}, but they answered no request:"
             " they left the drone's reach, or have the keys of another survey"
         )
-    return lines_of(facts, of_the_link)
+    return lines_of(facts, [*of_the_link, *_upkeep_lines(facts)])
+
+
+def _upkeep_lines(facts: Mapping[str, Any]) -> Iterator[str]:
+    key = facts["key"]
+    in_service = facts["in_service"]
+    if key["next"] > key["in_use"]:
+        yield f"key: NOT changed yet; number {key['next']} comes into use at the next roll call that stands"
+    elif key["in_use"]:
+        yield f"key: number {key['in_use']} is in use; a mote without it is cut off until the drone meets it"
+    if in_service["motes"] > in_service["most"]:
+        yield (
+            f"{in_service['motes']:,} motes are in service, and this survey's batches suit {in_service['most']:,}"
+            " at most; sealing may slow or stop, so --retire the dead, and add no more"
+        )

@@ -3,9 +3,11 @@
 import os
 import secrets
 from collections.abc import Iterable
+from dataclasses import replace
 from pathlib import Path
+from typing import TextIO
 
-from frostline.device.clock import SurveyClock
+from frostline.device.clock import Survey
 from frostline.device.files import make_private_folder, open_locked, sync_folder, write_private
 from frostline.device.first_image import first_image
 from frostline.device.folder import MoteFolder
@@ -13,7 +15,7 @@ from frostline.device.radio import DRONE
 from frostline.device.settings_file import MoteSettings, write_settings
 from frostline.errors import UserError, writing
 from frostline.formats.survey import Survey
-from frostline.formats.survey_file import pack_survey
+from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.mote.seal_bound import fewest_holders
 from frostline.mote.settings import check_settings
 
@@ -55,13 +57,34 @@ def _check(survey: Survey) -> None:
         )
 
 
+def add_motes(path: Path, count: int) -> tuple[Survey, range]:
+    """Take so many new ids, durably, in the survey's file. Return the survey as it then is, and the ids."""
+    ledger = path.resolve().parent / PROVISIONED_FILE
+    descriptor = open_locked(ledger, os.O_RDWR | os.O_CREAT, "another `frostline provision`")
+    with writing(ledger), os.fdopen(descriptor) as file:
+        survey = read_survey(path)
+        # The survey's file may be an older copy, and no id may be given twice.
+        first = max(survey.motes, max(_ids_in(file), default=0) + 1)
+        if (left := min(ids_max(survey.deployed), DRONE) - first) < count:
+            raise UserError(f"this survey has only {left:,} ids left; add fewer motes, or begin a new survey")
+        survey = replace(survey, added=first + count - survey.deployed)
+        write_private(path.resolve(), pack_survey(survey))
+    return survey, range(first, first + count)
+
+
+def _ids_in(file: TextIO) -> set[int]:
+    return {int(word) for word in file.read().split() if word.isdecimal()}
+
+
 def provision_motes(survey: Survey, survey_folder: Path, motes: Iterable[int], out: Path) -> list[int]:
     """Make a folder in `out` for each mote. Return those that get no first image, as they have had theirs."""
     clock = SurveyClock.of(survey)
     folders = {mote: MoteFolder(out / str(mote)) for mote in motes}
     for mote, folder in folders.items():
-        if mote >= survey.deployed:
-            raise UserError(f"there is no mote {mote}; this survey's are 0 to {survey.deployed - 1}")
+        if mote >= survey.motes:
+            raise UserError(
+                f"there is no mote {mote}; this survey's are 0 to {survey.motes - 1}, or use --add"
+            )
         if folder.settings.exists():
             raise UserError(f"{folder.settings} exists; use another --out, or leave mote {mote} out")
     make_private_folder(out)
@@ -79,7 +102,7 @@ def _note_provisioned(path: Path, motes: Iterable[int]) -> set[int]:
     """Return those that were there before. It is durable before any image exists, so none is made twice."""
     descriptor = open_locked(path, os.O_RDWR | os.O_CREAT | os.O_APPEND, "another `frostline provision`")
     with writing(path), os.fdopen(descriptor, "r+") as file:
-        earlier = {int(word) for word in file.read().split() if word.isdecimal()}
+        earlier = _ids_in(file)
         file.writelines(f"\n{mote}" for mote in motes if mote not in earlier)
         file.flush()
         os.fsync(file)

@@ -330,7 +330,7 @@ class Archive:
                 self._run("INSERT INTO start VALUES (?)", (survey.start_unix_s,))
         elif known[1] != fingerprint:
             raise UserError(f"{self.path} belongs to another survey ({known[0]}); name another archive")
-        places: Sequence[tuple[float | None, float | None]] = positions_m or [(None, None)] * survey.deployed
+        places: Sequence[tuple[float | None, float | None]] = positions_m or [(None, None)] * survey.motes
         motes = ((mote, x, y) for mote, (x, y) in enumerate(places))
         self._connection.executemany("INSERT OR IGNORE INTO motes (mote, x, y) VALUES (?, ?, ?)", motes)
         self._flight, last_s = self._run("SELECT count(*), coalesce(max(at_s), 0) FROM flights").fetchone()

@@ -104,6 +104,9 @@ class Listener(Caller):
         if result.sensed >= 0 and has_frames:
             yield from self._await_call(result.sensed)
 
+    def rejoin(self) -> None:
+        self.has_jumped = self.has_news = True  # as far as the mesh's time goes, it is the same
+
     def _lose_time(self) -> None:
         """The clock has jumped, or the mote was paused and all is well. A neighbour's answer will tell."""
         was_lost = self.time.is_lost
@@ -125,6 +128,9 @@ class Listener(Caller):
             self._call_later(self._contact(mote), 0)
 
     # Being called
+
+    def is_under(self, key: bytes, sender: int, frame: bytes) -> bool:
+        return any(open_header(key, sender, to, frame) for to in (self._mote, ANYONE))
 
     def _await_call(self, channel: int) -> Steps:
         for _ in range(_OTHERS_MAX):
