@@ -114,6 +114,6 @@ def _upkeep_lines(facts: Mapping[str, Any]) -> Iterator[str]:
         yield f"key: number {key['in_use']} is in use; a mote without it is cut off until the drone meets it"
     if in_service["motes"] > in_service["most"]:
         yield (
-            f"{in_service['motes']:,} motes are in service, and this survey's batches suit {in_service['most']:,}"
-            " at most; sealing may slow or stop, so --retire the dead, and add no more"
+            f"{in_service['motes']:,} motes are in service, and this survey's batches suit"
+            f" {in_service['most']:,} at most; sealing may stop, so --retire the dead and add no more"
         )

@@ -7,14 +7,14 @@ from dataclasses import replace
 from pathlib import Path
 from typing import TextIO
 
-from frostline.device.clock import Survey
+from frostline.device.clock import SurveyClock
 from frostline.device.files import make_private_folder, open_locked, sync_folder, write_private
 from frostline.device.first_image import first_image
 from frostline.device.folder import MoteFolder
 from frostline.device.radio import DRONE
 from frostline.device.settings_file import MoteSettings, write_settings
 from frostline.errors import UserError, writing
-from frostline.formats.survey import Survey
+from frostline.formats.survey import Survey, ids_max
 from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.mote.seal_bound import fewest_holders
 from frostline.mote.settings import check_settings

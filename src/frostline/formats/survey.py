@@ -20,13 +20,12 @@ DIRECT = "direct"  # the link layer of a radio that is always listening, such as
 DEFAULT_HOLDERS = 40  # the fewest other motes behind a seal (promise 1)
 MOTES_MAX = 1 << 20  # a mote's id has 20 bits
 MESH_KEY_BYTES = 32
-_IDS_PER_MOTE = 4  # deployed: enough to replace every mote three times, with rosters that stay small on flash
-_IDS_MIN = 4_096  # which take only six parts of a roster
+_ADDED_MAX = 30_000  # in a survey's life. Each id is a bit of the roster, whose index must fit a mote's RAM
 
 
 def ids_max(deployed: int) -> int:
     """How many motes a survey can have in its life. An id is never given twice."""
-    return min(max(_IDS_PER_MOTE * deployed, _IDS_MIN), MOTES_MAX)
+    return min(deployed + _ADDED_MAX, MOTES_MAX)
 
 
 def quorum_of(readings_per_hour: int) -> int:
