@@ -14,13 +14,9 @@ from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import rows_max
 from frostline.mote.events import QUEUED_MAX, MoteEvent
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
+from frostline.mote.link_layers.rendezvous.caller import LONG_FRAMES_MAX, RELAYED_FRAMES_MAX, SHORT_FRAMES_MAX
 from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact, is_relayed
-from frostline.mote.link_layers.rendezvous.layer import (
-    CONTACTS_MAX,
-    LONG_FRAMES_MAX,
-    RELAYED_FRAMES_MAX,
-    SHORT_FRAMES_MAX,
-)
+from frostline.mote.link_layers.rendezvous.timekeeper import CONTACTS_MAX
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.mote.mote import Mote
 from frostline.mote.round.aggregate import without_sums
@@ -28,7 +24,8 @@ from frostline.mote.round.collect import COLLECTED_MAX
 from frostline.mote.round.commit import Disseminating
 from frostline.mote.round.tree import CALLED_CHILDREN_MAX, CHILDREN_MAX
 from frostline.mote.storage.index import READINGS_MAX
-from frostline.mote.storage.retention import ROSTER_PART_BYTES, ROUNDS_MAX
+from frostline.mote.storage.retention import ROUNDS_MAX
+from frostline.mote.storage.roster import parts_max
 
 # Timers, minutes of the frame budget, candidate parents, queries, halves of copies and the like.
 SMALL_TABLES_BYTES = 3_072
@@ -73,7 +70,7 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
         "counters": Table(len(get_args(MoteEvent)), 32, lambda mote: len(mote.telemetry.counters)),
         # Of the standing one and one that is arriving.
         "addresses of roster parts": Table(
-            2 * (config.deployed // (8 * ROSTER_PART_BYTES) + 2),
+            2 * (parts_max(config.deployed) + 1),
             18,
             lambda mote: len(mote.store.roster_parts),
         ),

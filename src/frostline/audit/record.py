@@ -15,7 +15,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.record.events import OnTimeRow, RadioRow
-from frostline.record.run_folder import COVERED, refresh_views
+from frostline.record.run_folder import COVERED, NEW_KEY, refresh_views
 from frostline.testbed.fading import Fading
 from frostline.testbed.faults import KINDS, Fault
 from frostline.testbed.scenario.csv_inputs import read_layout, read_links
@@ -71,6 +71,7 @@ class FlightRow(NamedTuple):
     current: dict[int, bool]  # of each mote that answered
     retire: tuple[int, ...] = ()
     briefs: tuple[int, ...] | None = None  # if it was cut short
+    new_key: bool = False
 
     @property
     def briefed(self) -> set[int]:
@@ -100,16 +101,16 @@ class Record:
         return self.survey.link_layer != DIRECT
 
     def mask(self, motes: Collection[int] | Motes) -> Mask:
-        chosen = np.zeros(self.survey.deployed, dtype=np.bool_)
+        chosen = np.zeros(self.survey.motes, dtype=np.bool_)
         chosen[list(motes)] = True
         return chosen
 
     def covered(self, flight: FlightRow) -> list[int]:
         """The motes that a flight went over, or none if that is not on record."""
         if flight.roll_call:
-            return list(range(self.survey.deployed))
+            return list(range(self.survey.motes))
         path = self.path / "flights" / str(flight.number) / COVERED
-        return _Reader(self.path, self.survey.deployed).motes(path) if path.exists() else []
+        return _Reader(self.path, self.survey.motes).motes(path) if path.exists() else []
 
     def answer(self, flight: FlightRow, mote: int) -> bytes:
         return (self.path / "flights" / str(flight.number) / f"{mote}.bin").read_bytes()
@@ -125,7 +126,7 @@ def read_record(path: Path) -> Record:
         lag_hours = float(facts["lag_s"]) / HOUR_S
     except (ValueError, KeyError, TypeError) as error:
         raise UserError(f"{path / 'run.json'} is damaged ({error!r}); run the scenario again") from error
-    return _Reader(path, survey.deployed).record(survey, hours, lag_hours)
+    return _Reader(path, survey.motes).record(survey, hours, lag_hours)
 
 
 def read_unfinished(path: Path) -> Record:
@@ -133,7 +134,7 @@ def read_unfinished(path: Path) -> Record:
     motes may have done more than they had time to tell."""
     refresh_views(path)
     survey = read_survey(path / "survey.toml")
-    record = _Reader(path, survey.deployed).record(survey, 0, 0)
+    record = _Reader(path, survey.motes).record(survey, 0, 0)
     times = [row.hour + 1.0 for row in record.radio] + [one.at for one in record.faults]
     times += [one.at for one in record.flights]
     times += [at for row in record.ledger for at in (row.at, row.sealed_at, row.expired_at) if at < math.inf]
@@ -142,7 +143,7 @@ def read_unfinished(path: Path) -> Record:
 
 def read_flights(path: Path, survey: Survey) -> list[FlightRow]:
     """Those that a run has flown so far."""
-    return _Reader(path, survey.deployed).flights()
+    return _Reader(path, survey.motes).flights()
 
 
 def planned_record(scenario: ResolvedScenario, survey: Survey) -> Record:
@@ -225,7 +226,8 @@ class _Reader:
         states = read_table(answers, lambda row: (self._mote(row["mote"]), row["state"] == "current"))
         retire, briefs = (tuple(map(self._mote, row[key].split())) for key in ("retire", "briefs"))
         when = number, float(row["at"]), row["roll_call"] == "1"
-        return FlightRow(*when, dict(states), retire, briefs if row["cut_short"] == "1" else None)
+        new_key = (answers.parent / NEW_KEY).exists()
+        return FlightRow(*when, dict(states), retire, briefs if row["cut_short"] == "1" else None, new_key)
 
 
 def _fault(row: dict[str, str]) -> FaultRow:
