@@ -3,7 +3,7 @@ BIN := .venv/bin
 PIP := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
 PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 
-.PHONY: setup compiled demo lint quick test blackbox torture torture-aimed model fuzz peers ns3 scale clean
+.PHONY: setup compiled demo lint quick test blackbox devices torture torture-aimed model fuzz peers ns3 scale clean
 
 setup: .venv/ready compiled
 
@@ -73,6 +73,10 @@ scale: setup
 # SEASONS="clocks falling" plays just those. JOBS=2 plays fewer at a time.
 blackbox: setup
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks $(addprefix --jobs=,$(JOBS)) $(SEASONS)
+
+# It does not install qemu and the other tools. If any is missing, it says how. SPEED=15 suits a slow machine.
+devices: .venv/program
+	$(BIN)/python -m checks.devices $(addprefix --speed=,$(SPEED))
 
 clean:
 	rm -rf .venv build runs src/*.egg-info src/frostline/coding/*.so

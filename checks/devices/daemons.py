@@ -1,0 +1,74 @@
+"""Inside the emulated machine: the motes' daemons, as their operator and their sensors see them."""
+
+import subprocess
+import time
+from contextlib import suppress
+
+from checks.program import PATIENCE_S, start
+from frostline.device.sensor import NoDaemon, NoReply, Sensor
+
+_BOOTING_AT_ONCE = 4  # more would only keep those that are up from their processor
+
+
+def wait_until(holds, what):
+    deadline_s = time.monotonic() + PATIENCE_S
+    while not holds():
+        if time.monotonic() > deadline_s:
+            raise TimeoutError(f"gave up waiting until {what}")
+        time.sleep(0.2)
+
+
+class Daemons:
+    """Mote n has the interface wpan<n>, the folder n in `folders` and the log n.log in `logs`."""
+
+    def __init__(self, folders, flashes, logs):
+        self.running: dict[int, subprocess.Popen] = {}
+        self._folders = folders
+        self._flashes = flashes
+        self._logs = logs
+
+    def command(self, mote, flash_of=None):
+        flash = self._flashes[mote if flash_of is None else flash_of]
+        return "mote", self._folders / str(mote), "--radio", f"wpan:wpan{mote}", "--flash", flash
+
+    def sensor(self, mote):
+        return Sensor(self._folders / str(mote))
+
+    def start(self, motes):
+        """Returns once each of them answers its sensor."""
+        waiting = list(motes)
+        booting = []
+
+        def are_all_up():
+            booting[:] = [mote for mote in booting if not self._answers(mote)]
+            while waiting and len(booting) < _BOOTING_AT_ONCE:
+                booting.append(mote := waiting.pop(0))
+                self.running[mote] = start(self._logs / f"{mote}.log", *self.command(mote))
+            return not booting
+
+        wait_until(are_all_up, "the daemons answer")
+
+    def kill(self, motes):
+        """Returns those that died in a round: the last thing that they logged of one was joining it."""
+        killed = [self.running.pop(mote) for mote in motes]
+        for daemon in killed:
+            daemon.kill()
+        for daemon in killed:
+            daemon.wait()
+        return [mote for mote in motes if self.is_in_round(mote)]
+
+    def log(self, mote):
+        return (self._logs / f"{mote}.log").read_text()
+
+    def is_in_round(self, mote):
+        log = self.log(mote)
+        return max(map(log.rfind, ["RoundJoined", "RoundStarted"])) > max(
+            map(log.rfind, ["RoundEnded", "RoundLeft", "RoundDecided", " is up, "])
+        )
+
+    def _answers(self, mote):
+        if self.running[mote].poll() is not None:
+            raise RuntimeError(f"mote {mote} has exited: {self.log(mote)[-600:]}")
+        with suppress(NoDaemon, NoReply):
+            return bool(self.sensor(mote).status())
+        return False
