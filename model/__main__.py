@@ -37,7 +37,7 @@ def _build(configuration: Configuration, folder: Path) -> None:
     shutil.rmtree(folder, ignore_errors=True)
     shutil.copytree(_SOURCES, folder, ignore=shutil.ignore_patterns("*.py", "__pycache__"))
     macros = [f"-D{macro}" for macro in configuration.macros.split()]
-    _run(folder, "spin", "-o2", *macros, "-a", "world.pml")
+    _run(folder, "spin", "-o2", *macros, "-a", configuration.source)
     options = ["-DSAFETY", "-DNOREDUCE", f"-DMEMLIM={_MEMORY_MB_MAX}"]
     if configuration.story:
         # Breadth first, for the shortest trail. Spin forbids that where there are hidden variables, in case
@@ -88,7 +88,7 @@ def main() -> int:
     def report(configuration: Configuration) -> bool:
         complaint, states, took_s = search(configuration, arguments.out)
         result = f"FAILED: {complaint}" if complaint else "found" if configuration.finds else "holds"
-        print(f"{configuration.name:36}{states:>12,} states {took_s:4.0f} s  {result}", flush=True)
+        print(f"{configuration.name:38}{states:>12,} states {took_s:4.0f} s  {result}", flush=True)
         return not complaint
 
     with ThreadPoolExecutor(arguments.jobs) as pool:

@@ -12,6 +12,7 @@ class Configuration(NamedTuple):
     macros: str
     finds: bool
     story: tuple[str, ...] = ()
+    source: str = "world.pml"
 
 
 def _holds(name: str, macros: str) -> Configuration:
@@ -27,6 +28,11 @@ def _goal(name: str, macros: str) -> Configuration:
     return Configuration(f"goal-{name}", f"{macros} GOAL={name.upper().replace('-', '_')}", finds=True)
 
 
+def _of_keys(configuration: Configuration) -> Configuration:
+    return configuration._replace(source="keys.pml")
+
+
+_REPLACEMENT = "MOTES=5 ADDED=2 ROLL_CALLS=2 RETIREMENTS=1"
 _ROSTERS = "ROLL_CALLS=3"
 _LOSSES = "CRASHING=4 LOSING=2"
 _LOSSES_AND_A_ROLL_CALL = "OBSERVED=0 ROLL_CALLS=1 CRASHING=4 LOSING=4 WITHOUT_ASSUMPTION_4"
@@ -53,6 +59,17 @@ CONFIGURATIONS = (
     _holds("retirement-and-a-loss", "OBSERVED=0 ROLL_CALLS=1 RETIREMENTS=2 CRASHING=1 LOSING=1"),
     _holds("quorum-of-three", "MOTES=5 QUORUM=3 ROLL_CALLS=2"),
     _holds("quorum-of-three-and-a-loss", "OBSERVED=0 MOTES=5 QUORUM=3 ROLL_CALLS=1 CRASHING=1 LOSING=1"),
+    _holds("replacement", _REPLACEMENT),
+    _holds("addition-and-losses", "OBSERVED=3 ADDED=1 ROLL_CALLS=2 CRASHING=3 LOSING=3"),
+    _holds("an-added-mote-loses", "OBSERVED=2 MOTES=3 ADDED=1 ROLL_CALLS=2 CRASHING=3 LOSING=3"),
+    _holds("addition-in-a-round", "OBSERVED=2 MOTES=3 ADDED=1 OVERLAP=1 ROLL_CALLS=2"),
+    _of_keys(_holds("keys", "")),
+    Configuration(
+        "addition-without-assumption-4",
+        "ADDED=2 ROLL_CALLS=1 TELLS_ALL CRASHING=2 LOSING=2 WITHOUT_ASSUMPTION_4",
+        finds=True,
+        story=("makes roster 1", "is wiped|rolls back", "under roster 0", "is sealed", FALSE_COMPLETE),
+    ),
     Configuration(
         "old-rejoin-complete",
         "OLD_RULES ROLL_CALLS=2 TELLS_ALL",
@@ -82,6 +99,14 @@ CONFIGURATIONS = (
     _mutant("cleared-boot-in-ram", _LOSSES_AND_A_ROLL_CALL),
     _mutant("witnesses-by-report", _OVERLAP, "watched batch", "rolls back|is wiped", "proves continuity"),
     _mutant("member-by-report", _STALLED_ROSTERS),
+    _mutant("added-was-deployed", _REPLACEMENT),
+    _of_keys(_mutant("gossip-while-changing", "")),
+    _of_keys(_mutant("key-with-any-roster", "")),
+    _of_keys(_mutant("drops-any-roster", "")),
+    _of_keys(_mutant("grants-to-the-retired", "")),
+    _of_keys(_mutant("stays-in-its-round", "")),
+    _of_keys(_goal("false-roster-is-mended", "")),
+    _goal("added-mote-is-current", "ADDED=1 ROLL_CALLS=1"),
     _goal("seals-under-newest-roster", "ROLL_CALLS=2"),
     _goal("rejoiner-is-current", "ROLL_CALLS=2"),
     _goal("rebooted-mote-is-current", "CRASHING=1"),

@@ -206,5 +206,9 @@ inline admit(m) {
 
 #define HAS_LOST(m) (mote[m].lost_until || mote[m].suspect_until || mote[m].booted)
 #define HAS_MISSED(m) (!mote[m].is_on_every_roster || mote[m].missed_until)
+#ifdef MUTANT_ADDED_WAS_DEPLOYED
+#define WAS_OFF(m) (WITHOUT(m) & ~closed_in_time & ~mote[m].is_added)
+#else
 #define WAS_OFF(m) (WITHOUT(m) & ~closed_in_time)
+#endif
 #define IS_CURRENT(m) (HAS_STANDING(m) && !HAS_LOST(m) && !(WAS_OFF(m) && HAS_MISSED(m)))

@@ -8,6 +8,7 @@
 /* Goals. Each speaks of some mote i, while the watched batch is sealed and in the window. */
 #define SEALS_UNDER_NEWEST_ROSTER (closed_in_time == (1 << ROLL_CALLS) - 1)
 #define REJOINER_IS_CURRENT (IS_CURRENT(i) && WAS_OFF(i))
+#define ADDED_MOTE_IS_CURRENT (IS_CURRENT(i) && mote[i].is_added)
 #define REBOOTED_MOTE_IS_CURRENT (IS_CURRENT(i) && mote[i].has_rebooted)
 #define WIPED_MOTE_IS_CURRENT (IS_CURRENT(i) && mote[i].was_wiped && mote[i].flash.holds)
 

@@ -17,6 +17,9 @@
 #ifndef RETIREMENTS
 #define RETIREMENTS 0
 #endif
+#ifndef ADDED
+#define ADDED 0         /* the last so many motes come after the deployment, and are not on its roster */
+#endif
 #ifndef CRASHING
 #define CRASHING 0      /* the first so many motes may crash, each any number of times */
 #endif
@@ -60,6 +63,7 @@ typedef Flash {
 typedef Mote {
     /* What is so, whether or not the mote knows. */
     bit is_observed;        /* every mote, unless OBSERVED numbers one */
+    bit is_added;
     bit may_crash;
     bit may_lose;
     bit is_retired;

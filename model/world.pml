@@ -177,10 +177,11 @@ init {
     byte m;
     atomic {
         d_step {
-            size[0] = MOTES;
+            size[0] = MOTES - ADDED;
             for (i : 0 .. MOTES - 1) {
                 label[i] = 'a' + i;
-                mote[i].rosters = 1;
+                mote[i].is_added = i >= MOTES - ADDED;
+                mote[i].rosters = !mote[i].is_added;
 #ifdef OBSERVED
                 mote[i].is_observed = i == OBSERVED;
 #else
@@ -188,7 +189,11 @@ init {
 #endif
                 mote[i].may_crash = i < CRASHING;
                 mote[i].may_lose = i < LOSING;
-                deploy(i)
+                /* An added mote takes no step until it is placed. To boot now makes it current soonest. */
+                if
+                :: mote[i].is_added -> boot(i)
+                :: else -> deploy(i)
+                fi
             }
             normalise()
         }

@@ -1,0 +1,212 @@
+"""One mote's change of key, with the drone's own side of the visit (docs/upkeep.md)."""
+
+import random
+from contextlib import suppress
+from dataclasses import replace
+from functools import partial
+
+import pytest
+
+from frostline.drone.rosters import Rosters
+from frostline.drone.visit_client import VisitClient, VisitContext, run_dialogue, visit_mote
+from frostline.formats.batch import BatchName
+from frostline.formats.frames import (
+    Hello,
+    Message,
+    RosterPart,
+    RoundName,
+    Summary,
+    SummaryRequest,
+    TreeBeacon,
+    open_frame,
+    pack_frame,
+)
+from frostline.formats.records import StateRecord
+from frostline.formats.roster import Roster
+from frostline.formats.survey import FLASH_BYTES, HOUR_S
+from frostline.mote.storage.roster import parts_of
+from frostline.testbed.flash import MemoryFlash, PowerCut, deployed
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import MOTES, SURVEY
+
+TRUE = Roster.of(1, range(MOTES - 1), MOTES)
+KEYS = [SURVEY.mesh_key_of(epoch) for epoch in range(3)]
+
+
+def record(in_use: int, newest: int, **more: set[int]) -> Rosters:
+    return Rosters(TRUE, key_epoch=in_use, next_key_epoch=newest, **more)
+
+
+def meet(host: MoteHost, rosters: Rosters, frames: list[bytes] | None = None, most: int = 1_000) -> None:
+    """A visit. What goes either way is added to `frames`, and the drone falls after `most` requests."""
+    asked = 0
+
+    def ask(frame: bytes) -> list[bytes]:
+        nonlocal asked
+        asked += 1
+        replies = host.ask(frame) if asked <= most else []
+        if frames is not None:
+            frames.extend((frame, *replies))
+        return replies
+
+    context = VisitContext(SURVEY, rosters, lambda: host.clock_s, 0, 1)
+    run_dialogue(visit_mote(context, host.config.mote, VisitClient.synchronise), ask)
+
+
+def hear(host: MoteHost, epoch: int, *messages: Message) -> None:
+    for message in messages:
+        host.call("receive_frame", 1, pack_frame(KEYS[epoch], host.round_name, 1, 0, message))
+
+
+def said(host: MoteHost, epoch: int, kind: type) -> list:
+    opened = map(partial(open_frame, KEYS[epoch], b"", host.config.mote), host.sent)
+    return [message for message, _ in filter(None, opened) if isinstance(message, kind)]
+
+
+def epochs_understood(host: MoteHost) -> list[int]:
+    """The oldest key is tried first, since a frame under the next would change the mote over."""
+    understood = []
+    for epoch in range(len(KEYS)):
+        before = host.mote.radio.opened
+        hear(host, epoch, Hello(0, 0, ()))
+        understood += [epoch] * (host.mote.radio.opened > before)
+    return understood
+
+
+def test_a_mote_keeps_the_old_key_until_a_neighbour_uses_the_next_and_never_goes_back() -> None:
+    host = MoteHost()
+    meet(host, record(0, 1))
+    host = host.reboot()
+    host.wait(60)
+    assert said(host, 0, Hello) and not said(host, 1, Hello)
+    assert epochs_understood(host) == [0, 1]
+    host.wait(60)
+    assert said(host, 1, Hello)
+    assert epochs_understood(host) == epochs_understood(host.reboot()) == [1]
+
+
+def test_a_mote_that_missed_two_changes_gets_the_key_in_use_and_a_retired_one_gets_none() -> None:
+    host = MoteHost()
+    meet(host, record(2, 2, retired={0}))
+    assert epochs_understood(host) == [0]
+    meet(host, record(2, 2))
+    assert epochs_understood(host) == [2]
+
+
+def test_no_key_is_on_the_air_and_a_replay_brings_none_back() -> None:
+    host, frames = MoteHost(), list[bytes]()
+    meet(host, record(1, 1), frames)
+    meet(host, record(2, 2), frames)
+    assert not any(key[at : at + 4] in frame for key in KEYS for at in range(29) for frame in frames)
+    for frame in frames:
+        host.ask(frame)
+    assert epochs_understood(host) == [2]
+
+
+def test_the_key_outlasts_laps_of_the_log_and_one_damaged_record() -> None:
+    host = MoteHost()
+    meet(host, record(1, 1))
+    for _ in range(2 * FLASH_BYTES // 150):
+        host.mote.store.write(StateRecord(0, 0, 0, 0, 0, 0, 0, (1,) * 140))
+    host.mote.store.save_state()
+    host.flash.program(host.flash.read(0, FLASH_BYTES).rindex(KEYS[1]), bytes(8))
+    assert epochs_understood(host.reboot()) == [1]
+
+
+@pytest.mark.parametrize("step", range(1, 40))
+def test_the_next_visit_mends_one_that_ended_with_the_power_or_the_drone(step: int) -> None:
+    for cuts_power in True, False:
+        host = MoteHost()
+        hear(host, 0, *parts_of(Roster.of(9, [0, 1], MOTES)))
+        if cuts_power:
+            host.flash.arm(step, random.Random(step))
+        with suppress(PowerCut):
+            meet(host, record(1, 2), most=1_000 if cuts_power else step)
+        host = host.reboot()
+        keys, roster = host.mote.keys, host.mote.freshness.roster
+        assert keys.key == KEYS[0] or roster.parts() == parts_of(TRUE)
+        meet(host, record(1, 2))
+        assert epochs_understood(host.reboot()) == [1, 2]
+
+
+@pytest.mark.parametrize("version", [1, 60_000])
+def test_a_false_roster_does_not_outlast_the_old_key(version: int) -> None:
+    host, false = MoteHost(), parts_of(Roster.of(version, [0, 1], MOTES))
+    hear(host, 0, *false)
+    meet(host, record(0, 0))
+    assert host.mote.freshness.roster.parts() == false
+    meet(host, record(0, 1))
+    hear(host, 0, *parts_of(Roster.of(2, [0, 1], MOTES)))
+    assert host.reboot().mote.freshness.roster.parts() == parts_of(TRUE)
+
+
+def test_parts_that_came_under_the_old_key_are_no_part_of_a_later_roster() -> None:
+    motes = 2_000
+    survey = replace(SURVEY, deployed=motes)
+    host = MoteHost(config=survey.config_of(0))
+    first, *rest = parts_of(Roster.of(1, range(1, motes), motes))
+    hear(host, 0, *parts_of(Roster.of(1, [5], motes))[1:])
+    meet(host, Rosters(Roster.everyone(motes), key_epoch=1, next_key_epoch=1))
+    hear(host, 1, first, *rest)
+    assert host.mote.freshness.roster.parts() == [first, *rest]
+
+
+def test_a_grant_that_was_held_back_does_not_undo_a_newer_roster() -> None:
+    host, held = MoteHost(), list[bytes]()
+    meet(host, record(0, 1), held, most=2)  # the opening and the roster get through
+    newer = parts_of(Roster.of(2, range(MOTES), MOTES))
+    hear(host, 0, *newer)
+    assert any(list(map(host.ask, held[4:])))
+    assert host.mote.freshness.roster.parts() == newer
+
+
+def test_a_change_of_key_ends_the_round() -> None:
+    host = MoteHost()
+    meet(host, record(0, 1))
+    beacon = TreeBeacon(0, 7, TRUE.version, 8)
+    hear(host, 0, beacon)
+    assert host.mote.election.running
+    hear(host, 1, beacon)
+    assert not host.mote.election.round
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_mote_that_came_late_to_the_key_offers_no_neighbour_what_it_had_stored(is_late: bool) -> None:
+    host = MoteHost()
+    store = host.mote.store
+    store.add_codeword(BatchName(0, 7, 0, 1), store.clock.timestamp(), bytes(range(1, 60)))
+    store.set_outcome(RoundName(0, 7), 1)
+    if not is_late:
+        meet(host, record(0, 1))
+    meet(host, record(1, 1))
+    host = host.reboot()
+    hear(host, 1, SummaryRequest(0, 0, 99, 0))
+    assert [bool(summary.entries) for summary in said(host, 1, Summary)] == [not is_late]
+    assert len(host.visit(rosters=Rosters(TRUE)).body.unpack().codewords) == 1
+
+
+@pytest.mark.parametrize("last", [MOTES, 735, 743, 744, 1_511, 20_000])
+def test_a_roster_grows_with_the_motes_that_are_added(last: int) -> None:
+    """With 743 or 1,511 as the last id, the last part would be full."""
+    host = MoteHost(config=SURVEY.config_of(last))
+    hear(host, 0, *reversed(parts_of(Roster.of(1, [*range(MOTES), last], MOTES))))
+    roster = host.reboot().mote.freshness.roster
+    assert (roster.version, roster.is_member, roster.stripe_sizes) == (1, True, (MOTES + 1,))
+    assert roster.lists(last) and not roster.lists(last + 1) and not roster.lists(last + 99)
+
+
+def test_no_roster_is_longer_than_the_surveys_ids_allow() -> None:
+    host = MoteHost()
+    hear(host, 0, *(RosterPart(1, number, bytes(96)) for number in range(100)))
+    assert len(host.mote.store.roster_parts) == 40
+
+
+def test_an_added_mote_is_behind_for_all_before_it_even_on_a_first_image() -> None:
+    rosters = Rosters.at_deployment(MOTES)
+    host = MoteHost(MemoryFlash(deployed()), 5 * HOUR_S, SURVEY.config_of(MOTES))
+    rosters.call_roll(SURVEY, range(MOTES + 1), host.clock_s)
+    assert rosters.standing.in_service == MOTES + 1
+    assert not host.visit(rosters=rosters).current and host.mote.freshness.lost_s() >= 5 * HOUR_S
+    for mote in range(MOTES):
+        rosters.note_version(SURVEY, mote, 1, 6 * HOUR_S)
+    assert host.visit(6 * HOUR_S, rosters).horizon_s >= 6 * HOUR_S

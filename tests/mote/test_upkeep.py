@@ -1,0 +1,190 @@
+"""Upkeep of a whole mesh, and what the holder of a mesh key can do before it is changed and after."""
+
+import math
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from frostline.audit.check import check_run
+from frostline.audit.monitor.checker import Monitor
+from frostline.audit.record import read_record
+from frostline.errors import UserError
+from frostline.formats.frames import (
+    Assignment,
+    Coded,
+    Decision,
+    Join,
+    Message,
+    Outcome,
+    RoundName,
+    TreeBeacon,
+    open_frame,
+    pack_frame,
+)
+from frostline.formats.roster import Roster
+from frostline.formats.survey import HOUR_S
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.storage.roster import parts_of
+from frostline.testbed.event_queue import Priority
+from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
+from frostline.testbed.sim.simulator import Simulator
+from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh
+from tests.support.stub_motes import scenario
+
+UPKEEP = Path(__file__).parents[2] / "scenarios" / "upkeep.toml"
+STOLEN = 9
+CHANGE_AT = 3
+BEFORE = (0, CHANGE_AT)
+AFTER = (CHANGE_AT, math.inf)
+
+
+class Thief:
+    """Has the first mesh key, hears every frame, and can send to any mote in any other's name."""
+
+    def __init__(self, out: Path, attack: Callable[..., None], hours: tuple[float, float]) -> None:
+        self.forged = 0
+        self.join_nonces: dict[int, int] = {}
+        self._attack = attack
+        self._hours = hours
+        self._round = b""
+        flights = [{"at": CHANGE_AT, "retire": [STOLEN], "new_key": True}, {"at": 6}]
+        dug_out = [{"at": 0.01, "kind": "destroy", "motes": [STOLEN]}]
+        self.simulator = small_mesh(out, tap=self._hear, hours=6, fault=dug_out, flight=flights)
+
+    def _hear(self, at_s: float, sender: int, frame: bytes, receivers: list[int]) -> None:
+        """Frames are not encrypted, so it reads them all. The true keys only save the test a parser."""
+        keys = map(self.simulator.survey.mesh_key_of, (0, 1))
+        opened = next(filter(None, (open_frame(key, self._round, sender, frame) for key in keys)), None)
+        message = opened and opened[0]
+        if isinstance(message, TreeBeacon):
+            self._round = RoundName(message.start_tick, message.nonce).pack()
+        elif isinstance(message, Join):
+            self.join_nonces[sender] = message.join_nonce
+        elif self._hours[0] < at_s / HOUR_S < self._hours[1]:
+            self._attack(self, sender, message, receivers)
+
+    def send(self, sender: int, message: Message, receivers: list[int]) -> None:
+        self.forged += 1
+        frame = pack_frame(self.simulator.survey.mesh_key, self._round, sender, 0, message)
+        self.simulator.mesh._deliver(sender, frame, receivers)
+
+
+def pollute(thief: Thief, sender: int, message: Message, receivers: list[int]) -> None:
+    """Get in ahead of each codeword, with one wrong bit."""
+    if isinstance(message, Coded):
+        thief.send(
+            sender, message._replace(body=message.body[:-1] + bytes([message.body[-1] ^ 1])), receivers
+        )
+
+
+def fake_seals(thief: Thief, sender: int, message: Message, receivers: list[int]) -> None:
+    """Follow each assignment with its decision, before anything has been stored."""
+    if isinstance(message, Assignment):
+        runner = thief.simulator.runner
+        for mote in filter(thief.join_nonces.__contains__, receivers):
+            decision = Decision(
+                Outcome.SEALED, message.every_batch, children=(2 * thief.join_nonces[mote] + 1,)
+            )
+            runner.queue.add(runner.queue.now_s + 0.001, Priority.MOTE, thief.send, sender, decision, [mote])
+
+
+@pytest.mark.parametrize("attack", [pollute, fake_seals])
+def test_the_holder_of_the_key_in_use_makes_sources_seal_what_no_quorum_decodes(
+    tmp_path: Path, attack: Callable[..., None]
+) -> None:
+    """The control of the next test."""
+    thief = Thief(tmp_path, attack, BEFORE)
+    thief.simulator.run()
+    assert "sealed but not decoded" in "".join(breaches(tmp_path)["2"])
+
+
+@pytest.mark.parametrize("attack", [pollute, fake_seals])
+def test_the_holder_of_an_old_key_can_neither_spoil_a_batch_nor_fake_a_seal(
+    tmp_path: Path, attack: Callable[..., None]
+) -> None:
+    thief = Thief(tmp_path, attack, AFTER)
+    monitor = Monitor.attached_to(thief.simulator)
+    thief.simulator.run()
+    assert thief.forged > 100
+    assert sum(CHANGE_AT < row.sealed_at < math.inf for row in read_record(tmp_path).ledger) > 80
+    assert not monitor.finding().breaches and not breaches(tmp_path)
+
+
+@pytest.mark.parametrize("new_key", [False, True])
+def test_a_false_roster_given_to_a_wiped_mote_spreads_only_if_the_key_was_never_changed(
+    tmp_path: Path, new_key: bool
+) -> None:
+    wipe = {"at": 1.1, "kind": "wipe", "until": 1.2, "motes": [5]}
+    simulator = small_mesh(tmp_path, hours=4, fault=[wipe], flight=[{"at": 1, "new_key": new_key}, {"at": 2}])
+    simulator.run_until(1.3)
+    for part in parts_of(Roster.of(60_000, range(3), MOTES)):
+        simulator.mesh._deliver(6, pack_frame(simulator.survey.mesh_key, b"", 6, 0, part), [5])
+    assert simulator.mesh.cores[5].freshness.roster.version == 60_000
+    simulator.run()
+    versions = {core.freshness.roster.version for core in simulator.mesh.cores.values()}
+    assert versions == ({0} if new_key else {60_000})
+
+
+@pytest.mark.parametrize("radio", ["ideal", "cc2420"])
+def test_a_missing_mote_that_still_runs_is_shut_out(tmp_path: Path, radio: str) -> None:
+    flights = [{"at": 1, "retire": [STOLEN], "new_key": True, "briefs": [0]}, {"at": 3}, {"at": 5}]
+    links = {"neighbours": 8, "loss": 0.1, "model": radio}
+    simulator = play_mesh(tmp_path, hours=5, flight=flights, radio=links)
+    keys = {mote: core.keys.key + core.keys.next_key for mote, core in simulator.mesh.cores.items()}
+    assert keys.pop(STOLEN) == simulator.survey.mesh_key
+    assert set(keys.values()) == {simulator.survey.mesh_key_of(1)}
+    record = read_record(tmp_path)
+    later = [row for row in record.ledger if 1.1 < row.at < 3.5]
+    assert {row.mote for row in later if row.sealed_at == math.inf} == {STOLEN}
+    assert not any(STOLEN in flight.current for flight in record.flights) and not breaches(tmp_path)
+
+
+def test_a_roll_call_that_falls_short_leaves_the_change_to_the_next(tmp_path: Path) -> None:
+    asleep = {"at": 0.99, "kind": "freeze", "until": 1.01, "fraction": 0.6}
+    simulator = small_mesh(tmp_path, hours=5, fault=[asleep], flight=[{"at": 1, "new_key": True}, {"at": 3}])
+    for hour, epoch in (2.9, 0), (5, 1):
+        simulator.run_until(hour)
+        assert {core.keys.key for core in simulator.mesh.cores.values()} == {
+            simulator.survey.mesh_key_of(epoch)
+        }
+    simulator.finish()
+    assert not breaches(tmp_path)
+
+
+@pytest.mark.parametrize("radio", ["ideal", "cc2420"])
+def test_replaced_motes_and_those_that_missed_a_key_end_up_current(tmp_path: Path, radio: str) -> None:
+    Simulator(load_scenario(UPKEEP).on_radio(radio), tmp_path, DEFAULT_PROTOCOL).run()
+    findings = check_run(tmp_path)
+    assert not any(finding.breaches for finding in findings.values())
+    record = read_record(tmp_path)
+    added = range(100, 105)
+    assert not any(record.flights[1].current[mote] for mote in added)
+    assert len(record.flights[-1].current) == 100 and all(record.flights[-1].current.values())
+    assert {row.mote for row in record.ledger if row.sealed_at < math.inf} >= {*added, 5, 20, 30}
+
+
+def test_an_added_mote_stands_beside_the_old_one_and_no_selection_has_it_before_its_hour() -> None:
+    faults = [{"at": at, "kind": "skew", "hours": 1} for at in (1, 2)]
+    resolved = resolve_scenario(scenario(add=[{"at": 1.5, "motes": [1]}], fault=faults))
+    basin = resolved.basin
+    assert basin.positions_m[4] == basin.positions_m[1]
+    assert [receiver for receiver, _ in basin.links[4]] == [0, 2, 3, 1]
+    assert [fault.motes for fault in resolved.faults] == [(4,), (0, 1, 2, 3), (0, 1, 2, 3, 4)]
+    assert all(offer.mote < 4 for offer in resolved.offers_in(1))
+    with pytest.raises(UserError, match="cannot add motes"):
+        resolved.require_no_upkeep("a live mesh")
+
+
+@pytest.mark.parametrize(
+    ("keys", "mend"),
+    [
+        ({"add": [{"at": 1}]}, "add 1: say beside which motes"),
+        ({"add": [{"at": 1, "motes": [4]}]}, "add 1: `motes`"),
+        ({"flight": [{"at": 1, "motes": [1], "new_key": True}]}, "`new_key` belongs to a roll call"),
+        ({"flight": [{"at": 1, "new_key": 1}]}, "make it true or false"),
+    ],
+)
+def test_wrong_upkeep_is_refused_with_its_mend(keys: dict, mend: str) -> None:
+    with pytest.raises(UserError, match=mend):
+        resolve_scenario(scenario(**keys))
