@@ -5,9 +5,9 @@
  * As in world.pml no step is ever forced, so the drone may fall anywhere and a mote may sleep through anything.
  */
 
-#define MOTES 2         /* honest ones; the first may be wiped or rolled back */
+#define MOTES 2         /* honest ones; only the first is wiped or rolled back, or has its grants held back */
 #define EPOCHS 2        /* changes of key */
-#define VERSIONS 2      /* true rosters after the first; the thief may name one more */
+#define VERSIONS 1      /* true rosters after the first; the thief may name one more */
 #define NONE 3          /* as an epoch */
 
 typedef Flash {
@@ -22,7 +22,7 @@ typedef Mote {
     /* RAM */
     bit is_misled;          /* in its round, by the thief or by a mote that was */
     bit is_visited;
-    unsigned opening_version : 2;
+    bit is_as_visit_found_it;   /* its roster */
     /* The grant that is on the air for it, if the epoch is not 0. */
     unsigned epoch : 2;
     bit is_in_use;
@@ -56,13 +56,15 @@ bit was_mended;                 /* a false roster was dropped; kept only for the
 #ifdef MUTANT_DROPS_ANY_ROSTER
 #define MAY_DISCARD (M.roster_version <= F.version)
 #else
-#define MAY_DISCARD (M.roster_version <= F.version && F.version == M.opening_version)
+#define MAY_DISCARD (M.roster_version <= F.version && M.is_as_visit_found_it)
 #endif
 #ifdef MUTANT_GRANTS_TO_THE_RETIRED
 #define THIEF_IS_VISITED true
 #else
 #define THIEF_IS_VISITED (!is_retired)
 #endif
+
+#define INSTALL(v, is_forged) F.version = v; F.is_false = is_forged; M.is_as_visit_found_it = false
 
 inline use_next(m) {
     printf("%d uses key %d\n", m, F.next);
@@ -81,8 +83,7 @@ inline take_grant(m) {
 #ifdef GOAL
         was_mended = true;
 #endif
-        F.version = 0;
-        F.is_false = false
+        INSTALL(0, false)
     :: else
     fi;
     if
@@ -92,7 +93,8 @@ inline take_grant(m) {
 }
 
 inline end_visit(m) {
-    M.is_visited = false; M.opening_version = 0; M.epoch = 0; M.is_in_use = false; M.roster_version = 0
+    M.is_visited = false; M.is_as_visit_found_it = false;
+    M.epoch = 0; M.is_in_use = false; M.roster_version = 0
 }
 
 inline boot(m) {
@@ -104,30 +106,33 @@ inline copy(from, to) {
     to.used = from.used; to.next = from.next; to.version = from.version; to.is_false = from.is_false
 }
 
-#define GRANT(e) d_step { M.is_visited && e -> \
-    M.epoch = e; M.is_in_use = e == in_use; M.roster_version = standing }
+#define OPEN end_visit(m); M.is_visited = true; M.is_as_visit_found_it = true
+#define SEND(e) M.epoch = e; M.is_in_use = e == in_use; M.roster_version = standing
+#define GRANT(e) d_step { M.is_visited && e -> SEND(e) }
+#define GRANT_AT_ONCE(e) d_step { m > 0 && e -> OPEN; SEND(e); take_grant(m); end_visit(m) }
 #define FORGE(v) d_step { IS_STOLEN(F.used) && TAKES_ROSTERS && F.version < v -> \
-    printf("the thief gives %d a false roster %d\n", m, v); F.version = v; F.is_false = true }
+    printf("the thief gives %d a false roster %d\n", m, v); INSTALL(v, true) }
 
 active [MOTES] proctype AtMote() {
     byte m = _pid;
     do
     /* The drone */
-    :: d_step { end_visit(m); M.is_visited = true; M.opening_version = F.version }
-    :: d_step { M.is_visited && F.version < standing -> F.version = standing; F.is_false = false }
+    :: d_step { m == 0 -> OPEN }
+    :: d_step { F.version < standing -> INSTALL(standing, false) }
     :: GRANT(in_use)
     :: GRANT(newest)
+    :: GRANT_AT_ONCE(in_use)
+    :: GRANT_AT_ONCE(newest)
     :: d_step { M.epoch -> take_grant(m) }
     /* Its neighbour */
     :: d_step { HAS_NEXT_KEY && (OTHER.flash.used == F.next || IS_STOLEN(F.next)) -> use_next(m) }
     :: d_step { OTHER.flash.used == F.used && TAKES_ROSTERS && F.version < OTHER.flash.version ->
-        F.version = OTHER.flash.version; F.is_false = OTHER.flash.is_false }
+        INSTALL(OTHER.flash.version, OTHER.flash.is_false) }
     :: d_step { OTHER.flash.used == F.used && OTHER.is_misled -> M.is_misled = true }
     :: M.is_misled = false      /* its round ends */
     /* The thief */
     :: FORGE(1)
     :: FORGE(2)
-    :: FORGE(3)
     :: d_step { IS_STOLEN(F.used) -> printf("the thief misleads %d in a round\n", m); M.is_misled = true }
     /* Faults */
     :: d_step { boot(m) }

@@ -160,6 +160,17 @@ def test_a_grant_that_was_held_back_does_not_undo_a_newer_roster() -> None:
     assert host.mote.freshness.roster.parts() == newer
 
 
+def test_a_grant_that_is_repeated_drops_only_the_false_roster() -> None:
+    """The model found this: the true roster may have the same version as the false one had."""
+    host, frames = MoteHost(), list[bytes]()
+    hear(host, 0, *parts_of(Roster.of(2, [0, 1], MOTES)))
+    meet(host, record(0, 1), frames, most=2)  # the opening and the first grant
+    newer = parts_of(Roster.of(2, range(MOTES), MOTES))
+    hear(host, 0, *newer)
+    assert host.ask(frames[2])
+    assert host.mote.freshness.roster.parts() == newer
+
+
 def test_a_change_of_key_ends_the_round() -> None:
     host = MoteHost()
     meet(host, record(0, 1))

@@ -43,16 +43,15 @@ class MeshKeys:
         self.key = saved.keys[:MESH_KEY_BYTES] or config.mesh_key
         self.next_key = saved.keys[MESH_KEY_BYTES:]
 
-    def take_grant(self, grant: KeyGrant, opening_version: int) -> KeyReport:
-        """`opening_version` is that of the mote's roster when the visit opened."""
+    def take_grant(self, grant: KeyGrant) -> KeyReport:
         roster = self._freshness.roster
         is_new = grant.epoch > self._next_epoch
         if is_new and digest_of(roster.parts()) == grant.roster_digest:
             roster.forget_arriving()
             self.next_key = grant.key_for(self._config.own_key)
             self._next_epoch = grant.epoch
-        elif is_new and grant.roster_version <= roster.version == opening_version:
-            # One that came since the opening may be true, and newer than a grant that was held back.
+        elif is_new and grant.roster_version <= roster.version and roster.is_as_visit_found_it:
+            # One that came since the opening may be true, and newer than a grant that comes late or again.
             with suppress(OSError):
                 self._freshness.discard_roster()
         if grant.is_in_use and self._epoch < grant.epoch == self._next_epoch:

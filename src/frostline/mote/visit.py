@@ -188,11 +188,10 @@ class MoteView:
         self._take_roster_part = take_roster_part
         self._in_round_s = in_round_s
         self._opened = store.clock.sample()
-        self._opening_version = freshness.roster.version
 
     def begin_visit(self) -> None:
         self._opened = self._store.clock.sample()
-        self._opening_version = self._freshness.roster.version
+        self._freshness.roster.is_as_visit_found_it = True
         self._store.scrub()
 
     def report(self) -> OpenReply:
@@ -270,4 +269,4 @@ class MoteView:
             self._take_roster_part(part)
 
     def take_key_grant(self, grant: KeyGrant) -> KeyReport:
-        return self._keys.take_grant(grant, self._opening_version)
+        return self._keys.take_grant(grant)

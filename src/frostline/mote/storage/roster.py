@@ -58,6 +58,7 @@ class RosterStore:
     def __init__(self, config: MoteConfig, store: Store) -> None:
         self._config = config
         self._store = store
+        self.is_as_visit_found_it = False  # a visit sets this as it opens
         versions = sorted({version for version, _ in store.roster_parts if version < _VERSIONS}, reverse=True)
         stored = next(filter(None, map(self._read_committed, versions)), None)
         self._install(stored or Roster.everyone(config.deployed))
@@ -135,6 +136,7 @@ class RosterStore:
 
     def _install(self, roster: Roster) -> None:
         config = self._config
+        self.is_as_visit_found_it = False
         self.version = roster.version
         self.is_member = config.mote in roster
         self.stripe_sizes = stripe_sizes(config.mesh_key, config.stripes, roster.members)
