@@ -74,7 +74,7 @@ def test_a_flight_that_is_killed_at_any_request_breaks_no_promise(tmp_path: Path
             Overflight(simulator, 600, kill).fly(tmp_path, roll_call=True)
         with open_archive(tmp_path / "archive.sqlite") as archive:
             assert_true_to_ledger(simulator, archive)
-            known = (archive.rosters().standing.version if archive.rosters() else 0)
+            known = archive.rosters().standing.version if archive.rosters() else 0
         cores = [simulator.mesh.cores[mote] for mote in range(4, MOTES)]
         assert max(core.freshness.roster.version for core in cores) <= known
     assert judge(simulator, Overflight(simulator, 600).fly(tmp_path), tmp_path)["with_a_quorum"]

@@ -1,0 +1,119 @@
+"""Whom a real flight visits and when it gives up, and what a mote counts for that evicts beneath it."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+import pytest
+
+from frostline.drone.archive import open_archive
+from frostline.drone.coverage import Cover
+from frostline.drone.encounters import Encounters
+from frostline.drone.flight import Flight
+from frostline.drone.rosters import Rosters
+from frostline.formats.answer import Answer
+from frostline.formats.call import EXCUSED_MAX, is_call, is_excused, pack_call
+from frostline.formats.survey import FRAME_BYTES, HOUR_S
+from frostline.formats.visit import FetchRequest, in_pieces
+from frostline.mote.visit import VisitServer
+from frostline.testbed.replayed_motes import AnswerView
+from tests.drone.flights import SURVEY, WIDTH, kind_of_request, served_by
+from tests.drone.synthetic import draw_batch
+
+QUORUM = range(SURVEY.quorum)
+
+
+def encounters(*heard: Iterable[int], wait_s: float = 5) -> Encounters:
+    """Each call takes a second, and hears the next of these. The last are heard for ever."""
+    calls = [0]
+
+    def call(excused: Iterable[int]) -> set[int]:
+        calls[0] += 1
+        return set(heard[min(calls[0], len(heard)) - 1]) - set(excused)
+
+    return Encounters(call, lambda: calls[0], wait_s)
+
+
+def test_each_mote_is_visited_once_when_it_comes_into_reach() -> None:
+    meet = encounters([2], [], [2, 9, 0, 1], wait_s=1e9).meet
+    assert list(meet([1, 0, 2], lambda _: True)) == [2, 1, 0]
+
+
+def test_the_wait_begins_again_with_each_new_mote() -> None:
+    passing = encounters([], [], [0], [], [], [1], [], [], [], [2], wait_s=3)
+    assert list(passing.meet(range(3), lambda _: True)) == [0, 1]
+    assert passing.now_s() == 9
+
+
+def test_a_mote_that_fails_every_visit_keeps_the_drone_neither_from_others_nor_for_ever() -> None:
+    met = list(encounters(range(4)).meet(range(4), lambda mote: mote > 1))
+    assert met[:4] == [0, 1, 2, 3] and set(met[4:]) == {0, 1}
+
+
+def test_a_flight_that_is_cut_short_begins_no_other_visit() -> None:
+    visited: list[int] = []
+    passing = encounters(range(4))
+    passing.is_cut_short = lambda: len(visited) == 2
+    assert list(passing.meet(range(4), lambda mote: not visited.append(mote))) == [0, 1]
+
+
+def test_a_call_fits_a_frame_and_excuses_only_those_that_it_names() -> None:
+    excused = [256 * number + 1 for number in range(EXCUSED_MAX)]
+    call = pack_call(excused)
+    assert is_call(call) and len(call) <= FRAME_BYTES
+    assert [mote for mote in range(1 << 17) if is_excused(call, mote)] == excused
+
+
+class Link:
+    """Made-up motes. Each request takes a second, and mote 0 evicts all as its first fetch is asked for."""
+
+    def __init__(self, rng, *, leaves_reach: bool, evicted_hour: float = 0.0, in_round_s: int = 0) -> None:
+        self.batch = draw_batch(rng, 1, WIDTH)
+        same = self.batch.mix(rng)  # so that the batch stays short of rank
+        answers = [Answer(mote, 0, [same], [], in_round_s * (mote == QUORUM[-1])) for mote in QUORUM]
+        self._servers = {
+            one.mote: VisitServer(SURVEY.key_of(one.mote), AnswerView(one, 2 * HOUR_S), rng)
+            for one in answers
+        }
+        self._evicted = AnswerView(Answer(0, 0, [], []), evicted_hour * HOUR_S) if evicted_hour else None
+        self._basin = served_by(self._servers, SURVEY, Rosters.at_deployment(SURVEY.deployed), 0)
+        self._leaves_reach = leaves_reach
+        self._is_in_reach = True
+        self._now_s = 60.0 * HOUR_S
+
+    def now_s(self) -> float:
+        return self._now_s
+
+    def call(self, _excused: Iterable[int]) -> range:
+        self._now_s += 1
+        self._is_in_reach = True
+        return QUORUM
+
+    def ask(self, mote: int, frame: bytes) -> list[bytes]:
+        self._now_s += 1
+        if self._evicted and kind_of_request(frame) is FetchRequest:
+            self._servers[mote]._view, self._evicted = self._evicted, None
+            self._is_in_reach = not self._leaves_reach
+        return in_pieces(self._basin.serve(mote, frame) or b"", FRAME_BYTES) if self._is_in_reach else []
+
+    def cover(self, folder: Path) -> Cover:
+        with open_archive(folder / "archive.sqlite", create=True, scratch=True) as archive:
+            flight = Flight(self._basin.setup, self, archive)
+            list(flight.fly_past(Encounters(self.call, self.now_s, 100)))
+            return flight.decoder.cover()
+
+
+@pytest.mark.parametrize("leaves_reach", [False, True])
+def test_a_mote_that_evicts_after_giving_its_index_counts_only_from_its_new_horizon(
+    rng, tmp_path: Path, leaves_reach: bool
+) -> None:
+    assert Link(rng, leaves_reach=leaves_reach, evicted_hour=5).cover(tmp_path).since_s == 5 * HOUR_S
+
+
+@pytest.mark.parametrize(("in_round_s", "early_s"), [(500, 0), (1_500, 600)])
+def test_a_round_ends_the_cover_early_only_if_it_was_joined_before_the_take_off(
+    rng, tmp_path: Path, in_round_s: int, early_s: int
+) -> None:
+    """The last mote is met about 900 s into the flight."""
+    cover = Link(rng, leaves_reach=False, in_round_s=in_round_s).cover(tmp_path)
+    assert cover.at_s == 60 * HOUR_S
+    assert cover.at_s - cover.until_s == pytest.approx(early_s, rel=0.1)

@@ -1,0 +1,103 @@
+"""A mote, the drone and the archive each refuse a format newer than their own, and change nothing."""
+
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from frostline.cli.flight_report import facts_of, lines_of
+from frostline.device.first_image import first_image, prepare_flash
+from frostline.device.flash import open_flash
+from frostline.drone import visit_client
+from frostline.drone.archive import open_archive, open_for_flight
+from frostline.drone.rosters import Rosters
+from frostline.errors import UserError
+from frostline.formats.packing import pack_integers
+from frostline.formats.survey import BLOCK_BYTES
+from frostline.formats.survey_file import read_survey, write_survey
+from frostline.formats.version import FORMAT, NewerFormat
+from frostline.mote.events import VisitRefused
+from frostline.mote.storage import log_entry
+from frostline.mote.visit import VisitServer
+from tests.drone.flights import fly, served_by
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import SURVEY
+
+NEWER = FORMAT + 1
+SAID = f"has format {NEWER}, and this program knows only up to {FORMAT}; upgrade"
+
+
+def said_after_a_flight_over(server: VisitServer, folder: Path) -> str:
+    flown = fly(served_by({0: server}, SURVEY, Rosters.at_deployment(SURVEY.deployed), 5), folder, [0])
+    with open_archive(folder / "archive.sqlite") as archive:
+        return "\n".join(lines_of(facts_of(flown.flight, flown.outcome, archive, SURVEY.quorum), ()))
+
+
+def test_a_mote_refuses_a_newer_drone_and_both_say_so(host: MoteHost, tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr(visit_client, "FORMAT", NEWER)
+    server = host.mote._visit_server
+    assert "motes 0 refused this drone" in said_after_a_flight_over(server, tmp_path)
+    assert VisitRefused(NEWER, FORMAT) in host.mote.events
+    assert not server._challenge
+
+
+def test_the_drone_refuses_a_newer_mote_whatever_else_its_reply_holds(host: MoteHost, tmp_path: Path) -> None:
+    server = host.mote._visit_server
+    server._reply = lambda _: [pack_integers([0, NEWER]) + b"\xff" * 20]
+    assert f"refused motes 0: their format {NEWER} is newer" in said_after_a_flight_over(server, tmp_path)
+
+
+def test_the_drone_refuses_a_newer_survey_file(tmp_path: Path) -> None:
+    path = tmp_path / "survey.toml"
+    write_survey(path, SURVEY)
+    written = path.read_text()
+    path.write_text(written.replace(f"format = {FORMAT}\n", ""))
+    assert read_survey(path) == SURVEY
+    path.write_text(written.replace(f"format = {FORMAT}", f"format = {NEWER}").replace("deployed", "placed"))
+    with pytest.raises(NewerFormat, match=SAID):
+        read_survey(path)
+
+
+def test_a_mote_refuses_a_flash_on_which_one_block_is_newer(tmp_path: Path) -> None:
+    config, address = SURVEY.config_of(0), 7 * BLOCK_BYTES
+    image = bytearray(first_image(config))
+    header = log_entry.COMMIT_MARKER + log_entry.pack(bytes([NEWER - 1, 0, 0, 0]), address)
+    image[address : address + len(header)] = header
+    path = tmp_path / "flash"
+    path.write_bytes(image)
+    with closing(open_flash(path)) as flash, pytest.raises(NewerFormat, match=SAID):
+        prepare_flash(flash, config, tmp_path / "no image")
+    assert path.read_bytes() == image
+
+
+def altered_archive(path: Path, script: str) -> None:
+    with open_archive(path, create=True) as archive, archive.saving():
+        archive.begin_flight(SURVEY, (), 5.0)
+    with closing(sqlite3.connect(path)) as connection:
+        connection.executescript(script)
+
+
+def test_a_newer_archive_is_refused_and_left_alone(tmp_path: Path) -> None:
+    path = tmp_path / "archive.sqlite"
+    altered_archive(path, f"PRAGMA user_version = {NEWER}")
+    before = path.read_bytes()
+    with pytest.raises(NewerFormat, match=SAID), open_for_flight(path):
+        pass
+    assert path.read_bytes() == before
+
+
+def test_an_archive_from_before_formats_were_numbered_is_brought_up_to_date(tmp_path: Path) -> None:
+    path = tmp_path / "archive.sqlite"
+    dropped = "".join(f"DROP TABLE {table};" for table in ("start", "rosters", "health", "links"))
+    altered_archive(path, f"{dropped} PRAGMA user_version = 0")
+    with open_archive(path) as archive:
+        assert archive.rosters() is None and len(archive.flights()) == 1
+
+
+def test_one_archive_takes_one_flight_at_a_time(tmp_path: Path) -> None:
+    path = tmp_path / "archive.sqlite"
+    with open_for_flight(path), pytest.raises(UserError, match="another flight"), open_for_flight(path):
+        pass
+    with open_for_flight(path):
+        pass
