@@ -13,7 +13,7 @@ from frostline.drone.rosters import Rosters
 from frostline.formats.answer import Answer
 from frostline.formats.call import EXCUSED_MAX, is_call, is_excused, pack_call
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
-from frostline.formats.visit import FetchRequest, in_pieces
+from frostline.formats.visit import FetchRequest, OpenRequest, in_pieces
 from frostline.mote.visit import VisitServer
 from frostline.testbed.replayed_motes import AnswerView
 from tests.drone.flights import SURVEY, WIDTH, kind_of_request, served_by
@@ -90,6 +90,8 @@ class Link:
 
     def ask(self, mote: int, frame: bytes) -> list[bytes]:
         self._now_s += 1
+        if kind_of_request(frame) is OpenRequest:
+            self.last_opened_s = self._now_s
         if self._evicted and kind_of_request(frame) is FetchRequest:
             self._servers[mote]._view, self._evicted = self._evicted, None
             self._is_in_reach = not self._leaves_reach
@@ -109,11 +111,11 @@ def test_a_mote_that_evicts_after_giving_its_index_counts_only_from_its_new_hori
     assert Link(rng, leaves_reach=leaves_reach, evicted_hour=5).cover(tmp_path).since_s == 5 * HOUR_S
 
 
-@pytest.mark.parametrize(("in_round_s", "early_s"), [(500, 0), (1_500, 600)])
+@pytest.mark.parametrize(("in_round_s", "is_early"), [(500, False), (1_500, True)])
 def test_a_round_ends_the_cover_early_only_if_it_was_joined_before_the_take_off(
-    rng, tmp_path: Path, in_round_s: int, early_s: int
+    rng, tmp_path: Path, in_round_s: int, is_early: bool
 ) -> None:
-    """The last mote is met about 900 s into the flight."""
-    cover = Link(rng, leaves_reach=False, in_round_s=in_round_s).cover(tmp_path)
+    link = Link(rng, leaves_reach=False, in_round_s=in_round_s)
+    cover = link.cover(tmp_path)
     assert cover.at_s == 60 * HOUR_S
-    assert cover.at_s - cover.until_s == pytest.approx(early_s, rel=0.1)
+    assert cover.until_s == (link.last_opened_s - in_round_s if is_early else cover.at_s) <= cover.at_s
