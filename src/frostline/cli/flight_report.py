@@ -68,6 +68,8 @@ def facts_of(flight: Flight, outcome: FlightResult, archive: Archive, quorum: in
         "health": _health_of(archive, flight.number),
         "roster": {"version": roster.version, "motes": roster.size, "called": flight.roll_call is not None},
         "roll_call": flight.roll_call and flight.roll_call._asdict(),
+        "briefed": None if flight.briefed is None else len(flight.briefed),
+        "has_old_record": flight.has_met_a_newer_roster,
         "retired": len(flight.rosters.retired),
         "folder": str(archive.path.parent),
     }
@@ -106,6 +108,10 @@ def lines_of(
     yield from _format_lines(facts["other_formats"])
     if facts["roll_call"]:
         yield _roll_call_line(facts)
+    if facts["briefed"] == 0:
+        yield "no mote was in reach to be told; the next flight will tell them"
+    if facts["has_old_record"]:
+        yield "motes have a newer roster than the drone's, so none counts; fly with the survey's newest archive"
     if facts["suspects"]:
         yield f"dropped false codewords from motes {some(facts['suspects'])}"
     yield f"archive: {Path(facts['folder']) / ARCHIVE}"

@@ -86,6 +86,7 @@ class Flight:
         self.hours = hours_in_window(survey, self.at_s)
         self.rosters = setup.rosters
         self.roll_call: RollCall | None = None
+        self.briefed: set[int] | None = None  # the motes that were told a roll call's news, if it had any
         self.visits: dict[int, VisitSummary] = {}  # in the order of meeting
         self._survey = survey
         self._link = link
@@ -108,6 +109,12 @@ class Flight:
     def other_formats(self) -> dict[int, int]:
         """By mote that has another format than the drone, so that one of the two refused the visit."""
         return self._context.other_formats
+
+    @property
+    def has_met_a_newer_roster(self) -> bool:
+        """Then its record of rosters is an old copy, or was lost."""
+        standing = self.rosters.standing.version
+        return sum(version > standing for version in self._roster_versions.values()) >= WITNESSES_OF_A_SEAL
 
     def retire(self, motes: Iterable[int]) -> None:
         self.rosters.retire(self._survey, motes, self._link.now_s())
@@ -157,14 +164,15 @@ class Flight:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
         versions = self._roster_versions
         old, news = self.rosters.standing, self.rosters.news
-        if sum(version > old.version for version in versions.values()) >= WITNESSES_OF_A_SEAL:
+        if self.has_met_a_newer_roster:
             raise UserError("motes have a newer roster than the drone's, so it may not call the roll")
         self.roll_call = self.rosters.call_roll(self._survey, versions.keys(), self._link.now_s())
         if self.rosters.news == news:
             return
         self._keep(self.rosters)
+        self.briefed = briefed = set()
         # The old roster closes as its members move on, and only then can the others be admitted.
-        yield from meet(sorted(versions, key=lambda mote: mote not in old), self._brief)
+        yield from meet(sorted(versions, key=lambda mote: mote not in old), partial(self._brief, briefed))
 
     def land(self) -> FlightResult:
         archive = self._archive
@@ -186,14 +194,15 @@ class Flight:
         self._archive.keep_rosters(rosters)
         self._keep_copy(rosters)
 
-    def _brief(self, mote: int) -> bool:
+    def _brief(self, briefed: set[int], mote: int) -> bool:
         """If this fails, the mote's neighbours will give it the roster."""
 
-        def synchronise(client: VisitClient) -> Dialogue[bool]:
+        def synchronise(client: VisitClient) -> Dialogue[None]:
             yield from client.synchronise()
-            return True
+            briefed.add(mote)
 
-        return bool(self._call_on(mote, synchronise))
+        self._call_on(mote, synchronise)
+        return mote in briefed
 
     def _finish_decoding(self) -> None:
         with self._archive.saving():
