@@ -54,13 +54,14 @@ CREATE TABLE codewords (
     PRIMARY KEY (name, mote, row)) WITHOUT ROWID;
 """
 # Archives from before formats were numbered have `user_version` 0, and lack these tables.
+# Two programs may find that at once.
 _SCHEMA_1 = f"""
-CREATE TABLE start (unix_s REAL NOT NULL);
-CREATE TABLE rosters (record TEXT NOT NULL);
-CREATE TABLE health (
+CREATE TABLE IF NOT EXISTS start (unix_s REAL NOT NULL);
+CREATE TABLE IF NOT EXISTS rosters (record TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS health (
     mote INTEGER NOT NULL, flight INTEGER NOT NULL, heard_s REAL NOT NULL,
     {" INTEGER, ".join(Battery._fields + Vitals._fields)} INTEGER, PRIMARY KEY (mote, flight)) WITHOUT ROWID;
-CREATE TABLE links (
+CREATE TABLE IF NOT EXISTS links (
     mote INTEGER NOT NULL, neighbour INTEGER NOT NULL, percent_in INTEGER NOT NULL,
     percent_out INTEGER NOT NULL, PRIMARY KEY (mote, neighbour)) WITHOUT ROWID;
 PRAGMA user_version = 1;
