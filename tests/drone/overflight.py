@@ -50,17 +50,17 @@ class Overflight:
         self._step_s = lasts_s / (len(places) + _IN_REACH)
         self._start_s = self.now_s()
 
-    def fly(self, folder: Path, roll_call: bool = False) -> Flight:
+    def fly(self, folder: Path, roll_call: bool = False, comes_back: bool = True) -> Flight:
         survey = self._simulator.survey
         with open_for_flight(folder / "archive.sqlite") as archive:
             rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
             flight = Flight(FlightSetup(survey, (), rosters, lambda _: None), self, archive)
             encounters = Encounters(self.call, self.now_s, 1e9, lambda: not self._in_reach())
             list(flight.fly_past(encounters))
-            if roll_call:  # it flies back, and meets a quarter of them again
+            if roll_call and comes_back:  # and meets a quarter of them again
                 self._route = self._route[::-1][: len(self._route) // 4]
                 self._start_s = self.now_s()
-                list(flight.call_roll(encounters.meet))
+            list(flight.call_roll(encounters.meet) if roll_call else ())
             flight.land()
             return flight
 
@@ -84,7 +84,7 @@ class Overflight:
 
 
 def assert_true_to_ledger(simulator: Simulator, archive: Archive) -> None:
-    """Promise 4's safety: no value is wrong, and no complete hour lacks what sealed before the last flight."""
+    """Promise 4's safety: no wrong value, and no complete hour lacks what sealed before the last flight."""
     at_s = archive.flights()[-1].at_s
     found = {reading.reading: reading.payload for reading in archive.readings()}
     complete = {hour.hour for hour in archive.hours() if hour.verdict == "complete"}
@@ -116,7 +116,7 @@ def judge(simulator: Simulator, flight: Flight, folder: Path) -> Counter[str]:
 
 
 def fly_through_torture(seed: int, folder: Path) -> Counter[str]:
-    """Flights of 10 to 40 minutes follow each other all season. A third are roll calls, and some are killed."""
+    """Flights of 10 to 40 minutes go on all season. A third are roll calls, and some are killed."""
     rng = random.Random(seed)
     table = draw(seed, folder, fewest_motes=100).table
     scenario = replace(resolve_scenario(table, folder / "scenario.toml"), flights=[])

@@ -57,6 +57,21 @@ def test_a_roll_call_takes_time_and_the_next_flight_finds_its_roster_in_the_arch
     assert flight.rosters.standing.size == MOTES - 3 and not flight.rosters.open
 
 
+def test_news_that_reached_nobody_is_told_by_the_next_flight_and_another_archive_is_found_out(
+    tmp_path: Path,
+) -> None:
+    simulator = small_mesh(tmp_path / "run", hours=4, fault=LOST)
+    simulator.run_until(1)
+    assert Overflight(simulator, 600).fly(tmp_path, roll_call=True, comes_back=False).briefed == set()
+    flight = Overflight(simulator, 600).fly(tmp_path)
+    assert judge(simulator, flight, tmp_path)["with_a_quorum"] and not flight.has_met_a_newer_roster
+    assert simulator.mesh.cores[0].freshness.roster.version == 1
+    stranger = Overflight(simulator, 600).fly(tmp_path / "run")
+    assert (
+        stranger.has_met_a_newer_roster and not judge(simulator, stranger, tmp_path / "run")["with_a_quorum"]
+    )
+
+
 @pytest.mark.parametrize("roster_parts", [0, 1, 5])
 def test_a_flight_that_is_killed_at_any_request_breaks_no_promise(tmp_path: Path, roster_parts: int) -> None:
     """One season and one archive take all the kills. The last comes while a new roster is handed out."""

@@ -111,7 +111,7 @@ def lines_of(
     if facts["briefed"] == 0:
         yield "no mote was in reach to be told; the next flight will tell them"
     if facts["has_old_record"]:
-        yield "motes have a newer roster than the drone's, so none counts; fly with the survey's newest archive"
+        yield "motes have a newer roster than the drone's, so none counts; fly with the newest archive"
     if facts["suspects"]:
         yield f"dropped false codewords from motes {some(facts['suspects'])}"
     yield f"archive: {Path(facts['folder']) / ARCHIVE}"

@@ -170,7 +170,7 @@ class Flight:
         if self.rosters.news == news:
             return
         self._keep(self.rosters)
-        self.briefed = briefed = set()
+        self.briefed = briefed = set[int]()
         # The old roster closes as its members move on, and only then can the others be admitted.
         yield from meet(sorted(versions, key=lambda mote: mote not in old), partial(self._brief, briefed))
 
