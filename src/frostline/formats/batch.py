@@ -55,12 +55,11 @@ class BatchName(NamedTuple):
         return f"{self.start_tick}-{self.nonce:08x}-{self.number}-{self.max_age_hours}"
 
 
-@lru_cache(maxsize=_MASKS_KEPT)
 def batch_capacity(generation_size: int, symbol_bytes: int) -> int:
     """How many readings fit in `generation_size` symbols of this size."""
     room = generation_size * symbol_bytes - _HEAD_BYTES - _DIGEST_BYTES
-    counts = range(1, _READINGS_MAX + 1)
-    return sum(count * BODY_BYTES + syndrome_bytes(count) <= room for count in counts)
+    counts = range(min(room // BODY_BYTES, _READINGS_MAX), 0, -1)
+    return next((count for count in counts if count * BODY_BYTES + syndrome_bytes(count) <= room), 0)
 
 
 def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], generation_size: int) -> bytes:

@@ -36,6 +36,8 @@ def stripe_of(mesh_key: bytes, stripes: int, mote: int) -> int:
 @lru_cache(maxsize=4)  # simulated motes share a process, and so the work
 def stripe_sizes(mesh_key: bytes, stripes: int, members: bytes) -> tuple[int, ...]:
     """How many of a roster's members are in each stripe."""
+    if stripes == 1:
+        return (int.from_bytes(members).bit_count(),)
     sizes = [0] * stripes
     for mote in range(8 * len(members)):
         sizes[stripe_of(mesh_key, stripes, mote)] += members[mote >> 3] >> (mote & 7) & 1

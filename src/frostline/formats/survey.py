@@ -57,6 +57,8 @@ class MoteConfig:
     holders: int
     has_default_quorum: bool
     link_layer: str = DIRECT
+    # Of a batch: its symbols, the bytes in one, and those in a coefficient. Without it, a mote works it out.
+    shape: tuple[int, int, int] | None = None
 
     @property
     def stripe_motes(self) -> int:

@@ -35,18 +35,33 @@ def spare_holders(holders: int, generation_size: int, degree: int) -> int:
     return -(-max(holders, DEFAULT_HOLDERS) // _HOLDERS_PER_SPARE)
 
 
-def most_by_chance(motes: int, log_hyperplanes: float, generation_size: int, degree: int) -> int:
+def most_by_chance(
+    motes: int, log_hyperplanes: float, generation_size: int, degree: int, least: int = 0
+) -> int:
     """How many motes fall in the best of so many hyperplanes, when each does so once in the field's size.
 
     To draw again until a row is dense makes any hyperplane likelier, by at most the share of draws refused.
+    The search returns no less than `least`. It ends only at a number of which it has ruled out one more,
+    so it cannot be too hopeful, whichever numbers it skips.
     """
     log_odds = degree * _FIELD + (
         log(1 - generation_size / 256**degree) if is_dense(generation_size, degree) else 0
     )
-    for caught in range((motes >> 8 * degree) + 1, motes + 1):
-        if log_hyperplanes + log_choose(motes, caught) - caught * log_odds < _RISK:
-            return caught - 1
-    return motes
+
+    def is_ruled_out(caught: int) -> bool:
+        return caught > motes or log_hyperplanes + log_choose(motes, caught) - caught * log_odds < _RISK
+
+    # Past its mean the chance only falls. The answer is often close to `least`, so the steps start small.
+    low = max(least, motes >> 8 * degree)
+    step = 1
+    while not is_ruled_out(low + step):
+        low += step
+        step *= 2
+    while step > 1:
+        step //= 2
+        if not is_ruled_out(low + step):
+            low += step
+    return low
 
 
 def log_hyperplanes(dimensions: int, degree: int) -> float:
@@ -72,13 +87,15 @@ def blind_with_rows(motes: int, generation_size: int, group: int, rows_each: int
     """
     rows = -(-motes // group)
     most = 0
-    for held in range(min(generation_size - 1, rows) + 1):
+    # The most rows are usually the worst case, and then one test shows that each other case is no worse.
+    for held in range(min(generation_size - 1, rows), -1, -1):
         hyperplanes = (
             log_choose(rows, held) + log_hyperplanes(generation_size - held, degree) + log(generation_size)
         )
         groups = held if held == rows else max(held - rows_each + 1, 0)
         others = max(motes - (groups - 1) * group, 0)
-        most = max(most, groups * group + most_by_chance(others, hyperplanes, generation_size, degree))
+        by_design = groups * group
+        most = by_design + most_by_chance(others, hyperplanes, generation_size, degree, most - by_design)
     return most
 
 

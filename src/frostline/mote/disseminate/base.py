@@ -84,9 +84,14 @@ class Disseminator(ABC):
     is_load_aware: ClassVar[bool] = True
     numbers_overheard: ClassVar[bool] = True  # see link/transceiver.py
 
+    @classmethod
+    def shape(cls, config: MoteConfig) -> BatchShape:
+        return BatchShape(*config.shape) if config.shape else cls.choose_shape(config)
+
     @staticmethod
     @abstractmethod
-    def shape(config: MoteConfig) -> BatchShape: ...
+    def choose_shape(config: MoteConfig) -> BatchShape:
+        """This is a search, which provisioning makes for a real mote (`protocols.with_shape`)."""
 
     @staticmethod
     @abstractmethod

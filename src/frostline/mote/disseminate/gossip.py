@@ -24,7 +24,7 @@ class Gossip(Disseminator):
     sending_means_done = False
 
     @staticmethod
-    def shape(config: MoteConfig) -> BatchShape:
+    def choose_shape(config: MoteConfig) -> BatchShape:
         generation_size = widest_batch(
             config.stripe_motes, config.quorum, config.stripe_readings_per_hour, _GENERATION_SIZE_MAX
         )

@@ -42,7 +42,7 @@ class Guided(Disseminator):
     sending_means_done = True
 
     @staticmethod
-    def shape(config: MoteConfig) -> BatchShape:
+    def choose_shape(config: MoteConfig) -> BatchShape:
         k = config.stripe_readings_per_hour
         return _shape(config.stripe_motes, config.quorum, k, config.window_s, config.has_default_quorum)
 

@@ -4,6 +4,7 @@ They follow from the log's records alone. A record is entered in the same way wh
 or is replayed at a boot.
 """
 
+from contextlib import suppress
 from dataclasses import dataclass, field
 from hashlib import blake2s
 
@@ -25,8 +26,10 @@ from frostline.formats.records import (
     SyncRecord,
 )
 from frostline.mote.storage.log import FlashLog, footprint
-from frostline.mote.time.clock import Timestamp
+from frostline.mote.time.clock import NEVER, Timestamp
 
+# A small survey's log holds thousands of evicted rounds. A boot has no open codewords, and so room for some.
+EXTRA_ROUNDS_AT_BOOT = 320
 READINGS_MAX = 960  # its own; a finalised one makes way for a new one
 _CODEWORD_HEAD_BYTES = 5  # its record's kind and timestamp
 _OUTCOME_FOOTPRINT = 24
@@ -72,13 +75,16 @@ class OwnReading:
 class LogIndex:
     """The tables, which are built by replaying the log."""
 
-    def __init__(self, log: FlashLog) -> None:
+    def __init__(self, log: FlashLog, rounds_max: int) -> None:
+        self._rounds_max = rounds_max
         self.rounds: dict[RoundName, RoundIndex] = {}
         self.readings: dict[bytes, OwnReading] = {}
         self.pending: dict[bytes, OwnReading] = {}  # those of the readings that are still pending
         self.state: StateRecord | None = None
         self.roster_parts: dict[tuple[int, int], int] = {}  # addresses, by version and part
         self.is_damaged = False  # at this boot, beyond what earlier ones found
+        self.lost_until = NEVER  # repair/freshness.py
+        self._newest_replayed = NEVER  # of any round on flash, evicted or not
         self._state_address = -1
         self._sync_record = SyncRecord(())
         self._sync_address = -1
@@ -86,22 +92,45 @@ class LogIndex:
 
     def _replay(self, log: FlashLog) -> bool:
         """Return whether the flash is as deployment left it."""
-        outcomes = []
         kinds = set[type]()
         for address, raw in log.replay():
             try:
                 record = RECORDS.unpack(raw)
                 kinds.add(type(record))
-                if isinstance(record, OutcomeRecord):
-                    outcomes.append((address, record))
-                else:
+                if not isinstance(record, OutcomeRecord):
                     self._enter(address, record)
             except (Malformed, ValueError):
                 self.is_damaged = True
-        for address, outcome in outcomes:  # last, as their codewords may have been copied to the head since
-            self._enter(address, outcome)
+            if len(self.rounds) >= self._rounds_max + EXTRA_ROUNDS_AT_BOOT:
+                self._settle_rounds(log)
+        self._settle_rounds(log)
         self.is_damaged |= log.has_new_damage(self.state.known_damage if self.state else -1)
         return kinds == {DeploymentRecord} and not self.is_damaged
+
+    def _settle_rounds(self, log: FlashLog) -> None:
+        """Enter the outcomes of the rounds so far, and evict again those that there was no room for.
+
+        Outcomes take a pass of their own, since compaction may have copied a round to after its outcome.
+        """
+        for address, raw in log.records():
+            if RECORDS.is_kind(raw, OutcomeRecord):
+                with suppress(Malformed):  # the replay counts it as damage
+                    self._enter(address, RECORDS.unpack(raw))
+        self._newest_replayed = max(
+            [self._newest_replayed, *(index.created for index in self.rounds.values())]
+        )
+        for name in sorted(self.rounds, key=self._worth)[: -self._rounds_max]:
+            self._evict(name)
+
+    def _worth(self, name: RoundName) -> tuple[bool, Timestamp]:
+        """Rounds of which nothing sealed are evicted first, and then the oldest."""
+        index = self.rounds[name]
+        return index.sealed != 0, index.created
+
+    def _evict(self, name: RoundName) -> None:
+        index = self.rounds.pop(name)
+        if any(map(index.is_pinned, index.addresses)):
+            self.lost_until = max(self.lost_until, index.created)
 
     def _enter(self, address: int, record: FlashRecord) -> None:
         match record:

@@ -101,24 +101,22 @@ class FlashLog:
     """An append-only ring of records, which survives a power cut at any write.
 
     If flash raises `OSError` the log stays usable. The record of a failed `append` is like any unsynced one:
-    the next boot may or may not find it.
+    the next boot may or may not find it. It never holds more than a block or two in RAM.
     """
 
     def __init__(self, flash: Flash) -> None:
         self._flash = flash
         self._head = _ROOM_END  # where the newest block's next entry goes
         self._uncommitted: list[int] = []
-        written = {index: block for index in range(BLOCKS) if (block := self._block(index)) != _BLANK}
-        headers = (_number_in_header(block, index) for index, block in written.items())
-        numbers = [number for number in headers if number is not None]
+        written, numbers = self._survey_blocks()
         self._newest = max(numbers, default=-1)
         self._oldest = min((number for number in numbers if number > self._newest - BLOCKS), default=0)
-        while self.free_blocks and self._follows_without_header(written):
+        while self.free_blocks and self._follows_without_header():
             self._newest += 1
         in_use = {number % BLOCKS for number in self._numbers()}
-        self._orphan_blocks = written.keys() - in_use
+        self._orphan_blocks = written - in_use
         # A power cut leaves one orphan at most, half erased or half opened, and never takes a block in use.
-        self._is_broken = len(self._orphan_blocks) > 1 or not in_use <= written.keys()
+        self._is_broken = len(self._orphan_blocks) > 1 or not in_use <= written
         self.damage_sum = 0  # a checksum of the damaged entries, by which a later boot can know them again
         self._damaged_until = 0  # a position
         if in_use:
@@ -127,8 +125,19 @@ class FlashLog:
             self._uncommitted = [_address_of(self._newest) + offset for offset in contents.uncommitted]
         else:
             self._is_broken |= any(
-                block[_HEADER_BYTES:_ROOM_END].strip(b"\xff") for block in written.values()
+                self._block(index)[_HEADER_BYTES:_ROOM_END].strip(b"\xff") for index in sorted(written)
             )
+
+    def _survey_blocks(self) -> tuple[set[int], list[int]]:
+        """The indices of the blocks that are not blank, and the numbers in their headers."""
+        written = set()
+        numbers = []
+        for index in range(BLOCKS):
+            if (block := self._block(index)) != _BLANK:
+                written.add(index)
+                if (number := _number_in_header(block, index)) is not None:
+                    numbers.append(number)
+        return written, numbers
 
     def replay(self) -> Iterator[tuple[int, bytes]]:
         """Every record with its address, oldest first. Afterwards `damaged` says whether something that had
@@ -143,6 +152,12 @@ class FlashLog:
             start = _address_of(number)
             for offset, record in contents.records:
                 yield start + offset, record
+
+    def records(self) -> Iterator[tuple[int, bytes]]:
+        """As `replay`, without taking note of damage."""
+        for number in self._numbers():
+            for offset, record in _scan(self._block(number), number).records:
+                yield _address_of(number) + offset, record
 
     @property
     def damaged(self) -> bool:
@@ -218,11 +233,10 @@ class FlashLog:
     def _block(self, number: int) -> bytes:
         return self._flash.read(_address_of(number), BLOCK_BYTES)
 
-    def _follows_without_header(self, written: dict[int, bytes]) -> bool:
+    def _follows_without_header(self) -> bool:
         """Whether the next block was in use although both its headers are lost. Its entries tell."""
         number = self._newest + 1
-        block = written.get(number % BLOCKS)
-        return block is not None and bool(_scan(block, number).records)
+        return bool(_scan(self._block(number), number).records)
 
     def _make_room(self, size: int) -> bool:
         """Whether the newest block can take `size` more bytes, after a resync record if one is needed."""

@@ -69,10 +69,12 @@ class Store(LogIndex):
         self._flash = MonitoredFlash(flash, telemetry)
         self._log = FlashLog(self._flash)
         self._block_sums = [0] * BLOCKS
-        super().__init__(self._log)
+        super().__init__(self._log, ROUNDS_MAX)
         state = self.state or _NO_STATE
         self.clock = self._resume_clock(state, hardware_s)
-        self.lost_until = self.clock.timestamp() if self.is_damaged else state.lost_until
+        self.lost_until = max(
+            self.lost_until, self.clock.timestamp() if self.is_damaged else state.lost_until
+        )
         self.suspect_until = NEVER  # it is saved as lost, but a decision may clear it
         self.cleared_boot = state.cleared_boot  # a newer roster makes that boot suspect again
         self.last_vote = state.last_vote
@@ -91,7 +93,7 @@ class Store(LogIndex):
             start_s,
             state.monotonic_s + (max(elapsed_s - 1, 0) if elapsed_s < 2 * SAVE_EVERY_S else 0),
             max((interval.last for interval in intervals), default=0),
-            max((index.created - 1 for index in self.rounds.values()), default=0),
+            self._newest_replayed - 1,
             max((reading.created - 1 for reading in self.readings.values()), default=0),
         )
         if monotonic_s > _MONOTONIC_S_MAX:
@@ -103,8 +105,6 @@ class Store(LogIndex):
         if self.is_damaged:
             self._telemetry.report(DamageFound(is_at_boot=True))
         self.forget_finalised()
-        while len(self.rounds) > ROUNDS_MAX:  # the log still holds rounds that had been evicted
-            self._evict(self._least_wanted())
         if self.is_first_boot:
             with suppress(OSError):
                 self.save_state()  # or a rollback to now would pass for the deployment
@@ -153,7 +153,7 @@ class Store(LogIndex):
     def add_codeword(self, name: BatchName, created: Timestamp, row: bytes) -> bool:
         """Return whether it was written. The caller has seen to it that there is room."""
         if len(self.rounds) >= ROUNDS_MAX and (name.start_tick, name.nonce) not in self.rounds:
-            least = self._least_wanted()
+            least = min(self.rounds, key=self._worth)
             if self.rounds[least].sealed != 0 and self.rounds[least].created >= self._protected_from():
                 return False
             self._evict(least)
@@ -280,14 +280,6 @@ class Store(LogIndex):
     def room_bytes(self) -> int:
         """How much more can be pinned, with no protected round evicted."""
         return CAPACITY_BYTES - sum(index.pinned_bytes for index in self.protected()) - self._own_bytes()
-
-    def _least_wanted(self) -> RoundName:
-        return min(self.rounds, key=lambda name: (self.rounds[name].sealed != 0, self.rounds[name].created))
-
-    def _evict(self, name: RoundName) -> None:
-        index = self.rounds.pop(name)
-        if any(map(index.is_pinned, index.addresses)):
-            self.lost_until = max(self.lost_until, index.created)
 
     def _evict_for(self, block: range) -> None:
         """The oldest rounds go, rather than be copied out of this block, if nearly all flash is pinned."""

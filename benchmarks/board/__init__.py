@@ -1,0 +1,1 @@
+"""What one mote needs of its processor and its heap."""

@@ -1,0 +1,71 @@
+"""Plays a scenario, and keeps the traces of its busiest relay and of its busiest root."""
+
+import tempfile
+from dataclasses import replace
+from pathlib import Path
+from random import Random
+from typing import Any
+
+from benchmarks.board.trace import Sent, Trace
+from frostline.formats.survey import MoteConfig
+from frostline.mote.events import RoundDecided
+from frostline.mote.link.orders import Order, Result
+from frostline.mote.mote import Mote
+from frostline.mote.ports import Flash
+from frostline.record.mote_events import read_mote_events
+from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.testbed.sim.simulator import Simulator
+
+
+class _Recorded:
+    """A mote that notes its calls and its frames. It serves one life, with no flight."""
+
+    def __init__(self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str) -> None:
+        self.trace = Trace(None, config.mote, rng.getstate(), clock_s)  # the survey is not known yet
+        self.sent = Sent()
+        self._mote = mote = Mote(config, flash, rng, clock_s, protocol)
+        self.outbox, self.notices, self.events = mote.outbox, mote.notices, mote.events
+        self._note_outputs()
+
+    def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
+        self._call("receive_frame", (sender, frame), clock_s)
+
+    def handle_timer(self, clock_s: float) -> None:
+        self._call("handle_timer", (), clock_s)
+
+    def submit_reading(self, payload: bytes, clock_s: float) -> str:
+        return self._call("submit_reading", (payload,), clock_s)
+
+    def handle_radio(self, result: Result, clock_s: float) -> None:
+        fields = result.sensed, result.sender, result.frame, result.is_partial, result.is_late
+        self.trace.add(("handle_radio", fields, clock_s))
+        self._mote.handle_radio(result, clock_s)
+        self._note_outputs()
+
+    def take_order(self) -> Order | None:
+        self.sent.add_order(order := self._mote.take_order())
+        return order
+
+    def _call(self, method: str, arguments: tuple[Any, ...], clock_s: float) -> Any:
+        self.trace.add((method, arguments, clock_s))
+        try:
+            return getattr(self._mote, method)(*arguments, clock_s)
+        finally:
+            self._note_outputs()
+
+    def _note_outputs(self) -> None:
+        self.wake_at_s = self._mote.wake_at_s
+        self.sent.add(self.outbox)
+
+
+def record(scenario: ResolvedScenario, protocol: str, hours: float) -> dict[str, tuple[Trace, Sent]]:
+    """By role. Faults and flights are left out."""
+    with tempfile.TemporaryDirectory() as folder:
+        simulator = Simulator(replace(scenario, faults=[], flights=[]), Path(folder), protocol, _Recorded)
+        simulator.run(hours)
+        events = read_mote_events(Path(folder))
+        sealed = [(event.sealed, mote) for _, mote, event in events if isinstance(event, RoundDecided)]
+    cores: dict[int, Any] = simulator.mesh.cores
+    relay = max(cores.values(), key=lambda core: core.sent.frames)
+    roles = {"busiest relay": relay, "root": cores[max(sealed)[1]]}
+    return {role: (replace(core.trace, survey=simulator.survey), core.sent) for role, core in roles.items()}
