@@ -7,13 +7,14 @@ with a full flash. The figures are CPython's on this machine, and no board's.
 """
 
 import pickle
+from collections.abc import Mapping
 from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
 import click
 
-from benchmarks.board.measure import cpu_s, peak_heap_bytes
+from benchmarks.board.measure import cpu_s, most_flash_read_bytes, peak_heap_bytes
 from benchmarks.board.record import record
 from benchmarks.board.replay import Replay, requests_of_a_visit, without_caches
 from frostline.cli.main import main
@@ -49,13 +50,14 @@ def board(
             heap, cpu = peak_heap_bytes(new_replay), cpu_s(new_replay)
         calls = sum(1 for _ in trace.calls())
         click.echo(f"{role} on {trace.survey.link_layer}: {calls:,} calls, {sent.frames:,} frames sent")
-        click.echo("  heap, KB: " + ", ".join(f"{name} {size / 1024:.0f}" for name, size in heap.items()))
-        click.echo(
-            "  CPU, ms: boot {boot:.1f}, longest call running {running:.1f} and in the visit {visit:.1f},"
-            " busiest hour {busiest hour:.0f}, whole visit {whole visit:.0f}".format_map(
-                {name: 1_000 * seconds for name, seconds in cpu.items()}
-            )
-        )
+        click.echo(_line("peak heap, KB", heap, 1 / 1024))
+        click.echo(_line("CPU, ms", {name: cpu.pop(name) for name in ("busiest hour", "whole visit")}, 1_000))
+        click.echo(_line("longest call, ms", cpu, 1_000))
+        click.echo(_line("most flash read in a call, KB", most_flash_read_bytes(new_replay), 1 / 1024))
+
+
+def _line(title: str, figures: Mapping[str, float], scale: float) -> str:
+    return f"  {title}: " + ", ".join(f"{name} {value * scale:.1f}" for name, value in figures.items())
 
 
 if __name__ == "__main__":

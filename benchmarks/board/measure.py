@@ -36,6 +36,17 @@ def peak_heap_bytes(new_replay: Callable[[], Replay]) -> dict[str, int]:
         gc.unfreeze()
 
 
+def most_flash_read_bytes(new_replay: Callable[[], Replay]) -> dict[str, int]:
+    """In one call, by phase. On a board the bus may take longer over these than the processor does."""
+    replay = new_replay()
+    most = dict.fromkeys(PHASES, 0)
+    for step in replay.steps():
+        replay.flash.bytes_read = 0
+        step.play()
+        most[step.phase] = max(most[step.phase], replay.flash.bytes_read)
+    return most
+
+
 def cpu_s(new_replay: Callable[[], Replay]) -> dict[str, float]:
     """The longest call of each phase, the "busiest hour" of the running, and the "whole visit"."""
     longest = dict.fromkeys(PHASES, 0.0)

@@ -82,6 +82,8 @@ class Replay:
             yield Step("visit", self._clock_s, partial(self._serve, request))
         self.mote = None
         yield Step("boot", self._clock_s, self._boot)
+        # Only the opening of a visit needs no challenge. It is the one that looks for damage.
+        yield Step("visit", self._clock_s, partial(self._serve, self._requests[0]))
 
     def life(self) -> Iterator[Step]:
         self._boot()
@@ -114,6 +116,7 @@ class Replay:
                 store.add_codeword(BatchName(*name, number, 0), created, bytes(range(shape.row_bytes)))
             store.set_outcome(name, (1 << batches) - 1)
         store.sync()
+        store.scrub()  # as it would have done every few hours
 
     def _make(self, call: Call) -> None:
         method, arguments, clock_s = call

@@ -7,6 +7,7 @@ So a codeword of the larger field is two codewords over GF(256), of twice as man
 written as its coefficients v, the data that goes with v, and the data that goes with y·v.
 """
 
+from frostline.coding import gf256
 from frostline.coding.basis import Basis, combine
 from frostline.coding.gf256 import PRODUCTS
 
@@ -22,13 +23,13 @@ def times_y(vector: bytes) -> bytes:
 
 def powers(x: int, count: int) -> bytes:
     """The vector (1, x, x², …), where the low byte of x is its a and the high byte its b."""
-    factor = x.to_bytes(2, "little")
-    power = b"\1\0"
-    both = b""
-    for _ in range(count):
-        both += power
-        power = combine(factor, power + times_y(power))
-    return both[::2] + both[1::2]
+    if 0 < x < 256:
+        return gf256.powers(x, count) + bytes(count)
+    low, high = bytes((1, x & 0xFF)), bytes((0, x >> 8))
+    while len(low) < count:  # the powers so far, times the last of them, are as many more
+        product = combine(low[-1:] + high[-1:], low + high + times_y(low + high))
+        low, high = low + product[1 : len(low)], high + product[len(low) + 1 :]
+    return low[:count] + high[:count]
 
 
 def split(row: bytes, generation_size: int) -> tuple[bytes, bytes]:

@@ -119,6 +119,7 @@ class FlashLog:
         self._is_broken = len(self._orphan_blocks) > 1 or not in_use <= written
         self.damage_sum = 0  # a checksum of the damaged entries, by which a later boot can know them again
         self._damaged_until = 0  # a position
+        self.replayed_sums = [0] * BLOCKS  # a checksum of each block, as `replay` read it
         if in_use:
             contents = _scan(self._block(self._newest), self._newest)
             self._head = contents.end
@@ -144,6 +145,7 @@ class FlashLog:
         been synced may be lost."""
         for number in self._numbers():
             block = self._block(number)
+            self.replayed_sums[number % BLOCKS] = crc32(block)
             contents = _scan(block, number)
             for first, end in contents.damage:
                 self._damaged_until = number * BLOCK_BYTES + first

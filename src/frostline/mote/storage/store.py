@@ -68,8 +68,8 @@ class Store(LogIndex):
         self._telemetry = telemetry
         self._flash = MonitoredFlash(flash, telemetry)
         self._log = FlashLog(self._flash)
-        self._block_sums = [0] * BLOCKS
         super().__init__(self._log, ROUNDS_MAX)
+        self._block_sums = self._log.replayed_sums  # the boot has served as a scrub
         state = self.state or _NO_STATE
         self.clock = self._resume_clock(state, hardware_s)
         self.lost_until = max(
