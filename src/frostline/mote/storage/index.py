@@ -20,6 +20,7 @@ from frostline.formats.records import (
     FinalStateRecord,
     FlashRecord,
     OutcomeRecord,
+    OwnerRecord,
     ReadingRecord,
     ReadingState,
     StateRecord,
@@ -82,9 +83,11 @@ class LogIndex:
         self.pending: dict[bytes, OwnReading] = {}  # those of the readings that are still pending
         self.state: StateRecord | None = None
         self.roster_parts: dict[tuple[int, int], int] = {}  # addresses, by version and part
+        self.owner: OwnerRecord | None = None  # only a real device has one
         self.is_damaged = False  # at this boot, beyond what earlier ones found
         self.lost_until = NEVER  # repair/freshness.py
         self._newest_replayed = NEVER  # of any round on flash, evicted or not
+        self._owner_address = -1
         self._state_address = -1
         self._sync_record = SyncRecord(())
         self._sync_address = -1
@@ -105,7 +108,7 @@ class LogIndex:
                 self._settle_rounds(log)
         self._settle_rounds(log)
         self.is_damaged |= log.has_new_damage(self.state.known_damage if self.state else -1)
-        return kinds == {DeploymentRecord} and not self.is_damaged
+        return kinds - {OwnerRecord} == {DeploymentRecord} and not self.is_damaged
 
     def _settle_rounds(self, log: FlashLog) -> None:
         """Enter the outcomes of the rounds so far, and evict again those that there was no room for.
@@ -152,6 +155,9 @@ class LogIndex:
             case SyncRecord():
                 self._sync_record = record
                 self._sync_address = address
+            case OwnerRecord():
+                self.owner = record
+                self._owner_address = address
             case RosterPart():
                 self.roster_parts[record.version, record.part] = address
 
