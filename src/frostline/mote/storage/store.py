@@ -283,6 +283,10 @@ class Store(LogIndex):
         """How much more can be pinned, with no protected round evicted."""
         return CAPACITY_BYTES - sum(index.pinned_bytes for index in self.protected()) - self._own_bytes()
 
+    @property
+    def blocks_written(self) -> int:
+        return self._log.blocks_opened
+
     def _evict_for(self, block: range) -> None:
         """The oldest rounds go, rather than be copied out of this block, if nearly all flash is pinned."""
         protected_from = self._protected_from()
