@@ -25,7 +25,7 @@ from frostline.mote.protocols import with_shape
 from frostline.mote.storage.store import deploy
 
 _LAPS_FILLED = 1.5  # of the log, so that it has wrapped and compaction is at work
-# A new mote can date nothing from before its window. These seconds are room to date the older rounds in order.
+# A new mote can date nothing from before its window. These seconds are room for the older rounds' dates.
 _FILLED_AFTER_S = 200
 
 

@@ -14,6 +14,7 @@ from frostline.device.settings_file import MoteSettings, write_settings
 from frostline.errors import UserError, writing
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import pack_survey
+from frostline.mote.protocols import with_shape
 from frostline.mote.seal_bound import fewest_holders
 from frostline.mote.settings import check_settings
 
@@ -67,7 +68,7 @@ def provision_motes(survey: Survey, survey_folder: Path, motes: Iterable[int], o
     make_private_folder(out)
     had_image = _note_provisioned(survey_folder / PROVISIONED_FILE, folders)
     for mote, folder in folders.items():
-        config = survey.config_of(mote)
+        config = with_shape(survey.config_of(mote), survey.protocol)
         make_private_folder(folder.path)
         if mote not in had_image:
             write_private(folder.first_image, first_image(config))

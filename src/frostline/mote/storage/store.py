@@ -264,7 +264,7 @@ class Store(LogIndex):
         for index in self.rounds.values():
             for number in [n for n, address in index.addresses.items() if address // BLOCK_BYTES in changed]:
                 self.row_of(index, number)
-        self._block_sums = sums  # only now, so that a read that fails is made again
+        self._block_sums[:] = sums  # only now, so that a read that fails is made again
 
     # Eviction
 
