@@ -126,9 +126,9 @@ class FlashLog:
         while self.free_blocks and self._follows_without_header():
             self._newest += 1
         in_use = {number % BLOCKS for number in self._numbers()}
-        self._orphan_blocks = written - in_use
+        self._orphan_blocks = set(written) - in_use
         # A power cut leaves one orphan at most, half erased or half opened, and never takes a block in use.
-        self._is_broken = len(self._orphan_blocks) > 1 or not in_use <= written
+        self._is_broken = len(self._orphan_blocks) > 1 or not in_use.issubset(written)
         self.damage_sum = 0  # a checksum of the damaged entries, by which a later boot can know them again
         self._damaged_until = 0  # a position
         self.replayed_sums = [0] * BLOCKS  # a checksum of each block, as `replay` read it
@@ -138,16 +138,16 @@ class FlashLog:
             self._uncommitted = [_address_of(self._newest) + offset for offset in contents.uncommitted]
         else:
             self._is_broken |= any(
-                self._block(index)[_HEADER_BYTES:_ROOM_END].strip(b"\xff") for index in sorted(written)
+                self._block(index)[_HEADER_BYTES:_ROOM_END].strip(b"\xff") for index in written
             )
 
-    def _survey_blocks(self) -> tuple[set[int], list[int]]:
+    def _survey_blocks(self) -> tuple[list[int], list[int]]:
         """The indices of the blocks that are not blank, and the numbers in their headers."""
-        written = set()
+        written = []
         numbers = []
         for index in range(BLOCKS):
             if (block := self._block(index)) != _BLANK:
-                written.add(index)
+                written.append(index)
                 if (number := _number_in_header(block, index)) is not None:
                     numbers.append(number)
         return written, numbers
