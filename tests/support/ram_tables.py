@@ -24,7 +24,8 @@ from frostline.mote.round.collect import COLLECTED_MAX
 from frostline.mote.round.commit import Disseminating
 from frostline.mote.round.tree import CALLED_CHILDREN_MAX, CHILDREN_MAX
 from frostline.mote.storage.index import READINGS_MAX
-from frostline.mote.storage.retention import ROSTER_PART_BYTES, ROUNDS_MAX
+from frostline.mote.storage.retention import ROUNDS_MAX
+from frostline.mote.storage.roster import parts_max
 
 # Timers, minutes of the frame budget, candidate parents, queries, halves of copies and the like.
 SMALL_TABLES_BYTES = 3_072
@@ -69,7 +70,7 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
         "counters": Table(len(get_args(MoteEvent)), 32, lambda mote: len(mote.telemetry.counters)),
         # Of the standing one and one that is arriving.
         "addresses of roster parts": Table(
-            2 * (config.deployed // (8 * ROSTER_PART_BYTES) + 2),
+            2 * (parts_max(config.deployed) + 1),
             18,
             lambda mote: len(mote.store.roster_parts),
         ),

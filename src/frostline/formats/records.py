@@ -80,6 +80,15 @@ class OwnerRecord(NamedTuple):
     fingerprint: bytes  # a MAC under its own key
 
 
+class KeyRecord(NamedTuple):
+    """The mesh key in use, and then the next if `next_epoch` is the higher. Only the newest counts."""
+
+    epoch: int
+    next_epoch: int
+    doubted_until: int  # rounds up to this timestamp may have come under a key that had been given up
+    keys: bytes
+
+
 FlashRecord = (
     CodewordRecord
     | OutcomeRecord
@@ -90,6 +99,7 @@ FlashRecord = (
     | SyncRecord
     | DeploymentRecord
     | OwnerRecord
+    | KeyRecord
 )
 RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 

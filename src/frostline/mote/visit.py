@@ -24,12 +24,15 @@ from frostline.formats.visit import (
     SHORT_ID_BYTES,
     FreshnessReport,
     IndexEntry,
+    KeyGrant,
+    KeyReport,
     OpenReply,
     TimeSync,
 )
 from frostline.mote import events
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import Telemetry
+from frostline.mote.keys import MeshKeys
 from frostline.mote.link.neighbours import NeighbourTable, percent
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.store import Store
@@ -60,6 +63,7 @@ class StoreView(Protocol):
     def readings(self, sealed_too: bool) -> Iterator[SourceReading]: ...
     def take_time_sync(self, sync: TimeSync) -> None: ...
     def take_roster_part(self, part: RosterPart) -> None: ...
+    def take_key_grant(self, grant: KeyGrant) -> KeyReport: ...
 
 
 class VisitServer:
@@ -84,6 +88,8 @@ class VisitServer:
             case RosterPart():
                 self._view.take_roster_part(request)
                 return visit.pack_data(())
+            case KeyGrant():
+                return visit.pack_reply(self._view.take_key_grant(request))
             case TimeSync():
                 return visit.pack_reply(self._take_time_sync(request))
             case visit.FreshnessRequest():
@@ -165,6 +171,7 @@ class MoteView:
         shape: BatchShape,
         store: Store,
         freshness: Freshness,
+        keys: MeshKeys,
         neighbours: NeighbourTable,
         take_roster_part: Callable[[RosterPart], None],
         in_round_s: Callable[[], int],
@@ -176,13 +183,16 @@ class MoteView:
         self._shape = shape
         self._store = store
         self._freshness = freshness
+        self._keys = keys
         self._neighbours = neighbours
         self._take_roster_part = take_roster_part
         self._in_round_s = in_round_s
         self._opened = store.clock.sample()
+        self._opening_version = freshness.roster.version
 
     def begin_visit(self) -> None:
         self._opened = self._store.clock.sample()
+        self._opening_version = self._freshness.roster.version
         self._store.scrub()
 
     def report(self) -> OpenReply:
@@ -258,3 +268,6 @@ class MoteView:
     def take_roster_part(self, part: RosterPart) -> None:
         with suppress(OSError):
             self._take_roster_part(part)
+
+    def take_key_grant(self, grant: KeyGrant) -> KeyReport:
+        return self._keys.take_grant(grant, self._opening_version)

@@ -76,7 +76,7 @@ class Durability(Checker):
         def mixers(number: int) -> list[int]:
             """For each of a batch's symbols, the motes with a codeword in which it has some weight."""
             batch = evidence.batches[number]
-            masks = np.zeros((batch.vectors.shape[1], survey.deployed), dtype=np.bool_)
+            masks = np.zeros((batch.vectors.shape[1], survey.motes), dtype=np.bool_)
             rows, symbols = batch.vectors.nonzero()
             masks[symbols, batch.holders[rows]] = True
             return [bits_of(mask) for mask in masks]
@@ -124,7 +124,7 @@ class Durability(Checker):
         self.finding.breach(f"{evidence.name}: sealed, but pending again at its source", forgotten)
 
     def _quarters_at(self, at: float) -> Quarters:
-        retired = self.history.rosters.retired(at)
+        retired = self.history.rosters.out_of_service(at)
         if retired.tobytes() not in self._quarters:
             self._quarters[retired.tobytes()] = Quarters(self.record.positions_m, retired)
         return self._quarters[retired.tobytes()]

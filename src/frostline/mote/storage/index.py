@@ -19,6 +19,7 @@ from frostline.formats.records import (
     DeploymentRecord,
     FinalStateRecord,
     FlashRecord,
+    KeyRecord,
     OutcomeRecord,
     OwnerRecord,
     ReadingRecord,
@@ -91,6 +92,8 @@ class LogIndex:
         self._state_address = -1
         self._sync_record = SyncRecord(())
         self._sync_address = -1
+        self.keys = KeyRecord(0, 0, NEVER, b"")
+        self._keys_address = -1
         self.is_first_boot = self._replay(log)
 
     def _replay(self, log: FlashLog) -> bool:
@@ -158,6 +161,11 @@ class LogIndex:
             case OwnerRecord():
                 self.owner = record
                 self._owner_address = address
+            case KeyRecord():
+                self.keys = record
+                self._keys_address = address
+            case RosterPart(version=0):  # every roster before it was discarded
+                self.roster_parts.clear()
             case RosterPart():
                 self.roster_parts[record.version, record.part] = address
 

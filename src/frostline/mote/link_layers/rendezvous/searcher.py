@@ -72,7 +72,7 @@ class Searcher(Listener):
 
     def _report(self) -> list[bytes]:
         links, is_all = self._neighbours.links_to_tell()
-        return [pack_frame(self._mesh_key, b"", self._mote, 0, Hello(HELLO_ALL if is_all else 0, 0, links))]
+        return [pack_frame(self.mesh_key, b"", self._mote, 0, Hello(HELLO_ALL if is_all else 0, 0, links))]
 
     def _call_anyone(self, tone: int, copies: int, report: list[bytes]) -> Send:
         frames = []
@@ -82,5 +82,5 @@ class Searcher(Listener):
             each = air_s(header.size) * TICKS_PER_S
             header.train_ticks = int((copies - copy - 1) * each) + sum([air_ticks(len(f)) for f in report])
             self.stamp(header, tone + copy * each)
-            frames.append(header.pack(self._mesh_key, self._mote, ANYONE))
+            frames.append(header.pack(self.mesh_key, self._mote, ANYONE))
         return Send(DRONE_CHANNEL, tone, frames + report, "discovery")
