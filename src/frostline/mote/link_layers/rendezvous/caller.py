@@ -181,6 +181,9 @@ class Caller(Timekeeper):
 
     def _plan(self, peer: Contact) -> None:
         """Each failure makes it likelier that the peer samples more slowly, or keeps another time."""
+        if self._is_worth_a_strobe(peer):
+            self._plan_strobe(peer)
+            return
         attempts = peer.attempts
         level = peer.level
         is_missing = not peer.is_in_round and not peer.is_optional and (attempts >= 3 or peer.failures > 0)
@@ -211,6 +214,22 @@ class Caller(Timekeeper):
         peer.channel = peer.slot.channel(level)
         peer.call_from = int(instant - guard) - self._rng.randrange(_CONTENTION)
         peer.call_until = min(int(instant + guard), peer.call_from + period_of(level)) + SAMPLE_TICKS
+        peer.is_planned = True
+
+    def _is_worth_a_strobe(self, peer: Contact) -> bool:
+        """Whether the peer may sample densely, and a strobe of a whole period is the way to reach it."""
+        if not self.jumps.is_dense:
+            return False
+        has_no_time = peer.is_dense and (peer.is_lost or self.time.is_lost)
+        return self.jumps.is_unsteady or (has_no_time and not peer.failures) or peer.attempts % 2 == 1
+
+    def _plan_strobe(self, peer: Contact) -> None:
+        period = period_of(schedule.DENSE)
+        peer.channel = peer.slot.channel(schedule.DENSE)
+        peer.call_from = max(self.now + LEAD, peer.not_before) + self._rng.randrange(
+            period << min(peer.attempts, 3)
+        )
+        peer.call_until = peer.call_from + period + 2 * SAMPLE_TICKS
         peer.is_planned = True
 
     def _aim(self, peer: Contact, tick: int) -> tuple[float, float]:

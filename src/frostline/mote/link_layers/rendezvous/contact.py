@@ -37,6 +37,7 @@ class Contact:
         self.knows_rate = True
         self.is_lost = False
         self.level = STANDBY  # as it said, or as this mote guesses
+        self.is_dense = False  # it sampled densely when it was last heard, and may still
         self.is_in_round = False  # so that it keeps to that level
         self.subtree: SubtreeTime | None = None  # if it is a child that has reported
         # Calling it

@@ -28,8 +28,9 @@ from frostline.mote.link.estimator import LinkEstimator
 from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, Listen, Order, Result, Send, air_ticks, ticks
 from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact
+from frostline.mote.link_layers.rendezvous.jumps import Jumps
 from frostline.mote.link_layers.rendezvous.mesh_time import CYCLE, LOST_BITS, MeshTime, signed
-from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD
+from frostline.mote.link_layers.rendezvous.schedule import DENSE, STANDBY, STANDBY_PERIOD, UNSTEADY
 from frostline.mote.link_layers.rendezvous.shared_train import Appointment
 
 Heard = Generator[Order, Result, LinkHeader | None]
@@ -64,6 +65,7 @@ class Exchanger(DutyCycled):
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
         self.time = MeshTime()
+        self.jumps = Jumps(context.rng)
         self.level = STANDBY
         self.appointments: list[Appointment] = []  # to hear or to send a shared train, in order of time
         self.drone_sampled_at = -FOREVER
@@ -218,7 +220,7 @@ class Exchanger(DutyCycled):
         header.stamp = round(ends) % CYCLE
         header.error_bits = self.time.error_bits(self.now)
         header.knows_rate = self.time.knows_rate
-        header.level = self.level
+        header.level = UNSTEADY if self.jumps.is_unsteady else self.level
         return self.now + delay + air_s * TICKS_PER_S
 
     # Hearing a turn
@@ -292,7 +294,10 @@ class Exchanger(DutyCycled):
             peer.drift = None
         else:
             peer.measure_drift()
-        peer.level = min(header.level, STANDBY)
+        peer.level = DENSE if header.level == UNSTEADY else header.level
+        peer.is_dense = peer.level == DENSE
+        if header.level == UNSTEADY:
+            self.jumps.note_unsteady_neighbour(self.now)
         peer.attempts = peer.failures = 0
         peer.is_planned = False
         if link := self._neighbours.meet(peer.mote):

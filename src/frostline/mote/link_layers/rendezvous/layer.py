@@ -131,11 +131,11 @@ class Rendezvous(Searcher):
                 if source is not None and self._is_in_step(peer):
                     peer.forget_time()
                 peer.leave_round()
-        if parent and parent.heard_at > -FOREVER:
+        if parent and parent.heard_at > -FOREVER and not parent.is_lost:
             self._step(parent.offset, 0.0)
             parent.leave_round()
             self._reference = -1
-        elif source == self._mote and children:
+        elif (source == self._mote and children) or (parent and parent.is_lost and not self.time.is_lost):
             self._step(self._mean_offset, 0.0)
         if has_sealed:
             if abs(self.now - self._sealed_at) > _APART:  # those that it could not reach may be back
@@ -184,6 +184,7 @@ class Rendezvous(Searcher):
         while True:
             if self.has_jumped:
                 self._lose_time()
+            self.jumps.note_no_jump(self.now)
             self._update_level()
             if abs(self.now - self.drone_sampled_at) >= DRONE_DUE:
                 yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "standby")
@@ -194,6 +195,8 @@ class Rendezvous(Searcher):
                 yield from self._keep_appointment()
             elif peer and peer.call_from - LEAD <= self.now:
                 yield from self._attempt(peer)
+            elif has_frames and self.jumps.request_at <= self.now:
+                yield from self._ask_for_dense_sampling()
             elif has_frames and self._searches.next_at <= self.now:
                 yield from self._search()
             else:

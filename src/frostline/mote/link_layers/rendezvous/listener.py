@@ -61,6 +61,8 @@ class Listener(Caller):
             self._round_level = STANDBY
         is_awake = self._awake_from <= self.now < self._awake_until or self.now < self._searches.awake_until
         level = min(self._round_level, schedule.AWAITING if is_awake else STANDBY)
+        if self.jumps.is_dense:
+            level = schedule.DENSE
         is_booting = self.now < self._searches.booting_until
         if not self._budget.frames_left():
             level, is_booting = STANDBY, False
@@ -80,7 +82,7 @@ class Listener(Caller):
             else:
                 self._samplings = (self._sampling(STANDBY, STANDBY_PERIOD, "standby"),)
             if self.level < STANDBY and not self._is_booting:
-                purpose = "sampling" if self._round_level < STANDBY else "awaiting"
+                purpose = "sampling" if self._round_level < STANDBY or self.jumps.is_dense else "awaiting"
                 self._samplings += (self._sampling(self.level, period_of(self.level), purpose),)
         standby = self._samplings[0]
         first = standby.tick_of(standby.number_from(self.now + WAKE_TICKS))
@@ -90,6 +92,7 @@ class Listener(Caller):
         if first > self.drone_sampled_at + DRONE_DUE:  # it was busy at its last, or mesh time has stepped
             deadlines.append(self.drone_sampled_at + DRONE_DUE)
         deadlines.append(self._next_train_at() - CLEAR)
+        deadlines += self.jumps.dense_until, self.jumps.steady_at, self.jumps.request_at
         for deadline in deadlines:
             if self.now < deadline < until:
                 until = deadline
@@ -116,6 +119,7 @@ class Listener(Caller):
         self._awake_from = self._awake_until = self.now
         self._round_until = FOREVER if self._is_in_round else -FOREVER
         self._sealed_at = self.now
+        self.jumps.note_jump(self.now)
         self._searches.lose_time(self.now, has_jumped=True)
         for peer in self.contacts.values():
             peer.forget_time()
@@ -150,6 +154,7 @@ class Listener(Caller):
             yield from self._count_copies(peer, header)
         link = self._neighbours[peer.mote]
         is_faint = link.sent > ANNOUNCEMENT_COPIES and max(link.prr_in, link.best) < _WORTH_CALLING_BACK
+        is_out_of_step &= header.level != schedule.UNSTEADY
         if (was_silent or is_out_of_step or not header.knows_rate) and not is_faint and not self._is_booting:
             self._call_later(peer, STANDBY_PERIOD + self._rng.randrange(CALL_BACK))
 

@@ -15,6 +15,8 @@ STANDBY: Final = 6  # as a level: only the standby samples
 STANDBY_PERIOD: Final = CYCLE // 16  # short of the drone's call by enough to finish a burst first
 _FINEST_PERIOD: Final = STANDBY_PERIOD >> STANDBY
 
+DENSE: Final = 0  # the level at which a strobe of one period is cheap, so that no shared time is needed
+UNSTEADY: Final = 7  # in a header: DENSE, and because the sender's own clock keeps jumping
 AWAITING: Final = 2  # the level while a round is due, and while the tree grows
 SLOWEST: Final = 4  # in a round
 _LEVELS: Final = (60, 1), (8, 2), (2, 3)  # by the motes in a subtree, all of which wait on its top

@@ -22,6 +22,7 @@ from frostline.mote.link_layers.rendezvous.search import (
     SEARCH_COPIES,
     SEARCH_TONE,
 )
+from frostline.mote.link_layers.rendezvous.timekeeper import CALL_BACK
 
 
 class Searcher(Listener):
@@ -40,8 +41,9 @@ class Searcher(Listener):
     def _search(self) -> Steps:
         searches = self._searches
         silent = self._silent()
-        length = searches.length(self.now, self.time.is_lost, len(silent) if self._neighbours.usable() else 1)
-        if not length or self._budget.bulk_left() < self._budget.backbone_frames / 2:
+        is_lost = self.time.is_lost and not self.jumps.is_dense
+        length = searches.length(self.now, is_lost, len(silent) if self._neighbours.usable() else 1)
+        if not length or self.jumps.is_unsteady or not self._can_search:
             searches.done(self.now, 0)
             return
         if not self._is_booting and length < STANDBY_PERIOD:
@@ -62,13 +64,31 @@ class Searcher(Listener):
             return
         copies = ANNOUNCEMENT_COPIES if self._is_booting else SEARCH_COPIES
         report = self._report() if searches.is_reporting else []
-        ends = self.now + length
         searches.done(self.now, length)
         self._update_level()
-        while 0 < (left := ends - self.now) <= length and self._budget.frames_left() >= copies:
-            yield self._call_anyone(min(left, SEARCH_TONE), copies, report)
+        yield from self._strobe(length, copies, report)
+
+    def _ask_for_dense_sampling(self) -> Steps:
+        """Any header of an unsteady mote asks for it. Only a sweep reaches those who have not yet begun."""
+        peers = [self._contact(mote) for mote in self._neighbours.worth_calling()]
+        self.jumps.note_request(self.now)
+        if self._can_search and (not peers or any(peer.failures or not peer.is_dense for peer in peers)):
+            yield from self._strobe(STANDBY_PERIOD, SEARCH_COPIES, [])
+        for peer in peers:
+            self._call_later(peer, self._rng.randrange(CALL_BACK))
+
+    @property
+    def _can_search(self) -> bool:
+        return self._budget.bulk_left() >= self._budget.backbone_frames / 2
+
+    def _strobe(self, length: int, copies: int, report: list[bytes]) -> Steps:
+        """It goes on through a jump of the clock."""
+        while length > 0 and self._budget.frames_left() >= copies:
+            began = self.now
+            yield self._call_anyone(min(length, SEARCH_TONE), copies, report)
             yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "discovery")
             self.drone_sampled_at = self.now
+            length -= self.now - began if 0 < self.now - began < 2 * SEARCH_TONE else SEARCH_TONE
 
     def _report(self) -> list[bytes]:
         links, is_all = self._neighbours.links_to_tell()

@@ -88,7 +88,7 @@ class Timekeeper(Exchanger):
 
     def wants_time_of(self, peer: Contact, header: LinkHeader) -> bool:
         """Between rounds a mote takes the time of a neighbour that is far surer of it."""
-        if self._is_in_round or header.error_bits == LOST_BITS:
+        if self._is_in_round or header.error_bits == LOST_BITS or self.jumps.is_unsteady:
             return False
         if self._searches.is_cut_off and not self.time.is_lost and abs(peer.offset) > WIDE_GUARD:
             return False  # it would leave its group behind, whereas a round brings them all over
@@ -110,6 +110,8 @@ class Timekeeper(Exchanger):
                 self._call_later(other, self._rng.randrange(CALL_BACK))
 
     def _step(self, step: float, error: float, is_reference: bool = False) -> None:
+        if self.jumps.is_unsteady:  # it stays lost, so that nobody takes a time that may have jumped
+            return
         is_far = abs(step) > WIDE_GUARD
         self.time.step(self.now, step, error, is_reference or self._has_agreed_start)
         self._has_agreed_start = False
