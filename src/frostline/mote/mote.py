@@ -139,7 +139,10 @@ class Mote:
             self._finish_call()
 
     def handle_radio(self, result: Result, clock_s: float) -> None:
+        before_s = self.clock.monotonic_s
         self._read_clock(clock_s)
+        if result.is_late and self._layer.expects_jumps():  # or each would expire a round's waits at once
+            self.clock.slipped_s += self.clock.monotonic_s - before_s
         self._layer.resume(result)
         self._finish_call()
 
@@ -169,7 +172,7 @@ class Mote:
 
     def handle_timer(self, clock_s: float) -> None:
         self._read_clock(clock_s)
-        self.radio.rtt.note_lateness(self.clock.monotonic_s - self._timers.next_s)
+        self.radio.rtt.note_lateness(self._timers.now_s - self._timers.next_s)
         self._timers.fire()
         self._finish_call()
 
@@ -206,7 +209,7 @@ class Mote:
         self.radio.budget.reserve()
         if self.store.found_damage:
             self._timers.within(0, self._on_damage)
-        self.wake_at_s = self._timers.next_s + self.clock.gap_s
+        self.wake_at_s = self._timers.monotonic_at(self._timers.next_s) + self.clock.gap_s
 
     # Messages
 

@@ -88,6 +88,10 @@ class LinkLayer:
     def poll(self) -> None:
         """A call into the mote is ending, and may have given the link layer something new to do."""
 
+    def expects_jumps(self) -> bool:
+        """Whether it has been reading the clock so often that a late result is mostly a jump."""
+        return False
+
     def latency_s(self, neighbour: int) -> float:
         """How long a frame may wait for that neighbour to wake."""
         return 0.0

@@ -76,7 +76,7 @@ class Disseminating(RoundPhase):
             self.disseminator.release(child)
         if children := list(ranges.children):
             self._broadcast.start(ranges.assignment_for, children, list(filter(ranges.passes_on, children)))
-        return self._deadline_s * self._timers.timeout_scale
+        return self._timers.monotonic_at(self._deadline_s)
 
     def stop(self) -> None:
         self.disseminator.close()

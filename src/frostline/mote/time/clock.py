@@ -65,13 +65,22 @@ class SyncInterval(NamedTuple):
 class Clock:
     """Monotonic time, wall time, and what the drone's visits have shown of the past."""
 
-    __slots__ = ("_estimates", "_sampled", "correction_s", "gap_s", "monotonic_s", "sync_intervals")
+    __slots__ = (
+        "_estimates",
+        "_sampled",
+        "correction_s",
+        "gap_s",
+        "monotonic_s",
+        "slipped_s",
+        "sync_intervals",
+    )
 
     def __init__(
         self, hardware_s: float, monotonic_s: float, correction_s: int = 0, known: Sequence[SyncInterval] = ()
     ) -> None:
         self.monotonic_s = monotonic_s
         self.gap_s = hardware_s - monotonic_s  # the hardware clock's lead on monotonic time
+        self.slipped_s = 0.0  # of monotonic time, which the radio has shown to be small jumps; timers omit it
         self.correction_s = correction_s
         self.sync_intervals = list(known)
         self._sampled = NEVER  # the timestamp of the last sample

@@ -1,4 +1,4 @@
-"""Timers, which run on monotonic time."""
+"""Timers, which run on monotonic time, less what it has slipped."""
 
 from collections.abc import Callable
 from math import inf
@@ -31,10 +31,13 @@ class Timers:
 
     @property
     def now_s(self) -> float:
-        return self._clock.monotonic_s / self.timeout_scale
+        return (self._clock.monotonic_s - self._clock.slipped_s) / self.timeout_scale
+
+    def monotonic_at(self, at_s: float) -> float:
+        return at_s * self.timeout_scale + self._clock.slipped_s
 
     def after(self, delay_s: float, action: Action) -> None:
-        at_s = self._deadlines[action] = self._clock.monotonic_s / self.timeout_scale + delay_s
+        at_s = self._deadlines[action] = self.now_s + delay_s
         if at_s < self.next_s:
             self.next_s = at_s
             if self._parent:

@@ -40,6 +40,7 @@ _CONTENTION: Final = 24  # ticks of random head start, so that one of two caller
 _BOTH_ERRORS: Final = 1.3  # times one mote's bound, since two seldom err fully and in opposite ways
 _BLIND_GUARD: Final = ticks(0.012)  # of a mote that has lost the time, for which no guard would be enough
 _GUARD_MAX: Final = ticks(0.3)  # beyond this a search is the better buy, since any neighbour may hear it
+_JUMPLESS: Final = ticks(30)  # so soon after a header, even an unsteady clock has probably not jumped
 
 # Giving up
 SILENT_FAILURES: Final = 2  # in a row, before a neighbour is searched for
@@ -218,10 +219,13 @@ class Caller(Timekeeper):
 
     def _is_worth_a_strobe(self, peer: Contact) -> bool:
         """Whether the peer may sample densely, and a strobe of a whole period is the way to reach it."""
-        if not self.jumps.is_dense:
-            return False
-        has_no_time = peer.is_dense and (peer.is_lost or self.time.is_lost)
-        return self.jumps.is_unsteady or (has_no_time and not peer.failures) or peer.attempts % 2 == 1
+        is_dense = self.jumps.is_unsteady or (self.jumps.is_dense and peer.is_dense and not peer.failures)
+        if is_dense and (self.time.is_lost or peer.is_lost):
+            return peer.attempts > 0 or self.now - peer.heard_at > _JUMPLESS
+        # Its clock may have begun to jump, and it cannot tell this mote so but by a sweep.
+        is_last = peer.attempts == (_BRIEF_ATTEMPTS if peer.failures else _ATTEMPTS) - 1
+        is_missed = is_last and not peer.is_optional and self._neighbours.is_sound(peer.mote)
+        return is_missed and self._vain_calls.tokens(self.now) > 0
 
     def _plan_strobe(self, peer: Contact) -> None:
         period = period_of(schedule.DENSE)

@@ -11,11 +11,13 @@ from typing import Final
 
 from frostline.mote.link.orders import FOREVER, ticks
 
-_UNSTEADY_JUMPS: Final = 3  # in a row; two may be a jump and its correction
+_UNSTEADY_JUMPS: Final = 2  # in a row
 _STEADY: Final = ticks(25 * 60)  # between jumps, with which a sweep after each is the cheaper way
 _DENSE_FOR: Final = ticks(90 * 60)  # so that a round falls within it, and renews it or brings the time
-_REQUEST_FIRST: Final = ticks(2 * 60)  # the wait doubles, since a neighbour may well miss the first sweep
+_REQUEST_FIRST: Final = ticks(4 * 60)  # the wait doubles, since a neighbour may well miss the first sweep
 _REQUEST_EVERY: Final = ticks(40 * 60)  # at most, so that a neighbour may miss one
+_LOOKS: Final = 4  # the clock is read again within such a part of the time since its last jump
+_LOOK_MIN: Final = ticks(0.5)  # between those readings, which wake the processor though not the radio
 
 
 class Jumps:
@@ -33,12 +35,23 @@ class Jumps:
     def is_unsteady(self) -> bool:
         return self._count >= _UNSTEADY_JUMPS
 
+    @property
+    def is_expected(self) -> bool:
+        return self._count > 0
+
+    def next_look_at(self, now: int) -> int:
+        """When to read the clock again, so that little true time is taken for part of the next jump."""
+        if not self._count:
+            return FOREVER
+        steady_for = now - (self.steady_at - _STEADY)
+        return min(now + max(steady_for // _LOOKS, _LOOK_MIN), self.steady_at)
+
     def note_jump(self, now: int) -> None:
         self._count += 1
         self.steady_at = now + _STEADY
         if self._count == _UNSTEADY_JUMPS:
             self._request_wait = _REQUEST_FIRST
-            self.request_at = now + self._rng.randrange(_REQUEST_FIRST)
+            self.request_at = now + self._rng.randrange(_REQUEST_FIRST // 4)
         elif self.is_unsteady:
             self.request_at = min(self.request_at, now + _REQUEST_EVERY)
         if self.is_unsteady or self.dense_until > -FOREVER:

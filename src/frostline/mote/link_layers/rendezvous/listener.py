@@ -92,7 +92,7 @@ class Listener(Caller):
         if first > self.drone_sampled_at + DRONE_DUE:  # it was busy at its last, or mesh time has stepped
             deadlines.append(self.drone_sampled_at + DRONE_DUE)
         deadlines.append(self._next_train_at() - CLEAR)
-        deadlines += self.jumps.dense_until, self.jumps.steady_at, self.jumps.request_at
+        deadlines += self.jumps.dense_until, self.jumps.next_look_at(self.now), self.jumps.request_at
         for deadline in deadlines:
             if self.now < deadline < until:
                 until = deadline

@@ -72,7 +72,7 @@ class Searcher(Listener):
         """Any header of an unsteady mote asks for it. Only a sweep reaches those who have not yet begun."""
         peers = [self._contact(mote) for mote in self._neighbours.worth_calling()]
         self.jumps.note_request(self.now)
-        if self._can_search and (not peers or any(peer.failures or not peer.is_dense for peer in peers)):
+        if self._can_search and 2 * sum([peer.failures > 0 for peer in peers]) >= len(peers):
             yield from self._strobe(STANDBY_PERIOD, SEARCH_COPIES, [])
         for peer in peers:
             self._call_later(peer, self._rng.randrange(CALL_BACK))

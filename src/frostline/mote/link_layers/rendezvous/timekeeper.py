@@ -71,6 +71,9 @@ class Timekeeper(Exchanger):
     def failures(self, neighbour: int) -> int:
         return self.contacts[neighbour].failures if neighbour in self.contacts else 0
 
+    def expects_jumps(self) -> bool:
+        return self.jumps.is_expected
+
     def note_unheard(self) -> None:
         """Its clock may have jumped by too little to notice. It sweeps just once, since it may be alone."""
         if not self.time.is_lost:
