@@ -85,7 +85,7 @@ class SubtreeTime(NamedTuple):
 
 
 class SearchShare(NamedTuple):
-    """It goes down with a decision that seals nothing: the tree has so many motes for each lost link."""
+    """It goes down with a decision: each lost link may spend the allowance for searches of so many motes."""
 
     share: int  # out of SHARE_STEPS for one mote
 

@@ -223,9 +223,9 @@ class Caller(Timekeeper):
         if is_dense and (self.time.is_lost or peer.is_lost):
             return peer.attempts > 0 or self.now - peer.heard_at > _JUMPLESS
         # Its clock may have begun to jump, and it cannot tell this mote so but by a sweep.
-        is_last = peer.attempts == (_BRIEF_ATTEMPTS if peer.failures else _ATTEMPTS) - 1
-        is_missed = is_last and not peer.is_optional and self._neighbours.is_sound(peer.mote)
-        return is_missed and self._vain_calls.tokens(self.now) > 0
+        is_missed = 0 < peer.failures < _SILENT_CALLS and not peer.is_in_round and not peer.is_optional
+        can_afford = self._neighbours.is_sound(peer.mote) and self._vain_calls.tokens(self.now) > 0
+        return is_missed and can_afford and peer.attempts == _BRIEF_ATTEMPTS - 1
 
     def _plan_strobe(self, peer: Contact) -> None:
         period = period_of(schedule.DENSE)

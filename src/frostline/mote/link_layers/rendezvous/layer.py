@@ -23,7 +23,6 @@ from typing import Final
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
 from frostline.formats.frames import is_of_a_round
 from frostline.formats.link_header import (
-    SHARE_STEPS,
     SearchShare,
     SubtreeTime,
     pack_note,
@@ -50,6 +49,7 @@ from frostline.mote.link_layers.rendezvous.mesh_time import (
     signed,
 )
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, period_of
+from frostline.mote.link_layers.rendezvous.search import share_of
 from frostline.mote.link_layers.rendezvous.searcher import Searcher
 
 _POOR_ROUND_TRIP: Final = 0.5  # a chance, below which a call mostly takes more than one sample
@@ -78,6 +78,8 @@ class Rendezvous(Searcher):
         self._is_first_boot = context.is_first_boot
         self._wave_ticks = ticks(60 + 4 * sqrt(context.config.deployed))  # for a beacon to cross the basin
         self._mean_offset = 0.0  # of its subtree's time
+        self._deployed = context.config.deployed
+        self._tree_motes = self._tree_lost_links = 0  # of that subtree
         self._credit_s = 0.0
 
     # How the round is going
@@ -111,9 +113,9 @@ class Rendezvous(Searcher):
                 mean = mean.joined(Consensus(below.motes, signed(peer.offset + ahead)), self.time.knows_rate)
                 lost_links += below.lost_links
         self._mean_offset = offset = signed(mean.offset)
-        if parent is None:
-            self._searches.share = max(SHARE_STEPS * motes // max(lost_links, 1), 1)
-        else:
+        self._tree_motes, self._tree_lost_links = motes, lost_links
+        self._searches.forget_share()
+        if parent is not None:
             note = SubtreeTime(mean.motes, lost_links, 2 * round(abs(offset)) + int(offset < 0))
             self.send(pack_note(note), SubtreeTime, (parent,))
 
@@ -142,8 +144,8 @@ class Rendezvous(Searcher):
                 for peer in self.contacts.values():
                     peer.failures = min(peer.failures, SILENT_FAILURES)
             self._sealed_at = self.now
-        elif source is not None and children:
-            self.send(pack_note(SearchShare(self._searches.share)), SearchShare, children)
+        if source is not None:
+            self._share_out_searches(source == self._mote, children, has_sealed)
         self._searches.note_round(self.now, has_sealed)
         for peer in self.contacts.values():  # one that was busy with its own group's round may be free by now
             is_fresh = self.now - peer.heard_at < _MET_LATELY and peer.mote not in children
@@ -152,6 +154,15 @@ class Rendezvous(Searcher):
         # The parent will call again if it has missed the acknowledgement.
         self._round_until = self.now + _LINGER_PERIODS * period_of(self._round_level)
         self.has_news = True
+
+    def _share_out_searches(self, is_root: bool, children: Sequence[int], has_sealed: bool) -> None:
+        """Only the branches that have lost links need to be told."""
+        if is_root and self._tree_lost_links:
+            missing = sum(map(self._is_member, range(self._deployed))) - self._tree_motes
+            self._searches.share = share_of(self._tree_motes, missing, self._tree_lost_links, has_sealed)
+        told = [mote for mote in children if (below := self._contact(mote).subtree) and below.lost_links]
+        if told and self._searches.share:
+            self.send(pack_note(SearchShare(self._searches.share)), SearchShare, told)
 
     def opening_round_s(self) -> float:
         """Crystals drift apart until a decision has let each measure its rate."""

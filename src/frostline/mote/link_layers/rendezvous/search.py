@@ -39,6 +39,14 @@ _CREDIT_MAX: Final = STANDBY_PERIOD // 2  # so that what is saved up costs at mo
 _AIMED_MAX: Final = ticks(0.4)  # which spans what two groups drift apart in some hours
 _AIMED_FOR: Final = ticks(10 * 3_600)  # by then two groups have mostly drifted further apart than that
 _NEIGHBOURS_HOPED: Final = 2  # a search is long enough to reach so many silent ones, on average
+_FOR_A_MISSING_MOTE: Final = 7  # motes' allowances, which a part that seals spends on finding one more
+_AFTER_DOUBT: Final = ticks(3)  # of further search in each e-fold of the time since a boot or a jump
+
+
+def share_of(motes: int, missing: int, lost_links: int, has_sealed: bool) -> int:
+    """The motes whose allowance each lost link of a tree may spend, out of SHARE_STEPS for one."""
+    pool = min(motes, _FOR_A_MISSING_MOTE * missing) if has_sealed else motes
+    return max(SHARE_STEPS * pool // lost_links, 1) if pool > 0 else 0
 
 
 class Searches:
@@ -49,7 +57,7 @@ class Searches:
         self.booting_until = 0
         self.awake_until = 0
         self.lost_links = 0  # that it counted in its last report
-        self.share = 0  # as the last SearchShare said, if one has come since a round sealed
+        self.share = 0  # as the last SearchShare said, if that still holds
         self.is_aimed = True  # the next search, at a lost neighbour's usual instant
         self.covered = rng.randrange(STANDBY_PERIOD)  # the phase at which the other searches go on
         self._rng = rng
@@ -58,6 +66,7 @@ class Searches:
         self._steady_at = -FOREVER  # no sweep before this
         self._lost_at = -FOREVER
         self._knows_neighbours = False
+        self._doubted_at = FOREVER  # its time or its table of links, unless it has sealed since
         self._failed_rounds = 0
         self._in_step_at = 0  # with the rest of the mesh, as far as it knows
         self._sealed_until = -FOREVER
@@ -70,6 +79,7 @@ class Searches:
         self._sealed_until = -FOREVER if is_lost else now + _SEARCH_EVERY  # a round comes first
         self._sweeps_left = _SWEEPS if is_lost else 0
         self._knows_neighbours = not is_lost
+        self._doubted_at = now if is_lost else FOREVER
         self._plan_announcement(now)
 
     def _plan_announcement(self, now: int) -> None:
@@ -90,18 +100,25 @@ class Searches:
         self._announcements_left = 0
         self._sealed_until = -FOREVER
         self._sweeps_left = _SWEEPS if has_jumped else 1
+        if has_jumped:
+            self._doubted_at = now
         # A sweep is wasted on a clock that is about to jump again.
         since = abs(now - self._lost_at)
         self._steady_at = now + (2 * since if since < _SWEEP_WITHIN else 0)
         self._lost_at = self._in_step_at = now
         self.next_at = max(now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER), self._steady_at)
 
+    def forget_share(self) -> None:
+        """A group that is cut off keeps the last one, in case no decision comes."""
+        if not self.is_cut_off:
+            self.share = 0
+
     def note_round(self, now: int, has_sealed: bool) -> None:
         self._failed_rounds = 0 if has_sealed else self._failed_rounds + 1
         if has_sealed:
             self._sealed_until = now + _SEALED_LATELY
             self._in_step_at = now
-            self.share = 0
+            self._doubted_at = FOREVER
         elif self.is_cut_off and not self._announcements_left:
             self._sealed_until = -FOREVER
             self.next_at = min(self.next_at, now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER))
@@ -112,15 +129,23 @@ class Searches:
             return BOOT_PERIOD + SAMPLE_TICKS
         if self._sweeps_left and now >= self._steady_at and (is_lost or not self._knows_neighbours):
             return STANDBY_PERIOD
-        if now < self._sealed_until:
-            return 0
         credit = self._credit.tokens(now)
         # A search is likelier to succeed where more neighbours could hear it, so the allowance goes there.
-        motes = self.lost_links * self.share / SHARE_STEPS or 1.0
-        self._credit.rate = min(_SEARCH_SHARE * motes, _SHARE_MAX) if silent else _SEARCH_SHARE / 3
+        pooled = (
+            min(_SEARCH_SHARE * self.lost_links * self.share / SHARE_STEPS, _SHARE_MAX) if silent else 0.0
+        )
+        if now < self._sealed_until:
+            self._credit.rate = pooled or _SEARCH_SHARE
+            credit = min(credit, pooled * _SEARCH_EVERY * 2)  # it does not spend at once what it has saved up
+        else:
+            self._credit.rate = pooled or (_SEARCH_SHARE if silent else _SEARCH_SHARE / 3)
+            if now > self._doubted_at and not is_lost:
+                # Its sweep may have fallen within a fault, so it may have neighbours that it has never met.
+                self._credit.rate += _AFTER_DOUBT / max(now - self._doubted_at, _SEARCH_EVERY)
+        is_new_here = now > self._doubted_at
         longest = (
             _AIMED_MAX
-            if self.is_aimed or not silent
+            if (self.is_aimed and silent) or not (silent or is_new_here)
             else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
         )
         length = int(min(credit, longest, STANDBY_PERIOD - 1))
