@@ -153,3 +153,32 @@ def test_its_tables_stay_within_their_caps_in_a_crowd(tmp_path: Path) -> None:
         for mote in simulator.mesh.cores.values():
             assert_within_caps(mote)
     assert any(entry.sealed_at_s for entry in simulator.ledger)
+
+
+@pytest.mark.parametrize(
+    ("every_hours", "side"),
+    [(0.03, {"motes": [5]}), (0.03, {"disc": CORNER}), (0.004, {"disc": CORNER}), (0.2, {})],
+    ids=["one mote", "a region", "a region, eight times as fast", "all"],
+)
+def test_sealing_goes_on_while_clocks_keep_jumping(
+    tmp_path: Path, every_hours: float, side: dict[str, Any]
+) -> None:
+    times = [2.3 + turn * every_hours for turn in range(round(3 / every_hours))]
+    play(tmp_path, 11, *({"at": at, "kind": "skew", "hours": 0.0271} | side for at in times))
+    assert not breaches(tmp_path)
+    assert max(waits_hours(tmp_path, 0, 9.4)) < 1.5
+    assert max(energies_mj(tmp_path, 9, 11).values()) < 200  # nobody still samples densely
+
+
+def test_the_part_that_seals_finds_motes_that_have_forgotten_their_neighbours(tmp_path: Path) -> None:
+    """They boot, and spend all their sweeps, while they are cut off."""
+    side = {"disc": CORNER | {"fraction": 0.05}}
+    play(
+        tmp_path,
+        20,
+        {"at": 2.3, "until": 14, "kind": "partition"} | side,
+        {"at": 2.4, "until": 2.5, "kind": "wipe"} | side,
+        {"at": 2.4, "kind": "skew", "hours": ODD_JUMP_HOURS} | side,
+    )
+    assert not breaches(tmp_path)
+    assert max(waits_hours(tmp_path, 15, 18.4)) < 1.5

@@ -10,6 +10,7 @@ Motes that boot together find each other more cheaply. For a minute they sample 
 short searches, its *announcements*, whose copies also measure the links.
 """
 
+from math import isqrt
 from random import Random
 from typing import Final
 
@@ -37,15 +38,20 @@ _SEARCH_SHARE: Final = 0.35 / 3_600  # of the time, in the long run
 _SHARE_MAX: Final = 12 / 3_600  # of the time, for a mote that spends for its island; a sixth of promise 6
 _CREDIT_MAX: Final = STANDBY_PERIOD // 2  # so that what is saved up costs at most half a sweep
 _AIMED_MAX: Final = ticks(0.4)  # which spans what two groups drift apart in some hours
+_AIMED_PART: Final = 4  # a part that seals aims no more than one in so many of its seconds of search
 _AIMED_FOR: Final = ticks(10 * 3_600)  # by then two groups have mostly drifted further apart than that
 _NEIGHBOURS_HOPED: Final = 2  # a search is long enough to reach so many silent ones, on average
-_FOR_A_MISSING_MOTE: Final = 7  # motes' allowances, which a part that seals spends on finding one more
+# A part that seals spends so many motes' allowances on one that is missing. That makes a sweep an hour, since
+# a lone mote must have refilled within three.
+_FOR_A_MISSING_MOTE: Final = 20
+_LONE_MOTES: Final = 4  # more that are missing are mostly dead, or an island, of which one need be found
 _AFTER_DOUBT: Final = ticks(3)  # of further search in each e-fold of the time since a boot or a jump
 
 
 def share_of(motes: int, missing: int, lost_links: int, has_sealed: bool) -> int:
     """The motes whose allowance each lost link of a tree may spend, out of SHARE_STEPS for one."""
-    pool = min(motes, _FOR_A_MISSING_MOTE * missing) if has_sealed else motes
+    sought = min(missing, isqrt(_LONE_MOTES * max(missing, 0)))
+    pool = min(motes, _FOR_A_MISSING_MOTE * sought) if has_sealed else motes
     return max(SHARE_STEPS * pool // lost_links, 1) if pool > 0 else 0
 
 
@@ -131,23 +137,16 @@ class Searches:
             return STANDBY_PERIOD
         credit = self._credit.tokens(now)
         # A search is likelier to succeed where more neighbours could hear it, so the allowance goes there.
-        pooled = (
-            min(_SEARCH_SHARE * self.lost_links * self.share / SHARE_STEPS, _SHARE_MAX) if silent else 0.0
-        )
-        if now < self._sealed_until:
-            self._credit.rate = pooled or _SEARCH_SHARE
-            credit = min(credit, pooled * _SEARCH_EVERY * 2)  # it does not spend at once what it has saved up
-        else:
-            self._credit.rate = pooled or (_SEARCH_SHARE if silent else _SEARCH_SHARE / 3)
-            if now > self._doubted_at and not is_lost:
-                # Its sweep may have fallen within a fault, so it may have neighbours that it has never met.
-                self._credit.rate += _AFTER_DOUBT / max(now - self._doubted_at, _SEARCH_EVERY)
-        is_new_here = now > self._doubted_at
-        longest = (
-            _AIMED_MAX
-            if (self.is_aimed and silent) or not (silent or is_new_here)
-            else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
-        )
+        motes = self.lost_links * self.share / SHARE_STEPS if silent else 0.0
+        pooled = min(_SEARCH_SHARE * motes, _SHARE_MAX)
+        self._credit.rate = pooled or (_SEARCH_SHARE if silent else _SEARCH_SHARE / 3)
+        may_have_strangers = now > self._doubted_at  # since its sweep may have fallen within a fault
+        if now < self._sealed_until:  # it does not spend at once what it has saved up
+            credit = min(credit, pooled * 2 * _SEARCH_EVERY) / (_AIMED_PART if self.is_aimed else 1)
+        elif may_have_strangers and not is_lost:
+            self._credit.rate += _AFTER_DOUBT / max(now - self._doubted_at, _SEARCH_EVERY)
+        is_short = self.is_aimed if silent else not may_have_strangers
+        longest = _AIMED_MAX if is_short else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
         length = int(min(credit, longest, STANDBY_PERIOD - 1))
         return length if length >= SEARCH_TONE else 0
 
@@ -171,7 +170,7 @@ class Searches:
             self._knows_neighbours = True
         else:
             self._credit.spend(now, length)
-            if length:
+            if length or now < self._sealed_until:
                 self.covered += 0 if self.is_aimed else length
                 self.is_aimed = not self.is_aimed and abs(now - self._in_step_at) < _AIMED_FOR
         if length == STANDBY_PERIOD:
