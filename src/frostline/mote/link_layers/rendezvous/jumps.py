@@ -3,7 +3,7 @@
 A jump leaves nothing of the phase, and a sweep after each would pass promise 6. So an *unsteady* mote falls
 back on plain preamble sampling, as in X-MAC. It samples its channel densely, and strobes for a whole period
 to call. Its headers ask its neighbours to sample densely too, since it could not call them otherwise.
-That costs each of them about 1,000 mJ an hour, for as long as the jumps go on and an hour or two more.
+That costs each of them about 1,000 mJ an hour, for as long as the jumps go on and an hour or two after.
 """
 
 from random import Random

@@ -14,6 +14,7 @@ schedule.py    when each mote samples, in mesh time
 mesh_time.py   that time, and how far it can be trusted
 contact.py     what waits for each neighbour
 search.py      when a search is due
+jumps.py       doing without mesh time, while a clock keeps jumping
 """
 
 from collections.abc import Sequence

@@ -3,8 +3,8 @@
 Such a *search* is a strobe on the drone's channel. Every neighbour whose standby sample falls within it hears
 it, whatever its time, and calls back. A *sweep* lasts a whole standby period, reaches them all, and costs as
 much as six usual hours. So a mote sweeps only when it has lost the time, and seldom twice. Other searches are
-short, are made only while rounds fail to seal, and draw on a token bucket. Where few motes of an island have
-lost a neighbour, as at a neck, those few may spend the allowance of all.
+short, are made only while rounds fail to seal or lack members, and draw on a token bucket. Where few motes of
+an island have lost a neighbour, as at a neck, those few may spend the allowance of all.
 
 Motes that boot together find each other more cheaply. For a minute they sample often, and each makes a few
 short searches, its *announcements*, whose copies also measure the links.
