@@ -32,7 +32,7 @@ def _of_keys(configuration: Configuration) -> Configuration:
     return configuration._replace(source="keys.pml")
 
 
-_REPLACEMENT = "MOTES=5 ADDED=2 ROLL_CALLS=2 RETIREMENTS=1"
+_REPLACEMENT = "ADDED=2 ROLL_CALLS=2 RETIREMENTS=1"
 _ROSTERS = "ROLL_CALLS=3"
 _LOSSES = "CRASHING=4 LOSING=2"
 _LOSSES_AND_A_ROLL_CALL = "OBSERVED=0 ROLL_CALLS=1 CRASHING=4 LOSING=4 WITHOUT_ASSUMPTION_4"

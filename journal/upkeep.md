@@ -1,0 +1,38 @@
+# Upkeep
+
+No mote could be replaced, and [threats.md](../docs/threats.md) told the reader to change keys that could not be changed. [upkeep.md](../docs/upkeep.md) has the design and its figures.
+The options below were weighed by argument and arithmetic. Only the chosen ones were built.
+
+## A replacement's id
+| option | verdict |
+| --- | --- |
+| the dead mote's id, with a generation | The roster would keep its length. But a mote that is only thought dead would vote under the same id, and every roster, horizon and reading id would need the generation |
+| ids set aside when the survey is made | Every roster would be longer from the first day, and would cost more frames in a survey that never uses them |
+| **a new id, and a roster that grows** | An added mote is then a wiped mote that was written off, and the rules of freshness need no change |
+
+The first limit on ids was four times the number deployed. At 30,000 motes the index of that roster's parts put the mote's tables 271 bytes over 64 KB, which the test of the caps showed. The limit is now 30,000 more ids.
+
+## How a key reaches a mote
+| option | verdict |
+| --- | --- |
+| each key is a hash of the last | The missing mote can work it out |
+| neighbours pass on a copy for each member, under that member's own key | It is 96 KB at 3,000 motes, of a flash of 256 |
+| the same with a tree of keys | About 20 KB once a third are retired. Worse, motes on the new key would have to answer calls under the old one, and on the sleeping radio a call sets the receiver's time |
+| the drone gives it, and the mote uses it at once | The mesh is in two parts for the whole flight, and until the next flight if the drone falls. Nothing seals meanwhile |
+| the key rides on the roster, and a mote changes over as it adopts that | It would have to fetch the roster under one key while it is in a round under the other |
+| **the drone gives it, and the first frame under it changes a mote over** | As with the key switch of Zigbee and Thread. There is one more state, the next key, and no new frame in the mesh |
+
+The price is that a mote which lacks the key waits for the drone, for half a day at two flights a day.
+
+## Which key a batch's digest is under
+A digest under the key in use looks safer. But the decoder must accept old batches, and a batch's name has no room for an epoch, so it would try every key, and the thief would use an old one.
+Frames keep the thief out, and readings have their own sources' MACs. So digests and stripes keep to the first key, and nothing on flash depends on the epoch.
+
+## What the first design missed
+- **One wiped mote undid the change.** It falls back to the first key. The thief gives it a roster of version 60,000, the drone gives it the new key, and it spreads that roster to everyone.
+  Hence the digest in the grant. `tests/mote/test_upkeep.py` shows that roster reaching all 64 motes where no key was changed.
+- **Repair would have spread false rounds** from such a mote in the same way. Hence a late mote offers nothing from before.
+- **A repeated grant could drop a true roster.** The guard compared the roster's version with the one at the visit's opening. In eight steps the model replaced a false roster by a true one of the same version, and repeated the grant.
+  The guard is now a flag that any change of roster clears. The code had passed all its tests by then.
+
+
