@@ -1,5 +1,7 @@
 """Promise 6 from the inside: tables have caps that add up to 64 KB, and frames have a budget."""
 
+from pathlib import Path
+
 import pytest
 
 from frostline.formats.batch import BatchName
@@ -20,18 +22,18 @@ from frostline.formats.records import ReadingState
 from frostline.formats.survey import DIRECT, FRAMES_PER_HOUR, HOUR_S, MOTES_MAX, Survey
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.mote.round.states import RoundState
 from frostline.mote.round.tree import CHILDREN_MAX
 from frostline.mote.storage.index import READINGS_MAX
 from frostline.mote.storage.retention import CAPACITY_BYTES, ROUNDS_MAX, retention_s
 from frostline.mote.time.clock import NEVER
 from tests.support.mote_host import MoteHost, blank
 from tests.support.ram_tables import (
-    SMALL_TABLES_BYTES,
     assert_small_tables_are_small,
     assert_within_caps,
-    tables,
+    packed_bytes,
 )
-from tests.support.small_mesh import FULL_SIZE
+from tests.support.small_mesh import FULL_SIZE, small_mesh
 
 LARGER = [(30_000, 800), (12_000, 3_200), (30_000, 8_000), (30_000, 1_199)]  # motes, and k
 KEEP_S = retention_s(FULL_SIZE.window_s)
@@ -46,9 +48,42 @@ ROW = bytes(range(1, 100))
 def test_the_caps_add_up_to_64_kb(protocol: str, motes: int, k: int, link_layer: str) -> None:
     config = Survey("large", motes, k, "", bytes(32), link_layer=link_layer).config_of(0)
     shape = PROTOCOLS[protocol].shape(config)
-    packed = {name: table.cap * table.entry_bits // 8 for name, table in tables(config, shape).items()}
-    assert sum(packed.values()) + SMALL_TABLES_BYTES <= 64 * 1024, packed
+    packed = packed_bytes(config, shape)
+    assert sum(packed.values()) <= 64 * 1024, packed
     assert shape.retention(config).flash_bytes < CAPACITY_BYTES
+
+
+@pytest.mark.parametrize("link_layer", [DIRECT, DEFAULT_SLEEPING])
+@pytest.mark.parametrize("window_hours", [48, 168])
+def test_the_caps_add_up_in_small_surveys_too(link_layer: str, window_hours: int) -> None:
+    """Their batches are narrow, so the flash holds the most codewords."""
+    for k in 2, 10, 20, 40, 80, 120, 200, 400:
+        config = Survey("small", 4 * k, k, "", bytes(32), window_hours, link_layer=link_layer).config_of(0)
+        assert sum(packed_bytes(config, PROTOCOLS[DEFAULT_PROTOCOL].shape(config)).values()) <= 64 * 1024, k
+
+
+@pytest.mark.parametrize("radio", [{}, {"model": "cc2420"}], ids=["ideal", "cc2420"])
+def test_every_container_in_a_round_is_in_the_sum_and_within_its_cap(tmp_path: Path, radio: dict) -> None:
+    simulator = small_mesh(tmp_path, radio=radio | {"neighbours": 12, "loss": 0.1})
+    states = set()
+    while simulator.hour < 2 and not any(entry.sealed_at_s for entry in simulator.ledger):
+        simulator.run_until(simulator.hour + 2 / HOUR_S)
+        for mote in list(simulator.mesh.cores.values())[::8]:
+            if running := mote.election.running:
+                states.add(running.state)
+                assert_within_caps(mote)
+                assert_small_tables_are_small(mote)
+    assert states >= {RoundState.COLLECTING, RoundState.REPORTED, RoundState.DISSEMINATING}
+
+
+def test_a_table_that_is_not_in_the_sum_or_is_over_its_cap_is_caught(host: MoteHost) -> None:
+    assert_small_tables_are_small(host.mote)
+    host.mote.repair._standbys += range(100)
+    with pytest.raises(AssertionError, match="100 entries in AntiEntropy"):
+        assert_small_tables_are_small(host.mote)
+    host.mote.repair.novelty = []
+    with pytest.raises(AssertionError, match="novelty is in no table"):
+        assert_small_tables_are_small(host.mote)
 
 
 def test_a_crowd_of_children_with_readings_fits() -> None:

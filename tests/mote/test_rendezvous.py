@@ -13,7 +13,7 @@ from frostline.formats.frames import Probe
 from frostline.mote.link.orders import NOTHING, Sleep, ticks
 from frostline.mote.link_layers.rendezvous.layer import Rendezvous
 from frostline.testbed.sim.simulator import Simulator
-from tests.support.ram_tables import assert_within_caps
+from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.small_mesh import CORNER, MOTES, breaches, play_mesh, small_mesh
 
 SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
@@ -152,4 +152,5 @@ def test_its_tables_stay_within_their_caps_in_a_crowd(tmp_path: Path) -> None:
         simulator.run_until(second / 3_600)
         for mote in simulator.mesh.cores.values():
             assert_within_caps(mote)
+        assert_small_tables_are_small(simulator.mesh.cores[second % 90])
     assert any(entry.sealed_at_s for entry in simulator.ledger)

@@ -22,7 +22,7 @@ from frostline.mote.storage.retention import CAPACITY_BYTES
 from frostline.record.figures import figures_of
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
-from tests.support.ram_tables import SMALL_TABLES_BYTES, tables
+from tests.support.ram_tables import packed_bytes
 from tests.support.small_mesh import breaches, play_mesh
 
 BENCH = Path(__file__).parents[2] / "scenarios" / "bench.toml"
@@ -96,8 +96,7 @@ def test_every_accepted_setting_fits_and_seals_with_two_thirds_of_a_quorum_silen
         spare = shape.spare_holders(config.holders)
         assert backed_needed(roster, roster, config.quorum, blind, config.holders, spare) <= roster - silent
         assert shape.retention(config).flash_bytes < CAPACITY_BYTES
-        ram_bytes = sum(table.cap * table.entry_bits // 8 for table in tables(config, shape).values())
-        assert ram_bytes + SMALL_TABLES_BYTES <= 64 * 1024
+        assert sum(packed_bytes(config, shape).values()) <= 64 * 1024
 
 
 @pytest.mark.parametrize("holders", [1, 4, 40, 41, 100, 1_000])

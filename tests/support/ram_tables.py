@@ -3,33 +3,58 @@
 Ids take 20 bits, a join nonce 34, a flash address 18, a moment 30, a count of motes 16, a set of batches 42.
 """
 
-from collections import deque
-from collections.abc import Callable, Iterator
+from collections import Counter, deque
+from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple, get_args
 
-from frostline.formats.frames import BATCHES_MAX, SubtreeReport
+from frostline.formats.frames import BATCHES_MAX, HELPERS_MAX, MAC_BYTES, Phase, SubtreeReport, SummaryEntry
 from frostline.formats.reading import READING_BYTES
-from frostline.formats.survey import FLASH_BYTES, FRAME_BYTES, MoteConfig
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, FRAME_BYTES, HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import rows_max
 from frostline.mote.events import QUEUED_MAX, MoteEvent
+from frostline.mote.link import budget
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
+from frostline.mote.link_layers.rendezvous import exchange
 from frostline.mote.link_layers.rendezvous.caller import LONG_FRAMES_MAX, RELAYED_FRAMES_MAX, SHORT_FRAMES_MAX
 from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact, is_relayed
 from frostline.mote.link_layers.rendezvous.timekeeper import CONTACTS_MAX
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.mote.mote import Mote
+from frostline.mote.repair import anti_entropy, proxy
+from frostline.mote.repair.server import COPIES_PER_REQUEST
+from frostline.mote.round import detour, election, parent_selection, query
 from frostline.mote.round.aggregate import without_sums
 from frostline.mote.round.collect import COLLECTED_MAX
 from frostline.mote.round.commit import Disseminating
 from frostline.mote.round.tree import CALLED_CHILDREN_MAX, CHILDREN_MAX
-from frostline.mote.storage.index import READINGS_MAX
-from frostline.mote.storage.retention import ROUNDS_MAX
+from frostline.mote.storage.index import EXTRA_ROUNDS_AT_BOOT, READINGS_MAX, codeword_footprint
+from frostline.mote.storage.log import BLOCKS
+from frostline.mote.storage.log_entry import OVERHEAD_BYTES
+from frostline.mote.storage.retention import READING_FOOTPRINT, ROUNDS_MAX, retention_s
 from frostline.mote.storage.roster import parts_max
+from frostline.mote.time import clock
 
-# Timers, minutes of the frame budget, candidate parents, queries, halves of copies and the like.
-SMALL_TABLES_BYTES = 3_072
-_MOST_IN_A_SMALL_TABLE = 2 * (NEIGHBOURS_MAX + CHILDREN_MAX)
+_TIMED_METHODS = 40  # that are ever handed to the mote's timers or its round's, with some to spare
+_SHORTEST_SUMMARY_ENTRY = len(SummaryEntry._fields)  # in bytes. A page is kept as its frame had it
+# The containers that are not small tables.
+_COUNTED_ELSEWHERE = {
+    # In `tables`
+    *("Disseminator._open", "OpenBatch.unacked", "OpenBatch.ahead", "OpenBatch.sharers", "OpenBatch.bursts"),
+    *("Collector._collected", "Child.fragments", "Collector.forwarded"),
+    *("Store.readings", "Store.pending", "Participant._sent", "Collector._own", "Collector._unreadable"),
+    *("Store.rounds", "RoundIndex.addresses", "Store.roster_parts", "NeighbourTable.table"),
+    *("Tree.children", "Tree.heard_s", "Tree._probes", "IndexRanges.branches", "IndexRanges.children"),
+    *("Telemetry.events", "Telemetry.counters"),
+    *("Timekeeper.contacts", "Contact.short", "Contact.long", "Caller._shared", "Send.frames"),
+    # What follows from a peer's branch by a few divisions
+    *("Guided._ranges", "Guided._needs"),
+    # Constants
+    *("StateMachine._table", "Mote._handlers"),
+    # What the host takes after each call
+    *("Mote.outbox", "Mote.notices"),
+}
 # The fields of a child's report, besides its join nonce, that a parent still keeps when it takes a vote.
 _KEPT_OF_A_REPORT = sum(without_sums(SubtreeReport(*[1] * len(SubtreeReport._fields)))[1:])
 
@@ -39,22 +64,41 @@ class Table(NamedTuple):
     entry_bits: int
     entries: Callable[[Mote], int]
 
+    @property
+    def size_bytes(self) -> int:
+        return self.cap * self.entry_bits // 8
+
+
+class SmallTable(NamedTuple):
+    cap: int
+    entry_bits: int
+
 
 def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
     is_addressed = LINK_LAYERS[config.link_layer].is_addressed
     children = CALLED_CHILDREN_MAX if is_addressed else CHILDREN_MAX
     peers = children + 1
+    age_bits = (retention_s(config.window_s) + HOUR_S).bit_length()
+    # A batch holds at least one whole reading.
+    shortest = codeword_footprint(shape.coefficient_bytes + -(-READING_BYTES // shape.generation_size))
     return (_rendezvous_tables() if config.link_layer == "rendezvous" else {}) | {
         "open codewords": Table(rows_max(shape, is_addressed), 8 * shape.row_bytes, _open_rows),
-        # For each peer: whether it is owed the batch, and the size and age of its last burst.
-        "open batches": Table(BATCHES_MAX, 16 + peers * (1 + 6 + 4), lambda mote: len(_open_batches(mote))),
+        # For each peer: whether it is ahead or, later, is owed the batch; whether it shares a burst; and the
+        # size and age of its last one.
+        "open batches": Table(
+            BATCHES_MAX, 16 + peers * (1 + is_addressed + 6 + 4), lambda mote: len(_open_batches(mote))
+        ),
         "bytes of others' readings": Table(COLLECTED_MAX * READING_BYTES, 8, _collected_bytes),
-        # Moment, address, fate, rounds, and whether it is in this round. Its key is a digest of its record.
-        "own readings": Table(READINGS_MAX, 30 + 18 + 2 + 2 + 1, lambda mote: len(mote.store.readings)),
-        # Name, moment, reach, footprint, the batches held and sealed, and the outcome's address.
-        "shelves": Table(ROUNDS_MAX, 56 + 30 + 8 + 8 + 42 + 43 + 18, lambda mote: len(mote.store.rounds)),
-        # The flash is the cap: all of a round's batches are full but the last.
-        "codeword addresses": Table(FLASH_BYTES // shape.footprint + ROUNDS_MAX, 18, _addresses),
+        # Its age in seconds, as none is kept for longer than a window; its address and fate; and whether it
+        # was ever sent, is in this round, and could not be read. Its key is a digest of its record.
+        "own readings": Table(READINGS_MAX, age_bits + 18 + 2 + 3, lambda mote: len(mote.store.readings)),
+        # Name, moment, reach, footprint, the batches held and sealed, and the outcome's block, if any.
+        "shelves": Table(ROUNDS_MAX, 56 + 30 + 8 + 8 + 42 + 43 + 7, lambda mote: len(mote.store.rounds)),
+        # Readings that share most of their bytes make short codewords, and thrice as many. So an entry is
+        # only the block, in which its name finds it. The flash is the cap, and own readings share that.
+        "codeword addresses": Table(
+            (FLASH_BYTES - READINGS_MAX * READING_FOOTPRINT) // shortest, 6, partial(_addresses, shortest)
+        ),
         # Id; two sequence numbers; 0 to 2 followers, or no stray number; the streak; four counts; two
         # percentages; frames heard lately, which a budget and an hourly halving keep under 3,000; and load.
         "neighbours": Table(
@@ -109,28 +153,122 @@ def assert_within_caps(mote: Mote) -> None:
         assert table.entries(mote) <= table.cap, f"{table.entries(mote)} {name}"
     for child in mote.election.round.tree.children.values() if mote.election.round else ():
         assert not child.vote or child.report == without_sums(child.report), "a whole report beside a vote"
+    if _open_batches(mote):
+        assert not mote.election.round._collecting.collector.forwarded, "forwarded readings beside codewords"
+
+
+def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]:
+    """By the class and the attribute that hold each. Of a link layer, only `rendezvous` is listed."""
+    is_addressed = LINK_LAYERS[config.link_layer].is_addressed
+    children = CALLED_CHILDREN_MAX if is_addressed else CHILDREN_MAX
+    peers = children + 1
+    newcomers = election._CALLED_NEWCOMERS_MAX if is_addressed else election._NEWCOMERS_MAX
+    candidates = parent_selection._CANDIDATES_MAX
+    interval = SmallTable(clock.SYNC_INTERVALS_MAX, 3 * 30)
+    listed = {
+        # The entries follow one another in the newest block, so a bit for each place where one can begin.
+        "FlashLog._uncommitted": SmallTable(BLOCK_BYTES // OVERHEAD_BYTES, 1),
+        "FlashLog._orphan_blocks": SmallTable(BLOCKS, 1),
+        "Store._block_sums": SmallTable(BLOCKS, 32),
+        "Store.frames": SmallTable(budget._SLOTS // budget._SLOTS_SAVED_AS_ONE + 4, 24),
+        "Clock.sync_intervals": interval,
+        "Store._sync_record": interval,  # as they were last saved
+        "Clock._estimates": SmallTable(clock._ESTIMATES_MAX, 30 + 40 + 1),
+        "Freshness._last_of_stripe": SmallTable(config.stripes, 32),
+        "TxBudget._slots": SmallTable(budget._SLOTS + 1, 11),  # a ring, by the minute
+        # The mote's and its round's. Each is for one method, for a batch to launch, or for a search.
+        "Timers._deadlines": SmallTable(_TIMED_METHODS + BATCHES_MAX + detour._WAITING_MAX, 30),
+        "RepairProxy._pairings": SmallTable(min(proxy._PAIRINGS_MAX, config.stripes - 1), 8 + 40 + 32 + 49),
+        "_Plan.named": SmallTable(anti_entropy._PEERS_MIN, 20),
+        "AntiEntropy._cursors": SmallTable(anti_entropy._PEERS_MAX, 20 + 56),
+        "AntiEntropy._standbys": SmallTable(NEIGHBOURS_MAX, 20),
+        "AntiEntropy._page": SmallTable(FRAME_BYTES // _SHORTEST_SUMMARY_ENTRY, 8 * _SHORTEST_SUMMARY_ENTRY),
+        "AntiEntropy._halves": SmallTable(COPIES_PER_REQUEST, 32 + 1 + 8 * -(-shape.row_bytes // 2)),
+        "RoundQueries._unanswered": SmallTable(query._QUERIES_MAX, 20 + 49),
+        "RootElection._heard_s": SmallTable(
+            election._REMEMBERED_MAX, 56 + 12
+        ),  # an age of 25 minutes at most
+        "RootElection._expected": SmallTable(peers, 20),
+        "RootElection._newcomers": SmallTable(newcomers, 20),
+        "SeekingParent._candidates": SmallTable(candidates, 20 + 30),
+        "SeekingParent._nonces": SmallTable(candidates + parent_selection._CHOICES_MAX, 20 + 34),
+        "SeekingParent._asked_s": SmallTable(parent_selection._TIMED_MAX, 30),
+        "TreeBuilder._expected": SmallTable(peers + newcomers + NEIGHBOURS_MAX * is_addressed, 20),
+        "TreeBuilder._in_round": SmallTable(2 * NEIGHBOURS_MAX, 20),
+        "TreeBuilder._invited": SmallTable((peers + newcomers + NEIGHBOURS_MAX) * is_addressed, 20),
+        "TreeBuilder._due_s": SmallTable((peers + newcomers + NEIGHBOURS_MAX) * is_addressed, 16),  # of those
+        "Router.routes": SmallTable(detour._ROUTES_MAX, 20 + HELPERS_MAX * 20 + 6),
+        "DetourHelper._seen": SmallTable(detour._REMEMBERED_MAX, 20 + 7),
+        "DetourHelper._trails": SmallTable(detour._TRAILS_MAX, 21 + 30 + 42 + 20 + 8),
+        "DetourHelper._repeated": SmallTable(detour._REPEATED_MAX, 32),
+        "DetourHelper._waiting": SmallTable(detour._WAITING_MAX, 8 * (FRAME_BYTES - MAC_BYTES)),
+        "Disseminator._upstream": SmallTable(BATCHES_MAX, 6),
+        # These are further columns of the table of children, which has the ids.
+        "Tree._acks": SmallTable(len(Phase), children),
+        "Router._unanswered": SmallTable(peers, 8),
+        "Collector._places": SmallTable(children, 2 * 8),
+        "Broadcast._first": SmallTable(children, 1),
+        "Broadcast._unconfirmed": SmallTable(children, 1),
+        "Disseminator._full": SmallTable(peers, 1),
+        "Disseminator._released": SmallTable(peers, 1),
+        "Ended._passed_children": SmallTable(children, 1),
+    }
+    if config.link_layer == "rendezvous":
+        listed["Rendezvous.appointments"] = SmallTable(exchange._APPOINTMENTS_MAX, 30 + 16 + 8 + 20)
+        listed["Timekeeper._calling"] = SmallTable(CONTACTS_MAX, 6)  # an order of the contacts
+    return listed
+
+
+def packed_bytes(config: MoteConfig, shape: BatchShape) -> dict[str, int]:
+    """Of every table at its cap. Their sum is what promise 6 holds to 64 KB."""
+    large = tables(config, shape)
+    sizes = {name: table.size_bytes for name, table in large.items()}
+    # These are gone before a mote has any open codeword, so they share that room.
+    forwarded = (shape.readings - 1) * READING_BYTES
+    at_boot = EXTRA_ROUNDS_AT_BOOT * large["shelves"].entry_bits // 8 + 2 * BLOCK_BYTES
+    sizes["open codewords"] = max(sizes["open codewords"], forwarded, at_boot)
+    small_bits = sum(table.cap * table.entry_bits for table in small_tables(config, shape).values())
+    return sizes | {"small tables": -(-small_bits // 8)}
 
 
 def assert_small_tables_are_small(mote: Mote) -> None:
-    """Finds every container by walking the mote, so a table that is added without a cap is caught too."""
-    store, current = mote.store, mote.election.round
-    counted = [store.readings, store.pending, store.rounds, mote.outbox, mote.notices]
-    counted += [current._collecting.collector] if current else []
-    for path, container in _containers(mote, "mote", {id(each) for each in counted}):
-        assert len(container) <= _MOST_IN_A_SMALL_TABLE, f"{len(container)} entries in {path}"
+    """Finds every container by walking the mote, so one that is left out of the sum is caught too."""
+    listed = small_tables(mote.config, mote.shape)
+    entries: Counter[str] = Counter()
+    for names, container in _containers(mote):
+        if name := next(filter(listed.__contains__, names), None):
+            entries[name] += len(container)
+        else:
+            assert _COUNTED_ELSEWHERE.intersection(names), f"{names[0]} is in no table of ram_tables.py"
+    for name, count in entries.items():
+        assert count <= listed[name].cap, f"{count} entries in {name}"
 
 
-def _containers(thing: Any, path: str, seen: set[int]) -> Iterator[tuple[str, Any]]:
-    if id(thing) in seen:
-        return
-    seen.add(id(thing))
-    if isinstance(thing, dict | list | set | deque):
-        yield path, thing
-        for item in thing.values() if isinstance(thing, dict) else thing:
-            yield from _containers(item, f"{path}[]", seen)
-    elif type(thing).__module__.startswith("frostline.mote"):
-        for name in (*getattr(thing, "__dict__", ()), *getattr(thing, "__slots__", ())):
-            yield from _containers(getattr(thing, name), f"{path}.{name}", seen)
+def _containers(mote: Mote) -> list[tuple[list[str], Any]]:
+    """Each that is an attribute, with every name that it goes by. One inside another is part of an entry."""
+    found: dict[int, tuple[list[str], Any]] = {}
+    seen: set[int] = set()
+    things: list[Any] = [mote]
+    while things:
+        if id(thing := things.pop()) in seen:
+            continue
+        seen.add(id(thing))
+        if isinstance(thing, dict | list | deque | tuple):
+            things += thing.values() if isinstance(thing, dict) else thing
+        elif type(thing).__module__.startswith("frostline.mote"):
+            owners = type(thing).__mro__
+            slots = [name for owner in owners for name in vars(owner).get("__slots__", ())]
+            for name in (*getattr(thing, "__dict__", ()), *slots):
+                things.append(value := getattr(thing, name, None))
+                if _is_container(value):
+                    names, _ = found.setdefault(id(value), ([], value))
+                    names += [f"{owner.__name__}.{name}" for owner in owners]
+    return list(found.values())
+
+
+def _is_container(value: object) -> bool:
+    is_long = isinstance(value, bytes) and len(value) > FRAME_BYTES
+    return is_long or isinstance(value, dict | list | set | deque | bytearray)
 
 
 def _open_batches(mote: Mote) -> list[Any]:
@@ -149,8 +287,10 @@ def _collected_bytes(mote: Mote) -> int:
     return sum(map(len, fragments + current._collecting.collector._collected))
 
 
-def _addresses(mote: Mote) -> int:
-    return sum(len(index.addresses) for index in mote.store.rounds.values())
+def _addresses(shortest: int, mote: Mote) -> int:
+    """An own reading's entry has the bits for all the codewords that could take its place on flash."""
+    in_place_of_readings = -(-(READINGS_MAX - len(mote.store.readings)) * READING_FOOTPRINT // shortest)
+    return sum(len(index.addresses) for index in mote.store.rounds.values()) - in_place_of_readings
 
 
 def _children(mote: Mote) -> int:

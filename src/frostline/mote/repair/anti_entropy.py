@@ -272,6 +272,8 @@ class AntiEntropy:
 
     def _reassemble(self, copy: Copy) -> bytes | None:
         """The codeword, once both its halves have come."""
+        if 2 * len(copy.data) > self._shape.row_bytes + 1:
+            return None
         other = self._halves.setdefault(copy.number, copy)
         row = other.data + copy.data if copy.half else copy.data + other.data
         if other.half != copy.half and crc32(row) == copy.checksum:

@@ -36,6 +36,7 @@ from frostline.mote.time.timers import STEP_S, Timers
 _RINGS = 1, 2, 2, 3, 3, HELPERS_MAX  # how many helpers each search in turn may take
 _WIDE_RING = 3  # from here on, a search also takes links that are poor but not grey
 _SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
+_WAITING_MAX = 4  # searches, each a whole frame, that await their turn to go; fades have led to two at most
 _SLEEPY_SEARCHES_MAX = 8  # that a mote starts in one round
 _CALLED_MAX = 6  # neighbours, each of which then counts as two searches
 _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
@@ -173,6 +174,7 @@ class DetourHelper:
         self._seen: deque[tuple[int, int]] = deque(maxlen=_REMEMBERED_MAX)  # origins and numbers
         self._trails: dict[tuple[int, bool], Trail] = {}  # by the next hop, and whether that is a helper
         self._repeated: deque[int] = deque(maxlen=_REPEATED_MAX)  # checksums
+        self._waiting: list[Detour] = []  # searches
         self._searches = 0
         self._sleepy_s = (
             2 * HELPERS_MAX * _SLEEPY_HOP_S / timers.timeout_scale if not radio.overhears else 0.0
@@ -213,6 +215,8 @@ class DetourHelper:
         helpers_after = min(search.ring, HELPERS_MAX) - search.route_length
         if helpers_after < 0 or self._searches >= _SEARCHES_MAX or self._radio.budget.is_nearly_spent:
             return False
+        if len(self._waiting) >= _WAITING_MAX:
+            return False
         return self._is_fit(sender, search) and (helpers_after > 0 or self._is_fit(search.target, search))
 
     def _extend(self, sender: int, search: Detour) -> None:
@@ -223,7 +227,12 @@ class DetourHelper:
         prr = neighbours[sender].prr_min
         if self._is_fit(search.target, search):
             prr *= neighbours[search.target].prr_min
-        self._timers.after((1 - prr) * _DEAD_LINK_WAIT_S, partial(_flood, self._radio, search))
+        self._waiting.append(search)
+        self._timers.after((1 - prr) * _DEAD_LINK_WAIT_S, partial(self._pass_on, search))
+
+    def _pass_on(self, search: Detour) -> None:
+        self._waiting.remove(search)
+        _flood(self._radio, search)
 
     # Codewords
 

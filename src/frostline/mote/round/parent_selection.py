@@ -5,6 +5,7 @@ A path's cost is paid in time. A mote waits in proportion to its cost as a relay
 arrives first, as in Dijkstra's algorithm, and nobody keeps a routing table.
 """
 
+from collections import deque
 from random import Random
 
 from frostline.formats.frames import Join
@@ -22,6 +23,7 @@ _UNSERVED_MAX_S = 60 * STEP_S
 _FIRST_BOOT_JOIN_NONCES = 1 << 20  # with no earlier boot to fear, three bytes will do
 _CHOICES_MAX = 5
 _CANDIDATES_MAX = 16
+_TIMED_MAX = 32  # of the latest attempts; the answer to an earlier one is too late to be timed anyway
 
 
 class SeekingParent(RoundPhase):
@@ -38,7 +40,8 @@ class SeekingParent(RoundPhase):
         self._candidates: dict[int, float] = {}  # when each one's path would arrive, in the round's time
         self._nonces: dict[int, int] = {}  # by candidate
         self._asking: int | None = None
-        self._asked_s: list[float] = []  # by attempt, in monotonic time
+        self._attempts = 0
+        self._asked_s: deque[float] = deque(maxlen=_TIMED_MAX)  # the latest of them, in monotonic time
         self._retransmitter = Retransmitter(tree.timers)
         self._choices = 0
         self._tries = 0
@@ -102,13 +105,14 @@ class SeekingParent(RoundPhase):
         join = Join(
             to=self._asking,
             join_nonce=self._tree.join_nonce,
-            attempt=len(self._asked_s),
+            attempt=self._attempts,
             timeout_eighths=self._radio.rtt.measured_eighths,
             load=self._load,
             prr_in=percent(link.prr_in),
             prr_out=percent(link.prr_out),
         )
         self._tries += 1
+        self._attempts += 1
         self._asked_s.append(self._clock.monotonic_s)
         self._radio.send(join, (self._asking,))
 
@@ -116,8 +120,8 @@ class SeekingParent(RoundPhase):
         """Measure a round trip, even by an answer that came too late to be of use. Those tell the most."""
         if not self._radio.overhears:  # the wait for a neighbour to wake is allowed for apart
             return
-        if join_nonce in self._nonces.values() and attempt < len(self._asked_s):
-            waited_s = self._clock.monotonic_s - self._asked_s[attempt]
+        if join_nonce in self._nonces.values() and 0 < self._attempts - attempt <= len(self._asked_s):
+            waited_s = self._clock.monotonic_s - self._asked_s[attempt - self._attempts]
             if waited_s < _ROUND_TRIP_MAX_S:
                 self._radio.rtt.note_round_trip(waited_s - ANSWER_S * self._timers.timeout_scale)
 

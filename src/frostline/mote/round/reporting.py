@@ -155,6 +155,7 @@ class Reported(RoundPhase):
 
     def stop(self) -> None:
         self._is_waiting = False
+        self._collector.forwarded = b""  # the parent has them, and codewords need their room
         self._convergecast.stop()
 
 
