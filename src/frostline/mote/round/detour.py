@@ -36,7 +36,7 @@ from frostline.mote.time.timers import STEP_S, Timers
 _RINGS = 1, 2, 2, 3, 3, HELPERS_MAX  # how many helpers each search in turn may take
 _WIDE_RING = 3  # from here on, a search also takes links that are poor but not grey
 _SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
-_WAITING_MAX = 4  # searches, each a whole frame, that await their turn to go; fades have led to two at most
+_WAITING_MAX = 8  # searches, each a whole frame, that await their turn to go; tortures have led to five
 _SLEEPY_SEARCHES_MAX = 8  # that a mote starts in one round
 _CALLED_MAX = 6  # neighbours, each of which then counts as two searches
 _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
