@@ -5,7 +5,7 @@ A trial of the mote under MicroPython, on an emulated Cortex-M, peaked at 91 to 
 billions of instructions. Behaviour depended on the order of sets. That trial was not repeated: all figures here are CPython's. [docs/small-board.md](../docs/small-board.md) has the present ones.
 
 ## The benchmark
-To simulate 3,000 motes until their flash is full would take half an hour on the ideal radio, and two hours on the one that sleeps. So `benchmarks/board` records 2.3 hours, and fills the flash of one mote in its replay.
+To simulate 3,000 motes until their flash is full would take 40 minutes on the ideal radio, and nearly two hours on the one that sleeps. So `benchmarks/board` records 2.3 hours, and fills the flash of one mote in its replay.
 It checks that the mote still sends the same frames. The first two ways of dating the made-up rounds ended in "the flash is full", as the mote rightly evicted none of them.
 
 Both columns replay the same traces, with the caches on, since the old mote searched for its shape at every use without them. Each is the worst of two motes on two radios.
