@@ -8,10 +8,12 @@ from random import Random
 import pytest
 
 from frostline.device.flash import ImageFlash
+from frostline.device.provision import add_motes
 from frostline.device.settings_file import read_settings
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey, write_survey
 from frostline.mote.mote import Mote
+from frostline.mote.protocols import with_shape
 from tests.support.bench import SIX, Bench
 from tests.support.commands import frostline
 
@@ -20,7 +22,8 @@ def test_a_mote_gets_two_keys_and_only_the_owner_can_read_any(tmp_path: Path) ->
     bench = Bench(tmp_path)
     survey = read_survey(bench.survey)
     assert all(path.stat().st_mode & 0o077 == 0 for path in tmp_path.rglob("*"))
-    assert read_settings(bench.folder(2) / "mote.toml").config == survey.config_of(2)
+    provisioned = with_shape(survey.config_of(2), survey.protocol)
+    assert read_settings(bench.folder(2) / "mote.toml").config == provisioned
     given = b"".join(path.read_bytes() for path in bench.folder(2).iterdir())
 
     def has(key: bytes) -> bool:
@@ -91,3 +94,17 @@ def test_settings_that_are_edited_exposed_or_too_new_are_refused(tmp_path: Path)
     path.chmod(0o640)
     with pytest.raises(UserError, match="chmod 600"):
         read_settings(path)
+
+
+def test_no_id_is_given_twice_even_from_an_older_copy_of_the_surveys_file(tmp_path: Path) -> None:
+    bench = Bench(tmp_path)
+    older = bench.survey.read_bytes()
+    frostline("provision", bench.survey, "--add", 2, "--out", bench.motes)
+    bench.survey.write_bytes(older)
+    frostline("provision", bench.survey, "--add", 1, "--out", bench.motes)
+    survey = read_survey(bench.survey)
+    assert (survey.deployed, survey.added, bench.survey.stat().st_mode & 0o077) == (6, 3, 0)
+    first, last = (read_settings(bench.folder(mote) / "mote.toml").config for mote in (0, 8))
+    assert last == replace(first, mote=8, own_key=survey.key_of(8))
+    with pytest.raises(UserError, match="only 29,997 ids left"):
+        add_motes(bench.survey, 30_000)

@@ -3,13 +3,14 @@
 Such a *search* is a strobe on the drone's channel. Every neighbour whose standby sample falls within it hears
 it, whatever its time, and calls back. A *sweep* lasts a whole standby period, reaches them all, and costs as
 much as six usual hours. So a mote sweeps only when it has lost the time, and seldom twice. Other searches are
-short, are made only while rounds fail to seal, and draw on a token bucket. Where few motes of an island have
-lost a neighbour, as at a neck, those few may spend the allowance of all.
+short, are made only while rounds fail to seal or lack members, and draw on a token bucket. Where few motes of
+an island have lost a neighbour, as at a neck, those few may spend the allowance of all.
 
 Motes that boot together find each other more cheaply. For a minute they sample often, and each makes a few
 short searches, its *announcements*, whose copies also measure the links.
 """
 
+from math import isqrt
 from random import Random
 from typing import Final
 
@@ -37,8 +38,21 @@ _SEARCH_SHARE: Final = 0.35 / 3_600  # of the time, in the long run
 _SHARE_MAX: Final = 12 / 3_600  # of the time, for a mote that spends for its island; a sixth of promise 6
 _CREDIT_MAX: Final = STANDBY_PERIOD // 2  # so that what is saved up costs at most half a sweep
 _AIMED_MAX: Final = ticks(0.4)  # which spans what two groups drift apart in some hours
+_AIMED_PART: Final = 4  # a part that seals aims no more than one in so many of its seconds of search
 _AIMED_FOR: Final = ticks(10 * 3_600)  # by then two groups have mostly drifted further apart than that
 _NEIGHBOURS_HOPED: Final = 2  # a search is long enough to reach so many silent ones, on average
+# A part that seals spends so many motes' allowances on one that is missing. That makes a sweep an hour, since
+# a lone mote must have refilled within three.
+_FOR_A_MISSING_MOTE: Final = 20
+_LONE_MOTES: Final = 4  # more that are missing are mostly dead, or an island, of which one need be found
+_AFTER_DOUBT: Final = ticks(3)  # of further search in each e-fold of the time since a boot or a jump
+
+
+def share_of(motes: int, missing: int, lost_links: int, has_sealed: bool) -> int:
+    """The motes whose allowance each lost link of a tree may spend, out of SHARE_STEPS for one."""
+    sought = min(missing, isqrt(_LONE_MOTES * max(missing, 0)))
+    pool = min(motes, _FOR_A_MISSING_MOTE * sought) if has_sealed else motes
+    return max(SHARE_STEPS * pool // lost_links, 1) if pool > 0 else 0
 
 
 class Searches:
@@ -49,7 +63,7 @@ class Searches:
         self.booting_until = 0
         self.awake_until = 0
         self.lost_links = 0  # that it counted in its last report
-        self.share = 0  # as the last SearchShare said, if one has come since a round sealed
+        self.share = 0  # as the last SearchShare said, if that still holds
         self.is_aimed = True  # the next search, at a lost neighbour's usual instant
         self.covered = rng.randrange(STANDBY_PERIOD)  # the phase at which the other searches go on
         self._rng = rng
@@ -58,6 +72,7 @@ class Searches:
         self._steady_at = -FOREVER  # no sweep before this
         self._lost_at = -FOREVER
         self._knows_neighbours = False
+        self._doubted_at = FOREVER  # its time or its table of links, unless it has sealed since
         self._failed_rounds = 0
         self._in_step_at = 0  # with the rest of the mesh, as far as it knows
         self._sealed_until = -FOREVER
@@ -70,6 +85,7 @@ class Searches:
         self._sealed_until = -FOREVER if is_lost else now + _SEARCH_EVERY  # a round comes first
         self._sweeps_left = _SWEEPS if is_lost else 0
         self._knows_neighbours = not is_lost
+        self._doubted_at = now if is_lost else FOREVER
         self._plan_announcement(now)
 
     def _plan_announcement(self, now: int) -> None:
@@ -90,18 +106,25 @@ class Searches:
         self._announcements_left = 0
         self._sealed_until = -FOREVER
         self._sweeps_left = _SWEEPS if has_jumped else 1
+        if has_jumped:
+            self._doubted_at = now
         # A sweep is wasted on a clock that is about to jump again.
         since = abs(now - self._lost_at)
         self._steady_at = now + (2 * since if since < _SWEEP_WITHIN else 0)
         self._lost_at = self._in_step_at = now
         self.next_at = max(now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER), self._steady_at)
 
+    def forget_share(self) -> None:
+        """A group that is cut off keeps the last one, in case no decision comes."""
+        if not self.is_cut_off:
+            self.share = 0
+
     def note_round(self, now: int, has_sealed: bool) -> None:
         self._failed_rounds = 0 if has_sealed else self._failed_rounds + 1
         if has_sealed:
             self._sealed_until = now + _SEALED_LATELY
             self._in_step_at = now
-            self.share = 0
+            self._doubted_at = FOREVER
         elif self.is_cut_off and not self._announcements_left:
             self._sealed_until = -FOREVER
             self.next_at = min(self.next_at, now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER))
@@ -112,17 +135,18 @@ class Searches:
             return BOOT_PERIOD + SAMPLE_TICKS
         if self._sweeps_left and now >= self._steady_at and (is_lost or not self._knows_neighbours):
             return STANDBY_PERIOD
-        if now < self._sealed_until:
-            return 0
         credit = self._credit.tokens(now)
         # A search is likelier to succeed where more neighbours could hear it, so the allowance goes there.
-        motes = self.lost_links * self.share / SHARE_STEPS or 1.0
-        self._credit.rate = min(_SEARCH_SHARE * motes, _SHARE_MAX) if silent else _SEARCH_SHARE / 3
-        longest = (
-            _AIMED_MAX
-            if self.is_aimed or not silent
-            else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
-        )
+        motes = self.lost_links * self.share / SHARE_STEPS if silent else 0.0
+        pooled = min(_SEARCH_SHARE * motes, _SHARE_MAX)
+        self._credit.rate = pooled or (_SEARCH_SHARE if silent else _SEARCH_SHARE / 3)
+        may_have_strangers = now > self._doubted_at  # since its sweep may have fallen within a fault
+        if now < self._sealed_until:  # it does not spend at once what it has saved up
+            credit = min(credit, pooled * 2 * _SEARCH_EVERY) / (_AIMED_PART if self.is_aimed else 1)
+        elif may_have_strangers and not is_lost:
+            self._credit.rate += _AFTER_DOUBT / max(now - self._doubted_at, _SEARCH_EVERY)
+        is_short = self.is_aimed if silent else not may_have_strangers
+        longest = _AIMED_MAX if is_short else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
         length = int(min(credit, longest, STANDBY_PERIOD - 1))
         return length if length >= SEARCH_TONE else 0
 
@@ -146,7 +170,7 @@ class Searches:
             self._knows_neighbours = True
         else:
             self._credit.spend(now, length)
-            if length:
+            if length or now < self._sealed_until:
                 self.covered += 0 if self.is_aimed else length
                 self.is_aimed = not self.is_aimed and abs(now - self._in_step_at) < _AIMED_FOR
         if length == STANDBY_PERIOD:
