@@ -28,7 +28,7 @@ _BLKPG, _ADD_PARTITION = 0x1269, 1
 
 
 class Air:
-    """Radio n is the interface wpan<n>. The last is the drone's, and the others have their numbers as addresses.
+    """Radio n is the interface wpan<n>. The last is the drone's, and each other has n as its address.
 
     The simulated radios lose nothing, so a filter on each interface drops frames at random as they come in.
     """

@@ -22,11 +22,12 @@ _MODULES = {  # and their parameters
     "9p": "",
     "ieee802154_socket": "",
     "mac802154_hwsim": "",
-    "mtdram": "total_size=16384 erase_size=4",  # in KB
+    "mtdram": "total_size=16640 erase_size=4",  # in KB, for 64 motes and one more
     "sch_ingress": "",
     "cls_matchall": "",
     "act_gact": "",
 }
+_CPU = "Nehalem,+rdrand"  # the default one lacks instructions that the drone's libraries use
 _MEMORY = "3G"
 _PATIENCE_S = 2 * 3_600
 
@@ -60,7 +61,7 @@ def run(kernel, shared, cores, python_arguments):
     shares = [one for one in folders if not any(other in one.parents for other in folders)] + [shared]
     [image] = kernel.glob("boot/vmlinuz-*")
     command = ["qemu-system-x86_64", "-accel", "tcg,thread=multi", "-smp", cores, "-m", _MEMORY]
-    command += ["-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot", "-cpu", "Nehalem,+rdrand"]
+    command += ["-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot", "-cpu", _CPU]
     for tag, folder in enumerate(shares):
         access = "" if folder == shared else ",readonly=on"
         command += ["-virtfs", f"local,path={folder},mount_tag=s{tag},security_model=none{access}"]

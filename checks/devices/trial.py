@@ -1,4 +1,4 @@
-"""What happens inside the emulated machine. It uses only the commands and the sensor's client.
+"""What happens inside the emulated machine. It drives the motes by the commands and the sensor's client.
 
 The 64 motes stand on a square grid, each linked to the 8 round it, and a fifth of all frames are lost.
 Sensors offer readings for five hours. Meanwhile six daemons are killed in mid-round and started again, and
@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 import tomllib
+from contextlib import closing
 from dataclasses import astuple, dataclass
 from itertools import combinations
 from pathlib import Path
@@ -21,7 +22,9 @@ from pathlib import Path
 from checks.devices.daemons import Daemons, wait_until
 from checks.devices.hardware import ONE_LOST_IN, Air, make_partitions
 from checks.program import attempt, call, read_table, start, write_table
+from frostline.device.flash import open_flash
 from frostline.device.sensor import NoDaemon, NoReply, NotAccepted
+from frostline.formats.survey import BLOCK_BYTES
 
 SIDE = 8
 MOTES = SIDE * SIDE
@@ -63,13 +66,15 @@ class Trial:
             if abs(one % SIDE - other % SIDE) <= 1 and other // SIDE - one // SIDE <= 1:
                 self._air.link(one, other)
         (WORK / "logs").mkdir(parents=True)
-        self._daemons = Daemons(WORK / "motes", make_partitions(MOTES), WORK / "logs")
+        *flashes, self._spare_flash = make_partitions(MOTES + 1)
+        self._daemons = Daemons(WORK / "motes", flashes, WORK / "logs")
         options = "--motes", MOTES, "--readings-per-hour", READINGS_PER_HOUR, "--speed", speed
         call("survey", "new", self._survey.parent, *options)
         call("provision", self._survey, "--out", WORK / "motes")
         self._start_unix_s = tomllib.loads(self._survey.read_text())["start_unix_s"]
 
     def play(self):
+        self._try_erasing()
         self._say(f"starting {MOTES} daemons on emulated radios and flash, under Linux {platform.release()}")
         self._daemons.start(range(MOTES))
         first = self._hour()
@@ -84,6 +89,15 @@ class Trial:
         self._destroy_in_a_round()
         self._fly()
         self._judge()
+
+    def _try_erasing(self):
+        """No mote's log comes round in five hours, so the adapter's erase is tried by itself."""
+        with closing(open_flash(self._spare_flash)) as flash:
+            flash.program(0, b"\x3c" * 3 * BLOCK_BYTES)
+            flash.program(0, b"\x0f" * BLOCK_BYTES)
+            flash.erase(1)
+        expected = b"".join(byte * BLOCK_BYTES for byte in (b"\x0c", b"\xff", b"\x3c"))
+        self._check("MTD programs and erases as NOR", self._spare_flash.read_bytes().startswith(expected))
 
     def _offer_readings(self, first_hour):
         rng = random.Random(2)
@@ -173,7 +187,7 @@ class Trial:
                 (air.link if mote in wanted else air.unlink)(air.drone, mote)
             in_reach = wanted
             time.sleep(1)
-        self._say("the drone has landed:\n" + (WORK / "logs" / "drone.log").read_text())
+        self._say(f"the drone has exited {drone.returncode}:\n" + (WORK / "logs" / "drone.log").read_text())
         self._check("the drone calls every hour complete", drone.returncode == 0)
         call("export", WORK / "drone" / "archive.sqlite", "--out", WORK / "export", exits=(0, 1))
 

@@ -177,7 +177,9 @@ class Daemon:
     def _status(self) -> dict[str, Any]:
         mote = self._mote
         fates = list(self._fates.states.values())
-        troubles = self._radio.trouble, self._flash.last_error, *self._keys.troubles()
+        error = self._flash.last_error
+        flash_trouble = error and f"the flash has failed since the daemon started: {error}"
+        troubles = self._radio.trouble, flash_trouble, *self._keys.troubles()
         return {
             "survey": self._settings.survey,
             "mote": mote.config.mote,

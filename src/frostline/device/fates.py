@@ -27,8 +27,10 @@ class Fates:
         self._has_failed = False  # so the file may lack something
         try:
             lines = path.read_text(errors="replace").splitlines()
-        except FileNotFoundError:
+        except OSError as error:
             lines = []
+            if not isinstance(error, FileNotFoundError):
+                _log.warning("cannot read %s, so old fates are unknown: %s", path, error.strerror)
         for reading, _, state in (line.partition(" ") for line in lines):
             if state in ("sealed", "expired"):  # or a power cut tore the line
                 self.states[reading] = state

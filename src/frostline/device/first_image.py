@@ -14,7 +14,7 @@ from frostline.errors import Malformed, UserError
 from frostline.formats.records import RECORDS, OwnerRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, MoteConfig, mac
 from frostline.formats.version import refuse_newer
-from frostline.mote.storage.log import BLOCKS, FlashLog, newest_format
+from frostline.mote.storage.log import FlashLog, newest_format
 from frostline.mote.storage.store import deploy
 
 _FINGERPRINT_BYTES = 8
@@ -66,7 +66,7 @@ def prepare_flash(flash: DeviceFlash, config: MoteConfig, image_path: Path) -> N
 
 
 def _install(flash: DeviceFlash, image: bytes) -> None:
-    for start in range(0, BLOCKS * BLOCK_BYTES, BLOCK_BYTES):
+    for start in range(0, FLASH_BYTES, BLOCK_BYTES):
         if block := image[start : start + BLOCK_BYTES].rstrip(ERASED):
             flash.program(start, block)
     flash.sync()
