@@ -1,8 +1,11 @@
 """The host's loop and its adapters, each by itself. `make devices` tries those for the kernel's devices."""
 
 import errno
+import fcntl
 import os
 import socket
+import struct
+import time
 from collections import deque
 from contextlib import closing
 from pathlib import Path
@@ -11,15 +14,17 @@ from typing import Any
 
 import pytest
 
-from frostline.device import fates
+from frostline.device import daemon, fates
 from frostline.device.clock import SurveyClock
 from frostline.device.fates import Fates
 from frostline.device.first_image import first_image, owner_record, prepare_flash
-from frostline.device.flash import ERASED, ImageFlash, open_flash
+from frostline.device.flash import ERASED, ImageFlash, MtdFlash, open_flash
 from frostline.device.host import Host
-from frostline.device.radio import DRONE, open_radio
+from frostline.device.radio import DRONE, open_radio, radio_opener
+from frostline.device.settings_file import MoteSettings
 from frostline.errors import UserError
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, FRAME_BYTES, Survey
+from frostline.mote.events import ClockGap
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent
 from frostline.testbed.flash import MemoryFlash
@@ -149,3 +154,44 @@ def test_input_goes_before_a_timer_but_a_flood_cannot_stop_it(waiting: int | Non
         host.watch(near.fileno(), lambda: taken.append(near.recv(1, 0 if waiting else socket.MSG_PEEK)))
         host.run(_Overdue())
     assert len(taken) == (waiting or 1_000)
+
+
+def test_a_chip_that_fails_without_a_word_is_found_out(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A file stands in for the chip. It passes for NOR, and ignores erases."""
+    nor = struct.pack("BIIIIIQ", 3, 0xC00, FLASH_BYTES, BLOCK_BYTES, 1, 0, 0)
+    monkeypatch.setattr(fcntl, "ioctl", lambda *_: nor)
+    path = tmp_path / "chip"
+    path.write_bytes(ERASED * FLASH_BYTES)
+    with closing(MtdFlash(path, os.open(path, os.O_RDWR))) as flash:
+        flash.program(BLOCK_BYTES, b"kept")
+        with pytest.raises(OSError, match="block 1 reads back wrong"):
+            flash.erase(1)
+        monkeypatch.setattr(os, "pwrite", lambda _, data, __: len(data))
+        with pytest.raises(OSError, match="block 0 reads back wrong"):
+            flash.program(0, b"lost")
+        assert flash.last_error == f"cannot program {path}: block 0 reads back wrong"
+
+
+def test_a_clock_that_is_set_back_does_not_put_the_mote_to_sleep(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def report(events: deque[Any]) -> None:
+        if any(isinstance(event, ClockGap) for event in events):
+            raise _Woken
+
+    def give_up() -> None:
+        pytest.fail("the mote slept on")
+
+    monkeypatch.setattr(daemon, "_TEND_EVERY_REAL_S", 0.01)
+    now_s = time.time()
+    settings = MoteSettings("bench", "guided", int(now_s), 1.0, CONFIG)
+    radio = radio_opener(free_radio(), CONFIG.mote)
+    with closing(open_flash(tmp_path / "flash")) as flash, socket.socket() as unused:
+        monkeypatch.setattr(daemon, "SensorServer", lambda host, *_: host.later(60, give_up))
+        running = daemon.Daemon(settings, flash, radio, unused, Fates(tmp_path / "fates.txt"))
+        monkeypatch.setattr(running, "report", report)
+        monkeypatch.setattr(time, "time", lambda: now_s - 86_400)
+        with pytest.raises(_Woken):
+            running.run()

@@ -42,7 +42,8 @@ class Sensor:
     """Speaks to the daemon of one mote, given its socket or its folder. It outlasts the daemon's restarts."""
 
     def __init__(self, path: str | os.PathLike[str], reply_within_s: float = _REPLY_WITHIN_S) -> None:
-        self.socket = MoteFolder(Path(path)).socket if Path(path).is_dir() else Path(path)
+        is_folder = os.path.isdir(path)  # noqa: PTH112 (`Path.is_dir` raises if it may not look)
+        self.socket = MoteFolder(Path(path)).socket if is_folder else Path(path)
         self._reply_within_s = reply_within_s
 
     def submit(self, payload: bytes) -> str:
