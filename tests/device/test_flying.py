@@ -23,6 +23,9 @@ RUNNING = range(5)  # mote 5 is never started
 @pytest.fixture(scope="module")
 def sealed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Bench, set[str]]]:
     with Bench(tmp_path_factory.mktemp("bench")) as bench:
+        gauge = tmp_path_factory.mktemp("gauge")
+        (gauge / "voltage_now").write_text("3712000\n")
+        bench.launcher = ["sh", "-c", 'exec "$@" --battery "$0"', str(gauge)]
         bench.start(*RUNNING)
         readings = {bench.sensor(mote).submit(bytes([mote, n])): mote for mote in RUNNING for n in range(2)}
         for reading, mote in readings.items():
@@ -65,7 +68,8 @@ def test_a_flight_over_a_lossy_radio_finds_the_motes_as_they_come_into_reach(sea
     bench, readings = sealed
     monkeypatch.setattr(flying_by_radio, "open_radio", lambda *given: Passing(open_radio(*given)))
     facts = told_in_json(*flight(bench, tmp_path, "--retire", 5, "--wait", PATIENCE_S))
-    assert facts["motes"] == {"current": 5, "behind": 0, "silent": 0} and facts["health"]["motes"] == 5
+    assert facts["motes"] == {"current": 5, "behind": 0, "silent": 0}
+    assert (facts["health"]["motes"], facts["health"]["lowest_battery_mv"]) == (5, 3_712)
     assert_decoded(tmp_path, readings)
 
 
