@@ -8,6 +8,7 @@ from random import Random
 import pytest
 
 from frostline.device.flash import ImageFlash
+from frostline.device.provision import add_motes
 from frostline.device.settings_file import read_settings
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey, write_survey
@@ -93,3 +94,17 @@ def test_settings_that_are_edited_exposed_or_too_new_are_refused(tmp_path: Path)
     path.chmod(0o640)
     with pytest.raises(UserError, match="chmod 600"):
         read_settings(path)
+
+
+def test_no_id_is_given_twice_even_from_an_older_copy_of_the_surveys_file(tmp_path: Path) -> None:
+    bench = Bench(tmp_path)
+    older = bench.survey.read_bytes()
+    frostline("provision", bench.survey, "--add", 2, "--out", bench.motes)
+    bench.survey.write_bytes(older)
+    frostline("provision", bench.survey, "--add", 1, "--out", bench.motes)
+    survey = read_survey(bench.survey)
+    assert (survey.deployed, survey.added, bench.survey.stat().st_mode & 0o077) == (6, 3, 0)
+    first, last = (read_settings(bench.folder(mote) / "mote.toml").config for mote in (0, 8))
+    assert last == replace(first, mote=8, own_key=survey.key_of(8))
+    with pytest.raises(UserError, match="only 29,997 ids left"):
+        add_motes(bench.survey, 30_000)
