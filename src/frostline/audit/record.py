@@ -149,12 +149,13 @@ def read_flights(path: Path, survey: Survey) -> list[FlightRow]:
 def planned_record(scenario: ResolvedScenario, survey: Survey) -> Record:
     """What is known of a run before it is played: its ground and its faults."""
     links = by_pair(scenario.basin.links)
-    faults = list(map(_planned_fault, scenario.faults))
+    faults = list(map(fault_row, scenario.faults))
     positions_m = np.array(scenario.basin.positions_m)
     return Record(Path(), survey, scenario.hours, 0, positions_m, links, faults, [], [], [])
 
 
-def _planned_fault(fault: Fault) -> FaultRow:
+def fault_row(fault: Fault) -> FaultRow:
+    """With the end that is meant for it."""
     until = "" if fault.until_s is None else fault.until_s / HOUR_S
     cells = {"kind": fault.kind, "at": fault.at_s / HOUR_S, "until": until, **fault.began(fault.at_s).keys}
     return _fault({key: str(cell) for key, cell in cells.items()})._replace(motes=list(fault.motes))

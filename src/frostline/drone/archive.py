@@ -203,6 +203,10 @@ class Archive:
     def survey_name(self) -> str:
         return "".join(name for (name,) in self._run("SELECT name FROM survey"))
 
+    def is_of(self, survey: Survey) -> bool:
+        """One that has had no flight yet may become any survey's."""
+        return all(known == _fingerprint(survey) for (known,) in self._run("SELECT fingerprint FROM survey"))
+
     def start(self) -> datetime | None:
         """When hour 0 was. A testbed's survey has no such time."""
         row = self._run("SELECT unix_s FROM start").fetchone()
@@ -238,6 +242,11 @@ class Archive:
         """In order of time."""
         query = f"SELECT {_READING} FROM readings WHERE mote = ? ORDER BY at_s, reading"
         return map(Recovered._make, self._run(query, (mote,)))
+
+    def last_readings(self) -> list[Recovered]:
+        """The latest of each mote that has any."""
+        query = f"SELECT {_READING}, max(at_s) FROM readings GROUP BY mote"
+        return [Recovered._make(row[:-1]) for row in self._run(query)]
 
     def reading_counts(self) -> dict[int, int]:
         """By mote, for those that have any."""
@@ -323,7 +332,7 @@ class Archive:
         self._run("PRAGMA wal_checkpoint(PASSIVE)")
 
     def begin_flight(self, survey: Survey, positions_m: Sequence[tuple[float, float]], at_s: float) -> int:
-        fingerprint = mac(survey.master_key, b"archive", b"", 16)
+        fingerprint = _fingerprint(survey)
         known = self._run("SELECT name, fingerprint FROM survey").fetchone()
         if known is None:
             self._run("INSERT INTO survey VALUES (?, ?)", (survey.name, fingerprint))
@@ -404,6 +413,10 @@ class Archive:
 
     def _chain(self) -> CoverChain:
         return CoverChain(self._covers())
+
+
+def _fingerprint(survey: Survey) -> bytes:
+    return mac(survey.master_key, b"archive", b"", 16)
 
 
 def _health_row(row: tuple[Any, ...]) -> HealthRow:

@@ -23,7 +23,7 @@ class EventLog:
         self._durable = durable
         with writing(path):
             path.touch()
-            self._size = len(_whole_lines(path, 0))
+            self._size = len(whole_lines(path, 0))
             os.truncate(path, self._size)
             if durable:
                 sync(path.parent)
@@ -46,14 +46,14 @@ class EventLog:
 
 def read_events(path: Path, kinds: Any, offset: int = 0) -> tuple[list[Any], int]:
     """The events from `offset` on, each of a class in the union `kinds`, and the offset of the next."""
-    lines = _whole_lines(path, offset)
+    lines = whole_lines(path, offset)
     try:
         return msgspec.json.Decoder(kinds).decode_lines(lines), offset + len(lines)
     except msgspec.DecodeError as error:
         raise UserError(f"{path} is damaged ({error}); restore it, or start a new run") from error
 
 
-def _whole_lines(path: Path, offset: int) -> bytes:
+def whole_lines(path: Path, offset: int) -> bytes:
     with path.open("rb") as file:
         file.seek(offset)
         written = file.read().partition(b"\0")[0]

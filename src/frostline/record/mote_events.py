@@ -7,7 +7,7 @@ pull in nothing heavy. A line is a JSON array: the survey hour, the mote, the ev
 import json
 import logging
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import get_args
@@ -35,12 +35,16 @@ def take_events(path: Path, mote: int, now_s: float, events: deque[MoteEvent]) -
 
 def read_mote_events(run: Path) -> Iterator[tuple[float, int, MoteEvent]]:
     """The hour, the mote and the event, with its words as plain text. Each mote's come in order of time."""
-    kinds = {kind.__name__: kind for kind in get_args(MoteEvent)}
     with suppress(FileNotFoundError), (run / MOTE_EVENTS).open("rb") as file:
-        for line in file:
-            with suppress(ValueError, KeyError, TypeError):  # a torn line, or one of another version
-                hour, mote, name, *fields = json.loads(line)
-                yield hour, mote, kinds[name](*fields)
+        yield from parse_mote_events(file)
+
+
+def parse_mote_events(lines: Iterable[bytes]) -> Iterator[tuple[float, int, MoteEvent]]:
+    kinds = {kind.__name__: kind for kind in get_args(MoteEvent)}
+    for line in lines:
+        with suppress(ValueError, KeyError, TypeError):  # a torn line, or one of another version
+            hour, mote, name, *fields = json.loads(line)
+            yield hour, mote, kinds[name](*fields)
 
 
 def _is_routine(event: MoteEvent) -> bool:

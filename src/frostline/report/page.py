@@ -29,16 +29,21 @@ def counted(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'' if count == 1 else 's'}"
 
 
-def write_page(path: Path, template: str, **context: object) -> None:
-    """A failed write leaves any earlier page as it was."""
+def template_environment(*packages: str) -> jinja2.Environment:
+    """It finds the report's templates, and those of these packages."""
     environment = jinja2.Environment(
-        loader=jinja2.PackageLoader(__package__),
+        loader=jinja2.ChoiceLoader([jinja2.PackageLoader(name) for name in (*packages, __package__)]),
         autoescape=True,
         undefined=jinja2.StrictUndefined,
         trim_blocks=True,
         lstrip_blocks=True,
     )
     environment.filters.update(span=span, number=number, counted=counted)
-    text = environment.get_template(template).render(context)
+    return environment
+
+
+def write_page(path: Path, template: str, **context: object) -> None:
+    """A failed write leaves any earlier page as it was."""
+    text = template_environment().get_template(template).render(context)
     with writing(path), atomic_writes() as draft:
         draft(path).write_text(text, encoding="utf-8")

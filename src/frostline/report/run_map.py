@@ -38,7 +38,7 @@ _FAULTS_NAMED_MAX = 8
 _TIMELINE_POINTS = 600
 _USUAL_NEIGHBOURS = 10
 _DEAD = Style("dead", "#4a5563", "cross")
-_STATES = (
+STATES = (
     Style("nothing to seal", PALE, "speck"),
     Style("all sealed", BLUE),
     Style("pending", "#f0a63a"),
@@ -47,14 +47,14 @@ _STATES = (
     Style("down", GREY, "ring"),
     _DEAD,
 )
-_VISITS = {
+VISITS = {
     "unvisited": Style("not pulled", PALE, "speck"),
     "current": Style("pulled", TEAL),
     "behind": Style("behind", ORANGE, "diamond"),
     "silent": _DEAD._replace(label="silent"),
 }
-_PULLS = _VISITS["unvisited"], _VISITS["current"], _VISITS["behind"], _DEAD
-_DEEDS = {
+_PULLS = VISITS["unvisited"], VISITS["current"], VISITS["behind"], _DEAD
+DEEDS = {
     "destroy": "destroyed",
     "drained": "out of battery",
     "crash": "crashed",
@@ -82,7 +82,7 @@ def events_of(record: Record) -> list[TimelineEvent]:
     """Every flight, and the faults that hit most motes."""
     faults = sorted(record.faults, key=lambda fault: -len(fault.motes))[:_FAULTS_NAMED_MAX]
     events = [
-        TimelineEvent(one.at, f"{len(one.motes):,} {_DEEDS.get(one.kind, one.kind)}", False) for one in faults
+        TimelineEvent(one.at, f"{len(one.motes):,} {DEEDS.get(one.kind, one.kind)}", False) for one in faults
     ]
     events += [
         TimelineEvent(one.at, "roll call" if one.roll_call else "flight", True) for one in record.flights
@@ -108,8 +108,8 @@ def run_map(history: History, readings: Readings, energy: Energy, necks: Sequenc
         Layer(
             "State",
             "Each mote, by what has become of it and of its own readings.",
-            _STATES,
-            [_states(history, readings, hour) for hour in hours],
+            STATES,
+            [states_at(history, readings, hour) for hour in hours],
             each,
         ),
         Layer(
@@ -155,8 +155,8 @@ def _dead(history: History, hour: float) -> Mask:
     return history.record.mask([mote for fault in fatal for mote in fault.motes])
 
 
-def _states(history: History, readings: Readings, hour: float) -> NDArray[np.intp]:
-    """The last of `_STATES` that fits each mote."""
+def states_at(history: History, readings: Readings, hour: float) -> NDArray[np.intp]:
+    """The last of `STATES` that fits each mote."""
     interval = history.interval_at(hour)
     pending = readings.pending(hour)
     fits = np.array(
@@ -185,11 +185,11 @@ def _pulls(history: History, hour: float) -> NDArray[np.intp]:
 
 def _archive_layer(path: Path, motes: int, moments: int) -> Layer:
     with open_archive(path) as archive:
-        states = [list(_VISITS).index(row.state) for row in archive.motes()]
+        states = [list(VISITS).index(row.state) for row in archive.motes()]
     if len(states) != motes:
         raise UserError(f"{path} is not of this run; move it away")
     note = "Whom ‘frostline fly’ has pulled, on all its flights. It stops as soon as it is sure."
-    return Layer("Archive", note, list(_VISITS.values()), states, [0] * moments)
+    return Layer("Archive", note, list(VISITS.values()), states, [0] * moments)
 
 
 def _caption(history: History, readings: Readings, hour: float) -> str:
