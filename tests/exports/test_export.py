@@ -23,7 +23,7 @@ from frostline.drone.exports.folder import write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
-from frostline.testbed.scenario.placement import read_outline
+from frostline.testbed.scenario.outlines import load_outline
 from tests.drone.synthetic import SURVEY
 from tests.support.small_mesh import contents
 
@@ -148,7 +148,7 @@ def test_motes_have_their_health_and_their_place_on_the_earth(export):
 
 def test_an_outline_puts_motes_back_where_it_lies(export):
     Path("outline").write_text(shapely.to_geojson(shapely.box(10.7, 46.8, 10.8, 46.9)))
-    _, _, width_m, height_m = read_outline(Path("outline"), "").bounds
+    _, _, width_m, height_m = load_outline(Path("outline")).ground.bounds
     export("--outline", "outline")
     expected = [(10.7, 46.8), (10.7 + 100 / width_m, 46.8), (10.7, 46.8 + 100 / height_m)]
     places = [feature["geometry"]["coordinates"] for feature in features()]

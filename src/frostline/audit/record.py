@@ -14,11 +14,13 @@ from frostline.csv_files import parse_as, read_table
 from frostline.errors import UserError
 from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
+from frostline.geo.geography import UNKNOWN, Geography
 from frostline.record.events import OnTimeRow, RadioRow
 from frostline.record.run_folder import COVERED, NEW_KEY, refresh_views
 from frostline.testbed.fading import Fading
 from frostline.testbed.faults import KINDS, Fault
-from frostline.testbed.scenario.csv_inputs import read_layout, read_links
+from frostline.testbed.scenario.csv_inputs import read_links
+from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout
 from frostline.testbed.scenario.resolved import ResolvedScenario, by_pair
 
 # Kinds of fault, by what they do. A battery that runs out is in the record as a fault of the kind "drained".
@@ -94,6 +96,7 @@ class Record:
     radio: list[RadioRow]
     flights: list[FlightRow]
     on_times: list[OnTimeRow] = field(default_factory=list)  # one for each row of `radio`, if it `sleeps`
+    geography: Geography = UNKNOWN
 
     @property
     def sleeps(self) -> bool:
@@ -169,7 +172,7 @@ class _Reader:
         self._deployed = deployed
 
     def record(self, survey: Survey, hours: float, lag_hours: float) -> Record:
-        positions_m, _ = read_layout(self._path / "motes.csv", "")
+        positions_m, _, geography = load_layout(self._path / MOTES_FILE)
         if len(positions_m) != self._deployed:
             raise UserError(f"{self._path / 'motes.csv'} lacks some motes; run the scenario again")
         record = Record(
@@ -183,6 +186,7 @@ class _Reader:
             ledger=read_table(self._path / "ledger.csv", self._offered),
             radio=read_table(self._path / "radio.csv", self._radio_hour),
             flights=self.flights(),
+            geography=geography,
         )
         if record.sleeps:
             record.on_times.extend(read_table(self._path / "radio.csv", lambda row: parse_as(OnTimeRow, row)))

@@ -280,9 +280,9 @@ def _origin(text: str | None, outline: Path | None) -> Origin | None:
     if outline and text is not None:
         raise UserError("--origin and --outline both say where the basin is; give one")
     if outline:
-        from frostline.testbed.scenario.placement import locate_outline
+        from frostline.testbed.scenario.outlines import load_outline
 
-        return locate_outline(outline, "--outline: ")[1]
+        return load_outline(outline, "--outline: ").origin
     if text is None:
         return None
     try:
@@ -297,9 +297,9 @@ def _origin(text: str | None, outline: Path | None) -> Origin | None:
 def _places(path: Path | None) -> list[tuple[float, float]] | None:
     if path is None:
         return None
-    from frostline.testbed.scenario.csv_inputs import read_layout
+    from frostline.testbed.scenario.layouts import load_layout
 
-    return read_layout(path, "--places: ")[0]
+    return load_layout(path, "--places: ")[0]
 
 
 def _probe(text: str | None) -> ProbeLayout | None:

@@ -14,9 +14,9 @@ from frostline.csv_files import append_rows
 from frostline.drone.archive import Archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.flight import Flight, FlightResult
-from frostline.drone.routes import Point
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.version import FORMAT
+from frostline.geo.geography import Point
 
 ARCHIVE = "archive.sqlite"
 

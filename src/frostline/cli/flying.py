@@ -17,8 +17,9 @@ from frostline.cli.flight_report import (
 from frostline.csv_files import write_rows
 from frostline.drone.archive import open_for_flight
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
-from frostline.drone.routes import Point, lawnmower, met_along, where_next
+from frostline.drone.routes import lawnmower, met_along, where_next
 from frostline.errors import UserError, writing
+from frostline.geo.geography import Point
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.scenario.csv_inputs import read_waypoints
 

@@ -28,6 +28,7 @@ from frostline.formats.batch import BatchName
 from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey, mac
 from frostline.formats.version import refuse_newer
+from frostline.geo.geography import UNKNOWN, Geography, Point
 
 _APPLICATION_ID = 0x46524F32  # "FRO2". The format is SQLite's `user_version`
 _SCHEMA = """
@@ -67,6 +68,11 @@ CREATE TABLE IF NOT EXISTS links (
 PRAGMA user_version = 1;
 """
 _READING = ", ".join(Recovered._fields)
+# A flight that is not told a mote's place leaves the one that an earlier flight was told.
+_PLACE_MOTE = """
+INSERT INTO motes (mote, x, y) VALUES (?, ?, ?) ON CONFLICT DO UPDATE
+SET x = coalesce(excluded.x, x), y = coalesce(excluded.y, y)
+"""
 # A reading is kept once: sealed if anyone says so, and with a sealed batch's name if it has one.
 _ADD_READING = """
 INSERT INTO readings VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE
@@ -212,6 +218,16 @@ class Archive:
         row = self._run("SELECT unix_s FROM start").fetchone()
         return datetime.fromtimestamp(row[0], UTC) if row else None
 
+    def geography(self) -> Geography:
+        """As the last flight that knew any was told it."""
+        if not self._run("SELECT 1 FROM sqlite_master WHERE name = 'geography'").fetchone():
+            return UNKNOWN
+        (record,) = self._run("SELECT record FROM geography").fetchone()
+        try:
+            return msgspec.json.decode(record, type=Geography)
+        except msgspec.DecodeError as error:
+            raise UserError(f"{self.path}: its record of places is damaged ({error})") from error
+
     def rosters(self) -> Rosters | None:
         """The record as it was last kept, or None before the first flight."""
         row = self._run("SELECT record FROM rosters").fetchone()
@@ -331,7 +347,7 @@ class Archive:
         # So that a copy of this one file, without SQLite's log beside it, has the record too.
         self._run("PRAGMA wal_checkpoint(PASSIVE)")
 
-    def begin_flight(self, survey: Survey, positions_m: Sequence[tuple[float, float]], at_s: float) -> int:
+    def begin_flight(self, survey: Survey, places_m: Sequence[Point | None], at_s: float) -> int:
         fingerprint = _fingerprint(survey)
         known = self._run("SELECT name, fingerprint FROM survey").fetchone()
         if known is None:
@@ -340,9 +356,10 @@ class Archive:
                 self._run("INSERT INTO start VALUES (?)", (survey.start_unix_s,))
         elif known[1] != fingerprint:
             raise UserError(f"{self.path} belongs to another survey ({known[0]}); name another archive")
-        places: Sequence[tuple[float | None, float | None]] = positions_m or [(None, None)] * survey.motes
-        motes = ((mote, x, y) for mote, (x, y) in enumerate(places))
-        self._connection.executemany("INSERT OR IGNORE INTO motes (mote, x, y) VALUES (?, ?, ?)", motes)
+        motes = (
+            (mote, *(place or (None, None))) for mote, place in enumerate(places_m or [None] * survey.motes)
+        )
+        self._connection.executemany(_PLACE_MOTE, motes)
         self._flight, last_s = self._run("SELECT count(*), coalesce(max(at_s), 0) FROM flights").fetchone()
         if at_s < last_s:
             raise UserError(
@@ -351,6 +368,12 @@ class Archive:
             )
         self._run("INSERT INTO flights VALUES (?, ?, ?, ?, 0, 0)", (self._flight, *Cover(at_s)))
         return int(self._flight)
+
+    def keep_geography(self, geography: Geography) -> None:
+        """The table is optional, so that an archive with it is of the same format as one without."""
+        self._run("CREATE TABLE IF NOT EXISTS geography (record TEXT NOT NULL)")
+        self._run("DELETE FROM geography")
+        self._run("INSERT INTO geography VALUES (?)", (msgspec.json.encode(geography).decode(),))
 
     def note_mote(self, mote: int, state: MoteState, health: Health | None) -> None:
         self._run("UPDATE motes SET state = ? WHERE mote = ?", (state, mote))

@@ -20,13 +20,13 @@ from frostline.drone.incremental import IncrementalDecoder, VisitEnd
 from frostline.drone.index_cache import IndexCache
 from frostline.drone.partial_batch import PartialBatch
 from frostline.drone.rosters import RollCall, Rosters
-from frostline.drone.routes import Point
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
 from frostline.drone.visit_client import Dialogue, VisitClient, VisitContext, run_dialogue, visit_mote
 from frostline.errors import Malformed, UserError
 from frostline.formats.answer import FlightId
 from frostline.formats.survey import Survey
 from frostline.formats.visit import parse_fetched, short_id_of
+from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.mote.protocols import PROTOCOLS
 
 # With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
@@ -50,9 +50,10 @@ class FlightSetup(NamedTuple):
     """What the drone is told before it sets out."""
 
     survey: Survey
-    positions_m: Sequence[Point]  # by mote; empty if it is not told
+    positions_m: Sequence[Point]  # by mote, for as many as it is told
     rosters: Rosters  # which a flight changes
     keep: Callable[[Rosters], None]  # a testbed's own durable copy. The archive always gets one first
+    geography: Geography = UNKNOWN
 
 
 @dataclass(slots=True)
@@ -97,8 +98,11 @@ class Flight:
         self._index_cache = IndexCache()
         self._roster_versions: dict[int, int] = {}  # by mote that answered
         self._has_reported: set[int] = set()  # their health
+        unplaced = [None] * (survey.motes - len(setup.positions_m))
         with archive.saving():
-            self.number = archive.begin_flight(survey, setup.positions_m, self.at_s)
+            self.number = archive.begin_flight(survey, [*setup.positions_m, *unplaced], self.at_s)
+            if setup.geography != UNKNOWN:
+                archive.keep_geography(setup.geography)
         size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
         self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
         self._context = VisitContext(

@@ -6,7 +6,7 @@ from math import ceil, dist
 
 import numpy as np
 
-Point = tuple[float, float]
+from frostline.geo.geography import Point
 
 
 def lawnmower(positions_m: Sequence[Point], reach_m: float) -> list[Point]:

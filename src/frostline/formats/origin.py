@@ -33,3 +33,8 @@ class Origin(NamedTuple):
         """Longitude and latitude, to about a centimetre."""
         longitude = math.remainder(self.longitude + x_m / self.east_degree_m, 360)
         return round(longitude, 7), round(self.latitude + y_m / self.north_degree_m, 7)
+
+    def metres(self, longitude: float, latitude: float) -> tuple[float, float]:
+        """The inverse of `locate`."""
+        east = math.remainder(longitude - self.longitude, 360)
+        return east * self.east_degree_m, (latitude - self.latitude) * self.north_degree_m

@@ -11,7 +11,7 @@ from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import check_settings
 from frostline.plan.site import Site
-from frostline.testbed.scenario import placement
+from frostline.testbed.scenario.outlines import load_outline
 from frostline.testbed.scenario.resolve import load_scenario, make_basin
 from frostline.testbed.scenario.resolved import Basin, GradeName, ResolvedScenario, choose_link_layer
 from frostline.testbed.scenario.schema import BasinTable, RadioTable, read_scenario
@@ -78,9 +78,9 @@ def read_proposal(
         )
         check_settings(scenario.survey(DEFAULT_PROTOCOL, b""))
     scenario = replace(scenario, link_layer=choose_link_layer(radio, link_layer, usual))
-    ground = placement.read_outline(outline, "") if outline else None
+    ground = load_outline(outline).ground if outline else None
     site = replace(Site.of(scenario.basin, ground, options.range_m), link_layer=scenario.link_layer)
-    return Proposal(scenario, site, placement.locate_outline(outline, "")[1] if outline else None)
+    return Proposal(scenario, site, load_outline(outline).origin if outline else None)
 
 
 def _basin(path: Path, outline: Path | None, seed: int, options: Options) -> Basin:

@@ -30,7 +30,7 @@ from frostline.mote.visit import VisitServer
 from frostline.record.run_folder import ROSTERS
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.csv_inputs import read_layout
+from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout
 
 
 def fly_again(run: Path, number: int, archive_path: Path) -> FlightResult:
@@ -58,7 +58,7 @@ class ReplayedMotes:
     def __init__(self, run: Path, flight: int | None = None) -> None:
         """The last flight, unless another is named."""
         self._survey = survey = read_survey(run / "survey.toml")
-        positions_m, _ = read_layout(run / "motes.csv", "")
+        positions_m, _, geography = load_layout(run / MOTES_FILE)
         try:
             flights = rows_of(run / "flights.csv")
             if not flights:
@@ -75,7 +75,7 @@ class ReplayedMotes:
             raise UserError(f"{run} is damaged ({error!r}); run its scenario again") from error
         # The horizons already allow for the older rosters.
         rosters = Rosters(found.standing, found.retired, added=found.added)
-        self.setup = FlightSetup(survey, positions_m, rosters, keep=lambda _: None)
+        self.setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography)
         self._serving = lru_cache(maxsize=1)(self._load)  # the drone talks to one mote at a time
 
     def now_s(self) -> float:

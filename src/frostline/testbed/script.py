@@ -15,6 +15,7 @@ from frostline.testbed import faults
 from frostline.testbed.backend import Backend
 from frostline.testbed.event_queue import Priority
 from frostline.testbed.runner import Runner
+from frostline.testbed.scenario.layouts import MOTES_FILE, Layout, write_layout
 from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
 
 _PROGRESS_S = 60.0
@@ -66,8 +67,7 @@ def new_run_folder(
     with writing(path / "survey.toml"):
         write_survey(path / "survey.toml", survey)
     basin = scenario.basin
-    motes = ((mote, *position, basin.batteries_j[mote]) for mote, position in enumerate(basin.positions_m))
-    write_rows(path / "motes.csv", "id,x,y,battery_j", motes)
+    write_layout(path / MOTES_FILE, Layout(basin.positions_m, basin.batteries_j, basin.geography))
     links = ((sender, *link) for sender, links in enumerate(basin.links) for link in links)
     write_rows(path / "links.csv", "src,dst,delivery", links)
     return folder

@@ -18,7 +18,7 @@ from frostline.audit.torture.traffic import TRAFFIC, draw_traffic
 from frostline.csv_files import write_rows
 from frostline.formats.survey import DIRECT, quorum_of
 from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.csv_inputs import DEFAULT_BATTERY_J
+from frostline.testbed.scenario.layouts import DEFAULT_BATTERY_J
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import GradeName
 

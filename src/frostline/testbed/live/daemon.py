@@ -18,7 +18,8 @@ from frostline.testbed.live.folder import read_checkpoint, save_checkpoint
 from frostline.testbed.live.session import LiveSession
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.time_scale import TimeScale
-from frostline.testbed.scenario.csv_inputs import read_layout, read_links
+from frostline.testbed.scenario.csv_inputs import read_links
+from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout
 from frostline.testbed.scenario.resolved import Basin
 
 
@@ -45,7 +46,8 @@ def _keep(run: Path, pace: str) -> None:
     save_checkpoint(run, saved)
     (run / "run.json").unlink(missing_ok=True)
     survey = read_survey(run / "survey.toml")
-    basin = Basin(*read_layout(run / "motes.csv", ""), read_links(run / "links.csv", "", survey.deployed))
+    positions_m, batteries_j, geography = load_layout(run / MOTES_FILE)
+    basin = Basin(positions_m, batteries_j, read_links(run / "links.csv", "", survey.deployed), geography)
     time_scale = TimeScale(None, saved.hour_seconds)
     with MotePool(basin, run / "flash", time_scale.top_rate, None) as pool:
         session = LiveSession(RunFolder(run, durable=True), survey, basin, saved, pool, time_scale)

@@ -13,7 +13,7 @@ from frostline.drone.flight import FlightSetup
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
 from frostline.testbed.live import control
-from frostline.testbed.scenario.csv_inputs import read_layout
+from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout
 
 
 class LiveTransport:
@@ -25,8 +25,10 @@ class LiveTransport:
         self._now_s: float
         self._now_s, rosters = self._call("take_off")
         survey = read_survey(run / "survey.toml")
-        positions_m, _ = read_layout(run / "motes.csv", "")
-        self.setup = FlightSetup(survey, positions_m, rosters, lambda kept: self._call("keep_rosters", kept))
+        positions_m, _, geography = load_layout(run / MOTES_FILE)
+        self.setup = FlightSetup(
+            survey, positions_m, rosters, lambda kept: self._call("keep_rosters", kept), geography
+        )
 
     def now_s(self) -> float:
         return self._now_s

@@ -2,7 +2,7 @@
 
 import csv
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from frostline.errors import UserError
@@ -10,8 +10,6 @@ from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.record.ledger import Offer
 from frostline.testbed.scenario.resolved import Links
 from frostline.testbed.scenario.schema import read_text
-
-DEFAULT_BATTERY_J = 20_000.0
 
 
 def mote_id(value: str | int, motes: int, where: str) -> int:
@@ -23,12 +21,16 @@ def mote_id(value: str | int, motes: int, where: str) -> int:
     raise UserError(f"{where}unknown mote {value!r:.20}; use an id from 0 to {motes - 1}")
 
 
-class _Row:
+class Row:
     """One line of a file, whose cells are checked as they are taken."""
 
     def __init__(self, cells: dict[str, str], where: str) -> None:
         self.cells = cells
         self.where = where
+
+    def text(self, column: str) -> str:
+        """Empty if there is no such column."""
+        return self.cells.get(column, "").strip()
 
     def mote(self, column: str, motes: int) -> int:
         return mote_id(self.cells[column], motes, f"{self.where}`{column}`: ")
@@ -52,38 +54,26 @@ class _Row:
         return payload
 
 
-def _rows(path: Path, named_by: str, *headers: str) -> Iterator[_Row]:
+def _rows(path: Path, named_by: str, header: str) -> Iterator[Row]:
+    return read_rows(path, named_by, header, lambda columns: set(columns) == set(header.split(",")))
+
+
+def read_rows(
+    path: Path, named_by: str, header: str, fits: Callable[[Sequence[str]], object]
+) -> Iterator[Row]:
+    """`header` is what to suggest if the file's own, in lower case, does not fit."""
     lines = csv.reader(read_text(path, named_by).splitlines())
     try:
-        columns = [column.strip() for column in next(lines, [])]
-        if sorted(columns) not in [sorted(header.split(",")) for header in headers]:
-            raise UserError(
-                f"{path}: the header is {','.join(columns)!r:.60}; make it {' or '.join(headers)}"
-            )
+        columns = [column.strip().lower() for column in next(lines, [])]
+        if len(set(columns)) < len(columns) or not fits(columns):
+            raise UserError(f"{path}: the header is {','.join(columns)!r:.60}; make it {header}")
         for cells in filter(None, lines):
             where = f"{path}: line {lines.line_num}: "
             if len(cells) != len(columns):
                 raise UserError(f"{where}{len(cells)} values; give one for each of {','.join(columns)}")
-            yield _Row(dict(zip(columns, cells, strict=True)), where)
+            yield Row(dict(zip(columns, cells, strict=True)), where)
     except csv.Error as error:
         raise UserError(f"{path}: line {lines.line_num}: not CSV; mend this: {error}") from error
-
-
-def read_layout(path: Path, named_by: str) -> tuple[list[tuple[float, float]], list[float]]:
-    """Positions in metres and batteries in joules, by mote."""
-    rows = list(_rows(path, named_by, "id,x,y", "id,x,y,battery_j"))
-    if not rows:
-        raise UserError(f"{path}: no motes; add a line for each")
-    positions_m: dict[int, tuple[float, float]] = {}
-    batteries_j = [DEFAULT_BATTERY_J] * len(rows)
-    for row in rows:
-        mote = row.mote("id", len(rows))
-        if mote in positions_m:
-            raise UserError(f"{row.where}`id` {mote} is given twice; keep one")
-        positions_m[mote] = row.number("x", "a number of metres"), row.number("y", "a number of metres")
-        if row.cells.get("battery_j", "").strip():
-            batteries_j[mote] = row.number("battery_j", "0 or more joules", lambda joules: joules >= 0)
-    return [positions_m[mote] for mote in range(len(rows))], batteries_j
 
 
 def read_waypoints(path: Path, named_by: str) -> list[tuple[float, float]]:

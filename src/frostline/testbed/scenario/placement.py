@@ -3,9 +3,7 @@
 Ground is a shape in metres east and north of the south-west corner of its bounding box.
 """
 
-import json
 import math
-from pathlib import Path
 
 import numpy as np
 import shapely
@@ -14,10 +12,7 @@ from scipy.sparse import coo_array, csr_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
-from frostline.errors import UserError
-from frostline.formats.origin import Origin
 from frostline.testbed.scenario.resolved import Links
-from frostline.testbed.scenario.schema import read_text
 
 Points = NDArray[np.float64]
 
@@ -28,29 +23,6 @@ RANGE_SETTINGS = 20  # at ten neighbours a basin joins up well within this many
 def square(motes: int) -> shapely.Geometry:
     side_m = math.sqrt(motes * AREA_PER_MOTE_M2)
     return shapely.box(0, 0, side_m, side_m)
-
-
-def read_outline(path: Path, named_by: str) -> shapely.Geometry:
-    outline, origin = locate_outline(path, named_by)
-    corner = (origin.longitude, origin.latitude)
-    scale_m = (origin.east_degree_m, origin.north_degree_m)
-    return shapely.transform(outline, lambda degrees: (degrees - corner) * scale_m)
-
-
-def locate_outline(path: Path, named_by: str) -> tuple[shapely.Geometry, Origin]:
-    """A GeoJSON outline in degrees, and where the metres of a basin made from it lie."""
-    mend = "give a GeoJSON Polygon or MultiPolygon in lon/lat, bare or in a Feature"
-    try:
-        document = json.loads(read_text(path, named_by))
-        outline = shapely.from_geojson(json.dumps(document.get("geometry", document)))
-    except (ValueError, AttributeError, shapely.errors.ShapelyError) as error:
-        raise UserError(f"{path}: not an outline; {mend}") from error
-    if outline.geom_type not in ("Polygon", "MultiPolygon") or not outline.area > 0:
-        raise UserError(f"{path}: holds no polygon with an area; {mend}")
-    west, south, east, north = outline.bounds
-    if not (-90 <= south <= north <= 90 and -360 <= west <= east <= 360):
-        raise UserError(f"{path}: its coordinates are not degrees; {mend}")
-    return outline, Origin.of_box(west, south, north)
 
 
 def scatter(ground: shapely.Geometry, motes: int, rng: np.random.Generator) -> Points:

@@ -14,11 +14,14 @@ import numpy as np
 
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, ids_max
+from frostline.geo.geography import UNKNOWN, Geography
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import check_settings
 from frostline.testbed.faults import KINDS, Fault, Wipe
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario import csv_inputs, placement
+from frostline.testbed.scenario.layouts import DEFAULT_BATTERY_J, load_layout
+from frostline.testbed.scenario.outlines import load_outline
 from frostline.testbed.scenario.resolved import Basin, FlightPlan, ResolvedScenario
 from frostline.testbed.scenario.schema import (
     BasinTable,
@@ -93,18 +96,20 @@ def make_basin(
 
     rng = np.random.default_rng(stream(seed, "layout").getrandbits(128))
     if basin.motes:
-        batteries_j = [csv_inputs.DEFAULT_BATTERY_J] * basin.motes
+        batteries_j = [DEFAULT_BATTERY_J] * basin.motes
         ground = placement.square(basin.motes)
+        geography = UNKNOWN
         if basin.outline:
-            ground = placement.read_outline(*file_of("basin", "outline", basin.outline))
+            ground, origin = load_outline(*file_of("basin", "outline", basin.outline))
+            geography = Geography(origin)
         if radio.shadowing:
             points, links = shadowed_basin(ground, basin.motes, radio.shadowing, rng)
-            return Basin([(x, y) for x, y in points.tolist()], batteries_j, links)
+            return Basin([(x, y) for x, y in points.tolist()], batteries_j, links, geography)
         points = placement.scatter(ground, basin.motes, rng)
         if radio.neighbours and not range_m:
             points, range_m = placement.join_up(points, ground, radio.neighbours, rng)
     else:
-        layout_m, batteries_j = csv_inputs.read_layout(*file_of("basin", "layout", str(basin.layout)))
+        layout_m, batteries_j, geography = load_layout(*file_of("basin", "layout", str(basin.layout)))
         points = np.array(layout_m)
         range_m = range_m or placement.range_for(points, radio.neighbours or 0)
     if radio.links:
@@ -113,7 +118,7 @@ def make_basin(
         links = shadowed_links(points, radio.shadowing, rng)
     else:
         links = placement.links_within(points, range_m, radio.loss or 0.0)
-    return Basin([(x, y) for x, y in points.tolist()], batteries_j, links)
+    return Basin([(x, y) for x, y in points.tolist()], batteries_j, links, geography)
 
 
 class _Selector:
@@ -159,7 +164,7 @@ def _add_motes(scenario: Scenario, basin: Basin, selector: _Selector, path: Path
     for place, table in sorted(enumerate(scenario.add), key=lambda entry: entry[1].at):
         where = f"{path}: add {place + 1}: "
         for old in selector.select(table, where, stream(scenario.seed, "add", place)):
-            basin.add_beside(old, csv_inputs.DEFAULT_BATTERY_J)
+            basin.add_beside(old, DEFAULT_BATTERY_J)
             selector.added_at.append(table.at)
             selector.destroyed_at.append(math.inf)
         if len(basin) > ids_max(selector.deployed):

@@ -20,6 +20,7 @@ from frostline.formats.survey import (
     Survey,
     quorum_of,
 )
+from frostline.geo.geography import UNKNOWN, Geography
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.record.ledger import Offer
 from frostline.testbed.faults import Fault
@@ -52,6 +53,7 @@ class Basin:
     positions_m: list[tuple[float, float]]
     batteries_j: list[float]
     links: Links
+    geography: Geography = UNKNOWN
 
     def __len__(self) -> int:
         return len(self.positions_m)

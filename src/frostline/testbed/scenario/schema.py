@@ -151,6 +151,12 @@ def read_text(path: Path, named_by: str = "") -> str:
         raise UserError(f"{named_by}{path}: not UTF-8 text; save it as such") from error
 
 
+def require_file(path: Path, named_by: str = "") -> None:
+    """For one that another library is to open, which would take a URL too."""
+    if not path.is_file():
+        raise UserError(f"{named_by}{path}: there is no such file; mend the path")
+
+
 def read_scenario(path: Path) -> Scenario:
     try:
         return scenario_from(tomllib.loads(read_text(path)), path)

@@ -1,0 +1,108 @@
+"""Vector files of a GIS, through GDAL (pyogrio) and PROJ (pyproj). Shapes are in degrees of WGS 84 here.
+
+The two libraries take 140 MB, which a mote's device has no use for, so they are the optional extra `gis`.
+"""
+
+import warnings
+from collections.abc import Mapping, Sequence
+from importlib.util import find_spec
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import shapely
+
+from frostline.errors import UserError
+
+INSTALL = "in Frostline's folder run: .venv/bin/pip install -e '.[gis]'"
+POINTS = "Point", "MultiPoint"
+POLYGONS = "Polygon", "MultiPolygon"
+
+_WGS_84 = "OGC:CRS84"  # longitude first
+_DECIMALS = 9  # of a degree, so 0.1 mm. It removes the noise of a projection there and back
+_GEOPACKAGE_VERSION = "1.2"  # older releases of GDAL, and so of QGIS, warn of a newer one
+
+
+class Feature(NamedTuple):
+    """A shape and its attributes, whose keys are in lower case."""
+
+    shape: shapely.Geometry
+    attributes: Mapping[str, Any]
+
+
+def is_installed() -> bool:
+    return all(find_spec(name) for name in ("pyogrio", "pyproj"))
+
+
+def read_features(path: Path, kinds: Sequence[str], what: str) -> list[Feature]:
+    """Those of these kinds, from the one layer that has any. `what` is what the file should be."""
+    if not is_installed():
+        raise UserError(f"{path}: reading it needs the packages pyogrio and pyproj; {INSTALL}")
+    import pyogrio
+
+    try:
+        with warnings.catch_warnings(action="ignore"):  # such as that heights or measures are dropped
+            layers = {
+                name: features
+                for name, kind in pyogrio.list_layers(path.resolve())
+                if kind and (features := _read_layer(path, name, kinds))
+            }
+    except (RuntimeError, ValueError, shapely.errors.ShapelyError) as error:  # those of both libraries
+        reason = " ".join(str(error).split(";")[0].split())
+        raise UserError(
+            f"{path}: not {what}; give a GeoJSON, a GeoPackage or a shapefile with its other files ({reason})"
+        ) from error
+    if len(layers) > 1:
+        raise UserError(
+            f"{path}: the layers {', '.join(layers)} could each be {what}; take one out,"
+            f" as in: ogr2ogr one.gpkg {path} {next(iter(layers))}"
+        )
+    return next(iter(layers.values()), [])
+
+
+def _read_layer(path: Path, layer: str, kinds: Sequence[str]) -> list[Feature]:
+    import pyogrio
+    import pyproj
+
+    facts, _, packed, columns = pyogrio.raw.read(path.resolve(), layer=layer, force_2d=True)
+    keys = [key.lower() for key in facts["fields"]]
+    rows = zip(shapely.from_wkb(packed), *(column.tolist() for column in columns), strict=True)
+    wanted = [row for row in rows if row[0] is not None and row[0].geom_type in kinds]
+    if not wanted:
+        return []
+    system = pyproj.CRS(facts["crs"]) if facts["crs"] else None
+    # A GeoPackage must name a system, so GDAL writes one called "Undefined ..." when it has none.
+    if system is None or system.is_engineering or system.name.lower().startswith("undefined"):
+        raise UserError(
+            f"{path}: it does not say where on the Earth its coordinates are. Put a shapefile's .prj beside"
+            f" it, or name the system, as in: ogr2ogr -a_srs EPSG:32632 placed.gpkg {path}"
+        )
+    project = pyproj.Transformer.from_crs(system, _WGS_84, always_xy=True).transform
+    shapes = shapely.transform(
+        [row[0] for row in wanted], lambda places: np.column_stack(project(*places.T)).round(_DECIMALS)
+    )
+    return [
+        Feature(shape, dict(zip(keys, row[1:], strict=True)))
+        for shape, row in zip(shapes, wanted, strict=True)
+    ]
+
+
+def write_layer(path: Path, layer: str, features: Sequence[Feature]) -> None:
+    """Add a layer to a GeoPackage, or write a GPX file. All have the first one's kind and attributes."""
+    import pyogrio
+
+    keys = list(features[0].attributes)
+    columns = [np.array([feature.attributes[key] for feature in features]) for key in keys]
+    try:
+        pyogrio.raw.write(
+            path,
+            shapely.to_wkb([feature.shape for feature in features]),
+            [column.astype(object) if column.dtype.kind == "U" else column for column in columns],
+            keys,
+            layer=layer,
+            geometry_type=features[0].shape.geom_type,
+            crs="EPSG:4326",
+            dataset_options={"VERSION": _GEOPACKAGE_VERSION} if path.suffix == ".gpkg" else None,
+        )
+    except RuntimeError as error:
+        raise UserError(f"cannot write {path}: {error}; make room, or use another folder") from error

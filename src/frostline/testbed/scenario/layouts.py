@@ -1,0 +1,144 @@
+"""A layout: where each mote stands, from a CSV of metres or of degrees, or from a GIS's layer of points."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from frostline.csv_files import write_rows
+from frostline.errors import UserError
+from frostline.formats.origin import Origin
+from frostline.geo.degrees import degree_keys, look_like_degrees, origin_of, origin_relating
+from frostline.geo.geography import UNKNOWN, Geography, Point
+from frostline.testbed.scenario.csv_inputs import Row, read_rows
+from frostline.testbed.scenario.schema import require_file
+
+DEFAULT_BATTERY_J = 20_000.0
+MOTES_FILE = "motes.csv"  # in the folder of a run, a plan or a survey
+
+_GIS_SUFFIXES = ".geojson", ".json", ".gpkg", ".shp", ".zip", ".gpx", ".kml", ".fgb"
+_IN_METRES = {"id", "x", "y"}
+_HEADERS = "id,x,y in metres, or name,longitude,latitude; either may have battery_j too"
+
+
+class Layout(NamedTuple):
+    """Each list is indexed by mote."""
+
+    positions_m: list[Point]
+    batteries_j: list[float]
+    geography: Geography = UNKNOWN
+
+
+def load_layout(path: Path, named_by: str = "") -> Layout:
+    if path.suffix.lower() in _GIS_SUFFIXES:
+        rows = _rows_of_points(path, named_by)
+    else:
+        rows = list(read_rows(path, named_by, _HEADERS, _is_header))
+    if not rows:
+        raise UserError(f"{path}: no motes; add a line or a point for each")
+    rows, names = _by_mote(rows, path)
+    positions_m, origin = places_in(rows, path)
+    batteries_j = [
+        row.number("battery_j", "0 or more joules", lambda joules: joules >= 0)
+        if row.text("battery_j")
+        else DEFAULT_BATTERY_J
+        for row in rows
+    ]
+    return Layout(positions_m, batteries_j, Geography(origin, names))
+
+
+def write_layout(path: Path, layout: Layout) -> None:
+    """`load_layout` gives back the same metres and names, and the same degrees to a centimetre or two."""
+    positions_m, batteries_j, geography = layout
+    rows = (
+        (mote, *place_m, batteries_j[mote], *geography.cells(mote, place_m))
+        for mote, place_m in enumerate(positions_m)
+    )
+    write_rows(path, ",".join(["id,x,y,battery_j", *geography.columns()]), rows)
+
+
+def _is_header(columns: Sequence[str]) -> bool:
+    """A table from a GIS or a GPS has many columns besides. In one of metres, another is a misspelling."""
+    return bool(degree_keys(columns)) or _IN_METRES <= set(columns) <= _IN_METRES | {"name", "battery_j"}
+
+
+def _rows_of_points(path: Path, named_by: str) -> list[Row]:
+    """As if they were the lines of a CSV of degrees."""
+    import shapely
+
+    from frostline.geo import gdal
+
+    require_file(path, named_by)
+    rows = []
+    for number, (shape, attributes) in enumerate(gdal.read_features(path, gdal.POINTS, "a layout"), 1):
+        cells = {key: _as_text(attributes.get(key)) for key in ("id", "name", "battery_j", "x", "y")}
+        for longitude, latitude in shapely.get_coordinates(shape).tolist():
+            degrees = {"longitude": str(longitude), "latitude": str(latitude)}
+            rows.append(Row(cells | degrees, f"{path}: point {number}: "))
+    return rows
+
+
+def _as_text(value: object) -> str:
+    if isinstance(value, float):  # which is how GDAL gives a column of numbers with an empty cell
+        return "" if math.isnan(value) else f"{value:.15g}"
+    return "" if value is None else str(value)
+
+
+def _by_mote(rows: list[Row], path: Path) -> tuple[list[Row], tuple[str, ...]]:
+    """The rows in the order of their ids, and their names.
+
+    A team's own ids, such as HEF-1 or 101, are names, and the motes are then numbered in the file's order.
+    """
+    ids = [row.text("id") for row in rows]
+    is_numbered = set(ids) == set(map(str, range(len(rows))))
+    has_own_ids = degree_keys(rows[0].cells) or not any(one.lstrip("+-").isdecimal() for one in ids)
+    if has_own_ids and not is_numbered:
+        names = [row.text("name") or one for row, one in zip(rows, ids, strict=True)]
+    else:
+        by_mote: dict[int, Row] = {}
+        for row in rows:
+            if by_mote.setdefault(mote := row.mote("id", len(rows)), row) is not row:
+                raise UserError(f"{row.where}`id` {mote} is given twice; keep one")
+        rows = [by_mote[mote] for mote in range(len(rows))]
+        names = [row.text("name") for row in rows]
+    for name, count in Counter(filter(None, names)).items():
+        if count > 1:
+            raise UserError(f"{path}: {count} motes are called {name!r:.40}; give each its own name")
+    return rows, tuple(names) if any(names) else ()
+
+
+def places_in(rows: Sequence[Row], path: Path) -> tuple[list[Point], Origin | None]:
+    """In metres. Where a table has degrees too, its metres are kept only if they say the same."""
+    places = degrees_in(rows)
+    if not places:
+        places_m = _metres_in(rows)
+        if look_like_degrees(places_m):
+            raise UserError(
+                f"{path}: as metres, x and y put everything within centimetres;"
+                " if they are degrees, call the columns longitude and latitude"
+            )
+        return places_m, None
+    origin = origin_of(places, path)
+    if all(row.text("x") and row.text("y") for row in rows):
+        places_m = _metres_in(rows)
+        if own := origin_relating(places_m, places):
+            return places_m, own
+    return [(round(x, 2), round(y, 2)) for x, y in (origin.metres(*place) for place in places)], origin
+
+
+def degrees_in(rows: Sequence[Row]) -> list[Point]:
+    """Each row's longitude and latitude, or nothing if the table has no such columns."""
+    if not rows or not (keys := degree_keys(rows[0].cells)):
+        return []
+    return [
+        (
+            row.number(keys[0], "degrees from -180 to 180", lambda degrees: abs(degrees) <= 360),
+            row.number(keys[1], "degrees from -90 to 90", lambda degrees: abs(degrees) <= 90),
+        )
+        for row in rows
+    ]
+
+
+def _metres_in(rows: Sequence[Row]) -> list[Point]:
+    return [(row.number("x", "a number of metres"), row.number("y", "a number of metres")) for row in rows]
