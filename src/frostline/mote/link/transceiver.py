@@ -25,7 +25,8 @@ from frostline.mote.link.rtt import RttEstimator
 from frostline.mote.time.timers import STEP_S
 
 _COALESCE_S = 3 * STEP_S
-_CALL_HOPS = 30.0
+_CALL_HOPS = 10.0
+_CALL_HOPS_SQUARED = 120.0
 _NO_SEQUENCE = -1
 _BEACONS: frozenset[type] = frozenset((Hello, RoundQuery, TreeBeacon))
 _SHORT_KINDS: frozenset[type] = frozenset(KINDS) - {Fragment}
@@ -78,7 +79,8 @@ class Transceiver:
         """In hops. Calls and headers must cross both ways, so there a lossy link costs far more."""
         neighbours = self.neighbours
         lost = 0 if self.overhears else (neighbours.typical_prr / neighbours[neighbour].prr_min) ** 2 - 1
-        return neighbours.link_cost(neighbour) + _CALL_HOPS * max(lost, 0)
+        lost = max(lost, 0)
+        return neighbours.link_cost(neighbour) + _CALL_HOPS * lost + _CALL_HOPS_SQUARED * lost * lost
 
     def paced(self, policy: RetryPolicy, neighbour: int, timeout_scale: float = 1.0) -> RetryPolicy:
         """The policy, slowed so that the neighbour has woken between any two tries."""

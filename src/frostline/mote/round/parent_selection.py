@@ -19,6 +19,7 @@ from frostline.mote.time.timers import STEP_S
 
 _ROUND_TRIP_MAX_S = 15  # a later answer is a replay
 _UNSERVED_MAX_S = 60 * STEP_S
+_CALLED_UNSERVED_MAX_S = 120 * STEP_S
 _FIRST_BOOT_JOIN_NONCES = 1 << 20  # with no earlier boot to fear, three bytes will do
 _CHOICES_MAX = 5
 _CANDIDATES_MAX = 16
@@ -49,7 +50,8 @@ class SeekingParent(RoundPhase):
 
     def unserved_s(self, parent: int) -> float:
         """What is left of the wait for that link. The mote serves it before it sends its own beacon."""
-        return min(max(self._candidates[parent] - self._timers.now_s, 0), _UNSERVED_MAX_S)
+        longest_s = _CALLED_UNSERVED_MAX_S if self._radio.is_addressed else _UNSERVED_MAX_S
+        return min(max(self._candidates[parent] - self._timers.now_s, 0), longest_s)
 
     def stop(self) -> None:
         self._stop_asking()

@@ -39,6 +39,10 @@ _HEADERS_PER_BURST = 4  # were none lost
 _OWN_BURSTS = 0.3  # that are not already reckoned among the control frames
 _FEW_MOTES = 8  # a subtree this small may go short rather than hold the whole round back
 
+_CALLED_WAIT_S = 120.0
+_CALLED_E_FOLD = 0.3
+_CALLED_FREE = 0.85
+
 # Where links fade
 _FEW_IN_FADING = 0.05  # of a quorum; the root then allows for four times as many to be lost
 _FADING_PRR = 0.45  # any link may fade, and a batch then costs a relay about what it does on such a link
@@ -112,6 +116,12 @@ class RelayCost:
         spent_weight = max(weight, _SHORT_PERIOD_WEIGHT / timeout_scale) if self._is_short_period else weight
         short_penalty = _SHORT_PENALTY * weight if budget.bulk_left() < budget.backbone_frames else 0.0
         return _SPENT_PENALTY * shortage * spent_weight + short_penalty
+
+    def called_wait_s(self) -> float:
+        budget = self._radio.budget
+        turns = budget.bulk_left() / budget.backbone_frames
+        fresh = BULK_BUDGET / budget.backbone_frames
+        return max(_CALLED_WAIT_S * (exp(-turns / _CALLED_E_FOLD) - exp(-_CALLED_FREE * fresh / _CALLED_E_FOLD)), 0)
 
     def fading_wait_s(self) -> float:
         """What takes the place of that penalty where links fade, in monotonic time.

@@ -74,7 +74,9 @@ class TreeBuilder:
         self.is_open = True
         self._on_closed = on_closed
         self._cost_s = self._cost.relay_cost() * HOP_S
-        if self._tree.is_fading:
+        if self._radio.is_addressed:
+            delay_s = max(delay_s, self._cost.called_wait_s() / self._timers.timeout_scale)
+        elif self._tree.is_fading:
             delay_s += self._cost.fading_wait_s() / self._timers.timeout_scale
         else:
             self._penalty_s = self._cost.budget_penalty(self._timers.timeout_scale) * HOP_S
@@ -159,7 +161,7 @@ class Inviter(TreeBuilder):
     """
 
     def _await_turn(self) -> None:
-        self._wait((self._cost_s + self._penalty_s) * _INVITER_COST)
+        self._wait(self._cost_s * _INVITER_COST)
 
     def _send_first_beacon(self) -> None:
         neighbours = self._radio.neighbours

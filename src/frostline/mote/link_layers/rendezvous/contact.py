@@ -16,6 +16,11 @@ _DRIFT_BASELINE: Final = ticks(12)  # over which a tick of rounding is less than
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
 
 
+def is_long(kind: type, frame: bytes) -> bool:
+    """Whether it goes in a train. Even short codewords do, since in headers each would need an answer."""
+    return len(frame) >= INNER_BYTES or kind is Coded
+
+
 def is_relayed(kind: type, frame: bytes) -> bool:
     """Whether a long frame may hold what this mote keeps nowhere else."""
     return frame[0] & REPEATED != 0 if kind is Coded else kind is not Fragment
@@ -61,7 +66,7 @@ class Contact:
 
     def add(self, kind: type, frame: bytes) -> None:
         entry = kind, frame
-        if len(frame) >= INNER_BYTES:
+        if is_long(kind, frame):
             if entry not in self.long:
                 self.long.append(entry)
         elif entry not in self.short:

@@ -42,7 +42,7 @@ from frostline.mote.link.orders import (
     ticks,
 )
 from frostline.mote.link_layers.rendezvous import schedule
-from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact, is_relayed
+from frostline.mote.link_layers.rendezvous.contact import TRAIN_FRAMES, Contact, is_long, is_relayed
 from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE, Exchanger
 from frostline.mote.link_layers.rendezvous.mesh_time import (
     CRYSTAL_ERROR,
@@ -161,7 +161,7 @@ class Rendezvous(Exchanger):
     def _has_room(self, frame: bytes, kind: type) -> bool:
         """A mote's own long frames could be made again as they go, but those that it relays must be held."""
         waiting = self._calling.values()
-        if len(frame) < INNER_BYTES:
+        if not is_long(kind, frame):
             return sum([len(peer.short) for peer in waiting]) < SHORT_FRAMES_MAX
         long = [entry for peer in waiting for entry in peer.long]
         if is_relayed(kind, frame):
