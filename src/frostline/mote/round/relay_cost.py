@@ -121,7 +121,9 @@ class RelayCost:
         budget = self._radio.budget
         turns = budget.bulk_left() / budget.backbone_frames
         fresh = BULK_BUDGET / budget.backbone_frames
-        return max(_CALLED_WAIT_S * (exp(-turns / _CALLED_E_FOLD) - exp(-_CALLED_FREE * fresh / _CALLED_E_FOLD)), 0)
+        return max(
+            _CALLED_WAIT_S * (exp(-turns / _CALLED_E_FOLD) - exp(-_CALLED_FREE * fresh / _CALLED_E_FOLD)), 0
+        )
 
     def fading_wait_s(self) -> float:
         """What takes the place of that penalty where links fade, in monotonic time.
