@@ -34,6 +34,7 @@ _DETOUR_NACKS_MAX = 2  # each goes in several copies at every hop
 _LULL_SLOTS = 5
 LONG_BURST = 8  # codewords, which are worth a probe first where links fade
 _FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
+_BRIEFLY_FULL_S = 4 * STEP_S  # the same where no link fades, so that it only has a batch or two to pass on
 _POOR_DETOUR_S = 40 * STEP_S  # until one that lost most of a burst gets another; the link may be back by then
 _DRAWS_MAX = 32  # what a mote is due spans a dense row, so that over nine draws in ten are dense
 _MISSING_MAX = 24
@@ -153,7 +154,7 @@ class Disseminator(ABC):
             for number in range(assignment.batches)
         ]
         self._open: dict[int, OpenBatch] = {}
-        self._full: set[int] = set()  # peers that last said they had no room
+        self._full: dict[int, int] = {}  # by peer: the batches for which it last said that it had no room
         self.is_closed = False
         self._lull_s = _LULL_SLOTS * assignment.slot_steps * STEP_S
         self._all_launched_s = (
@@ -262,9 +263,11 @@ class Disseminator(ABC):
             self.release(sender)  # better that the round seals the batches which got through
         if sender not in self._branches:
             return
-        self._full.discard(sender)
+        self._full.pop(sender, None)
         if report.refused:
-            self._full.add(sender)
+            self._full[sender] = report.refused
+        if any(sender in batch.sharers for batch in self._open.values()):
+            self._share_next()
         need, most = self._need_of(sender)
         missing = {pair[0]: pair[1] for pair in in_groups(report.missing, 2)}
         is_detoured = self._assignment.is_fading > 0 and sender in self._peers.detoured
@@ -275,7 +278,7 @@ class Disseminator(ABC):
             if sender in batch.sharers:
                 continue
             if sender in batch.unacked and report.refused >> number & 1:
-                self._peers.probe(sender, _FULL_S if self._assignment.is_fading else STEP_S)
+                self._peers.probe(sender, _FULL_S if self._assignment.is_fading else _BRIEFLY_FULL_S)
             elif sender in batch.unacked and batch.requests < _REQUESTS_MAX:
                 deficit = min(missing.get(number, most), most)
                 # A detour may carry requests and yet lose nearly all codewords, so it gets a batch at a time.
@@ -316,6 +319,8 @@ class Disseminator(ABC):
         """The peer has voted or is lost, so it needs nothing more."""
         self._released.add(peer)
         self._take_ack(peer, -1)
+        if self._full.pop(peer, 0) and any(batch.sharers for batch in self._open.values()):
+            self._timers.within(0, self._share_next)
 
     def close(self) -> None:
         """The round is over, so nobody needs anything more."""
@@ -364,7 +369,8 @@ class Disseminator(ABC):
         """At a fork of the backbone, a burst for each peer would take more frames than the budget has."""
         if not self._radio.layer.shares_bursts:
             return []
-        needs = {peer: self._need_of(peer)[1] for peer in sorted(batch.unacked) if not self._must_pull(peer)}
+        direct = [peer for peer in sorted(batch.unacked) if peer not in self._peers.detoured]
+        needs = {peer: self._need_of(peer)[1] for peer in direct}
         heavy = [peer for peer, need in needs.items() if need >= LONG_BURST]
         return heavy if sum(needs[peer] for peer in heavy) >= self._generation_size + LONG_BURST else []
 
@@ -374,6 +380,10 @@ class Disseminator(ABC):
                 self._timers.after(_BURST_OVER_S, self._share_next)
                 return
             peers = [peer for peer in batch.sharers if peer in batch.unacked]
+            if full := [peer for peer in peers if self._full.get(peer, 0) >> number & 1]:
+                for peer in full:  # the others wait for it, or the batch would have to go twice
+                    self._peers.probe(peer, _BRIEFLY_FULL_S)
+                continue
             batch.sharers = []
             if peers:
                 self._radio.share(self._shared_burst(number, batch.basis, peers))

@@ -106,7 +106,7 @@ class LinkEstimator:
             self._heard *= _MEMORY_KEPT
             self.sent *= _MEMORY_KEPT
 
-    def note_burst(self, heard: float, sent: int) -> None:
+    def note_burst(self, heard: float, sent: float) -> None:
         """A link layer that announces its frames knows how many it missed, and needs no numbers."""
         self.frames += 1
         self.has_bursts = True

@@ -31,6 +31,8 @@ _PERIOD_MAX_S = 57 * 60
 _PERIOD_MIN_S = 25 * 60  # for want of frames; any closer, and growing trees would eat the gain
 _WARY_PERIOD_S = 35 * 60  # no closer, or three rounds would draw on one hour's frames
 _SECOND_TREE_S = 14 * 60
+_SPACING_S_PER_CODEWORD = 2.4
+_CALLED_SLOTS = 1.0
 _FORK_MARGIN = 0.85  # since the next tree's busiest fork may be busier
 _CAUTIOUS_GROWTH = 1.1
 _FADING_PERIOD_S = 20 * 60  # a round then takes few batches, and is slow
@@ -106,7 +108,7 @@ class Pacing:
         return min(budget, FADING_BATCHES_MAX) if self.report.is_fading else budget
 
     def slot_steps(self) -> int:
-        return round(_SLOT_STEPS / self._neighbours.typical_prr**2)
+        return round((_CALLED_SLOTS if self._is_addressed else 1) * _SLOT_STEPS / self._neighbours.typical_prr**2)
 
     def after_abort(self, decision: Decision, absent: float) -> Decision:
         """Of two rounds that split the mesh, the one from which fewer are `absent` should retry first."""
@@ -119,7 +121,7 @@ class Pacing:
     def after_votes(
         self, decision: Decision, assignment: Assignment, backed: list[int], took_s: float
     ) -> Decision:
-        soonest_s = took_s + (_REST_S + took_s / _REST_SHARE)
+        soonest_s = max(took_s + (_REST_S + took_s / _REST_SHARE), self._spacing_s(assignment))
         backlog_share = 0
         if decision.outcome != Outcome.SEALED:
             period_s = max(self._period_unsealed_s(soonest_s), soonest_s)
@@ -139,6 +141,12 @@ class Pacing:
             next_root=1 + self._rng.randrange(assignment.indexed),
             backlog_share=backlog_share,
         )
+
+    def _spacing_s(self, assignment: Assignment) -> float:
+        """Where calls take frames too, heavy rounds that follow closely leave no relay with enough."""
+        if not self._is_addressed:
+            return 0.0
+        return _SPACING_S_PER_CODEWORD * assignment.batches * self._shape.generation_size / self._config.stripes
 
     def _turned_away(self, assignment: Assignment) -> int:
         """The readings for which this round had no room."""

@@ -53,6 +53,8 @@ _APPOINTMENTS_MAX: Final = 4
 _KNOWN_FRAMES: Final = 24  # a link with less evidence is probed
 _SURELY_GOOD: Final = 0.7  # below this PRR, it takes more to tell a sound link from a poor one
 _SOME_FRAMES: Final = 8  # an estimate from fewer is not worth telling
+# Of a frame in a train. Headers flatter a poor link, since those of an exchange that fails go uncounted.
+_HEADER_WEIGHT = 0.25
 
 
 class Exchanger(DutyCycled):
@@ -253,7 +255,7 @@ class Exchanger(DutyCycled):
         elif train.frames:
             yield from self.hear_train(peer, channel, train)
         if header.turn and (link := self._neighbours.table.get(peer.mote)):
-            link.note_burst(1, header.repeats + 1)
+            link.note_burst(_HEADER_WEIGHT, _HEADER_WEIGHT * (header.repeats + 1))
         for frame in header.inner:
             if note := open_note(frame):
                 self.take_note(peer, note)
