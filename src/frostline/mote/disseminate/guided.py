@@ -140,16 +140,22 @@ class Guided(Disseminator):
     def _shared_burst(self, number: int, basis: Basis, peers: list[int]) -> list[tuple[Coded, Sequence[int]]]:
         burst: list[tuple[Coded, Sequence[int]]] = []
         needs = tuple([self._ranges[peer] for peer in peers])
-        for row_range, count, taker in _burst_for(needs, self._rows_in_use, self._generation_size):
+        parts = _burst_for(needs, self._rows_in_use, self._generation_size)
+        # The burst serves the narrowest needs row by row. From the first that did not fit, peers take it all.
+        last, _, first_whole = parts[-1] if parts else (WHOLE, 0, -1)
+        widths = [need.rows or self._generation_size for need in needs]
+        least = (widths[first_whole], first_whole) if parts and last == WHOLE else (self._generation_size, 0)
+        whole = [peer for place, peer in enumerate(peers) if (widths[place], place) >= least]
+        for row_range, count, taker in parts:
             count = self._radio.neighbours.with_redundancy(count, peers[taker])
-            takers = [peer for peer in peers if self._can_use(peer, row_range)]
+            takers = [peer for peer in peers if peer in whole or self._can_use(peer, row_range)]
             burst += [(coded, takers) for coded in self._combinations(number, basis, row_range, count)]
         return burst
 
     def _can_use(self, peer: int, sent: RowRange) -> bool:
         """A burst is cut into ranges that each peer needs either all or none of."""
         need = self._ranges[peer]
-        return need == WHOLE or (sent != WHOLE and (sent.first - need.first) % self._rows_in_use < need.rows)
+        return sent != WHOLE and (sent.first - need.first) % self._rows_in_use < need.rows
 
     def _on_innovative(self, number: int, basis: Basis) -> None:
         pass  # a combination of half a range would need its coefficients spelt out

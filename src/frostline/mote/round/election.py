@@ -341,6 +341,8 @@ class RootElection:
             return
         if _RETRY_S < reply.due_in_s <= ROUND_LIMIT_S:
             self._radio.layer.expect_round(reply.due_in_s + _REPLY_AGE_S)
+            if self._radio.is_addressed:  # a neighbour that missed the same round may ask only this mote
+                self._due_s = self._clock.monotonic_s + reply.due_in_s
         if self._is_forced and reply.due_in_s > _RETRY_S:
             return
         if self._timers.is_set(self._start_unnamed):

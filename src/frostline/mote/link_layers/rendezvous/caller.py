@@ -54,6 +54,7 @@ _VAIN_FRAMES_MAX: Final = 200  # to silent neighbours
 _VAIN_FRAMES_PER_TICK: Final = 200 / 3_600 / TICKS_PER_S
 
 _RATE_CALL: Final = ticks(65)  # after taking a neighbour's time, to measure its rate
+_LATENCY_MIN_S = 1.5  # a relay that samples often is busy for about so long with a batch
 _NOTICE_PERIODS: Final = 3  # of sampling, for each neighbour to be told of a shared train
 CLEAR: Final = ticks(0.2)  # of other exchanges, before one
 
@@ -113,7 +114,8 @@ class Caller(Timekeeper):
     def latency_s(self, neighbour: int) -> float:
         peer = self.contacts.get(neighbour)
         # One sample in three is let pass, after a call that has failed.
-        return 1.5 * period_of(peer.level if peer and peer.is_in_round else STANDBY) / TICKS_PER_S
+        period_s = 1.5 * period_of(peer.level if peer and peer.is_in_round else STANDBY) / TICKS_PER_S
+        return max(period_s, _LATENCY_MIN_S)
 
     def is_sending(self, kind: type) -> bool:
         return any(peer.holds(kind) for peer in self._calling.values())

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from frostline.formats.frames import REPEATED, Coded, Fragment, Join, Probe, RankReport, RoundQuery
+from frostline.formats.frames import REPEATED, Coded, Decision, Fragment, Join, Probe, RankReport, RoundQuery
 from frostline.formats.link_header import SubtreeTime
 from frostline.mote.link.orders import FOREVER, ticks
 from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR
@@ -100,6 +100,13 @@ class Contact:
 
     def confirm(self, inner: list[bytes]) -> None:
         self.short = [entry for entry in self.short if entry[1] not in inner]
+
+    def drop_answers(self, inner: list[bytes]) -> None:
+        """The caller may have missed these, and would then ask again.
+
+        But it could not ask for a decision, since a mote that has one takes another time and goes to sleep.
+        """
+        self.short = [entry for entry in self.short if entry[0] is Decision or entry[1] not in inner]
 
     def measure_drift(self) -> None:
         """Call this after a header, while both motes still go by their bare crystals."""

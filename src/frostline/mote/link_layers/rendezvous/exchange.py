@@ -161,10 +161,11 @@ class Exchanger(DutyCycled):
                 owes_probes = False
             mine = self._header(peer, _after(theirs.turn), train, theirs is call)
             mine.more |= owes_probes or (not theirs.turn and self.wants_time_of(peer, theirs))
-            _confirm(peer, mine)  # the caller will repeat itself until it has heard them
             reply = yield from self._reply(peer, channel, mine, train, theirs)
             if not reply or reply.turn != _after(mine.turn):
+                peer.drop_answers(mine.inner)
                 return
+            _confirm(peer, mine)
             theirs = reply
 
     def _reply(
