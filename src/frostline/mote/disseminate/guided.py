@@ -142,10 +142,9 @@ class Guided(Disseminator):
         needs = tuple([self._ranges[peer] for peer in peers])
         parts = _burst_for(needs, self._rows_in_use, self._generation_size)
         # The burst serves the narrowest needs row by row. From the first that did not fit, peers take it all.
-        last, _, first_whole = parts[-1] if parts else (WHOLE, 0, -1)
-        widths = [need.rows or self._generation_size for need in needs]
-        least = (widths[first_whole], first_whole) if parts and last == WHOLE else (self._generation_size, 0)
-        whole = [peer for place, peer in enumerate(peers) if (widths[place], place) >= least]
+        order = [(need.rows or self._generation_size, place) for place, need in enumerate(needs)]
+        unfitted = [order[taker] for row_range, _, taker in parts if row_range == WHOLE]
+        whole = [peer for peer, rank in zip(peers, order, strict=True) if unfitted and rank >= unfitted[0]]
         for row_range, count, taker in parts:
             count = self._radio.neighbours.with_redundancy(count, peers[taker])
             takers = [peer for peer in peers if peer in whole or self._can_use(peer, row_range)]

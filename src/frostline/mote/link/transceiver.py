@@ -25,6 +25,8 @@ from frostline.mote.link.rtt import RttEstimator
 from frostline.mote.time.timers import STEP_S
 
 _COALESCE_S = 3 * STEP_S
+# What a link costs for the extra tries that a call takes. The square keeps large branches off poor links,
+# while the error in estimating a good one counts for little.
 _CALL_HOPS = 10.0
 _CALL_HOPS_SQUARED = 120.0
 _NO_SEQUENCE = -1
@@ -78,9 +80,9 @@ class Transceiver:
     def link_cost(self, neighbour: int) -> float:
         """In hops. Calls and headers must cross both ways, so there a lossy link costs far more."""
         neighbours = self.neighbours
-        lost = 0 if self.overhears else (neighbours.typical_prr / neighbours[neighbour].prr_min) ** 2 - 1
-        lost = max(lost, 0)
-        return neighbours.link_cost(neighbour) + _CALL_HOPS * lost + _CALL_HOPS_SQUARED * lost * lost
+        tries = 1.0 if self.overhears else (neighbours.typical_prr / neighbours[neighbour].prr_min) ** 2
+        extra = max(tries - 1, 0)
+        return neighbours.link_cost(neighbour) + _CALL_HOPS * extra + _CALL_HOPS_SQUARED * extra**2
 
     def paced(self, policy: RetryPolicy, neighbour: int, timeout_scale: float = 1.0) -> RetryPolicy:
         """The policy, slowed so that the neighbour has woken between any two tries."""

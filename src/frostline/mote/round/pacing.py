@@ -31,8 +31,8 @@ _PERIOD_MAX_S = 57 * 60
 _PERIOD_MIN_S = 25 * 60  # for want of frames; any closer, and growing trees would eat the gain
 _WARY_PERIOD_S = 35 * 60  # no closer, or three rounds would draw on one hour's frames
 _SECOND_TREE_S = 14 * 60
-_SPACING_S_PER_CODEWORD = 2.4
-_CALLED_SLOTS = 1.6
+_SPACING_S_PER_CODEWORD = 2.4  # so that a round of an hour's batches is not followed within 20 minutes
+_CALLED_SLOTS = 1.6  # times as long, since a fork must call each of its peers twice for a batch
 _FORK_MARGIN = 0.85  # since the next tree's busiest fork may be busier
 _CAUTIOUS_GROWTH = 1.1
 _FADING_PERIOD_S = 20 * 60  # a round then takes few batches, and is slow
@@ -108,7 +108,9 @@ class Pacing:
         return min(budget, FADING_BATCHES_MAX) if self.report.is_fading else budget
 
     def slot_steps(self) -> int:
-        return round((_CALLED_SLOTS if self._is_addressed else 1) * _SLOT_STEPS / self._neighbours.typical_prr**2)
+        return round(
+            (_CALLED_SLOTS if self._is_addressed else 1) * _SLOT_STEPS / self._neighbours.typical_prr**2
+        )
 
     def after_abort(self, decision: Decision, absent: float) -> Decision:
         """Of two rounds that split the mesh, the one from which fewer are `absent` should retry first."""
@@ -146,7 +148,9 @@ class Pacing:
         """Where calls take frames too, heavy rounds that follow closely leave no relay with enough."""
         if not self._is_addressed:
             return 0.0
-        return _SPACING_S_PER_CODEWORD * assignment.batches * self._shape.generation_size / self._config.stripes
+        return (
+            _SPACING_S_PER_CODEWORD * assignment.batches * self._shape.generation_size / self._config.stripes
+        )
 
     def _turned_away(self, assignment: Assignment) -> int:
         """The readings for which this round had no room."""

@@ -19,7 +19,7 @@ from frostline.mote.time.timers import STEP_S
 
 _ROUND_TRIP_MAX_S = 15  # a later answer is a replay
 _UNSERVED_MAX_S = 60 * STEP_S
-_CALLED_UNSERVED_MAX_S = 120 * STEP_S
+_CALLED_UNSERVED_MAX_S = 120 * STEP_S  # where each hop of a way round must wait for a neighbour to wake
 _FIRST_BOOT_JOIN_NONCES = 1 << 20  # with no earlier boot to fear, three bytes will do
 _CHOICES_MAX = 5
 _CANDIDATES_MAX = 16

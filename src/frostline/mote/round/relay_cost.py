@@ -39,9 +39,10 @@ _HEADERS_PER_BURST = 4  # were none lost
 _OWN_BURSTS = 0.3  # that are not already reckoned among the control frames
 _FEW_MOTES = 8  # a subtree this small may go short rather than hold the whole round back
 
-_CALLED_WAIT_S = 120.0
-_CALLED_E_FOLD = 0.3
-_CALLED_FREE = 0.85
+# Where each neighbour must be called
+_CALLED_SPENT_WAIT_S = 120.0  # for a mote with no frames left; a way round it of 100 hops takes as long
+_CALLED_E_FOLD_TURNS = 0.3  # of an hour's frames on the backbone
+_CALLED_FREE_SHARE = 0.15  # of the budget, which the last round takes from an ordinary mote
 
 # Where links fade
 _FEW_IN_FADING = 0.05  # of a quorum; the root then allows for four times as many to be lost
@@ -118,12 +119,14 @@ class RelayCost:
         return _SPENT_PENALTY * shortage * spent_weight + short_penalty
 
     def called_wait_s(self) -> float:
-        budget = self._radio.budget
-        turns = budget.bulk_left() / budget.backbone_frames
-        fresh = BULK_BUDGET / budget.backbone_frames
-        return max(
-            _CALLED_WAIT_S * (exp(-turns / _CALLED_E_FOLD) - exp(-_CALLED_FREE * fresh / _CALLED_E_FOLD)), 0
-        )
+        """What takes the place of that penalty where each neighbour must be called, in monotonic time.
+
+        It is slight while the mote has frames for a whole round. Otherwise trees would shun such motes, and
+        take poor links that cost more.
+        """
+        e_fold_frames = _CALLED_E_FOLD_TURNS * self._radio.budget.backbone_frames
+        free = exp(-(1 - _CALLED_FREE_SHARE) * BULK_BUDGET / e_fold_frames)
+        return _CALLED_SPENT_WAIT_S * max(exp(-self._radio.budget.bulk_left() / e_fold_frames) - free, 0)
 
     def fading_wait_s(self) -> float:
         """What takes the place of that penalty where links fade, in monotonic time.

@@ -12,6 +12,7 @@ participant.py has all that a round writes to the mote's flash.
 """
 
 from collections.abc import Callable
+from math import inf
 from typing import Any
 
 from frostline.formats import frames
@@ -35,6 +36,7 @@ from frostline.mote.state_machine import StateMachine
 from frostline.mote.time.timers import STEP_S
 
 ROUND_LIMIT_S = HOUR_S  # with no progress
+_FORGOTTEN_S = 6 * 60  # of silence from the parent, which is longer than any phase usually lasts
 
 
 class Round:
@@ -78,6 +80,8 @@ class Round:
         self._on_end = on_end
         self.tree.start(self._awaited, self._on_child_lost, self._leave)
         self.timers.after(ROUND_LIMIT_S, self._leave_if_stuck)
+        if self.tree.radio.is_addressed:
+            self._ask_if_forgotten()
 
     @property
     def state(self) -> RoundState:
@@ -231,6 +235,16 @@ class Round:
         self._phase.on_child_lost(child)
         self._report_if_ready()
         self._vote_if_ready()
+
+    def _ask_if_forgotten(self) -> None:
+        """Where nothing is overheard, a mote that missed the decision would stay awake, and miss the next round."""
+        if self.has_ended:
+            return
+        quiet_s = _FORGOTTEN_S / self.timers.timeout_scale + self.tree.fade_s
+        parent = self.tree.parent
+        if parent is not None and self.tree.heard_s.get(parent, inf) < self.timers.now_s - quiet_s:
+            self.tree.probe(parent, 0)
+        self.timers.after(quiet_s / 2, self._ask_if_forgotten)
 
     def _note_progress(self) -> None:
         self._progress_s = self.participant.clock.monotonic_s
