@@ -237,7 +237,7 @@ class Round:
         self._vote_if_ready()
 
     def _ask_if_forgotten(self) -> None:
-        """Where nothing is overheard, a mote that missed the decision would stay awake, and miss the next round."""
+        """With no overhearing, a mote that missed the decision would stay awake, and miss the next round."""
         if self.has_ended:
             return
         quiet_s = _FORGOTTEN_S / self.timers.timeout_scale + self.tree.fade_s
