@@ -73,6 +73,12 @@ class DeploymentRecord(NamedTuple):
     unused: int = 0
 
 
+class HintRecord(NamedTuple):
+    """A `Hint` (hint.py), flattened, or nothing to withdraw one. Only the newest counts."""
+
+    fields: tuple[int, ...]
+
+
 FlashRecord = (
     CodewordRecord
     | OutcomeRecord
@@ -82,6 +88,7 @@ FlashRecord = (
     | RosterPart
     | SyncRecord
     | DeploymentRecord
+    | HintRecord
 )
 RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 

@@ -7,6 +7,7 @@ link/          frames, neighbours and the transmit budget
 link_layers/   when the radio is on
 storage/       the log on flash
 repair/        what it may have lost or missed, and fetching that from neighbours
+hints.py       what spares it a search for the mesh after a reboot
 visit.py       answering the drone
 """
 
@@ -20,6 +21,7 @@ from frostline.formats import frames
 from frostline.formats.frames import BATCH_BITS, CODED, REPEATED
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.events import ClockGap, Telemetry
+from frostline.mote.hints import Hints
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.discovery import Discovery
 from frostline.mote.link.layer import LinkContext
@@ -90,6 +92,7 @@ class Mote:
             rounds.new_round,
             on_missed,
         )
+        self._hints = Hints(store, radio, election)
         take_roster_part = partial(gossip.on_part, config.mote)
         self._view = MoteView(
             shape, store, freshness, radio.neighbours, take_roster_part, election.in_round_s
@@ -120,9 +123,11 @@ class Mote:
         }
 
     def _boot(self, rng: Random) -> None:
+        has_resumed = self._hints.resume()
         self._layer.start(self._deliver)
         self._discovery.start()
-        self.election.await_first_round()
+        if not has_resumed:
+            self.election.await_first_round()
         self._maintenances = rng.randrange(_MAINTENANCES_PER_SCRUB)
         if not self.store.is_first_boot:
             self._catch_up()
@@ -246,6 +251,7 @@ class Mote:
         self._timers.after(HEARTBEAT_S, self._heartbeat)
         if self.radio.neighbours.have_improved():  # until the neighbours know, they shun every link to it
             self._discovery.say_hello(2)
+        self._hints.save()
         if self.store.pending:
             self.election.mind_deadlines()
             self.source.expire()

@@ -67,6 +67,15 @@ class LinkEstimator:
         self._reported: float | None = None
         self._tries = self._arrived = 0.0  # since that report
 
+    def recall(self, prr_in: float, frames: int, prr_out: float) -> None:
+        """Take up an estimate from before a reboot. `prr_out` is 0 if it was never reported."""
+        self.sent = float(min(max(frames, 1), _MEMORY_FRAMES))
+        self._heard = min(prr_in * (self.sent + 1) + _DOUBTED_FRAMES, self.sent)
+        self.told = self.prr_in
+        if prr_out:
+            self.take_report(prr_out)
+        self.note_burst(0, 0)
+
     # From the neighbour
 
     @property

@@ -9,6 +9,7 @@ from random import Random
 from typing import ClassVar, Final, NamedTuple
 
 from frostline.formats.cc2420 import BYTE_S, TICKS_PER_S
+from frostline.formats.hint import TimeHint
 from frostline.formats.survey import MoteConfig
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.neighbours import NeighbourTable
@@ -108,6 +109,16 @@ class LinkLayer:
 
     def note_unheard(self) -> None:
         """No neighbour has answered the mote."""
+
+    # Across a reboot (mote/hints.py)
+
+    def time_hint(self) -> TimeHint | None:
+        """What it would need of its time after a reboot. With None, the mote keeps no hint at all."""
+        return None
+
+    def resume_time(self, hint: TimeHint) -> bool:
+        """The mote is about to `start`. Return whether the hint is recent enough to be tried."""
+        return False
 
     # How the round is going
 

@@ -1,8 +1,10 @@
 """Who is in range, and what to make of each link: whom to take as a parent, and how long to keep trying."""
 
+from collections.abc import Collection
 from math import log, sqrt
 
 from frostline.formats.frames import HELLO_ALL, Hello, Message, in_groups
+from frostline.formats.hint import LinkHint
 from frostline.mote.link.estimator import DEAF, LinkEstimator
 from frostline.mote.link.retransmit import RetryPolicy
 from frostline.mote.time.timers import STEP_S
@@ -83,6 +85,25 @@ class NeighbourTable:
                 return False
             del self.table[worst]
         return True
+
+    # Across a reboot
+
+    def hints(self, peers: Collection[int]) -> list[LinkHint]:
+        """The links to these peers in the tree, and then the others that are worth keeping, best first."""
+        worthy = [mote for mote in self.table if mote in peers or self[mote].prr_in >= _WORTH_TELLING]
+        hints = []
+        for mote in sorted(worthy, key=lambda mote: (mote not in peers, -self[mote].prr_min)):
+            link = self.table[mote]
+            prrs = percent(link.prr_in), round(100 * link.reported)
+            hints.append(LinkHint(mote, round(link.sent), *prrs, link.shared + 1, int(mote in peers)))
+        return hints
+
+    def recall(self, hints: list[LinkHint]) -> None:
+        for hint in hints:
+            if link := self.meet(hint.mote):
+                link.recall(hint.percent_in / 100, hint.frames, hint.percent_out / 100)
+                link.shared = hint.shared - 1
+        self.refresh()
 
     # Reports
 

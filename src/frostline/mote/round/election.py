@@ -10,7 +10,7 @@ a round that it holds codewords of, or has left since its boot.
 """
 
 from collections.abc import Callable, Iterable
-from math import inf, log
+from math import ceil, inf, log
 from random import Random
 
 from frostline.formats.frames import (
@@ -23,6 +23,7 @@ from frostline.formats.frames import (
     RoundReply,
     TreeBeacon,
 )
+from frostline.formats.hint import RoundHint
 from frostline.formats.reading import TICK_S, tick_of
 from frostline.formats.survey import MoteConfig
 from frostline.mote.events import DeferReason, RoundDeferred, RoundStarted, StartReason, Telemetry
@@ -38,6 +39,7 @@ from frostline.mote.time.timers import Action, Timers
 
 _FIRST_ROUND_S = 25 * 60  # after a boot, once links are measured
 _OPENING_ROOT = 0  # of a survey's first round, where the link layer makes an appointment for it
+_POSTPONED_S = 4 * 60  # a round that was due while motes were down is due again at every multiple of this
 _JOINABLE_S = 25 * 60  # after a round was first heard of; a later beacon of it is a replay
 _BUSY_S = 45 * 60  # at the usual timeout scale; a round older than this is given up for any other
 _GRACE_S = 8 * 60  # for the named root's beacon to arrive
@@ -95,6 +97,7 @@ class RootElection:
         self._declined: tuple[int, TreeBeacon] | None = None
         self._heard_s: dict[RoundName, float] = {}  # when each was first heard of; -inf once it is left
         self._due_s: float | None = None  # in monotonic time, if anyone has said
+        self._is_recalled = False  # what it knows of the next round is only from its hint
         self._is_forced = False  # by overdue readings, so that only a round under way puts this one off
         self._quiet_until_s = 0.0  # overdue readings start no round before this
         radio.layer.on_other_group = self._on_other_group
@@ -123,6 +126,38 @@ class RootElection:
         self._back_off(opening_s + _GRACE_S if opening_s else _FIRST_ROUND_S)
         if opening_s and self._config.mote == _OPENING_ROOT:
             self._timers.after(opening_s, self._take_turn)
+
+    # Across a reboot (mote/hints.py)
+
+    @property
+    def last_decision(self) -> Decision | None:
+        return self._last
+
+    @property
+    def peers(self) -> set[int]:
+        """In the last tree that got as far as an assignment."""
+        return set(self.round.tree.heard_s) if self.round and self.round.ranges else self._expected or set()
+
+    def hint(self) -> RoundHint:
+        due_s = ceil(self._due_s + self._clock.gap_s) if self._due_s else 0
+        is_next_root = self._timers.is_set(self._take_turn)
+        return RoundHint(due_s, int(is_next_root), int(self._radio.layer.air_bytes))
+
+    def recall(self, hint: RoundHint, last: Decision, peers: set[int]) -> None:
+        """The mote has booted, and awaits the round that its hint names. A neighbour may know better."""
+        self._last = last
+        self._is_fading = last.is_fading > 0
+        self._expected = peers or None
+        if not hint.due_s:
+            self.await_first_round()
+            return
+        due_in_s = min(hint.due_s - self._clock.hardware_s, ROUND_LIMIT_S)
+        is_late = due_in_s < 0
+        if is_late:  # if all were down, all reckon alike; if not, a reply will come first
+            due_in_s = self.queries.asking_s + (due_in_s - self.queries.asking_s) % _POSTPONED_S
+        due_in_s = self._await_round(due_in_s, last, bool(hint.is_next_root))
+        self._due_s = None if is_late else self._clock.monotonic_s + due_in_s
+        self._is_recalled = True
 
     def on_clock_gap(self) -> None:
         """Whatever this mote was waiting for may be long past."""
@@ -213,7 +248,7 @@ class RootElection:
             beacon = beacon._replace(is_fading=1)
         for action in self._ask_first, self._start_unnamed, self._take_turn, self._merge:
             self._timers.cancel(action)
-        self._is_forced = False
+        self._is_forced = self._is_recalled = False
         self._declined = None
         self._radio.layer.enter_round()
         neighbours = self._radio.neighbours
@@ -277,20 +312,26 @@ class RootElection:
         self._last = decision
         left_ticks = decision.due_ticks - decision.took_ticks
         due_in_s = min(max(left_ticks * TICK_S, 60, self._rate_limit.wait_s()), ROUND_LIMIT_S)
-        due_in_s = self._radio.layer.expect_round(due_in_s, decision.took_ticks * TICK_S)
+        is_next_root = bool(ended.ranges and ended.ranges.is_next_root(decision))
+        due_in_s = self._await_round(due_in_s, decision, is_next_root and not self._was_alone(ended))
         self._due_s = self._clock.monotonic_s + due_in_s
         # Where links fade, an early round would cut the decision off on its slow way to the sources.
         must_wait = decision.starved >= STARVED_AT_A_NECK or decision.is_fading
         self._quiet_until_s = self._due_s if must_wait or self._radio.layer.is_slow_to_wake else 0.0
-        # A beacon that must wake each hop takes nearly as long to cross the basin as a round does.
-        crossing_s = decision.took_ticks * TICK_S if not self._radio.overhears else 0
-        self._back_off(due_in_s + _GRACE_S + min(crossing_s, ROUND_LIMIT_S))
-        if ended.ranges and ended.ranges.is_next_root(decision) and not self._was_alone(ended):
-            self._timers.after(due_in_s, self._take_turn)
         if decision.outcome == Outcome.STORED_UNSEALED:
             self._source.note_stall()
         elif decision.starved == OVERLOADED:
             self._source.note_overload(ended.participant.joined_s)
+
+    def _await_round(self, due_in_s: float, last: Decision, is_root: bool) -> float:
+        """Return the wait on which all agree."""
+        due_in_s = self._radio.layer.expect_round(due_in_s, last.took_ticks * TICK_S)
+        # A beacon that must wake each hop takes nearly as long to cross the basin as a round does.
+        crossing_s = last.took_ticks * TICK_S if not self._radio.overhears else 0
+        self._back_off(due_in_s + _GRACE_S + min(crossing_s, ROUND_LIMIT_S))
+        if is_root:
+            self._timers.after(due_in_s, self._take_turn)
+        return due_in_s
 
     # Starting a round
 
@@ -339,6 +380,10 @@ class RootElection:
     def on_reply(self, sender: int, reply: RoundReply) -> None:
         if not self.queries.take_reply(reply) or not reply.due_in_s or self._is_busy:
             return
+        if self._is_recalled and abs(reply.due_in_s - self.due_in_s()) > _REPLY_AGE_S:
+            self._due_s = None
+            self._timers.cancel(self._take_turn)
+        self._is_recalled = False
         if _RETRY_S < reply.due_in_s <= ROUND_LIMIT_S:
             self._radio.layer.expect_round(reply.due_in_s + _REPLY_AGE_S)
         if self._is_forced and reply.due_in_s > _RETRY_S:

@@ -18,6 +18,7 @@ from frostline.formats.records import (
     DeploymentRecord,
     FinalStateRecord,
     FlashRecord,
+    HintRecord,
     OutcomeRecord,
     ReadingRecord,
     ReadingState,
@@ -77,6 +78,7 @@ class LogIndex:
         self.readings: dict[bytes, OwnReading] = {}
         self.pending: dict[bytes, OwnReading] = {}  # those of the readings that are still pending
         self.state: StateRecord | None = None
+        self.hint: HintRecord | None = None  # compaction drops it, since it is of use only for some hours
         self.roster_parts: dict[tuple[int, int], int] = {}  # addresses, by version and part
         self.is_damaged = False  # at this boot, beyond what earlier ones found
         self._state_address = -1
@@ -123,6 +125,8 @@ class LogIndex:
             case SyncRecord():
                 self._sync_record = record
                 self._sync_address = address
+            case HintRecord():
+                self.hint = record
             case RosterPart():
                 self.roster_parts[record.version, record.part] = address
 

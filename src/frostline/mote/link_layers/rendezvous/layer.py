@@ -7,6 +7,7 @@ timekeeper.py  whose time to take
 caller.py      whom to call, and when
 listener.py    how often to sample, and being called
 searcher.py    calling out to anyone who may be there
+resumer.py     going on after a reboot
 
 They go by these:
 
@@ -49,8 +50,8 @@ from frostline.mote.link_layers.rendezvous.mesh_time import (
     Consensus,
     signed,
 )
+from frostline.mote.link_layers.rendezvous.resumer import Resumer
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, period_of
-from frostline.mote.link_layers.rendezvous.searcher import Searcher
 
 _POOR_ROUND_TRIP: Final = 0.5  # a chance, below which a call mostly takes more than one sample
 _LINGER_PERIODS: Final = 6  # of sampling after a round, which is enough for one more series of calls
@@ -67,7 +68,7 @@ _ON_S_PER_FRAME: Final = 0.040
 _CREDIT_MAX_S: Final = 2.0  # that is paid for and unused; it must fit in what 1,500 frames leave of the 72 s
 
 
-class Rendezvous(Searcher):
+class Rendezvous(Resumer):
     """Receiver-based preamble sampling on a shared time, with a channel for each receiver."""
 
     shares_bursts = True
@@ -75,7 +76,6 @@ class Rendezvous(Searcher):
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
         context.budget.allow_for_calls()
-        self._is_first_boot = context.is_first_boot
         self._wave_ticks = ticks(60 + 4 * sqrt(context.config.deployed))  # for a beacon to cross the basin
         self._mean_offset = 0.0  # of its subtree's time
         self._credit_s = 0.0
@@ -176,14 +176,12 @@ class Rendezvous(Searcher):
     # The main loop
 
     def run(self) -> Steps:
-        if self._is_first_boot and 0 <= self.now < TICKS_PER_S:  # the survey begins, and all clocks agree
-            self.time.step(self.now, 0.0, 0.0)
-            self._has_agreed_start = True
-        self._sealed_at = self.now
-        self._searches.boot(self.now, self.time.is_lost)
+        self._boot()
         while True:
             if self.has_jumped:
                 self._lose_time()
+            if self.now >= self._trial_until:
+                self._fail_trial()
             self._update_level()
             if abs(self.now - self.drone_sampled_at) >= DRONE_DUE:
                 yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "standby")

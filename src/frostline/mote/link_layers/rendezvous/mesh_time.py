@@ -11,6 +11,7 @@ Only the radio goes by mesh time. It dates nothing, so a wrong one costs energy 
 from typing import Final, NamedTuple
 
 from frostline.formats.cc2420 import TICKS_PER_S
+from frostline.formats.hint import TimeHint
 
 CYCLE: Final = 120 * TICKS_PER_S
 LOST_BITS: Final = 15  # as the bits of an error: the phase could be anything
@@ -29,6 +30,7 @@ _TREND_KEPT: Final = 0.9
 _TREND_ERROR: Final = 0.3  # of the drift that the trend corrects
 _RATE_MAX: Final = 2 * CRYSTAL_ERROR
 _SAME_TIME: Final = TICKS_PER_S // 8  # two groups that differ by more are not averaged, even by bare crystals
+_PPB: Final = 1e-9
 
 
 def signed(phase: float) -> float:
@@ -66,6 +68,34 @@ class MeshTime:
         self._last_mean = 0.0  # the rate over the last baseline
         self._last_baseline = 0
         self._knows_trend = False
+
+    def hint(self, sealed_at: int) -> TimeHint:
+        return TimeHint(
+            stepped_at=self._tick,
+            phase=round(self._phase),
+            error=round(self._error),
+            rate_ppb=round(self.rate / _PPB),
+            knows_rate=int(self.knows_rate),
+            knows_trend=int(self._knows_trend),
+            mean_ppb=round(self._last_mean / _PPB),
+            mean_baseline=self._last_baseline,
+            baseline=self._tick - self._baseline_tick,
+            steps=round(self._steps),
+            sealed_before=self._tick - sealed_at,
+        )
+
+    def recall(self, hint: TimeHint) -> None:
+        self.is_lost = False
+        self._tick = hint.stepped_at
+        self._phase = float(hint.phase)
+        self._error = float(hint.error)
+        self.rate = min(max(hint.rate_ppb * _PPB, -_RATE_MAX), _RATE_MAX)
+        self.knows_rate = hint.knows_rate > 0
+        self._knows_trend = hint.knows_trend > 0
+        self._last_mean = hint.mean_ppb * _PPB
+        self._last_baseline = hint.mean_baseline
+        self._baseline_tick = hint.stepped_at - hint.baseline
+        self._steps = float(hint.steps)
 
     def phase_at(self, tick: int) -> float:
         return (self._phase + (tick - self._tick) * (1 + self.rate)) % CYCLE

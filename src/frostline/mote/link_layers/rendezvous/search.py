@@ -72,6 +72,14 @@ class Searches:
         self._knows_neighbours = not is_lost
         self._plan_announcement(now)
 
+    def resume(self, now: int, sealed_at: int) -> None:
+        """The mote has booted with its time and its neighbours, so it has nothing to announce."""
+        self.booting_until = self.awake_until = now
+        self._in_step_at = sealed_at
+        self._sealed_until = max(sealed_at + _SEALED_LATELY, now + 2 * _SEARCH_EVERY)  # a round comes first
+        self._knows_neighbours = True
+        self.next_at = now + self._rng.randrange(_SEARCH_EVERY)
+
     def _plan_announcement(self, now: int) -> None:
         start = self.booting_until - self._announcements_left * _ANNOUNCE_EVERY
         self.next_at = max(start + self._rng.randrange(_ANNOUNCE_EVERY), now)

@@ -26,6 +26,7 @@ WIDER: Final = 3  # times the guard, for a neighbour that may have missed a roun
 WIDE_GUARD: Final = ticks(0.05)  # the least such guard; a greater difference is not one of drift alone
 CALL_BACK: Final = ticks(15)  # calls that many motes make for one reason are spread over so long
 _OTHER_TIME: Final = ticks(0.01)  # a neighbour that is further off is missed by the usual guard
+_SURER: Final = 4  # times, which a neighbour's error must exceed another's by, for it to take that one's time
 
 
 class Timekeeper(Exchanger):
@@ -43,6 +44,11 @@ class Timekeeper(Exchanger):
         self._reference = -1  # the neighbour against which it is measuring its rate
         self._has_agreed_start = False  # and has taken no step since
         self._sealed_at = 0  # when it last took the time of a majority
+        self._trial_until = FOREVER  # of a time from flash, unless a neighbour bears it out sooner
+
+    @property
+    def _is_on_trial(self) -> bool:
+        return self._trial_until != FOREVER
 
     @property
     def _is_in_round(self) -> bool:
@@ -106,13 +112,16 @@ class Timekeeper(Exchanger):
         self._step(peer.offset, peer.error, is_reference)
         has_learnt_rate = self.time.knows_rate and not knew_rate
         for other in self.contacts.values():
-            if other.is_lost or (has_learnt_rate and not other.knows_rate and not other.failures):
+            is_stale = other.heard_at > -FOREVER and other.error > max(_SURER * peer.error, _OTHER_TIME)
+            lacks_rate = has_learnt_rate and not other.knows_rate
+            if other.is_lost or ((is_stale or lacks_rate) and not other.failures):
                 self._call_later(other, self._rng.randrange(CALL_BACK))
 
     def _step(self, step: float, error: float, is_reference: bool = False) -> None:
         is_far = abs(step) > WIDE_GUARD
         self.time.step(self.now, step, error, is_reference or self._has_agreed_start)
         self._has_agreed_start = False
+        self._trial_until = FOREVER
         self._samplings = ()
         for peer in self.contacts.values():
             peer.is_planned = False

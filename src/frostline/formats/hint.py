@@ -1,0 +1,75 @@
+"""The parts of a `HintRecord`: what a mote on a sleeping radio notes, so that a reboot costs it little.
+
+docs/formats.md has the bytes, and mote/hints.py says what a mote may conclude from them.
+"""
+
+from typing import NamedTuple
+
+from frostline.errors import Malformed
+from frostline.formats.frames import Decision, in_groups
+from frostline.formats.records import HintRecord, to_signed, to_unsigned
+
+
+class TimeHint(NamedTuple):
+    """Mesh time against the crystal (mote/link_layers/rendezvous/mesh_time.py). All but rates are ticks."""
+
+    stepped_at: int  # by the hardware clock
+    phase: int  # then
+    error: int  # then
+    rate_ppb: int
+    knows_rate: int
+    knows_trend: int
+    mean_ppb: int  # the rate over the last baseline,
+    mean_baseline: int  # which was so long
+    baseline: int  # of the next measurement, up to `stepped_at`,
+    steps: int  # and the sum of the steps within it
+    sealed_before: int  # `stepped_at`, when it last took the time of a majority
+
+
+class RoundHint(NamedTuple):
+    """What the last round left for the next."""
+
+    due_s: int  # by the hardware clock, or 0 if nobody has said
+    is_next_root: int
+    air_bytes: int  # the mote's load
+
+
+class LinkHint(NamedTuple):
+    """The estimate of one link."""
+
+    mote: int
+    frames: int  # on which `percent_in` rests
+    percent_in: int
+    percent_out: int  # 0 if the neighbour has not said
+    shared: int  # one more than the neighbours that the two have in common, or 0 if unknown
+    was_peer: int  # in the last tree
+
+
+class Hint(NamedTuple):
+    """All the parts. The links come last, so that any number of them may be left out."""
+
+    time: TimeHint
+    round: RoundHint
+    decision: Decision
+    links: list[LinkHint]
+
+    def pack(self) -> HintRecord:
+        signed = map(to_unsigned, (*self.time, *self.round))
+        return HintRecord((*signed, *self.decision[:-1], *(field for link in self.links for field in link)))
+
+    @classmethod
+    def unpack(cls, record: HintRecord) -> "Hint":
+        fields = record.fields
+        if len(fields) < _LINKS_AT:
+            raise Malformed("a hint that ends early")
+        return cls(
+            TimeHint._make(map(to_signed, fields[:_ROUND_AT])),
+            RoundHint._make(map(to_signed, fields[_ROUND_AT:_DECISION_AT])),
+            Decision._make((*fields[_DECISION_AT:_LINKS_AT], ())),
+            [LinkHint._make(link) for link in in_groups(fields[_LINKS_AT:], len(LinkHint._fields))],
+        )
+
+
+_ROUND_AT = len(TimeHint._fields)
+_DECISION_AT = _ROUND_AT + len(RoundHint._fields)
+_LINKS_AT = _DECISION_AT + len(Decision._fields) - 1  # its last field names the children

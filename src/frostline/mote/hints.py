@@ -1,0 +1,74 @@
+"""Resuming after a boot, on a radio that sleeps.
+
+There, finding the neighbours and their time again costs as much as six usual hours. But a mote's clock runs
+on through a crash. So after each round it notes its mesh time, its links and the next round on flash.
+
+The note is a *hint*. The flash may have been rolled back and the clock may have jumped, so the link layer
+tests it against a neighbour, and starts afresh if none bears it out. A hint decides only when and whom the
+mote calls. Nothing that it votes for or tells the drone rests on one.
+"""
+
+from contextlib import suppress
+
+from frostline.errors import Malformed
+from frostline.formats.hint import Hint, LinkHint
+from frostline.formats.records import RECORDS, HintRecord
+from frostline.mote.link.transceiver import Transceiver
+from frostline.mote.round.election import RootElection
+from frostline.mote.storage.log_entry import RECORD_BYTES_MAX
+from frostline.mote.storage.store import Store
+
+_NO_HINT = HintRecord(())
+
+
+class Hints:
+    """Writes a mote's hint, and hands its parts back after a boot."""
+
+    def __init__(self, store: Store, radio: Transceiver, election: RootElection) -> None:
+        self._store = store
+        self._radio = radio
+        self._election = election
+        self._saved: Hint | None = None  # as it is on flash, but for the links and the load
+
+    def resume(self) -> bool:
+        """Call this before the link layer starts. Return whether there is a hint that it will go by."""
+        try:
+            hint = Hint.unpack(self._store.hint or _NO_HINT)
+        except Malformed:
+            return False
+        self._saved = _gist(hint)
+        if not self._radio.layer.resume_time(hint.time):
+            return False
+        self._radio.layer.air_bytes = float(hint.round.air_bytes)
+        self._radio.neighbours.recall(hint.links)
+        peers = {link.mote for link in hint.links if link.was_peer}
+        self._election.recall(hint.round, hint.decision, peers)
+        return True
+
+    def save(self) -> None:
+        """Write a hint if the time or the next round has changed, which is about once a round.
+
+        A mote that has lost the time withdraws its hint.
+        """
+        time = self._radio.layer.time_hint()
+        decision = self._election.last_decision
+        hint = Hint(time, self._election.hint(), decision, []) if time and decision else None
+        gist = _gist(hint) if hint else None
+        if gist != self._saved:
+            with suppress(OSError):
+                self._store.write(self._with_links(hint) if hint else _NO_HINT, sync=True)
+                self._saved = gist
+
+    def _with_links(self, hint: Hint) -> HintRecord:
+        """As many of the best as a record has room for."""
+        links: list[LinkHint] = self._radio.neighbours.hints(self._election.peers)
+        for count in range(len(links), 0, -1):
+            record = hint._replace(links=links[:count]).pack()
+            if len(RECORDS.pack(record)) <= RECORD_BYTES_MAX:
+                return record
+        return _NO_HINT
+
+
+def _gist(hint: Hint) -> Hint:
+    """Without what changes at every exchange."""
+    return Hint(hint.time, hint.round._replace(air_bytes=0), hint.decision._replace(children=()), [])
