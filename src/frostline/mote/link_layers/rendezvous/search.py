@@ -78,6 +78,7 @@ class Searches:
         self._in_step_at = sealed_at
         self._sealed_until = max(sealed_at + _SEALED_LATELY, now + 2 * _SEARCH_EVERY)  # a round comes first
         self._knows_neighbours = True
+        self._credit.spend(now, _CREDIT_MAX)  # or each reboot would fill the bucket
         self.next_at = now + self._rng.randrange(_SEARCH_EVERY)
 
     def _plan_announcement(self, now: int) -> None:
