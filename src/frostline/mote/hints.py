@@ -4,8 +4,8 @@ There, finding the neighbours and their time again costs as much as six usual ho
 on through a crash. So after each round it notes its mesh time, its links and the next round on flash.
 
 The note is a *hint*. The flash may have been rolled back and the clock may have jumped, so the link layer
-tests it against a neighbour, and starts afresh if none bears it out. A hint decides only when and whom the
-mote calls. Nothing that it votes for or tells the drone rests on one.
+tests it against the neighbours, and searches if they do not bear it out. A hint decides only when and whom
+the mote calls. Nothing that it votes for or tells the drone rests on one.
 """
 
 from contextlib import suppress
@@ -37,11 +37,11 @@ class Hints:
         except Malformed:
             return False
         self._saved = _gist(hint)
-        if not self._radio.layer.resume_time(hint.time):
+        peers = {link.mote for link in hint.links if link.was_peer}
+        if not self._radio.layer.resume_time(hint.time, peers):
             return False
         self._radio.layer.air_bytes = float(hint.round.air_bytes)
         self._radio.neighbours.recall(hint.links)
-        peers = {link.mote for link in hint.links if link.was_peer}
         self._election.recall(hint.round, hint.decision, peers)
         return True
 

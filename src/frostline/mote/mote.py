@@ -130,7 +130,8 @@ class Mote:
             self.election.await_first_round()
         self._maintenances = rng.randrange(_MAINTENANCES_PER_SCRUB)
         if not self.store.is_first_boot:
-            self._catch_up()
+            # Were all to repair at once after a blackout, they would hold up the round that is overdue.
+            self._catch_up(rng.uniform(0.5, 1) * _REPAIR_AFTER_ROUND_S if has_resumed else _REPAIR_AFTER_S)
         self._timers.after(0, self._heartbeat)
         self._timers.after(rng.uniform(0.5, 1) * _MAINTENANCE_S, self._maintain)
         self._finish_call()
@@ -202,7 +203,7 @@ class Mote:
             return True
         self.telemetry.report(ClockGap(round(self.clock.gap_s - gap_s)))
         self.election.on_clock_gap()
-        self._catch_up()
+        self._catch_up(_REPAIR_AFTER_S)
         return False
 
     def _finish_call(self) -> None:
@@ -238,9 +239,9 @@ class Mote:
 
     # Upkeep
 
-    def _catch_up(self) -> None:
+    def _catch_up(self, repair_after_s: float) -> None:
         self.election.queries.ask()
-        self.repair.start(_REPAIR_AFTER_S)
+        self.repair.start(repair_after_s)
 
     def _on_damage(self) -> None:
         self.store.found_damage = False

@@ -4,7 +4,7 @@ The rest of the mote hands it frames, says whom each is for, and tells it how th
 only that a frame may be lost, delayed or repeated. The implementations are in mote/link_layers/.
 """
 
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Collection, Generator, Sequence
 from random import Random
 from typing import ClassVar, Final, NamedTuple
 
@@ -116,8 +116,8 @@ class LinkLayer:
         """What it would need of its time after a reboot. With None, the mote keeps no hint at all."""
         return None
 
-    def resume_time(self, hint: TimeHint) -> bool:
-        """The mote is about to `start`. Return whether the hint is recent enough to be tried."""
+    def resume_time(self, hint: TimeHint, peers: Collection[int]) -> bool:
+        """Return whether the hint is recent enough to be tried, against these peers of the last tree."""
         return False
 
     # How the round is going

@@ -147,7 +147,7 @@ class RootElection:
         """The mote has booted, and awaits the round that its hint names. A neighbour may know better."""
         self._last = last
         self._is_fading = last.is_fading > 0
-        self._expected = peers or None
+        self._expected = peers
         if not hint.due_s:
             self.await_first_round()
             return

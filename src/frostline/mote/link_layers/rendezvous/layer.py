@@ -180,8 +180,6 @@ class Rendezvous(Resumer):
         while True:
             if self.has_jumped:
                 self._lose_time()
-            if self.now >= self._trial_until:
-                self._fail_trial()
             self._update_level()
             if abs(self.now - self.drone_sampled_at) >= DRONE_DUE:
                 yield Listen(DRONE_CHANNEL, SAMPLE_TICKS, SAMPLE_TICKS, "standby")

@@ -89,7 +89,7 @@ class Listener(Caller):
         deadlines += self._round_until, searches.next_at if has_frames else self.now + CYCLE // 2
         if first > self.drone_sampled_at + DRONE_DUE:  # it was busy at its last, or mesh time has stepped
             deadlines.append(self.drone_sampled_at + DRONE_DUE)
-        deadlines += self._next_train_at() - CLEAR, self._trial_until
+        deadlines.append(self._next_train_at() - CLEAR)
         for deadline in deadlines:
             if self.now < deadline < until:
                 until = deadline
@@ -150,8 +150,7 @@ class Listener(Caller):
             yield from self._count_copies(peer, header)
         link = self._neighbours[peer.mote]
         is_faint = link.sent > ANNOUNCEMENT_COPIES and max(link.prr_in, link.best) < _WORTH_CALLING_BACK
-        can_help = not is_faint and not self._is_booting and not self._is_on_trial
-        if (was_silent or is_out_of_step or not header.knows_rate) and can_help:
+        if (was_silent or is_out_of_step or not header.knows_rate) and not is_faint and not self._is_booting:
             self._call_later(peer, STANDBY_PERIOD + self._rng.randrange(CALL_BACK))
 
     def _count_copies(self, peer: Contact, header: LinkHeader) -> Steps:

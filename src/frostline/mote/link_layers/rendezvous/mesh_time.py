@@ -15,6 +15,7 @@ from frostline.formats.hint import TimeHint
 
 CYCLE: Final = 120 * TICKS_PER_S
 LOST_BITS: Final = 15  # as the bits of an error: the phase could be anything
+DOUBTED_BITS: Final = 14  # likewise: it is from before a reboot, and may be right
 
 CRYSTAL_ERROR: Final = 40e-6  # of a rate that has not been measured
 RATE_ERROR: Final = 4e-6  # of one that has, up to an hour later
@@ -60,6 +61,7 @@ class MeshTime:
         self.rate = 0.0  # how much faster than the crystal it runs
         self.knows_rate = False
         self.is_lost = True
+        self.is_doubted = False  # it is recalled from flash, and nothing has borne it out yet
         self._tick = 0  # of the last step
         self._phase = 0.0  # then
         self._error = 0.0  # then
@@ -86,6 +88,7 @@ class MeshTime:
 
     def recall(self, hint: TimeHint) -> None:
         self.is_lost = False
+        self.is_doubted = True
         self._tick = hint.stepped_at
         self._phase = float(hint.phase)
         self._error = float(hint.error)
@@ -119,7 +122,8 @@ class MeshTime:
         return age * (_RATE_CHANGE * (age + _USUAL_BASELINE) / 2 if self.knows_rate else CRYSTAL_ERROR)
 
     def error_bits(self, tick: int) -> int:
-        return LOST_BITS if self.is_lost else min(int(self.error(tick)).bit_length(), LOST_BITS)
+        least = LOST_BITS if self.is_lost else DOUBTED_BITS if self.is_doubted else 0
+        return min(max(int(self.error(tick)).bit_length(), least), LOST_BITS)
 
     def step(self, tick: int, step: float, error: float, is_same_source: bool = False) -> None:
         """Take a time that is `step` ahead, and is wrong by `error` at most.
@@ -134,7 +138,7 @@ class MeshTime:
         self._phase = self.phase_at(tick) + step
         self._tick = tick
         self._error = error
-        self.is_lost = False
+        self.is_lost = self.is_doubted = False
         if is_far or was_lost:
             self._knows_trend = False
             self._last_baseline = 0

@@ -1,59 +1,75 @@
-"""Booting: going on with the mesh time that is on flash (mote/hints.py), or starting afresh."""
+"""Booting: going on with the mesh time that is on flash (mote/hints.py), or starting afresh.
 
+The clock may have jumped while the mote was down, and so may the clocks of a whole region. So a recalled time
+is *doubted* until it agrees with one that is not, or a round replaces it. Meanwhile no neighbour takes it.
+
+The mote calls its peers of the last tree, and sweeps if one stays silent while the doubt lasts. A tree spans
+the mesh, so a region that has jumped has a mote at its rim that sweeps, and the true time spreads from there.
+If the whole mesh has rebooted, all stay in doubt until the next round, but nobody sweeps.
+"""
+
+from collections.abc import Collection
 from typing import Final
 
 from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.formats.hint import TimeHint
 from frostline.formats.link_header import LinkHeader
 from frostline.mote.link.layer import LinkContext
-from frostline.mote.link.orders import FOREVER, ticks
+from frostline.mote.link.orders import ticks
 from frostline.mote.link_layers.rendezvous.contact import Contact
+from frostline.mote.link_layers.rendezvous.mesh_time import DOUBTED_BITS
 from frostline.mote.link_layers.rendezvous.searcher import Searcher
-from frostline.mote.link_layers.rendezvous.timekeeper import WIDE_GUARD
+from frostline.mote.link_layers.rendezvous.timekeeper import OTHER_TIME
 
 _HINT_AGE_MAX: Final = ticks(6 * 3_600)  # by then its error may be nearly the longest guard
-_TRIAL: Final = ticks(150)  # in which the query that follows a boot is put to six neighbours
+_CALL_PEERS_AFTER: Final = ticks(
+    25
+)  # or up to twice that, since the query after a boot mostly ends the doubt
 
 
 class Resumer(Searcher):
-    """A time from flash is *on trial* until a header from any neighbour agrees with it."""
+    """Takes up a time from flash, and tests it."""
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
         self._is_first_boot = context.is_first_boot
+        self._unheard: list[int] = []  # those of its former peers that it has not heard since the boot
 
     def time_hint(self) -> TimeHint | None:
         return None if self.time.is_lost else self.time.hint(self._sealed_at)
 
-    def resume_time(self, hint: TimeHint) -> bool:
-        if not 0 <= self.now - hint.stepped_at <= _HINT_AGE_MAX:
+    def resume_time(self, hint: TimeHint, peers: Collection[int]) -> bool:
+        if not peers or not 0 <= self.now - hint.stepped_at <= _HINT_AGE_MAX:
             return False
         self.time.recall(hint)
         self._sealed_at = hint.stepped_at - hint.sealed_before
-        self._trial_until = self.now + _TRIAL
+        self._unheard = sorted(peers)
         return True
 
     def _boot(self) -> None:
-        if self._is_on_trial:
+        if self.time.is_doubted:
+            self._is_booting = False
             self._searches.resume(self.now, self._sealed_at)
+            for mote in self._unheard:
+                delay = _CALL_PEERS_AFTER + self._rng.randrange(_CALL_PEERS_AFTER)
+                self._call_later(self._contact(mote), delay)
             return
         if self._is_first_boot and 0 <= self.now < TICKS_PER_S:  # the survey begins, and all clocks agree
             self.time.step(self.now, 0.0, 0.0)
             self._has_agreed_start = True
-        self._start_afresh()
-
-    def _start_afresh(self) -> None:
         self._sealed_at = self.now
         self._searches.boot(self.now, self.time.is_lost)
 
+    @property
+    def _needs_sweep(self) -> bool:
+        return super()._needs_sweep or (self.time.is_doubted and bool(self._unheard))
+
     def note_header(self, peer: Contact, header: LinkHeader) -> None:
         super().note_header(peer, header)
-        if self._is_on_trial and (self._is_in_step(peer) or abs(peer.offset) < WIDE_GUARD):
-            self._trial_until = FOREVER
-
-    def _fail_trial(self) -> None:
-        """A mote that has lost the time meanwhile is searching already, and a round will give it one."""
-        self._trial_until = FOREVER
-        if not self.time.is_lost and not self._is_in_round:
-            self.time.is_lost = True
-            self._start_afresh()
+        if not self.time.is_doubted:
+            return
+        self._unheard = [mote for mote in self._unheard if mote != peer.mote]
+        if header.error_bits < DOUBTED_BITS and abs(peer.offset) < OTHER_TIME:
+            self.time.is_doubted = False
+            for mote in self._unheard:
+                self._contact(mote).wants_call = False

@@ -37,10 +37,14 @@ class Searcher(Listener):
         silent = [mote for mote in links if self.failures(mote) >= SILENT_FAILURES]
         return [mote for mote in silent if self._neighbours.is_sound(mote) and self._is_member(mote)]
 
+    @property
+    def _needs_sweep(self) -> bool:
+        return self.time.is_lost
+
     def _search(self) -> Steps:
         searches = self._searches
         silent = self._silent()
-        length = searches.length(self.now, self.time.is_lost, len(silent) if self._neighbours.usable() else 1)
+        length = searches.length(self.now, self._needs_sweep, len(silent) if self._neighbours.usable() else 1)
         if not length or self._budget.bulk_left() < self._budget.backbone_frames / 2:
             searches.done(self.now, 0)
             return

@@ -15,7 +15,7 @@ from frostline.mote.link.orders import (
 from frostline.mote.link_layers.rendezvous.contact import Contact
 from frostline.mote.link_layers.rendezvous.exchange import Exchanger
 from frostline.mote.link_layers.rendezvous.mesh_time import (
-    LOST_BITS,
+    DOUBTED_BITS,
 )
 from frostline.mote.link_layers.rendezvous.search import (
     Searches,
@@ -25,7 +25,7 @@ CONTACTS_MAX: Final = NEIGHBOURS_MAX + 8  # callers that the table of links has 
 WIDER: Final = 3  # times the guard, for a neighbour that may have missed a round
 WIDE_GUARD: Final = ticks(0.05)  # the least such guard; a greater difference is not one of drift alone
 CALL_BACK: Final = ticks(15)  # calls that many motes make for one reason are spread over so long
-_OTHER_TIME: Final = ticks(0.01)  # a neighbour that is further off is missed by the usual guard
+OTHER_TIME: Final = ticks(0.01)  # a neighbour that is further off is missed by the usual guard
 _SURER: Final = 4  # times, which a neighbour's error must exceed another's by, for it to take that one's time
 
 
@@ -44,11 +44,6 @@ class Timekeeper(Exchanger):
         self._reference = -1  # the neighbour against which it is measuring its rate
         self._has_agreed_start = False  # and has taken no step since
         self._sealed_at = 0  # when it last took the time of a majority
-        self._trial_until = FOREVER  # of a time from flash, unless a neighbour bears it out sooner
-
-    @property
-    def _is_on_trial(self) -> bool:
-        return self._trial_until != FOREVER
 
     @property
     def _is_in_round(self) -> bool:
@@ -90,11 +85,11 @@ class Timekeeper(Exchanger):
         return not peer.is_lost and abs(peer.offset) < WIDER * self.time.error(self.now)
 
     def _keeps_other_time(self, peer: Contact) -> bool:
-        return abs(peer.offset) > _OTHER_TIME and not self.time.is_lost and not peer.is_lost
+        return abs(peer.offset) > OTHER_TIME and not self.time.is_lost and not peer.is_lost
 
     def wants_time_of(self, peer: Contact, header: LinkHeader) -> bool:
         """Between rounds a mote takes the time of a neighbour that is far surer of it."""
-        if self._is_in_round or header.error_bits == LOST_BITS:
+        if self._is_in_round or header.error_bits >= DOUBTED_BITS:
             return False
         if self._searches.is_cut_off and not self.time.is_lost and abs(peer.offset) > WIDE_GUARD:
             return False  # it would leave its group behind, whereas a round brings them all over
@@ -112,7 +107,7 @@ class Timekeeper(Exchanger):
         self._step(peer.offset, peer.error, is_reference)
         has_learnt_rate = self.time.knows_rate and not knew_rate
         for other in self.contacts.values():
-            is_stale = other.heard_at > -FOREVER and other.error > max(_SURER * peer.error, _OTHER_TIME)
+            is_stale = other.heard_at > -FOREVER and other.error > max(_SURER * peer.error, OTHER_TIME)
             lacks_rate = has_learnt_rate and not other.knows_rate
             if other.is_lost or ((is_stale or lacks_rate) and not other.failures):
                 self._call_later(other, self._rng.randrange(CALL_BACK))
@@ -121,7 +116,6 @@ class Timekeeper(Exchanger):
         is_far = abs(step) > WIDE_GUARD
         self.time.step(self.now, step, error, is_reference or self._has_agreed_start)
         self._has_agreed_start = False
-        self._trial_until = FOREVER
         self._samplings = ()
         for peer in self.contacts.values():
             peer.is_planned = False
