@@ -135,15 +135,21 @@ def test_motes_that_are_cut_off_spend_at_most_twice_the_usual(tmp_path: Path, si
     assert fmean(spent_mj[mote] for mote in cut_off.scenario.faults[0].motes) <= 2 * usual_mj
 
 
-def test_a_mote_that_reboots_again_and_again_keeps_to_its_time_on_the_air(tmp_path: Path) -> None:
+@pytest.mark.parametrize("jump_hours", [0, ODD_JUMP_HOURS], ids=["with its hint", "searching each time"])
+def test_a_mote_that_reboots_again_and_again_keeps_to_its_time_on_the_air(
+    tmp_path: Path, jump_hours: float
+) -> None:
     crashes = [
         {"at": 1 + turn * 0.045, "until": 1.001 + turn * 0.045, "kind": "crash", "motes": [5]}
         for turn in range(60)
     ]
-    play(tmp_path, 4, *crashes)
+    # A clock that is set back while the mote is down makes any hint useless.
+    jumps = [{"at": crash["at"], "kind": "skew", "hours": -jump_hours, "motes": [5]} for crash in crashes]
+    play(tmp_path, 4, *crashes, *(jumps if jump_hours else ()))
     assert "6" not in breaches(tmp_path)
     peak_s = max(float(row["peak_on_s"]) for row in rows_of(tmp_path / "radio.csv"))
-    assert ON_S_PER_HOUR / 4 < peak_s <= ON_S_PER_HOUR
+    assert peak_s <= ON_S_PER_HOUR
+    assert (peak_s > ON_S_PER_HOUR / 4) == bool(jump_hours)
 
 
 def test_its_tables_stay_within_their_caps_in_a_crowd(tmp_path: Path) -> None:

@@ -14,17 +14,16 @@ from typing import Final
 from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.formats.hint import TimeHint
 from frostline.formats.link_header import LinkHeader
-from frostline.mote.link.layer import LinkContext
+from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.orders import ticks
 from frostline.mote.link_layers.rendezvous.contact import Contact
 from frostline.mote.link_layers.rendezvous.mesh_time import DOUBTED_BITS
 from frostline.mote.link_layers.rendezvous.searcher import Searcher
-from frostline.mote.link_layers.rendezvous.timekeeper import OTHER_TIME
+from frostline.mote.link_layers.rendezvous.timekeeper import CALL_BACK, OTHER_TIME
 
 _HINT_AGE_MAX: Final = ticks(6 * 3_600)  # by then its error may be nearly the longest guard
-_CALL_PEERS_AFTER: Final = ticks(
-    25
-)  # or up to twice that, since the query after a boot mostly ends the doubt
+_PEER_CALLS: Final = 2  # series of them, since after a blackout many calls meet a busy channel
+_PEER_CALL_GAP: Final = ticks(75)  # at least, which is enough for one series
 
 
 class Resumer(Searcher):
@@ -34,6 +33,7 @@ class Resumer(Searcher):
         super().__init__(context)
         self._is_first_boot = context.is_first_boot
         self._unheard: list[int] = []  # those of its former peers that it has not heard since the boot
+        self._calls_left = _PEER_CALLS
 
     def time_hint(self) -> TimeHint | None:
         return None if self.time.is_lost else self.time.hint(self._sealed_at)
@@ -50,9 +50,6 @@ class Resumer(Searcher):
         if self.time.is_doubted:
             self._is_booting = False
             self._searches.resume(self.now, self._sealed_at)
-            for mote in self._unheard:
-                delay = _CALL_PEERS_AFTER + self._rng.randrange(_CALL_PEERS_AFTER)
-                self._call_later(self._contact(mote), delay)
             return
         if self._is_first_boot and 0 <= self.now < TICKS_PER_S:  # the survey begins, and all clocks agree
             self.time.step(self.now, 0.0, 0.0)
@@ -61,8 +58,22 @@ class Resumer(Searcher):
         self._searches.boot(self.now, self.time.is_lost)
 
     @property
+    def _misses_peers(self) -> bool:
+        return self.time.is_doubted and bool(self._unheard)
+
+    @property
     def _needs_sweep(self) -> bool:
-        return super()._needs_sweep or (self.time.is_doubted and bool(self._unheard))
+        return super()._needs_sweep or self._misses_peers
+
+    def _search(self) -> Steps:
+        if not self._misses_peers or not self._calls_left:
+            yield from super()._search()
+            return
+        self._calls_left -= 1
+        self._searches.next_at = self.now + _PEER_CALL_GAP + self._rng.randrange(_PEER_CALL_GAP)
+        for peer in map(self._contact, self._unheard):
+            peer.failures = 0
+            self._call_later(peer, self._rng.randrange(CALL_BACK))
 
     def note_header(self, peer: Contact, header: LinkHeader) -> None:
         super().note_header(peer, header)
@@ -71,5 +82,3 @@ class Resumer(Searcher):
         self._unheard = [mote for mote in self._unheard if mote != peer.mote]
         if header.error_bits < DOUBTED_BITS and abs(peer.offset) < OTHER_TIME:
             self.time.is_doubted = False
-            for mote in self._unheard:
-                self._contact(mote).wants_call = False

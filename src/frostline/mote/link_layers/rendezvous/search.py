@@ -29,9 +29,6 @@ _ANNOUNCE_EVERY: Final = ticks(10)  # within which those of a neighbourhood seld
 _AWAKE: Final = ticks(45)  # after a sweep, for those who call back
 _SWEEP_WITHIN: Final = ticks(10 * 60)  # so that the sweeps of a whole region seldom overlap
 _SWEEP_AFTER: Final = ticks(60)  # at least, since a call to a known neighbour may make it needless
-_SWEEP_AFTER_HINT: Final = ticks(
-    150
-)  # or up to twice that; by then each former peer has had a series of calls
 _SWEEPS: Final = 3  # after a boot or a jump, since a lone neighbour may miss one, or be down just then
 _SWEEP_AGAIN: Final = ticks(15 * 60)  # until the second; the third waits six times as long
 _SEARCH_EVERY: Final = ticks(15 * 60)  # on average, so that several fit into the 90 minutes of promise 7
@@ -83,7 +80,7 @@ class Searches:
         self._knows_neighbours = True
         self._credit.spend(now, _CREDIT_MAX)  # or each reboot would fill the bucket
         self._sweeps_left = _SWEEPS
-        self.next_at = now + _SWEEP_AFTER_HINT + self._rng.randrange(_SWEEP_AFTER_HINT)
+        self.next_at = now + _SWEEP_AFTER + self._rng.randrange(_SWEEP_AFTER)
 
     def _plan_announcement(self, now: int) -> None:
         start = self.booting_until - self._announcements_left * _ANNOUNCE_EVERY
