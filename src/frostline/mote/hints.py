@@ -11,7 +11,7 @@ the mote calls. Nothing that it votes for or tells the drone rests on one.
 from contextlib import suppress
 
 from frostline.errors import Malformed
-from frostline.formats.hint import Hint, LinkHint
+from frostline.formats.hint import Hint
 from frostline.formats.records import RECORDS, HintRecord
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.round.election import RootElection
@@ -19,6 +19,7 @@ from frostline.mote.storage.log_entry import RECORD_BYTES_MAX
 from frostline.mote.storage.store import Store
 
 _NO_HINT = HintRecord(())
+_BEST_FOR_AN_ORPHAN = 2  # neighbours, against which a mote that had lost all its peers tests its time
 
 
 class Hints:
@@ -38,7 +39,8 @@ class Hints:
             return False
         self._saved = _gist(hint)
         peers = {link.mote for link in hint.links if link.was_peer}
-        if not self._radio.layer.resume_time(hint.time, peers):
+        testers = peers or {link.mote for link in hint.links[:_BEST_FOR_AN_ORPHAN]}
+        if not testers or not self._radio.layer.resume_time(hint.time, testers):
             return False
         self._radio.layer.air_bytes = float(hint.round.air_bytes)
         self._radio.neighbours.recall(hint.links)
@@ -61,7 +63,7 @@ class Hints:
 
     def _with_links(self, hint: Hint) -> HintRecord:
         """As many of the best as a record has room for."""
-        links: list[LinkHint] = self._radio.neighbours.hints(self._election.peers)
+        links = self._radio.neighbours.hints(self._election.peers)
         for count in range(len(links), 0, -1):
             record = hint._replace(links=links[:count]).pack()
             if len(RECORDS.pack(record)) <= RECORD_BYTES_MAX:

@@ -39,7 +39,7 @@ class Resumer(Searcher):
         return None if self.time.is_lost else self.time.hint(self._sealed_at)
 
     def resume_time(self, hint: TimeHint, peers: Collection[int]) -> bool:
-        if not peers or not 0 <= self.now - hint.stepped_at <= _HINT_AGE_MAX:
+        if not 0 <= self.now - hint.stepped_at <= _HINT_AGE_MAX:
             return False
         self.time.recall(hint)
         self._sealed_at = hint.stepped_at - hint.sealed_before
@@ -59,7 +59,7 @@ class Resumer(Searcher):
 
     @property
     def _misses_peers(self) -> bool:
-        return self.time.is_doubted and bool(self._unheard)
+        return self.time.is_doubted and not self.time.is_lost and bool(self._unheard)
 
     @property
     def _needs_sweep(self) -> bool:
