@@ -7,7 +7,6 @@ from typing import Any
 
 import pytest
 
-from frostline.csv_files import rows_of
 from frostline.errors import Malformed
 from frostline.formats.frames import Decision, Outcome
 from frostline.formats.hint import Hint, LinkHint, RoundHint, TimeHint
@@ -41,10 +40,12 @@ def spread_s(simulator: Simulator) -> float:
     return (max(offsets) - min(offsets)) / ticks(1)
 
 
-def searched_mj(out: Path) -> float:
-    """By all motes together, after the survey's first hour."""
-    rows = [row for row in rows_of(out / "kinds.csv") if row["kind"] == "discovery" and int(row["hour"])]
-    return sum(float(row["tx_mj"]) for row in rows)
+def searched_mj(simulator: Simulator) -> float:
+    """So far, by all the motes of the fault together. Others may search for them while they are down."""
+    meter: Any = simulator.meter
+    return float(
+        sum(meter.purposes["discovery"].by_mote_mj[mote] for mote in simulator.scenario.faults[0].motes)
+    )
 
 
 def round_starts(out: Path) -> list[tuple[float, int, StartReason]]:
@@ -101,9 +102,11 @@ def test_a_hint_is_written_about_once_a_round_and_never_on_the_ideal_radio(tmp_p
 )
 def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> None:
     simulator = mesh_with(tmp_path, fault["until"] + 2, {"at": 3.3} | fault)
+    simulator.run_until(3.2)
+    before_mj = searched_mj(simulator)
     simulator.run()
     assert not breaches(tmp_path)
-    assert searched_mj(tmp_path) < SWEEP_MJ
+    assert searched_mj(simulator) - before_mj < SWEEP_MJ
     assert spread_s(simulator) < 0.02
     assert {reason for _, _, reason in round_starts(tmp_path)} == {StartReason.ITS_TURN}
 

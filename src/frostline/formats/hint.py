@@ -8,6 +8,7 @@ from typing import NamedTuple
 from frostline.errors import Malformed
 from frostline.formats.frames import Decision, in_groups
 from frostline.formats.records import HintRecord, to_signed, to_unsigned
+from frostline.formats.survey import MOTES_MAX
 
 
 class TimeHint(NamedTuple):
@@ -62,11 +63,14 @@ class Hint(NamedTuple):
         fields = record.fields
         if len(fields) < _LINKS_AT:
             raise Malformed("a hint that ends early")
+        links = [LinkHint._make(link) for link in in_groups(fields[_LINKS_AT:], len(LinkHint._fields))]
+        if any(link.mote >= MOTES_MAX for link in links):
+            raise Malformed("no mote has such an id")
         return cls(
             TimeHint._make(map(to_signed, fields[:_ROUND_AT])),
             RoundHint._make(map(to_signed, fields[_ROUND_AT:_DECISION_AT])),
             Decision._make((*fields[_DECISION_AT:_LINKS_AT], ())),
-            [LinkHint._make(link) for link in in_groups(fields[_LINKS_AT:], len(LinkHint._fields))],
+            links,
         )
 
 
