@@ -4,12 +4,13 @@ The rest of the mote hands it frames, says whom each is for, and tells it how th
 only that a frame may be lost, delayed or repeated. The implementations are in mote/link_layers/.
 """
 
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Collection, Generator, Sequence
 from random import Random
 from typing import ClassVar, Final, NamedTuple
 
 from frostline.formats.cc2420 import BYTE_S, TICKS_PER_S
 from frostline.formats.frames import open_frame
+from frostline.formats.hint import TimeHint
 from frostline.formats.survey import MoteConfig
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.neighbours import NeighbourTable
@@ -121,6 +122,16 @@ class LinkLayer:
 
     def rejoin(self) -> None:
         """The mote has been out of touch with the mesh for long, and can now be understood again."""
+
+    # Across a reboot (mote/hints.py)
+
+    def time_hint(self) -> TimeHint | None:
+        """What it would need of its time after a reboot. With None, the mote keeps no hint at all."""
+        return None
+
+    def resume_time(self, hint: TimeHint, peers: Collection[int]) -> bool:
+        """Return whether the hint is recent enough to be tried, against these peers of the last tree."""
+        return False
 
     # How the round is going
 
