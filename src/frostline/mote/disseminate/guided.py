@@ -140,16 +140,21 @@ class Guided(Disseminator):
     def _shared_burst(self, number: int, basis: Basis, peers: list[int]) -> list[tuple[Coded, Sequence[int]]]:
         burst: list[tuple[Coded, Sequence[int]]] = []
         needs = tuple([self._ranges[peer] for peer in peers])
-        for row_range, count, taker in _burst_for(needs, self._rows_in_use, self._generation_size):
+        parts = _burst_for(needs, self._rows_in_use, self._generation_size)
+        # The burst serves the narrowest needs row by row. From the first that did not fit, peers take it all.
+        order = [(need.rows or self._generation_size, place) for place, need in enumerate(needs)]
+        unfitted = [order[taker] for row_range, _, taker in parts if row_range == WHOLE]
+        whole = [peer for peer, rank in zip(peers, order, strict=True) if unfitted and rank >= unfitted[0]]
+        for row_range, count, taker in parts:
             count = self._radio.neighbours.with_redundancy(count, peers[taker])
-            takers = [peer for peer in peers if self._can_use(peer, row_range)]
+            takers = [peer for peer in peers if peer in whole or self._can_use(peer, row_range)]
             burst += [(coded, takers) for coded in self._combinations(number, basis, row_range, count)]
         return burst
 
     def _can_use(self, peer: int, sent: RowRange) -> bool:
         """A burst is cut into ranges that each peer needs either all or none of."""
         need = self._ranges[peer]
-        return need == WHOLE or (sent != WHOLE and (sent.first - need.first) % self._rows_in_use < need.rows)
+        return sent != WHOLE and (sent.first - need.first) % self._rows_in_use < need.rows
 
     def _on_innovative(self, number: int, basis: Basis) -> None:
         pass  # a combination of half a range would need its coefficients spelt out

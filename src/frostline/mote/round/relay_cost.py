@@ -39,6 +39,11 @@ _HEADERS_PER_BURST = 4  # were none lost
 _OWN_BURSTS = 0.3  # that are not already reckoned among the control frames
 _FEW_MOTES = 8  # a subtree this small may go short rather than hold the whole round back
 
+# Where each neighbour must be called
+_CALLED_SPENT_WAIT_S = 120.0  # for a mote with no frames left; a way round it of 100 hops takes as long
+_CALLED_E_FOLD_TURNS = 0.3  # of an hour's frames on the backbone
+_CALLED_FREE_SHARE = 0.15  # of the budget, which the last round takes from an ordinary mote
+
 # Where links fade
 _FEW_IN_FADING = 0.05  # of a quorum; the root then allows for four times as many to be lost
 _FADING_PRR = 0.45  # any link may fade, and a batch then costs a relay about what it does on such a link
@@ -112,6 +117,16 @@ class RelayCost:
         spent_weight = max(weight, _SHORT_PERIOD_WEIGHT / timeout_scale) if self._is_short_period else weight
         short_penalty = _SHORT_PENALTY * weight if budget.bulk_left() < budget.backbone_frames else 0.0
         return _SPENT_PENALTY * shortage * spent_weight + short_penalty
+
+    def called_wait_s(self) -> float:
+        """What takes the place of that penalty where each neighbour must be called, in monotonic time.
+
+        It is slight while the mote has frames for a whole round. Otherwise trees would shun such motes, and
+        take poor links that cost more.
+        """
+        e_fold_frames = _CALLED_E_FOLD_TURNS * self._radio.budget.backbone_frames
+        free = exp(-(1 - _CALLED_FREE_SHARE) * BULK_BUDGET / e_fold_frames)
+        return _CALLED_SPENT_WAIT_S * max(exp(-self._radio.budget.bulk_left() / e_fold_frames) - free, 0)
 
     def fading_wait_s(self) -> float:
         """What takes the place of that penalty where links fade, in monotonic time.

@@ -19,6 +19,7 @@ from frostline.formats.records import (
     DeploymentRecord,
     FinalStateRecord,
     FlashRecord,
+    HintRecord,
     KeyRecord,
     OutcomeRecord,
     OwnerRecord,
@@ -83,6 +84,7 @@ class LogIndex:
         self.readings: dict[bytes, OwnReading] = {}
         self.pending: dict[bytes, OwnReading] = {}  # those of the readings that are still pending
         self.state: StateRecord | None = None
+        self.hint: HintRecord | None = None  # compaction drops it, since it is of use only for some hours
         self.roster_parts: dict[tuple[int, int], int] = {}  # addresses, by version and part
         self.owner: OwnerRecord | None = None  # only a real device has one
         self.is_damaged = False  # at this boot, beyond what earlier ones found
@@ -158,6 +160,8 @@ class LogIndex:
             case SyncRecord():
                 self._sync_record = record
                 self._sync_address = address
+            case HintRecord():
+                self.hint = record
             case OwnerRecord():
                 self.owner = record
                 self._owner_address = address
