@@ -216,6 +216,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     }
     if config.link_layer == "rendezvous":
         listed["Rendezvous.appointments"] = SmallTable(exchange._APPOINTMENTS_MAX, 30 + 16 + 8 + 20)
+        listed["Resumer._unheard"] = SmallTable(peers, 20)
         listed["Timekeeper._calling"] = SmallTable(CONTACTS_MAX, 6)  # an order of the contacts
     return listed
 

@@ -38,13 +38,13 @@ class Hints:
         except Malformed:
             return False
         self._saved = _gist(hint)
-        peers = {link.mote for link in hint.links if link.was_peer}
-        testers = peers or {link.mote for link in hint.links[:_BEST_FOR_AN_ORPHAN]}
+        peers = [link.mote for link in hint.links if link.was_peer]
+        testers = peers or [link.mote for link in hint.links[:_BEST_FOR_AN_ORPHAN]]
         if not testers or not self._radio.layer.resume_time(hint.time, testers):
             return False
         self._radio.layer.air_bytes = float(hint.round.air_bytes)
         self._radio.neighbours.recall(hint.links)
-        self._election.recall(hint.round, hint.decision, peers)
+        self._election.recall(hint.round, hint.decision, set(peers))
         return True
 
     def save(self) -> None:
@@ -63,7 +63,7 @@ class Hints:
 
     def _with_links(self, hint: Hint) -> HintRecord:
         """As many of the best as a record has room for."""
-        links = self._radio.neighbours.hints(self._election.peers)
+        links = self._radio.neighbours.hints(sorted(self._election.peers))
         for count in range(len(links), 0, -1):
             record = hint._replace(links=links[:count]).pack()
             if len(RECORDS.pack(record)) <= RECORD_BYTES_MAX:
