@@ -26,6 +26,7 @@ def source_digest() -> str:
 def is_up_to_date() -> bool:
     files = [path for path in _BUILD.rglob("*.*") if path.suffix not in (".so", ".pyc")]
     names = [path.relative_to(_BUILD) for path in files]
+    names = [name for name in names if name.parts[0] != "scenarios"]  # examples, which anybody may edit
     same, _, _ = filecmp.cmpfiles(_BUILD, _SOURCE, names, shallow=False)
     return 0 < len(same) == len(names)
 

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from frostline.cli.options import all_of, json_option, print_json
+from frostline.cli.options import all_of, given_or_shipped, json_option, print_json
 from frostline.cli.progress import progress_bar
 from frostline.cli.run import check_pace, hours_option, print_summary, protocol_option, verbose_option
 from frostline.errors import UserError
@@ -168,7 +168,7 @@ def observe(out: Path, patience: float, **shared: Any) -> None:
 
 
 @click.command()
-@click.argument("scenario", type=Path)
+@click.argument("scenario", type=given_or_shipped)
 @click.argument("folders", type=Path, nargs=-1, required=True)
 @_key_option
 @click.option("--out", type=Path, metavar="RUN", required=True, help="A new folder for the run.")

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import click
 
-from frostline.cli.options import all_of, json_option, parse_ids, print_result
+from frostline.cli.options import TakesNegativeNumbers, all_of, json_option, parse_ids, print_result
 from frostline.device.radio import RADIO_HELP
 from frostline.device.sensor import NoReply, NotAccepted, Sensor
 from frostline.errors import UserError
@@ -183,7 +183,7 @@ def _print_fate(reading: str, state: str, as_json: bool) -> None:
     print_result({"reading": reading, "state": state}, [f"{reading} {state}"], as_json)
 
 
-@sensor.command()
+@sensor.command(cls=TakesNegativeNumbers)
 @_mote_argument
 @click.argument("payload")
 @click.option("--hex", "in_hex", is_flag=True, help="PAYLOAD is hex digits, not text.")

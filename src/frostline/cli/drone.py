@@ -17,7 +17,7 @@ from frostline.cli.decode import INCOMPLETE
 from frostline.cli.options import json_option, parse_ids, print_result
 from frostline.cli.progress import status_line
 from frostline.device.radio import RADIO_HELP
-from frostline.drone.archive import Archive, open_archive
+from frostline.drone.archive import Archive, archive_at, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.exports.folder import Exported, write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
@@ -163,7 +163,7 @@ def _fly_in_the_testbed(
 
 
 @click.command()
-@click.argument("path", type=Path, metavar="ARCHIVE")
+@click.argument("path", type=archive_at, metavar="RUN|ARCHIVE")
 @json_option
 def health(path: Path, as_json: bool) -> None:
     """Show each mote's battery, flash wear, links and counters, as the drone last heard them.
@@ -219,7 +219,7 @@ def _health_cells(told: Mapping[str, Any]) -> list[object]:
 
 
 @click.command()
-@click.argument("path", type=Path, metavar="ARCHIVE")
+@click.argument("path", type=archive_at, metavar="RUN|ARCHIVE")
 @click.option("--out", required=True, type=Path, metavar="DIR", help="The folder for the files.")
 @click.option(
     "--start",
@@ -245,9 +245,11 @@ def export(
 ) -> None:
     """Write a drone's archive as CSV, NetCDF and GeoJSON.
 
+    Name the archive, the drone's folder, or a run that `frostline fly` has flown over.
+
     \b
     Example:
-      frostline export RUN/drone/archive.sqlite --out exports --start 2023-09-01 \\
+      frostline export runs/small --out exports --start 2023-09-01 \\
         --depths 0,0.2,0.5,1 --netcdf --origin -145.58,65.41
     """
     if netcdf and depths is None:

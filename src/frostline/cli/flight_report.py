@@ -11,14 +11,13 @@ from rich.live import Live
 from rich.text import Text
 
 from frostline.csv_files import append_rows
-from frostline.drone.archive import Archive
+from frostline.drone.archive import ARCHIVE, Archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.flight import Flight, FlightResult
+from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.routes import Point
-from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.formats.version import FORMAT
-
-ARCHIVE = "archive.sqlite"
 
 _VISITS = "flight,at,order,mote,x,y,state,codewords,useful,received_bytes,sent_bytes,energy_mj"
 _BARS = "·▁▂▃▄▅▆▇█"
@@ -46,7 +45,9 @@ def _progress_of(flight: Flight, quorum: int) -> str:
     )
 
 
-def facts_of(flight: Flight, outcome: FlightResult, archive: Archive, quorum: int) -> dict[str, Any]:
+def facts_of(
+    flight: Flight, outcome: FlightResult, archive: Archive, survey: Survey, now_s: float
+) -> dict[str, Any]:
     """Those that do not depend on the link."""
     roster = flight.rosters.standing
     states = Counter(visit.state for visit in flight.visits.values())
@@ -62,7 +63,8 @@ def facts_of(flight: Flight, outcome: FlightResult, archive: Archive, quorum: in
         ],
         "motes": {state: states[state] for state in ("current", "behind", "silent")},
         "motes_pulled": sum(visit.useful > 0 for visit in flight.visits.values()),
-        "quorum": quorum,
+        "quorum": survey.quorum,
+        "next_flight": next_flight(survey, archive, now_s)._asdict(),
         "suspects": sorted(flight.decoder.suspects),
         "other_formats": dict(sorted(flight.other_formats.items())),
         "health": _health_of(archive, flight.number),
@@ -115,6 +117,7 @@ def lines_of(
     if facts["suspects"]:
         yield f"dropped false codewords from motes {some(facts['suspects'])}"
     yield f"archive: {Path(facts['folder']) / ARCHIVE}"
+    yield f"next flight: {NextFlight(**facts['next_flight']).describe()}"
     if facts["gaps"]:
         yield f"GAP: {name_spans(facts['gaps'])} of the archive may lack sealed readings"
     if short := [f"{h['hour']} lacks {h['missing_rank']}" for h in facts["hours"] if h["missing_rank"]]:

@@ -6,7 +6,6 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from frostline.cli.flight_report import (
-    ARCHIVE,
     add_visits,
     facts_of,
     lines_of,
@@ -15,7 +14,7 @@ from frostline.cli.flight_report import (
     traffic_line,
 )
 from frostline.csv_files import write_rows
-from frostline.drone.archive import open_for_flight
+from frostline.drone.archive import ARCHIVE, open_for_flight
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.routes import Point, lawnmower, met_along, where_next
 from frostline.errors import UserError, writing
@@ -61,7 +60,7 @@ def fly_and_file(
         visits = flight.fly(route.motes, to_the_end=roll_call)
         show_progress(flight, quorum, visits, flight.call_roll() if roll_call else ())
         outcome = flight.land()
-        facts = facts_of(flight, outcome, archive, quorum)
+        facts = facts_of(flight, outcome, archive, setup.survey, link.now_s())
 
     def costs_of(mote: int) -> tuple[int, int, float]:
         bill = link.bills[mote]

@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any
 
 from frostline.cli.flight_report import (
-    ARCHIVE,
     add_visits,
     facts_of,
     lines_of,
@@ -19,7 +18,7 @@ from frostline.cli.flight_report import (
 from frostline.device.clock import SurveyClock
 from frostline.device.drone_radio import DroneRadio
 from frostline.device.radio import DRONE, open_radio
-from frostline.drone.archive import open_for_flight
+from frostline.drone.archive import ARCHIVE, open_for_flight
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import Flight, FlightSetup
 from frostline.drone.rosters import Rosters
@@ -65,7 +64,7 @@ def fly_by_radio(
                 yield from flight.call_roll(encounters.meet)
 
         show_progress(flight, survey.quorum, flight.fly_past(encounters), briefings())
-        facts = facts_of(flight, flight.land(), archive, survey.quorum)
+        facts = facts_of(flight, flight.land(), archive, survey, link.now_s())
     add_visits(out, flight, (), lambda mote: (*astuple(link.traffic[mote]), None))
     tried = {mote for mote, visit in flight.visits.items() if visit.state == "silent"} & encounters.answered
     return facts | {

@@ -4,16 +4,21 @@ import os
 import sys
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, get_args
+from typing import TYPE_CHECKING, Any, get_args
 
 import click
+from msgspec.structs import asdict
 
-from frostline.cli.options import json_option, parse_ids, print_result
+from frostline.cli.options import TakesNegativeNumbers, given_or_shipped, json_option, parse_ids, print_result
 from frostline.cli.progress import status_line
 from frostline.cli.run import verbose_option
 from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S
 from frostline.testbed import faults
 from frostline.testbed.live import Injected, LiveMesh, NotAccepted, Status
+
+if TYPE_CHECKING:
+    from frostline.drone.next_flight import NextFlight
 
 DOWN = 1
 NOT_SEALED = 1
@@ -26,7 +31,7 @@ timeout_option = click.option(
 )
 
 
-def print_status(mesh: LiveMesh, status: Status, as_json: bool) -> None:
+def print_status(mesh: LiveMesh, status: Status, as_json: bool, due: "NextFlight | None" = None) -> None:
     if status.running:
         state = f"up at hour {status.hour:.2f}; an hour takes {status.hour_seconds:g} s or more"
     else:
@@ -42,8 +47,10 @@ def print_status(mesh: LiveMesh, status: Status, as_json: bool) -> None:
         "faults": "; ".join(map(describe_fault, status.faults)),
         "snapshots": ", ".join(f"hour {hour:.3f}" for hour in status.snapshots),
         "flights": status.flights,
+        "next flight": due and due.describe(),
     }
-    print_result(status, (f"{label}: {text}" for label, text in lines.items() if text), as_json)
+    facts = asdict(status) | ({"next_flight": due._asdict()} if due else {})
+    print_result(facts, (f"{label}: {text}" for label, text in lines.items() if text), as_json)
 
 
 def describe_fault(fault: Injected) -> str:
@@ -75,7 +82,7 @@ def follow_reading(mesh: LiveMesh, reading_id: str, wait: bool, timeout: float |
 @mesh_argument
 @click.option(
     "--scenario",
-    type=Path,
+    type=given_or_shipped,
     metavar="FILE",
     help="Take the basin, radio and k of a new mesh from here, and nothing else. By default, 120 motes.",
 )
@@ -105,19 +112,35 @@ def up(
 
 @click.command()
 @mesh_argument
+@click.option("--archive", type=Path, metavar="FILE", help="The drone's, if it is not in RUN/drone.")
 @json_option
-def status(mesh: LiveMesh, as_json: bool) -> None:
-    """Show a live mesh's time, motes, readings and faults. Exits 1 if it is down.
+def status(mesh: LiveMesh, archive: Path | None, as_json: bool) -> None:
+    """Show a live mesh's time, motes, readings, faults and next flight. Exits 1 if it is down.
 
     For example: frostline status runs/live
     """
     found = mesh.status()
-    print_status(mesh, found, as_json)
+    print_status(mesh, found, as_json, _next_flight(mesh.run, archive, found.hour))
     if not found.running:
         sys.exit(DOWN)
 
 
-@click.command()
+def _next_flight(run: Path, given: Path | None, hour: float) -> "NextFlight":
+    """It goes by the archive, since the mesh cannot know what the drone made of a flight."""
+    from frostline.drone.archive import archive_at, open_archive
+    from frostline.drone.next_flight import next_flight
+    from frostline.formats.survey_file import read_survey
+
+    survey = read_survey(run / "survey.toml")
+    path = archive_at(given or run)
+    if not given and not path.exists():
+        return next_flight(survey, None, hour * HOUR_S)
+    with open_archive(path) as archive, archive.snapshot():
+        archive.refuse_other_survey(survey)
+        return next_flight(survey, archive, hour * HOUR_S)
+
+
+@click.command(cls=TakesNegativeNumbers)
 @mesh_argument
 @click.argument("mote", type=int)
 @click.argument("payload")
@@ -176,8 +199,13 @@ def _kinds(lasting: bool) -> str:
 @mesh_argument
 @click.argument("kind", type=click.Choice(list(faults.KINDS)), metavar="KIND")
 @click.option("--motes", metavar="ID,ID,...", callback=parse_ids, help="Hit these motes; 3-7 is a range.")
-@click.option("--fraction", type=float, metavar="F", help="Hit this share of all motes, at random.")
-@click.option("--disc", type=float, nargs=3, metavar="X Y F", help="Hit this share, nearest to the point.")
+@click.option("--fraction", type=float, metavar="F", help="Hit this share of all motes; 0.25 is a quarter.")
+@click.option(
+    "--near", type=float, nargs=2, metavar="X Y", help="With --fraction: those nearest this point, in metres."
+)
+@click.option(
+    "--disc", type=float, nargs=3, hidden=True
+)  # X Y F is --near X Y --fraction F, as in a scenario
 @click.option("--all", "everyone", is_flag=True, help="Hit every mote.")
 @click.option("--for", "for_hours", type=float, metavar="H", help="How many survey hours it lasts.")
 @_options_of_kinds
@@ -185,11 +213,15 @@ def _kinds(lasting: bool) -> str:
 def fault(mesh: LiveMesh, kind: str, everyone: bool, as_json: bool, **options: Any) -> None:
     """Begin a fault on some motes of a live mesh, now.
 
-    For example, a landslide: frostline fault runs/live destroy --disc 0 0 0.25
+    For example, a landslide: frostline fault runs/live destroy --fraction 0.25 --near 0 0
     """
     given = {key: value for key, value in options.items() if value is not None}
+    if near := given.pop("near", None):
+        if "fraction" not in given or "disc" in given:
+            raise UserError("--near needs --fraction, the share of all motes to hit, and no other selection")
+        given["disc"] = *near, given.pop("fraction")
     if everyone + len(given.keys() & {"motes", "fraction", "disc"}) != 1:
-        raise UserError("say who is hit with one of --motes, --fraction, --disc and --all")
+        raise UserError("say who is hit with one of --motes, --fraction and --all")
     injected = mesh.inject(kind, **given)
     print_result(injected, [describe_fault(injected)], as_json)
 

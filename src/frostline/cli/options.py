@@ -1,14 +1,48 @@
-"""Options that many commands share: `--json`, lists of motes, and which seeds to run on which cores."""
+"""Options that many commands share: `--json`, shipped examples, lists of motes, seeds and cores."""
 
 import re
 from collections.abc import Callable, Iterable
 from functools import reduce
+from itertools import islice
+from pathlib import Path
 
 import click
 
 from frostline.errors import UserError
 
 _Decorator = Callable[[Callable[..., None]], Callable[..., None]]
+_PACKAGE = Path(__file__).parent.parent
+_SHIPPED = Path("scenarios")  # in the package, and in a clone of the repository
+
+
+def given_or_shipped(text: str | Path) -> Path:
+    """The examples name files in scenarios/, which only a clone has at hand. The package has copies."""
+    path = Path(text)
+    if path.exists() or path.parent != _SHIPPED or not (_PACKAGE / path).is_file():
+        return path
+    click.echo(
+        f"frostline: there is no {path} here, so this is the example in {_PACKAGE / _SHIPPED}", err=True
+    )
+    return _PACKAGE / path
+
+
+class TakesNegativeNumbers(click.Command):
+    """A command whose arguments may begin as -3.2 does, which click would take for options."""
+
+    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
+        with_values = (one for one in self.params if isinstance(one, click.Option) and not one.is_flag)
+        values = {name: option.nargs for option in with_values for name in option.opts}
+        options: list[str] = []
+        arguments: list[str] = []
+        words = iter(args)
+        for word in words:
+            if word == "--":
+                arguments += words
+            elif re.match(r"-[^0-9.]", word):
+                options += word, *islice(words, values.get(word, 0))
+            else:
+                arguments.append(word)
+        return super().parse_args(ctx, [*options, "--", *arguments])
 
 
 def _parse_seeds(_context: click.Context, _option: click.Parameter, text: str) -> range:

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, get_args
 
 import click
 
-from frostline.cli.options import jobs_option, json_option, print_json
+from frostline.cli.options import given_or_shipped, jobs_option, json_option, print_json
 from frostline.cli.progress import status_line
 from frostline.cli.run import radio_options
 from frostline.errors import UserError
@@ -37,7 +37,7 @@ _POSITIVE = _Number(0, 1e9, min_open=True)
 
 
 @click.command()
-@click.argument("site", type=Path)
+@click.argument("site", type=given_or_shipped)
 @click.option("--motes", type=_COUNT, metavar="N", help="How many to scatter inside an outline.")
 @click.option("-k", "--readings-per-hour", type=_COUNT, metavar="K", help="What the survey is sized for.")
 @click.option("--quorum", type=_COUNT, metavar="Q", help="Any this many motes decode; ⌈1.15 k⌉ by default.")
@@ -146,6 +146,7 @@ def _print_plan(made: "SurveyPlan") -> None:
     Console(width=None if sys.stdout.isatty() else 160).print(table)
     standing = runs[0].energy.standing
     click.echo(f"batteries also pay {standing.mj_per_hour:,.0f} mJ an hour for {standing.name}")
+    click.echo(made.holding_time.describe())
     for budget in runs[0].budgets:
         if not budget.holds:
             click.echo(f"for {budget.name.lower()}: {budget.mend}")

@@ -10,8 +10,9 @@ from typing import TYPE_CHECKING
 import click
 
 from frostline.cli.findings import print_findings
-from frostline.cli.options import all_of, json_option, print_result
+from frostline.cli.options import all_of, given_or_shipped, json_option, print_result
 from frostline.cli.progress import progress_bar
+from frostline.cli.run_claim import claimed, overwrite_option
 from frostline.errors import UserError
 from frostline.logs import start_logging
 
@@ -77,7 +78,7 @@ pcap_option = click.option(
 
 
 scenario_arguments = all_of(
-    click.argument("scenario", type=Path),
+    click.argument("scenario", type=given_or_shipped),
     click.option("--out", type=Path, metavar="RUN", required=True, help="A new folder for the run."),
     protocol_option,
     hours_option,
@@ -118,6 +119,7 @@ verbose_option = click.option(
 
 @click.command()
 @scenario_arguments
+@overwrite_option
 @radio_options
 @pcap_option
 @click.option(
@@ -132,6 +134,7 @@ def sim(
     out: Path,
     protocol: str,
     hours: float | None,
+    overwrite: bool,
     radio: str | None,
     link_layer: str | None,
     pcap: Path | None,
@@ -148,7 +151,11 @@ def sim(
     from frostline.testbed.sim.simulator import Simulator
 
     resolved = load_scenario(scenario).on_radio(radio, link_layer)
-    with capture(pcap) as sniff, progress_bar(resolved.name, resolved.last_hour(hours)) as show_hour:
+    with (
+        claimed(out, overwrite),
+        capture(pcap) as sniff,
+        progress_bar(resolved.name, resolved.last_hour(hours)) as show_hour,
+    ):
         simulator = Simulator(resolved, out, protocol, tap=tap_for(sniff))
         checker = Monitor.attached_to(simulator) if monitor else None
         simulator.run(hours, show_hour)
@@ -159,9 +166,10 @@ def sim(
 
 @click.command()
 @click.option("--out", type=Path, metavar="RUN", help="A new folder. By default, runs/demo-N.")
+@overwrite_option
 @hour_seconds_option
 @verbose_option
-def demo(out: Path | None, hour_seconds: float | None) -> None:
+def demo(out: Path | None, overwrite: bool, hour_seconds: float | None) -> None:
     """Run a small survey through a landslide, fly the drone, and check what it brings back.
 
     Exits 1 unless every sealed reading comes back exact.
@@ -176,7 +184,8 @@ def demo(out: Path | None, hour_seconds: float | None) -> None:
     out = out or next(path for number in count(1) if not (path := Path(f"runs/demo-{number}")).exists())
     resolved = load_scenario(_DEMO)
     click.echo(f"{len(resolved.basin):,} mote processes, {resolved.hours:g} survey hours")
-    _play_on_processes(resolved, out, DEFAULT_PROTOCOL, hour_seconds=hour_seconds)
+    with claimed(out, overwrite):
+        _play_on_processes(resolved, out, DEFAULT_PROTOCOL, hour_seconds=hour_seconds)
     print_summary(out)
 
     motes = len(resolved.basin)
@@ -204,6 +213,7 @@ def demo(out: Path | None, hour_seconds: float | None) -> None:
 
 @click.command()
 @scenario_arguments
+@overwrite_option
 @radio_options
 @hour_seconds_option
 @click.option("--port", type=int, help="The first of the UDP ports to use. By default, any free ones.")
@@ -215,6 +225,7 @@ def run(
     out: Path,
     protocol: str,
     hours: float | None,
+    overwrite: bool,
     radio: str | None,
     link_layer: str | None,
     hour_seconds: float | None,
@@ -229,7 +240,8 @@ def run(
     from frostline.testbed.scenario.resolve import load_scenario
 
     resolved = load_scenario(scenario).on_radio(radio, link_layer)
-    _play_on_processes(resolved, out, protocol, hours, hour_seconds, port, pcap)
+    with claimed(out, overwrite):
+        _play_on_processes(resolved, out, protocol, hours, hour_seconds, port, pcap)
     print_summary(out, as_json)
 
 

@@ -29,6 +29,8 @@ from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey, mac
 from frostline.formats.version import refuse_newer
 
+ARCHIVE = "archive.sqlite"  # in the drone's folder
+
 _APPLICATION_ID = 0x46524F32  # "FRO2". The format is SQLite's `user_version`
 _SCHEMA = """
 CREATE TABLE survey (name TEXT NOT NULL, fingerprint BLOB NOT NULL);
@@ -142,6 +144,14 @@ class HourVerdict(NamedTuple):
     missing_rank: int
 
 
+def archive_at(given: str | Path) -> Path:
+    """From the archive itself, the drone's folder, or the folder of the run or survey that holds that."""
+    path = Path(given)
+    if not path.is_dir():
+        return path
+    return path / ARCHIVE if (path / ARCHIVE).exists() else path / "drone" / ARCHIVE
+
+
 @contextmanager
 def open_archive(path: Path, create: bool = False, scratch: bool = False) -> Iterator["Archive"]:
     """Any failure of the file becomes a `UserError`. A `scratch` one need not outlast a power cut."""
@@ -203,6 +213,11 @@ class Archive:
     def survey_name(self) -> str:
         return "".join(name for (name,) in self._run("SELECT name FROM survey"))
 
+    def refuse_other_survey(self, survey: Survey) -> None:
+        for name, fingerprint in self._run("SELECT name, fingerprint FROM survey").fetchall():
+            if fingerprint != _fingerprint(survey):
+                raise UserError(f"{self.path} belongs to another survey ({name}); name another archive")
+
     def start(self) -> datetime | None:
         """When hour 0 was. A testbed's survey has no such time."""
         row = self._run("SELECT unix_s FROM start").fetchone()
@@ -245,7 +260,7 @@ class Archive:
 
     def judged(self) -> list[HourVerdict]:
         """By hour, from hour 0 to that of the last flight."""
-        chain = self._chain()
+        chain = self.chain()
         last = len(self._covers()) - 1
         ranks = Counter[int]()
         spoilt = set[int]()
@@ -279,10 +294,13 @@ class Archive:
         """The first and last of each run of hours that are not complete."""
         return spans_of([hour for hour, one in enumerate(self.judged()) if one.verdict != "complete"])
 
+    def chain(self) -> CoverChain:
+        return CoverChain(self._covers())
+
     def needed_s(self) -> float:
         """How far back the next flight must cover to leave no gap, but for those that were given up."""
         (given_up_s,) = self._run("SELECT coalesce(max(given_up_s), 0) FROM flights").fetchone()
-        return self._chain().covered_until_s(given_up_s)
+        return self.chain().covered_until_s(given_up_s)
 
     def motes(self) -> list[MoteRow]:
         return [
@@ -323,14 +341,11 @@ class Archive:
         self._run("PRAGMA wal_checkpoint(PASSIVE)")
 
     def begin_flight(self, survey: Survey, positions_m: Sequence[tuple[float, float]], at_s: float) -> int:
-        fingerprint = mac(survey.master_key, b"archive", b"", 16)
-        known = self._run("SELECT name, fingerprint FROM survey").fetchone()
-        if known is None:
-            self._run("INSERT INTO survey VALUES (?, ?)", (survey.name, fingerprint))
+        self.refuse_other_survey(survey)
+        if not self._run("SELECT * FROM survey").fetchone():
+            self._run("INSERT INTO survey VALUES (?, ?)", (survey.name, _fingerprint(survey)))
             if survey.start_unix_s is not None:
                 self._run("INSERT INTO start VALUES (?)", (survey.start_unix_s,))
-        elif known[1] != fingerprint:
-            raise UserError(f"{self.path} belongs to another survey ({known[0]}); name another archive")
         places: Sequence[tuple[float | None, float | None]] = positions_m or [(None, None)] * survey.motes
         motes = ((mote, x, y) for mote, (x, y) in enumerate(places))
         self._connection.executemany("INSERT OR IGNORE INTO motes (mote, x, y) VALUES (?, ?, ?)", motes)
@@ -390,7 +405,7 @@ class Archive:
         query = "UPDATE flights SET since_s = ?, in_round_s = ?, finished = 1 WHERE flight = ?"
         self._run(query, (*cover[1:], self._flight))
         if tried_all and isfinite(cover.since_s):
-            given_up_s = min(self._chain().backs_s[self._flight], window_start_s)
+            given_up_s = min(self.chain().backs_s[self._flight], window_start_s)
             self._run("UPDATE flights SET given_up_s = ? WHERE flight = ?", (given_up_s, self._flight))
         self._run("DELETE FROM missing WHERE NOT spoils")
         if cover.since_s <= window_start_s:  # it judges the window afresh, but not what has left it
@@ -402,8 +417,9 @@ class Archive:
         query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
         return list(map(Cover._make, self._run(query)))
 
-    def _chain(self) -> CoverChain:
-        return CoverChain(self._covers())
+
+def _fingerprint(survey: Survey) -> bytes:
+    return mac(survey.master_key, b"archive", b"", 16)
 
 
 def _health_row(row: tuple[Any, ...]) -> HealthRow:

@@ -68,6 +68,7 @@ def summary(plan: SurveyPlan) -> dict[str, object]:
     return {
         "map": str(plan.out / "plan.html"),
         "hours": plan.hours,
+        "holding_time": plan.holding_time._asdict(),
         "link_layer": plan.proposal.scenario.link_layer,
         "standing_cost": plan.runs[0].energy.standing._asdict(),
         "range_m": plan.proposal.site.range_m,

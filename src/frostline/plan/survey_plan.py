@@ -8,6 +8,7 @@ import numpy as np
 
 from frostline.audit.record import Mask
 from frostline.audit.workers import share_out
+from frostline.drone.next_flight import HoldingTime
 from frostline.errors import UserError, writing
 from frostline.plan.advice import advise
 from frostline.plan.calm_run import CalmRun, play
@@ -79,6 +80,10 @@ class SurveyPlan:
             )
             for run in self.runs
         ]
+
+    @property
+    def holding_time(self) -> HoldingTime:
+        return HoldingTime.of(self.runs[0].record.survey)
 
     @property
     def gain(self) -> float | None:

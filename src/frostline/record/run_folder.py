@@ -33,6 +33,7 @@ from frostline.record.events import (
 )
 from frostline.record.ledger import Ledger
 from frostline.record.log import EVENTS, EventLog, read_events
+from frostline.record.mote_events import MOTE_EVENTS
 from frostline.record.state import RunState
 
 ROSTERS = "rosters.json"  # in a flight's folder
@@ -47,6 +48,8 @@ _GROWING_VIEWS = {
     "flights.csv": "flight,at,roll_call,retire,cut_short,briefs",
 }
 _OTHER_FILES = "survey.toml", "motes.csv", "links.csv", "faults.csv", "ledger.csv", "run.json", "flights"
+# The log is last, so that a folder whose deletion was cut short is still known for a run's.
+RUN_FILES = *_OTHER_FILES, *_GROWING_VIEWS, "flash", "hosts.csv", MOTE_EVENTS, EVENTS
 _DECIMALS = 9  # of an hour, so 4 µs: events keep their order, and 20.4 comes back as 20.4
 
 

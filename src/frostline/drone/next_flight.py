@@ -1,0 +1,90 @@
+"""By when the drone must fly again (docs/drone.md, "When the next flight must come").
+
+Two lengths of time are kept apart. The *window* is promised. The flash usually holds more, since a mote
+erases only to make room, but a backlog or a spell of short rounds uses that room up.
+"""
+
+from datetime import UTC, datetime
+from math import floor
+from typing import NamedTuple
+
+from frostline.drone.archive import Archive
+from frostline.drone.verdicts import window_start_s
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.mote.protocols import PROTOCOLS
+
+_DAY_HOURS = 24
+
+
+class HoldingTime(NamedTuple):
+    """How long the motes keep a sealed reading."""
+
+    promised_hours: int
+    flash_hours: int  # that fit at k readings an hour, reckoned as for the longest window that is allowed
+
+    @classmethod
+    def of(cls, survey: Survey) -> "HoldingTime":
+        config = survey.config_of(0)
+        shape = PROTOCOLS[survey.protocol].shape(config)
+        fitting_hours = shape.longest_window_hours(config.stripe_readings_per_hour)
+        return cls(survey.window_hours, max(fitting_hours, survey.window_hours))
+
+    def describe(self) -> str:
+        promise = f"The motes are promised to hold {_days(self.promised_hours)}, so fly at least that often."
+        if self.flash_hours == self.promised_hours:
+            return f"{promise} Their flash has no room to spare."
+        return (
+            f"{promise} Their flash has room for about {_days(self.flash_hours)}, which is not promised."
+            " For longer spells of bad weather, lengthen the window before the survey begins."
+        )
+
+
+class NextFlight(NamedTuple):
+    """The latest take-off that leaves the archive no new gap. Times are survey hours."""
+
+    due_at: float  # by the promise
+    due_utc: str | None  # the same on real devices, in ISO 8601
+    hours_left: float  # negative once it is overdue
+    flash_until: float  # an estimate of when the motes begin to erase what the archive lacks
+
+    def describe(self) -> str:
+        when = f"hour {self.due_at:g}" + (f" ({self.due_utc})" if self.due_utc else "")
+        if self.hours_left < 0:
+            promise = f"OVERDUE since {when}, so fly as soon as you can"
+        else:
+            promise = f"by {when}, in {self.hours_left:g} hours, for nothing sealed to be lost"
+        if self.flash_until <= self.due_at:
+            return promise
+        if self.flash_until < self.due_at - self.hours_left:
+            return f"{promise}; the motes may have been erasing unfetched hours since {self.flash_until:g}"
+        return f"{promise}; the flash may last until about hour {self.flash_until:g}, but that is no promise"
+
+
+def next_flight(survey: Survey, archive: Archive | None, now_s: float) -> NextFlight:
+    """Without an archive, nothing has been brought home."""
+    holding = HoldingTime.of(survey)
+    unfetched_s = _unfetched_since_s(survey, archive) if archive else 0.0
+    due_s = unfetched_s + survey.window_s
+    due_utc = None
+    if survey.start_unix_s is not None:
+        due = datetime.fromtimestamp(survey.start_unix_s + due_s / survey.clock_speed, UTC)
+        due_utc = due.strftime("%Y-%m-%dT%H:%MZ")
+    flash_until = floor(unfetched_s / HOUR_S) + holding.flash_hours
+    return NextFlight(_tenths_of_hours(due_s), due_utc, _tenths_of_hours(due_s - now_s), flash_until)
+
+
+def _unfetched_since_s(survey: Survey, archive: Archive) -> float:
+    """A flight that heard no current quorum covers too little of its window, and puts nothing off."""
+    start_s = window_start_s(survey, max((flight.at_s for flight in archive.flights()), default=0))
+    covered_s = archive.chain().covered_until_s(start_s)
+    return covered_s if covered_s > start_s else min(start_s, archive.needed_s())
+
+
+def _tenths_of_hours(seconds: float) -> float:
+    """Rounded down, so that no deadline is put later than it is."""
+    return floor(round(10 * seconds / HOUR_S, 6)) / 10
+
+
+def _days(hours: int) -> str:
+    days = floor(10 * hours / _DAY_HOURS) / 10
+    return f"{days:g} day{'' if days == 1 else 's'} ({hours} hours)"
