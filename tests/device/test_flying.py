@@ -6,6 +6,7 @@ import signal
 import subprocess
 from collections.abc import Iterator
 from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,8 @@ from frostline.cli import flying_by_radio
 from frostline.device.radio import BROADCAST, Radio, open_radio
 from frostline.drone.archive import open_archive
 from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S
+from frostline.formats.survey_file import read_survey
 from tests.support.bench import PATIENCE_S, SIX, Bench, free_radio, wait_until
 from tests.support.commands import PROGRAM, assert_one_line, frostline, program, told_in_json
 
@@ -127,3 +130,12 @@ def test_a_flight_that_hears_nobody_gives_up_and_writes_nobody_off(tmp_path: Pat
 def test_misuse_gets_one_line(tmp_path: Path, options: list[str], mend: str) -> None:
     frostline("survey", "new", tmp_path, *SIX)
     assert_one_line(program("fly", tmp_path / "survey.toml", *options), mend)
+
+
+def test_a_flight_says_by_which_date_the_next_must_come(sealed, tmp_path: Path) -> None:
+    bench, _ = sealed
+    facts = told_in_json(*flight(bench, tmp_path, "--retire", 5, "--wait", PATIENCE_S))
+    survey, due = read_survey(bench.survey), facts["next_flight"]
+    assert survey.window_hours < due["due_at"] <= facts["at"] + survey.window_hours
+    due_unix_s = survey.start_unix_s + due["due_at"] * HOUR_S / survey.clock_speed
+    assert datetime.fromisoformat(due["due_utc"]).timestamp() == pytest.approx(due_unix_s, abs=60)

@@ -128,16 +128,18 @@ def status(mesh: LiveMesh, archive: Path | None, as_json: bool) -> None:
 def _next_flight(run: Path, given: Path | None, hour: float) -> "NextFlight":
     """It goes by the archive, since the mesh cannot know what the drone made of a flight."""
     from frostline.drone.archive import archive_at, open_archive
+    from frostline.drone.coverage import CoverChain
     from frostline.drone.next_flight import next_flight
     from frostline.formats.survey_file import read_survey
 
     survey = read_survey(run / "survey.toml")
     path = archive_at(given or run)
     if not given and not path.exists():
-        return next_flight(survey, None, hour * HOUR_S)
+        return next_flight(survey, CoverChain([]), hour * HOUR_S)
     with open_archive(path) as archive, archive.snapshot():
-        archive.refuse_other_survey(survey)
-        return next_flight(survey, archive, hour * HOUR_S)
+        if not archive.is_of(survey):
+            raise UserError(f"{path} belongs to another survey; name this mesh's with --archive")
+        return next_flight(survey, archive.chain(), hour * HOUR_S)
 
 
 @click.command(cls=TakesNegativeNumbers)

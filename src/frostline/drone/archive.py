@@ -213,10 +213,9 @@ class Archive:
     def survey_name(self) -> str:
         return "".join(name for (name,) in self._run("SELECT name FROM survey"))
 
-    def refuse_other_survey(self, survey: Survey) -> None:
-        for name, fingerprint in self._run("SELECT name, fingerprint FROM survey").fetchall():
-            if fingerprint != _fingerprint(survey):
-                raise UserError(f"{self.path} belongs to another survey ({name}); name another archive")
+    def is_of(self, survey: Survey) -> bool:
+        """One that has had no flight yet may become any survey's."""
+        return all(known == _fingerprint(survey) for (known,) in self._run("SELECT fingerprint FROM survey"))
 
     def start(self) -> datetime | None:
         """When hour 0 was. A testbed's survey has no such time."""
@@ -253,6 +252,11 @@ class Archive:
         """In order of time."""
         query = f"SELECT {_READING} FROM readings WHERE mote = ? ORDER BY at_s, reading"
         return map(Recovered._make, self._run(query, (mote,)))
+
+    def last_readings(self) -> list[Recovered]:
+        """The latest of each mote that has any."""
+        query = f"SELECT {_READING}, max(at_s) FROM readings GROUP BY mote"
+        return [Recovered._make(row[:-1]) for row in self._run(query)]
 
     def reading_counts(self) -> dict[int, int]:
         """By mote, for those that have any."""
@@ -341,11 +345,14 @@ class Archive:
         self._run("PRAGMA wal_checkpoint(PASSIVE)")
 
     def begin_flight(self, survey: Survey, positions_m: Sequence[tuple[float, float]], at_s: float) -> int:
-        self.refuse_other_survey(survey)
-        if not self._run("SELECT * FROM survey").fetchone():
-            self._run("INSERT INTO survey VALUES (?, ?)", (survey.name, _fingerprint(survey)))
+        fingerprint = _fingerprint(survey)
+        known = self._run("SELECT name, fingerprint FROM survey").fetchone()
+        if known is None:
+            self._run("INSERT INTO survey VALUES (?, ?)", (survey.name, fingerprint))
             if survey.start_unix_s is not None:
                 self._run("INSERT INTO start VALUES (?)", (survey.start_unix_s,))
+        elif known[1] != fingerprint:
+            raise UserError(f"{self.path} belongs to another survey ({known[0]}); name another archive")
         places: Sequence[tuple[float | None, float | None]] = positions_m or [(None, None)] * survey.motes
         motes = ((mote, x, y) for mote, (x, y) in enumerate(places))
         self._connection.executemany("INSERT OR IGNORE INTO motes (mote, x, y) VALUES (?, ?, ?)", motes)

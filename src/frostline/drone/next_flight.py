@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 from math import floor
 from typing import NamedTuple
 
-from frostline.drone.archive import Archive
+from frostline.drone.coverage import CoverChain
 from frostline.drone.verdicts import window_start_s
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.protocols import PROTOCOLS
@@ -56,14 +56,13 @@ class NextFlight(NamedTuple):
         if self.flash_until <= self.due_at:
             return promise
         if self.flash_until < self.due_at - self.hours_left:
-            return f"{promise}; the motes may have been erasing unfetched hours since {self.flash_until:g}"
+            return f"{promise}; the flash may have lasted only until about hour {self.flash_until:g}"
         return f"{promise}; the flash may last until about hour {self.flash_until:g}, but that is no promise"
 
 
-def next_flight(survey: Survey, archive: Archive | None, now_s: float) -> NextFlight:
-    """Without an archive, nothing has been brought home."""
+def next_flight(survey: Survey, flights: CoverChain, now_s: float) -> NextFlight:
     holding = HoldingTime.of(survey)
-    unfetched_s = _unfetched_since_s(survey, archive) if archive else 0.0
+    unfetched_s = _unfetched_since_s(survey, flights)
     due_s = unfetched_s + survey.window_s
     due_utc = None
     if survey.start_unix_s is not None:
@@ -73,11 +72,11 @@ def next_flight(survey: Survey, archive: Archive | None, now_s: float) -> NextFl
     return NextFlight(_tenths_of_hours(due_s), due_utc, _tenths_of_hours(due_s - now_s), flash_until)
 
 
-def _unfetched_since_s(survey: Survey, archive: Archive) -> float:
-    """A flight that heard no current quorum covers too little of its window, and puts nothing off."""
-    start_s = window_start_s(survey, max((flight.at_s for flight in archive.flights()), default=0))
-    covered_s = archive.chain().covered_until_s(start_s)
-    return covered_s if covered_s > start_s else min(start_s, archive.needed_s())
+def _unfetched_since_s(survey: Survey, flights: CoverChain) -> float:
+    """A flight that does not reach back to its window's start, for want of a quorum, puts nothing off."""
+    pairs = zip(flights.covers, flights.backs_s, strict=True)
+    sure = (cover for cover, back_s in pairs if back_s <= window_start_s(survey, cover.at_s))
+    return max((cover.until_s for cover in sure), default=0.0)
 
 
 def _tenths_of_hours(seconds: float) -> float:
