@@ -18,7 +18,7 @@ from frostline.mote.link.orders import (
     ticks,
 )
 from frostline.mote.link_layers.rendezvous import schedule
-from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact, is_relayed
+from frostline.mote.link_layers.rendezvous.contact import TRAIN_FRAMES, Contact, is_long, is_relayed
 from frostline.mote.link_layers.rendezvous.mesh_time import (
     CRYSTAL_ERROR,
     RATE_ERROR,
@@ -55,6 +55,7 @@ _VAIN_FRAMES_MAX: Final = 200  # to silent neighbours
 _VAIN_FRAMES_PER_TICK: Final = 200 / 3_600 / TICKS_PER_S
 
 _RATE_CALL: Final = ticks(65)  # after taking a neighbour's time, to measure its rate
+_LATENCY_MIN_S = 1.5  # a relay that samples often is busy for about so long with a batch
 _NOTICE_PERIODS: Final = 3  # of sampling, for each neighbour to be told of a shared train
 CLEAR: Final = ticks(0.2)  # of other exchanges, before one
 
@@ -91,7 +92,7 @@ class Caller(Timekeeper):
     def _has_room(self, frame: bytes, kind: type) -> bool:
         """A mote's own long frames could be made again as they go, but those that it relays must be held."""
         waiting = self._calling.values()
-        if len(frame) < INNER_BYTES:
+        if not is_long(kind, frame):
             return sum([len(peer.short) for peer in waiting]) < SHORT_FRAMES_MAX
         long = [entry for peer in waiting for entry in peer.long]
         if is_relayed(kind, frame):
@@ -114,7 +115,8 @@ class Caller(Timekeeper):
     def latency_s(self, neighbour: int) -> float:
         peer = self.contacts.get(neighbour)
         # One sample in three is let pass, after a call that has failed.
-        return 1.5 * period_of(peer.level if peer and peer.is_in_round else STANDBY) / TICKS_PER_S
+        period_s = 1.5 * period_of(peer.level if peer and peer.is_in_round else STANDBY) / TICKS_PER_S
+        return max(period_s, _LATENCY_MIN_S)
 
     def is_sending(self, kind: type) -> bool:
         return any(peer.holds(kind) for peer in self._calling.values())
