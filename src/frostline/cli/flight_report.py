@@ -15,9 +15,9 @@ from frostline.drone.archive import ARCHIVE, Archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.flight import Flight, FlightResult
 from frostline.drone.next_flight import NextFlight, next_flight
-from frostline.drone.routes import Point
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.formats.version import FORMAT
+from frostline.geo.geography import Point
 
 _VISITS = "flight,at,order,mote,x,y,state,codewords,useful,received_bytes,sent_bytes,energy_mj"
 _BARS = "·▁▂▃▄▅▆▇█"
