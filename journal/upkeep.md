@@ -34,5 +34,7 @@ Frames keep the thief out, and readings have their own sources' MACs. So digests
 - **Repair would have spread false rounds** from such a mote in the same way. Hence a late mote offers nothing from before.
 - **A repeated grant could drop a true roster.** The guard compared the roster's version with the one at the visit's opening. In eight steps the model replaced a false roster by a true one of the same version, and repeated the grant.
   The guard is now a flag that any change of roster clears. The code had passed all its tests by then.
+- **On the sleeping radio, a mote that nobody knew never heard the next key in use.** Seed 1020 of the aimed torture gave an added mote the key in use and the next at one flight, after which the mesh changed over.
+  Its searches were under the old key, and nobody had a reason to call it, so it was cut off until the next flight. Searches now go under both keys.
 
 

@@ -188,3 +188,23 @@ def test_an_added_mote_stands_beside_the_old_one_and_no_selection_has_it_before_
 def test_wrong_upkeep_is_refused_with_its_mend(keys: dict, mend: str) -> None:
     with pytest.raises(UserError, match=mend):
         resolve_scenario(scenario(**keys))
+
+
+def test_a_sleeping_mote_that_nobody_knows_learns_by_its_search_that_the_next_key_is_in_use(
+    tmp_path: Path,
+) -> None:
+    """The aimed torture found this. Nobody calls such a mote, and its own calls are under the old key."""
+    flights = [{"at": 0.5, "new_key": True}, {"at": 2, "new_key": True, "briefs": [0]}]
+    links = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
+    simulator = play_mesh(tmp_path, hours=2.5, add=[{"at": 1, "motes": [5, 30]}], flight=flights, radio=links)
+    assert {core.keys.key for core in simulator.mesh.cores.values()} == {simulator.survey.mesh_key_of(2)}
+
+
+def test_a_search_does_not_put_the_next_key_to_use(tmp_path: Path) -> None:
+    asleep = {"at": 0.99, "kind": "freeze", "until": 1.01, "fraction": 0.6}  # so the roll call falls short
+    wipe = {"at": 0.9, "kind": "wipe", "until": 0.995, "fraction": 0.3}
+    links = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
+    flights = [{"at": 1, "new_key": True}]
+    simulator = play_mesh(tmp_path, hours=1.5, fault=[asleep, wipe], flight=flights, radio=links)
+    assert {core.keys.key for core in simulator.mesh.cores.values()} == {simulator.survey.mesh_key}
+    assert sum(bool(core.keys.next_key) for core in simulator.mesh.cores.values()) > 20

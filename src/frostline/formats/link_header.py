@@ -11,6 +11,7 @@ from frostline.formats.packing import Codec
 from frostline.formats.survey import MOTES_MAX, mac
 
 ANYONE: Final = MOTES_MAX  # as a receiver
+ANYONE_AHEAD: Final = ANYONE + 1  # likewise, under a key that the sender holds but does not use yet
 PROBE_FRAME: Final = b"\x1f"  # it says nothing, and is only counted
 HEADER_BYTES: Final = 6 + MAC_BYTES
 TRAIN_BYTES: Final = 3  # more, if it announces a train

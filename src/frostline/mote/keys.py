@@ -15,6 +15,7 @@ from frostline.formats.records import KeyRecord
 from frostline.formats.survey import MESH_KEY_BYTES, MoteConfig
 from frostline.formats.visit import KeyGrant, KeyReport
 from frostline.mote.events import KeyChanged, Telemetry
+from frostline.mote.link.layer import LinkLayer
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.roster import digest_of
 from frostline.mote.storage.store import Store
@@ -29,26 +30,37 @@ class MeshKeys:
         config: MoteConfig,
         store: Store,
         freshness: Freshness,
+        layer: LinkLayer,
         telemetry: Telemetry,
         on_change: Callable[[bool], None],
     ) -> None:
         self._config = config
         self._store = store
         self._freshness = freshness
+        self._layer = layer
         self._telemetry = telemetry
         self._on_change = on_change
         saved = store.keys
         self._epoch = saved.epoch
         self._next_epoch = saved.next_epoch  # the same as `_epoch` if there is no next key
-        self.key = saved.keys[:MESH_KEY_BYTES] or config.mesh_key
-        self.next_key = saved.keys[MESH_KEY_BYTES:]
+        layer.mesh_key = saved.keys[:MESH_KEY_BYTES] or config.mesh_key
+        layer.next_key = saved.keys[MESH_KEY_BYTES:]
+
+    @property
+    def key(self) -> bytes:
+        return self._layer.mesh_key
+
+    @property
+    def next_key(self) -> bytes:
+        """It is empty if there is none."""
+        return self._layer.next_key
 
     def take_grant(self, grant: KeyGrant) -> KeyReport:
         roster = self._freshness.roster
         is_new = grant.epoch > self._next_epoch
         if is_new and digest_of(roster.parts()) == grant.roster_digest:
             roster.forget_arriving()
-            self.next_key = grant.key_for(self._config.own_key)
+            self._layer.next_key = grant.key_for(self._config.own_key)
             self._next_epoch = grant.epoch
         elif is_new and grant.roster_version <= roster.version and roster.is_as_visit_found_it:
             # One that came since the opening may be true, and newer than a grant that comes late or again.
@@ -63,8 +75,8 @@ class MeshKeys:
 
     def use_next(self, is_late: bool = False) -> None:
         self._epoch = self._next_epoch
-        self.key = self.next_key
-        self.next_key = b""
+        self._layer.mesh_key = self.next_key
+        self._layer.next_key = b""
         self._save()
         self._telemetry.report(KeyChanged(self._epoch, is_late))
         self._on_change(is_late)

@@ -71,8 +71,7 @@ class Mote:
         neighbours = NeighbourTable(config.mote)
         context = LinkContext(config, rng, budget, neighbours, store.is_first_boot, freshness.roster.lists)
         self._layer = layer = LINK_LAYERS[config.link_layer](context)
-        self.keys = keys = MeshKeys(config, store, freshness, telemetry, self._on_key_change)
-        layer.mesh_key = keys.key
+        self.keys = keys = MeshKeys(config, store, freshness, layer, telemetry, self._on_key_change)
         self.radio = radio = Transceiver(context, layer, strategy.numbers_overheard)
         self.source = source = Source(config, store, rng, telemetry)
         self._discovery = discovery = Discovery(radio, timers, rng, freshness.roster)
@@ -166,7 +165,7 @@ class Mote:
 
     def _follow_key(self, sender: int, frame: bytes) -> None:
         """Only the drone can have told the first mote to use the next key."""
-        next_key = self.keys.next_key
+        next_key = self._layer.next_key
         if next_key and self._layer.is_under(next_key, sender, frame):
             self.keys.use_next()
 
@@ -264,7 +263,6 @@ class Mote:
         self.repair.start(repair_after_s)
 
     def _on_key_change(self, is_late: bool) -> None:
-        self._layer.mesh_key = self.keys.key
         self.election.on_key_change()
         if is_late:
             self._layer.rejoin()

@@ -61,7 +61,8 @@ class LinkLayer:
         # It calls this on meeting a neighbour that it could not reach for long, since their times differ.
         self.on_other_group: Callable[[int], None] = _ignore
         self._budget = context.budget
-        self.mesh_key = context.config.mesh_key  # until the mote changes it
+        self.mesh_key = context.config.mesh_key  # mote/keys.py sets this and the next
+        self.next_key = b""
 
     def start(self, deliver: Deliver) -> None:
         """The mote has booted."""

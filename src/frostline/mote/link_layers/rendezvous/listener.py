@@ -6,6 +6,7 @@ from frostline.formats.cc2420 import DRONE_CHANNEL
 from frostline.formats.frames import open_frame
 from frostline.formats.link_header import (
     ANYONE,
+    ANYONE_AHEAD,
     LinkHeader,
     is_header,
     open_header,
@@ -149,6 +150,11 @@ class Listener(Caller):
                 return
             if header := open_header(self.mesh_key, sender, ANYONE, frame):
                 yield from self._hear_search(self._contact(sender), header)
+                return
+            if header := open_header(self.mesh_key, sender, ANYONE_AHEAD, frame):
+                peer = self._contact(sender)
+                yield from self._hear_search(peer, header)
+                self._call_later(peer, STANDBY_PERIOD + self._rng.randrange(CALL_BACK))  # to change it over
                 return
 
     def _hear_search(self, peer: Contact, header: LinkHeader) -> Steps:

@@ -4,6 +4,7 @@ from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S, air_s
 from frostline.formats.frames import HELLO_ALL, Hello, pack_frame
 from frostline.formats.link_header import (
     ANYONE,
+    ANYONE_AHEAD,
     LinkHeader,
 )
 from frostline.mote.link.layer import LinkContext, Steps
@@ -105,5 +106,8 @@ class Searcher(Listener):
             each = air_s(header.size) * TICKS_PER_S
             header.train_ticks = int((copies - copy - 1) * each) + sum([air_ticks(len(f)) for f in report])
             self.stamp(header, tone + copy * each)
-            frames.append(header.pack(self.mesh_key, self._mote, ANYONE))
+            if self.next_key and copy % 2:  # the mesh may have changed over, and have no reason to call it
+                frames.append(header.pack(self.next_key, self._mote, ANYONE_AHEAD))
+            else:
+                frames.append(header.pack(self.mesh_key, self._mote, ANYONE))
         return Send(DRONE_CHANNEL, tone, frames + report, "discovery")
