@@ -188,3 +188,17 @@ def test_the_part_that_seals_finds_motes_that_have_forgotten_their_neighbours(tm
     )
     assert not breaches(tmp_path)
     assert max(waits_hours(tmp_path, 15, 18.4)) < 1.5
+
+
+def test_the_rate_of_the_whole_mesh_returns_to_that_of_its_crystals(tmp_path: Path) -> None:
+    """All motes are made to run fast alike. No neighbour can notice that, so only the pull mends it."""
+    simulator = small_mesh(tmp_path, hours=40, radio=SLEEPING)
+    simulator.run_until(4.3)
+    layers = [mote.radio.layer for mote in simulator.mesh.cores.values()]
+    times = [(layer.time, layer.now) for layer in layers if isinstance(layer, Rendezvous)]
+    for time, now in times:
+        time.step(now, 0.0, 0.0)
+        time.rate += 20e-6
+        time._last_mean += 20e-6
+    simulator.run_until(39)
+    assert abs(fmean(time.rate for time, _ in times)) < 10e-6

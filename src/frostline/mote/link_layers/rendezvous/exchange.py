@@ -54,8 +54,10 @@ _APPOINTMENTS_MAX: Final = 4
 _KNOWN_FRAMES: Final = 24  # a link with less evidence is probed
 _SURELY_GOOD: Final = 0.7  # below this PRR, it takes more to tell a sound link from a poor one
 _SOME_FRAMES: Final = 8  # an estimate from fewer is not worth telling
+# A clock's reading is half a tick early on average, but the sender's is so too if it has just heard a frame.
+_ROUNDING: Final = 0.25
 # Of a frame in a train. Headers flatter a poor link, since those of an exchange that fails go uncounted.
-_HEADER_WEIGHT = 0.25
+_HEADER_WEIGHT: Final = 0.25
 
 
 class Exchanger(DutyCycled):
@@ -289,7 +291,7 @@ class Exchanger(DutyCycled):
 
     def note_header(self, peer: Contact, header: LinkHeader) -> None:
         peer.heard_at = self.now
-        peer.offset = signed(header.stamp - self.time.phase_at(self.now))
+        peer.offset = signed(header.stamp - self.time.phase_at(self.now) - _ROUNDING)
         peer.error = float(1 << header.error_bits >> 1)
         peer.knows_rate = header.knows_rate
         peer.is_lost = header.error_bits == LOST_BITS

@@ -106,7 +106,9 @@ class Rendezvous(Resumer):
         if parent is not None and self._neighbours[parent].prr_round_trip < _POOR_ROUND_TRIP:
             level = min(level, schedule.AWAITING)
         self._set_round_level(level)
-        mean = Consensus(int(not self.time.is_lost), 0.0)
+        # An island must keep the rate of the rest, and not that of its own few crystals.
+        pull = self.time.pull(self.now) if abs(self.now - self._sealed_at) < _APART else 0.0
+        mean = Consensus(int(not self.time.is_lost), pull)
         lost_links = self._searches.lost_links = len(self._silent())
         for peer in self.contacts.values():
             if below := peer.subtree:

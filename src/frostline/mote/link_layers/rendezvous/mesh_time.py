@@ -27,6 +27,7 @@ _FIRST_BASELINE: Final = 15 * 60 * TICKS_PER_S
 _BASELINE: Final = 30 * 60 * TICKS_PER_S
 _USUAL_ERROR: Final = 150  # ticks that a step may well be, however lately the last was
 _STEP_ERRORS: Final = 4  # a step of more than so many times the error is a change of phase, not of rate
+_PULL: Final = 0.03  # of the mesh's rate against the mean crystal, which one round takes back
 _TREND_KEPT: Final = 0.9
 _TREND_ERROR: Final = 0.3  # of the drift that the trend corrects
 _RATE_MAX: Final = 2 * CRYSTAL_ERROR
@@ -121,6 +122,14 @@ class MeshTime:
         age = abs(tick - since)
         return age * (_RATE_CHANGE * (age + _USUAL_BASELINE) / 2 if self.knows_rate else CRYSTAL_ERROR)
 
+    def pull(self, tick: int) -> float:
+        """What a mote adds to its time as that is averaged, in ticks.
+
+        Neighbours need only agree, so nothing else would keep the rate of the whole mesh from wandering. The
+        mean of these pulls draws it towards the mean of the crystals.
+        """
+        return -_PULL * self.rate * min(abs(tick - self._tick), _USUAL_BASELINE)
+
     def error_bits(self, tick: int) -> int:
         least = LOST_BITS if self.is_lost else DOUBTED_BITS if self.is_doubted else 0
         return min(max(int(self.error(tick)).bit_length(), least), LOST_BITS)
@@ -157,7 +166,9 @@ class MeshTime:
     def _take_rate(self, mean: float, baseline: int) -> None:
         """A crystal warms and cools slowly, so the change since the baseline before will mostly go on."""
         self._knows_trend = min(baseline, self._last_baseline) >= _BASELINE
-        trend = (mean - self._last_mean) * (baseline + _USUAL_BASELINE) / (baseline + self._last_baseline)
+        # A change that all motes share is never corrected, so it would grow if more than all of it went on.
+        ahead = min((baseline + _USUAL_BASELINE) / (baseline + self._last_baseline), 1.0)
+        trend = (mean - self._last_mean) * ahead
         self.rate = min(max(mean + (_TREND_KEPT * trend if self._knows_trend else 0), -_RATE_MAX), _RATE_MAX)
         self.knows_rate = True
         self._last_mean = mean
