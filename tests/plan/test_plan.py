@@ -236,3 +236,8 @@ def test_an_outline_gets_the_layout_of_its_scenario(options: Options, radio: dic
 def test_misuse(path: Path, options: Options, message: str) -> None:
     with pytest.raises(UserError, match=message):
         read_proposal(path, options)
+
+
+def test_the_plan_says_how_long_the_motes_hold(made: dict) -> None:
+    assert made["holding_time"]["promised_hours"] == 48 < made["holding_time"]["flash_hours"]
+    assert "promised to hold 2 days" in Path(made["map"]).read_text()
