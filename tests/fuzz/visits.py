@@ -1,7 +1,8 @@
 """A seeded fuzzer for visits, both ways. A case is one hostile request or reply, most with a valid MAC.
 
 A real mote at some stage of a real season takes hostile requests, as from a drone gone mad. Then the real
-drone flies over that season's motes, of which one is captured and bends its replies.
+drone flies over that season's motes, of which one is captured and bends its replies. It flies twice, since
+only a drone that has changed the key hands one out, and so can be lied to about it.
 """
 
 import random
@@ -27,6 +28,7 @@ from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 
 _CASES_PER_SIEGE = 250
+_KEY_EPOCHS = [(0, 1), (1, 1), (1, 2)]  # in use and next: the drone hands out the one, the other, or both
 
 
 def run(seed: int, cases: int) -> Counter[str]:
@@ -38,6 +40,7 @@ def _attack_both_sides(rng: random.Random, reached: Counter[str]) -> None:
     recorded = recording(rng.choice(list(PROTOCOLS)))
     replies = _mislead_the_drone(rng, recorded, reached)
     _besiege_a_mote(rng, recorded, _CASES_PER_SIEGE - replies, reached)
+    _mislead_the_drone(rng, recorded, reached, rng.choice(_KEY_EPOCHS))
 
 
 def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached: Counter[str]) -> None:
@@ -87,7 +90,9 @@ class _Captured(VisitServer):
         )
 
 
-def _mislead_the_drone(rng: random.Random, recorded: Recording, reached: Counter[str]) -> int:
+def _mislead_the_drone(
+    rng: random.Random, recorded: Recording, reached: Counter[str], key_epochs: tuple[int, int] = (0, 0)
+) -> int:
     survey, servings = recorded.survey, {}
     files = [parse_answer_file(survey, raw) for raw in rng.sample(recorded.files, len(recorded.files))]
     now_s, lies = files[0].flight.at_s, Counter[str]()
@@ -97,8 +102,9 @@ def _mislead_the_drone(rng: random.Random, recorded: Recording, reached: Counter
     liar = servings[files[rng.randrange(3)].body.mote]
     liar.__class__, liar.lies = _Captured, lies
     roster = Roster.of(max(file.body.roster_version for file in files), servings, survey.deployed)
+    rosters = Rosters(roster, key_epoch=key_epochs[0], next_key_epoch=key_epochs[1])
     with TemporaryDirectory() as folder:
-        flown = fly(served_by(servings, survey, Rosters(roster), now_s), Path(folder), servings)
+        flown = fly(served_by(servings, survey, rosters, now_s), Path(folder), servings)
     found = {(reading.mote, reading.payload) for reading in flown.readings}
     whole = decode(survey, recorded.files)
     assert found <= recorded.offered
