@@ -9,7 +9,7 @@ from frostline.formats.batch import BatchName
 from frostline.formats.frames import TreeBeacon
 from frostline.formats.reading import describe_reading, tick_of
 from frostline.formats.survey import HOUR_S, WINDOW_S
-from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, LAST_S, SYNC_INTERVALS_MAX, Clock
+from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, LAST_S, SYNC_INTERVALS_MAX, Clock, SyncInterval
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
 
@@ -193,3 +193,10 @@ def test_no_history_of_jumps_sleeps_and_visits_makes_a_timestamp_older_than_it_i
         timestamps.append((true_s, clock.timestamp()))
         assert creeps or all(clock.age_s(timestamp) <= true_s - at_s + 1e-3 for at_s, timestamp in timestamps)
         assert all(clock.latest_s(timestamp) >= at_s for at_s, timestamp in timestamps)
+
+
+def test_a_visit_says_nothing_of_the_age_of_what_came_after_it():
+    """Even if its record is nonsense. One that named a time beyond the end of time expired a new reading."""
+    clock = Clock(0, WINDOW_S, known=[SyncInterval(0, 4, 1 << 49)])
+    assert clock.best_age_s(clock.timestamp()) <= 0
+    assert clock.age_at_last_visit_s(clock.timestamp()) < 0

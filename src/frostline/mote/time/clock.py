@@ -163,7 +163,7 @@ class Clock:
 
     def age_at_last_visit_s(self, timestamp: Timestamp) -> float:
         """At least this long had passed by then, whatever this mote's clock did. Negative if unknown."""
-        if not self.sync_intervals:
+        if not self.sync_intervals or timestamp > self.sync_intervals[-1].last:
             return -LAST_S
         return self.sync_intervals[-1].last_s - _BEACON_AGE_S - 2 * _DRIFT_S - self.latest_s(timestamp)
 
