@@ -121,3 +121,15 @@ def test_status_names_the_next_flight_and_a_fault_can_be_near_a_point(tmp_path: 
             assert told_in_json("fault", mesh.run, "freeze", "--for", 0, *near)["motes"] == [int(mote["id"])]
         with pytest.raises(UserError, match="--near needs --fraction"):
             frostline("fault", mesh.run, "destroy", "--near", 0, 0)
+
+
+def test_a_live_meshs_report_takes_what_came_home_from_the_archive(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, hour_seconds=60) as mesh:
+        for mote in range(4):
+            frostline("submit", mesh.run, mote, "-3.2")
+        place = rows(tmp_path, "motes.csv")[0]
+        (tmp_path / "route.csv").write_text(f"x,y\n{place['x']},{place['y']}\n")
+        flown = told_in_json("fly", mesh.run, "--route", tmp_path / "route.csv", "--reach", 1)
+        mesh.down()
+    assert flown["new_readings"] == 1
+    assert told_in_json("report", mesh.run, "--jobs", 1)["readings"] == {"home": 1, "pending": 3}

@@ -85,3 +85,13 @@ def test_a_run_with_nothing_in_it(tmp_path: Path) -> None:
     with opened(RunReport(run).write(), PHONE_PX) as page:
         drag_slider(page, 1, 0)
         assert page.legend() == {"nothing to seal": 1}
+
+
+def test_the_auditors_margins_are_folded_away(landslide: RunReport) -> None:
+    margin = landslide.findings[0].margin
+    with opened(landslide.record.path / "report.html", PHONE_PX) as page:
+        assert "came home" in page["home"].text
+        assert margin not in page["promises"].text
+        page["margins"].click()
+        assert margin in page["promises"].text
+        assert page.overflow_px() == 0

@@ -168,3 +168,34 @@ def test_a_neck_and_a_split_are_named(tmp_path: Path) -> None:
     assert "In hour 0 the load passes half the capacity of a neck, " in words
     assert "A lasting split since hour 1.75, which no roll call cures: 50 living motes" in words
     assert "The basin is split" in words
+
+
+def test_what_came_home_is_what_the_public_decoder_returns(landslide: RunReport, tmp_path: Path) -> None:
+    run = landslide.record.path
+    returned = set()
+    for flight in run.glob("flights/*"):
+        frostline("decode", "--survey", run / "survey.toml", "--out", tmp_path, *flight.glob("*.bin"))
+        returned |= {row["reading"] for row in rows_of(tmp_path / "readings.csv")}
+    fates = landslide.summary()["readings"]
+    assert 0 < fates["home"] == len(returned) < sum(fates.values()) == len(rows_of(run / "ledger.csv"))
+    words = words_of(landslide)
+    assert words.index(f"{len(returned)} came home") < words.index("The promises") < words.index("mJ")
+
+
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_a_healthy_mesh_in_its_first_hour_is_not_shown_in_red(tmp_path: Path, is_finished: bool) -> None:
+    run = simulate(tmp_path, hours=0.3, fault=[], flight=[])
+    if not is_finished:
+        (run / "run.json").unlink()
+    report = RunReport(run)
+    assert not re.search(
+        r'class="[^"]*(BREACHED|breach|warning|alert"|doubt|lost)', report.write().read_text()
+    )
+    assert list(report.summary()["readings"]) == ["pending"]
+
+
+def test_promises_have_the_surveys_numbers_and_the_next_flight_goes_by_the_last(landslide: RunReport) -> None:
+    words = words_of(landslide)
+    assert "Any 46 surviving motes give back every reading sealed in the last 48 hours" in words
+    assert 50.5 < landslide.next_flight.due_at <= 51
+    assert f"by hour {landslide.next_flight.due_at:g}" in words

@@ -60,20 +60,21 @@ def check(run: Path, archive: Path | None, as_json: bool, jobs: int | None) -> N
 @json_option
 @jobs_option
 def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
-    """Write RUN/report.html, which works offline: a map by the hour, promises, seals, energy, batteries.
+    """Write RUN/report.html, which works offline: what came home, the promises, a map, energy, batteries.
 
     It exits 0 whatever the page says; `frostline check` is the command that fails on a breach.
 
     For example: frostline report runs/small
     """
     from frostline.audit.workers import cores
+    from frostline.report.fates import headline
     from frostline.report.run_report import RunReport
 
     with status_line() as say:
         page = RunReport(run, jobs or cores(), quick, say)
         path = page.write()
     breaches = [f"breach of {one.promise}: {breach}" for one in page.findings for breach in one.breaches]
-    lines = [*breaches, *page.gaps, *page.obstacles, f"report: {path}"]
+    lines = [headline(page.fates), *breaches, *page.gaps, *page.obstacles, f"report: {path}"]
     print_result({"report": str(path), **page.summary()}, lines, as_json)
 
 

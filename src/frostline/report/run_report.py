@@ -10,16 +10,23 @@ from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.necks import Neck, binding_necks, lasting_split
 from frostline.audit.record import read_record, read_unfinished
+from frostline.drone.archive import archive_at, open_archive
+from frostline.drone.coverage import CoverChain
+from frostline.drone.next_flight import next_flight
+from frostline.formats.survey import HOUR_S
 from frostline.record.figures import figures_of
 from frostline.record.mote_events import read_mote_events
 from frostline.report.energy import Energy
+from frostline.report.fates import count_fates, headline
 from frostline.report.flights import FlightSummary, summarise_flight
-from frostline.report.gaps import gaps_of
+from frostline.report.gaps import chain_of, gaps_of
 from frostline.report.page import write_page
 from frostline.report.pending import why_pending
+from frostline.report.plain_promises import in_plain_words
 from frostline.report.readings import Readings
 from frostline.report.reasons import last_reasons
 from frostline.report.run_map import events_of, run_map, timeline
+from frostline.testbed.live.folder import is_live
 
 _NECKS_NAMED_MAX = 5
 _RANK_CHARTS_MAX = 6
@@ -51,9 +58,25 @@ class RunReport:
         say("drawing")
         self.figures = figures_of(run)
         self.energy = Energy(record)
-        self.waiting = why_pending(history, self._necks, recovered, last_reasons(read_mote_events(run)))
+        home, chain = self._brought_home(recovered if len(self.flights) == len(record.flights) else None)
+        self.is_home_known = home is not None
+        self.fates = count_fates(history, home)
+        self.next_flight = next_flight(record.survey, chain, record.hours * HOUR_S)
+        self.waiting = why_pending(history, self._necks, home or (), last_reasons(read_mote_events(run)))
         self.gaps = list(gaps_of(record))
         self.obstacles = [*filter(None, [lasting_split(history)]), *_name_necks(self._necks)]
+
+    def _brought_home(self, in_answers: set[str] | None) -> tuple[set[str] | None, CoverChain]:
+        """The readings, if they are known, and what the flights covered.
+
+        A scenario's flights are the drone's own. A live mesh records more of each flight than the drone took,
+        for the checker, so there the archive tells.
+        """
+        path = archive_at(self.record.path)
+        if not is_live(self.record.path) or not path.exists():
+            return in_answers, chain_of(self.record)
+        with open_archive(path) as archive, archive.snapshot():
+            return {found.reading for found in archive.readings()}, archive.chain()
 
     def write(self) -> Path:
         record = self.record
@@ -66,6 +89,8 @@ class RunReport:
             basin_map=run_map(self._history, readings, self.energy, self._necks),
             timeline=timeline(record, readings),
             events=events_of(record),
+            headline=headline(self.fates),
+            plain_words=in_plain_words(record.survey),
             outcomes=Counter(row.outcome for row in record.ledger),
             seal_charts=readings.seal_charts(),
             rank_charts=[one.chart for one in self.flights.values() if one.chart][-_RANK_CHARTS_MAX:],
@@ -77,6 +102,8 @@ class RunReport:
         lives, duty = self.energy.lives(), self.energy.duty()
         return {
             "finished": self.is_finished,
+            "readings": {line.fate: line.readings for line in self.fates},
+            "next_flight": self.next_flight._asdict(),
             "promises": {finding.promise: finding.verdict for finding in self.findings},
             "figures": self.figures.for_json(),
             "gaps": self.gaps,

@@ -1,0 +1,79 @@
+"""What came home and what did not: one fate for each reading that a sensor offered."""
+
+import math
+from collections import Counter
+from collections.abc import Container, Sequence
+from enum import Enum
+from typing import Literal, NamedTuple, get_args
+
+from frostline.audit.history import History
+from frostline.audit.record import DEATHS, LedgerRow
+from frostline.report.page import counted
+
+Whereabouts = Literal["home", "basin", "doubt", "lost"]
+
+
+class Fate(Enum):
+    """Where a reading is, and what a project's leader is told of it."""
+
+    HOME = "home", "Came home", "The drone has them, each verified."
+    SEALED = "basin", "Sealed, and waiting for a flight", "They are saved across the basin."
+    UNOPENED = "basin", "Sealed", "Which of them the flights brought was not looked at."
+    PENDING = "basin", "Not sealed yet", "Each is on its own mote, which goes on trying to seal it."
+    TOO_OLD = "doubt", "Sealed, but not fetched in time", "The motes may still hold them. Fly soon."
+    TOO_FEW = "doubt", "Sealed, but too few motes are left", "Fewer than a quorum live, so they may be lost."
+    ORPHANED = "doubt", "Their mote died or lost data", "They had not sealed, so they may be lost."
+    UNANSWERED = "doubt", "Offered, with no reply", "The mote went down just then, and may have kept them."
+    EXPIRED = "lost", "Never sealed", "They waited for a whole window, and their motes gave them up."
+    REFUSED = "lost", "Never stored", "The mote was down, dead or full, and did not take them."
+
+
+class FateCount(NamedTuple):
+    """The readings that have one fate."""
+
+    fate: str
+    whereabouts: Whereabouts
+    label: str
+    remark: str
+    readings: int
+
+
+def count_fates(history: History, home: Container[str] | None) -> list[FateCount]:
+    """A line for each fate that occurs. `home` has the ids that the drone returned, if they are known."""
+    record = history.record
+    dead = {mote for fault in record.faults if fault.kind in DEATHS for mote in fault.motes}
+    has_a_quorum = record.survey.motes - len(dead) >= record.survey.quorum
+
+    def fate_of(row: LedgerRow) -> Fate:
+        if row.outcome != "accepted":
+            return Fate.REFUSED if row.outcome == "refused" else Fate.UNANSWERED
+        if home is not None and row.reading in home:
+            return Fate.HOME
+        if row.sealed_at < math.inf:
+            if home is None:
+                return Fate.UNOPENED
+            if row.at < record.hours - record.survey.window_hours:
+                return Fate.TOO_OLD
+            return Fate.SEALED if has_a_quorum else Fate.TOO_FEW
+        if row.expired_at < math.inf:
+            return Fate.EXPIRED
+        is_orphaned = row.mote in dead or history.may_have_lost(row.mote, row.at, record.hours)
+        return Fate.ORPHANED if is_orphaned else Fate.PENDING
+
+    counts = Counter(map(fate_of, record.ledger))
+    return [FateCount(fate.name.lower(), *fate.value, counts[fate]) for fate in Fate if counts[fate]]
+
+
+def headline(lines: Sequence[FateCount]) -> str:
+    """The whole of it, in a sentence or two."""
+    counts = Counter[Whereabouts]()
+    for line in lines:
+        counts[line.whereabouts] += line.readings
+    if not lines:
+        return "No reading has been taken yet."
+    taken = counted(counts.total(), "reading")
+    if any(line.fate == Fate.UNOPENED.name.lower() for line in lines):
+        return f"The sensors took {taken}. Which of them came home was not looked at."
+    words = {"home": "came home", "basin": "still in the basin", "doubt": "in doubt", "lost": "not saved"}
+    parts = (f"{counts[place]:,} {words[place]}" for place in get_args(Whereabouts) if counts[place])
+    return f"Of {taken}: {', '.join(parts)}."

@@ -1,0 +1,44 @@
+"""Each fate of a reading, on records written by hand: a strip of 120 motes with a quorum of 25."""
+
+import math
+from dataclasses import replace
+
+import pytest
+
+from frostline.audit.history import History
+from frostline.report.fates import Fate, count_fates, headline
+from tests.report.test_pending import MOTES, OLD, STRIP, fault
+
+SEALED = OLD._replace(sealed_at=6)
+
+
+@pytest.mark.parametrize(
+    ("fate", "changes", "home"),
+    [
+        (Fate.HOME, {"ledger": [SEALED]}, {"old"}),
+        (Fate.HOME, {"faults": fault("destroy", range(1))}, {"old"}),  # it had been spread
+        (Fate.SEALED, {"ledger": [SEALED], "hours": 53}, ()),
+        (Fate.SEALED, {"ledger": [SEALED], "faults": fault("destroy", range(MOTES - 25))}, ()),
+        (Fate.UNOPENED, {"ledger": [SEALED], "hours": 99}, None),
+        (Fate.PENDING, {"faults": fault("crash", range(1))}, ()),
+        (Fate.TOO_OLD, {"ledger": [SEALED], "hours": 53.1}, ()),
+        (Fate.TOO_FEW, {"ledger": [SEALED], "faults": fault("destroy", range(MOTES - 24))}, ()),
+        (Fate.ORPHANED, {"faults": fault("drained", range(1))}, ()),
+        (Fate.ORPHANED, {"faults": fault("wipe", range(1), until=6)}, ()),
+        (Fate.UNANSWERED, {"ledger": [OLD._replace(outcome="unknown", reading="")]}, ()),
+        (Fate.EXPIRED, {"ledger": [OLD._replace(expired_at=9)]}, ()),
+        (Fate.REFUSED, {"ledger": [OLD._replace(outcome="refused", reading="")]}, ()),
+    ],
+)
+def test_a_reading_gets_its_fate(fate: Fate, changes: dict[str, object], home: set[str] | None) -> None:
+    [line] = count_fates(History(replace(STRIP, **changes)), home)
+    assert (line.fate, line.readings) == (fate.name.lower(), 1)
+
+
+def test_the_headline_adds_up_and_claims_nothing_that_was_not_looked_at() -> None:
+    new = SEALED._replace(reading="new")
+    ledger = [SEALED, new, new._replace(sealed_at=math.inf), new._replace(outcome="refused")]
+    history = History(replace(STRIP, ledger=ledger))
+    told = headline(count_fates(history, {"old"}))
+    assert told == "Of 4 readings: 1 came home, 2 still in the basin, 1 not saved."
+    assert "was not looked at" in headline(count_fates(history, None))
