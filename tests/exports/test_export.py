@@ -23,6 +23,7 @@ from frostline.drone.exports.folder import write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
+from frostline.geo.geography import Geography
 from frostline.testbed.scenario.outlines import load_outline
 from tests.drone.synthetic import SURVEY
 from tests.support.small_mesh import contents
@@ -153,6 +154,26 @@ def test_an_outline_puts_motes_back_where_it_lies(export):
     expected = [(10.7, 46.8), (10.7 + 100 / width_m, 46.8), (10.7, 46.8 + 100 / height_m)]
     places = [feature["geometry"]["coordinates"] for feature in features()]
     np.testing.assert_allclose(places, expected, rtol=0, atol=1e-7)
+
+
+def test_an_outline_that_the_motes_do_not_fit_is_refused(export):
+    Path("outline").write_text(shapely.to_geojson(shapely.box(10.7, 46.8, 10.8, 46.805)))
+    assert "1 of 3 motes lie outside outline; give the one" in export("--outline", "outline", status=2)
+    assert not Path("out").exists()
+
+
+def test_an_archive_that_knows_its_origin_needs_none_and_takes_no_other(export):
+    known = Origin.at(-145.5, 65)
+    with open_archive(Path("archive")) as archive, archive.saving():
+        archive.keep_geography(Geography(known))
+    Path("around").write_text(shapely.to_geojson(shapely.box(-146, 64, -145, 66)))
+    Path("alps").write_text(shapely.to_geojson(shapely.box(10.7, 46.8, 10.8, 46.9)))
+    for options in [], ["--origin", "-145.5,65"], ["--outline", "around"]:
+        export(*options)
+        places = [tuple(feature["geometry"]["coordinates"]) for feature in features()]
+        assert places == [known.locate(*place_m) for place_m in PLACES_M]
+    assert "3 of 3 motes lie outside alps; leave it out" in export("--outline", "alps", status=2)
+    assert "known to be at -145.50000,65.00000" in export("--origin", "-145.5,65.001", status=2)
 
 
 @pytest.mark.skipif(not shutil.which("ogrinfo"), reason="GDAL's ogrinfo is not installed")

@@ -25,9 +25,11 @@ from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import HOUR_S
+from frostline.geo.geography import Point
 
 _TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
 _GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
+_SAME_PLACE_M = 1.0  # five decimals of a degree, as people are shown them
 
 
 @click.command()
@@ -229,7 +231,7 @@ def _health_cells(told: Mapping[str, Any]) -> list[object]:
 @click.option("--places", type=Path, metavar="FILE", help="Where the motes are: a CSV of id,x,y in metres.")
 @click.option("--depths", metavar="M,M,...", help="The probes' depths: adds a file for `tsp` for each mote.")
 @click.option("--netcdf", is_flag=True, help="With --depths, also write each mote as CF NetCDF.")
-@click.option("--origin", metavar="LON,LAT", help="Where x = y = 0 is, in degrees.")
+@click.option("--origin", metavar="LON,LAT", help="Where x = y = 0 is, in degrees, if that is not known.")
 @click.option("--outline", type=Path, metavar="FILE", help="Or the outline that the basin was made from.")
 @json_option
 def export(
@@ -254,13 +256,16 @@ def export(
     """
     if netcdf and depths is None:
         raise UserError("--netcdf writes ground temperatures; give --depths too, as in --depths 0,0.2,0.5")
-    metadata = SurveyMetadata(_start(start), _origin(origin, outline), _probe(depths), _places(places))
+    if outline and origin is not None:
+        raise UserError("--origin and --outline both say where the basin is; give one")
     with open_archive(path) as archive, status_line() as say:
-        metadata = metadata._replace(start=metadata.start or archive.start())
-        has_places = bool(places) or any(row.x is not None for row in archive.motes())
+        given_m, known = _places(places) if places else (None, archive.geography().origin)
+        places_m = given_m or [(x, y) for _, x, y, *_ in archive.motes() if x is not None and y is not None]
+        placed = _origin_of(outline, known, places_m) if outline else _origin(origin, known)
+        metadata = SurveyMetadata(_start(start) or archive.start(), placed, _probe(depths), given_m)
         exported = write_exports(archive, metadata, out, netcdf, say)
     print_result(exported._asdict(), _summary(exported, out), as_json)
-    if not has_places and not as_json:
+    if not places_m and not as_json:
         click.echo("the motes have no places; --places gives them")
     elif metadata.origin is None and not as_json:
         click.echo("places are in the basin's metres; --origin or --outline gives longitude and latitude")
@@ -278,30 +283,42 @@ def _start(text: str | None) -> datetime | None:
     raise UserError(f"--start is {text!r}; make it a time such as 2023-09-01T06:00Z")
 
 
-def _origin(text: str | None, outline: Path | None) -> Origin | None:
-    if outline and text is not None:
-        raise UserError("--origin and --outline both say where the basin is; give one")
-    if outline:
-        from frostline.testbed.scenario.outlines import load_outline
-
-        return load_outline(outline, "--outline: ").origin
+def _origin(text: str | None, known: Origin | None) -> Origin | None:
+    """`known` came with the motes' places, and no option may contradict it."""
     if text is None:
-        return None
+        return known
     try:
         longitude, latitude = map(float, text.split(","))
-        if abs(longitude) <= 180 and abs(latitude) < 90:
-            return Origin.at(longitude, latitude)
     except ValueError:
-        pass
-    raise UserError(f"--origin is {text!r}; make it longitude then latitude, such as -145.58,65.41")
+        longitude = latitude = math.nan
+    if not (abs(longitude) <= 180 and abs(latitude) < 90):
+        raise UserError(f"--origin is {text!r}; make it longitude then latitude, such as -145.58,65.41")
+    if known and math.hypot(*known.metres(longitude, latitude)) > _SAME_PLACE_M:
+        degrees = f"{known.longitude:.5f},{known.latitude:.5f}"
+        raise UserError(f"--origin is {text!r}, but x = y = 0 is known to be at {degrees}; leave it out")
+    return known or Origin.at(longitude, latitude)
 
 
-def _places(path: Path | None) -> list[tuple[float, float]] | None:
-    if path is None:
-        return None
+def _origin_of(path: Path, known: Origin | None, places_m: list[Point]) -> Origin:
+    """Any outline has a corner to count metres from, so only motes outside it show that it is wrong."""
+    import shapely
+
+    from frostline.testbed.scenario.outlines import load_outline
+
+    outline = load_outline(path, "--outline: ")
+    origin = known or outline.origin
+    points = (shapely.Point(outline.origin.metres(*origin.locate(*place_m))) for place_m in places_m)
+    if outside := sum(outline.ground.distance(point) > _SAME_PLACE_M for point in points):
+        mend = "leave it out, since their degrees are known" if known else "give the one that placed them"
+        raise UserError(f"--outline: {outside:,} of {len(places_m):,} motes lie outside {path}; {mend}")
+    return origin
+
+
+def _places(path: Path) -> tuple[list[Point], Origin | None]:
     from frostline.testbed.scenario.layouts import load_layout
 
-    return load_layout(path, "--places: ")[0]
+    layout = load_layout(path, "--places: ")
+    return layout.positions_m, layout.geography.origin
 
 
 def _probe(text: str | None) -> ProbeLayout | None:
