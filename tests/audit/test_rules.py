@@ -52,6 +52,12 @@ def test_retired_motes_are_left_out_of_the_count_from_then_on() -> None:
     assert roster_size(call(1, range(5), retire=(59,)), call(2, range(30))) == 30
 
 
+@pytest.mark.parametrize(("to", "roster"), [(0.5, 0), (5, 1), (math.nextafter(5, 6), 1)])
+def test_a_rollback_even_to_its_own_instant_keeps_the_roster_known_then(to: float, roster: int) -> None:
+    history = History(quiet(hit("rollback", 5, 6, to=to), flights=[call(1, range(50))]))
+    assert history.knowledge.known[history.interval_at(5)][0] == roster
+
+
 def test_a_mote_that_rejoins_is_excused_until_a_window_after_the_old_roster_closes() -> None:
     flights = [call(1, range(50)), call(2, range(MOTES), briefs=(59,)), call(8, range(MOTES))]
     history = History(quiet(flights=flights))

@@ -13,7 +13,6 @@ from frostline.device.settings_file import read_settings
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey, write_survey
 from frostline.mote.mote import Mote
-from frostline.mote.protocols import with_shape
 from tests.support.bench import SIX, Bench
 from tests.support.commands import frostline
 
@@ -22,8 +21,8 @@ def test_a_mote_gets_two_keys_and_only_the_owner_can_read_any(tmp_path: Path) ->
     bench = Bench(tmp_path)
     survey = read_survey(bench.survey)
     assert all(path.stat().st_mode & 0o077 == 0 for path in tmp_path.rglob("*"))
-    provisioned = with_shape(survey.config_of(2), survey.protocol)
-    assert read_settings(bench.folder(2) / "mote.toml").config == provisioned
+    provisioned = read_settings(bench.folder(2) / "mote.toml").config
+    assert provisioned.shape and replace(provisioned, shape=None) == survey.config_of(2)
     given = b"".join(path.read_bytes() for path in bench.folder(2).iterdir())
 
     def has(key: bytes) -> bool:

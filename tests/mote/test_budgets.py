@@ -11,6 +11,7 @@ from frostline.formats.frames import (
     Fragment,
     Hello,
     Join,
+    Phase,
     RosterRequest,
     RoundName,
     Summary,
@@ -83,6 +84,20 @@ def test_a_table_that_is_not_in_the_sum_or_is_over_its_cap_is_caught(host: MoteH
         assert_small_tables_are_small(host.mote)
     host.mote.repair.novelty = []
     with pytest.raises(AssertionError, match="novelty is in no table"):
+        assert_small_tables_are_small(host.mote)
+
+
+@pytest.mark.parametrize("name", ["Tree.heard_s", "Tree._probes", "an entry of Tree._acks"])
+def test_a_column_or_a_list_within_an_entry_that_grows_is_caught(host: MoteHost, name: str) -> None:
+    while not host.said(TreeBeacon):
+        host.wait(1)
+    tree = host.mote.election.round.tree
+    assert_small_tables_are_small(host.mote)
+    if name.startswith("an entry"):
+        tree._acks[Phase.JOIN] = list(range(200))
+    else:
+        getattr(tree, name.removeprefix("Tree.")).update(dict.fromkeys(range(200), 0))
+    with pytest.raises(AssertionError, match=f"200 entries in {name}"):
         assert_small_tables_are_small(host.mote)
 
 

@@ -82,7 +82,7 @@ def test_mesh_time_stays_within_the_error_that_it_claims(seed: int) -> None:
 
 @pytest.mark.parametrize(
     ("is_lost", "step", "keeps_trust"),
-    [(True, 100_000.0, True), (True, 3_000.0, False), (False, 100_000.0, False)],
+    [(True, 100_000.0, True), (True, 3_000.0, False), (False, 100_000.0, False), (False, 3_000.0, False)],
 )
 def test_a_far_step_changes_only_the_phase_and_casts_doubt_on_the_rate_unless_the_clock_has_jumped(
     is_lost: bool, step: float, keeps_trust: bool

@@ -10,9 +10,10 @@ import pytest
 
 from frostline.audit.check import check_run
 from frostline.errors import UserError
-from frostline.formats.survey import DEFAULT_HOLDERS, Survey, quorum_of
+from frostline.formats.survey import DEFAULT_HOLDERS, DIRECT, Survey, quorum_of
 from frostline.formats.survey_file import read_survey, write_survey
 from frostline.mote.disseminate.guided import Guided
+from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteFactory
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -96,7 +97,8 @@ def test_every_accepted_setting_fits_and_seals_with_two_thirds_of_a_quorum_silen
         spare = shape.spare_holders(config.holders)
         assert backed_needed(roster, roster, config.quorum, blind, config.holders, spare) <= roster - silent
         assert shape.retention(config).flash_bytes < CAPACITY_BYTES
-        assert sum(packed_bytes(config, shape).values()) <= 64 * 1024
+        for link_layer in DIRECT, DEFAULT_SLEEPING:
+            assert sum(packed_bytes(replace(config, link_layer=link_layer), shape).values()) <= 64 * 1024
 
 
 @pytest.mark.parametrize("holders", [1, 4, 40, 41, 100, 1_000])

@@ -39,18 +39,14 @@ from frostline.mote.time import clock
 
 _TIMED_METHODS = 40  # that are ever handed to the mote's timers or its round's, with some to spare
 _SHORTEST_SUMMARY_ENTRY = len(SummaryEntry._fields)  # in bytes. A page is kept as its frame had it
-# The containers that are not small tables.
+_WITHIN = "an entry of"
+# The containers that are neither small tables nor columns.
 _COUNTED_ELSEWHERE = {
-    # In `tables`
-    *("Disseminator._open", "OpenBatch.unacked", "OpenBatch.ahead", "OpenBatch.sharers", "OpenBatch.bursts"),
-    *("Collector._collected", "Child.fragments", "Collector.forwarded"),
-    *("Store.readings", "Store.pending", "Participant._sent", "Collector._own", "Collector._unreadable"),
-    *("Store.rounds", "RoundIndex.addresses", "Store.roster_parts", "NeighbourTable.table"),
-    *("Tree.children", "Tree.heard_s", "Tree._probes", "IndexRanges.branches", "IndexRanges.children"),
-    *("Telemetry.events", "Telemetry.counters"),
-    *("Timekeeper.contacts", "Contact.short", "Contact.long", "Caller._shared", "Send.frames"),
-    # What follows from a peer's branch by a few divisions
-    *("Guided._ranges", "Guided._needs"),
+    # Held to their caps by `tables`
+    *("Disseminator._open", "Collector._collected", "Child.fragments", "Collector.forwarded"),
+    *("Store.readings", "Store.rounds", "RoundIndex.addresses", "Store.roster_parts", "NeighbourTable.table"),
+    *("Tree.children", "Telemetry.events", "Telemetry.counters"),
+    *("Timekeeper.contacts", "Contact.short", "Contact.long"),
     # Constants
     *("StateMachine._table", "Mote._handlers"),
     # What the host takes after each call
@@ -75,9 +71,13 @@ class SmallTable(NamedTuple):
     entry_bits: int
 
 
+def _children_max(config: MoteConfig) -> int:
+    return CALLED_CHILDREN_MAX if LINK_LAYERS[config.link_layer].is_addressed else CHILDREN_MAX
+
+
 def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
     is_addressed = LINK_LAYERS[config.link_layer].is_addressed
-    children = CALLED_CHILDREN_MAX if is_addressed else CHILDREN_MAX
+    children = _children_max(config)
     peers = children + 1
     age_bits = (retention_s(config.window_s) + HOUR_S).bit_length()
     # A batch holds at least one whole reading.
@@ -161,7 +161,7 @@ def assert_within_caps(mote: Mote) -> None:
 def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]:
     """By the class and the attribute that hold each. Of a link layer, only `rendezvous` is listed."""
     is_addressed = LINK_LAYERS[config.link_layer].is_addressed
-    children = CALLED_CHILDREN_MAX if is_addressed else CHILDREN_MAX
+    children = _children_max(config)
     peers = children + 1
     newcomers = election._CALLED_NEWCOMERS_MAX if is_addressed else election._NEWCOMERS_MAX
     candidates = parent_selection._CANDIDATES_MAX
@@ -221,6 +221,18 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     return listed
 
 
+def _columns(peers: int) -> dict[str, int]:
+    """Containers whose bits `tables` counts in the entries of another, with the cap of each."""
+    by_peer = "OpenBatch.unacked", "OpenBatch.ahead", "OpenBatch.sharers", "OpenBatch.bursts", "Tree.heard_s"
+    by_branch = "Tree._probes", "IndexRanges.branches", "IndexRanges.children"
+    derived = "Guided._ranges", "Guided._needs"  # from a peer's branch, by a few divisions
+    by_reading = "Store.pending", "Participant._sent", "Collector._own", "Collector._unreadable"
+    trains = {"Caller._shared": TRAIN_FRAMES, "Send.frames": 1 + TRAIN_FRAMES}
+    return (
+        dict.fromkeys(by_peer + by_branch + derived, peers) | dict.fromkeys(by_reading, READINGS_MAX) | trains
+    )
+
+
 def packed_bytes(config: MoteConfig, shape: BatchShape) -> dict[str, int]:
     """Of every table at its cap. Their sum is what promise 6 holds to 64 KB."""
     large = tables(config, shape)
@@ -236,10 +248,16 @@ def packed_bytes(config: MoteConfig, shape: BatchShape) -> dict[str, int]:
 def assert_small_tables_are_small(mote: Mote) -> None:
     """Finds every container by walking the mote, so one that is left out of the sum is caught too."""
     listed = small_tables(mote.config, mote.shape)
+    peers = _children_max(mote.config) + 1
+    columns = _columns(peers)
     entries: Counter[str] = Counter()
     for names, container in _containers(mote):
         if name := next(filter(listed.__contains__, names), None):
             entries[name] += len(container)
+        elif name := next(filter(columns.__contains__, names), None):
+            assert len(container) <= columns[name], f"{len(container)} entries in {name}"
+        elif names[0].startswith(_WITHIN):
+            assert len(container) <= peers, f"{len(container)} entries in {names[0]}"
         else:
             assert _COUNTED_ELSEWHERE.intersection(names), f"{names[0]} is in no table of ram_tables.py"
     for name, count in entries.items():
@@ -247,25 +265,29 @@ def assert_small_tables_are_small(mote: Mote) -> None:
 
 
 def _containers(mote: Mote) -> list[tuple[list[str], Any]]:
-    """Each that is an attribute, with every name that it goes by. One inside another is part of an entry."""
-    found: dict[int, tuple[list[str], Any]] = {}
+    """Each with every name that it goes by as an attribute. One inside another is named after that."""
+    named: dict[int, tuple[list[str], Any]] = {}
+    within: dict[int, tuple[list[str], Any]] = {}
     seen: set[int] = set()
-    things: list[Any] = [mote]
+    things: list[tuple[str, Any]] = [("", mote)]
     while things:
-        if id(thing := things.pop()) in seen:
+        holder, thing = things.pop()
+        if id(thing) in seen:
             continue
         seen.add(id(thing))
-        if isinstance(thing, dict | list | deque | tuple):
-            things += thing.values() if isinstance(thing, dict) else thing
+        if isinstance(thing, dict | list | set | deque):
+            within[id(thing)] = [f"{_WITHIN} {holder}"], thing
+        if isinstance(thing, dict | list | set | deque | tuple):
+            things += ((holder, item) for item in (thing.values() if isinstance(thing, dict) else thing))
         elif type(thing).__module__.startswith("frostline.mote"):
             owners = type(thing).__mro__
             slots = [name for owner in owners for name in vars(owner).get("__slots__", ())]
             for name in (*getattr(thing, "__dict__", ()), *slots):
-                things.append(value := getattr(thing, name, None))
+                things.append((f"{owners[0].__name__}.{name}", value := getattr(thing, name, None)))
                 if _is_container(value):
-                    names, _ = found.setdefault(id(value), ([], value))
+                    names, _ = named.setdefault(id(value), ([], value))
                     names += [f"{owner.__name__}.{name}" for owner in owners]
-    return list(found.values())
+    return list((within | named).values())
 
 
 def _is_container(value: object) -> bool:
