@@ -173,10 +173,22 @@ def test_survey_toml_comes_back_whatever_the_name(tmp_path):
     assert tomllib.loads(path.read_text(encoding="utf-8"))["field_polynomial"] == 0x11D
 
 
+def test_a_chosen_quorum_cannot_be_edited_either_and_older_files_are_read(tmp_path):
+    survey, path = replace(SURVEY, chosen_quorum=30), tmp_path / "survey.toml"
+    write_survey(path, survey)
+    written = path.read_text()
+    path.write_text(written.replace("quorum = 30", "quorum = 23"))
+    with pytest.raises(UserError, match="cannot change"):
+        read_survey(path)
+    path.write_text(written.replace("quorum_check", "# quorum_check"))
+    assert read_survey(path) == survey
+
+
 @pytest.mark.parametrize(
     ("right", "wrong", "named"),
     [
         ("285", "283", "field_polynomial"),
+        ("quorum = 23", "quorum = 2", "quorum"),
         ("quorum = 23", "quorum = 0", "quorum"),
         ("quorum = 23", "quorum = 3001", "quorum"),
         ("holders = 40", "holders = 0", "holders"),

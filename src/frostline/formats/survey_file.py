@@ -4,6 +4,7 @@ from dataclasses import replace
 from math import inf
 from pathlib import Path
 from typing import Any
+from zlib import crc32
 
 import msgspec
 
@@ -30,7 +31,8 @@ def write_survey(path: Path, survey: Survey) -> None:
 
 def pack_survey(survey: Survey) -> bytes:
     heading = b"# Keep this secret: every key of the survey derives from master_key.\n"
-    values = _constants(survey) | {"format": FORMAT, "master_key": survey.master_key.hex()}
+    values = _constants(survey) | {"quorum_check": _quorum_check(survey)}
+    values |= {"format": FORMAT, "master_key": survey.master_key.hex()}
     return heading + msgspec.toml.encode(values)
 
 
@@ -61,12 +63,19 @@ def _parse(values: dict[str, Any]) -> Survey:
         if not isinstance(quorum, int) or not 1 <= quorum <= survey.deployed:
             raise ValueError(f"quorum must be a whole number from 1 to {survey.deployed}")
         survey = replace(survey, chosen_quorum=quorum)
+    if values.get("quorum_check", _quorum_check(survey)) != _quorum_check(survey):
+        raise ValueError("quorum is not the one that the motes were given, and cannot change; put it back")
     if not 1 <= len(survey.master_key) <= _KEY_BYTES_MAX:
         raise ValueError(f"master_key must be at most {_KEY_BYTES_MAX} bytes in hex, and not empty")
     for key, expected in _constants(survey).items():
         if values.get(key) != expected:
             raise ValueError(f"{key} must be {expected}" if key in values else f"{key} is missing")
     return survey
+
+
+def _quorum_check(survey: Survey) -> int:
+    """Under a quorum that was lowered by hand, the drone would call hours complete on too few answers."""
+    return crc32(b"%d" % survey.quorum)
 
 
 def _constants(survey: Survey) -> dict[str, float | str]:

@@ -16,7 +16,7 @@ Whereabouts = Literal["home", "basin", "doubt", "lost"]
 class Fate(Enum):
     """Where a reading is, and what a project's leader is told of it."""
 
-    HOME = "home", "Came home", "The drone has them, each verified."
+    HOME = "home", "Came home", "The drone has them, each verified, whether or not they had sealed."
     SEALED = "basin", "Sealed, and waiting for a flight", "They are saved across the basin."
     UNOPENED = "basin", "Sealed", "Which of them the flights brought was not looked at."
     PENDING = "basin", "Not sealed yet", "Each is on its own mote, which goes on trying to seal it."
