@@ -31,7 +31,7 @@ SAID = f"has format {NEWER}, and this program knows only up to {FORMAT}; upgrade
 def said_after_a_flight_over(server: VisitServer, folder: Path) -> str:
     flown = fly(served_by({0: server}, SURVEY, Rosters.at_deployment(SURVEY.deployed), 5), folder, [0])
     with open_archive(folder / "archive.sqlite") as archive:
-        return "\n".join(lines_of(facts_of(flown.flight, flown.outcome, archive, SURVEY.quorum), ()))
+        return "\n".join(lines_of(facts_of(flown.flight, flown.outcome, archive, SURVEY, 5), ()))
 
 
 def test_a_mote_refuses_a_newer_drone_and_both_say_so(host: MoteHost, tmp_path: Path, monkeypatch) -> None:
