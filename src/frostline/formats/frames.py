@@ -252,6 +252,7 @@ class Assignment(NamedTuple):
     is_fading: int = 0  # links come and go, so silence should be waited out
     own_index: int = 0
     first_batch: int = 0
+    forwards_all: int = 0  # all the readings of these children are among those that I forwarded
     children: tuple[int, ...] = ()  # (child key, index, first batch) triples, relative to my own
 
     @property
@@ -327,6 +328,7 @@ class Decision(NamedTuple):
     starved: int = 0
     motes_per_row: int = 0  # as it was assigned
     is_fading: int = 0
+    absent: int = 0  # members that were not in the tree
     children: tuple[int, ...] = ()  # twice each join nonce, plus one if all that child's readings passed
 
     @property
@@ -366,6 +368,36 @@ class Detour(NamedTuple):
             return (), b""
 
 
+class Vacancy(NamedTuple):
+    """My child has fallen silent, and I will adopt the orphans of its subtree, which has these indices.
+
+    It goes only in a search, whose target is that child. Before I have reported, it is all zeros.
+    """
+
+    first_index: int = 0
+    indexed: int = 0
+    motes: int = 0
+
+
+class Graft(NamedTuple):
+    """Adopt me, with my subtree. The fields after the nonce are 0 unless I have had my assignment.
+
+    If `is_carried`, all the readings that I forwarded are among those that your `lost` child forwarded.
+    """
+
+    lost: int
+    join_nonce: int
+    is_carried: int = 0
+    first_index: int = 0
+    first_batch: int = 0
+    motes: int = 0
+    relay_only: int = 0
+    members: int = 0
+    unproven: int = 0
+    batches: int = 0
+    readings: int = 0
+
+
 _BETWEEN = (
     Hello,
     RoundQuery,
@@ -391,6 +423,8 @@ _WITHIN = (
     Vote,
     Decision,
     Detour,
+    Vacancy,
+    Graft,
 )
 KINDS = _BETWEEN + _WITHIN
 

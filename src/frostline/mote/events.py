@@ -77,6 +77,14 @@ class RoundJoined(NamedTuple):
     parent: int
 
 
+class Grafted(NamedTuple):
+    """This mote has adopted an `orphan` of its `lost` child, with so many `motes`, or 0 if unknown."""
+
+    orphan: int
+    lost: int
+    motes: int
+
+
 class RoundLeft(NamedTuple):
     """This mote will hear no decision, so its readings wait for another round. `state` is its last."""
 
@@ -191,6 +199,7 @@ MoteEvent = (
     RoundStarted
     | RoundDeferred
     | RoundJoined
+    | Grafted
     | RoundLeft
     | RoundDecided
     | RoundEnded

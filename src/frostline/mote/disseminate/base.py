@@ -16,7 +16,7 @@ from random import Random
 from typing import ClassVar, NamedTuple
 
 from frostline.coding.basis import Basis
-from frostline.formats.frames import Assignment, Coded, Message, RankReport, in_groups
+from frostline.formats.frames import Assignment, Coded, Message, RankReport, batches_in, in_groups
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.link.transceiver import Transceiver
@@ -63,6 +63,7 @@ class Peers(NamedTuple):
     send: Callable[[Message, int], None]
     send_codeword: Callable[[Coded, int], None]
     detoured: Container[int]  # the peers that are out of direct reach just now
+    stand_in: Callable[[int], int] = int  # the neighbour by whose link to reckon losses on the way to a peer
 
 
 @dataclass(slots=True)
@@ -130,6 +131,10 @@ class Disseminator(ABC):
     def _narrow(self, batch: OpenBatch) -> None:
         """Some peers have acknowledged the batch, so let go of the rank that only they needed."""
 
+    @abstractmethod
+    def _note_branch(self, peer: int, branch: Branch) -> None:
+        """The tree has a new link."""
+
     def __init__(
         self,
         shape: BatchShape,
@@ -154,6 +159,7 @@ class Disseminator(ABC):
         ]
         self._open: dict[int, OpenBatch] = {}
         self._full: set[int] = set()  # peers that last said they had no room
+        self._vacant: set[int] = set()  # lost children, whose batches are held for their orphans
         self.is_closed = False
         self._lull_s = _LULL_SLOTS * assignment.slot_steps * STEP_S
         self._all_launched_s = (
@@ -172,20 +178,26 @@ class Disseminator(ABC):
         return not self._rank_deficit(number, basis)
 
     def refused(self) -> int:
-        """Back-pressure: the batches that must wait upstream while a fade holds up those that are here.
+        """Back-pressure: the batches that must wait upstream while a silence holds up those that are here.
 
         The last place in RAM is kept for the first batch that is missing, so flows that meet cannot deadlock.
+        But that batch may be lost, so the place is also open to the one peer for which the rest waits.
         """
         two_batches = 2 * self._generation_size
-        is_pulled = self._assignment.is_fading > 0 or not self._radio.overhears
-        if not is_pulled or self._rows + two_batches <= self._rows_max:
+        if self._rows + two_batches <= self._rows_max:
             return 0
         free = self._rows_max - sum(batch.basis.rank for batch in self._open.values() if batch.unacked)
         if free >= two_batches:
             return 0
         missing = self._assignment.every_batch & ~self.done
-        all_but_first = missing & (missing - 1)
-        return all_but_first if free >= self._generation_size else missing
+        if free < self._generation_size:
+            return missing
+        refused = missing & (missing - 1)
+        blocking = [peer for peer in self._branches if self._rows_owed(peer) + two_batches > self._rows_max]
+        return refused & ~self._branches[blocking[0]].batches if len(blocking) == 1 else refused
+
+    def _rows_owed(self, peer: int) -> int:
+        return sum(batch.basis.rank for batch in self._open.values() if peer in batch.unacked)
 
     def launch(self, number: int, content: bytes) -> bytes:
         """Send a batch that was closed here, and return the codeword to store."""
@@ -231,8 +243,7 @@ class Disseminator(ABC):
     def _send_nack(self) -> None:
         """Repeat it until codewords come. That takes one frame to get through, where a probe takes two."""
         upstream = self._upstream[self._awaited]
-        is_detoured = self._assignment.is_fading > 0 and upstream in self._peers.detoured
-        nacks_max = _DETOUR_NACKS_MAX if is_detoured else _NACKS_MAX
+        nacks_max = _DETOUR_NACKS_MAX if upstream in self._peers.detoured else _NACKS_MAX
         if upstream is not None and not self.done >> self._awaited & 1 and self._nacks < nacks_max:
             self._nacks += 1
             self._peers.send(self.rank_report(), upstream)
@@ -267,7 +278,7 @@ class Disseminator(ABC):
             self._full.add(sender)
         need, most = self._need_of(sender)
         missing = {pair[0]: pair[1] for pair in in_groups(report.missing, 2)}
-        is_detoured = self._assignment.is_fading > 0 and sender in self._peers.detoured
+        is_detoured = sender in self._peers.detoured
         if is_detoured:
             need = sender  # it overhears no burst that is meant for others
         asked = 0
@@ -275,7 +286,8 @@ class Disseminator(ABC):
             if sender in batch.sharers:
                 continue
             if sender in batch.unacked and report.refused >> number & 1:
-                self._peers.probe(sender, _FULL_S if self._assignment.is_fading else STEP_S)
+                is_held_up = self._assignment.is_fading > 0 or self._radio.overhears
+                self._peers.probe(sender, _FULL_S if is_held_up else STEP_S)
             elif sender in batch.unacked and batch.requests < _REQUESTS_MAX:
                 deficit = min(missing.get(number, most), most)
                 # A detour may carry requests and yet lose nearly all codewords, so it gets a batch at a time.
@@ -309,13 +321,35 @@ class Disseminator(ABC):
         elif 0 < last <= deficit:
             count = 1  # a whole burst is seldom lost. It may wait in a queue, which another would lengthen
         if count > 0:
-            self._send(number, batch.basis, peer, self._radio.neighbours.with_redundancy(count, peer))
+            count = self._radio.neighbours.with_redundancy(count, self._peers.stand_in(peer))
+            self._send(number, batch.basis, peer, count)
             batch.bursts[need] = now_s, deficit
 
     def release(self, peer: int) -> None:
         """The peer has voted or is lost, so it needs nothing more."""
         self._released.add(peer)
         self._take_ack(peer, -1)
+
+    # Grafts
+
+    def hold_for(self, child: int) -> None:
+        """The child is lost. Until it is released, what it is owed waits here for its orphans."""
+        self._vacant.add(child)
+        for batch in self._open.values():
+            batch.ahead.discard(child)
+
+    def graft(self, peer: int, branch: Branch, lost: int) -> None:
+        """The new peer leads to some or all of the motes that lay beyond the lost one."""
+        self._branches[peer] = branch
+        self._note_branch(peer, branch)
+        if lost in self._released or not branch.indexed:
+            self._released.add(peer)
+        for number in batches_in(branch.batches & self._assignment.every_batch):
+            if self._upstream[number] is not None:
+                self._upstream[number] = peer
+        for number, batch in self._open.items():
+            if lost in batch.unacked and self._upstream[number] != peer and peer not in self._released:
+                batch.unacked.add(peer)
 
     def close(self) -> None:
         """The round is over, so nobody needs anything more."""
@@ -395,7 +429,7 @@ class Disseminator(ABC):
                 self._peers.probe(peer, 0)
 
     def _must_pull(self, peer: int) -> bool:
-        if peer in self._peers.detoured or peer in self._full:
+        if peer in self._peers.detoured or peer in self._full or peer in self._vacant:
             return True
         is_unsure = self._assignment.is_fading > 0 and self._radio.overhears
         return is_unsure and self._need_of(peer)[1] >= LONG_BURST
@@ -405,7 +439,7 @@ class Disseminator(ABC):
         if not self._radio.overhears:
             self._peers.probe(peer, 0)
             return
-        prr = self._radio.neighbours.likely_prr_out(peer)
+        prr = self._radio.neighbours.likely_prr_out(self._peers.stand_in(peer))
         self._peers.probe(peer, _BURST_OVER_S + 1.6 * _NACK_AGAIN_S / prr**2)
 
     def _to_store(self, basis: Basis) -> bytes:

@@ -11,7 +11,7 @@ from frostline.coding.basis import Basis
 from frostline.formats.frames import CODED_BYTES, Coded
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.base import Disseminator, OpenBatch
+from frostline.mote.disseminate.base import Branch, Disseminator, OpenBatch
 from frostline.mote.seal_bound import blind_at_full_rank, widest_batch
 
 _GENERATION_SIZE_MAX = 24  # more coefficients would leave too little of a frame for data
@@ -62,6 +62,9 @@ class Gossip(Disseminator):
     def _push(self, number: int, basis: Basis, peers: list[int]) -> None:
         for peer in peers:
             self._peers.probe(peer, 0)
+
+    def _note_branch(self, peer: int, branch: Branch) -> None:
+        pass
 
     def _narrow(self, batch: OpenBatch) -> None:
         pass  # a peer that needs anything needs all of it

@@ -20,7 +20,7 @@ from frostline.coding.outer import WHOLE, RowRange
 from frostline.formats.frames import CODED_BYTES, Assignment, Coded
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.disseminate.base import Disseminator, OpenBatch, Peers
+from frostline.mote.disseminate.base import Branch, Disseminator, OpenBatch, Peers
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.seal_bound import (
     blind_at_full_rank,
@@ -83,9 +83,13 @@ class Guided(Disseminator):
         self._ranges: dict[int, RowRange] = {}  # by peer: what the motes beyond it need
         self._needs: dict[int, RowRange] = {}  # by peer: what all the others need, if it is upstream
         for peer, branch in peers.branches.items():
-            self._ranges[peer] = self._rows_of(branch.first_index, branch.indexed)
-            after = (branch.first_index + branch.indexed) % indexed
-            self._needs[peer] = self._rows_of(after, indexed - branch.indexed)
+            self._note_branch(peer, branch)
+
+    def _note_branch(self, peer: int, branch: Branch) -> None:
+        indexed = self._assignment.indexed
+        self._ranges[peer] = self._rows_of(branch.first_index, branch.indexed)
+        after = (branch.first_index + branch.indexed) % indexed
+        self._needs[peer] = self._rows_of(after, indexed - branch.indexed)
 
     def _rows_of(self, first_index: int, motes: int) -> RowRange:
         if self._rows_each == self._generation_size:

@@ -99,6 +99,10 @@ class Collector:
         elif left:
             self.batches += 1
 
+    def carried(self) -> set[int]:
+        """The children all of whose readings were forwarded."""
+        return set() if self.batches else set(self._places)
+
     def readings_of(self, batch: int) -> list[bytes]:
         own = self._own
         first = batch * self.batch_readings

@@ -25,6 +25,8 @@ STALLED_S = 60 * STEP_S
 _NO_ROOM_S = 5 * STEP_S  # until a batch that did not fit in RAM is tried again
 _CROSSING_S = 2 * STEP_S  # for each mote across the basin, since a batch is repaired at every hop
 
+_STALL_CROSSINGS = 1.5  # a batch may wait for a graft more than once on its way across a large basin
+
 _SLEEPY_CROSSING = 2  # times as long, where each hop must wait for its peer to wake
 _SLEEPY_CROSSING_MAX = 6
 
@@ -54,6 +56,7 @@ class Disseminating(RoundPhase):
         self._broadcast = broadcast
         self._ranges = ranges
         self._deadline_s = 0.0
+        self._stalled_s = STALLED_S  # with no new batch, after which the rest seem unlikely to come
         self._is_finished = False  # every batch has come, or those still missing seem unlikely to
 
     def start(self, collector: Collector, crossing_s: float, on_finished: Action) -> float:
@@ -64,6 +67,7 @@ class Disseminating(RoundPhase):
         for number in ranges.own_batches:
             self._timers.after((number + 1) * slot_steps * STEP_S, partial(self._launch, collector, number))
         least_s = _CROSSING_S * sqrt(self._participant.config.deployed)
+        self._stalled_s = max(STALLED_S, _STALL_CROSSINGS * least_s)
         crossing_s = max(crossing_s, least_s)
         if self._tree.radio.is_addressed:  # a tree that had to wake its motes grew far slower than batches go
             crossing_s = min(max(crossing_s, _SLEEPY_CROSSING * least_s), _SLEEPY_CROSSING_MAX * least_s)
@@ -105,7 +109,7 @@ class Disseminating(RoundPhase):
 
     def _store(self, number: int, row: bytes) -> None:
         self._participant.store_codeword(number, row)
-        stalled_s = STALLED_S + self._tree.fade_s
+        stalled_s = self._stalled_s + self._tree.fade_s
         if self._has_every_batch:
             self._timers.after(0, self._finish)
         elif self._timers.now_s + stalled_s > self._deadline_s:
@@ -134,7 +138,9 @@ class Disseminating(RoundPhase):
         return awaited
 
     def answer_to_probe(self, sender: int) -> Message:
-        return self.vote if self.vote and sender == self._tree.parent else self.disseminator.rank_report()
+        if self.vote and sender == self._tree.parent:
+            return self.vote._replace(join_nonce=self._tree.join_nonce)  # which a graft has changed
+        return self.disseminator.rank_report()
 
     def on_report(self, sender: int, report: SubtreeReport) -> bool:
         self._broadcast.send_to([sender])  # it has not heard the assignment
@@ -168,11 +174,11 @@ class Disseminating(RoundPhase):
         """It votes early if its subtree alone has lost so many that nothing can seal, to end the round."""
         if self._is_finished and not self._tree.yet_to_vote():
             return True
-        lost = sum(
-            child.report.members - (child.vote.backed if child.vote else 0)
-            for mote, child in self._tree.children.items()
-            if child.report and (child.vote or mote not in self._tree.heard_s)
-        )
+        lost = 0
+        for mote, child in self._tree.children.items():
+            members = child.report.members if child.report else 0
+            hoped = child.vote.backed if child.vote else members if mote in self._tree.heard_s else 0
+            lost += (0 if child.is_grafted else members) - hoped
         return rule.cannot_seal(self.assignment, lost)
 
     def cast_vote(self) -> VoteCount:
@@ -194,6 +200,7 @@ class Ended(RoundPhase):
     def tell_children(self, broadcast: Broadcast, ranges: IndexRanges | None) -> None:
         """Those that have nothing at stake are left to overhear it."""
         children = [mote for mote, _ in self._tree.living_children()]
+        broadcast.prepare(self._decision_for)
         if not children:
             return
         if ranges and self.decision.follows_votes and self._tree.radio.overhears:
@@ -205,10 +212,13 @@ class Ended(RoundPhase):
 
     def _decision_for(self, children: list[int]) -> Decision:
         entries = (
-            2 * self._tree.children[child].join_nonce + int(child in self._passed_children)
-            for child in children
+            2 * self._tree.children[child].join_nonce + int(self._has_passed(child)) for child in children
         )
         return self.decision._replace(children=tuple(entries))
+
+    def _has_passed(self, mote: int) -> bool:
+        child = self._tree.children[mote]
+        return (child.carrier if child.is_grafted else mote) in self._passed_children
 
 
 def passed_for(join_nonce: int, decision: Decision) -> bool | None:

@@ -6,6 +6,7 @@ route, and the peer answers along the route of the first copy that it hears. Bot
 they hear each other directly, or until it fails and they search again.
 
 The tree stays as it is. To the round a detour is a slower link, and to a seal's safety it is a replay.
+A graft (graft.py) joins two motes that are seldom neighbours. Such a *distant* peer keeps its route for good.
 
 A codeword fills a frame and has no room for a route. It follows the trail of the request for it instead, as
 in directed diffusion.
@@ -26,6 +27,7 @@ from frostline.formats.frames import (
     Detour,
     Message,
     RankReport,
+    Vacancy,
     pack_inner,
     unpack_inner,
 )
@@ -67,6 +69,7 @@ class Router:
 
     def __init__(self, radio: Transceiver) -> None:
         self.routes: dict[int, Route] = {}  # by peer
+        self.distant: set[int] = set()
         self._unanswered: dict[int, int] = {}  # by peer: questions since it was last heard
         self._radio = radio
         self._number = 0
@@ -75,8 +78,26 @@ class Router:
     def send(self, message: Message, peer: int) -> None:
         if route := self.routes.get(peer):
             _forward(self._radio, route.helpers[0], self._wrap(message, peer, route.helpers, 0))
-        if not route or not self._radio.overhears:  # nothing else would show that the link is back
+        may_be_back = not self._radio.overhears and peer not in self.distant  # nothing else would show it
+        if not route or may_be_back:
             self._radio.send(message, (peer,))
+
+    def stand_in(self, peer: int) -> int:
+        """The neighbour by whose link to reckon losses on the way to that peer."""
+        route = self.routes.get(peer)
+        return route.helpers[0] if route and peer in self.distant else peer
+
+    def take_route(self, peer: int, helpers: tuple[int, ...]) -> None:
+        """To a mote that is about to become a distant peer."""
+        self.routes.pop(peer, None)
+        self.note_heard(peer, helpers)
+
+    def search_s(self, helpers: int) -> float:
+        """The real time that so many helpers who sleep add to a search and its answer."""
+        return 0.0 if self._radio.overhears else 2 * (helpers + 1) * _SLEEPY_HOP_S
+
+    def call(self, vacancy: Vacancy, lost: int, ring: int) -> None:
+        _flood(self._radio, self._wrap(vacancy, lost, (), ring))
 
     def round_trip_s(self, peer: int) -> float:
         """The real time that helpers who sleep add to a question and its answer."""
@@ -111,7 +132,8 @@ class Router:
             if searches >= 0:
                 if not self._radio.overhears:
                     self._searches += 1
-                    self.routes.pop(peer, None)
+                    if peer not in self.distant:
+                        self.routes.pop(peer, None)
                 ring = _RINGS[searches % len(_RINGS)]
                 _flood(self._radio, self._wrap(message_for([peer]), peer, (), ring))
         if in_reach:
@@ -120,7 +142,7 @@ class Router:
     def _searches_so_far(self, peer: int) -> int:
         """Count a question. The result is negative unless it should go as a search."""
         asked = self._unanswered.get(peer, 0)
-        tries = self._radio.neighbours.tries_before_search(peer)
+        tries = self._radio.neighbours.tries_before_search(self.stand_in(peer))
         if not self._radio.overhears and peer not in self.routes:  # each of its failures is several tries
             if self._radio.layer.failures(peer) <= asked:
                 return -1
@@ -136,6 +158,9 @@ class Router:
 
     def note_heard(self, peer: int, helpers: tuple[int, ...]) -> bool:
         """A message has come over these helpers, or directly. Return whether the link has surely faded."""
+        is_distant = peer in self.distant
+        if is_distant and not helpers and peer in self.routes and not self._radio.neighbours.is_good(peer):
+            return False  # a stray frame, over a link that is worse than the route
         self._unanswered.pop(peer, None)
         before = self.routes.pop(peer, None)
         if not helpers:
@@ -143,7 +168,7 @@ class Router:
         self.routes[peer] = route = Route(helpers, before.streak + 1 if before else 1)
         if len(self.routes) > _ROUTES_MAX:
             del self.routes[next(iter(self.routes))]
-        return route.streak >= _FADED_STREAK
+        return route.streak >= _FADED_STREAK and not is_distant
 
 
 class Arrival(NamedTuple):
@@ -174,6 +199,7 @@ class DetourHelper:
         self._trails: dict[tuple[int, bool], Trail] = {}  # by the next hop, and whether that is a helper
         self._repeated: deque[int] = deque(maxlen=_REPEATED_MAX)  # checksums
         self._searches = 0
+        self._calls = 0  # for orphans, which come when the searches for their parent have used up that ration
         self._sleepy_s = (
             2 * HELPERS_MAX * _SLEEPY_HOP_S / timers.timeout_scale if not radio.overhears else 0.0
         )
@@ -185,6 +211,8 @@ class DetourHelper:
             return None
         behind = route[: route.index(sender) + 1]
         ahead = (*route[len(behind) :], detour.target)
+        if detour.ring and isinstance(vacancy := unpack_inner(inner), Vacancy):
+            return self._on_call(sender, detour, vacancy)
         if mote == detour.target:
             is_last_hop = self._is_fit(sender, detour) if detour.ring else len(ahead) == 1
             if not (is_last_hop or sender == route[0]) or not (message := unpack_inner(inner)):
@@ -198,10 +226,28 @@ class DetourHelper:
         elif mote not in route and self._can_extend(sender, detour):
             self._seen.append((route[0], detour.number))
             longer = Detour.along(detour.number, detour.target, detour.ring, (*route, mote), inner)
+            self._searches += self._cost(longer)
             self._extend(sender, longer)
         return None
 
     # Searches
+
+    def _on_call(self, sender: int, call: Detour, vacancy: Vacancy) -> Arrival | None:
+        """A call for orphans arrives at every mote that it passes, since its origin does not know them."""
+        mote = self._radio.mote
+        route, inner = call.opened()
+        if mote in route or mote == call.target or not self._is_fit(sender, call):
+            return None
+        self._seen.append((route[0], call.number))
+        is_rationed = self._calls >= _SEARCHES_MAX or self._radio.budget.is_nearly_spent
+        if len(route) <= min(call.ring, HELPERS_MAX) and not is_rationed:
+            longer = Detour.along(call.number, call.target, call.ring, (*route, mote), inner)
+            self._calls += self._cost(longer)
+            self._extend(sender, longer)
+        return Arrival(route[0], tuple(reversed(route[1:])), vacancy)
+
+    def _cost(self, search: Detour) -> int:
+        return 2 * _CALLED_MAX if not self._radio.overhears and search.route_length <= search.ring else 1
 
     def _is_fit(self, neighbour: int, search: Detour) -> bool:
         neighbours = self._radio.neighbours
@@ -216,9 +262,6 @@ class DetourHelper:
         return self._is_fit(sender, search) and (helpers_after > 0 or self._is_fit(search.target, search))
 
     def _extend(self, sender: int, search: Detour) -> None:
-        self._searches += (
-            2 * _CALLED_MAX if not self._radio.overhears and search.route_length <= search.ring else 1
-        )
         neighbours = self._radio.neighbours
         prr = neighbours[sender].prr_min
         if self._is_fit(search.target, search):

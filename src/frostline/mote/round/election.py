@@ -207,7 +207,7 @@ class RootElection:
             self._gave_up_last = before.state is RoundState.LEFT
             self._remember(before.name, -inf)
             if before.ranges:
-                self._expected = set(before.tree.heard_s)
+                self._expected = before.tree.neighbouring_peers()
                 self._is_fading = before.ranges.assignment.is_fading > 0
         if self._is_fading:  # which a root that has been cut off does not know
             beacon = beacon._replace(is_fading=1)

@@ -80,7 +80,7 @@ class SeekingParent(RoundPhase):
             self._tree.leave(LeaveReason.NO_PARENT)
         elif self._candidates:
             self._asking = best = min(self._candidates, key=self._candidates.__getitem__)
-            self._tree.join_nonce = self._nonces.setdefault(best, self._fresh_nonce())
+            self._tree.join_nonce = self.nonce_for(best)
             self._tries = 0
             policy = self._tree.link_policy(best)
             if len(self._candidates) > 1 or not self._radio.is_addressed:  # so there is somewhere to turn
@@ -88,6 +88,9 @@ class SeekingParent(RoundPhase):
             self._retransmitter.start(self._ask, policy, self._try_another)
         else:
             self._timers.after(OPEN_S, self._choose)  # unless another beacon comes first
+
+    def nonce_for(self, parent: int) -> int:
+        return self._nonces.setdefault(parent, self._fresh_nonce())
 
     def _fresh_nonce(self) -> int:
         """Two parents that knew this mote by one nonce would both count it."""

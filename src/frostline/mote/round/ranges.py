@@ -1,9 +1,18 @@
 """Indices of motes and numbers of batches, given out in preorder so that a subtree has a range of each."""
 
 from frostline.formats.batch import AGE_HOURS_MAX
-from frostline.formats.frames import BATCHES_MAX, Assignment, Decision, RoundName, SubtreeReport, in_groups
+from frostline.formats.frames import (
+    BATCHES_MAX,
+    Assignment,
+    Decision,
+    Graft,
+    RoundName,
+    SubtreeReport,
+    in_groups,
+)
 from frostline.formats.survey import MoteConfig
 from frostline.mote.disseminate.base import Branch, Peers
+from frostline.mote.round.collect import Collector
 from frostline.mote.round.participant import Participant, Role
 from frostline.mote.round.tree import Tree, child_key
 
@@ -12,13 +21,15 @@ class IndexRanges:
     """The ranges beyond each of a mote's links. `assignment` holds its own index and first batch."""
 
     def __init__(
-        self, assignment: Assignment, tree: Tree, own_batches: int, participant: Participant
+        self, assignment: Assignment, tree: Tree, collector: Collector, participant: Participant
     ) -> None:
+        own_batches = collector.batches
         self.assignment = assignment
         self.own_batches = _numbers(assignment, 0, own_batches)
         self.branches: dict[int, Branch] = {}  # by peer
         self.children: dict[int, tuple[int, int, int]] = {}  # by child, as an assignment lists them
         self._tree = tree
+        self._carried = collector.carried()
         self._has_index = participant.role is not Role.RELAY_ONLY
         self._takes_turn = False  # as the next root, in place of the mote that was named
         indexed = int(self._has_index)
@@ -52,11 +63,16 @@ class IndexRanges:
             router.send,
             router.send_codeword,
             router.routes,
+            router.stand_in,
         )
 
     def assignment_for(self, children: list[int]) -> Assignment:
         entries = tuple(value for mote in children for value in self.children.get(mote, ()))
-        return self.assignment._replace(children=entries)
+        return self.assignment._replace(forwards_all=self._carried.issuperset(children), children=entries)
+
+    def branch_of(self, graft: Graft) -> Branch:
+        batches = _numbers(self.assignment._replace(first_batch=graft.first_batch), 0, graft.batches)
+        return Branch(graft.first_index, graft.motes - graft.relay_only, graft.motes, _bitmap(batches))
 
     def passes_on(self, child: int) -> bool:
         """Whether others wait on this child, so that it must be seen to have the assignment."""

@@ -125,11 +125,15 @@ class Reported(RoundPhase):
     def send(self) -> None:
         self._send(self._collector.batch_readings)
 
+    def send_to_new_parent(self, report: SubtreeReport) -> None:
+        self._report = report
+        self.send()
+
     def _send(self, fragments: int) -> None:
         tree = self._tree
         assert tree.parent is not None
         needed = min(fragments, self._collector.fragments_needed)
-        for _ in range(tree.radio.neighbours.with_redundancy(needed, tree.parent)):
+        for _ in range(tree.radio.neighbours.with_redundancy(needed, tree.router.stand_in(tree.parent))):
             tree.router.send(self._collector.next_fragment(), tree.parent)
         self._convergecast.send_report(self._report)
 

@@ -61,6 +61,7 @@ class Root:
         self._pacing = pacing
         self._report: SubtreeReport = pacing.report
         self._last = pacing.last
+        self._absent = max(rule.electorate.members - pacing.report.members, 0)
         self._telemetry = telemetry
 
     def assignment(self) -> Assignment | None:
@@ -103,7 +104,9 @@ class Root:
         rule = self._rule
         last = self._last
         has_failed = last.outcome == Outcome.ABORTED or (last.outcome == Outcome.SEALED and not last.passed)
-        extra = int(rule.quorum * _SLACK_IN_TROUBLE) if has_failed or self._report.is_fading else 0
+        are_dying = 2 * (self._absent - last.absent) > usual_slack(rule.quorum)
+        is_in_trouble = has_failed or are_dying or self._report.is_fading
+        extra = int(rule.quorum * _SLACK_IN_TROUBLE) if is_in_trouble else 0
         blind_allowed -= usual_slack(rule.quorum)
         usual = rule.strategy.motes_per_row(indexed, rule.shape, blind_allowed)
         while True:
@@ -129,6 +132,7 @@ class Root:
             starved=min(self._last.starved + 1, STARVED_AT_A_NECK) if is_starved else 0,
             motes_per_row=assignment.motes_per_row,
             is_fading=assignment.is_fading,
+            absent=self._absent,
         )
         if assignment.can_seal:
             needed = self._rule.votes_needed(assignment, self._rule.spare_holders, count.non_voting)

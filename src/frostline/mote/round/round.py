@@ -7,6 +7,8 @@
     Vote            up    motes with codewords on flash are counted    commit.py, aggregate.py
     Decision        down  sources seal their readings                  root.py, commit.py
 
+graft.py mends the tree if a relay is lost.
+
 This module makes the transitions that states.py lists, and hands each message to the current phase.
 participant.py has all that a round writes to the mote's flash.
 """
@@ -21,6 +23,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.disseminate.base import Disseminator, Peers
 from frostline.mote.events import DropReason, LeaveReason, RoundJoined, RoundLeft, Telemetry
 from frostline.mote.round.commit import STALLED_S, Disseminating, Ended, passed_for
+from frostline.mote.round.graft import Adoptee, Adopter, Assigned, graft_nonce
 from frostline.mote.round.parent_selection import SeekingParent
 from frostline.mote.round.participant import Participant
 from frostline.mote.round.phase import RoundPhase
@@ -67,6 +70,8 @@ class Round:
         self._builder = builder
         self._convergecast = Convergecast(tree)
         self._broadcast = Broadcast(tree)
+        self._adopter = Adopter(tree, telemetry, self._go_on)
+        self._adoptee = Adoptee(tree, seeking.nonce_for)
         self._root: Root | None = None
         self._seal_rule = seal_rule
         self._new_root = new_root
@@ -124,6 +129,8 @@ class Round:
         """Report once no more children can join and all have reported."""
         if self.state is not RoundState.COLLECTING or self._builder.is_open or self.tree.unreported():
             return
+        if self._adopter.is_calling:
+            return
         self.report = report = self._collecting.aggregate()
         self.tree.radio.layer.note_subtree(report.motes, self.tree.parent)
         self.tree.is_fading |= report.is_fading
@@ -143,9 +150,11 @@ class Round:
         self._phase.stop()
         self.participant.take_assignment(assignment)
         self.tree.is_fading |= assignment.is_fading > 0
-        self.ranges = ranges = IndexRanges(assignment, self.tree, collector.batches, self.participant)
+        self.ranges = ranges = IndexRanges(assignment, self.tree, collector, self.participant)
         disseminator = self._new_disseminator(assignment, ranges.peers())
         phase = Disseminating(self.participant, self.tree, self._broadcast, ranges, disseminator, report)
+        self._adopter.assigned = assigned = Assigned(report, ranges, disseminator)
+        self._adoptee.take_assignment(assigned)
         self._enter(RoundTrigger.ASSIGNMENT, phase)
         self._note_progress()
         self.ends_s = phase.start(collector, self._builder.age_s, self._vote_if_ready)
@@ -155,7 +164,7 @@ class Round:
         if self.state is not RoundState.DISSEMINATING:
             return
         assert isinstance(phase, Disseminating)
-        if not phase.is_ready_to_vote(self._seal_rule):
+        if self._adopter.is_calling or not phase.is_ready_to_vote(self._seal_rule):
             return
         self._enter(RoundTrigger.VOTE_READY, phase)
         self._note_progress()
@@ -189,6 +198,8 @@ class Round:
         self._convergecast.stop()
         self._builder.stop()
         self.tree.stop_probing()
+        if not decision.sealed or not self.ranges:
+            self._adopter.stop()
         passed_here = self.ranges.own_passed(decision) if self.ranges else 0
         passed = self._collecting.collector.passed(passed_here, forwarded_passed)
         self._collecting.release()
@@ -203,7 +214,7 @@ class Round:
     def _leave_link(self, decision: Decision) -> Decision:
         """Tell the link layer. A root fits the next round to the times that suit that layer."""
         layer = self.tree.radio.layer
-        children = [mote for mote, _ in self.tree.living_children()]
+        children = [mote for mote, _ in self.tree.living_children() if mote not in self.tree.router.distant]
         if decision.outcome == Outcome.PARENT_LOST:
             layer.leave_round(None, children, has_sealed=False)
             return decision
@@ -227,8 +238,17 @@ class Round:
         return self._phase.awaited()
 
     def _on_child_lost(self, child: int) -> None:
+        lacks_indices = not self.has_ended and self._broadcast.awaits(child)
         self._broadcast.confirm(child)
-        self._phase.on_child_lost(child)
+        if lacks_indices or not self._can_graft or not self._adopter.call_orphans_of(child):
+            self._phase.on_child_lost(child)
+        self._go_on()
+
+    @property
+    def _can_graft(self) -> bool:
+        return self.state is not RoundState.REPORTED
+
+    def _go_on(self) -> None:
         self._report_if_ready()
         self._vote_if_ready()
 
@@ -283,11 +303,43 @@ class Round:
                 self.tree.drop(sender, DropReason.REJECTED)
 
     def _on_detour(self, sender: int, detour: frames.Detour) -> None:
-        if arrival := self.tree.helper.on_detour(sender, detour):
+        arrival = self.tree.helper.on_detour(sender, detour)
+        if arrival and not isinstance(arrival.message, frames.Vacancy):
             self.receive(arrival.origin, arrival.message, arrival.helpers)
+        elif self.has_ended:
+            return
+        elif arrival and isinstance(arrival.message, frames.Vacancy):
+            self._adoptee.on_call(arrival, arrival.message, detour.target)
+        elif (
+            detour.ring
+            and detour.target in self.tree.children
+            and self._can_graft
+            and not self.tree.is_fading
+        ):
+            self.tree.probe(detour.target, 0)  # its own children may have lost it
+
+    def _on_vacancy(self, sender: int, vacancy: frames.Vacancy) -> None:
+        """Outside a search it names nobody."""
+
+    def _on_graft(self, sender: int, graft: frames.Graft) -> None:
+        if not self._adopter.adopt(sender, graft):
+            return
+        if self.has_ended:
+            self._broadcast.add(sender)
+        else:
+            self.tree.probe(sender, 0)
+
+    def _take_adoption(self, sender: int) -> None:
+        if self.has_ended or not self._adoptee.take_acceptance(sender):
+            return
+        self._convergecast.stop()
+        if self.report and isinstance(self._phase, Reported):
+            self.report = self.report._replace(join_nonce=self.tree.join_nonce)
+            self._phase.send_to_new_parent(self.report)
 
     def _on_probe(self, sender: int, probe: frames.Probe) -> None:
         if self.tree.radio.mote in probe.motes:
+            self._take_adoption(sender)
             answer = self._phase.answer_to_probe(sender) if sender in self.tree.heard_s else Reject(sender)
             self.tree.router.send(answer, sender)
 
@@ -337,6 +389,8 @@ class Round:
             return
         if self.has_ended:
             self._broadcast.confirm(sender)
+        if passed_for(graft_nonce(self.tree.radio.mote), decision) is not None:
+            self._take_adoption(sender)
         forwarded_passed = passed_for(self.tree.join_nonce, decision)
         if sender == self.tree.parent and forwarded_passed is not None:
             if (
@@ -365,6 +419,8 @@ HANDLERS: dict[type, Callable[[Round, int, Any], None]] = {
     frames.Ack: Round._on_ack,
     frames.Reject: Round._on_reject,
     frames.Detour: Round._on_detour,
+    frames.Vacancy: Round._on_vacancy,
+    frames.Graft: Round._on_graft,
     frames.Probe: Round._on_probe,
     frames.Fragment: Round._on_fragment,
     frames.FragmentRequest: Round._on_fragment_request,

@@ -6,7 +6,7 @@ The sign is an `Ack`, or else the peer's own next message, which this mote overh
 from functools import partial
 
 from frostline.formats.frames import Message, Phase, SubtreeReport, Vote
-from frostline.mote.events import DropReason, LeaveReason
+from frostline.mote.events import DropReason
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.round.detour import MessageFor
 from frostline.mote.round.tree import Tree
@@ -27,6 +27,8 @@ class Convergecast:
 
     def send_vote(self, vote: Vote, is_leaf: bool) -> None:
         assert self._tree.parent is not None
+        if self._tree.is_orphan:
+            return  # a mote that adopts it will ask
         if is_leaf:
             self._tree.router.send(vote, self._tree.parent)  # its parent will probe if this is lost
         else:
@@ -46,7 +48,7 @@ class Convergecast:
         tree.forget_acks(phase)
         policy = tree.retry_policy(tree.parent)
         send = partial(tree.router.ask, lambda peers: message, [tree.parent])
-        give_up = partial(tree.leave, LeaveReason.PARENT_LOST)
+        give_up = partial(tree.drop, tree.parent, DropReason.SILENT)
         self._retransmitter.start(send, policy._replace(first_wait_s=policy.first_wait_s + slack_s), give_up)
 
 
@@ -65,6 +67,16 @@ class Broadcast:
         self._unconfirmed = list(must_hear)
         policy = max(map(self._tree.retry_policy, must_hear), default=RetryPolicy(1))
         self._retransmitter.start(self._transmit, policy, self._give_up)
+
+    def prepare(self, message_for: MessageFor) -> None:
+        self._message_for = message_for
+
+    def add(self, child: int) -> None:
+        """One more must hear it."""
+        self.start(self._message_for, [child], [*self._unconfirmed, child])
+
+    def awaits(self, child: int) -> bool:
+        return child in self._unconfirmed
 
     def _transmit(self) -> None:
         if self._first is None:

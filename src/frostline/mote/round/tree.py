@@ -4,6 +4,8 @@ Waits in a round last as long as the far side of the basin takes, so silence alo
 probes a peer that it has awaited for a while, and gives it up only when many probes go unanswered.
 
 Where links are *fading*, which is to say that they die and come back, it goes on probing for minutes.
+
+A mote whose parent falls silent is an *orphan*, and waits to be adopted (graft.py).
 """
 
 from collections.abc import Callable
@@ -20,6 +22,7 @@ from frostline.mote.time.timers import STEP_S, Timers
 CHILDREN_MAX = 48
 CALLED_CHILDREN_MAX = 16  # where each must be called by itself, and the link layer needs the RAM
 _QUIET_S = 48 * STEP_S
+_ORPHAN_S = 80 * STEP_S  # for the grandparent to notice the silence too, and to call
 _NAMES_PER_FRAME = 20
 _FADE_S = 6 * 60  # promise 7 counts a link as absent once it has been dead for five minutes
 _WATCHES_A_FADE = 3  # of a relay that is known to be in the tree
@@ -42,6 +45,9 @@ class Child:
     report: SubtreeReport | None = None
     report_tries: int = 0  # heard while fragments were missing
     vote: Vote | None = None
+    drop_reason: DropReason | None = None
+    is_grafted: bool = False
+    carrier: int | None = None  # if grafted: the first child whose forwarded readings include all of its own
     fragments: dict[int, bytes] = field(default_factory=dict)
 
 
@@ -62,9 +68,10 @@ class Tree:
         self.router = Router(radio)
         self.helper = DetourHelper(radio, timers)
         self._telemetry = telemetry
-        self._slack = slack
+        self.slack = slack
         self._probes: dict[int, tuple[int, float]] = {}  # by peer: tries so far, and when the next is due
         self._doubts_parent = False
+        self._seems_over = False  # the round, unless the parent answers
         self._acks: dict[Phase, list[int]] = {}
         self._join_attempt = 0
 
@@ -96,6 +103,30 @@ class Tree:
         self.parent = parent
         self.heard_s[parent] = self.timers.now_s
 
+    def change_parent(self, parent: int, join_nonce: int) -> None:
+        if self.parent is not None:
+            self.heard_s.pop(self.parent, None)
+            self.answered(self.parent)
+        self.timers.cancel(self._leave_as_orphan)
+        self.children.pop(parent, None)  # it may once have asked to join, and taken another parent
+        self.join_nonce = join_nonce
+        self.router.distant.add(parent)
+        self.attach(parent)
+
+    @property
+    def is_orphan(self) -> bool:
+        return self.parent is not None and self.parent not in self.heard_s
+
+    @property
+    def is_parent_silent(self) -> bool:
+        """Whether it has been given up, or has left more probes unanswered than bad luck explains."""
+        if self.parent is None or self.parent not in self._probes:
+            return self.is_orphan
+        return self._probes[self.parent][0] > self.radio.neighbours.tries_before_search(self.parent)
+
+    def neighbouring_peers(self) -> set[int]:
+        return self.heard_s.keys() - self.router.distant
+
     def adopt(self, mote: int, join_nonce: int) -> bool:
         """Return False if that would confuse two children, or two boots of one."""
         if mote in self.children:
@@ -116,11 +147,18 @@ class Tree:
         if self.heard_s.pop(peer, None) is None:
             return
         self._telemetry.report(LinkDropped(peer, peer == self.parent, reason))
+        may_wait = reason is DropReason.SILENT and not self._seems_over
         self.answered(peer)
-        if peer == self.parent:
-            self.leave(LeaveReason.PARENT_LOST)
-        else:
+        if peer != self.parent:
+            self.children[peer].drop_reason = reason
             self._on_child_lost(peer)
+        elif may_wait:
+            self.timers.after(_ORPHAN_S + self.fade_s, self._leave_as_orphan)
+        else:
+            self._leave_as_orphan()
+
+    def _leave_as_orphan(self) -> None:
+        self.leave(LeaveReason.PARENT_LOST)
 
     # Acknowledgements, several to a frame
 
@@ -167,14 +205,15 @@ class Tree:
     def link_policy(self, mote: int) -> RetryPolicy:
         """How long to keep trying a link that is not thought to fade."""
         scale = self.timers.timeout_scale
-        policy = self.radio.paced(self.radio.neighbours.retry_policy(mote), mote, scale)
+        neighbour = self.router.stand_in(mote)
+        policy = self.radio.paced(self.radio.neighbours.retry_policy(neighbour), neighbour, scale)
         return policy.no_faster_than(self.router.round_trip_s(mote) / scale)
 
     def retry_policy(self, peer: int) -> RetryPolicy:
         """A fade is waited out, unless it only cuts off a few motes that hold up nobody else."""
         policy = self.link_policy(peer)
         report = self.children[peer].report if peer in self.children else None
-        is_needed = report is None or report.batches > 0 or report.motes > self._slack
+        is_needed = report is None or report.batches > 0 or report.motes > self.slack
         return policy.outlasting(self.fade_s) if self.is_fading and is_needed else policy
 
     def probe(self, peer: int, delay_s: float) -> None:
@@ -185,14 +224,17 @@ class Tree:
 
     def doubt_parent(self) -> None:
         """There is a sign that the round may be long over, so find out quickly."""
-        if self.parent in self.heard_s and self.parent not in self._probes:
+        self._seems_over = self.parent is not None
+        if self.is_orphan:
+            self.timers.after(0, self._leave_as_orphan)
+        elif self.parent is not None and self.parent not in self._probes:
             self.probe(self.parent, 0)
             self._doubts_parent = not self.is_fading
 
     def answered(self, peer: int) -> None:
         self._probes.pop(peer, None)
         if peer == self.parent:
-            self._doubts_parent = False
+            self._doubts_parent = self._seems_over = False
 
     def stop_probing(self) -> None:
         self._probes.clear()
