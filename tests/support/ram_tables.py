@@ -142,7 +142,10 @@ def _open_batches(mote: Mote) -> list[Any]:
 
 
 def _open_rows(mote: Mote) -> int:
-    return sum(batch.basis.rank for batch in _open_batches(mote))
+    phase = mote.election.round and mote.election.round._phase
+    spares = phase.disseminator._last_acked.values() if isinstance(phase, Disseminating) else ()
+    bases = [batch.basis for batch in _open_batches(mote)] + [basis for _, basis in spares]
+    return sum({id(basis): basis.rank for basis in bases}.values())
 
 
 def _collected_bytes(mote: Mote) -> int:

@@ -10,7 +10,7 @@ over a link that may have faded, it is *pulled*: the peer is probed, and its ans
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Container, Hashable, Sequence
+from collections.abc import Callable, Container, Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from typing import ClassVar, NamedTuple
@@ -36,6 +36,7 @@ LONG_BURST = 8  # codewords, which are worth a probe first where links fade
 _FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
 _POOR_DETOUR_S = 40 * STEP_S  # until one that lost most of a burst gets another; the link may be back by then
 _DRAWS_MAX = 32  # what a mote is due spans a dense row, so that over nine draws in ten are dense
+_RELAY_MOTES_MIN = 12  # a round can afford to lose a batch beyond a smaller branch
 _MISSING_MAX = 24
 _REQUESTS_MAX = 64  # for one batch, so that no confused neighbour can spend the whole budget
 
@@ -160,6 +161,9 @@ class Disseminator(ABC):
         self._open: dict[int, OpenBatch] = {}
         self._full: set[int] = set()  # peers that last said they had no room
         self._vacant: set[int] = set()  # lost children, whose batches are held for their orphans
+        self._last_acked: dict[
+            int, tuple[int, Basis]
+        ] = {}  # by relay, which may die before it passes that on
         self.is_closed = False
         self._lull_s = _LULL_SLOTS * assignment.slot_steps * STEP_S
         self._all_launched_s = (
@@ -184,9 +188,10 @@ class Disseminator(ABC):
         But that batch may be lost, so the place is also open to the one peer for which the rest waits.
         """
         two_batches = 2 * self._generation_size
-        if self._rows + two_batches <= self._rows_max:
+        room = self._rows_max - self._spare_rows(filter(self._is_silent, self._last_acked))
+        if self._rows + two_batches <= room:
             return 0
-        free = self._rows_max - sum(batch.basis.rank for batch in self._open.values() if batch.unacked)
+        free = room - sum(batch.basis.rank for batch in self._open.values() if batch.unacked)
         if free >= two_batches:
             return 0
         missing = self._assignment.every_batch & ~self.done
@@ -268,6 +273,7 @@ class Disseminator(ABC):
         return self._radio.budget.bulk_left() * self._radio.neighbours.typical_prr**2 < owed + next_batch / 2
 
     def on_rank_report(self, sender: int, report: RankReport) -> None:
+        self._last_acked.pop(sender, None)
         self._take_ack(sender, report.done)
         if not self._radio.budget.bulk_left():
             self.release(sender)  # better that the round seals the batches which got through
@@ -329,17 +335,20 @@ class Disseminator(ABC):
         """The peer has voted or is lost, so it needs nothing more."""
         self._released.add(peer)
         self._take_ack(peer, -1)
+        self._last_acked.pop(peer, None)
 
     # Grafts
 
     def hold_for(self, child: int) -> None:
         """The child is lost. Until it is released, what it is owed waits here for its orphans."""
         self._vacant.add(child)
+        self._owe_again(child)
         for batch in self._open.values():
             batch.ahead.discard(child)
 
     def graft(self, peer: int, branch: Branch, lost: int) -> None:
         """The new peer leads to some or all of the motes that lay beyond the lost one."""
+        self._owe_again(lost)
         self._branches[peer] = branch
         self._note_branch(peer, branch)
         if lost in self._released or not branch.indexed:
@@ -351,12 +360,31 @@ class Disseminator(ABC):
             if lost in batch.unacked and self._upstream[number] != peer and peer not in self._released:
                 batch.unacked.add(peer)
 
+    def _owe_again(self, lost: int) -> None:
+        if lost in self._last_acked:
+            number, basis = self._last_acked.pop(lost)
+            batch = self._open.setdefault(number, OpenBatch(self._shape.basis()))
+            if basis.rank >= batch.basis.rank:
+                self._rows += basis.rank - batch.basis.rank
+                batch.basis = basis
+            batch.unacked.add(lost)
+
+    def _is_silent(self, peer: int) -> bool:
+        """Whether it has let two pushed batches pass without a word. Its last must then stay in RAM."""
+        return self._radio.overhears and sum(peer in batch.unacked for batch in self._open.values()) > 1
+
+    def _spare_rows(self, peers: Iterable[int]) -> int:
+        """Of the batches that these last acknowledged."""
+        kept = [self._last_acked[peer] for peer in peers]
+        return sum({id(basis): basis.rank for _, basis in kept}.values()) if kept else 0
+
     def close(self) -> None:
         """The round is over, so nobody needs anything more."""
         self.is_closed = True
         self._timers.cancel(self._send_nack)
         self._timers.cancel(self._share_next)
         self._open.clear()
+        self._last_acked.clear()
         self._rows = 0
 
     def _probe_unacked(self) -> None:
@@ -459,9 +487,12 @@ class Disseminator(ABC):
             if peer in batch.unacked:
                 if done >> number & 1:
                     batch.unacked.remove(peer)
+                    if self._branches[peer].motes >= _RELAY_MOTES_MIN:
+                        self._last_acked[peer] = number, batch.basis
                     self._shrink(number, batch)
                 else:
                     is_awaited = True
+        self._drop_spares()
         if not is_awaited:
             self._peers.stop_probing(peer)
 
@@ -473,8 +504,13 @@ class Disseminator(ABC):
         else:
             del self._open[number]
 
+    def _drop_spares(self) -> None:
+        while self._last_acked and self._rows + self._spare_rows(self._last_acked) > self._rows_max:
+            del self._last_acked[min(self._last_acked, key=self._is_silent)]
+
     def _make_room(self) -> None:
         """Past the cap, drop unfinished batches first, then the oldest. The votes will show it."""
+        self._drop_spares()
         if self._rows > round(_CROWDED * self._rows_max):
             self._probe_unacked()
         while self._rows > self._rows_max:

@@ -25,7 +25,7 @@ STALLED_S = 60 * STEP_S
 _NO_ROOM_S = 5 * STEP_S  # until a batch that did not fit in RAM is tried again
 _CROSSING_S = 2 * STEP_S  # for each mote across the basin, since a batch is repaired at every hop
 
-_STALL_CROSSINGS = 1.5  # a batch may wait for a graft more than once on its way across a large basin
+_STALL_CROSSINGS = 3  # a batch may wait for a graft more than once on its way across a large basin
 
 _SLEEPY_CROSSING = 2  # times as long, where each hop must wait for its peer to wake
 _SLEEPY_CROSSING_MAX = 6
@@ -56,7 +56,7 @@ class Disseminating(RoundPhase):
         self._broadcast = broadcast
         self._ranges = ranges
         self._deadline_s = 0.0
-        self._stalled_s = STALLED_S  # with no new batch, after which the rest seem unlikely to come
+        self._grafts_s = 0.0  # for which they may hold every batch up
         self._is_finished = False  # every batch has come, or those still missing seem unlikely to
 
     def start(self, collector: Collector, crossing_s: float, on_finished: Action) -> float:
@@ -67,13 +67,12 @@ class Disseminating(RoundPhase):
         for number in ranges.own_batches:
             self._timers.after((number + 1) * slot_steps * STEP_S, partial(self._launch, collector, number))
         least_s = _CROSSING_S * sqrt(self._participant.config.deployed)
-        self._stalled_s = max(STALLED_S, _STALL_CROSSINGS * least_s)
+        self._grafts_s = _STALL_CROSSINGS * least_s
         crossing_s = max(crossing_s, least_s)
         if self._tree.radio.is_addressed:  # a tree that had to wake its motes grew far slower than batches go
             crossing_s = min(max(crossing_s, _SLEEPY_CROSSING * least_s), _SLEEPY_CROSSING_MAX * least_s)
-        wait_s = (
-            self.assignment.batches * slot_steps * STEP_S + max(STALLED_S, crossing_s) + self._tree.fade_s
-        )
+        stalled_s = max(max(STALLED_S, crossing_s) + self._tree.fade_s, self._grafts_s)
+        wait_s = self.assignment.batches * slot_steps * STEP_S + stalled_s
         self._deadline_s = self._timers.now_s + wait_s
         self._timers.after(0 if self._has_every_batch else wait_s, self._finish)
         for child in self._tree.children.keys() - self._tree.heard_s.keys():
@@ -109,7 +108,7 @@ class Disseminating(RoundPhase):
 
     def _store(self, number: int, row: bytes) -> None:
         self._participant.store_codeword(number, row)
-        stalled_s = self._stalled_s + self._tree.fade_s
+        stalled_s = max(STALLED_S + self._tree.fade_s, self._grafts_s)
         if self._has_every_batch:
             self._timers.after(0, self._finish)
         elif self._timers.now_s + stalled_s > self._deadline_s:

@@ -25,6 +25,7 @@ from frostline.formats.frames import (
     HELPERS_MAX,
     Coded,
     Detour,
+    Graft,
     Message,
     RankReport,
     Vacancy,
@@ -42,6 +43,10 @@ _SLEEPY_SEARCHES_MAX = 8  # that a mote starts in one round
 _CALLED_MAX = 6  # neighbours, each of which then counts as two searches
 _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
 _DEAD_LINK_WAIT_S = STEP_S / 4  # a search waits longer after a poorer link, so the best route arrives first
+_CALL_E_FOLD_S = (
+    STEP_S  # a call for orphans waits so long for each factor of e by which a link thins codewords,
+)
+_CALL_HOP_E_FOLDS = 0.05  # and a little at any hop, since each helper is one more mote that may fail
 _FADED_STREAK = 4  # so many messages in a row by a detour, and none directly, are no bad luck
 _HOP_LOSS_MAX = 0.15
 _COPIES_MAX = 3
@@ -89,6 +94,7 @@ class Router:
 
     def take_route(self, peer: int, helpers: tuple[int, ...]) -> None:
         """To a mote that is about to become a distant peer."""
+        self.distant.add(peer)
         self.routes.pop(peer, None)
         self.note_heard(peer, helpers)
 
@@ -127,22 +133,30 @@ class Router:
         in_reach = []
         for peer in peers:
             searches = self._searches_so_far(peer)
-            if searches < 0 or not self._radio.overhears:
+            helpers = self._helpers_to_distant(peer)
+            if searches < 0 or helpers or not self._radio.overhears:
                 in_reach.append(peer)
             if searches >= 0:
                 if not self._radio.overhears:
                     self._searches += 1
                     if peer not in self.distant:
                         self.routes.pop(peer, None)
-                ring = _RINGS[searches % len(_RINGS)]
+                ring = max(_RINGS[searches % len(_RINGS)], helpers)
                 _flood(self._radio, self._wrap(message_for([peer]), peer, (), ring))
         if in_reach:
             self.send_all(message_for, in_reach)
 
+    def _helpers_to_distant(self, peer: int) -> int:
+        """A search with fewer would hardly find it, and each makes a question likelier to be lost."""
+        route = self.routes.get(peer)
+        return len(route.helpers) if route and peer in self.distant else 0
+
     def _searches_so_far(self, peer: int) -> int:
         """Count a question. The result is negative unless it should go as a search."""
         asked = self._unanswered.get(peer, 0)
-        tries = self._radio.neighbours.tries_before_search(self.stand_in(peer))
+        tries = self._radio.neighbours.tries_before_search(self.stand_in(peer)) + self._helpers_to_distant(
+            peer
+        )
         if not self._radio.overhears and peer not in self.routes:  # each of its failures is several tries
             if self._radio.layer.failures(peer) <= asked:
                 return -1
@@ -179,6 +193,19 @@ class Arrival(NamedTuple):
     message: Message
 
 
+class Call(NamedTuple):
+    """A call for the orphans of `lost`, and the helpers that lead back to the caller."""
+
+    caller: int
+    helpers: tuple[int, ...]
+    lost: int
+    vacancy: Vacancy
+
+
+def _ignore(call: Call) -> None:
+    pass
+
+
 @dataclass(slots=True)
 class Trail:
     """A request for codewords has just passed this helper, and they will come back the same way."""
@@ -200,6 +227,8 @@ class DetourHelper:
         self._repeated: deque[int] = deque(maxlen=_REPEATED_MAX)  # checksums
         self._searches = 0
         self._calls = 0  # for orphans, which come when the searches for their parent have used up that ration
+        self._call: tuple[float, Detour, Vacancy] | None = None  # the best copy so far, and when it is due
+        self.on_call: Callable[[Call], None] = _ignore
         self._sleepy_s = (
             2 * HELPERS_MAX * _SLEEPY_HOP_S / timers.timeout_scale if not radio.overhears else 0.0
         )
@@ -212,13 +241,15 @@ class DetourHelper:
         behind = route[: route.index(sender) + 1]
         ahead = (*route[len(behind) :], detour.target)
         if detour.ring and isinstance(vacancy := unpack_inner(inner), Vacancy):
-            return self._on_call(sender, detour, vacancy)
+            self._weigh_call(sender, detour, vacancy)
+            return None
         if mote == detour.target:
             is_last_hop = self._is_fit(sender, detour) if detour.ring else len(ahead) == 1
             if not (is_last_hop or sender == route[0]) or not (message := unpack_inner(inner)):
                 return None
             self._seen.append((route[0], detour.number))
-            return Arrival(route[0], tuple(reversed(behind[1:])), message)
+            taken = route if isinstance(message, Graft) else behind  # one frame heard directly proves little
+            return Arrival(route[0], tuple(reversed(taken[1:])), message)
         if mote == ahead[0] and not self._radio.budget.is_nearly_spent:
             self._seen.append((route[0], detour.number))
             self._lay_trail(sender, ahead[1], len(ahead) > 2, inner)
@@ -232,19 +263,31 @@ class DetourHelper:
 
     # Searches
 
-    def _on_call(self, sender: int, call: Detour, vacancy: Vacancy) -> Arrival | None:
-        """A call for orphans arrives at every mote that it passes, since its origin does not know them."""
+    def _weigh_call(self, sender: int, call: Detour, vacancy: Vacancy) -> None:
+        """Its route will carry a whole branch's codewords, so a copy over better links may overtake it."""
         mote = self._radio.mote
-        route, inner = call.opened()
+        route, _ = call.opened()
         if mote in route or mote == call.target or not self._is_fit(sender, call):
-            return None
+            return
+        wait_s = _CALL_E_FOLD_S * (_CALL_HOP_E_FOLDS - log(self._radio.neighbours[sender].prr_min))
+        due_s = self._timers.now_s + wait_s
+        if not self._call or due_s < self._call[0]:
+            self._call = due_s, call, vacancy
+            self._timers.after(wait_s, self._take_call)
+
+    def _take_call(self) -> None:
+        """A call arrives at every mote that it passes, since its origin does not know the orphans."""
+        assert self._call
+        _, call, vacancy = self._call
+        self._call = None
+        route, inner = call.opened()
         self._seen.append((route[0], call.number))
         is_rationed = self._calls >= _SEARCHES_MAX or self._radio.budget.is_nearly_spent
         if len(route) <= min(call.ring, HELPERS_MAX) and not is_rationed:
-            longer = Detour.along(call.number, call.target, call.ring, (*route, mote), inner)
+            longer = Detour.along(call.number, call.target, call.ring, (*route, self._radio.mote), inner)
             self._calls += self._cost(longer)
-            self._extend(sender, longer)
-        return Arrival(route[0], tuple(reversed(route[1:])), vacancy)
+            _flood(self._radio, longer)
+        self.on_call(Call(route[0], tuple(reversed(route[1:])), call.target, vacancy))
 
     def _cost(self, search: Detour) -> int:
         return 2 * _CALLED_MAX if not self._radio.overhears and search.route_length <= search.ring else 1

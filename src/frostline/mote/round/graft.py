@@ -17,13 +17,14 @@ from typing import NamedTuple
 from frostline.formats.frames import Graft, SubtreeReport, Vacancy, Vote
 from frostline.mote.disseminate.base import Branch, Disseminator
 from frostline.mote.events import DropReason, Grafted, Telemetry
-from frostline.mote.round.detour import Arrival
+from frostline.mote.link.retransmit import Retransmitter
+from frostline.mote.round.detour import Call
 from frostline.mote.round.ranges import IndexRanges
 from frostline.mote.round.tree import Tree
 from frostline.mote.round.tree_builder import JOIN_NONCES
 from frostline.mote.time.timers import STEP_S, Action
 
-_RINGS = 2, 2, 2, 3, 4, 2, 3, 6, 3, 6  # how many helpers each call in turn may take
+_RINGS = 2, 3, 4, 4, 6, 6, 3, 6, 4, 6  # how many helpers each call in turn may take
 _USUAL_CALLS = 5  # the rest are made only if the round cannot afford to lose those who have not answered
 _CALL_GAP_S = 2 * STEP_S  # longer by so much each time, so that all outlast the watch for a second lost relay
 _NO_REPORT = SubtreeReport._make([0] * len(SubtreeReport._fields))
@@ -99,9 +100,11 @@ class Adopter:
         self._on_settled()
 
     def adopt(self, orphan: int, graft: Graft) -> bool:
-        """Return whether it has become a child."""
+        """Return whether it is now a child under that nonce."""
         tree = self._tree
         known = tree.children.get(orphan)
+        if known and tree.is_living_child(orphan):
+            return known.join_nonce == graft.join_nonce
         is_peer = orphan in tree.heard_s or orphan in self._missing or (known and known.report)
         if graft.lost not in self._missing or is_peer:
             return False
@@ -138,7 +141,7 @@ class Adopter:
             readings=graft.readings,
         )
         child.is_grafted = True
-        if graft.is_carried:
+        if graft.is_carried and branch.indexed:  # only an index shows that it descends from this very child
             child.carrier = lost.carrier if lost.is_grafted else graft.lost
         if any(tree.children[mote].vote for mote in overlapped):
             child.vote = Vote(graft.join_nonce)  # it may be in that vote, so it only awaits the decision
@@ -155,6 +158,7 @@ class Adoptee:
     def __init__(self, tree: Tree, nonce_for: Callable[[int], int]) -> None:
         self._tree = tree
         self._nonce_for = nonce_for
+        self._retransmitter = Retransmitter(tree.timers)
         self._assigned: Assigned | None = None
         self._asked: tuple[int, int] | None = None  # whom it has asked to adopt it, and under which nonce
         self._is_carried = False  # all that it forwarded is among what its present parent forwarded
@@ -162,10 +166,16 @@ class Adoptee:
     def take_assignment(self, assigned: Assigned) -> None:
         self._assigned = assigned
         self._asked = None  # that request named no indices
+        self.stop()
         self._is_carried = assigned.ranges.assignment.forwards_all > 0
 
-    def on_call(self, arrival: Arrival, vacancy: Vacancy, lost: int) -> None:
-        tree, caller = self._tree, arrival.origin
+    def stop(self) -> None:
+        """Cease to repeat the request."""
+        self._retransmitter.stop()
+
+    def on_call(self, call: Call) -> None:
+        tree = self._tree
+        caller, helpers, lost, vacancy = call
         known = tree.children.get(caller)
         if (
             tree.parent is None
@@ -179,8 +189,9 @@ class Adoptee:
             graft = self._request_to_join(vacancy, lost, caller)
         if graft:
             self._asked = caller, graft.join_nonce
-            tree.router.take_route(caller, arrival.helpers)
-            tree.router.send(graft, caller)
+            tree.router.take_route(caller, helpers)
+            policy = tree.link_policy(caller).short()
+            self._retransmitter.start(partial(tree.router.send, graft, caller), policy, self.stop)
 
     def _request_to_join(self, vacancy: Vacancy, lost: int, caller: int) -> Graft | None:
         """The caller may only think that it is the grandparent, so the parent must be silent here too."""
@@ -222,6 +233,7 @@ class Adoptee:
             return False
         tree.change_parent(*self._asked)
         self._asked = None
+        self.stop()
         self._is_carried = False
         if self._assigned:
             _, ranges, disseminator = self._assigned

@@ -23,6 +23,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.disseminate.base import Disseminator, Peers
 from frostline.mote.events import DropReason, LeaveReason, RoundJoined, RoundLeft, Telemetry
 from frostline.mote.round.commit import STALLED_S, Disseminating, Ended, passed_for
+from frostline.mote.round.detour import Call
 from frostline.mote.round.graft import Adoptee, Adopter, Assigned, graft_nonce
 from frostline.mote.round.parent_selection import SeekingParent
 from frostline.mote.round.participant import Participant
@@ -81,6 +82,7 @@ class Round:
 
     def start(self, on_end: Callable[["Round", Decision], None]) -> None:
         self._on_end = on_end
+        self.tree.helper.on_call = self._on_call
         self.tree.start(self._awaited, self._on_child_lost, self._leave)
         self.timers.after(ROUND_LIMIT_S, self._leave_if_stuck)
 
@@ -197,6 +199,7 @@ class Round:
         self._phase.stop()
         self._convergecast.stop()
         self._builder.stop()
+        self._adoptee.stop()
         self.tree.stop_probing()
         if not decision.sealed or not self.ranges:
             self._adopter.stop()
@@ -303,20 +306,20 @@ class Round:
                 self.tree.drop(sender, DropReason.REJECTED)
 
     def _on_detour(self, sender: int, detour: frames.Detour) -> None:
-        arrival = self.tree.helper.on_detour(sender, detour)
-        if arrival and not isinstance(arrival.message, frames.Vacancy):
+        tree = self.tree
+        if arrival := tree.helper.on_detour(sender, detour):
             self.receive(arrival.origin, arrival.message, arrival.helpers)
-        elif self.has_ended:
-            return
-        elif arrival and isinstance(arrival.message, frames.Vacancy):
-            self._adoptee.on_call(arrival, arrival.message, detour.target)
-        elif (
-            detour.ring
-            and detour.target in self.tree.children
-            and self._can_graft
-            and not self.tree.is_fading
-        ):
-            self.tree.probe(detour.target, 0)  # its own children may have lost it
+        elif detour.ring and detour.target in tree.children and self._is_watching:
+            tree.probe(detour.target, 0)  # its own children may have lost it
+
+    @property
+    def _is_watching(self) -> bool:
+        """Whether to find out early that a child is lost. Where links fade, searches are too common a sign."""
+        return self._can_graft and not self.has_ended and not self.tree.is_fading
+
+    def _on_call(self, call: Call) -> None:
+        if not self.has_ended:
+            self._adoptee.on_call(call)
 
     def _on_vacancy(self, sender: int, vacancy: frames.Vacancy) -> None:
         """Outside a search it names nobody."""
@@ -327,7 +330,8 @@ class Round:
         if self.has_ended:
             self._broadcast.add(sender)
         else:
-            self.tree.probe(sender, 0)
+            self.tree.router.send(frames.Probe((sender,)), sender)
+            self.tree.probe(sender, self.tree.link_policy(sender).first_wait_s)
 
     def _take_adoption(self, sender: int) -> None:
         if self.has_ended or not self._adoptee.take_acceptance(sender):

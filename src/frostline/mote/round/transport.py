@@ -73,7 +73,7 @@ class Broadcast:
 
     def add(self, child: int) -> None:
         """One more must hear it."""
-        self.start(self._message_for, [child], [*self._unconfirmed, child])
+        self.start(self._message_for, [child], sorted({*self._unconfirmed, child}))
 
     def awaits(self, child: int) -> bool:
         return child in self._unconfirmed

@@ -110,7 +110,6 @@ class Tree:
         self.timers.cancel(self._leave_as_orphan)
         self.children.pop(parent, None)  # it may once have asked to join, and taken another parent
         self.join_nonce = join_nonce
-        self.router.distant.add(parent)
         self.attach(parent)
 
     @property
