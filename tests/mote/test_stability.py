@@ -122,7 +122,7 @@ def test_a_relay_whose_peer_has_faded_takes_only_the_batches_that_it_has_room_fo
     host, shape = MoteHost(config=FULL_SIZE), Guided.shape(FULL_SIZE)
     assignment = blank(Assignment, indexed=3_000, batches=7, motes_per_row=23, slot_steps=5, is_fading=1)
     branches = {1: Branch(1, 1_500, 1_500, 0b111), 2: Branch(1_501, 1_499, 1_499, 0)}
-    peers = Peers(branches, False, _ignore, _ignore, _ignore, _ignore, ())
+    peers = Peers(branches, False, _ignore, _ignore, _ignore, _ignore, (), int)
     relay = Guided(shape, Random(1), host.mote.radio, Timers(host.mote.clock), assignment, peers)
     refusals = []
     for number in range(3, 7):
@@ -150,7 +150,7 @@ def test_a_detour_that_loses_most_of_a_burst_gets_no_more_for_a_while() -> None:
     host, shape = MoteHost(config=FULL_SIZE), Guided.shape(FULL_SIZE)
     assignment = blank(Assignment, indexed=3_000, batches=3, motes_per_row=23, slot_steps=5, is_fading=1)
     send = Router(host.mote.radio).send_codeword
-    peers = Peers({1: Branch(1, 2_999, 2_999, 0)}, False, _ignore, _ignore, _ignore, send, {1})
+    peers = Peers({1: Branch(1, 2_999, 2_999, 0)}, False, _ignore, _ignore, _ignore, send, {1}, int)
     relay = Guided(shape, Random(1), host.mote.radio, Timers(host.mote.clock), assignment, peers)
     for number in range(3):
         relay.launch(number, bytes(shape.generation_size * shape.symbol_bytes))
@@ -302,7 +302,7 @@ def test_a_request_is_repeated_less_often_over_a_detour(detoured: set[int], nack
     branches = {1: Branch(1, 1_500, 1_500, 1), 2: Branch(1_501, 1_499, 1_499, 0)}
     sent = []
     peers = Peers(
-        branches, False, _ignore, _ignore, lambda message, peer: sent.append(peer), _ignore, detoured
+        branches, False, _ignore, _ignore, lambda message, peer: sent.append(peer), _ignore, detoured, int
     )
     timers = Timers(host.mote.clock, host.mote.rounds.timers)
     relay = Guided(shape, Random(1), host.mote.radio, timers, assignment, peers)

@@ -26,7 +26,7 @@ Amounts = NDArray[np.float64]
 _PURPOSES = {
     "Spreading codewords": ("Coded",),
     "Asking for missed ones": ("Probe", "RankReport", "Detour"),
-    "Growing the tree": ("TreeBeacon", "Join", "Reject"),
+    "Growing the tree": ("TreeBeacon", "Join", "Reject", "Vacancy", "Graft"),
     "Gathering readings": ("Fragment", "SubtreeReport", "FragmentRequest"),
     "Planning and sealing": ("Assignment", "Vote", "Decision"),
     "Acknowledging": ("Ack",),

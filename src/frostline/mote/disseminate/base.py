@@ -64,7 +64,7 @@ class Peers(NamedTuple):
     send: Callable[[Message, int], None]
     send_codeword: Callable[[Coded, int], None]
     detoured: Container[int]  # the peers that are out of direct reach just now
-    stand_in: Callable[[int], int] = int  # the neighbour by whose link to reckon losses on the way to a peer
+    stand_in: Callable[[int], int]  # the neighbour by whose link to reckon losses on the way to a peer
 
 
 @dataclass(slots=True)

@@ -103,7 +103,7 @@ class Router:
         return 0.0 if self._radio.overhears else 2 * (helpers + 1) * _SLEEPY_HOP_S
 
     def call(self, vacancy: Vacancy, lost: int, ring: int) -> None:
-        _flood(self._radio, self._wrap(vacancy, lost, (), ring))
+        _flood_call(self._radio, self._wrap(vacancy, lost, (), ring))
 
     def round_trip_s(self, peer: int) -> float:
         """The real time that helpers who sleep add to a question and its answer."""
@@ -257,7 +257,6 @@ class DetourHelper:
         elif mote not in route and self._can_extend(sender, detour):
             self._seen.append((route[0], detour.number))
             longer = Detour.along(detour.number, detour.target, detour.ring, (*route, mote), inner)
-            self._searches += self._cost(longer)
             self._extend(sender, longer)
         return None
 
@@ -285,12 +284,9 @@ class DetourHelper:
         is_rationed = self._calls >= _SEARCHES_MAX or self._radio.budget.is_nearly_spent
         if len(route) <= min(call.ring, HELPERS_MAX) and not is_rationed:
             longer = Detour.along(call.number, call.target, call.ring, (*route, self._radio.mote), inner)
-            self._calls += self._cost(longer)
-            _flood(self._radio, longer)
+            self._calls += 1 if self._radio.overhears else 2 * _CALLED_MAX
+            _flood_call(self._radio, longer)
         self.on_call(Call(route[0], tuple(reversed(route[1:])), call.target, vacancy))
-
-    def _cost(self, search: Detour) -> int:
-        return 2 * _CALLED_MAX if not self._radio.overhears and search.route_length <= search.ring else 1
 
     def _is_fit(self, neighbour: int, search: Detour) -> bool:
         neighbours = self._radio.neighbours
@@ -305,6 +301,9 @@ class DetourHelper:
         return self._is_fit(sender, search) and (helpers_after > 0 or self._is_fit(search.target, search))
 
     def _extend(self, sender: int, search: Detour) -> None:
+        self._searches += (
+            2 * _CALLED_MAX if not self._radio.overhears and search.route_length <= search.ring else 1
+        )
         neighbours = self._radio.neighbours
         prr = neighbours[sender].prr_min
         if self._is_fit(search.target, search):
@@ -361,6 +360,18 @@ def _flood(radio: Transceiver, search: Detour) -> None:
             if mote not in skipped:
                 _send_if_it_fits(radio, search, (mote,))
                 radio.layer.try_briefly(mote)
+
+
+def _flood_call(radio: Transceiver, call: Detour) -> None:
+    """It has no living target to aim at, so it goes to twice as many neighbours as a search."""
+    if radio.overhears:
+        _send_if_it_fits(radio, call, EVERYONE)
+        return
+    skipped = {*call.opened()[0], call.target}
+    for mote in filter(radio.neighbours.is_usable, radio.neighbours.best(2 * _CALLED_MAX)):
+        if mote not in skipped:
+            _send_if_it_fits(radio, call, (mote,))
+            radio.layer.try_briefly(mote)
 
 
 def _send_if_it_fits(radio: Transceiver, detour: Detour, to: Sequence[int]) -> None:

@@ -188,6 +188,8 @@ class Adoptee:
         else:
             graft = self._request_to_join(vacancy, lost, caller)
         if graft:
+            if self._asked:
+                tree.router.distant.discard(self._asked[0])
             self._asked = caller, graft.join_nonce
             tree.router.take_route(caller, helpers)
             policy = tree.link_policy(caller).short()

@@ -314,7 +314,7 @@ class Round:
 
     @property
     def _is_watching(self) -> bool:
-        """Whether to find out early that a child is lost. Where links fade, searches are too common a sign."""
+        """Whether to find out early that a child is lost. Where links fade, a search says little."""
         return self._can_graft and not self.has_ended and not self.tree.is_fading
 
     def _on_call(self, call: Call) -> None:

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from frostline.formats.frames import Ack, Phase, Probe, SubtreeReport, Vote
+from frostline.formats.frames import HELPERS_MAX, Ack, Phase, Probe, SubtreeReport, Vote
 from frostline.mote.events import DropReason, LeaveReason, LinkDropped, Telemetry
 from frostline.mote.link.retransmit import RetryPolicy
 from frostline.mote.link.transceiver import Transceiver
@@ -23,6 +23,7 @@ CHILDREN_MAX = 48
 CALLED_CHILDREN_MAX = 16  # where each must be called by itself, and the link layer needs the RAM
 _QUIET_S = 48 * STEP_S
 _ORPHAN_S = 80 * STEP_S  # for the grandparent to notice the silence too, and to call
+_ORPHAN_CALLS = 2  # of the widest, for which it waits besides where helpers sleep
 _NAMES_PER_FRAME = 20
 _FADE_S = 6 * 60  # promise 7 counts a link as absent once it has been dead for five minutes
 _WATCHES_A_FADE = 3  # of a relay that is known to be in the tree
@@ -152,7 +153,8 @@ class Tree:
             self.children[peer].drop_reason = reason
             self._on_child_lost(peer)
         elif may_wait:
-            self.timers.after(_ORPHAN_S + self.fade_s, self._leave_as_orphan)
+            calls_s = _ORPHAN_CALLS * self.router.search_s(HELPERS_MAX) / self.timers.timeout_scale
+            self.timers.after(_ORPHAN_S + self.fade_s + calls_s, self._leave_as_orphan)
         else:
             self._leave_as_orphan()
 

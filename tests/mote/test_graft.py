@@ -1,0 +1,249 @@
+"""A round outlives a relay, and a graft counts nobody twice and seals no reading that was lost."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+from zlib import crc32
+
+import pytest
+
+from frostline.formats.frames import (
+    Ack,
+    Assignment,
+    Decision,
+    Detour,
+    Graft,
+    Hello,
+    Join,
+    Outcome,
+    Phase,
+    Probe,
+    RankReport,
+    SubtreeReport,
+    TreeBeacon,
+    Vacancy,
+    Vote,
+    pack_inner,
+    unpack_inner,
+)
+from frostline.formats.survey import HOUR_S
+from frostline.mote.events import Grafted, RoundDecided
+from frostline.mote.round.commit import passed_for
+from frostline.mote.round.graft import graft_nonce
+from frostline.mote.round.round import Round
+from frostline.mote.round.states import RoundState
+from frostline.mote.round.tree import child_key
+from frostline.record.mote_events import read_mote_events
+from tests.support.mote_host import MoteHost, blank
+from tests.support.small_mesh import breaches, play_mesh, small_mesh
+
+# In a whole mesh
+
+MESH: dict[str, Any] = {"motes": 200, "k": 54, "neighbours": 12, "hours": 1.2}
+BRANCH_MOTES = 30  # far more than a round of that mesh can afford to lose
+
+
+def _below(current: Round) -> int:
+    return sum(child.report.motes for child in current.tree.children.values() if child.report)
+
+
+def _is_collecting(current: Round) -> bool:
+    return current.state is RoundState.COLLECTING
+
+
+def _has_passed_on_the_assignment(current: Round) -> bool:
+    is_known = not any(map(current._broadcast.awaits, current.tree.children))
+    return current.state is RoundState.DISSEMINATING and is_known and not current.ranges.own_batches
+
+
+def _has_voted(current: Round) -> bool:
+    return current.state is RoundState.VOTED
+
+
+def _find_relay(out: Path, mesh: dict[str, Any], is_ripe: Callable[[Round], bool]) -> tuple[float, int, int]:
+    """The first hour at which a relay of a large branch is ripe, that relay, and its round."""
+    simulator = small_mesh(out, **mesh)
+    for tenths in range(int(0.3 * HOUR_S * 10), int(HOUR_S * 10)):
+        hour = tenths / 10 / HOUR_S
+        simulator.run_until(hour)
+        for mote, core in simulator.mesh.cores.items():
+            current = core.election.running
+            if current and current.tree.parent is not None and _below(current) >= BRANCH_MOTES:
+                if is_ripe(current):
+                    return hour, mote, current.name.nonce
+    raise AssertionError("no relay was ever ripe")
+
+
+@pytest.mark.parametrize("is_ripe", [_is_collecting, _has_passed_on_the_assignment, _has_voted])
+def test_a_round_outlives_a_relay(tmp_path: Path, is_ripe: Callable[[Round], bool]) -> None:
+    hour, relay, nonce = _find_relay(tmp_path / "calm", MESH, is_ripe)
+    out = tmp_path / "upset"
+    play_mesh(out, fault=[{"at": hour, "kind": "destroy", "motes": [relay]}], flight=[{"at": 1.1}], **MESH)
+    events = [event for _, _, event in read_mote_events(out)]
+    assert any(isinstance(event, Grafted) and event.lost == relay for event in events)
+    decided = next(event for event in events if isinstance(event, RoundDecided) and event.round == nonce)
+    assert decided.sealed == decided.batches > 0
+    assert not breaches(out)
+
+
+# One mote, which is 0. Its parent is 1, and its child 2 has a branch of 20 motes with indices from 11.
+
+PARENT, LOST, ORPHAN, OTHER = 1, 2, 3, 4
+LOST_NONCE = 77
+ASSIGNMENT = blank(Assignment, can_seal=1, indexed=64, motes_per_row=1, slot_steps=5)
+
+
+def _wait_for(host: MoteHost, is_met: Callable[[], object]) -> None:
+    """The parent answers all the while."""
+    for _ in range(2_000):
+        if is_met():
+            return
+        host.hear(PARENT, RankReport(0, 0, ()))
+        host.wait(1)
+    raise AssertionError("it never came to that")
+
+
+def _calls(host: MoteHost) -> list[Vacancy]:
+    inner = (unpack_inner(detour.opened()[1]) for detour in host.said(Detour))
+    return [message for message in inner if isinstance(message, Vacancy)]
+
+
+def _joined() -> MoteHost:
+    host = MoteHost()
+    host.hear(LOST, Hello(0, 0, ()))
+    host.hear(PARENT, TreeBeacon(0, 7, 0, 8))
+    _wait_for(host, lambda: host.said(Join))
+    host.hear(PARENT, Ack(Phase.JOIN, 0, (host.said(Join)[-1].join_nonce,)))
+    return host
+
+
+def _reported_with_a_child() -> MoteHost:
+    host = _joined()
+    _wait_for(host, lambda: host.said(TreeBeacon))
+    host.hear(LOST, blank(Join, join_nonce=LOST_NONCE, prr_in=90, prr_out=1))
+    report = blank(SubtreeReport, join_nonce=LOST_NONCE, motes=20, members=20, readings_crc=crc32(b""))
+    host.hear(LOST, report)
+    _wait_for(host, lambda: host.said(SubtreeReport))
+    return host
+
+
+def _assign(host: MoteHost, **fields: int) -> None:
+    key = child_key(0, host.said(SubtreeReport)[-1].join_nonce)
+    host.hear(PARENT, ASSIGNMENT._replace(children=(key, 10, 0), **fields))
+
+
+def _calling_for_orphans(has_voted: bool = False) -> MoteHost:
+    host = _reported_with_a_child()
+    _assign(host)
+    host.hear(LOST, Ack(Phase.ASSIGNMENT))
+    if has_voted:
+        host.hear(LOST, Vote(LOST_NONCE, backed=20))
+        _decide(host)
+    _wait_for(host, lambda: _calls(host))
+    assert _calls(host) == [Vacancy(first_index=11, indexed=20, motes=20)]
+    return host
+
+
+def _decide(host: MoteHost) -> None:
+    entry = 2 * host.mote.election.round.tree.join_nonce + 1
+    host.hear(PARENT, Decision(Outcome.SEALED, passed=1, children=(entry,)))
+
+
+def _graft(host: MoteHost, mote: int, first_index: int, motes: int, is_carried: int = 0) -> None:
+    host.hear(mote, Graft(LOST, graft_nonce(mote), is_carried, first_index, motes=motes, members=motes))
+
+
+def _witnesses(host: MoteHost) -> int:
+    """With no batches, the witnesses are what a vote counts. The mote itself is one."""
+    _wait_for(host, lambda: host.said(Vote))
+    return host.said(Vote)[-1].witnesses - 1
+
+
+@pytest.mark.parametrize(
+    ("first_index", "motes", "counted"),
+    [(20, 11, 19), (19, 11, 8), (12, 8, 8), (13, 2, 8), (21, 11, 8), (10, 1, 8)],
+    ids=["beside", "overlapping", "the same", "inside", "beyond the lost branch", "the adopter's own"],
+)
+def test_no_index_is_counted_twice(first_index: int, motes: int, counted: int) -> None:
+    host = _calling_for_orphans()
+    for mote, first, size in (ORPHAN, 12, 8), (OTHER, first_index, motes):
+        _graft(host, mote, first, size)
+        host.hear(mote, Vote(graft_nonce(mote), witnesses=size))
+    assert _witnesses(host) == counted
+
+
+def test_a_lost_relay_that_speaks_again_is_not_counted_beside_its_orphans() -> None:
+    host = _calling_for_orphans()
+    _graft(host, ORPHAN, 12, 8)
+    host.hear(LOST, Vote(LOST_NONCE, witnesses=20))
+    host.hear(ORPHAN, Vote(graft_nonce(ORPHAN), witnesses=8))
+    assert _witnesses(host) == 8
+
+
+def test_an_orphan_whose_lost_parent_had_voted_is_not_counted_again() -> None:
+    """A second child keeps the mote from voting meanwhile."""
+    host = _joined()
+    _wait_for(host, lambda: host.said(TreeBeacon))
+    for child, nonce, motes in (LOST, LOST_NONCE, 20), (OTHER, 78, 1):
+        host.hear(child, blank(Join, join_nonce=nonce, prr_in=90, prr_out=1))
+        host.hear(child, blank(SubtreeReport, join_nonce=nonce, motes=motes, members=motes))
+    _wait_for(host, lambda: host.said(SubtreeReport))
+    _assign(host)
+    host.hear(LOST, Vote(LOST_NONCE, witnesses=20))
+    host.hear(ORPHAN, Detour.along(1, LOST, 1, (ORPHAN,), pack_inner(Probe((LOST,)))))
+    _wait_for(host, lambda: host.hear(OTHER, RankReport(1, 0, ())) or _calls(host))
+    _graft(host, ORPHAN, 12, 19)
+    assert host.mote.election.round.tree.is_living_child(ORPHAN)
+    host.hear(ORPHAN, Vote(graft_nonce(ORPHAN), witnesses=19))
+    host.hear(OTHER, Vote(78))
+    assert _witnesses(host) == 20
+
+
+@pytest.mark.parametrize("is_carried", [0, 1])
+def test_an_orphan_s_readings_pass_only_if_the_lost_relay_forwarded_them(is_carried: int) -> None:
+    host = _calling_for_orphans(has_voted=True)
+    _graft(host, ORPHAN, 12, 8, is_carried)
+    assert passed_for(graft_nonce(ORPHAN), host.said(Decision)[-1]) == bool(is_carried)
+
+
+def test_a_relay_that_is_lost_between_its_report_and_its_assignment_is_not_replaced() -> None:
+    host = _reported_with_a_child()
+    _assign(host)
+    assert _witnesses(host) == 0
+    assert not _calls(host)
+
+
+# The same mote as an orphan, whom mote 4 calls.
+
+
+def _hear_call(host: MoteHost, lost: int, vacancy: Vacancy) -> list[Graft]:
+    for _ in range(20):
+        host.hear(OTHER, Hello(0, 0, (0, 90)))
+    host.hear(OTHER, Detour.along(len(host.sent) % 128, lost, 4, (OTHER,), pack_inner(vacancy)))
+    host.wait(5)
+    return host.said(Graft)
+
+
+@pytest.mark.parametrize("forwards_all", [0, 1])
+def test_an_orphan_keeps_its_indices_and_votes_under_a_nonce_that_is_its_alone(forwards_all: int) -> None:
+    host = _joined()
+    _wait_for(host, lambda: host.said(SubtreeReport))
+    _assign(host, forwards_all=forwards_all)
+    assert not _hear_call(host, PARENT, Vacancy(11, 20, 20))
+    graft = _hear_call(host, PARENT, Vacancy(9, 20, 20))[-1]
+    assert (graft.first_index, graft.is_carried) == (10, forwards_all)
+    host.hear(OTHER, Probe((0,)))
+    assert host.said(Vote)[-1].join_nonce == graft.join_nonce == graft_nonce(0)
+
+
+def test_an_orphan_without_indices_asks_only_if_its_parent_is_silent_and_under_a_fresh_nonce() -> None:
+    host = _joined()
+    _wait_for(host, lambda: host.said(SubtreeReport))
+    first = host.said(SubtreeReport)[-1]
+    host.hear(PARENT, Ack(Phase.REPORT, 0, (first.join_nonce,)))
+    assert not _hear_call(host, PARENT, Vacancy())
+    host.wait(70)
+    graft = _hear_call(host, PARENT, Vacancy())[-1]
+    host.hear(OTHER, Probe((0,)))
+    assert graft.join_nonce != first.join_nonce
+    assert host.said(SubtreeReport)[-1] == first._replace(join_nonce=graft.join_nonce)
