@@ -68,9 +68,9 @@ def _find_relay(out: Path, mesh: dict[str, Any], is_ripe: Callable[[Round], bool
         simulator.run_until(hour)
         for mote, core in simulator.mesh.cores.items():
             current = core.election.running
-            if current and current.tree.parent is not None and _below(current) >= BRANCH_MOTES:
-                if is_ripe(current):
-                    return hour, mote, current.name.nonce
+            is_relay = current and current.tree.parent is not None and _below(current) >= BRANCH_MOTES
+            if is_relay and is_ripe(current):
+                return hour, mote, current.name.nonce
     raise AssertionError("no relay was ever ripe")
 
 
