@@ -40,6 +40,7 @@ _CONTENTION: Final = 24  # ticks of random head start, so that one of two caller
 _BOTH_ERRORS: Final = 1.3  # times one mote's bound, since two seldom err fully and in opposite ways
 _BLIND_GUARD: Final = ticks(0.012)  # of a mote that has lost the time, for which no guard would be enough
 _GUARD_MAX: Final = ticks(0.3)  # beyond this a search is the better buy, since any neighbour may hear it
+_JUMPLESS: Final = ticks(30)  # so soon after a header, even an unsteady clock has probably not jumped
 
 # Giving up
 SILENT_FAILURES: Final = 2  # in a row, before a neighbour is searched for
@@ -181,6 +182,9 @@ class Caller(Timekeeper):
 
     def _plan(self, peer: Contact) -> None:
         """Each failure makes it likelier that the peer samples more slowly, or keeps another time."""
+        if self._is_worth_a_strobe(peer):
+            self._plan_strobe(peer)
+            return
         attempts = peer.attempts
         level = peer.level
         is_missing = not peer.is_in_round and not peer.is_optional and (attempts >= 3 or peer.failures > 0)
@@ -211,6 +215,25 @@ class Caller(Timekeeper):
         peer.channel = peer.slot.channel(level)
         peer.call_from = int(instant - guard) - self._rng.randrange(_CONTENTION)
         peer.call_until = min(int(instant + guard), peer.call_from + period_of(level)) + SAMPLE_TICKS
+        peer.is_planned = True
+
+    def _is_worth_a_strobe(self, peer: Contact) -> bool:
+        """Whether the peer may sample densely, and a strobe of a whole period is the way to reach it."""
+        is_dense = self.jumps.is_unsteady or (self.jumps.is_dense and peer.is_dense and not peer.failures)
+        if is_dense and (self.time.is_lost or peer.is_lost):
+            return peer.attempts > 0 or self.now - peer.heard_at > _JUMPLESS
+        # Its clock may have begun to jump, and it cannot tell this mote so but by a sweep.
+        is_missed = 0 < peer.failures < _SILENT_CALLS and not peer.is_in_round and not peer.is_optional
+        can_afford = self._neighbours.is_sound(peer.mote) and self._vain_calls.tokens(self.now) > 0
+        return is_missed and can_afford and peer.attempts == _BRIEF_ATTEMPTS - 1
+
+    def _plan_strobe(self, peer: Contact) -> None:
+        period = period_of(schedule.DENSE)
+        peer.channel = peer.slot.channel(schedule.DENSE)
+        peer.call_from = max(self.now + LEAD, peer.not_before) + self._rng.randrange(
+            period << min(peer.attempts, 3)
+        )
+        peer.call_until = peer.call_from + period + 2 * SAMPLE_TICKS
         peer.is_planned = True
 
     def _aim(self, peer: Contact, tick: int) -> tuple[float, float]:
