@@ -42,16 +42,20 @@ def test_a_transition_that_is_not_in_the_table_is_refused() -> None:
 
 
 @pytest.mark.parametrize(
-    ("upset", "reason"),
+    ("upset", "dropped", "reason"),
     [
-        (partial(MoteHost.wait, seconds=900), LeaveReason.PARENT_LOST),
-        (partial(MoteHost.hear, sender=1, message=TreeBeacon(0, 8, 0, 8)), LeaveReason.OTHER_ROUND),
+        (partial(MoteHost.wait, seconds=900), [DropReason.SILENT], LeaveReason.PARENT_LOST),
+        (partial(MoteHost.hear, sender=1, message=TreeBeacon(0, 8, 0, 8)), [], LeaveReason.OTHER_ROUND),
     ],
 )
-def test_a_mote_says_why_it_left_a_round(upset: Callable[[MoteHost], None], reason: LeaveReason) -> None:
+def test_a_mote_says_why_it_left_a_round(
+    upset: Callable[[MoteHost], None], dropped: list[DropReason], reason: LeaveReason
+) -> None:
     host = child_of_mote_1()
     upset(host)
-    assert list(host.mote.events)[:2] == [events.RoundJoined(7, 1), events.RoundLeft(7, "REPORTED", reason)]
+    drops = [events.LinkDropped(1, True, why) for why in dropped]
+    expected = [events.RoundJoined(7, 1), *drops, events.RoundLeft(7, "REPORTED", reason)]
+    assert list(host.mote.events)[: len(expected)] == expected
 
 
 def test_a_mote_says_why_it_dropped_a_link() -> None:

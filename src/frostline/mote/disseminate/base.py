@@ -371,7 +371,8 @@ class Disseminator(ABC):
 
     def _is_silent(self, peer: int) -> bool:
         """Whether it has let two pushed batches pass without a word. Its last must then stay in RAM."""
-        return self._radio.overhears and sum(peer in batch.unacked for batch in self._open.values()) > 1
+        is_pushed = self._radio.overhears and not self._assignment.is_fading
+        return is_pushed and sum(peer in batch.unacked for batch in self._open.values()) > 1
 
     def _spare_rows(self, peers: Iterable[int]) -> int:
         """Of the batches that these last acknowledged."""

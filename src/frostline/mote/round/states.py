@@ -1,7 +1,8 @@
 """The states of one mote in one round, and every transition between them.
 
 `Round` changes state only through this table, and the diagram in docs/design.md is drawn from it. No
-transition leads backwards, so in one round and one boot a mote has at most one parent, report and vote.
+transition leads backwards, so in one round and one boot a mote has at most one report and one vote.
+A graft (graft.py) gives it another parent, and leaves its state as it is.
 The state is in RAM alone: after a reboot the mote is in no round, and may join the same one again.
 """
 
