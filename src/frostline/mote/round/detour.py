@@ -39,6 +39,7 @@ from frostline.mote.time.timers import STEP_S, Timers
 _RINGS = 1, 2, 2, 3, 3, HELPERS_MAX  # how many helpers each search in turn may take
 _WIDE_RING = 3  # from here on, a search also takes links that are poor but not grey
 _SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
+_SEARCH_EVERY_S = 10.0  # after those, so that a slow round is not left without detours
 _SLEEPY_SEARCHES_MAX = 8  # that a mote starts in one round
 _CALLED_MAX = 6  # neighbours, each of which then counts as two searches
 _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
@@ -226,6 +227,7 @@ class DetourHelper:
         self._trails: dict[tuple[int, bool], Trail] = {}  # by the next hop, and whether that is a helper
         self._repeated: deque[int] = deque(maxlen=_REPEATED_MAX)  # checksums
         self._searches = 0
+        self._began_s = timers.now_s
         self._calls = 0  # for orphans, which come when the searches for their parent have used up that ration
         self._call: tuple[float, Detour, Vacancy] | None = None  # the best copy so far, and when it is due
         self.on_call: Callable[[Call], None] = _ignore
@@ -294,9 +296,14 @@ class DetourHelper:
             return neighbours.is_usable(neighbour)
         return neighbour in neighbours.table and not neighbours.is_grey(neighbour)
 
+    def _ration(self) -> float:
+        """Where each neighbour must be called by itself, a search costs too much to be renewed."""
+        age_s = (self._timers.now_s - self._began_s) * self._timers.timeout_scale
+        return _SEARCHES_MAX + (age_s / _SEARCH_EVERY_S if self._radio.overhears else 0)
+
     def _can_extend(self, sender: int, search: Detour) -> bool:
         helpers_after = min(search.ring, HELPERS_MAX) - search.route_length
-        if helpers_after < 0 or self._searches >= _SEARCHES_MAX or self._radio.budget.is_nearly_spent:
+        if helpers_after < 0 or self._searches >= self._ration() or self._radio.budget.is_nearly_spent:
             return False
         return self._is_fit(sender, search) and (helpers_after > 0 or self._is_fit(search.target, search))
 
