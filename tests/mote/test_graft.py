@@ -26,7 +26,7 @@ from frostline.formats.frames import (
     pack_inner,
     unpack_inner,
 )
-from frostline.formats.survey import HOUR_S
+from frostline.formats.survey import DIRECT, HOUR_S
 from frostline.mote.events import Grafted, RoundDecided
 from frostline.mote.round.commit import passed_for
 from frostline.mote.round.graft import graft_nonce
@@ -39,7 +39,7 @@ from tests.support.small_mesh import breaches, play_mesh, small_mesh
 
 # In a whole mesh
 
-MESH: dict[str, Any] = {"motes": 200, "k": 54, "neighbours": 12, "hours": 1.2}
+MESH: dict[str, Any] = {"motes": 200, "k": 54, "hours": 1.5}
 BRANCH_MOTES = 30  # far more than a round of that mesh can afford to lose
 
 
@@ -63,7 +63,7 @@ def _has_voted(current: Round) -> bool:
 def _find_relay(out: Path, mesh: dict[str, Any], is_ripe: Callable[[Round], bool]) -> tuple[float, int, int]:
     """The first hour at which a relay of a large branch is ripe, that relay, and its round."""
     simulator = small_mesh(out, **mesh)
-    for tenths in range(int(0.3 * HOUR_S * 10), int(HOUR_S * 10)):
+    for tenths in range(int(0.3 * HOUR_S * 10), int(1.2 * HOUR_S * 10)):
         hour = tenths / 10 / HOUR_S
         simulator.run_until(hour)
         for mote, core in simulator.mesh.cores.items():
@@ -74,11 +74,21 @@ def _find_relay(out: Path, mesh: dict[str, Any], is_ripe: Callable[[Round], bool
     raise AssertionError("no relay was ever ripe")
 
 
-@pytest.mark.parametrize("is_ripe", [_is_collecting, _has_passed_on_the_assignment, _has_voted])
-def test_a_round_outlives_a_relay(tmp_path: Path, is_ripe: Callable[[Round], bool]) -> None:
-    hour, relay, nonce = _find_relay(tmp_path / "calm", MESH, is_ripe)
+@pytest.mark.parametrize(
+    ("link_layer", "is_ripe"),
+    [
+        (DIRECT, _is_collecting),
+        (DIRECT, _has_passed_on_the_assignment),
+        (DIRECT, _has_voted),
+        ("rendezvous", _is_collecting),
+        ("rendezvous", _has_passed_on_the_assignment),
+    ],
+)
+def test_a_round_outlives_a_relay(tmp_path: Path, link_layer: str, is_ripe: Callable[[Round], bool]) -> None:
+    mesh = MESH | {"radio": {"neighbours": 12, "loss": 0.1, "link_layer": link_layer}}
+    hour, relay, nonce = _find_relay(tmp_path / "calm", mesh, is_ripe)
     out = tmp_path / "upset"
-    play_mesh(out, fault=[{"at": hour, "kind": "destroy", "motes": [relay]}], flight=[{"at": 1.1}], **MESH)
+    play_mesh(out, fault=[{"at": hour, "kind": "destroy", "motes": [relay]}], flight=[{"at": 1.4}], **mesh)
     events = [event for _, _, event in read_mote_events(out)]
     assert any(isinstance(event, Grafted) and event.lost == relay for event in events)
     decided = next(event for event in events if isinstance(event, RoundDecided) and event.round == nonce)

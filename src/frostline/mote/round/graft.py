@@ -59,7 +59,7 @@ class Adopter:
         return bool(self._missing)
 
     def stop(self) -> None:
-        """The round has sealed nothing, so no orphan needs to hear of it."""
+        """The round is over, and its decision is not worth a call."""
         self._is_stopped = True
         self._missing.clear()
 

@@ -201,7 +201,8 @@ class Round:
         self._builder.stop()
         self._adoptee.stop()
         self.tree.stop_probing()
-        if not decision.sealed or not self.ranges:
+        # A child that has gone back to sleep looks lost too, and a call would have to wake its neighbours.
+        if not decision.sealed or not self.ranges or not self.tree.radio.overhears:
             self._adopter.stop()
         passed_here = self.ranges.own_passed(decision) if self.ranges else 0
         passed = self._collecting.collector.passed(passed_here, forwarded_passed)
