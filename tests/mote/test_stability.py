@@ -15,6 +15,7 @@ from frostline.formats.frames import (
     Coded,
     Decision,
     Detour,
+    Hello,
     Join,
     Outcome,
     Phase,
@@ -271,6 +272,22 @@ def test_a_helper_keeps_the_last_of_its_frames_for_itself(host: MoteHost, spent:
     helper.on_detour(1, Detour.along(1, 2, 0, (1, host.config.mote), pack_inner(Probe((2,)))))
     host.call("handle_timer")
     assert bool(host.said(Detour)) == helps
+
+
+def test_a_helper_s_ration_of_searches_comes_back_with_time(host: MoteHost) -> None:
+    helper = DetourHelper(host.mote.radio, Timers(host.mote.clock, host.mote.rounds.timers))
+    for _ in range(20):
+        host.hear(1, Hello(0, 0, (host.config.mote, 90)))
+
+    def passed_on(origins: range) -> int:
+        host.sent.clear()
+        for origin in origins:
+            helper.on_detour(1, Detour.along(1, 2, 6, (origin, 1), pack_inner(Probe((2,)))))
+        host.wait(100)
+        return len(host.said(Detour))
+
+    assert passed_on(range(100, 200)) == 64
+    assert passed_on(range(200, 300)) == 10
 
 
 @pytest.mark.parametrize(("spent", "leads"), [(0, True), (1_200, False)])

@@ -11,9 +11,11 @@ Only the radio goes by mesh time. It dates nothing, so a wrong one costs energy 
 from typing import Final, NamedTuple
 
 from frostline.formats.cc2420 import TICKS_PER_S
+from frostline.formats.hint import TimeHint
 
 CYCLE: Final = 120 * TICKS_PER_S
 LOST_BITS: Final = 15  # as the bits of an error: the phase could be anything
+DOUBTED_BITS: Final = 14  # likewise: it is from before a reboot, and may be right
 
 CRYSTAL_ERROR: Final = 40e-6  # of a rate that has not been measured
 RATE_ERROR: Final = 4e-6  # of one that has, up to an hour later
@@ -29,6 +31,7 @@ _TREND_KEPT: Final = 0.9
 _TREND_ERROR: Final = 0.3  # of the drift that the trend corrects
 _RATE_MAX: Final = 2 * CRYSTAL_ERROR
 _SAME_TIME: Final = TICKS_PER_S // 8  # two groups that differ by more are not averaged, even by bare crystals
+_PPB: Final = 1e-9
 
 
 def signed(phase: float) -> float:
@@ -58,6 +61,7 @@ class MeshTime:
         self.rate = 0.0  # how much faster than the crystal it runs
         self.knows_rate = False
         self.is_lost = True
+        self.is_doubted = False  # it is recalled from flash, and nothing has borne it out yet
         self._tick = 0  # of the last step
         self._phase = 0.0  # then
         self._error = 0.0  # then
@@ -66,6 +70,35 @@ class MeshTime:
         self._last_mean = 0.0  # the rate over the last baseline
         self._last_baseline = 0
         self._knows_trend = False
+
+    def hint(self, sealed_at: int) -> TimeHint:
+        return TimeHint(
+            stepped_at=self._tick,
+            phase=round(self._phase),
+            error=round(self._error),
+            rate_ppb=round(self.rate / _PPB),
+            knows_rate=int(self.knows_rate),
+            knows_trend=int(self._knows_trend),
+            mean_ppb=round(self._last_mean / _PPB),
+            mean_baseline=self._last_baseline,
+            baseline=self._tick - self._baseline_tick,
+            steps=round(self._steps),
+            sealed_before=self._tick - sealed_at,
+        )
+
+    def recall(self, hint: TimeHint) -> None:
+        self.is_lost = False
+        self.is_doubted = True
+        self._tick = hint.stepped_at
+        self._phase = float(hint.phase)
+        self._error = float(hint.error)
+        self.rate = min(max(hint.rate_ppb * _PPB, -_RATE_MAX), _RATE_MAX)
+        self.knows_rate = hint.knows_rate > 0
+        self._knows_trend = hint.knows_trend > 0
+        self._last_mean = hint.mean_ppb * _PPB
+        self._last_baseline = hint.mean_baseline
+        self._baseline_tick = hint.stepped_at - hint.baseline
+        self._steps = float(hint.steps)
 
     def phase_at(self, tick: int) -> float:
         return (self._phase + (tick - self._tick) * (1 + self.rate)) % CYCLE
@@ -89,7 +122,8 @@ class MeshTime:
         return age * (_RATE_CHANGE * (age + _USUAL_BASELINE) / 2 if self.knows_rate else CRYSTAL_ERROR)
 
     def error_bits(self, tick: int) -> int:
-        return LOST_BITS if self.is_lost else min(int(self.error(tick)).bit_length(), LOST_BITS)
+        least = LOST_BITS if self.is_lost else DOUBTED_BITS if self.is_doubted else 0
+        return min(max(int(self.error(tick)).bit_length(), least), LOST_BITS)
 
     def step(self, tick: int, step: float, error: float, is_same_source: bool = False) -> None:
         """Take a time that is `step` ahead, and is wrong by `error` at most.
@@ -104,7 +138,7 @@ class MeshTime:
         self._phase = self.phase_at(tick) + step
         self._tick = tick
         self._error = error
-        self.is_lost = False
+        self.is_lost = self.is_doubted = False
         if is_far or was_lost:
             self._knows_trend = False
             self._last_baseline = 0

@@ -88,6 +88,16 @@ class Searches:
         self._doubted_at = now if is_lost else FOREVER
         self._plan_announcement(now)
 
+    def resume(self, now: int, sealed_at: int) -> None:
+        """The mote has booted with its time and its neighbours, so it has nothing to announce."""
+        self.booting_until = self.awake_until = now
+        self._in_step_at = sealed_at
+        self._sealed_until = max(sealed_at + _SEALED_LATELY, now + 2 * _SEARCH_EVERY)  # a round comes first
+        self._knows_neighbours = True
+        self._credit.spend(now, _CREDIT_MAX)  # or each reboot would fill the bucket
+        self._sweeps_left = _SWEEPS
+        self.next_at = now + _SWEEP_AFTER + self._rng.randrange(_SWEEP_AFTER)
+
     def _plan_announcement(self, now: int) -> None:
         start = self.booting_until - self._announcements_left * _ANNOUNCE_EVERY
         self.next_at = max(start + self._rng.randrange(_ANNOUNCE_EVERY), now)

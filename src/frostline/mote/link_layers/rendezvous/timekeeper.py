@@ -15,7 +15,7 @@ from frostline.mote.link.orders import (
 from frostline.mote.link_layers.rendezvous.contact import Contact
 from frostline.mote.link_layers.rendezvous.exchange import Exchanger
 from frostline.mote.link_layers.rendezvous.mesh_time import (
-    LOST_BITS,
+    DOUBTED_BITS,
 )
 from frostline.mote.link_layers.rendezvous.search import (
     Searches,
@@ -25,7 +25,8 @@ CONTACTS_MAX: Final = NEIGHBOURS_MAX + 8  # callers that the table of links has 
 WIDER: Final = 3  # times the guard, for a neighbour that may have missed a round
 WIDE_GUARD: Final = ticks(0.05)  # the least such guard; a greater difference is not one of drift alone
 CALL_BACK: Final = ticks(15)  # calls that many motes make for one reason are spread over so long
-_OTHER_TIME: Final = ticks(0.01)  # a neighbour that is further off is missed by the usual guard
+OTHER_TIME: Final = ticks(0.01)  # a neighbour that is further off is missed by the usual guard
+_SURER: Final = 4  # times, which a neighbour's error must exceed another's by, for it to take that one's time
 
 
 class Timekeeper(Exchanger):
@@ -87,11 +88,11 @@ class Timekeeper(Exchanger):
         return not peer.is_lost and abs(peer.offset) < WIDER * self.time.error(self.now)
 
     def _keeps_other_time(self, peer: Contact) -> bool:
-        return abs(peer.offset) > _OTHER_TIME and not self.time.is_lost and not peer.is_lost
+        return abs(peer.offset) > OTHER_TIME and not self.time.is_lost and not peer.is_lost
 
     def wants_time_of(self, peer: Contact, header: LinkHeader) -> bool:
         """Between rounds a mote takes the time of a neighbour that is far surer of it."""
-        if self._is_in_round or header.error_bits == LOST_BITS or self.jumps.is_unsteady:
+        if self._is_in_round or header.error_bits >= DOUBTED_BITS or self.jumps.is_unsteady:
             return False
         if self._searches.is_cut_off and not self.time.is_lost and abs(peer.offset) > WIDE_GUARD:
             return False  # it would leave its group behind, whereas a round brings them all over
@@ -109,7 +110,9 @@ class Timekeeper(Exchanger):
         self._step(peer.offset, peer.error, is_reference)
         has_learnt_rate = self.time.knows_rate and not knew_rate
         for other in self.contacts.values():
-            if other.is_lost or (has_learnt_rate and not other.knows_rate and not other.failures):
+            is_stale = other.heard_at > -FOREVER and other.error > max(_SURER * peer.error, OTHER_TIME)
+            lacks_rate = has_learnt_rate and not other.knows_rate
+            if other.is_lost or ((is_stale or lacks_rate) and not other.failures):
                 self._call_later(other, self._rng.randrange(CALL_BACK))
 
     def _step(self, step: float, error: float, is_reference: bool = False) -> None:
