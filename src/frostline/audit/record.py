@@ -14,11 +14,13 @@ from frostline.csv_files import parse_as, read_table
 from frostline.errors import UserError
 from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
+from frostline.geo.geography import UNKNOWN, Geography
 from frostline.record.events import OnTimeRow, RadioRow
-from frostline.record.run_folder import COVERED, refresh_views
+from frostline.record.run_folder import COVERED, NEW_KEY, refresh_views
 from frostline.testbed.fading import Fading
 from frostline.testbed.faults import KINDS, Fault
-from frostline.testbed.scenario.csv_inputs import read_layout, read_links
+from frostline.testbed.scenario.csv_inputs import read_links
+from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout
 from frostline.testbed.scenario.resolved import ResolvedScenario, by_pair
 
 # Kinds of fault, by what they do. A battery that runs out is in the record as a fault of the kind "drained".
@@ -71,6 +73,7 @@ class FlightRow(NamedTuple):
     current: dict[int, bool]  # of each mote that answered
     retire: tuple[int, ...] = ()
     briefs: tuple[int, ...] | None = None  # if it was cut short
+    new_key: bool = False
 
     @property
     def briefed(self) -> set[int]:
@@ -93,6 +96,7 @@ class Record:
     radio: list[RadioRow]
     flights: list[FlightRow]
     on_times: list[OnTimeRow] = field(default_factory=list)  # one for each row of `radio`, if it `sleeps`
+    geography: Geography = UNKNOWN
 
     @property
     def sleeps(self) -> bool:
@@ -100,16 +104,16 @@ class Record:
         return self.survey.link_layer != DIRECT
 
     def mask(self, motes: Collection[int] | Motes) -> Mask:
-        chosen = np.zeros(self.survey.deployed, dtype=np.bool_)
+        chosen = np.zeros(self.survey.motes, dtype=np.bool_)
         chosen[list(motes)] = True
         return chosen
 
     def covered(self, flight: FlightRow) -> list[int]:
         """The motes that a flight went over, or none if that is not on record."""
         if flight.roll_call:
-            return list(range(self.survey.deployed))
+            return list(range(self.survey.motes))
         path = self.path / "flights" / str(flight.number) / COVERED
-        return _Reader(self.path, self.survey.deployed).motes(path) if path.exists() else []
+        return _Reader(self.path, self.survey.motes).motes(path) if path.exists() else []
 
     def answer(self, flight: FlightRow, mote: int) -> bytes:
         return (self.path / "flights" / str(flight.number) / f"{mote}.bin").read_bytes()
@@ -125,7 +129,7 @@ def read_record(path: Path) -> Record:
         lag_hours = float(facts["lag_s"]) / HOUR_S
     except (ValueError, KeyError, TypeError) as error:
         raise UserError(f"{path / 'run.json'} is damaged ({error!r}); run the scenario again") from error
-    return _Reader(path, survey.deployed).record(survey, hours, lag_hours)
+    return _Reader(path, survey.motes).record(survey, hours, lag_hours)
 
 
 def read_unfinished(path: Path) -> Record:
@@ -133,7 +137,7 @@ def read_unfinished(path: Path) -> Record:
     motes may have done more than they had time to tell."""
     refresh_views(path)
     survey = read_survey(path / "survey.toml")
-    record = _Reader(path, survey.deployed).record(survey, 0, 0)
+    record = _Reader(path, survey.motes).record(survey, 0, 0)
     times = [row.hour + 1.0 for row in record.radio] + [one.at for one in record.faults]
     times += [one.at for one in record.flights]
     times += [at for row in record.ledger for at in (row.at, row.sealed_at, row.expired_at) if at < math.inf]
@@ -142,18 +146,19 @@ def read_unfinished(path: Path) -> Record:
 
 def read_flights(path: Path, survey: Survey) -> list[FlightRow]:
     """Those that a run has flown so far."""
-    return _Reader(path, survey.deployed).flights()
+    return _Reader(path, survey.motes).flights()
 
 
 def planned_record(scenario: ResolvedScenario, survey: Survey) -> Record:
     """What is known of a run before it is played: its ground and its faults."""
     links = by_pair(scenario.basin.links)
-    faults = list(map(_planned_fault, scenario.faults))
+    faults = list(map(fault_row, scenario.faults))
     positions_m = np.array(scenario.basin.positions_m)
     return Record(Path(), survey, scenario.hours, 0, positions_m, links, faults, [], [], [])
 
 
-def _planned_fault(fault: Fault) -> FaultRow:
+def fault_row(fault: Fault) -> FaultRow:
+    """With the end that is meant for it."""
     until = "" if fault.until_s is None else fault.until_s / HOUR_S
     cells = {"kind": fault.kind, "at": fault.at_s / HOUR_S, "until": until, **fault.began(fault.at_s).keys}
     return _fault({key: str(cell) for key, cell in cells.items()})._replace(motes=list(fault.motes))
@@ -167,7 +172,7 @@ class _Reader:
         self._deployed = deployed
 
     def record(self, survey: Survey, hours: float, lag_hours: float) -> Record:
-        positions_m, _ = read_layout(self._path / "motes.csv", "")
+        positions_m, _, geography = load_layout(self._path / MOTES_FILE)
         if len(positions_m) != self._deployed:
             raise UserError(f"{self._path / 'motes.csv'} lacks some motes; run the scenario again")
         record = Record(
@@ -181,6 +186,7 @@ class _Reader:
             ledger=read_table(self._path / "ledger.csv", self._offered),
             radio=read_table(self._path / "radio.csv", self._radio_hour),
             flights=self.flights(),
+            geography=geography,
         )
         if record.sleeps:
             record.on_times.extend(read_table(self._path / "radio.csv", lambda row: parse_as(OnTimeRow, row)))
@@ -225,7 +231,8 @@ class _Reader:
         states = read_table(answers, lambda row: (self._mote(row["mote"]), row["state"] == "current"))
         retire, briefs = (tuple(map(self._mote, row[key].split())) for key in ("retire", "briefs"))
         when = number, float(row["at"]), row["roll_call"] == "1"
-        return FlightRow(*when, dict(states), retire, briefs if row["cut_short"] == "1" else None)
+        new_key = (answers.parent / NEW_KEY).exists()
+        return FlightRow(*when, dict(states), retire, briefs if row["cut_short"] == "1" else None, new_key)
 
 
 def _fault(row: dict[str, str]) -> FaultRow:

@@ -1,34 +1,45 @@
 """The drone's archive: one SQLite file with all that its flights have learnt.
 
-It holds what is finished (readings, what each flight covers, each mote's health) and what is not (the
-codewords of batches still short of rank). Writes are made inside `saving()`, which is all or nothing, so a
-flight that is killed leaves an archive that the next one simply continues. It holds no key. Times are survey
-seconds.
+It holds what is finished (readings, what each flight covers, each mote's health), what is not (the codewords
+of batches still short of rank), and the drone's record of rosters. Writes are made inside `saving()`, which
+is all or nothing, so a flight that is killed leaves an archive that the next one simply continues. It holds
+no key. Times are survey seconds.
 """
 
+import fcntl
+import os
 import sqlite3
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from math import isfinite
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
+
+import msgspec
 
 from frostline.drone.coverage import Cover, CoverChain, spans_of
 from frostline.drone.decode import HourSummary, Recovered
+from frostline.drone.rosters import Rosters
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
-from frostline.formats.survey import HOUR_S, Survey, mac
+from frostline.formats.health import Battery, Link, Vitals
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey, mac
+from frostline.formats.version import refuse_newer
+from frostline.geo.geography import UNKNOWN, Geography, Point
 
-_APPLICATION_ID = 0x46524F32  # "FRO2"; another layout of the tables takes another number
+ARCHIVE = "archive.sqlite"  # in the drone's folder
+
+_APPLICATION_ID = 0x46524F32  # "FRO2". The format is SQLite's `user_version`
 _SCHEMA = """
 CREATE TABLE survey (name TEXT NOT NULL, fingerprint BLOB NOT NULL);
 CREATE TABLE flights (
     flight INTEGER PRIMARY KEY, at_s REAL NOT NULL, since_s REAL NOT NULL, in_round_s INTEGER NOT NULL,
     finished INTEGER NOT NULL DEFAULT 0, given_up_s REAL NOT NULL DEFAULT 0);
 CREATE TABLE motes (
-    mote INTEGER PRIMARY KEY, x REAL NOT NULL, y REAL NOT NULL, state TEXT NOT NULL DEFAULT 'unvisited',
+    mote INTEGER PRIMARY KEY, x REAL, y REAL, state TEXT NOT NULL DEFAULT 'unvisited',
     heard_s REAL, pending INTEGER, codewords INTEGER, room_bytes INTEGER, neighbours INTEGER,
     clock_error_s REAL, roster_version INTEGER);
 CREATE TABLE readings (
@@ -45,7 +56,25 @@ CREATE TABLE codewords (
     name BLOB NOT NULL, mote INTEGER NOT NULL, row BLOB NOT NULL,
     PRIMARY KEY (name, mote, row)) WITHOUT ROWID;
 """
+# Archives from before formats were numbered have `user_version` 0, and lack these tables.
+# Two programs may find that at once.
+_SCHEMA_1 = f"""
+CREATE TABLE IF NOT EXISTS start (unix_s REAL NOT NULL);
+CREATE TABLE IF NOT EXISTS rosters (record TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS health (
+    mote INTEGER NOT NULL, flight INTEGER NOT NULL, heard_s REAL NOT NULL,
+    {" INTEGER, ".join(Battery._fields + Vitals._fields)} INTEGER, PRIMARY KEY (mote, flight)) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS links (
+    mote INTEGER NOT NULL, neighbour INTEGER NOT NULL, percent_in INTEGER NOT NULL,
+    percent_out INTEGER NOT NULL, PRIMARY KEY (mote, neighbour)) WITHOUT ROWID;
+PRAGMA user_version = 1;
+"""
 _READING = ", ".join(Recovered._fields)
+# A flight that is not told a mote's place leaves the one that an earlier flight was told.
+_PLACE_MOTE = """
+INSERT INTO motes (mote, x, y) VALUES (?, ?, ?) ON CONFLICT DO UPDATE
+SET x = coalesce(excluded.x, x), y = coalesce(excluded.y, y)
+"""
 # A reading is kept once: sealed if anyone says so, and with a sealed batch's name if it has one.
 _ADD_READING = """
 INSERT INTO readings VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE
@@ -73,10 +102,25 @@ class MoteRow(NamedTuple):
     """A mote as the archive knows it."""
 
     mote: int
-    x: float  # metres
-    y: float
+    x: float | None  # metres. The drone need not know where its motes are
+    y: float | None
     state: MoteState
     health: Health | None  # None if it was never heard
+
+
+class HealthRow(NamedTuple):
+    """One mote's health report to one flight."""
+
+    mote: int
+    flight: int
+    heard_s: float
+    battery: Battery
+    vitals: Vitals
+
+    @property
+    def erase_cycles(self) -> float:
+        """Of each block of its flash."""
+        return round(self.vitals.blocks_written * BLOCK_BYTES / FLASH_BYTES, 2)
 
 
 class ArchivedFlight(NamedTuple):
@@ -106,6 +150,14 @@ class HourVerdict(NamedTuple):
     missing_rank: int
 
 
+def archive_at(given: str | Path) -> Path:
+    """From the archive itself, the drone's folder, or the folder of the run or survey that holds that."""
+    path = Path(given)
+    if not path.is_dir():
+        return path
+    return path / ARCHIVE if (path / ARCHIVE).exists() else path / "drone" / ARCHIVE
+
+
 @contextmanager
 def open_archive(path: Path, create: bool = False, scratch: bool = False) -> Iterator["Archive"]:
     """Any failure of the file becomes a `UserError`. A `scratch` one need not outlast a power cut."""
@@ -114,18 +166,36 @@ def open_archive(path: Path, create: bool = False, scratch: bool = False) -> Ite
     try:
         connection = sqlite3.connect(path, isolation_level=None)
         try:
-            if scratch:
-                connection.execute("PRAGMA synchronous = OFF")
+            connection.execute(f"PRAGMA synchronous = {'OFF' if scratch else 'FULL'}")
             if create and not connection.execute("SELECT * FROM sqlite_master").fetchone():
                 connection.execute("PRAGMA journal_mode = WAL")
                 connection.executescript(f"BEGIN; {_SCHEMA} PRAGMA application_id = {_APPLICATION_ID}; END")
             if connection.execute("PRAGMA application_id").fetchone() != (_APPLICATION_ID,):
                 raise UserError(f"{path} is not a drone's archive; name another file")
+            (found,) = connection.execute("PRAGMA user_version").fetchone()
+            refuse_newer(str(path), found)
+            if not found:
+                connection.executescript(f"BEGIN IMMEDIATE; {_SCHEMA_1} END")
             yield Archive(path, connection)
         finally:
             connection.close()
     except sqlite3.Error as error:
         raise UserError(f"{path}: {error}; what earlier flights saved there is untouched") from error
+
+
+@contextmanager
+def open_for_flight(path: Path) -> Iterator["Archive"]:
+    """Two flights with one record of rosters could give one version two meanings, so a second is refused."""
+    folder = os.open(path.parent, os.O_RDONLY)  # SQLite has locks of its own on the file
+    try:
+        try:
+            fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise UserError(f"another flight is using {path}; wait until it has landed") from error
+        with open_archive(path, create=True) as archive:
+            yield archive
+    finally:
+        os.close(folder)
 
 
 class Archive:
@@ -149,6 +219,46 @@ class Archive:
     def survey_name(self) -> str:
         return "".join(name for (name,) in self._run("SELECT name FROM survey"))
 
+    def is_of(self, survey: Survey) -> bool:
+        """One that has had no flight yet may become any survey's."""
+        return all(known == _fingerprint(survey) for (known,) in self._run("SELECT fingerprint FROM survey"))
+
+    def start(self) -> datetime | None:
+        """When hour 0 was. A testbed's survey has no such time."""
+        row = self._run("SELECT unix_s FROM start").fetchone()
+        return datetime.fromtimestamp(row[0], UTC) if row else None
+
+    def geography(self) -> Geography:
+        """As the last flight that knew any was told it."""
+        if not self._run("SELECT 1 FROM sqlite_master WHERE name = 'geography'").fetchone():
+            return UNKNOWN
+        (record,) = self._run("SELECT record FROM geography").fetchone()
+        try:
+            return msgspec.json.decode(record, type=Geography)
+        except msgspec.DecodeError as error:
+            raise UserError(f"{self.path}: its record of places is damaged ({error})") from error
+
+    def rosters(self) -> Rosters | None:
+        """The record as it was last kept, or None before the first flight."""
+        row = self._run("SELECT record FROM rosters").fetchone()
+        try:
+            return msgspec.json.decode(row[0], type=Rosters) if row else None
+        except msgspec.DecodeError as error:
+            raise UserError(f"{self.path}: its record of rosters is damaged ({error})") from error
+
+    def health(self) -> Iterator[HealthRow]:
+        """Every report, by mote and then by flight."""
+        return map(_health_row, self._run("SELECT * FROM health ORDER BY mote, flight"))
+
+    def last_health(self) -> dict[int, HealthRow]:
+        """By mote, for those that ever gave a report."""
+        query = "SELECT *, max(flight) FROM health GROUP BY mote"  # SQLite takes the rest from that row
+        return {row[0]: _health_row(row[:-1]) for row in self._run(query)}
+
+    def links(self) -> Iterator[tuple[int, Link]]:
+        """Each mote's, as it last told them."""
+        return ((mote, Link(*link)) for mote, *link in self._run("SELECT * FROM links ORDER BY 1, 2"))
+
     def readings(self) -> Iterator[Recovered]:
         """In order of time."""
         query = f"SELECT {_READING} FROM readings ORDER BY at_s, reading"
@@ -159,13 +269,18 @@ class Archive:
         query = f"SELECT {_READING} FROM readings WHERE mote = ? ORDER BY at_s, reading"
         return map(Recovered._make, self._run(query, (mote,)))
 
+    def last_readings(self) -> list[Recovered]:
+        """The latest of each mote that has any."""
+        query = f"SELECT {_READING}, max(at_s) FROM readings GROUP BY mote"
+        return [Recovered._make(row[:-1]) for row in self._run(query)]
+
     def reading_counts(self) -> dict[int, int]:
         """By mote, for those that have any."""
         return dict(self._run("SELECT mote, count(*) FROM readings GROUP BY mote"))
 
     def judged(self) -> list[HourVerdict]:
         """By hour, from hour 0 to that of the last flight."""
-        chain = self._chain()
+        chain = self.chain()
         last = len(self._covers()) - 1
         ranks = Counter[int]()
         spoilt = set[int]()
@@ -199,10 +314,13 @@ class Archive:
         """The first and last of each run of hours that are not complete."""
         return spans_of([hour for hour, one in enumerate(self.judged()) if one.verdict != "complete"])
 
+    def chain(self) -> CoverChain:
+        return CoverChain(self._covers())
+
     def needed_s(self) -> float:
         """How far back the next flight must cover to leave no gap, but for those that were given up."""
         (given_up_s,) = self._run("SELECT coalesce(max(given_up_s), 0) FROM flights").fetchone()
-        return self._chain().covered_until_s(given_up_s)
+        return self.chain().covered_until_s(given_up_s)
 
     def motes(self) -> list[MoteRow]:
         return [
@@ -234,28 +352,54 @@ class Archive:
         with self._connection:
             yield
 
-    def begin_flight(self, survey: Survey, positions_m: Sequence[tuple[float, float]], at_s: float) -> int:
-        fingerprint = mac(survey.master_key, b"archive", b"", 16)
+    def keep_rosters(self, rosters: Rosters) -> None:
+        """The record is on disk when this returns. Do not call it inside `saving`."""
+        with self.saving():
+            self._run("DELETE FROM rosters")
+            self._run("INSERT INTO rosters VALUES (?)", (msgspec.json.encode(rosters).decode(),))
+        # So that a copy of this one file, without SQLite's log beside it, has the record too.
+        self._run("PRAGMA wal_checkpoint(PASSIVE)")
+
+    def begin_flight(self, survey: Survey, places_m: Sequence[Point | None], at_s: float) -> int:
+        fingerprint = _fingerprint(survey)
         known = self._run("SELECT name, fingerprint FROM survey").fetchone()
         if known is None:
             self._run("INSERT INTO survey VALUES (?, ?)", (survey.name, fingerprint))
-            places = ((mote, x, y) for mote, (x, y) in enumerate(positions_m))
-            self._connection.executemany("INSERT INTO motes (mote, x, y) VALUES (?, ?, ?)", places)
+            if survey.start_unix_s is not None:
+                self._run("INSERT INTO start VALUES (?)", (survey.start_unix_s,))
         elif known[1] != fingerprint:
             raise UserError(f"{self.path} belongs to another survey ({known[0]}); name another archive")
+        motes = (
+            (mote, *(place or (None, None))) for mote, place in enumerate(places_m or [None] * survey.motes)
+        )
+        self._connection.executemany(_PLACE_MOTE, motes)
         self._flight, last_s = self._run("SELECT count(*), coalesce(max(at_s), 0) FROM flights").fetchone()
         if at_s < last_s:
             raise UserError(
-                f"{self.path} already has a later flight, at hour {last_s / HOUR_S:g}; name another archive"
+                f"{self.path} already has a later flight, at hour {last_s / HOUR_S:g}; set this machine's"
+                " clock right, or, to fly over a finished run, name another archive"
             )
         self._run("INSERT INTO flights VALUES (?, ?, ?, ?, 0, 0)", (self._flight, *Cover(at_s)))
         return int(self._flight)
+
+    def keep_geography(self, geography: Geography) -> None:
+        """The table is optional, so that an archive with it is of the same format as one without."""
+        self._run("CREATE TABLE IF NOT EXISTS geography (record TEXT NOT NULL)")
+        self._run("DELETE FROM geography")
+        self._run("INSERT INTO geography VALUES (?)", (msgspec.json.encode(geography).decode(),))
 
     def note_mote(self, mote: int, state: MoteState, health: Health | None) -> None:
         self._run("UPDATE motes SET state = ? WHERE mote = ?", (state, mote))
         if health:
             columns = ", ".join(f"{field} = ?" for field in Health._fields)
             self._run(f"UPDATE motes SET {columns} WHERE mote = ?", (*health, mote))
+
+    def note_health(self, row: HealthRow, links: Iterable[Link]) -> None:
+        values = (row.mote, row.flight, row.heard_s, *row.battery, *row.vitals)
+        self._run(f"INSERT OR REPLACE INTO health VALUES ({', '.join('?' * len(values))})", values)
+        self._run("DELETE FROM links WHERE mote = ?", (row.mote,))
+        rows = ((row.mote, *link) for link in links)
+        self._connection.executemany("INSERT OR REPLACE INTO links VALUES (?, ?, ?, ?)", rows)
 
     def add_codeword(self, name: BatchName, mote: int, row: bytes) -> None:
         self._run("INSERT OR IGNORE INTO codewords VALUES (?, ?, ?)", (name.pack(), mote, row))
@@ -277,7 +421,8 @@ class Archive:
         packed = name.pack()
         self._run(
             "UPDATE readings SET state = 'sealed', batch = ?"
-            " WHERE state = 'pending' AND reading IN (SELECT reading FROM awaiting_seal WHERE name = ?)",
+            " WHERE (state = 'pending' OR batch = '')"
+            " AND reading IN (SELECT reading FROM awaiting_seal WHERE name = ?)",
             (str(name), packed),
         )
         self._run("DELETE FROM awaiting_seal WHERE name = ?", (packed,))
@@ -290,7 +435,7 @@ class Archive:
         query = "UPDATE flights SET since_s = ?, in_round_s = ?, finished = 1 WHERE flight = ?"
         self._run(query, (*cover[1:], self._flight))
         if tried_all and isfinite(cover.since_s):
-            given_up_s = min(self._chain().backs_s[self._flight], window_start_s)
+            given_up_s = min(self.chain().backs_s[self._flight], window_start_s)
             self._run("UPDATE flights SET given_up_s = ? WHERE flight = ?", (given_up_s, self._flight))
         self._run("DELETE FROM missing WHERE NOT spoils")
         if cover.since_s <= window_start_s:  # it judges the window afresh, but not what has left it
@@ -302,5 +447,11 @@ class Archive:
         query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
         return list(map(Cover._make, self._run(query)))
 
-    def _chain(self) -> CoverChain:
-        return CoverChain(self._covers())
+
+def _fingerprint(survey: Survey) -> bytes:
+    return mac(survey.master_key, b"archive", b"", 16)
+
+
+def _health_row(row: tuple[Any, ...]) -> HealthRow:
+    mote, flight, heard_s, battery_mv, battery_percent, *vitals = row
+    return HealthRow(mote, flight, heard_s, Battery(battery_mv, battery_percent), Vitals(*vitals))

@@ -17,9 +17,9 @@ from frostline.formats.survey import HOUR_S, Survey
 class Cover(NamedTuple):
     """What one flight made sure of. One that was cut off made sure of nothing."""
 
-    at_s: float
+    at_s: float  # when it began
     since_s: float = inf  # X
-    in_round_s: int = 0  # the longest that a mote had been in a round in which it had yet to vote
+    in_round_s: int = 0  # the longest that a mote had by then been in a round in which it had yet to vote
 
     @property
     def until_s(self) -> float:
@@ -42,7 +42,7 @@ class CoverChain:
     """Flights in order of time. Each *reaches back* as far as its cover and those before it are unbroken."""
 
     def __init__(self, covers: Sequence[Cover]) -> None:
-        self._covers = covers
+        self.covers = covers
         self.backs_s: list[float] = []
         for cover in covers:
             earlier = zip(covers, self.backs_s, strict=False)
@@ -51,25 +51,25 @@ class CoverChain:
 
     @property
     def hours(self) -> range:
-        return range(floor(self._covers[-1].at_s / HOUR_S) + 1 if self._covers else 0)
+        return range(floor(self.covers[-1].at_s / HOUR_S) + 1 if self.covers else 0)
 
     def complete_until(self, hour: int) -> int | None:
         """The last flight before which every seal of this hour is known to be archived, if there is one."""
         start_s = hour * HOUR_S
         last = None
-        for flight, (cover, back_s) in enumerate(zip(self._covers, self.backs_s, strict=True)):
-            is_at_the_same_instant = last is not None and cover.at_s == self._covers[last].at_s
+        for flight, (cover, back_s) in enumerate(zip(self.covers, self.backs_s, strict=True)):
+            is_at_the_same_instant = last is not None and cover.at_s == self.covers[last].at_s
             if back_s <= start_s <= cover.at_s or is_at_the_same_instant:
                 last = flight
         return last
 
     def is_complete(self, hour: int) -> bool:
-        return self.complete_until(hour) == len(self._covers) - 1
+        return self.complete_until(hour) == len(self.covers) - 1
 
     def covered_until_s(self, from_s: float) -> float:
         """How far back another flight must cover, for the hours from this time on to be complete."""
         start_s = ceil(from_s / HOUR_S) * HOUR_S
-        pairs = zip(self._covers, self.backs_s, strict=True)
+        pairs = zip(self.covers, self.backs_s, strict=True)
         return max([start_s, *(cover.until_s for cover, back_s in pairs if back_s <= start_s)])
 
 

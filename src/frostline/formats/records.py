@@ -79,6 +79,22 @@ class HintRecord(NamedTuple):
     fields: tuple[int, ...]
 
 
+class OwnerRecord(NamedTuple):
+    """Whose flash this is, so that a real device can refuse to run it under another key."""
+
+    mote: int
+    fingerprint: bytes  # a MAC under its own key
+
+
+class KeyRecord(NamedTuple):
+    """The mesh key in use, and then the next if `next_epoch` is the higher. Only the newest counts."""
+
+    epoch: int
+    next_epoch: int
+    doubted_until: int  # rounds up to this timestamp may have come under a key that had been given up
+    keys: bytes
+
+
 FlashRecord = (
     CodewordRecord
     | OutcomeRecord
@@ -89,6 +105,8 @@ FlashRecord = (
     | SyncRecord
     | DeploymentRecord
     | HintRecord
+    | OwnerRecord
+    | KeyRecord
 )
 RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 

@@ -19,6 +19,13 @@ WINDOW_S = DEFAULT_WINDOW_HOURS * HOUR_S
 DIRECT = "direct"  # the link layer of a radio that is always listening, such as the ideal one
 DEFAULT_HOLDERS = 40  # the fewest other motes behind a seal (promise 1)
 MOTES_MAX = 1 << 20  # a mote's id has 20 bits
+MESH_KEY_BYTES = 32
+_ADDED_MAX = 30_000  # in a survey's life. Each id is a bit of the roster, whose index must fit a mote's RAM
+
+
+def ids_max(deployed: int) -> int:
+    """How many motes a survey can have in its life. An id is never given twice."""
+    return min(deployed + _ADDED_MAX, MOTES_MAX)
 
 
 def quorum_of(readings_per_hour: int) -> int:
@@ -37,8 +44,8 @@ def _key_of(master_key: bytes, mote: int) -> bytes:
 
 
 @lru_cache(maxsize=4)  # so that simulated motes share one copy
-def _mesh_key_of(master_key: bytes) -> bytes:
-    return mac(master_key, b"mesh", b"", 32)
+def _mesh_key_of(master_key: bytes, epoch: int) -> bytes:
+    return mac(master_key, b"mesh", epoch.to_bytes(4) if epoch else b"", MESH_KEY_BYTES)
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,7 +55,7 @@ class MoteConfig:
     mote: int
     deployed: int
     readings_per_hour: int
-    mesh_key: bytes
+    mesh_key: bytes  # the first. Stripes and batches' digests keep to it when that of frames has changed
     own_key: bytes
     stripes: int
     stripe: int
@@ -57,6 +64,13 @@ class MoteConfig:
     holders: int
     has_default_quorum: bool
     link_layer: str = DIRECT
+    # Of a batch: its symbols, the bytes in one, and those in a coefficient. Without it, a mote works it out.
+    shape: tuple[int, int, int] | None = None
+
+    @property
+    def is_added(self) -> bool:
+        """Whether it came after the deployment."""
+        return self.mote >= self.deployed
 
     @property
     def stripe_motes(self) -> int:
@@ -83,6 +97,14 @@ class Survey:
     chosen_quorum: int | None = None  # in place of the default
     holders: int = DEFAULT_HOLDERS
     link_layer: str = DIRECT
+    start_unix_s: int | None = None  # hour 0 of a survey on real devices
+    clock_speed: float = 1.0  # on their clocks, survey seconds to a real one
+    added: int = 0  # motes provisioned after the deployment, whose ids follow those of the others
+
+    @property
+    def motes(self) -> int:
+        """How many ids have been given. `deployed` sizes the survey for all its life, and never changes."""
+        return self.deployed + self.added
 
     @property
     def window_s(self) -> int:
@@ -112,7 +134,12 @@ class Survey:
 
     @property
     def mesh_key(self) -> bytes:
-        return _mesh_key_of(self.master_key)
+        """The first, which every mote is provisioned with."""
+        return self.mesh_key_of(0)
+
+    def mesh_key_of(self, epoch: int) -> bytes:
+        """The mesh key after so many changes."""
+        return _mesh_key_of(self.master_key, epoch)
 
     def key_of(self, mote: int) -> bytes:
         return _key_of(self.master_key, mote)

@@ -8,6 +8,7 @@ link_layers/   when the radio is on
 storage/       the log on flash
 repair/        what it may have lost or missed, and fetching that from neighbours
 hints.py       what spares it a search for the mesh after a reboot
+keys.py        changes of the mesh key
 visit.py       answering the drone
 """
 
@@ -22,6 +23,7 @@ from frostline.formats.frames import BATCH_BITS, CODED, REPEATED
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.events import ClockGap, Telemetry
 from frostline.mote.hints import Hints
+from frostline.mote.keys import MeshKeys
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.discovery import Discovery
 from frostline.mote.link.layer import LinkContext
@@ -60,6 +62,7 @@ class Mote:
         self.shape = shape = strategy.shape(config)
         self.telemetry = telemetry = Telemetry()
         self.store = store = Store(flash, clock_s, shape.retention(config), telemetry)
+        store.is_first_boot &= not config.is_added  # whatever its flash says, it has missed what came before
         self.clock = store.clock
         self._timers = timers = Timers(store.clock)
         budget = TxBudget(store, shape.backbone_frames(config.stripe_readings_per_hour), telemetry)
@@ -68,10 +71,11 @@ class Mote:
         neighbours = NeighbourTable(config.mote)
         context = LinkContext(config, rng, budget, neighbours, store.is_first_boot, freshness.roster.lists)
         self._layer = layer = LINK_LAYERS[config.link_layer](context)
+        self.keys = keys = MeshKeys(config, store, freshness, layer, telemetry, self._on_key_change)
         self.radio = radio = Transceiver(context, layer, strategy.numbers_overheard)
         self.source = source = Source(config, store, rng, telemetry)
         self._discovery = discovery = Discovery(radio, timers, rng, freshness.roster)
-        self._roster_gossip = gossip = RosterGossip(radio, timers, discovery, freshness)
+        self._roster_gossip = gossip = RosterGossip(radio, timers, discovery, freshness, keys)
         announce = partial(discovery.say_hello, 2, frames.HELLO_REPAIRED)
         self.repair = repair = AntiEntropy(
             config, shape, rng, timers, radio, radio.neighbours, store, telemetry, announce
@@ -93,9 +97,8 @@ class Mote:
             on_missed,
         )
         self._hints = Hints(store, radio, election)
-        take_roster_part = partial(gossip.on_part, config.mote)
         self._view = MoteView(
-            shape, store, freshness, radio.neighbours, take_roster_part, election.in_round_s
+            shape, store, freshness, keys, radio.neighbours, gossip.take_part, election.in_round_s, telemetry
         )
         self._visit_server = VisitServer(config.own_key, self._view, rng)
         self.outbox = layer.outbox
@@ -141,6 +144,7 @@ class Mote:
     def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
         if not self._read_clock(clock_s):
             self._finish_call()
+        self._follow_key(sender, frame)
         if self._take_frame(sender, frame):
             self._finish_call()
 
@@ -149,6 +153,8 @@ class Mote:
         self._read_clock(clock_s)
         if result.is_late and self._layer.expects_jumps():  # or each would expire a round's waits at once
             self.clock.slipped_s += self.clock.monotonic_s - before_s
+        if result.sender >= 0:
+            self._follow_key(result.sender, result.frame)
         self._layer.resume(result)
         self._finish_call()
 
@@ -156,6 +162,12 @@ class Mote:
         order = self._layer.order
         self._layer.order = None
         return order
+
+    def _follow_key(self, sender: int, frame: bytes) -> None:
+        """Only the drone can have told the first mote to use the next key."""
+        next_key = self._layer.next_key
+        if next_key and self._layer.is_under(next_key, sender, frame):
+            self.keys.use_next()
 
     def _deliver(self, sender: int, frame: bytes) -> None:
         """A reply that is due at once can go while the sender still listens."""
@@ -197,6 +209,10 @@ class Mote:
             pass  # the drone takes a reply that has no last frame for none
         finally:
             self._finish_call()
+
+    def attach_to_health(self, attachment: bytes) -> None:
+        """The host's own figures for the drone, such as the battery's. They are passed on, and never read."""
+        self._view.attachment = attachment
 
     def _read_clock(self, clock_s: float) -> bool:
         """Begin a call. Return False if the clock had a gap."""
@@ -245,6 +261,15 @@ class Mote:
     def _catch_up(self, repair_after_s: float) -> None:
         self.election.queries.ask()
         self.repair.start(repair_after_s)
+
+    def _on_key_change(self, is_late: bool) -> None:
+        self.election.on_key_change()
+        if is_late:
+            self._layer.rejoin()
+            self._discovery.start()
+            self._catch_up(_REPAIR_AFTER_S)
+        else:
+            self._discovery.say_hello(2)  # which changes its neighbours over
 
     def _on_damage(self) -> None:
         self.store.found_damage = False

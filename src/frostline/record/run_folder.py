@@ -33,10 +33,12 @@ from frostline.record.events import (
 )
 from frostline.record.ledger import Ledger
 from frostline.record.log import EVENTS, EventLog, read_events
+from frostline.record.mote_events import MOTE_EVENTS
 from frostline.record.state import RunState
 
 ROSTERS = "rosters.json"  # in a flight's folder
 COVERED = "covered.csv"  # there too on the cc2420 radio, unless it was a roll call
+NEW_KEY = "new_key"  # an empty file there, if the flight set out with a new mesh key
 _LEDGER_HEADER = "at,mote,payload,outcome,reading,sealed_at,expired_at"
 _FAULTS_HEADER = "at,until,kind,mote,fault"
 _ANSWERS_HEADER = "mote,bytes,state,horizon,in_round_s"
@@ -46,6 +48,8 @@ _GROWING_VIEWS = {
     "flights.csv": "flight,at,roll_call,retire,cut_short,briefs",
 }
 _OTHER_FILES = "survey.toml", "motes.csv", "links.csv", "faults.csv", "ledger.csv", "run.json", "flights"
+# The log is last, so that a folder whose deletion was cut short is still known for a run's.
+RUN_FILES = *_OTHER_FILES, *_GROWING_VIEWS, "flash", "hosts.csv", MOTE_EVENTS, EVENTS
 _DECIMALS = 9  # of an hour, so 4 µs: events keep their order, and 20.4 comes back as 20.4
 
 
@@ -93,6 +97,8 @@ class RunFolder:
         with writing(folder):
             folder.mkdir(parents=True)
             (folder / ROSTERS).write_bytes(msgspec.json.encode(rosters))
+            if flight.new_key:
+                (folder / NEW_KEY).touch()
         answers = []
         for mote, file, current, horizon_s, in_round_s in pulled:
             with writing(folder / f"{mote}.bin"):

@@ -34,6 +34,7 @@ _DETOUR_NACKS_MAX = 2  # each goes in several copies at every hop
 _LULL_SLOTS = 5
 LONG_BURST = 8  # codewords, which are worth a probe first where links fade
 _FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
+_BRIEFLY_FULL_S = 4 * STEP_S  # the same where no link fades, so that it only has a batch or two to pass on
 _POOR_DETOUR_S = 40 * STEP_S  # until one that lost most of a burst gets another; the link may be back by then
 _DRAWS_MAX = 32  # what a mote is due spans a dense row, so that over nine draws in ten are dense
 _RELAY_MOTES_MIN = 12  # a round can afford to lose a batch beyond a smaller branch
@@ -72,7 +73,7 @@ class OpenBatch:
     """A batch in RAM, which this mote is still receiving or some peer has yet to acknowledge."""
 
     basis: Basis
-    unacked: set[int] = field(default_factory=set)
+    unacked: list[int] = field(default_factory=list)  # peers, in the order in which they are served
     ahead: set[int] = field(default_factory=set)  # peers that overheard enough before this mote was done
     sharers: list[int] = field(default_factory=list)  # peers that wait for one burst to them all
     requests: int = 0
@@ -86,9 +87,14 @@ class Disseminator(ABC):
     is_load_aware: ClassVar[bool] = True
     numbers_overheard: ClassVar[bool] = True  # see link/transceiver.py
 
+    @classmethod
+    def shape(cls, config: MoteConfig) -> BatchShape:
+        return BatchShape(*config.shape) if config.shape else cls.choose_shape(config)
+
     @staticmethod
     @abstractmethod
-    def shape(config: MoteConfig) -> BatchShape: ...
+    def choose_shape(config: MoteConfig) -> BatchShape:
+        """This is a search, which provisioning makes for a real mote (`protocols.with_shape`)."""
 
     @staticmethod
     @abstractmethod
@@ -159,11 +165,10 @@ class Disseminator(ABC):
             for number in range(assignment.batches)
         ]
         self._open: dict[int, OpenBatch] = {}
-        self._full: set[int] = set()  # peers that last said they had no room
+        self._full: dict[int, int] = {}  # by peer: the batches for which it last said that it had no room
         self._vacant: set[int] = set()  # lost children, whose batches are held for their orphans
-        self._last_acked: dict[
-            int, tuple[int, Basis]
-        ] = {}  # by relay, which may die before it passes that on
+        # By relay: the batch that it last acknowledged, since it may die before it passes that on.
+        self._last_acked: dict[int, tuple[int, Basis]] = {}
         self.is_closed = False
         self._lull_s = _LULL_SLOTS * assignment.slot_steps * STEP_S
         self._all_launched_s = (
@@ -279,9 +284,11 @@ class Disseminator(ABC):
             self.release(sender)  # better that the round seals the batches which got through
         if sender not in self._branches:
             return
-        self._full.discard(sender)
+        self._full.pop(sender, None)
         if report.refused:
-            self._full.add(sender)
+            self._full[sender] = report.refused
+        if any(sender in batch.sharers for batch in self._open.values()):
+            self._share_next()
         need, most = self._need_of(sender)
         missing = {pair[0]: pair[1] for pair in in_groups(report.missing, 2)}
         is_detoured = sender in self._peers.detoured
@@ -293,7 +300,7 @@ class Disseminator(ABC):
                 continue
             if sender in batch.unacked and report.refused >> number & 1:
                 is_held_up = self._assignment.is_fading > 0 or self._radio.overhears
-                self._peers.probe(sender, _FULL_S if is_held_up else STEP_S)
+                self._peers.probe(sender, _FULL_S if is_held_up else _BRIEFLY_FULL_S)
             elif sender in batch.unacked and batch.requests < _REQUESTS_MAX:
                 deficit = min(missing.get(number, most), most)
                 # A detour may carry requests and yet lose nearly all codewords, so it gets a batch at a time.
@@ -335,6 +342,8 @@ class Disseminator(ABC):
         """The peer has voted or is lost, so it needs nothing more."""
         self._released.add(peer)
         self._take_ack(peer, -1)
+        if self._full.pop(peer, 0) and any(batch.sharers for batch in self._open.values()):
+            self._timers.within(0, self._share_next)
         self._last_acked.pop(peer, None)
 
     # Grafts
@@ -395,7 +404,9 @@ class Disseminator(ABC):
 
     def _finish(self, number: int, batch: OpenBatch) -> bytes:
         self.done |= 1 << number
-        batch.unacked = self._branches.keys() - self._released - batch.ahead - {self._upstream[number]}
+        batch.unacked = sorted(
+            self._branches.keys() - self._released - batch.ahead - {self._upstream[number]}
+        )
         row = self._to_store(batch.basis)
         self._pass_on(number, batch)
         self._shrink(number, batch)
@@ -427,7 +438,8 @@ class Disseminator(ABC):
         """At a fork of the backbone, a burst for each peer would take more frames than the budget has."""
         if not self._radio.layer.shares_bursts:
             return []
-        needs = {peer: self._need_of(peer)[1] for peer in sorted(batch.unacked) if not self._must_pull(peer)}
+        direct = [peer for peer in sorted(batch.unacked) if peer not in self._peers.detoured]
+        needs = {peer: self._need_of(peer)[1] for peer in direct}
         heavy = [peer for peer, need in needs.items() if need >= LONG_BURST]
         return heavy if sum(needs[peer] for peer in heavy) >= self._generation_size + LONG_BURST else []
 
@@ -437,6 +449,10 @@ class Disseminator(ABC):
                 self._timers.after(_BURST_OVER_S, self._share_next)
                 return
             peers = [peer for peer in batch.sharers if peer in batch.unacked]
+            if full := [peer for peer in peers if self._full.get(peer, 0) >> number & 1]:
+                for peer in full:  # the others wait for it, or the batch would have to go twice
+                    self._peers.probe(peer, _BRIEFLY_FULL_S)
+                continue
             batch.sharers = []
             if peers:
                 self._radio.share(self._shared_burst(number, batch.basis, peers))

@@ -25,7 +25,10 @@ from frostline.mote.link.rtt import RttEstimator
 from frostline.mote.time.timers import STEP_S
 
 _COALESCE_S = 3 * STEP_S
-_CALL_HOPS = 30.0
+# What a link costs for the extra tries that a call takes. The square keeps large branches off poor links,
+# while the error in estimating a good one counts for little.
+_CALL_HOPS = 10.0
+_CALL_HOPS_SQUARED = 120.0
 _NO_SEQUENCE = -1
 _BEACONS: frozenset[type] = frozenset((Hello, RoundQuery, TreeBeacon))
 _SHORT_KINDS: frozenset[type] = frozenset(KINDS) - {Fragment}
@@ -50,7 +53,7 @@ class Transceiver:
         self.coalesce_s = _COALESCE_S if layer.overhears else 0.0
         self.rtt = RttEstimator()
         self.round_name = b""  # which the MAC of a round's frames binds
-        self._mesh_key = context.config.mesh_key
+        self.opened = 0  # authentic frames, by which a host can tell that its key is the neighbours'
         self._sequence = 0
         self._numbered = _SHORT_KINDS if overhear else _BEACONS
         if not layer.overhears:
@@ -64,21 +67,22 @@ class Transceiver:
             return
         if kind in self._numbered:
             self._sequence += 1
-        frame = pack_frame(self._mesh_key, self.round_name, self.mote, self._sequence, message)
+        frame = pack_frame(self.layer.mesh_key, self.round_name, self.mote, self._sequence, message)
         self.layer.note_bytes(len(frame) + OVERHEAD_BYTES)
         self.layer.send(frame, kind, to)
 
     def share(self, burst: list[tuple[Coded, Sequence[int]]]) -> None:
         """Send codewords to several neighbours at once, over a link layer that `can_share`."""
-        key, name = self._mesh_key, self.round_name
+        key, name = self.layer.mesh_key, self.round_name
         allowed = burst[: self.budget.bulk_left()]
         self.layer.share([(pack_frame(key, name, self.mote, 0, coded), to) for coded, to in allowed])
 
     def link_cost(self, neighbour: int) -> float:
         """In hops. Calls and headers must cross both ways, so there a lossy link costs far more."""
         neighbours = self.neighbours
-        lost = 0 if self.overhears else (neighbours.typical_prr / neighbours[neighbour].prr_min) ** 2 - 1
-        return neighbours.link_cost(neighbour) + _CALL_HOPS * max(lost, 0)
+        tries = 1.0 if self.overhears else (neighbours.typical_prr / neighbours[neighbour].prr_min) ** 2
+        extra = max(tries - 1, 0)
+        return neighbours.link_cost(neighbour) + _CALL_HOPS * extra + _CALL_HOPS_SQUARED * extra**2
 
     def paced(self, policy: RetryPolicy, neighbour: int, timeout_scale: float = 1.0) -> RetryPolicy:
         """The policy, slowed so that the neighbour has woken between any two tries."""
@@ -87,9 +91,10 @@ class Transceiver:
     def receive(self, sender: int, frame: bytes) -> Message | None:
         """The frame's message, if it is authentic."""
         self.layer.note_bytes(len(frame) + OVERHEAD_BYTES)
-        opened = open_frame(self._mesh_key, self.round_name, sender, frame)
+        opened = open_frame(self.layer.mesh_key, self.round_name, sender, frame)
         if opened is None:
             return None
+        self.opened += 1
         message, sequence = opened
         self.neighbours.note_frame(sender, sequence if type(message) in self._numbered else _NO_SEQUENCE)
         return message

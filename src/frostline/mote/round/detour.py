@@ -40,6 +40,7 @@ _RINGS = 1, 2, 2, 3, 3, HELPERS_MAX  # how many helpers each search in turn may 
 _WIDE_RING = 3  # from here on, a search also takes links that are poor but not grey
 _SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
 _SEARCH_EVERY_S = 10.0  # after those, so that a slow round is not left without detours
+_WAITING_MAX = 8  # searches, each a whole frame, that await their turn to go; tortures have led to five
 _SLEEPY_SEARCHES_MAX = 8  # that a mote starts in one round
 _CALLED_MAX = 6  # neighbours, each of which then counts as two searches
 _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
@@ -226,6 +227,7 @@ class DetourHelper:
         self._seen: deque[tuple[int, int]] = deque(maxlen=_REMEMBERED_MAX)  # origins and numbers
         self._trails: dict[tuple[int, bool], Trail] = {}  # by the next hop, and whether that is a helper
         self._repeated: deque[int] = deque(maxlen=_REPEATED_MAX)  # checksums
+        self._waiting: list[Detour] = []  # searches
         self._searches = 0
         self._began_s = timers.now_s
         self._calls = 0  # for orphans, which come when the searches for their parent have used up that ration
@@ -305,6 +307,8 @@ class DetourHelper:
         helpers_after = min(search.ring, HELPERS_MAX) - search.route_length
         if helpers_after < 0 or self._searches >= self._ration() or self._radio.budget.is_nearly_spent:
             return False
+        if len(self._waiting) >= _WAITING_MAX:
+            return False
         return self._is_fit(sender, search) and (helpers_after > 0 or self._is_fit(search.target, search))
 
     def _extend(self, sender: int, search: Detour) -> None:
@@ -315,7 +319,12 @@ class DetourHelper:
         prr = neighbours[sender].prr_min
         if self._is_fit(search.target, search):
             prr *= neighbours[search.target].prr_min
-        self._timers.after((1 - prr) * _DEAD_LINK_WAIT_S, partial(_flood, self._radio, search))
+        self._waiting.append(search)
+        self._timers.after((1 - prr) * _DEAD_LINK_WAIT_S, partial(self._pass_on, search))
+
+    def _pass_on(self, search: Detour) -> None:
+        self._waiting.remove(search)
+        _flood(self._radio, search)
 
     # Codewords
 

@@ -236,7 +236,19 @@ class RootElection:
         is_vain = not assignment.can_seal and 2 * assignment.indexed < members
         return is_vain and self._radio.is_addressed and self._radio.neighbours.is_sound(sender)
 
-    def _enter(self, beacon: TreeBeacon) -> Round:
+    def on_key_change(self) -> None:
+        """What it has heard of a round under the old key may be forged, so that must not lead to a seal."""
+        if self.running:
+            self._radio.layer.leave_round(None, (), has_sealed=False)
+            self._source.note_orphaned()
+            self._due_s = None
+            self._back_off(_RETRY_S)
+        self._abandon()
+        self.round = None
+        self._declined = None
+        self._radio.round_name = b""
+
+    def _abandon(self) -> None:
         if before := self.round:
             before.abandon()
             self._gave_up_last = before.state is RoundState.LEFT
@@ -244,6 +256,9 @@ class RootElection:
             if before.ranges:
                 self._expected = before.tree.neighbouring_peers()
                 self._is_fading = before.ranges.assignment.is_fading > 0
+
+    def _enter(self, beacon: TreeBeacon) -> Round:
+        self._abandon()
         if self._is_fading:  # which a root that has been cut off does not know
             beacon = beacon._replace(is_fading=1)
         for action in self._ask_first, self._start_unnamed, self._take_turn, self._merge:
@@ -254,7 +269,7 @@ class RootElection:
         neighbours = self._radio.neighbours
         neighbours.refresh()
         at_first = [] if self._radio.is_addressed else neighbours.usable()
-        expected = at_first if self._expected is None else self._expected | self._newcomers
+        expected = at_first if self._expected is None else sorted(self._expected | self._newcomers)
         self._newcomers = set()
         self.round = entered = self._new_round(beacon, self._last, expected)
         self._radio.round_name = entered.name.pack()
@@ -386,6 +401,8 @@ class RootElection:
         self._is_recalled = False
         if _RETRY_S < reply.due_in_s <= ROUND_LIMIT_S:
             self._radio.layer.expect_round(reply.due_in_s + _REPLY_AGE_S)
+            if self._radio.is_addressed:  # a neighbour that missed the same round may ask only this mote
+                self._due_s = self._clock.monotonic_s + reply.due_in_s
         if self._is_forced and reply.due_in_s > _RETRY_S:
             return
         if self._timers.is_set(self._start_unnamed):

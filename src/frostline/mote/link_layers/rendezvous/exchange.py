@@ -54,6 +54,10 @@ _APPOINTMENTS_MAX: Final = 4
 _KNOWN_FRAMES: Final = 24  # a link with less evidence is probed
 _SURELY_GOOD: Final = 0.7  # below this PRR, it takes more to tell a sound link from a poor one
 _SOME_FRAMES: Final = 8  # an estimate from fewer is not worth telling
+# A clock's reading is half a tick early on average, but the sender's is so too if it has just heard a frame.
+_ROUNDING: Final = 0.25
+# Of a frame in a train. Headers flatter a poor link, since those of an exchange that fails go uncounted.
+_HEADER_WEIGHT: Final = 0.25
 
 
 class Exchanger(DutyCycled):
@@ -71,7 +75,6 @@ class Exchanger(DutyCycled):
         self.drone_sampled_at = -FOREVER
         self.was_busy = False  # something else was on the channel during the last wait for a header
         self._mote = context.config.mote
-        self._mesh_key = context.config.mesh_key
         self._neighbours = context.neighbours
 
     def wants_time_of(self, peer: Contact, header: LinkHeader) -> bool:
@@ -161,10 +164,11 @@ class Exchanger(DutyCycled):
                 owes_probes = False
             mine = self._header(peer, _after(theirs.turn), train, theirs is call)
             mine.more |= owes_probes or (not theirs.turn and self.wants_time_of(peer, theirs))
-            _confirm(peer, mine)  # the caller will repeat itself until it has heard them
             reply = yield from self._reply(peer, channel, mine, train, theirs)
             if not reply or reply.turn != _after(mine.turn):
+                peer.drop_answers(mine.inner)
                 return
+            _confirm(peer, mine)
             theirs = reply
 
     def _reply(
@@ -211,7 +215,7 @@ class Exchanger(DutyCycled):
         ends = self.stamp(header, tone)
         if header.train_delay and peer.invitation:
             header.train_delay = min(max(int(peer.invitation.at - ends), 1), DELAY_MAX)
-        return Send(channel, tone, [header.pack(self._mesh_key, self._mote, peer.mote), *train], purpose)
+        return Send(channel, tone, [header.pack(self.mesh_key, self._mote, peer.mote), *train], purpose)
 
     def stamp(self, header: LinkHeader, delay: float) -> float:
         """The header will begin so many ticks after the radio has turned round. Return when it will end."""
@@ -240,7 +244,7 @@ class Exchanger(DutyCycled):
                 self._take_frame(peer, result.frame)
                 quiet = max(quiet, _TRAIN_QUIET)
             else:
-                return open_header(self._mesh_key, peer.mote, self._mote, result.frame)
+                return open_header(self.mesh_key, peer.mote, self._mote, result.frame)
         return None
 
     def _take(self, peer: Contact, channel: int, header: LinkHeader) -> Steps:
@@ -255,7 +259,7 @@ class Exchanger(DutyCycled):
         elif train.frames:
             yield from self.hear_train(peer, channel, train)
         if header.turn and (link := self._neighbours.table.get(peer.mote)):
-            link.note_burst(1, header.repeats + 1)
+            link.note_burst(_HEADER_WEIGHT, _HEADER_WEIGHT * (header.repeats + 1))
         for frame in header.inner:
             if note := open_note(frame):
                 self.take_note(peer, note)
@@ -286,7 +290,7 @@ class Exchanger(DutyCycled):
 
     def note_header(self, peer: Contact, header: LinkHeader) -> None:
         peer.heard_at = self.now
-        peer.offset = signed(header.stamp - self.time.phase_at(self.now))
+        peer.offset = signed(header.stamp - self.time.phase_at(self.now) - _ROUNDING)
         peer.error = float(1 << header.error_bits >> 1)
         peer.knows_rate = header.knows_rate
         peer.is_lost = header.error_bits == LOST_BITS
