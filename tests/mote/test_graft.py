@@ -27,7 +27,7 @@ from frostline.formats.frames import (
     unpack_inner,
 )
 from frostline.formats.survey import DIRECT, HOUR_S
-from frostline.mote.events import Grafted, Obstacle, RoundDecided
+from frostline.mote.events import DropReason, Grafted, Obstacle, RoundDecided
 from frostline.mote.round.commit import passed_for
 from frostline.mote.round.graft import graft_nonce
 from frostline.mote.round.round import Round
@@ -223,6 +223,22 @@ def test_a_relay_that_is_lost_between_its_report_and_its_assignment_is_not_repla
     _assign(host)
     assert _witnesses(host) == 0
     assert not _calls(host)
+
+
+def test_a_child_whose_readings_were_collected_is_not_adopted_again_as_an_orphan() -> None:
+    """After a reboot it has other readings, and could be told that those passed when the first ones did."""
+    host = _joined()
+    _wait_for(host, lambda: host.said(TreeBeacon))
+    for child, nonce in (LOST, LOST_NONCE), (OTHER, 78):
+        host.hear(child, blank(Join, join_nonce=nonce, prr_in=90, prr_out=1))
+    host.hear(LOST, blank(SubtreeReport, join_nonce=LOST_NONCE, motes=20, members=20))
+    tree, adopter = host.mote.election.round.tree, host.mote.election.round._adopter
+    tree.drop(LOST, DropReason.SILENT)
+    _wait_for(host, lambda: host.hear(OTHER, RankReport(0, 0, ())) or not adopter.is_calling)
+    tree.drop(OTHER, DropReason.SILENT)
+    for mote in LOST, ORPHAN:
+        host.hear(mote, Graft(OTHER, join_nonce=100 * mote))
+    assert [mote for mote, _ in tree.living_children()] == [ORPHAN]
 
 
 # The same mote as an orphan, whom mote 4 calls.

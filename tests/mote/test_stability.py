@@ -283,10 +283,11 @@ def test_a_helper_s_ration_of_searches_comes_back_with_time(host: MoteHost) -> N
         host.sent.clear()
         for origin in origins:
             helper.on_detour(1, Detour.along(1, 2, 6, (origin, 1), pack_inner(Probe((2,)))))
-        host.wait(100)
+            host.wait(0.08)  # since only eight may wait at once
+        host.wait(92)
         return len(host.said(Detour))
 
-    assert passed_on(range(100, 200)) == 64
+    assert passed_on(range(100, 200)) == 64 + 1  # that of the first ten seconds
     assert passed_on(range(200, 300)) == 10
 
 

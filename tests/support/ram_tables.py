@@ -108,8 +108,9 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
             lambda mote: len(mote.radio.neighbours.table),
         ),
         # Id, join nonce, report, vote with 29 shortfalls, ranges, and when it was last heard and probed.
+        # Then why it was dropped, whether it is grafted, and its carrier.
         # The rest of the report shares its room with the vote, which `assert_within_caps` holds the mote to.
-        "children": Table(children, 54 + _KEPT_OF_A_REPORT * 16 + (90 + 29 * 12) + 48 + 32, _children),
+        "children": Table(children, 55 + _KEPT_OF_A_REPORT * 16 + (90 + 29 * 12) + 48 + 32 + 9, _children),
         # The type, and the fields of the largest: a nonce, two words and five counts.
         "events": Table(QUEUED_MAX, 5 + 32 + 2 * 3 + 5 * 16, lambda mote: len(mote.events)),
         "counters": Table(len(get_args(MoteEvent)), 32, lambda mote: len(mote.telemetry.counters)),
@@ -203,6 +204,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "DetourHelper._trails": SmallTable(detour._TRAILS_MAX, 21 + 30 + 42 + 20 + 8),
         "DetourHelper._repeated": SmallTable(detour._REPEATED_MAX, 32),
         "DetourHelper._waiting": SmallTable(detour._WAITING_MAX, 8 * (FRAME_BYTES - MAC_BYTES)),
+        "DetourHelper._call": SmallTable(1, 30 + 8 * (FRAME_BYTES - MAC_BYTES)),
         "Disseminator._upstream": SmallTable(BATCHES_MAX, 6),
         # These are further columns of the table of children, which has the ids.
         "Tree._acks": SmallTable(len(Phase), children),
@@ -212,6 +214,13 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Broadcast._unconfirmed": SmallTable(children, 1),
         "Disseminator._full": SmallTable(peers, 1),
         "Disseminator._released": SmallTable(peers, 1),
+        "Disseminator._vacant": SmallTable(children, 1),
+        "Disseminator._last_acked": SmallTable(peers, 6),  # its codewords are among the open ones
+        "IndexRanges._carried": SmallTable(children, 1),
+        "Router.distant": SmallTable(peers + 2, 1),  # with a lost parent, and a mote asked to replace it
+        "Adopter._missing": SmallTable(
+            children, 16 + 4 + 30
+        ),  # with the calls so far and the next one's time
         "Ended._passed_children": SmallTable(children, 1),
     }
     if config.link_layer == "rendezvous":

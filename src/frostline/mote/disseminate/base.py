@@ -367,7 +367,7 @@ class Disseminator(ABC):
                 self._upstream[number] = peer
         for number, batch in self._open.items():
             if lost in batch.unacked and self._upstream[number] != peer and peer not in self._released:
-                batch.unacked.add(peer)
+                batch.unacked.append(peer)
 
     def _owe_again(self, lost: int) -> None:
         if lost in self._last_acked:
@@ -376,7 +376,8 @@ class Disseminator(ABC):
             if basis.rank >= batch.basis.rank:
                 self._rows += basis.rank - batch.basis.rank
                 batch.basis = basis
-            batch.unacked.add(lost)
+            if lost not in batch.unacked:
+                batch.unacked.append(lost)
 
     def _is_silent(self, peer: int) -> bool:
         """Whether it has let two pushed batches pass without a word. Its last must then stay in RAM."""

@@ -45,9 +45,7 @@ _SLEEPY_SEARCHES_MAX = 8  # that a mote starts in one round
 _CALLED_MAX = 6  # neighbours, each of which then counts as two searches
 _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
 _DEAD_LINK_WAIT_S = STEP_S / 4  # a search waits longer after a poorer link, so the best route arrives first
-_CALL_E_FOLD_S = (
-    STEP_S  # a call for orphans waits so long for each factor of e by which a link thins codewords,
-)
+_CALL_E_FOLD_S = STEP_S  # a call for orphans waits so long for each factor of e that a link loses,
 _CALL_HOP_E_FOLDS = 0.05  # and a little at any hop, since each helper is one more mote that may fail
 _FADED_STREAK = 4  # so many messages in a row by a detour, and none directly, are no bad luck
 _HOP_LOSS_MAX = 0.15
@@ -156,9 +154,8 @@ class Router:
     def _searches_so_far(self, peer: int) -> int:
         """Count a question. The result is negative unless it should go as a search."""
         asked = self._unanswered.get(peer, 0)
-        tries = self._radio.neighbours.tries_before_search(self.stand_in(peer)) + self._helpers_to_distant(
-            peer
-        )
+        tries = self._radio.neighbours.tries_before_search(self.stand_in(peer))
+        tries += self._helpers_to_distant(peer)
         if not self._radio.overhears and peer not in self.routes:  # each of its failures is several tries
             if self._radio.layer.failures(peer) <= asked:
                 return -1

@@ -105,7 +105,7 @@ class Adopter:
         known = tree.children.get(orphan)
         if known and tree.is_living_child(orphan):
             return known.join_nonce == graft.join_nonce
-        is_peer = orphan in tree.heard_s or orphan in self._missing or (known and known.report)
+        is_peer = orphan in tree.heard_s or orphan in self._missing or (known and known.has_spoken)
         if graft.lost not in self._missing or is_peer:
             return False
         tree.children.pop(orphan, None)  # it may once have asked to join, and taken another parent
@@ -177,11 +177,7 @@ class Adoptee:
         tree = self._tree
         caller, helpers, lost, vacancy = call
         known = tree.children.get(caller)
-        if (
-            tree.parent is None
-            or tree.parent == caller
-            or (known and (known.report or caller in tree.heard_s))
-        ):
+        if tree.parent in (None, caller) or (known and (known.has_spoken or caller in tree.heard_s)):
             return
         if self._assigned:
             graft = self._request_with_indices(vacancy, lost, self._assigned)

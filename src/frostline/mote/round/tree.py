@@ -51,6 +51,11 @@ class Child:
     carrier: int | None = None  # if grafted: the first child whose forwarded readings include all of its own
     fragments: dict[int, bytes] = field(default_factory=dict)
 
+    @property
+    def has_spoken(self) -> bool:
+        """If so, readings may be held in its name, so no graft may let another boot of it take its place."""
+        return self.report is not None or self.report_tries > 0
+
 
 class Tree:
     """A mote's parent and children, which are its *peers*, with the radio and the timers of their round."""
