@@ -283,7 +283,8 @@ def test_a_helper_s_ration_of_searches_comes_back_with_time(host: MoteHost) -> N
         host.sent.clear()
         for origin in origins:
             helper.on_detour(1, Detour.along(1, 2, 6, (origin, 1), pack_inner(Probe((2,)))))
-            host.wait(0.08)  # since only eight may wait at once
+            host.wait(0.08)
+            host.call("handle_timer")  # since only eight may wait at once
         host.wait(92)
         return len(host.said(Detour))
 
