@@ -10,6 +10,7 @@ from frostline.report.run_report import RunReport
 from tests.report.browser import DESK_PX, PHONE_PX, Page, opened
 from tests.report.runs import FROZEN, MOTES, SLID, simulate
 from tests.support.commands import frostline
+from tests.support.stub_motes import write_toy
 
 
 def drag_slider(page: Page, start: float, end: float) -> None:
@@ -85,3 +86,17 @@ def test_a_run_with_nothing_in_it(tmp_path: Path) -> None:
     with opened(RunReport(run).write(), PHONE_PX) as page:
         drag_slider(page, 1, 0)
         assert page.legend() == {"nothing to seal": 1}
+
+
+def test_the_map_has_north_and_gives_a_motes_name_and_degrees(tmp_path: Path) -> None:
+    layout = (
+        "name,lon,lat\nA,-70.001,-33.001\nB,-70.001,-33\nHEF-1,-70.0005,-33.0005\nD,-70,-33\nE,-70,-33.001\n"
+    )
+    (tmp_path / "site.csv").write_text(layout)
+    frostline("sim", write_toy(tmp_path, basin={"layout": "site.csv"}, hours=1), "--out", tmp_path / "run")
+    frostline("report", tmp_path / "run")
+    with opened(tmp_path / "run" / "report.html") as page:
+        ActionChains(page.driver).move_to_element(page["map"]).perform()
+        assert page["probe"].text.splitlines()[:2] == ["Mote 2 (HEF-1)", "33.00050° S, 70.00050° W"]
+        arrow = "return [...arguments[0].getContext('2d').getImageData(20, 34, 1, 1).data]"
+        assert page.driver.execute_script(arrow, page["map"]) == [0x1C, 0x27, 0x33, 0xFF]

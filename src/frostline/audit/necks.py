@@ -86,9 +86,9 @@ def lasting_split(history: History) -> str | None:
 
 
 def _describe(history: History, motes: Motes) -> str:
-    x_m, y_m = history.record.positions_m[motes].mean(axis=0)
-    who = f"mote {motes[0]}" if len(motes) == 1 else f"{len(motes):,} motes"
-    return f"{who} round ({x_m:.0f}, {y_m:.0f})"
+    geography = history.record.geography
+    who = f"mote {geography.label(motes[0])}" if len(motes) == 1 else f"{len(motes):,} motes"
+    return f"{who} round {geography.place_text(*history.record.positions_m[motes].mean(axis=0))}"
 
 
 def _offers_by_hour(history: History) -> dict[int, Motes]:

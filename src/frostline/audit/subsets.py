@@ -12,6 +12,7 @@ from scipy.sparse.csgraph import dijkstra
 
 from frostline.audit.history import History
 from frostline.audit.record import Motes, Points
+from frostline.geo.geography import UNKNOWN, Geography
 
 _PATCHES = 16
 _DIRECTIONS = 8
@@ -35,15 +36,17 @@ def corners_of(positions_m: Points) -> Points:
     return np.array([(west, south), (west, north), (east, south), (east, north)])
 
 
-def contiguous(positions_m: Points, rng: random.Random) -> Iterator[MoteOrder]:
+def contiguous(
+    positions_m: Points, rng: random.Random, geography: Geography = UNKNOWN
+) -> Iterator[MoteOrder]:
     """Corners, patches spread evenly over the basin, and strips along its edges and through it."""
     for corner in corners_of(positions_m):
-        yield _by(f"the corner at {_place(corner)}", distances_m(positions_m, corner))
+        yield _by(f"the corner at {geography.place_text(*corner)}", distances_m(positions_m, corner))
     clearance_m = np.full(len(positions_m), math.inf)
     centre = positions_m[rng.randrange(len(positions_m))]
     for _ in range(_PATCHES):
         away_m = distances_m(positions_m, centre)
-        yield _by(f"the patch round {_place(centre)}", away_m)
+        yield _by(f"the patch round {geography.place_text(*centre)}", away_m)
         clearance_m = np.minimum(clearance_m, away_m)
         centre = positions_m[clearance_m.argmax()]
     for bearing in range(0, 360, 360 // _DIRECTIONS):
@@ -58,7 +61,7 @@ def contiguous(positions_m: Points, rng: random.Random) -> Iterator[MoteOrder]:
 def awkward(history: History, at: float, rng: random.Random) -> Iterator[MoteOrder]:
     """The contiguous shapes, then rims, lobes behind necks, sides of partitions, and those who were away."""
     positions_m = history.record.positions_m
-    yield from contiguous(positions_m, rng)
+    yield from contiguous(positions_m, rng, history.record.geography)
     from_middle_m = distances_m(positions_m, positions_m.mean(axis=0))
     yield _by("the basin's rim", -from_middle_m)
     yield _by("the rim of the middle quarter", abs(from_middle_m - np.quantile(from_middle_m, 0.25)))
@@ -88,7 +91,3 @@ def _lobes(history: History) -> Iterator[MoteOrder]:
 
 def _by(label: str, keys: NDArray[np.float64]) -> MoteOrder:
     return MoteOrder(label, np.argsort(keys, kind="stable"))
-
-
-def _place(point_m: Points) -> str:
-    return f"({point_m[0]:.0f}, {point_m[1]:.0f})"

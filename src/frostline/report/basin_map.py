@@ -16,6 +16,7 @@ import shapely
 from numpy.typing import ArrayLike
 
 from frostline.audit.record import Points
+from frostline.geo.geography import UNKNOWN, Geography, Point
 
 _ABSENT = 0xFFFF
 
@@ -47,6 +48,7 @@ class Layer(NamedTuple):
     planes: ArrayLike
     plane_of_moment: Sequence[int] = (0,)
     absent: Style = Style("not up", "#9aa5b1", "cross")
+    route_m: Sequence[Point] = ()  # a line that is drawn under the motes
 
 
 class Pin(NamedTuple):
@@ -73,9 +75,11 @@ class BasinMap:
     layers: Sequence[Layer]
     pins: Sequence[Pin] = ()
     moments: Sequence[Moment] = (Moment(0, ""),)
+    geography: Geography = UNKNOWN
 
     def packed(self) -> dict[str, object]:
         rings = shapely.get_rings(shapely.get_parts(self.ground))
+        origin = self.geography.origin
         return {
             "positions": _deflate(self.positions_m.astype("<f8").tobytes()),
             "spacing_m": math.sqrt(self.ground.area / len(self.positions_m)),
@@ -83,6 +87,8 @@ class BasinMap:
             "layers": [_pack_layer(layer) for layer in self.layers],
             "pins": [pin._asdict() for pin in self.pins],
             "moments": [moment._asdict() for moment in self.moments],
+            "origin": origin and origin._asdict(),
+            "names": self.geography.names,
         }
 
 
@@ -105,6 +111,7 @@ def _pack_layer(layer: Layer) -> dict[str, object]:
         "absent": layer.absent._asdict(),
         "planes": _deflate(numbers.astype("<u2").tobytes()),
         "plane_of_moment": list(layer.plane_of_moment),
+        "route_m": layer.route_m,
     }
 
 

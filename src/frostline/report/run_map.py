@@ -147,6 +147,7 @@ def run_map(history: History, readings: Readings, energy: Energy, necks: Sequenc
         layers,
         pins,
         [Moment(hour, _caption(history, readings, hour)) for hour in hours],
+        record.geography,
     )
 
 

@@ -99,7 +99,7 @@ class Monitor:
     def _see_flights(self) -> None:
         self._record = replace(self._record, flights=read_flights(self._record.path, self._survey))
         self._history = History(self._record)
-        self._quarters = Quarters(self._record.positions_m, self._history.rosters.out_of_service(math.inf))
+        self._quarters = Quarters(self._record, self._history.rosters.out_of_service(math.inf))
 
     def _see_seal(self, entry: LedgerEntry) -> None:
         at_s, mote, payload = entry.offer

@@ -16,7 +16,7 @@ import numpy as np
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
-from frostline.audit.record import DATA_LOSSES, LedgerRow, Mask, Points
+from frostline.audit.record import DATA_LOSSES, LedgerRow, Mask, Record
 from frostline.audit.subsets import contiguous
 
 
@@ -37,9 +37,9 @@ def _legible(evidence: FlightEvidence) -> Mask:
 class Quarters:
     """Contiguous quarters of the motes that are not retired."""
 
-    def __init__(self, positions_m: Points, retired: Mask) -> None:
+    def __init__(self, record: Record, retired: Mask) -> None:
         self._labels: dict[int, str] = {}
-        for label, order in contiguous(positions_m, random.Random(0)):
+        for label, order in contiguous(record.positions_m, random.Random(0), record.geography):
             motes = order[~retired[order]]
             self._labels[sum(1 << mote for mote in motes[: len(motes) // 4].tolist())] = label
 
@@ -126,7 +126,7 @@ class Durability(Checker):
     def _quarters_at(self, at: float) -> Quarters:
         retired = self.history.rosters.out_of_service(at)
         if retired.tobytes() not in self._quarters:
-            self._quarters[retired.tobytes()] = Quarters(self.record.positions_m, retired)
+            self._quarters[retired.tobytes()] = Quarters(self.record, retired)
         return self._quarters[retired.tobytes()]
 
     def _could_hold(self, row: LedgerRow) -> int:

@@ -50,8 +50,9 @@ function describe(mote) {
     const amount = () => (value === ABSENT ? "–" : `${figure(value * ramp.step, 2)} ${ramp.unit}`);
     return `${one.name}: ${ramp ? amount() : one.styles[value].label}`;
   });
-  const [x, y] = map.positions.subarray(2 * mote, 2 * mote + 2);
-  return [`Mote ${mote} at (${Math.round(x)}, ${Math.round(y)})`, ...lines].join("\n");
+  const place = map.placeText(...map.positions.subarray(2 * mote, 2 * mote + 2));
+  const name = map.names[mote] ? ` (${map.names[mote]})` : "";
+  return [`Mote ${mote}${name}${map.origin ? "\n" : " at "}${place}`, ...lines].join("\n");
 }
 
 function probe({ offsetX: x, offsetY: y }) {

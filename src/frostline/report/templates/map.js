@@ -80,6 +80,15 @@ class BasinMap {
     return this.toScreen(this.positions[2 * mote], this.positions[2 * mote + 1]);
   }
 
+  // As geo/geography.py words it.
+  placeText(xM, yM) {
+    if (!this.origin) return `(${Math.round(xM)}, ${Math.round(yM)})`;
+    const { longitude, latitude, east_degree_m, north_degree_m } = this.origin;
+    const east = ((longitude + xM / east_degree_m + 540) % 360) - 180;
+    const worded = (degrees, sides) => `${Math.abs(degrees).toFixed(5)}° ${sides[Number(degrees < 0)]}`;
+    return `${worded(latitude + yM / north_degree_m, "NS")}, ${worded(east, "EW")}`;
+  }
+
   moteNear(x, y) {
     let [nearest, least] = [null, this.radius + 12];
     for (let mote = 0; mote < this.motes; mote++) {
@@ -106,6 +115,10 @@ class BasinMap {
     Object.assign(pen, { fillStyle: "#fbfdff", strokeStyle: "#b4c4d4", lineWidth: 1 });
     pen.fill("evenodd");
     pen.stroke();
+    pen.beginPath();
+    for (const waypoint of layer.route_m) pen.lineTo(...this.toScreen(...waypoint));
+    Object.assign(pen, { strokeStyle: "#1c2733", lineWidth: 1.2 });
+    pen.stroke();
     const styles = layer.styles ?? [...RAMP_STYLES, layer.absent];
     const places = styles.map(() => []);
     this.plane(layer, moment).forEach((value, mote) => places[styleNumber(layer, value)].push(this.placeOf(mote)));
@@ -113,6 +126,7 @@ class BasinMap {
     Object.assign(pen, { font: "bold 13px sans-serif", lineJoin: "round" });
     for (const pin of this.pins) if (pin.moments.includes(moment)) this.paintPin(pen, pin);
     this.paintScale(pen);
+    this.paintNorth(pen);
   }
 
   clear() {
@@ -146,6 +160,15 @@ class BasinMap {
     pen.fillRect(12, this.height - 12, lengthM * this.scale, 2);
     pen.font = "12px sans-serif";
     this.paintLabel(pen, lengthM < 1000 ? `${+lengthM.toPrecision(1)} m` : `${lengthM / 1000} km`, 12, this.height - 17, "left");
+  }
+
+  // A survey's y is true north, so the arrow never turns.
+  paintNorth(pen) {
+    pen.fillStyle = "#1c2733";
+    pen.fill(new Path2D("M20 24 l7 20 l-7 -5 l-7 5 z"));
+    this.paintLabel(pen, "N", 20, 20, "center");
+    if (!this.origin) return;
+    this.paintLabel(pen, `centre ${this.placeText(...this.centreM)}`, this.width - 10, this.height - 10, "right");
   }
 
   paintLabel(pen, text, x, y, textAlign) {
