@@ -100,3 +100,13 @@ def test_the_map_has_north_and_gives_a_motes_name_and_degrees(tmp_path: Path) ->
         assert page["probe"].text.splitlines()[:2] == ["Mote 2 (HEF-1)", "33.00050° S, 70.00050° W"]
         arrow = "return [...arguments[0].getContext('2d').getImageData(20, 34, 1, 1).data]"
         assert page.driver.execute_script(arrow, page["map"]) == [0x1C, 0x27, 0x33, 0xFF]
+
+
+def test_the_auditors_margins_are_folded_away(landslide: RunReport) -> None:
+    margin = landslide.findings[0].margin
+    with opened(landslide.record.path / "report.html", PHONE_PX) as page:
+        assert "came home" in page["home"].text
+        assert margin not in page["promises"].text
+        page["margins"].click()
+        assert margin in page["promises"].text
+        assert page.overflow_px() == 0
