@@ -44,7 +44,7 @@ class MeshKeys:
         self._epoch = saved.epoch
         self._next_epoch = saved.next_epoch  # the same as `_epoch` if there is no next key
         layer.mesh_key = saved.keys[:MESH_KEY_BYTES] or config.mesh_key
-        layer.next_key = saved.keys[MESH_KEY_BYTES:]
+        layer.next_key = saved.keys[MESH_KEY_BYTES : 2 * MESH_KEY_BYTES]  # a damaged record may hold more
 
     @property
     def key(self) -> bytes:
