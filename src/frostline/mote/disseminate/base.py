@@ -10,13 +10,13 @@ over a link that may have faded, it is *pulled*: the peer is probed, and its ans
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Container, Hashable, Sequence
+from collections.abc import Callable, Container, Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from typing import ClassVar, NamedTuple
 
 from frostline.coding.basis import Basis
-from frostline.formats.frames import Assignment, Coded, Message, RankReport, in_groups
+from frostline.formats.frames import Assignment, Coded, Message, RankReport, batches_in, in_groups
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.link.transceiver import Transceiver
@@ -37,6 +37,7 @@ _FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
 _BRIEFLY_FULL_S = 4 * STEP_S  # the same where no link fades, so that it only has a batch or two to pass on
 _POOR_DETOUR_S = 40 * STEP_S  # until one that lost most of a burst gets another; the link may be back by then
 _DRAWS_MAX = 32  # what a mote is due spans a dense row, so that over nine draws in ten are dense
+_RELAY_MOTES_MIN = 12  # a round can afford to lose a batch beyond a smaller branch
 _MISSING_MAX = 24
 _REQUESTS_MAX = 64  # for one batch, so that no confused neighbour can spend the whole budget
 
@@ -64,6 +65,7 @@ class Peers(NamedTuple):
     send: Callable[[Message, int], None]
     send_codeword: Callable[[Coded, int], None]
     detoured: Container[int]  # the peers that are out of direct reach just now
+    stand_in: Callable[[int], int]  # the neighbour by whose link to reckon losses on the way to a peer
 
 
 @dataclass(slots=True)
@@ -136,6 +138,10 @@ class Disseminator(ABC):
     def _narrow(self, batch: OpenBatch) -> None:
         """Some peers have acknowledged the batch, so let go of the rank that only they needed."""
 
+    @abstractmethod
+    def _note_branch(self, peer: int, branch: Branch) -> None:
+        """The tree has a new link."""
+
     def __init__(
         self,
         shape: BatchShape,
@@ -160,6 +166,9 @@ class Disseminator(ABC):
         ]
         self._open: dict[int, OpenBatch] = {}
         self._full: dict[int, int] = {}  # by peer: the batches for which it last said that it had no room
+        self._vacant: set[int] = set()  # lost children, whose batches are held for their orphans
+        # By relay: the batch that it last acknowledged, since it may die before it passes that on.
+        self._last_acked: dict[int, tuple[int, Basis]] = {}
         self.is_closed = False
         self._lull_s = _LULL_SLOTS * assignment.slot_steps * STEP_S
         self._all_launched_s = (
@@ -178,20 +187,27 @@ class Disseminator(ABC):
         return not self._rank_deficit(number, basis)
 
     def refused(self) -> int:
-        """Back-pressure: the batches that must wait upstream while a fade holds up those that are here.
+        """Back-pressure: the batches that must wait upstream while a silence holds up those that are here.
 
         The last place in RAM is kept for the first batch that is missing, so flows that meet cannot deadlock.
+        But that batch may be lost, so the place is also open to the one peer for which the rest waits.
         """
         two_batches = 2 * self._generation_size
-        is_pulled = self._assignment.is_fading > 0 or not self._radio.overhears
-        if not is_pulled or self._rows + two_batches <= self._rows_max:
+        room = self._rows_max - self._spare_rows(filter(self._is_silent, self._last_acked))
+        if self._rows + two_batches <= room:
             return 0
-        free = self._rows_max - sum(batch.basis.rank for batch in self._open.values() if batch.unacked)
+        free = room - sum(batch.basis.rank for batch in self._open.values() if batch.unacked)
         if free >= two_batches:
             return 0
         missing = self._assignment.every_batch & ~self.done
-        all_but_first = missing & (missing - 1)
-        return all_but_first if free >= self._generation_size else missing
+        if free < self._generation_size:
+            return missing
+        refused = missing & (missing - 1)
+        blocking = [peer for peer in self._branches if self._rows_owed(peer) + two_batches > self._rows_max]
+        return refused & ~self._branches[blocking[0]].batches if len(blocking) == 1 else refused
+
+    def _rows_owed(self, peer: int) -> int:
+        return sum(batch.basis.rank for batch in self._open.values() if peer in batch.unacked)
 
     def launch(self, number: int, content: bytes) -> bytes:
         """Send a batch that was closed here, and return the codeword to store."""
@@ -237,8 +253,7 @@ class Disseminator(ABC):
     def _send_nack(self) -> None:
         """Repeat it until codewords come. That takes one frame to get through, where a probe takes two."""
         upstream = self._upstream[self._awaited]
-        is_detoured = self._assignment.is_fading > 0 and upstream in self._peers.detoured
-        nacks_max = _DETOUR_NACKS_MAX if is_detoured else _NACKS_MAX
+        nacks_max = _DETOUR_NACKS_MAX if upstream in self._peers.detoured else _NACKS_MAX
         if upstream is not None and not self.done >> self._awaited & 1 and self._nacks < nacks_max:
             self._nacks += 1
             self._peers.send(self.rank_report(), upstream)
@@ -263,6 +278,7 @@ class Disseminator(ABC):
         return self._radio.budget.bulk_left() * self._radio.neighbours.typical_prr**2 < owed + next_batch / 2
 
     def on_rank_report(self, sender: int, report: RankReport) -> None:
+        self._last_acked.pop(sender, None)
         self._take_ack(sender, report.done)
         if not self._radio.budget.bulk_left():
             self.release(sender)  # better that the round seals the batches which got through
@@ -275,7 +291,7 @@ class Disseminator(ABC):
             self._share_next()
         need, most = self._need_of(sender)
         missing = {pair[0]: pair[1] for pair in in_groups(report.missing, 2)}
-        is_detoured = self._assignment.is_fading > 0 and sender in self._peers.detoured
+        is_detoured = sender in self._peers.detoured
         if is_detoured:
             need = sender  # it overhears no burst that is meant for others
         asked = 0
@@ -283,7 +299,8 @@ class Disseminator(ABC):
             if sender in batch.sharers:
                 continue
             if sender in batch.unacked and report.refused >> number & 1:
-                self._peers.probe(sender, _FULL_S if self._assignment.is_fading else _BRIEFLY_FULL_S)
+                is_held_up = self._assignment.is_fading > 0 or self._radio.overhears
+                self._peers.probe(sender, _FULL_S if is_held_up else _BRIEFLY_FULL_S)
             elif sender in batch.unacked and batch.requests < _REQUESTS_MAX:
                 deficit = min(missing.get(number, most), most)
                 # A detour may carry requests and yet lose nearly all codewords, so it gets a batch at a time.
@@ -317,7 +334,8 @@ class Disseminator(ABC):
         elif 0 < last <= deficit:
             count = 1  # a whole burst is seldom lost. It may wait in a queue, which another would lengthen
         if count > 0:
-            self._send(number, batch.basis, peer, self._radio.neighbours.with_redundancy(count, peer))
+            count = self._radio.neighbours.with_redundancy(count, self._peers.stand_in(peer))
+            self._send(number, batch.basis, peer, count)
             batch.bursts[need] = now_s, deficit
 
     def release(self, peer: int) -> None:
@@ -326,6 +344,50 @@ class Disseminator(ABC):
         self._take_ack(peer, -1)
         if self._full.pop(peer, 0) and any(batch.sharers for batch in self._open.values()):
             self._timers.within(0, self._share_next)
+        self._last_acked.pop(peer, None)
+
+    # Grafts
+
+    def hold_for(self, child: int) -> None:
+        """The child is lost. Until it is released, what it is owed waits here for its orphans."""
+        self._vacant.add(child)
+        self._owe_again(child)
+        for batch in self._open.values():
+            batch.ahead.discard(child)
+
+    def graft(self, peer: int, branch: Branch, lost: int) -> None:
+        """The new peer leads to some or all of the motes that lay beyond the lost one."""
+        self._owe_again(lost)
+        self._branches[peer] = branch
+        self._note_branch(peer, branch)
+        if lost in self._released or not branch.indexed:
+            self._released.add(peer)
+        for number in batches_in(branch.batches & self._assignment.every_batch):
+            if self._upstream[number] is not None:
+                self._upstream[number] = peer
+        for number, batch in self._open.items():
+            if lost in batch.unacked and self._upstream[number] != peer and peer not in self._released:
+                batch.unacked.append(peer)
+
+    def _owe_again(self, lost: int) -> None:
+        if lost in self._last_acked:
+            number, basis = self._last_acked.pop(lost)
+            batch = self._open.setdefault(number, OpenBatch(self._shape.basis()))
+            if basis.rank >= batch.basis.rank:
+                self._rows += basis.rank - batch.basis.rank
+                batch.basis = basis
+            if lost not in batch.unacked:
+                batch.unacked.append(lost)
+
+    def _is_silent(self, peer: int) -> bool:
+        """Whether it has let two pushed batches pass without a word. Its last must then stay in RAM."""
+        is_pushed = self._radio.overhears and not self._assignment.is_fading
+        return is_pushed and sum(peer in batch.unacked for batch in self._open.values()) > 1
+
+    def _spare_rows(self, peers: Iterable[int]) -> int:
+        """Of the batches that these last acknowledged."""
+        kept = [self._last_acked[peer] for peer in peers]
+        return sum({id(basis): basis.rank for _, basis in kept}.values()) if kept else 0
 
     def close(self) -> None:
         """The round is over, so nobody needs anything more."""
@@ -333,6 +395,7 @@ class Disseminator(ABC):
         self._timers.cancel(self._send_nack)
         self._timers.cancel(self._share_next)
         self._open.clear()
+        self._last_acked.clear()
         self._rows = 0
 
     def _probe_unacked(self) -> None:
@@ -412,7 +475,7 @@ class Disseminator(ABC):
                 self._peers.probe(peer, 0)
 
     def _must_pull(self, peer: int) -> bool:
-        if peer in self._peers.detoured or peer in self._full:
+        if peer in self._peers.detoured or peer in self._full or peer in self._vacant:
             return True
         is_unsure = self._assignment.is_fading > 0 and self._radio.overhears
         return is_unsure and self._need_of(peer)[1] >= LONG_BURST
@@ -422,7 +485,7 @@ class Disseminator(ABC):
         if not self._radio.overhears:
             self._peers.probe(peer, 0)
             return
-        prr = self._radio.neighbours.likely_prr_out(peer)
+        prr = self._radio.neighbours.likely_prr_out(self._peers.stand_in(peer))
         self._peers.probe(peer, _BURST_OVER_S + 1.6 * _NACK_AGAIN_S / prr**2)
 
     def _to_store(self, basis: Basis) -> bytes:
@@ -442,9 +505,12 @@ class Disseminator(ABC):
             if peer in batch.unacked:
                 if done >> number & 1:
                     batch.unacked.remove(peer)
+                    if self._branches[peer].motes >= _RELAY_MOTES_MIN:
+                        self._last_acked[peer] = number, batch.basis
                     self._shrink(number, batch)
                 else:
                     is_awaited = True
+        self._drop_spares()
         if not is_awaited:
             self._peers.stop_probing(peer)
 
@@ -456,8 +522,13 @@ class Disseminator(ABC):
         else:
             del self._open[number]
 
+    def _drop_spares(self) -> None:
+        while self._last_acked and self._rows + self._spare_rows(self._last_acked) > self._rows_max:
+            del self._last_acked[min(self._last_acked, key=self._is_silent)]
+
     def _make_room(self) -> None:
         """Past the cap, drop unfinished batches first, then the oldest. The votes will show it."""
+        self._drop_spares()
         if self._rows > round(_CROWDED * self._rows_max):
             self._probe_unacked()
         while self._rows > self._rows_max:

@@ -6,6 +6,7 @@ route, and the peer answers along the route of the first copy that it hears. Bot
 they hear each other directly, or until it fails and they search again.
 
 The tree stays as it is. To the round a detour is a slower link, and to a seal's safety it is a replay.
+A graft (graft.py) joins two motes that are seldom neighbours. Such a *distant* peer keeps its route for good.
 
 A codeword fills a frame and has no room for a route. It follows the trail of the request for it instead, as
 in directed diffusion.
@@ -24,8 +25,10 @@ from frostline.formats.frames import (
     HELPERS_MAX,
     Coded,
     Detour,
+    Graft,
     Message,
     RankReport,
+    Vacancy,
     pack_inner,
     unpack_inner,
 )
@@ -36,11 +39,14 @@ from frostline.mote.time.timers import STEP_S, Timers
 _RINGS = 1, 2, 2, 3, 3, HELPERS_MAX  # how many helpers each search in turn may take
 _WIDE_RING = 3  # from here on, a search also takes links that are poor but not grey
 _SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
+_SEARCH_EVERY_S = 10.0  # after those, so that a slow round is not left without detours
 _WAITING_MAX = 8  # searches, each a whole frame, that await their turn to go; tortures have led to five
 _SLEEPY_SEARCHES_MAX = 8  # that a mote starts in one round
 _CALLED_MAX = 6  # neighbours, each of which then counts as two searches
 _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
 _DEAD_LINK_WAIT_S = STEP_S / 4  # a search waits longer after a poorer link, so the best route arrives first
+_CALL_E_FOLD_S = STEP_S  # a call for orphans waits so long for each factor of e that a link loses,
+_CALL_HOP_E_FOLDS = 0.05  # and a little at any hop, since each helper is one more mote that may fail
 _FADED_STREAK = 4  # so many messages in a row by a detour, and none directly, are no bad luck
 _HOP_LOSS_MAX = 0.15
 _COPIES_MAX = 3
@@ -68,6 +74,7 @@ class Router:
 
     def __init__(self, radio: Transceiver) -> None:
         self.routes: dict[int, Route] = {}  # by peer
+        self.distant: set[int] = set()
         self._unanswered: dict[int, int] = {}  # by peer: questions since it was last heard
         self._radio = radio
         self._number = 0
@@ -76,8 +83,27 @@ class Router:
     def send(self, message: Message, peer: int) -> None:
         if route := self.routes.get(peer):
             _forward(self._radio, route.helpers[0], self._wrap(message, peer, route.helpers, 0))
-        if not route or not self._radio.overhears:  # nothing else would show that the link is back
+        may_be_back = not self._radio.overhears and peer not in self.distant  # nothing else would show it
+        if not route or may_be_back:
             self._radio.send(message, (peer,))
+
+    def stand_in(self, peer: int) -> int:
+        """The neighbour by whose link to reckon losses on the way to that peer."""
+        route = self.routes.get(peer)
+        return route.helpers[0] if route and peer in self.distant else peer
+
+    def take_route(self, peer: int, helpers: tuple[int, ...]) -> None:
+        """To a mote that is about to become a distant peer."""
+        self.distant.add(peer)
+        self.routes.pop(peer, None)
+        self.note_heard(peer, helpers)
+
+    def search_s(self, helpers: int) -> float:
+        """The real time that so many helpers who sleep add to a search and its answer."""
+        return 0.0 if self._radio.overhears else 2 * (helpers + 1) * _SLEEPY_HOP_S
+
+    def call(self, vacancy: Vacancy, lost: int, ring: int) -> None:
+        _flood_call(self._radio, self._wrap(vacancy, lost, (), ring))
 
     def round_trip_s(self, peer: int) -> float:
         """The real time that helpers who sleep add to a question and its answer."""
@@ -107,21 +133,29 @@ class Router:
         in_reach = []
         for peer in peers:
             searches = self._searches_so_far(peer)
-            if searches < 0 or not self._radio.overhears:
+            helpers = self._helpers_to_distant(peer)
+            if searches < 0 or helpers or not self._radio.overhears:
                 in_reach.append(peer)
             if searches >= 0:
                 if not self._radio.overhears:
                     self._searches += 1
-                    self.routes.pop(peer, None)
-                ring = _RINGS[searches % len(_RINGS)]
+                    if peer not in self.distant:
+                        self.routes.pop(peer, None)
+                ring = max(_RINGS[searches % len(_RINGS)], helpers)
                 _flood(self._radio, self._wrap(message_for([peer]), peer, (), ring))
         if in_reach:
             self.send_all(message_for, in_reach)
 
+    def _helpers_to_distant(self, peer: int) -> int:
+        """A search with fewer would hardly find it, and each makes a question likelier to be lost."""
+        route = self.routes.get(peer)
+        return len(route.helpers) if route and peer in self.distant else 0
+
     def _searches_so_far(self, peer: int) -> int:
         """Count a question. The result is negative unless it should go as a search."""
         asked = self._unanswered.get(peer, 0)
-        tries = self._radio.neighbours.tries_before_search(peer)
+        tries = self._radio.neighbours.tries_before_search(self.stand_in(peer))
+        tries += self._helpers_to_distant(peer)
         if not self._radio.overhears and peer not in self.routes:  # each of its failures is several tries
             if self._radio.layer.failures(peer) <= asked:
                 return -1
@@ -137,6 +171,9 @@ class Router:
 
     def note_heard(self, peer: int, helpers: tuple[int, ...]) -> bool:
         """A message has come over these helpers, or directly. Return whether the link has surely faded."""
+        is_distant = peer in self.distant
+        if is_distant and not helpers and peer in self.routes and not self._radio.neighbours.is_good(peer):
+            return False  # a stray frame, over a link that is worse than the route
         self._unanswered.pop(peer, None)
         before = self.routes.pop(peer, None)
         if not helpers:
@@ -144,7 +181,7 @@ class Router:
         self.routes[peer] = route = Route(helpers, before.streak + 1 if before else 1)
         if len(self.routes) > _ROUTES_MAX:
             del self.routes[next(iter(self.routes))]
-        return route.streak >= _FADED_STREAK
+        return route.streak >= _FADED_STREAK and not is_distant
 
 
 class Arrival(NamedTuple):
@@ -153,6 +190,19 @@ class Arrival(NamedTuple):
     origin: int
     helpers: tuple[int, ...]
     message: Message
+
+
+class Call(NamedTuple):
+    """A call for the orphans of `lost`, and the helpers that lead back to the caller."""
+
+    caller: int
+    helpers: tuple[int, ...]
+    lost: int
+    vacancy: Vacancy
+
+
+def _ignore(call: Call) -> None:
+    pass
 
 
 @dataclass(slots=True)
@@ -176,6 +226,10 @@ class DetourHelper:
         self._repeated: deque[int] = deque(maxlen=_REPEATED_MAX)  # checksums
         self._waiting: list[Detour] = []  # searches
         self._searches = 0
+        self._began_s = timers.now_s
+        self._calls = 0  # for orphans, which come when the searches for their parent have used up that ration
+        self._call: tuple[float, Detour, Vacancy] | None = None  # the best copy so far, and when it is due
+        self.on_call: Callable[[Call], None] = _ignore
         self._sleepy_s = (
             2 * HELPERS_MAX * _SLEEPY_HOP_S / timers.timeout_scale if not radio.overhears else 0.0
         )
@@ -187,12 +241,16 @@ class DetourHelper:
             return None
         behind = route[: route.index(sender) + 1]
         ahead = (*route[len(behind) :], detour.target)
+        if detour.ring and isinstance(vacancy := unpack_inner(inner), Vacancy):
+            self._weigh_call(sender, detour, vacancy)
+            return None
         if mote == detour.target:
             is_last_hop = self._is_fit(sender, detour) if detour.ring else len(ahead) == 1
             if not (is_last_hop or sender == route[0]) or not (message := unpack_inner(inner)):
                 return None
             self._seen.append((route[0], detour.number))
-            return Arrival(route[0], tuple(reversed(behind[1:])), message)
+            taken = route if isinstance(message, Graft) else behind  # one frame heard directly proves little
+            return Arrival(route[0], tuple(reversed(taken[1:])), message)
         if mote == ahead[0] and not self._radio.budget.is_nearly_spent:
             self._seen.append((route[0], detour.number))
             self._lay_trail(sender, ahead[1], len(ahead) > 2, inner)
@@ -205,15 +263,46 @@ class DetourHelper:
 
     # Searches
 
+    def _weigh_call(self, sender: int, call: Detour, vacancy: Vacancy) -> None:
+        """Its route will carry a whole branch's codewords, so a copy over better links may overtake it."""
+        mote = self._radio.mote
+        route, _ = call.opened()
+        if mote in route or mote == call.target or not self._is_fit(sender, call):
+            return
+        wait_s = _CALL_E_FOLD_S * (_CALL_HOP_E_FOLDS - log(self._radio.neighbours[sender].prr_min))
+        due_s = self._timers.now_s + wait_s
+        if not self._call or due_s < self._call[0]:
+            self._call = due_s, call, vacancy
+            self._timers.after(wait_s, self._take_call)
+
+    def _take_call(self) -> None:
+        """A call arrives at every mote that it passes, since its origin does not know the orphans."""
+        assert self._call
+        _, call, vacancy = self._call
+        self._call = None
+        route, inner = call.opened()
+        self._seen.append((route[0], call.number))
+        is_rationed = self._calls >= _SEARCHES_MAX or self._radio.budget.is_nearly_spent
+        if len(route) <= min(call.ring, HELPERS_MAX) and not is_rationed:
+            longer = Detour.along(call.number, call.target, call.ring, (*route, self._radio.mote), inner)
+            self._calls += 1 if self._radio.overhears else 2 * _CALLED_MAX
+            _flood_call(self._radio, longer)
+        self.on_call(Call(route[0], tuple(reversed(route[1:])), call.target, vacancy))
+
     def _is_fit(self, neighbour: int, search: Detour) -> bool:
         neighbours = self._radio.neighbours
         if search.ring < _WIDE_RING:
             return neighbours.is_usable(neighbour)
         return neighbour in neighbours.table and not neighbours.is_grey(neighbour)
 
+    def _ration(self) -> float:
+        """Where each neighbour must be called by itself, a search costs too much to be renewed."""
+        age_s = (self._timers.now_s - self._began_s) * self._timers.timeout_scale
+        return _SEARCHES_MAX + (age_s / _SEARCH_EVERY_S if self._radio.overhears else 0)
+
     def _can_extend(self, sender: int, search: Detour) -> bool:
         helpers_after = min(search.ring, HELPERS_MAX) - search.route_length
-        if helpers_after < 0 or self._searches >= _SEARCHES_MAX or self._radio.budget.is_nearly_spent:
+        if helpers_after < 0 or self._searches >= self._ration() or self._radio.budget.is_nearly_spent:
             return False
         if len(self._waiting) >= _WAITING_MAX:
             return False
@@ -284,6 +373,18 @@ def _flood(radio: Transceiver, search: Detour) -> None:
             if mote not in skipped:
                 _send_if_it_fits(radio, search, (mote,))
                 radio.layer.try_briefly(mote)
+
+
+def _flood_call(radio: Transceiver, call: Detour) -> None:
+    """It has no living target to aim at, so it goes to twice as many neighbours as a search."""
+    if radio.overhears:
+        _send_if_it_fits(radio, call, EVERYONE)
+        return
+    skipped = {*call.opened()[0], call.target}
+    for mote in filter(radio.neighbours.is_usable, radio.neighbours.best(2 * _CALLED_MAX)):
+        if mote not in skipped:
+            _send_if_it_fits(radio, call, (mote,))
+            radio.layer.try_briefly(mote)
 
 
 def _send_if_it_fits(radio: Transceiver, detour: Detour, to: Sequence[int]) -> None:
