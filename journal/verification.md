@@ -165,6 +165,42 @@ is later and no mote stops counting.
   that other batch must be called sealed, and be on some mote of every quorum of its stripe. Seed 3 passes this check, with the same 43 refills at its last flight.
 - With one stripe it demands just what it did. With three, `tests/audit/test_catching_up.py` has it catch motes that do not refill.
 
+## A second reading of tests changed for the settings, the sleeping radio and the small board
+The reader wrote none of these changes. A bug was planted wherever reading did not settle the matter. Four changes had weakened a test, and each is mended.
+
+**The sum of 64 KB** (`tests/support/ram_tables.py`). *Each recount is honest, but the sum now describes a port that is tighter than the Python.* The limit never moved.
+
+| recount | verdict |
+| --- | --- |
+| de3934a: half of a child's report shares its room with the vote | Sound. Since e2c98c1 the tests hold the mote to it. |
+| 0927dab: a long frame that waits in `rendezvous` takes 32 bits, since it can be made again | Sound where it was tried. With 300 motes, 30% loss and a crash, all 19,587 coded frames left while their batch was open and owed, and all 9,420 fragments while their readings were held. No test holds the mote to it. Kept whole, such frames would take about 20 KB. |
+| 3dfb20d: a reading's time takes 18 bits, not 30 | Sound. A settled reading is forgotten after a window and a pending one expires, and the whole time is in its record. |
+| 3dfb20d: an outcome's address is only its block | Sound. The store only ever asks whether it lies in a block. |
+| 3dfb20d: a codeword's address is only its block | Possible, but **the mote does not work so**: it reads by the whole address. With whole addresses the sum would be about 68,500 bytes. [The page for a port](../docs/small-board.md#the-64-kb) states the assumption. |
+| 3dfb20d: small tables are listed, where 3,072 bytes were allowed | Stricter for those listed. But **the walk stopped limiting 16 containers**, which count as columns of other tables, and any list within an entry. 200 entries planted in three of them passed, where the old limit was 192. **Restored**, at the caps that the sum assumes. |
+| 272c617: the tables of grafts | It only adds. |
+
+`test_budgets.py` only gained cases. Of 154 accepted settings on each radio, the fullest takes 65,361 of 65,536 bytes: 300 motes with a window of 168 hours, on `rendezvous`.
+
+| other change | verdict |
+| --- | --- |
+| `test_settings`: the new sum (3dfb20d) | The same settings and limit. It summed the ideal radio alone, and now sums both. |
+| `test_rendezvous`: small tables in a crowd (3dfb20d) | It only adds a demand. |
+| `test_rendezvous`: a mote that reboots again and again (613b2b1) | The same faults and limit. With hints the mote no longer spends a quarter of its budget, so a second case makes it search, and demands that. Stricter. |
+| `test_provision`: the shape among the settings (53b4809) | **Weaker.** It compared `with_shape` with itself, and passed when that was made to set `holders` to 1. **Restored**: all but the shape must be the survey's. |
+| `OpenRequest(FORMAT, x)` in `test_drone_formats`, `test_serving`, `test_strangers`, `test_daemon` and the fuzzer of visits | As strict. The first three fail if an opening's MAC goes unchecked. `test_versions` has the other formats. |
+| `quorum`: `test_seal_bound`, `test_planted_bugs`, `roots.py`, and `holders` in the checkers (543b06e, de2656d) | As strict. With 40 holders each rule is what it was, and motes that assume 40 or the default quorum are caught. |
+| `quorum`: a `survey.toml` edited to a quorum of 2 need no longer be refused (de2656d) | **Weaker, and it hid a fault.** With that one edit, `decode` called 169 hours `complete` from five answers that gave 446 of 63,021 readings. The file now has `quorum_check`, and the case is **restored** word for word. A file without that key is still believed. |
+| cc2420: drift in the checker's clocks, and the radio's time under promise 6 (66bded1) | Nothing changes on the ideal radio. The drift allowed is the model's 40 ppm. |
+| cc2420: a mote that hears while off (77b5d3e) | The same bug, caught by a rule that judges each frame. The old rule gained a case of its own. |
+| cc2420: a clock that was set back (de82bbd) | Rightly replaced. The new test fails if the old alarm is put back. |
+| cc2420: `test_run_command`, `test_pcap`, `test_plan`, `test_torture_radio` | The old cases still run on the ideal radio. A frame of no known kind is now called `Link`, and is still refused there. Each frail mote must die within an hour of its time, where only the median had to be near. |
+| the three tests of the battery's warning, deleted (25a791d) | Right: each called an input that is gone. The breach of promise 7 that it mended is back, and [the promises](../docs/promises.md#where-progress-stops) say so. No test or torture has so many batteries end together. The commit also changes two margins of pacing, of which its message says nothing. |
+| `test_a_far_step_…` (37d3d1f, 533c3db) | The first change dropped a demand, and the second brought it back as one of three cases. But it also added a guard that discards so large a step anyway, so the test passed when far steps were let into the rate. **Restored** by a fourth case, with a smaller far step. Four planted bugs now fail it. |
+| `audit/knowledge.py`: a rollback to its own instant (6ed1835) | Right. No scenario may have `to` after `at`, so only rounding is affected, and there the checker raised an error. It had no test, and now has one that fails without it. |
+| 159f5c6: `Peers` in three tests of `test_stability` | As strict. The one that counts codewords sends them through the real router. |
+| 159f5c6: the torture's frail batteries on cc2420 | It changes that workload, but does not ease it. In seeds 3, 4 and 10 the same seven motes die, now within 0.02 hours of the drawn time, and before up to 0.13 early. The ideal radio's seeds are untouched. |
+
 ## Broken, and known
 This list is of d994524. [The promises](../docs/promises.md#where-progress-stops) have the present one.
 
