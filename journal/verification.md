@@ -177,7 +177,7 @@ The reader wrote none of these changes. A bug was planted wherever reading did n
 | 3dfb20d: a reading's time takes 18 bits, not 30 | Sound. A settled reading is forgotten after a window and a pending one expires, and the whole time is in its record. |
 | 3dfb20d: an outcome's address is only its block | Sound. The store only ever asks whether it lies in a block. |
 | 3dfb20d: a codeword's address is only its block | Possible, but **the mote does not work so**: it reads by the whole address. With whole addresses the sum would be about 68,500 bytes. [The page for a port](../docs/small-board.md#the-64-kb) states the assumption. |
-| 3dfb20d: small tables are listed, where 3,072 bytes were allowed | Stricter for those listed. But **the walk stopped limiting 16 containers**, which count as columns of other tables, and any list within an entry. 200 entries planted in three of them passed, where the old limit was 192. **Restored**, at the caps that the sum assumes. |
+| 3dfb20d: small tables are listed, where 3,072 bytes were allowed | Stricter for those listed. But **the walk stopped limiting 13 containers**, which count as columns of other tables, and any list within an entry. 200 entries planted in three of them passed, where the old limit was 192. **Restored**, at the caps that the sum assumes. |
 | 272c617: the tables of grafts | It only adds. |
 
 `test_budgets.py` only gained cases. Of 154 accepted settings on each radio, the fullest takes 65,361 of 65,536 bytes: 300 motes with a window of 168 hours, on `rendezvous`.

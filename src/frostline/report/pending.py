@@ -31,7 +31,7 @@ class Cause(Enum):
     CUT_OFF = "Its source is cut off", "It goes on when good links join the mote to the largest part."
     TOO_FEW = "Too few motes are left", "A seal needs more holders than are alive and joined."
     SILENT = "Too many motes are silent", "Fly a roll call over the whole basin to write the dead off."
-    YOUNG = "It is not due yet", "It is within the time that promise 7 allows."
+    YOUNG = "It is not due yet", "It is within the time that is promised for sealing."
     NECK = "A neck is out of frames", "It waits for the budget. A plan says where motes would help."
     BACKLOG = "It is in a backlog", "The way is clear again, and old readings follow new ones."
     BURST = "Its hour had more than k", "The surplus waits for spare frames and flash."
