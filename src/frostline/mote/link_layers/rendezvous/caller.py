@@ -197,7 +197,6 @@ class Caller(Timekeeper):
             level += attempts // 3
         earliest = max(self.now + LEAD, peer.not_before)
         offset, guard = self._aim(peer, earliest + period_of(level))
-        is_blind = self.time.is_lost and peer.heard_at == -FOREVER  # then it is for a search to find the peer
         can_afford = self._vain_calls.tokens(self.now) > 0 and 3 * self._budget.bulk_left() > BULK_BUDGET
         wide = max(WIDER * guard, WIDE_GUARD, 2 * self.time.error_since(self._sealed_at, earliest))
         if is_missing and can_afford and peer.failures < _SILENT_CALLS:
@@ -206,7 +205,7 @@ class Caller(Timekeeper):
             offset += self._rng.uniform(-1, 1) * min(wide, _GUARD_MAX)  # many narrow calls cover that too
         elif attempts >= 3:
             guard *= 2
-        guard = min(guard, _BLIND_GUARD if is_blind else _GUARD_MAX)
+        guard = min(guard, _BLIND_GUARD if self._is_blind_to(peer) else _GUARD_MAX)
         instant = self._instant(peer, level, offset, earliest + int(guard) + _CONTENTION)
         if peer.is_in_round and attempts + peer.failures >= 2:  # it may have left the round
             standby = self._instant(peer, STANDBY, offset, earliest + int(guard) + _CONTENTION)
@@ -216,6 +215,10 @@ class Caller(Timekeeper):
         peer.call_from = int(instant - guard) - self._rng.randrange(_CONTENTION)
         peer.call_until = min(int(instant + guard), peer.call_from + period_of(level)) + SAMPLE_TICKS
         peer.is_planned = True
+
+    def _is_blind_to(self, peer: Contact) -> bool:
+        """Then a call succeeds only if the mote was merely paused, and it is for a search to find the peer."""
+        return self.time.is_lost and peer.heard_at == -FOREVER and not self.jumps.is_dense
 
     def _is_worth_a_strobe(self, peer: Contact) -> bool:
         """Whether the peer may sample densely, and a strobe of a whole period is the way to reach it."""
@@ -285,7 +288,8 @@ class Caller(Timekeeper):
             return
         peer.attempts += 1
         is_spent = not self._budget.bulk_left()  # its last frames are for answers, or it is taken for dead
-        is_brief = peer.is_optional or ((peer.failures > 0 or is_spent) and not peer.is_in_round)
+        is_unlikely = peer.failures > 0 or is_spent or self._is_blind_to(peer)
+        is_brief = peer.is_optional or (is_unlikely and not peer.is_in_round)
         if peer.attempts >= (_BRIEF_ATTEMPTS if is_brief else _ATTEMPTS):
             peer.failures += 1
             peer.attempts = 0

@@ -52,6 +52,7 @@ from frostline.mote.link_layers.rendezvous.mesh_time import (
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, period_of
 from frostline.mote.link_layers.rendezvous.search import share_of
 from frostline.mote.link_layers.rendezvous.searcher import Searcher
+from frostline.mote.link_layers.rendezvous.timekeeper import CALL_BACK
 
 _POOR_ROUND_TRIP: Final = 0.5  # a chance, below which a call mostly takes more than one sample
 _LINGER_PERIODS: Final = 6  # of sampling after a round, which is enough for one more series of calls
@@ -164,6 +165,11 @@ class Rendezvous(Searcher):
         told = [mote for mote in children if (below := self._contact(mote).subtree) and below.lost_links]
         if told and self._searches.share:
             self.send(pack_note(SearchShare(self._searches.share)), SearchShare, told)
+        if (
+            has_sealed and self._searches.share
+        ):  # any that are back in the tree must not dilute the next share
+            for mote in self._silent():
+                self._call_later(self.contacts[mote], CALL_BACK + self._rng.randrange(CALL_BACK))
 
     def opening_round_s(self) -> float:
         """Crystals drift apart until a decision has let each measure its rate."""

@@ -32,6 +32,7 @@ _SWEEP_WITHIN: Final = ticks(10 * 60)  # so that the sweeps of a whole region se
 _SWEEP_AFTER: Final = ticks(60)  # at least, since a call to a known neighbour may make it needless
 _SWEEPS: Final = 3  # after a boot or a jump, since a lone neighbour may miss one, or be down just then
 _SWEEP_AGAIN: Final = ticks(15 * 60)  # until the second; the third waits six times as long
+_FIRST_ROUND: Final = ticks(50 * 60)  # after a boot, by when a group has held one
 _SEARCH_EVERY: Final = ticks(15 * 60)  # on average, so that several fit into the 90 minutes of promise 7
 _SEALED_LATELY: Final = ticks(72 * 60)  # by then the next round is overdue
 _SEARCH_SHARE: Final = 0.35 / 3_600  # of the time, in the long run
@@ -69,8 +70,7 @@ class Searches:
         self._rng = rng
         self._announcements_left = 0
         self._sweeps_left = 0  # unless it regains the time
-        self._steady_at = -FOREVER  # no sweep before this
-        self._lost_at = -FOREVER
+        self._sweep_at = -FOREVER  # no sweep before this
         self._knows_neighbours = False
         self._doubted_at = FOREVER  # its time or its table of links, unless it has sealed since
         self._failed_rounds = 0
@@ -108,11 +108,8 @@ class Searches:
         self._sweeps_left = _SWEEPS if has_jumped else 1
         if has_jumped:
             self._doubted_at = now
-        # A sweep is wasted on a clock that is about to jump again.
-        since = abs(now - self._lost_at)
-        self._steady_at = now + (2 * since if since < _SWEEP_WITHIN else 0)
-        self._lost_at = self._in_step_at = now
-        self.next_at = max(now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER), self._steady_at)
+        self._sweep_at = self._in_step_at = now
+        self.next_at = now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER)
 
     def forget_share(self) -> None:
         """A group that is cut off keeps the last one, in case no decision comes."""
@@ -129,11 +126,16 @@ class Searches:
             self._sealed_until = -FOREVER
             self.next_at = min(self.next_at, now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER))
 
+    def note_company(self, now: int) -> None:
+        """A neighbour is lost too, as after a blackout. Before any sweeps again, a round may settle it."""
+        if self._sweeps_left < _SWEEPS and now > self._doubted_at:
+            self._sweep_at = max(self._sweep_at, self._doubted_at + _FIRST_ROUND)
+
     def length(self, now: int, is_lost: bool, silent: int) -> int:
         """How long the search that is now due should last. It may be 0."""
         if self._announcements_left:
             return BOOT_PERIOD + SAMPLE_TICKS
-        if self._sweeps_left and now >= self._steady_at and (is_lost or not self._knows_neighbours):
+        if self._sweeps_left and now >= self._sweep_at and (is_lost or not self._knows_neighbours):
             return STANDBY_PERIOD
         credit = self._credit.tokens(now)
         # A search is likelier to succeed where more neighbours could hear it, so the allowance goes there.
@@ -166,7 +168,7 @@ class Searches:
         was_aimed = self.is_aimed
         if length == STANDBY_PERIOD:
             self._sweeps_left -= 1
-            self._steady_at = now + (_SWEEP_AGAIN if self._sweeps_left == _SWEEPS - 1 else 6 * _SWEEP_AGAIN)
+            self._sweep_at = now + (_SWEEP_AGAIN if self._sweeps_left == _SWEEPS - 1 else 6 * _SWEEP_AGAIN)
             self._knows_neighbours = True
         else:
             self._credit.spend(now, length)

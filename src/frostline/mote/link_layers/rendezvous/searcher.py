@@ -41,6 +41,8 @@ class Searcher(Listener):
     def _search(self) -> Steps:
         searches = self._searches
         silent = self._silent()
+        if any(peer.is_lost for peer in self.contacts.values()):
+            searches.note_company(self.now)
         is_lost = self.time.is_lost and not self.jumps.is_dense
         length = searches.length(self.now, is_lost, len(silent) if self._neighbours.usable() else 1)
         if not length or self.jumps.is_unsteady or not self._can_search:
