@@ -98,9 +98,9 @@ def test_a_far_step_changes_only_the_phase_and_casts_doubt_on_the_rate_unless_th
 
 
 def test_groups_average_their_times_unless_one_is_far_off() -> None:
-    assert Consensus(3, 0.0).joined(Consensus(1, 40.0)) == (4, 10.0)
-    assert Consensus(1, 0.0).joined(Consensus(30, 90_000.0)) == (30, 90_000.0)
-    assert Consensus(30, 0.0).joined(Consensus(1, 90_000.0)) == (30, 0.0)
+    assert Consensus(3, 0.0).joined(Consensus(1, 40.0)) == (4, 10.0, 0.0)
+    assert Consensus(1, 0.0).joined(Consensus(30, 90_000.0)) == (30, 90_000.0, 0.0)
+    assert Consensus(30, 0.0).joined(Consensus(1, 90_000.0)) == (30, 0.0, 0.0)
 
 
 def test_each_neighbour_hears_only_its_part_of_a_shared_train() -> None:

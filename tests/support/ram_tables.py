@@ -85,10 +85,10 @@ def _rendezvous_tables() -> dict[str, Table]:
         return [entry for peer in contacts(mote) for entry in peer.long]
 
     return {
-        # Id; four moments; three offsets and a drift; its error, level, flags and counts; its subtree; a part
+        # Id; five moments; four offsets and a drift; its error, level, flags and counts; its subtree; a part
         # of a shared train; the next call; and in the link's estimator, its best PRR and shared neighbours.
         "contacts": Table(
-            CONTACTS_MAX, 20 + 4 * 30 + 4 * 22 + 29 + 54 + 40 + 20 + 14, lambda mote: len(contacts(mote))
+            CONTACTS_MAX, 20 + 5 * 30 + 5 * 22 + 29 + 66 + 40 + 20 + 14, lambda mote: len(contacts(mote))
         ),
         "short frames": Table(
             SHORT_FRAMES_MAX, 8 * INNER_BYTES, lambda mote: sum(len(peer.short) for peer in contacts(mote))

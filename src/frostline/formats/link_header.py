@@ -3,7 +3,7 @@
 Its MAC binds the sender and the receiver, so that neither costs any bytes.
 """
 
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, TypeAlias
 
 from frostline.errors import Malformed
 from frostline.formats.frames import MAC_BYTES
@@ -18,6 +18,7 @@ DELAY_BYTES: Final = 2  # more again, if that train comes later
 DELAY_MAX: Final = (1 << 16) - 1
 PRR_STEPS: Final = 15
 SHARE_STEPS: Final = 16
+RATE_UNIT: Final = 1e-7
 
 _NOTE: Final = b"\x1e"
 _KIND: Final = 0x20  # the first byte of no message has these top three bits
@@ -81,7 +82,8 @@ class SubtreeTime(NamedTuple):
 
     motes: int
     lost_links: int
-    offset: int  # in ticks of mesh time, with the sign as its lowest bit
+    offset: int  # in ticks of mesh time, signed as by `to_unsigned`
+    rate: int = 0  # at which that grows, if it surely does; in units of RATE_UNIT, and signed likewise
 
 
 class SearchShare(NamedTuple):
@@ -90,15 +92,22 @@ class SearchShare(NamedTuple):
     share: int  # out of SHARE_STEPS for one mote
 
 
-_NOTES: Codec[SubtreeTime | SearchShare] = Codec((SubtreeTime, SearchShare))
+class RateShift(NamedTuple):
+    """It goes down with a decision, if the child's next step will tell nothing of its rate."""
+
+    shift: int  # which gives it the sender's rate; as in SubtreeTime
 
 
-def pack_note(note: SubtreeTime | SearchShare) -> bytes:
+Note: TypeAlias = SubtreeTime | SearchShare | RateShift
+_NOTES: Codec[Note] = Codec((SubtreeTime, SearchShare, RateShift))
+
+
+def pack_note(note: Note) -> bytes:
     """A note is an inner frame for the link layer itself."""
     return _NOTE + _NOTES.pack(note)
 
 
-def open_note(frame: bytes) -> SubtreeTime | SearchShare | None:
+def open_note(frame: bytes) -> Note | None:
     try:
         return _NOTES.unpack(frame[1:]) if frame[:1] == _NOTE else None
     except Malformed:

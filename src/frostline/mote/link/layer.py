@@ -118,6 +118,9 @@ class LinkLayer:
     def enter_round(self) -> None:
         """The mote has heard of a round, or started one. Frames of any earlier round are of no use now."""
 
+    def note_child(self, mote: int) -> None:
+        """That neighbour has just joined the round's tree below this mote."""
+
     def note_subtree(self, motes: int, parent: int | None) -> None:
         """The mote has reported for so many, itself included. The more they are, the more wait on it."""
 

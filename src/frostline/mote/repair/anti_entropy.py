@@ -160,7 +160,7 @@ class AntiEntropy:
     def _request_page(self) -> None:
         if not self._cursors:
             self._end(RepairTrigger.NO_PEER_LEFT)
-        elif not has_frames_to_spare(self._radio):
+        elif not has_frames_to_spare(self._radio, is_asking=True):
             for peer in self._cursors:
                 self._name_peer(peer)
             self._retry_later()

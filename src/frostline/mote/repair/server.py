@@ -24,12 +24,14 @@ COPIES_PER_REQUEST = 10
 _PAGE_BYTES = 92  # what a frame has left when a summary's other fields are at their longest
 _RESERVE_FRAMES = 100
 _CALLS_RESERVE = 800  # frames, for a turn on the backbone where links are lossy
+_ASKING_RESERVE = 500  # for the mote that asks, since no other can stand in for it, as one can for a peer
 _UNDECIDED_S = 30 * 60  # a round with no decision is listed only once it must be over
 
 
-def has_frames_to_spare(radio: Transceiver) -> bool:
+def has_frames_to_spare(radio: Transceiver, is_asking: bool = False) -> bool:
     """Rounds have the first claim on the transmit budget. Calls make even a small one take many frames."""
-    reserve = max(radio.budget.backbone_frames / 2 + _RESERVE_FRAMES, _CALLS_RESERVE * radio.is_addressed)
+    for_calls = (_ASKING_RESERVE if is_asking else _CALLS_RESERVE) if radio.is_addressed else 0
+    reserve = max(radio.budget.backbone_frames / 2 + _RESERVE_FRAMES, for_calls)
     return radio.budget.bulk_left() > reserve
 
 

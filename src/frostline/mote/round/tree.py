@@ -109,6 +109,7 @@ class Tree:
         if is_taken or mote == self.parent or len(self.children) >= most:
             return False
         self.children[mote] = Child(join_nonce)
+        self.radio.layer.note_child(mote)
         self.heard_s[mote] = self.timers.now_s
         return True
 

@@ -77,9 +77,13 @@ class Caller(Timekeeper):
             is_new = not peer.has_frames
             if is_new and peer.failures and not self._may_try_again(peer):
                 continue
-            if not self._has_room(frame, kind):
+            for other, note in peer.notes:
+                if other is kind and self._has_room(note, kind):
+                    peer.add(kind, note)
+            if self._has_room(frame, kind):
+                peer.add(kind, frame)
+            elif not peer.has_frames:
                 continue
-            peer.add(kind, frame)
             peer.is_optional = False
             if is_new:
                 if not peer.failures:
@@ -205,6 +209,10 @@ class Caller(Timekeeper):
             offset += self._rng.uniform(-1, 1) * min(wide, _GUARD_MAX)  # many narrow calls cover that too
         elif attempts >= 3:
             guard *= 2
+        if guard > WIDE_GUARD and attempts + peer.failures and 2 * self._budget.bulk_left() < BULK_BUDGET:
+            # A long strobe counts as many frames, and a mote that runs out of them is lost to the round.
+            offset += self._rng.uniform(-1, 1) * (min(guard, _GUARD_MAX) - WIDE_GUARD) / 2
+            guard = float(WIDE_GUARD)
         guard = min(guard, _BLIND_GUARD if self._is_blind_to(peer) else _GUARD_MAX)
         instant = self._instant(peer, level, offset, earliest + int(guard) + _CONTENTION)
         if peer.is_in_round and attempts + peer.failures >= 2:  # it may have left the round
@@ -217,7 +225,7 @@ class Caller(Timekeeper):
         peer.is_planned = True
 
     def _is_blind_to(self, peer: Contact) -> bool:
-        """Then a call succeeds only if the mote was merely paused, and it is for a search to find the peer."""
+        """Then a call succeeds only if the mote was merely paused. Otherwise a search must find the peer."""
         return self.time.is_lost and peer.heard_at == -FOREVER and not self.jumps.is_dense
 
     def _is_worth_a_strobe(self, peer: Contact) -> bool:

@@ -5,7 +5,7 @@ from typing import Final
 from frostline.formats.frames import REPEATED, Coded, Fragment, Join, Probe, RankReport, RoundQuery
 from frostline.formats.link_header import SubtreeTime
 from frostline.mote.link.orders import FOREVER, ticks
-from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR
+from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR, OTHER_RATE
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, Slot
 from frostline.mote.link_layers.rendezvous.shared_train import Appointment
 
@@ -13,6 +13,7 @@ INNER_BYTES: Final = 56  # of short frames in one header, which is repeated whol
 TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second
 SHORT_MAX: Final = 6
 _DRIFT_BASELINE: Final = ticks(12)  # over which a tick of rounding is less than RATE_ERROR
+_ROUNDING: Final = 2  # ticks, at most, in the difference of two offsets
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
 
 
@@ -40,9 +41,12 @@ class Contact:
         self.is_dense = False  # it sampled densely when it was last heard, and may still
         self.is_in_round = False  # so that it keeps to that level
         self.subtree: SubtreeTime | None = None  # if it is a child that has reported
+        self.joined_at = -FOREVER  # if it is a child; neither takes a step from then until the decision
+        self.joined_offset = 0.0
         # Calling it
         self.short: list[tuple[type, bytes]] = []
         self.long: list[tuple[type, bytes]] = []
+        self.notes: list[tuple[type, bytes]] = []  # each goes before every frame of that kind, in this round
         self.invitation: Appointment | None = None  # to a shared train
         self.is_held = False  # until that train has gone, since what waits may ask about it
         self.wants_call = False  # even with nothing to say, to compare times and links
@@ -108,13 +112,25 @@ class Contact:
         elif baseline > _DRIFT_BASELINE:
             self.drift = (self.offset - self.first_offset) / baseline
 
+    def rate_in_round(self) -> float | None:
+        """How much faster a child's mesh time has run since it joined, if that can be told yet."""
+        baseline = self.heard_at - self.joined_at
+        if self.joined_at == -FOREVER or baseline < _DRIFT_BASELINE:
+            return None
+        rate = (self.offset - self.joined_offset) / baseline
+        return rate if abs(rate) < 4 * CRYSTAL_ERROR else None  # or else a clock has jumped
+
+    def has_other_rate(self) -> bool:
+        rate = self.rate_in_round()
+        return rate is not None and abs(rate) > OTHER_RATE + _ROUNDING / (self.heard_at - self.joined_at)
+
     def leave_round(self) -> None:
         self.is_in_round = False
         self.level = STANDBY
 
     def forget_time(self) -> None:
         """From now on it is taken to have this mote's mesh time."""
-        self.heard_at = -FOREVER
+        self.heard_at = self.joined_at = -FOREVER
         self.offset = 0.0
         self.drift = None
         self.is_lost = False

@@ -17,8 +17,7 @@ from frostline.formats.link_header import (
     PROBE_FRAME,
     PRR_STEPS,
     LinkHeader,
-    SearchShare,
-    SubtreeTime,
+    Note,
     is_header,
     open_header,
     open_note,
@@ -80,7 +79,7 @@ class Exchanger(DutyCycled):
     def take_time_of(self, peer: Contact, header: LinkHeader) -> None:
         raise NotImplementedError
 
-    def take_note(self, peer: Contact, note: SubtreeTime | SearchShare) -> None:
+    def take_note(self, peer: Contact, note: Note) -> None:
         raise NotImplementedError
 
     def may_go_on(self, channel: int) -> bool:

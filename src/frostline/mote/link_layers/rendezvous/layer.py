@@ -22,12 +22,16 @@ from math import sqrt
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
-from frostline.formats.frames import is_of_a_round
+from frostline.formats.frames import Decision, SubtreeReport, is_of_a_round
 from frostline.formats.link_header import (
+    RATE_UNIT,
+    Note,
+    RateShift,
     SearchShare,
     SubtreeTime,
     pack_note,
 )
+from frostline.formats.records import to_signed, to_unsigned
 from frostline.formats.survey import MOTES_MAX
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.orders import (
@@ -46,13 +50,14 @@ from frostline.mote.link_layers.rendezvous.contact import Contact
 from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE
 from frostline.mote.link_layers.rendezvous.mesh_time import (
     CYCLE,
+    RATE_ERROR,
     Consensus,
     signed,
 )
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, period_of
 from frostline.mote.link_layers.rendezvous.search import share_of
 from frostline.mote.link_layers.rendezvous.searcher import Searcher
-from frostline.mote.link_layers.rendezvous.timekeeper import CALL_BACK
+from frostline.mote.link_layers.rendezvous.timekeeper import CALL_BACK, OTHER_TIME
 
 _POOR_ROUND_TRIP: Final = 0.5  # a chance, below which a call mostly takes more than one sample
 _LINGER_PERIODS: Final = 6  # of sampling after a round, which is enough for one more series of calls
@@ -79,9 +84,10 @@ class Rendezvous(Searcher):
         context.budget.allow_for_calls()
         self._is_first_boot = context.is_first_boot
         self._wave_ticks = ticks(60 + 4 * sqrt(context.config.deployed))  # for a beacon to cross the basin
-        self._mean_offset = 0.0  # of its subtree's time
+        self._mean = Consensus(0, 0.0)  # of its subtree's time
+        self._shift: float | None = None  # of its rate, if its parent has sent one in this round
         self._deployed = context.config.deployed
-        self._tree_motes = self._tree_lost_links = 0  # of that subtree
+        self._tree_lost_links = 0
         self._credit_s = 0.0
 
     # How the round is going
@@ -96,10 +102,18 @@ class Rendezvous(Searcher):
                 peer.level = schedule.AWAITING if was_due else STANDBY
             peer.is_in_round = peer.heard_at == self.now
             peer.subtree = None
+            peer.notes = []
+            peer.joined_at = -FOREVER
             peer.is_planned = False
+        self._shift = None
         self._awake_until = self._awake_from
         self._round_until = FOREVER
         self._set_round_level(schedule.AWAITING)
+
+    def note_child(self, mote: int) -> None:
+        peer = self.contacts.get(mote)
+        if peer and 0 <= self.now - peer.heard_at < TICKS_PER_S and not self._has_agreed_start:
+            peer.joined_at, peer.joined_offset = peer.heard_at, peer.offset
 
     def note_subtree(self, motes: int, parent: int | None) -> None:
         """Over a poor link a call takes several samples, and the whole round waits for the slowest leaf."""
@@ -111,19 +125,25 @@ class Rendezvous(Searcher):
         lost_links = self._searches.lost_links = len(self._silent())
         for peer in self.contacts.values():
             if below := peer.subtree:
-                ahead = (below.offset >> 1) * (-1 if below.offset & 1 else 1)
-                mean = mean.joined(Consensus(below.motes, signed(peer.offset + ahead)), self.time.knows_rate)
+                rate = to_signed(below.rate) * RATE_UNIT
+                rate += (peer.rate_in_round() or 0.0) if peer.has_other_rate() else 0.0
+                theirs = Consensus(below.motes, signed(peer.offset + to_signed(below.offset)), rate)
+                mean = mean.joined(theirs, self.time.knows_rate)
                 lost_links += below.lost_links
-        self._mean_offset = offset = signed(mean.offset)
-        self._tree_motes, self._tree_lost_links = motes, lost_links
+        self._mean = mean
+        self._tree_motes = motes if parent is None else 0
+        self._tree_lost_links = lost_links
         self._searches.forget_share()
         if parent is not None:
-            note = SubtreeTime(mean.motes, lost_links, 2 * round(abs(offset)) + int(offset < 0))
-            self.send(pack_note(note), SubtreeTime, (parent,))
+            offset = to_unsigned(round(signed(mean.offset)))
+            note = SubtreeTime(mean.motes, lost_links, offset, to_unsigned(round(mean.rate / RATE_UNIT)))
+            self._contact(parent).notes.append((SubtreeReport, pack_note(note)))
 
-    def take_note(self, peer: Contact, note: SubtreeTime | SearchShare) -> None:
+    def take_note(self, peer: Contact, note: Note) -> None:
         if isinstance(note, SubtreeTime):
             peer.subtree = note
+        elif isinstance(note, RateShift):
+            self._shift = to_signed(note.shift) * RATE_UNIT
         else:
             self._searches.share = note.share
 
@@ -136,11 +156,14 @@ class Rendezvous(Searcher):
                     peer.forget_time()
                 peer.leave_round()
         if parent and parent.heard_at > -FOREVER and not parent.is_lost:
-            self._step(parent.offset, 0.0)
+            self._pass_time_on(parent.offset, self._shift, children)
             parent.leave_round()
             self._reference = -1
         elif (source == self._mote and children) or (parent and parent.is_lost and not self.time.is_lost):
-            self._step(self._mean_offset, 0.0)
+            step = signed(self._mean.offset)
+            is_new = self.time.is_surprised_by(self.now, step) or abs(self._mean.rate) > RATE_ERROR
+            is_measured = any(self._contact(mote).rate_in_round() is not None for mote in children)
+            self._pass_time_on(step, self._mean.rate if is_new and is_measured else None, children)
         if has_sealed:
             if abs(self.now - self._sealed_at) > _APART:  # those that it could not reach may be back
                 for peer in self.contacts.values():
@@ -157,17 +180,32 @@ class Rendezvous(Searcher):
         self._round_until = self.now + _LINGER_PERIODS * period_of(self._round_level)
         self.has_news = True
 
+    def _pass_time_on(self, step: float, shift: float | None, children: Sequence[int]) -> None:
+        """Take a step. A child that could not learn the same rate from its own step is told that rate."""
+        peers = [self._contact(mote) for mote in children]
+        rates = [peer.rate_in_round() for peer in peers]
+        are_strange = [
+            peer.has_other_rate() or peer.is_lost or not peer.knows_rate or abs(peer.offset) > OTHER_TIME
+            for peer in peers
+        ]
+        before = self.time.rate
+        self._step(step, 0.0, shift=shift)
+        if self.time.is_lost or not self.time.knows_rate:
+            return
+        for peer, rate, is_strange in zip(peers, rates, are_strange, strict=True):
+            if rate is not None if is_strange else shift is not None:
+                note = RateShift(to_unsigned(round((self.time.rate - before - (rate or 0.0)) / RATE_UNIT)))
+                peer.notes.append((Decision, pack_note(note)))
+
     def _share_out_searches(self, is_root: bool, children: Sequence[int], has_sealed: bool) -> None:
         """Only the branches that have lost links need to be told."""
         if is_root and self._tree_lost_links:
             missing = sum(map(self._is_member, range(self._deployed))) - self._tree_motes
             self._searches.share = share_of(self._tree_motes, missing, self._tree_lost_links, has_sealed)
-        told = [mote for mote in children if (below := self._contact(mote).subtree) and below.lost_links]
-        if told and self._searches.share:
-            self.send(pack_note(SearchShare(self._searches.share)), SearchShare, told)
-        if (
-            has_sealed and self._searches.share
-        ):  # any that are back in the tree must not dilute the next share
+        for peer in map(self._contact, children if self._searches.share else ()):
+            if peer.subtree and peer.subtree.lost_links:
+                peer.notes.append((Decision, pack_note(SearchShare(self._searches.share))))
+        if has_sealed and self._searches.share:  # those that are back must not dilute the next share
             for mote in self._silent():
                 self._call_later(self.contacts[mote], CALL_BACK + self._rng.randrange(CALL_BACK))
 

@@ -17,6 +17,7 @@ LOST_BITS: Final = 15  # as the bits of an error: the phase could be anything
 
 CRYSTAL_ERROR: Final = 40e-6  # of a rate that has not been measured
 RATE_ERROR: Final = 4e-6  # of one that has, up to an hour later
+OTHER_RATE: Final = 1.5 * RATE_ERROR  # a neighbour whose rate differs by more has been in another group
 _RATE_CHANGE: Final = 7.3e-10 / TICKS_PER_S  # a tick, at most: a daily swing of 10 ppm
 _USUAL_BASELINE: Final = 3_400 * TICKS_PER_S
 _PATH_ERROR: Final = 24  # ticks, from rounding at each hop of the tree
@@ -25,6 +26,7 @@ _FIRST_BASELINE: Final = 15 * 60 * TICKS_PER_S
 _BASELINE: Final = 30 * 60 * TICKS_PER_S
 _USUAL_ERROR: Final = 150  # ticks that a step may well be, however lately the last was
 _STEP_ERRORS: Final = 4  # a step of more than so many times the error is a change of phase, not of rate
+_SURPRISE: Final = 2  # times the error; in a round a rate can be measured, so less is needed to doubt it
 _TREND_KEPT: Final = 0.9
 _TREND_ERROR: Final = 0.3  # of the drift that the trend corrects
 _RATE_MAX: Final = 2 * CRYSTAL_ERROR
@@ -41,6 +43,7 @@ class Consensus(NamedTuple):
 
     motes: int
     offset: float
+    rate: float = 0.0  # at which that grows
 
     def joined(self, other: "Consensus", knows_rate: bool = False) -> "Consensus":
         """Of two groups that keep different times, the larger keeps its own, and so its rate too."""
@@ -48,7 +51,8 @@ class Consensus(NamedTuple):
         gap = signed(other.offset - self.offset)
         if abs(gap) > (_STEP_ERRORS * _USUAL_ERROR if knows_rate else _SAME_TIME) or not motes:
             return self if self.motes >= other.motes else other
-        return Consensus(motes, self.offset + gap * other.motes / motes)
+        share = other.motes / motes
+        return Consensus(motes, self.offset + gap * share, self.rate + (other.rate - self.rate) * share)
 
 
 class MeshTime:
@@ -119,6 +123,23 @@ class MeshTime:
             if abs(mean) < _RATE_MAX:  # or else the source has taken a step of its own meanwhile
                 self._take_rate(mean, baseline)
             self.restart_baseline(tick)
+
+    def adopt(self, tick: int, step: float, shift: float) -> None:
+        """Take a time that is `step` ahead and runs faster by `shift`. Earlier steps no longer count."""
+        self._phase = self.phase_at(tick) + step
+        self._tick = tick
+        self._error = 0.0
+        self.rate = min(max(self.rate + shift, -_RATE_MAX), _RATE_MAX)
+        self.knows_rate = True
+        self.is_lost = self._knows_trend = False
+        self._last_baseline = 0
+        self.restart_baseline(tick)
+
+    def is_surprised_by(self, tick: int, step: float) -> bool:
+        """Whether that is more than drift can explain, so that no rate should be learnt from it."""
+        return (
+            self.is_lost or not self.knows_rate or abs(step) > _SURPRISE * max(self.error(tick), _USUAL_ERROR)
+        )
 
     def _take_rate(self, mean: float, baseline: int) -> None:
         """A crystal warms and cools slowly, so the change since the baseline before will mostly go on."""

@@ -46,6 +46,7 @@ _NEIGHBOURS_HOPED: Final = 2  # a search is long enough to reach so many silent 
 # a lone mote must have refilled within three.
 _FOR_A_MISSING_MOTE: Final = 20
 _LONE_MOTES: Final = 4  # more that are missing are mostly dead, or an island, of which one need be found
+_OWED_SHARE: Final = 2.5 / 3_600  # of the time; any more would take frames just when the rounds need them
 _AFTER_DOUBT: Final = ticks(3)  # of further search in each e-fold of the time since a boot or a jump
 
 
@@ -73,6 +74,7 @@ class Searches:
         self._sweep_at = -FOREVER  # no sweep before this
         self._knows_neighbours = False
         self._doubted_at = FOREVER  # its time or its table of links, unless it has sealed since
+        self._owed = 0  # of one more sweep, in parts, for the links that a fault hid from its first
         self._failed_rounds = 0
         self._in_step_at = 0  # with the rest of the mesh, as far as it knows
         self._sealed_until = -FOREVER
@@ -117,6 +119,8 @@ class Searches:
             self.share = 0
 
     def note_round(self, now: int, has_sealed: bool) -> None:
+        if has_sealed and self.is_cut_off and now > self._doubted_at:
+            self._owed = STANDBY_PERIOD
         self._failed_rounds = 0 if has_sealed else self._failed_rounds + 1
         if has_sealed:
             self._sealed_until = now + _SEALED_LATELY
@@ -140,12 +144,12 @@ class Searches:
         credit = self._credit.tokens(now)
         # A search is likelier to succeed where more neighbours could hear it, so the allowance goes there.
         motes = self.lost_links * self.share / SHARE_STEPS if silent else 0.0
-        pooled = min(_SEARCH_SHARE * motes, _SHARE_MAX)
+        pooled = min(_SEARCH_SHARE * motes + (_OWED_SHARE if self._owed > 0 else 0), _SHARE_MAX)
         self._credit.rate = pooled or (_SEARCH_SHARE if silent else _SEARCH_SHARE / 3)
-        may_have_strangers = now > self._doubted_at  # since its sweep may have fallen within a fault
+        may_have_strangers = now > self._doubted_at or self._owed > 0  # if a fault hid them from its sweep
         if now < self._sealed_until:  # it does not spend at once what it has saved up
             credit = min(credit, pooled * 2 * _SEARCH_EVERY) / (_AIMED_PART if self.is_aimed else 1)
-        elif may_have_strangers and not is_lost:
+        elif now > self._doubted_at and not is_lost:
             self._credit.rate += _AFTER_DOUBT / max(now - self._doubted_at, _SEARCH_EVERY)
         is_short = self.is_aimed if silent else not may_have_strangers
         longest = _AIMED_MAX if is_short else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
@@ -172,6 +176,7 @@ class Searches:
             self._knows_neighbours = True
         else:
             self._credit.spend(now, length)
+            self._owed -= min(length, self._owed)
             if length or now < self._sealed_until:
                 self.covered += 0 if self.is_aimed else length
                 self.is_aimed = not self.is_aimed and abs(now - self._in_step_at) < _AIMED_FOR

@@ -25,7 +25,7 @@ CONTACTS_MAX: Final = NEIGHBOURS_MAX + 8  # callers that the table of links has 
 WIDER: Final = 3  # times the guard, for a neighbour that may have missed a round
 WIDE_GUARD: Final = ticks(0.05)  # the least such guard; a greater difference is not one of drift alone
 CALL_BACK: Final = ticks(15)  # calls that many motes make for one reason are spread over so long
-_OTHER_TIME: Final = ticks(0.01)  # a neighbour that is further off is missed by the usual guard
+OTHER_TIME: Final = ticks(0.01)  # a neighbour that is further off is missed by the usual guard
 
 
 class Timekeeper(Exchanger):
@@ -42,6 +42,7 @@ class Timekeeper(Exchanger):
         self._round_until = -FOREVER  # FOREVER while it is in one
         self._reference = -1  # the neighbour against which it is measuring its rate
         self._has_agreed_start = False  # and has taken no step since
+        self._tree_motes = 0  # in the tree, if it was the root of its last round
         self._sealed_at = 0  # when it last took the time of a majority
 
     @property
@@ -87,12 +88,14 @@ class Timekeeper(Exchanger):
         return not peer.is_lost and abs(peer.offset) < WIDER * self.time.error(self.now)
 
     def _keeps_other_time(self, peer: Contact) -> bool:
-        return abs(peer.offset) > _OTHER_TIME and not self.time.is_lost and not peer.is_lost
+        return abs(peer.offset) > OTHER_TIME and not self.time.is_lost and not peer.is_lost
 
     def wants_time_of(self, peer: Contact, header: LinkHeader) -> bool:
         """Between rounds a mote takes the time of a neighbour that is far surer of it."""
         if self._is_in_round or header.error_bits == LOST_BITS or self.jumps.is_unsteady:
             return False
+        if self._searches.is_cut_off and self._tree_motes == 1 and self._keeps_other_time(peer):
+            return True  # it has no group to leave behind
         if self._searches.is_cut_off and not self.time.is_lost and abs(peer.offset) > WIDE_GUARD:
             return False  # it would leave its group behind, whereas a round brings them all over
         if self.time.knows_rate or not header.knows_rate:
@@ -112,11 +115,17 @@ class Timekeeper(Exchanger):
             if other.is_lost or (has_learnt_rate and not other.knows_rate and not other.failures):
                 self._call_later(other, self._rng.randrange(CALL_BACK))
 
-    def _step(self, step: float, error: float, is_reference: bool = False) -> None:
+    def _step(
+        self, step: float, error: float, is_reference: bool = False, shift: float | None = None
+    ) -> None:
+        """With a `shift` the new rate is given. Otherwise it is learnt from the steps."""
         if self.jumps.is_unsteady:  # it stays lost, so that nobody takes a time that may have jumped
             return
         is_far = abs(step) > WIDE_GUARD
-        self.time.step(self.now, step, error, is_reference or self._has_agreed_start)
+        if shift is None:
+            self.time.step(self.now, step, error, is_reference or self._has_agreed_start)
+        else:
+            self.time.adopt(self.now, step, shift)
         self._has_agreed_start = False
         self._samplings = ()
         for peer in self.contacts.values():
