@@ -14,6 +14,7 @@ from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.base import rows_max
 from frostline.mote.events import QUEUED_MAX, MoteEvent
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
+from frostline.mote.link.orders import FOREVER
 from frostline.mote.link_layers.rendezvous.caller import LONG_FRAMES_MAX, RELAYED_FRAMES_MAX, SHORT_FRAMES_MAX
 from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact, is_relayed
 from frostline.mote.link_layers.rendezvous.timekeeper import CONTACTS_MAX
@@ -85,10 +86,16 @@ def _rendezvous_tables() -> dict[str, Table]:
         return [entry for peer in contacts(mote) for entry in peer.long]
 
     return {
-        # Id; five moments; four offsets and a drift; its error, level, flags and counts; its subtree; a part
+        # Id; four moments; three offsets and a drift; its error, level, flags and counts; its subtree; a part
         # of a shared train; the next call; and in the link's estimator, its best PRR and shared neighbours.
         "contacts": Table(
-            CONTACTS_MAX, 20 + 5 * 30 + 5 * 22 + 29 + 66 + 40 + 20 + 14, lambda mote: len(contacts(mote))
+            CONTACTS_MAX, 20 + 4 * 30 + 4 * 22 + 29 + 54 + 40 + 20 + 14, lambda mote: len(contacts(mote))
+        ),
+        # Its place among the contacts; when it joined, and its offset then; its subtree's rate; two notes.
+        "children's rates": Table(
+            CALLED_CHILDREN_MAX,
+            6 + 30 + 22 + 12 + 2 * 12,
+            lambda mote: sum(peer.joined_at > -FOREVER for peer in contacts(mote)),
         ),
         "short frames": Table(
             SHORT_FRAMES_MAX, 8 * INNER_BYTES, lambda mote: sum(len(peer.short) for peer in contacts(mote))
