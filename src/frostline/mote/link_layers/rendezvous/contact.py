@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from frostline.formats.frames import REPEATED, Coded, Fragment, Join, Probe, RankReport, RoundQuery
+from frostline.formats.frames import REPEATED, Coded, Decision, Fragment, Join, Probe, RankReport, RoundQuery
 from frostline.formats.link_header import SubtreeTime
 from frostline.mote.link.orders import FOREVER, ticks
 from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR, OTHER_RATE
@@ -15,6 +15,11 @@ SHORT_MAX: Final = 6
 _DRIFT_BASELINE: Final = ticks(12)  # over which a tick of rounding is less than RATE_ERROR
 _ROUNDING: Final = 2  # ticks, at most, in the difference of two offsets
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
+
+
+def is_long(kind: type, frame: bytes) -> bool:
+    """Whether it goes in a train. Even short codewords do, since in headers each would need an answer."""
+    return len(frame) >= INNER_BYTES or kind is Coded
 
 
 def is_relayed(kind: type, frame: bytes) -> bool:
@@ -66,7 +71,7 @@ class Contact:
 
     def add(self, kind: type, frame: bytes) -> None:
         entry = kind, frame
-        if len(frame) >= INNER_BYTES:
+        if is_long(kind, frame):
             if entry not in self.long:
                 self.long.append(entry)
         elif entry not in self.short:
@@ -100,6 +105,13 @@ class Contact:
 
     def confirm(self, inner: list[bytes]) -> None:
         self.short = [entry for entry in self.short if entry[1] not in inner]
+
+    def drop_answers(self, inner: list[bytes]) -> None:
+        """The caller may have missed these, and would then ask again.
+
+        But it could not ask for a decision, since a mote that has one takes another time and goes to sleep.
+        """
+        self.short = [entry for entry in self.short if entry[0] is Decision or entry[1] not in inner]
 
     def measure_drift(self) -> None:
         """Call this after a header, while both motes still go by their bare crystals."""

@@ -53,6 +53,8 @@ _APPOINTMENTS_MAX: Final = 4
 _KNOWN_FRAMES: Final = 24  # a link with less evidence is probed
 _SURELY_GOOD: Final = 0.7  # below this PRR, it takes more to tell a sound link from a poor one
 _SOME_FRAMES: Final = 8  # an estimate from fewer is not worth telling
+# Of a frame in a train. Headers flatter a poor link, since those of an exchange that fails go uncounted.
+_HEADER_WEIGHT = 0.25
 
 
 class Exchanger(DutyCycled):
@@ -160,10 +162,11 @@ class Exchanger(DutyCycled):
                 owes_probes = False
             mine = self._header(peer, _after(theirs.turn), train, theirs is call)
             mine.more |= owes_probes or (not theirs.turn and self.wants_time_of(peer, theirs))
-            _confirm(peer, mine)  # the caller will repeat itself until it has heard them
             reply = yield from self._reply(peer, channel, mine, train, theirs)
             if not reply or reply.turn != _after(mine.turn):
+                peer.drop_answers(mine.inner)
                 return
+            _confirm(peer, mine)
             theirs = reply
 
     def _reply(
@@ -254,7 +257,7 @@ class Exchanger(DutyCycled):
         elif train.frames:
             yield from self.hear_train(peer, channel, train)
         if header.turn and (link := self._neighbours.table.get(peer.mote)):
-            link.note_burst(1, header.repeats + 1)
+            link.note_burst(_HEADER_WEIGHT, _HEADER_WEIGHT * (header.repeats + 1))
         for frame in header.inner:
             if note := open_note(frame):
                 self.take_note(peer, note)
