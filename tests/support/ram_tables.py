@@ -89,7 +89,7 @@ def _rendezvous_tables() -> dict[str, Table]:
         # Id; four moments; three offsets and a drift; its error, level, flags and counts; its subtree; a part
         # of a shared train; the next call; and in the link's estimator, its best PRR and shared neighbours.
         "contacts": Table(
-            CONTACTS_MAX, 20 + 4 * 30 + 4 * 22 + 29 + 54 + 40 + 20 + 14, lambda mote: len(contacts(mote))
+            CONTACTS_MAX, 20 + 4 * 30 + 4 * 22 + 32 + 54 + 40 + 20 + 14, lambda mote: len(contacts(mote))
         ),
         # Its place among the contacts; when it joined, and its offset then; its subtree's rate; two notes.
         "children's rates": Table(

@@ -129,6 +129,9 @@ class LinkLayer:
     def enter_round(self) -> None:
         """The mote has heard of a round, or started one. Frames of any earlier round are of no use now."""
 
+    def note_in_round(self, mote: int) -> None:
+        """A message of this mote's round has come from that neighbour."""
+
     def note_child(self, mote: int) -> None:
         """That neighbour has just joined the round's tree below this mote."""
 

@@ -267,6 +267,7 @@ class Round:
 
     def receive(self, sender: int, message: frames.Message, helpers: tuple[int, ...] = ()) -> None:
         self.tree.note_alive(sender, helpers)
+        self.tree.radio.layer.note_in_round(sender)
         if self.report is None:
             self._builder.note_in_round(sender)
         HANDLERS[type(message)](self, sender, message)

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Final
 
 from frostline.formats.cc2420 import TICKS_PER_S
+from frostline.formats.frames import Assignment, Decision, Join, Probe, SubtreeReport, Vote
 from frostline.formats.link_header import (
     DELAY_MAX,
 )
@@ -48,6 +49,10 @@ _SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is call
 _ATTEMPTS: Final = 5  # calls to a failure, of which the last two allow for a slower or a drifted neighbour
 _BRIEF_ATTEMPTS: Final = 2  # calls, where it matters little or has failed before
 _SKIPPED_MAX: Final = 16  # samples that are let pass between two calls to a peer that seems to be gone
+# A neighbour that has gone over to another round takes this one's questions, but cannot open them.
+_QUESTIONS: Final[frozenset[type]] = frozenset((Assignment, Decision, Join, Probe, SubtreeReport, Vote))
+_IGNORED_MAX: Final = 4  # of those, before that is the likely reason for its silence
+_IGNORED_PART: Final = 8  # it is then sent only one in so many, in case its answers were lost after all
 # Two token buckets keep silent neighbours from using up the battery or the frame budget.
 _VAIN_TICKS_MAX: Final = ticks(0.8)  # of unanswered calls
 _VAIN_SHARE: Final = 0.1 / 3_600  # of the time, in the long run, which is a tenth of the usual energy
@@ -77,6 +82,8 @@ class Caller(Timekeeper):
             peer = self._contact(mote)
             is_new = not peer.has_frames
             if is_new and peer.failures and not self._may_try_again(peer):
+                continue
+            if peer.ignored >= _IGNORED_MAX and kind in _QUESTIONS and self._rng.randrange(_IGNORED_PART):
                 continue
             for other, note in peer.notes:
                 if other is kind and self._has_room(note, kind):
@@ -115,6 +122,10 @@ class Caller(Timekeeper):
         return peer.failures < _SILENT_CALLS or (
             has_tokens and self._rng.random() * peer.failures < _SILENT_CALLS
         )
+
+    def note_in_round(self, mote: int) -> None:
+        if peer := self.contacts.get(mote):
+            peer.ignored = 0
 
     def latency_s(self, neighbour: int) -> float:
         peer = self.contacts.get(neighbour)
@@ -280,9 +291,13 @@ class Caller(Timekeeper):
         frames_left = self._budget.frames_left()
         result = yield Listen(peer.channel, SAMPLE_TICKS, SAMPLE_TICKS, purpose)
         self.was_busy = result.sensed >= 0
+        ignored = peer.ignored
+        if any(kind in _QUESTIONS for kind, _ in peer.short):  # an answer within the exchange undoes this
+            peer.ignored = min(ignored + 1, _IGNORED_MAX)
         if not self.was_busy and (yield from self.call(peer, purpose)):
             self._after_exchange(peer)
             return
+        peer.ignored = min(peer.ignored, ignored)
         if not peer.is_in_round:
             self._vain_calls.spend(self.now, self.now - began)
         if peer.failures >= (1 if peer.is_in_round else _SILENT_CALLS):

@@ -103,6 +103,7 @@ class Rendezvous(Resumer):
             peer.is_in_round = peer.heard_at == self.now
             peer.subtree = None
             peer.notes = []
+            peer.ignored = 0
             peer.joined_at = -FOREVER
             peer.is_planned = False
         self._shift = None

@@ -155,6 +155,7 @@ class Listener(Caller):
         link = self._neighbours[peer.mote]
         is_faint = link.sent > ANNOUNCEMENT_COPIES and max(link.prr_in, link.best) < _WORTH_CALLING_BACK
         is_out_of_step &= header.level != schedule.UNSTEADY
+        is_faint &= not is_out_of_step  # the estimate may date from a bad spell, and only a call can mend it
         if (was_silent or is_out_of_step or not header.knows_rate) and not is_faint and not self._is_booting:
             self._call_later(peer, STANDBY_PERIOD + self._rng.randrange(CALL_BACK))
 
