@@ -188,3 +188,17 @@ def test_the_part_that_seals_finds_motes_that_have_forgotten_their_neighbours(tm
     )
     assert not breaches(tmp_path)
     assert max(waits_hours(tmp_path, 15, 18.4)) < 1.5
+
+
+def test_groups_that_merge_take_one_rate_in_the_same_round(tmp_path: Path) -> None:
+    simulator = small_mesh(tmp_path, radio=SLEEPING, hours=6)
+    simulator.run_until(4.6)
+    mesh = simulator.mesh
+    times = {mote: core.radio.layer.time for mote, core in mesh.cores.items()}
+    for mote in range(0, MOTES, 4):  # as if it had been in another group, and had just taken this one's time
+        times[mote].adopt(mesh.air.radios[mote].tick_at(mesh.now_s()), 0.0, 20e-6)
+        mesh.cores[mote].radio.layer._samplings = ()
+    simulator.run_until(4.9)
+    rates = [time.rate + mesh.air.radios[mote].crystal.rate(mesh.now_s()) for mote, time in times.items()]
+    assert max(rates) - min(rates) < 6e-6
+    assert all(time.knows_rate for time in times.values())

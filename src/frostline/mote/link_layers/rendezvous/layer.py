@@ -123,7 +123,9 @@ class Rendezvous(Resumer):
             level = min(level, schedule.AWAITING)
         self._set_round_level(level)
         mean = Consensus(int(not self.time.is_lost), 0.0)
-        lost_links = self._searches.lost_links = len(self._silent())
+        # On lossy links two failures are common, and such links would take the allowance from true ones.
+        failures = SILENT_FAILURES if self._searches.is_cut_off else SILENT_FAILURES + 1
+        lost_links = self._searches.lost_links = len(self._silent(failures))
         for peer in self.contacts.values():
             if below := peer.subtree:
                 rate = to_signed(below.rate) * RATE_UNIT

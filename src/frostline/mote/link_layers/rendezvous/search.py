@@ -39,7 +39,8 @@ _SEARCH_SHARE: Final = 0.35 / 3_600  # of the time, in the long run
 _SHARE_MAX: Final = 12 / 3_600  # of the time, for a mote that spends for its island; a sixth of promise 6
 _CREDIT_MAX: Final = STANDBY_PERIOD // 2  # so that what is saved up costs at most half a sweep
 _AIMED_MAX: Final = ticks(0.4)  # which spans what two groups drift apart in some hours
-_AIMED_PART: Final = 4  # a part that seals aims no more than one in so many of its seconds of search
+# How far a lost neighbour's time may be off: by drift, or since it has booted and goes by its bare crystal.
+_LIKELY_OFFSETS: Final = ticks(0.1), ticks(0.7)
 _AIMED_FOR: Final = ticks(10 * 3_600)  # by then two groups have mostly drifted further apart than that
 _NEIGHBOURS_HOPED: Final = 2  # a search is long enough to reach so many silent ones, on average
 # A part that seals spends so many motes' allowances on one that is missing. That makes a sweep an hour, since
@@ -158,13 +159,17 @@ class Searches:
         self._credit.rate = pooled or (_SEARCH_SHARE if silent else _SEARCH_SHARE / 3)
         may_have_strangers = now > self._doubted_at or self._owed > 0  # if a fault hid them from its sweep
         if now < self._sealed_until:  # it does not spend at once what it has saved up
-            credit = min(credit, pooled * 2 * _SEARCH_EVERY) / (_AIMED_PART if self.is_aimed else 1)
+            credit = min(credit, pooled * 2 * _SEARCH_EVERY)
         elif now > self._doubted_at and not is_lost:
             self._credit.rate += _AFTER_DOUBT / max(now - self._doubted_at, _SEARCH_EVERY)
         is_short = self.is_aimed if silent else not may_have_strangers
         longest = _AIMED_MAX if is_short else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
         length = int(min(credit, longest, STANDBY_PERIOD - 1))
         return length if length >= SEARCH_TONE else 0
+
+    def likely_offset(self) -> int:
+        """For a search that is aimed."""
+        return int(self._rng.gauss(0, self._rng.choice(_LIKELY_OFFSETS)))
 
     def defer(self, now: int) -> None:
         """The channel is busy."""

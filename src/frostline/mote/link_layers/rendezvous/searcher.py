@@ -32,10 +32,10 @@ class Searcher(Listener):
         super().__init__(context)
         self._is_member = context.is_member
 
-    def _silent(self) -> list[int]:
+    def _silent(self, failures: int = SILENT_FAILURES) -> list[int]:
         """Members of the roster that it had a sound link to, and cannot reach."""
         links = self._neighbours.table
-        silent = [mote for mote in links if self.failures(mote) >= SILENT_FAILURES]
+        silent = [mote for mote in links if self.failures(mote) >= failures]
         return [mote for mote in silent if self._neighbours.is_sound(mote) and self._is_member(mote)]
 
     @property
@@ -53,8 +53,9 @@ class Searcher(Listener):
             return
         if not self._is_booting and length < STANDBY_PERIOD:
             earliest = self.now + LEAD
-            if silent and searches.is_aimed:  # where one of them would be, had its time only drifted
+            if silent and searches.is_aimed:  # near the instant at which one of them used to sample
                 phase = self.contacts[self._rng.choice(silent)].slot.phase(STANDBY) - length // 2
+                phase += searches.likely_offset()
             else:
                 phase = searches.covered
             starts = int(self.time.next_tick(phase, STANDBY_PERIOD, earliest)) - LEAD
