@@ -202,3 +202,17 @@ def test_groups_that_merge_take_one_rate_in_the_same_round(tmp_path: Path) -> No
     rates = [time.rate + mesh.air.radios[mote].crystal.rate(mesh.now_s()) for mote, time in times.items()]
     assert max(rates) - min(rates) < 6e-6
     assert all(time.knows_rate for time in times.values())
+
+
+def test_the_rate_of_the_whole_mesh_returns_to_that_of_its_crystals(tmp_path: Path) -> None:
+    """All motes are made to run fast alike. No neighbour can notice that, so only the pull mends it."""
+    simulator = small_mesh(tmp_path, hours=40, radio=SLEEPING)
+    simulator.run_until(4.3)
+    layers = [mote.radio.layer for mote in simulator.mesh.cores.values()]
+    times = [(layer.time, layer.now) for layer in layers if isinstance(layer, Rendezvous)]
+    for time, now in times:
+        time.step(now, 0.0, 0.0)
+        time.rate += 20e-6
+        time._last_mean += 20e-6
+    simulator.run_until(39)
+    assert abs(fmean(time.rate for time, _ in times)) < 10e-6
