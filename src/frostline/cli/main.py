@@ -15,7 +15,9 @@ _SECTIONS = {
     "Keep a mesh live": dict.fromkeys(
         ["up", "status", "submit", "reading", "fault", "snapshot", "down"], "live"
     ),
-    "Bring the readings home": {"fly": "drone", "export": "drone", "decode": "decode", "inspect": "decode"},
+    "Deploy a survey": dict.fromkeys(["survey", "provision", "mote", "sensor"], "device"),
+    "Bring the readings home": dict.fromkeys(["fly", "export", "health"], "drone")
+    | dict.fromkeys(["decode", "inspect"], "decode"),
     "See whether the promises held": dict.fromkeys(["check", "report", "torture"], "audit"),
     "Use many machines": dict.fromkeys(["key", "host", "observe", "merge"], "cluster"),
 }

@@ -71,7 +71,7 @@ class OpenBatch:
     """A batch in RAM, which this mote is still receiving or some peer has yet to acknowledge."""
 
     basis: Basis
-    unacked: set[int] = field(default_factory=set)
+    unacked: list[int] = field(default_factory=list)  # peers, in the order in which they are served
     ahead: set[int] = field(default_factory=set)  # peers that overheard enough before this mote was done
     sharers: list[int] = field(default_factory=list)  # peers that wait for one burst to them all
     requests: int = 0
@@ -85,9 +85,14 @@ class Disseminator(ABC):
     is_load_aware: ClassVar[bool] = True
     numbers_overheard: ClassVar[bool] = True  # see link/transceiver.py
 
+    @classmethod
+    def shape(cls, config: MoteConfig) -> BatchShape:
+        return BatchShape(*config.shape) if config.shape else cls.choose_shape(config)
+
     @staticmethod
     @abstractmethod
-    def shape(config: MoteConfig) -> BatchShape: ...
+    def choose_shape(config: MoteConfig) -> BatchShape:
+        """This is a search, which provisioning makes for a real mote (`protocols.with_shape`)."""
 
     @staticmethod
     @abstractmethod
@@ -337,7 +342,9 @@ class Disseminator(ABC):
 
     def _finish(self, number: int, batch: OpenBatch) -> bytes:
         self.done |= 1 << number
-        batch.unacked = self._branches.keys() - self._released - batch.ahead - {self._upstream[number]}
+        batch.unacked = sorted(
+            self._branches.keys() - self._released - batch.ahead - {self._upstream[number]}
+        )
         row = self._to_store(batch.basis)
         self._pass_on(number, batch)
         self._shrink(number, batch)

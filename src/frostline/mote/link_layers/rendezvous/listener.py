@@ -6,6 +6,7 @@ from frostline.formats.cc2420 import DRONE_CHANNEL
 from frostline.formats.frames import open_frame
 from frostline.formats.link_header import (
     ANYONE,
+    ANYONE_AHEAD,
     LinkHeader,
     is_header,
     open_header,
@@ -107,6 +108,9 @@ class Listener(Caller):
         if result.sensed >= 0 and has_frames:
             yield from self._await_call(result.sensed)
 
+    def rejoin(self) -> None:
+        self.has_jumped = self.has_news = True  # as far as the mesh's time goes, it is the same
+
     def _lose_time(self) -> None:
         """The clock has jumped, or the mote was paused and all is well. A neighbour's answer will tell."""
         was_lost = self.time.is_lost
@@ -130,19 +134,27 @@ class Listener(Caller):
 
     # Being called
 
+    def is_under(self, key: bytes, sender: int, frame: bytes) -> bool:
+        return any(open_header(key, sender, to, frame) for to in (self._mote, ANYONE))
+
     def _await_call(self, channel: int) -> Steps:
         for _ in range(_OTHERS_MAX):
             result = yield Listen(channel, _CALL_QUIET, _CALL_WAIT, "woken")
             sender, frame = result.sender, result.frame
             if sender < 0 or not is_header(frame):
                 return
-            if (header := open_header(self._mesh_key, sender, self._mote, frame)) and not header.turn:
+            if (header := open_header(self.mesh_key, sender, self._mote, frame)) and not header.turn:
                 peer = self._contact(sender)
                 yield from self.answer(peer, channel, header)
                 self._after_exchange(peer)
                 return
-            if header := open_header(self._mesh_key, sender, ANYONE, frame):
+            if header := open_header(self.mesh_key, sender, ANYONE, frame):
                 yield from self._hear_search(self._contact(sender), header)
+                return
+            if header := open_header(self.mesh_key, sender, ANYONE_AHEAD, frame):
+                peer = self._contact(sender)
+                yield from self._hear_search(peer, header)
+                self._call_later(peer, STANDBY_PERIOD + self._rng.randrange(CALL_BACK))  # to change it over
                 return
 
     def _hear_search(self, peer: Contact, header: LinkHeader) -> Steps:
@@ -168,7 +180,7 @@ class Listener(Caller):
                 break
             if is_header(result.frame):
                 heard += 1
-            elif opened := open_frame(self._mesh_key, b"", peer.mote, result.frame):
+            elif opened := open_frame(self.mesh_key, b"", peer.mote, result.frame):
                 self._neighbours.take_early_report(peer.mote, opened[0])
         if link := self._neighbours.table.get(peer.mote):
             link.note_burst(min(heard, ANNOUNCEMENT_COPIES), ANNOUNCEMENT_COPIES)
