@@ -133,9 +133,10 @@ def _rendezvous_tables() -> dict[str, Table]:
 
     return {
         # Id; four moments; three offsets and a drift; its error, level, flags and counts; its subtree; a part
-        # of a shared train; the next call; and in the link's estimator, its best PRR and shared neighbours.
+        # of a shared train; the next call; in the link's estimator, its best PRR and shared neighbours; and the
+        # hours since it fell silent.
         "contacts": Table(
-            CONTACTS_MAX, 20 + 4 * 30 + 4 * 22 + 32 + 54 + 40 + 20 + 14, lambda mote: len(contacts(mote))
+            CONTACTS_MAX, 20 + 4 * 30 + 4 * 22 + 32 + 54 + 40 + 20 + 14 + 6, lambda mote: len(contacts(mote))
         ),
         # Its place among the contacts; when it joined, and its offset then; its subtree's rate; two notes.
         "children's rates": Table(
@@ -223,6 +224,8 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     }
     if config.link_layer == "rendezvous":
         listed["Rendezvous.appointments"] = SmallTable(exchange._APPOINTMENTS_MAX, 30 + 16 + 8 + 20)
+        # Two for each child and one for the parent. Their bits are in the table of children's rates.
+        listed["Contact.notes"] = SmallTable(2 * peers, 2)
         listed["Resumer._unheard"] = SmallTable(peers, 20)
         listed["Timekeeper._calling"] = SmallTable(CONTACTS_MAX, 6)  # an order of the contacts
     return listed

@@ -316,6 +316,8 @@ class Caller(Timekeeper):
         is_unlikely = peer.failures > 0 or is_spent or self._is_blind_to(peer)
         is_brief = peer.is_optional or (is_unlikely and not peer.is_in_round)
         if peer.attempts >= (_BRIEF_ATTEMPTS if is_brief else _ATTEMPTS):
+            if not peer.failures:
+                peer.failed_at = self.now
             peer.failures += 1
             peer.attempts = 0
             peer.wants_call = False

@@ -59,6 +59,7 @@ class Contact:
         self.is_optional = False  # what waits is worth only a try or two
         self.attempts = 0  # unanswered, for the frames that wait now
         self.failures = 0  # times in a row that all attempts went unanswered
+        self.failed_at = 0  # the first of those
         self.ignored = 0  # calls in a row that brought it a question of the round, and fetched nothing
         # The next attempt
         self.is_planned = False

@@ -72,6 +72,7 @@ class Exchanger(DutyCycled):
         self.level = STANDBY
         self.appointments: list[Appointment] = []  # to hear or to send a shared train, in order of time
         self.drone_sampled_at = -FOREVER
+        self.heard_at = FOREVER  # the last header from anyone, or else the boot
         self.was_busy = False  # something else was on the channel during the last wait for a header
         self._mote = context.config.mote
         self._neighbours = context.neighbours
@@ -288,7 +289,7 @@ class Exchanger(DutyCycled):
             self.deliver(peer.mote, frame)
 
     def note_header(self, peer: Contact, header: LinkHeader) -> None:
-        peer.heard_at = self.now
+        peer.heard_at = self.heard_at = self.now
         peer.offset = signed(header.stamp - self.time.phase_at(self.now) - _ROUNDING)
         peer.error = float(1 << header.error_bits >> 1)
         peer.knows_rate = header.knows_rate

@@ -29,6 +29,8 @@ from frostline.mote.link_layers.rendezvous.mesh_time import (
 )
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD, Slot, period_of
 from frostline.mote.link_layers.rendezvous.search import (
+    ALONE_AFTER,
+    ALONE_PERIOD,
     ANNOUNCEMENT_COPIES,
     BOOT_PERIOD,
     SEARCH_TONE,
@@ -49,6 +51,7 @@ class Listener(Caller):
         self._slot = Slot(self._mote)
         self._round_level = STANDBY  # in a round, and for a moment after
         self._awake_from = self._awake_until = 0  # at the level AWAITING
+        self._is_alone = False
 
     # Sampling
 
@@ -67,9 +70,11 @@ class Listener(Caller):
         is_booting = self.now < self._searches.booting_until
         if not self._budget.frames_left():
             level, is_booting = STANDBY, False
-        if level != self.level or is_booting != self._is_booting:
+        is_alone = self.now - self.heard_at > ALONE_AFTER
+        if level != self.level or is_booting != self._is_booting or is_alone != self._is_alone:
             self.level = level
             self._is_booting = is_booting
+            self._is_alone = is_alone
             self._samplings = ()
 
     def _sampling(self, level: int, period: int, purpose: str) -> Sampling:
@@ -81,7 +86,8 @@ class Listener(Caller):
             if self._is_booting:
                 self._samplings = (self._sampling(STANDBY, BOOT_PERIOD, "discovery"),)
             else:
-                self._samplings = (self._sampling(STANDBY, STANDBY_PERIOD, "standby"),)
+                period = ALONE_PERIOD if self._is_alone else STANDBY_PERIOD
+                self._samplings = (self._sampling(STANDBY, period, "standby"),)
             if self.level < STANDBY and not self._is_booting:
                 purpose = "sampling" if self._round_level < STANDBY or self.jumps.is_dense else "awaiting"
                 self._samplings += (self._sampling(self.level, period_of(self.level), purpose),)
@@ -122,7 +128,7 @@ class Listener(Caller):
         self._samplings = ()
         self._awake_from = self._awake_until = self.now
         self._round_until = FOREVER if self._is_in_round else -FOREVER
-        self._sealed_at = self.now
+        self._sealed_at = self.heard_at = self.now
         self.jumps.note_jump(self.now)
         self._searches.lose_time(self.now, has_jumped=True)
         for peer in self.contacts.values():

@@ -47,6 +47,7 @@ class Resumer(Searcher):
         return True
 
     def _boot(self) -> None:
+        self.heard_at = self.now
         if self.time.is_doubted:
             self._is_booting = False
             self._searches.resume(self.now, self._sealed_at)

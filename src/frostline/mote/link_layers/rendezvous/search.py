@@ -6,6 +6,9 @@ much as six usual hours. So a mote sweeps only when it has lost the time, and se
 short, are made only while rounds fail to seal or lack members, and draw on a token bucket. Where few motes of
 an island have lost a neighbour, as at a neck, those few may spend the allowance of all.
 
+A mote that hears nobody is *alone*. The others can spend far more on searching for it than it can for them,
+so it spends most of its own allowance on sampling twice as often.
+
 Motes that boot together find each other more cheaply. For a minute they sample often, and each makes a few
 short searches, its *announcements*, whose copies also measure the links.
 """
@@ -23,6 +26,8 @@ BOOT_PERIOD: Final = STANDBY_PERIOD // 240  # between samples, just after a boot
 ANNOUNCEMENT_COPIES: Final = 8  # of the header, which is enough for a first estimate of a link
 SEARCH_TONE: Final = ticks(80e-3)  # between headers; a shorter one would take more frames to a sweep
 SEARCH_COPIES: Final = 2  # of the header, after each tone
+ALONE_AFTER: Final = ticks(72 * 60)  # with no header heard, by when a round is overdue
+ALONE_PERIOD: Final = STANDBY_PERIOD // 2  # between its samples then, which doubles what others' searches find
 
 _ANNOUNCEMENTS: Final = 5  # so that two which collide still leave enough
 _REPORTING: Final = 2  # the last of them also say how well the others were heard
@@ -41,11 +46,14 @@ _CREDIT_MAX: Final = STANDBY_PERIOD // 2  # so that what is saved up costs at mo
 _AIMED_MAX: Final = ticks(0.4)  # which spans what two groups drift apart in some hours
 # How far a lost neighbour's time may be off: by drift, or since it has booted and goes by its bare crystal.
 _LIKELY_OFFSETS: Final = ticks(0.1), ticks(0.7)
-_AIMED_FOR: Final = ticks(10 * 3_600)  # by then two groups have mostly drifted further apart than that
+AIMED_FOR: Final = ticks(10 * 3_600)  # by then two groups have mostly drifted further apart than that
 _NEIGHBOURS_HOPED: Final = 2  # a search is long enough to reach so many silent ones, on average
 # A part that seals spends so many motes' allowances on one that is missing. That makes a sweep an hour, since
 # a lone mote must have refilled within three.
 _FOR_A_MISSING_MOTE: Final = 20
+# After so long that allowance falls with the time, since promise 7's 1% of the readings grows with it.
+_PRESUMED_ALIVE: Final = ticks(12 * 3_600)
+_FOR_THE_LONG_SILENT: Final = 1 / 3  # of it at least, which still finds a lone mote within those three hours
 _LONE_MOTES: Final = 4  # more that are missing are mostly dead, or an island, of which one need be found
 _OWED_SHARE: Final = 2.5 / 3_600  # of the time; any more would take frames just when the rounds need them
 _AFTER_DOUBT: Final = ticks(3)  # of further search in each e-fold of the time since a boot or a jump
@@ -77,14 +85,12 @@ class Searches:
         self._doubted_at = FOREVER  # its time or its table of links, unless it has sealed since
         self._owed = 0  # of one more sweep, in parts, for the links that a fault hid from its first
         self._failed_rounds = 0
-        self._in_step_at = 0  # with the rest of the mesh, as far as it knows
         self._sealed_until = -FOREVER
         self._credit = TokenBucket(_CREDIT_MAX, _SEARCH_SHARE)
 
     def boot(self, now: int, is_lost: bool) -> None:
         self.booting_until = now + _ANNOUNCEMENTS * _ANNOUNCE_EVERY
         self._announcements_left = _ANNOUNCEMENTS
-        self._in_step_at = now
         self._sealed_until = -FOREVER if is_lost else now + _SEARCH_EVERY  # a round comes first
         self._sweeps_left = _SWEEPS if is_lost else 0
         self._knows_neighbours = not is_lost
@@ -94,7 +100,6 @@ class Searches:
     def resume(self, now: int, sealed_at: int) -> None:
         """The mote has booted with its time and its neighbours, so it has nothing to announce."""
         self.booting_until = self.awake_until = now
-        self._in_step_at = sealed_at
         self._sealed_until = max(sealed_at + _SEALED_LATELY, now + 2 * _SEARCH_EVERY)  # a round comes first
         self._knows_neighbours = True
         self._credit.spend(now, _CREDIT_MAX)  # or each reboot would fill the bucket
@@ -121,7 +126,7 @@ class Searches:
         self._sweeps_left = _SWEEPS if has_jumped else 1
         if has_jumped:
             self._doubted_at = now
-        self._sweep_at = self._in_step_at = now
+        self._sweep_at = now
         self.next_at = now + _SWEEP_AFTER + self._rng.randrange(3 * _SWEEP_AFTER)
 
     def forget_share(self) -> None:
@@ -135,7 +140,6 @@ class Searches:
         self._failed_rounds = 0 if has_sealed else self._failed_rounds + 1
         if has_sealed:
             self._sealed_until = now + _SEALED_LATELY
-            self._in_step_at = now
             self._doubted_at = FOREVER
         elif self.is_cut_off and not self._announcements_left:
             self._sealed_until = -FOREVER
@@ -146,8 +150,12 @@ class Searches:
         if self._sweeps_left < _SWEEPS and now > self._doubted_at:
             self._sweep_at = max(self._sweep_at, self._doubted_at + _FIRST_ROUND)
 
-    def length(self, now: int, is_lost: bool, silent: int) -> int:
-        """How long the search that is now due should last. It may be 0."""
+    def length(self, now: int, is_lost: bool, silent: int, silent_for: int, is_alone: bool) -> int:
+        """How long the search that is now due should last. It may be 0.
+
+        So many neighbours are `silent`, and the last of them fell silent so many ticks ago.
+        """
+        self.is_aimed &= silent_for < AIMED_FOR
         if self._announcements_left:
             return BOOT_PERIOD + SAMPLE_TICKS
         if self._sweeps_left and now >= self._sweep_at and (is_lost or not self._knows_neighbours):
@@ -155,8 +163,12 @@ class Searches:
         credit = self._credit.tokens(now)
         # A search is likelier to succeed where more neighbours could hear it, so the allowance goes there.
         motes = self.lost_links * self.share / SHARE_STEPS if silent else 0.0
+        if now < self._sealed_until:
+            motes *= max(_PRESUMED_ALIVE / max(silent_for, _PRESUMED_ALIVE), _FOR_THE_LONG_SILENT)
         pooled = min(_SEARCH_SHARE * motes + (_OWED_SHARE if self._owed > 0 else 0), _SHARE_MAX)
-        self._credit.rate = pooled or (_SEARCH_SHARE if silent else _SEARCH_SHARE / 3)
+        self._credit.rate = pooled or _SEARCH_SHARE
+        if is_alone or not (silent or pooled):  # one that is alone spends the rest on sampling
+            self._credit.rate = _SEARCH_SHARE / 3
         may_have_strangers = now > self._doubted_at or self._owed > 0  # if a fault hid them from its sweep
         if now < self._sealed_until:  # it does not spend at once what it has saved up
             credit = min(credit, pooled * 2 * _SEARCH_EVERY)
@@ -185,16 +197,16 @@ class Searches:
                 self.next_at = now + _SWEEP_AFTER + self._rng.randrange(_SWEEP_WITHIN)
             return
         was_aimed = self.is_aimed
+        self._credit.spend(now, min(length, self._credit.tokens(now)))  # after a sweep, more would be vain
         if length == STANDBY_PERIOD:
             self._sweeps_left -= 1
             self._sweep_at = now + (_SWEEP_AGAIN if self._sweeps_left == _SWEEPS - 1 else 6 * _SWEEP_AGAIN)
             self._knows_neighbours = True
         else:
-            self._credit.spend(now, length)
             self._owed -= min(length, self._owed)
-            if length or now < self._sealed_until:
+            if length:
                 self.covered += 0 if self.is_aimed else length
-                self.is_aimed = not self.is_aimed and abs(now - self._in_step_at) < _AIMED_FOR
+                self.is_aimed = not self.is_aimed
         if length == STANDBY_PERIOD:
             self.awake_until = now + length + _AWAKE
         is_second = was_aimed and 0 < length < STANDBY_PERIOD

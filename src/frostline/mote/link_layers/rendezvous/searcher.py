@@ -19,6 +19,7 @@ from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE
 from frostline.mote.link_layers.rendezvous.listener import Listener
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD
 from frostline.mote.link_layers.rendezvous.search import (
+    AIMED_FOR,
     ANNOUNCEMENT_COPIES,
     SEARCH_COPIES,
     SEARCH_TONE,
@@ -48,14 +49,18 @@ class Searcher(Listener):
         silent = self._silent()
         if any(peer.is_lost for peer in self.contacts.values()):
             searches.note_company(self.now)
-        length = searches.length(self.now, self._needs_sweep, len(silent) if self._neighbours.usable() else 1)
+        ages = {mote: abs(self.now - self.contacts[mote].failed_at) for mote in silent}
+        hoped = len(silent) if self._neighbours.usable() else 1
+        youngest = min(ages.values(), default=0)
+        length = searches.length(self.now, self._needs_sweep, hoped, youngest, self._is_alone)
         if not length or self.jumps.is_unsteady or not self._can_search:
             searches.done(self.now, 0)
             return
         if not self._is_booting and length < STANDBY_PERIOD:
             earliest = self.now + LEAD
             if silent and searches.is_aimed:  # near the instant at which one of them used to sample
-                phase = self.contacts[self._rng.choice(silent)].slot.phase(STANDBY) - length // 2
+                mote = self._rng.choice([mote for mote in silent if ages[mote] < AIMED_FOR])
+                phase = self.contacts[mote].slot.phase(STANDBY) - length // 2
                 phase += searches.likely_offset()
             else:
                 phase = searches.covered
