@@ -133,8 +133,8 @@ def _rendezvous_tables() -> dict[str, Table]:
 
     return {
         # Id; four moments; three offsets and a drift; its error, level, flags and counts; its subtree; a part
-        # of a shared train; the next call; in the link's estimator, its best PRR and shared neighbours; and the
-        # hours since it fell silent.
+        # of a shared train; the next call; in the link's estimator, its best PRR and shared neighbours; and
+        # the hours since it fell silent.
         "contacts": Table(
             CONTACTS_MAX, 20 + 4 * 30 + 4 * 22 + 32 + 54 + 40 + 20 + 14 + 6, lambda mote: len(contacts(mote))
         ),
