@@ -149,11 +149,10 @@ class RelayCost:
             return BATCHES_MAX
         neighbours = self._radio.neighbours
         prr = min(map(neighbours.likely_prr_out, peers), default=neighbours.typical_prr)
-        if (
-            self._radio.is_addressed
-        ):  # too hopeful a guess fails the round, and a poor link is known least well
+        if self._radio.is_addressed:
+            # Too hopeful a guess fails the round, and a poor link is known least well.
             prr -= _POOR_LINK_MARGIN * (1 - prr) * prr
-        if report.is_fading:
+        elif report.is_fading:
             prr = min(prr, _FADING_PRR)
         upwards = _frames_to_pass(self._strategy.shape(self._config).generation_size, prr)
         downwards = _frames_to_pass(self._strategy.rows_for(report.indexed, self._config), prr)
