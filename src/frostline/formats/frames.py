@@ -37,6 +37,11 @@ class RoundName(NamedTuple):
     def is_valid(self) -> bool:
         return self.start_tick < 1 << 24 and self.nonce < 1 << 32
 
+    @property
+    def tag(self) -> int:
+        """It fits two bytes of a message, and is never 0. Only a mote's patience with a round rests on it."""
+        return 1 + self.nonce % ((1 << 14) - 1)
+
 
 # Between rounds
 
@@ -142,6 +147,7 @@ class TreeBeacon(NamedTuple):
     roster_version: int
     timeout_eighths: int
     is_fading: int = 0  # as far as I know, or the motes above me
+    follows: int = 0  # the `tag` of a round that I or they have seen decided, where no decision is overheard
 
 
 # Within a round. A child goes by a random `join_nonce`, which a reboot or a change of parent renews.

@@ -198,7 +198,7 @@ class RootElection:
             return
         elif self._is_stray(sender):
             self.expect(sender)
-        elif current and not self._prefers(name, sender):
+        elif current and not self._prefers(name, sender) and beacon.follows != current.name.tag:
             self._declined = sender, beacon
             self.expect(sender)
             current.tree.doubt_parent()
@@ -258,6 +258,9 @@ class RootElection:
                 self._is_fading = before.ranges.assignment.is_fading > 0
 
     def _enter(self, beacon: TreeBeacon) -> Round:
+        if self.round and self.round.state is RoundState.DECIDED and not self._radio.overhears:
+            # A branch that a fade or a reboot has cut off would go on waiting, and miss this round too.
+            beacon = beacon._replace(follows=self.round.name.tag)
         self._abandon()
         if self._is_fading:  # which a root that has been cut off does not know
             beacon = beacon._replace(is_fading=1)
