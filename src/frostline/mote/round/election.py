@@ -254,7 +254,7 @@ class RootElection:
             self._gave_up_last = before.state is RoundState.LEFT
             self._remember(before.name, -inf)
             if before.ranges:
-                self._expected = set(before.tree.heard_s)
+                self._expected = before.tree.neighbouring_peers()
                 self._is_fading = before.ranges.assignment.is_fading > 0
 
     def _enter(self, beacon: TreeBeacon) -> Round:
