@@ -1,0 +1,37 @@
+"""A mote that has missed a decision does not miss the next round as well."""
+
+from pathlib import Path
+
+import pytest
+
+from frostline.formats.frames import Ack, Join, Phase, RoundName, TreeBeacon
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import small_mesh
+
+PARENT, OTHER = 1, 2
+FIRST, SECOND = RoundName(0, 7), RoundName(5, 8)
+
+
+@pytest.mark.parametrize(
+    ("follows", "joined"), [(0, FIRST), (RoundName(0, 6).tag, FIRST), (FIRST.tag, SECOND)]
+)
+def test_it_leaves_its_round_only_for_one_that_follows_it(follows: int, joined: RoundName) -> None:
+    host = MoteHost()
+    host.hear(PARENT, TreeBeacon(*FIRST, 0, 8))
+    while not host.said(Join):
+        host.wait(1)
+    host.hear(PARENT, Ack(Phase.JOIN, 0, (host.said(Join)[-1].join_nonce,)))
+    host.hear(OTHER, TreeBeacon(*SECOND, 0, 8, follows=follows))
+    assert host.mote.election.round.name == joined
+
+
+def test_sleeping_motes_say_which_round_they_follow(tmp_path: Path) -> None:
+    simulator = small_mesh(tmp_path, radio={"neighbours": 8, "loss": 0.1, "model": "cc2420"})
+    elections = [core.election for core in simulator.mesh.cores.values()]
+    simulator.run_until(0.25)
+    (first,) = {election.round.name for election in elections}
+    minutes = 15
+    while any(election.round.name == first for election in elections):
+        minutes += 1
+        simulator.run_until(minutes / 60)
+    assert {election.round._builder._beacon.follows for election in elections} == {first.tag}
