@@ -176,7 +176,7 @@ class Searches:
             credit = min(credit, pooled * 2 * _SEARCH_EVERY)
         elif now > self._doubted_at and not is_lost:
             self._credit.rate += _AFTER_DOUBT / max(now - self._doubted_at, _SEARCH_EVERY)
-        is_short = self.is_aimed if silent else not may_have_strangers
+        is_short = is_alone or (self.is_aimed if silent else not may_have_strangers)
         longest = _AIMED_MAX if is_short else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
         length = int(min(credit, longest, STANDBY_PERIOD - 1))
         return length if length >= SEARCH_TONE else 0
