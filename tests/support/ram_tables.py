@@ -133,17 +133,17 @@ def _rendezvous_tables() -> dict[str, Table]:
         return [entry for peer in contacts(mote) for entry in peer.long]
 
     return {
-        # Id; four moments; three offsets and a drift; its error, level, flags and counts; its subtree; a part
+        # Id; four moments; three offsets and a drift; its error, level, flags and counts; a part
         # of a shared train; the next call; in the link's estimator, its best PRR and shared neighbours; and
         # the hours since it fell silent.
         "contacts": Table(
-            CONTACTS_MAX, 20 + 4 * 30 + 4 * 22 + 32 + 54 + 40 + 20 + 14 + 6, lambda mote: len(contacts(mote))
+            CONTACTS_MAX, 20 + 4 * 30 + 4 * 22 + 32 + 40 + 20 + 14 + 6, lambda mote: len(contacts(mote))
         ),
-        # Its place among the contacts; when it joined, and its offset then; its subtree's rate; two notes.
+        # Its place among the contacts; when it joined, and its offset then; its subtree's time; two notes.
         "children's rates": Table(
             CALLED_CHILDREN_MAX,
-            6 + 30 + 22 + 12 + 2 * 12,
-            lambda mote: sum(peer.joined_at > -FOREVER for peer in contacts(mote)),
+            6 + 30 + 22 + 54 + 12 + 2 * 12,
+            lambda mote: sum(peer.joined_at > -FOREVER or bool(peer.subtree) for peer in contacts(mote)),
         ),
         "short frames": Table(
             SHORT_FRAMES_MAX, 8 * INNER_BYTES, lambda mote: sum(len(peer.short) for peer in contacts(mote))

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Final
 
-from frostline.formats.cc2420 import TICKS_PER_S
+from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
 from frostline.formats.frames import Assignment, Decision, Join, Probe, SubtreeReport, Vote
 from frostline.formats.link_header import (
     DELAY_MAX,
@@ -308,7 +308,8 @@ class Caller(Timekeeper):
         skipped = self._rng.randrange(
             min((3 if peer.attempts else 2) << doubt, _SKIPPED_MAX) if peer.is_in_round else 2
         )
-        peer.not_before = peer.call_until + min(skipped * period_of(peer.level), STANDBY_PERIOD)
+        level = STANDBY if peer.channel == DRONE_CHANNEL and not peer.is_in_round else peer.level
+        peer.not_before = peer.call_until + min(skipped * period_of(level), STANDBY_PERIOD)
         if self.was_busy and self._rng.randrange(4):
             return
         peer.attempts += 1
