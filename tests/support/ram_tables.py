@@ -20,7 +20,13 @@ from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.link.orders import FOREVER
 from frostline.mote.link_layers.rendezvous import exchange
 from frostline.mote.link_layers.rendezvous.caller import LONG_FRAMES_MAX, RELAYED_FRAMES_MAX, SHORT_FRAMES_MAX
-from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact, is_relayed
+from frostline.mote.link_layers.rendezvous.contact import (
+    INNER_BYTES,
+    SUBTREES_MAX,
+    TRAIN_FRAMES,
+    Contact,
+    is_relayed,
+)
 from frostline.mote.link_layers.rendezvous.timekeeper import CONTACTS_MAX
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.mote.mote import Mote
@@ -139,11 +145,15 @@ def _rendezvous_tables() -> dict[str, Table]:
         "contacts": Table(
             CONTACTS_MAX, 20 + 4 * 30 + 4 * 22 + 32 + 40 + 20 + 14 + 6, lambda mote: len(contacts(mote))
         ),
-        # Its place among the contacts; when it joined, and its offset then; its subtree's time; two notes.
+        # Its place among the contacts; when it joined, and its offset then; two notes.
         "children's rates": Table(
             CALLED_CHILDREN_MAX,
-            6 + 30 + 22 + 54 + 12 + 2 * 12,
-            lambda mote: sum(peer.joined_at > -FOREVER or bool(peer.subtree) for peer in contacts(mote)),
+            6 + 30 + 22 + 2 * 12,
+            lambda mote: sum(peer.joined_at > -FOREVER for peer in contacts(mote)),
+        ),
+        # Its place among the contacts, and its note of them.
+        "children's subtrees": Table(
+            SUBTREES_MAX, 6 + 54 + 12, lambda mote: sum(bool(peer.subtree) for peer in contacts(mote))
         ),
         "short frames": Table(
             SHORT_FRAMES_MAX, 8 * INNER_BYTES, lambda mote: sum(len(peer.short) for peer in contacts(mote))

@@ -12,6 +12,7 @@ from frostline.mote.link_layers.rendezvous.shared_train import Appointment
 INNER_BYTES: Final = 56  # of short frames in one header, which is repeated whole if it is lost
 TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second
 SHORT_MAX: Final = 6
+SUBTREES_MAX: Final = 16  # that are remembered, which is one for each child that a mote may have
 _DRIFT_BASELINE: Final = ticks(12)  # over which a tick of rounding is less than RATE_ERROR
 _ROUNDING: Final = 2  # ticks, at most, in the difference of two offsets
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one

@@ -47,7 +47,7 @@ from frostline.mote.link.orders import (
 )
 from frostline.mote.link_layers.rendezvous import schedule
 from frostline.mote.link_layers.rendezvous.caller import CLEAR, GUARD_MIN, LEAD, SILENT_FAILURES
-from frostline.mote.link_layers.rendezvous.contact import Contact
+from frostline.mote.link_layers.rendezvous.contact import SUBTREES_MAX, Contact
 from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE
 from frostline.mote.link_layers.rendezvous.mesh_time import (
     CYCLE,
@@ -146,7 +146,8 @@ class Rendezvous(Resumer):
 
     def take_note(self, peer: Contact, note: Note) -> None:
         if isinstance(note, SubtreeTime):
-            peer.subtree = note
+            if peer.subtree or sum([bool(other.subtree) for other in self.contacts.values()]) < SUBTREES_MAX:
+                peer.subtree = note
         elif isinstance(note, RateShift):
             self._shift = to_signed(note.shift) * RATE_UNIT
         else:
