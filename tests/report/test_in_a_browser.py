@@ -96,6 +96,8 @@ def test_the_map_has_north_and_gives_a_motes_name_and_degrees(tmp_path: Path) ->
     frostline("sim", write_toy(tmp_path, basin={"layout": "site.csv"}, hours=1), "--out", tmp_path / "run")
     frostline("report", tmp_path / "run")
     with opened(tmp_path / "run" / "report.html") as page:
+        # The pointer goes to the middle of what is in view, and the map begins far down the page.
+        page.driver.execute_script("arguments[0].scrollIntoView()", page["map"])
         ActionChains(page.driver).move_to_element(page["map"]).perform()
         assert page["probe"].text.splitlines()[:2] == ["Mote 2 (HEF-1)", "33.00050° S, 70.00050° W"]
         arrow = "return [...arguments[0].getContext('2d').getImageData(20, 34, 1, 1).data]"
