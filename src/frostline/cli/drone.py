@@ -17,7 +17,7 @@ from frostline.cli.decode import INCOMPLETE
 from frostline.cli.options import json_option, parse_ids, print_result
 from frostline.cli.progress import status_line
 from frostline.device.radio import RADIO_HELP
-from frostline.drone.archive import Archive, open_archive
+from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.exports.folder import Exported, write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
@@ -27,7 +27,6 @@ from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import HOUR_S
 
 _TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
-_GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
 
 
 @click.command()
@@ -211,7 +210,7 @@ def _health_cells(told: Mapping[str, Any]) -> list[object]:
         told["battery_mv"],
         told["battery_percent"],
         told["erase_cycles"],
-        f"{sum(percent >= _GOOD_LINK_PERCENT for percent in worse_ways)} of {len(worse_ways)}",
+        f"{sum(percent >= GOOD_LINK_PERCENT for percent in worse_ways)} of {len(worse_ways)}",
         told["rounds_started"] + told["rounds_joined"],
         told["rounds_left"],
         told["flash_errors"] + told["damage_found"],

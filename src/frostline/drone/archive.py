@@ -29,6 +29,8 @@ from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey, mac
 from frostline.formats.version import refuse_newer
 
+GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
+
 _APPLICATION_ID = 0x46524F32  # "FRO2". The format is SQLite's `user_version`
 _SCHEMA = """
 CREATE TABLE survey (name TEXT NOT NULL, fingerprint BLOB NOT NULL);

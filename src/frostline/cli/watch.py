@@ -1,0 +1,94 @@
+"""`frostline watch`, which serves a live page and metrics on loopback."""
+
+import logging
+from pathlib import Path
+
+import click
+
+from frostline.cli.drone import parse_depths, parse_start
+from frostline.cli.flight_report import ARCHIVE
+from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.errors import UserError
+from frostline.record.log import EVENTS
+from frostline.watch.motes import Thresholds
+from frostline.watch.watcher import Sources, Watcher
+
+
+@click.command()
+@click.argument("source", type=Path, metavar="RUN|SURVEY.toml|ARCHIVE")
+@click.option(
+    "--archive",
+    type=Path,
+    metavar="FILE",
+    help=f"The drone's archive.  [default: drone/{ARCHIVE}, in RUN or beside SURVEY.toml]",
+)
+@click.option("--depths", metavar="M,M,...", help="The probes' depths: shows the readings as temperatures.")
+@click.option("--start", metavar="TIME", help="When survey hour 0 was, as for `export`.")
+@click.option(
+    "--battery-days",
+    type=click.FloatRange(min=0),
+    default=180,
+    show_default=True,
+    metavar="D",
+    help="Replace a battery that will not last so long. Give the time until the trip after the next.",
+)
+@click.option("--low-mv", type=click.IntRange(min=0), metavar="MV", help="And one at this voltage or less.")
+@click.option(
+    "--port",
+    type=click.IntRange(0, 65_535),
+    default=8_750,
+    show_default=True,
+    metavar="N",
+    help="On loopback; 0 takes any that is free.",
+)
+def watch(
+    source: Path,
+    archive: Path | None,
+    depths: str | None,
+    start: str | None,
+    battery_days: float,
+    low_mv: int | None,
+    port: int,
+) -> None:
+    """Serve a live page of a mesh, a run or a drone's archive, and /metrics for Prometheus.
+
+    It listens on this machine only, and runs until you press Ctrl-C.
+
+    \b
+    Examples:
+      frostline watch runs/live
+      frostline watch drone/archive.sqlite --depths 0,0.2,0.5,1
+    """
+    try:
+        from waitress import create_server
+
+        from frostline.watch.server import LOOPBACK, application
+    except ModuleNotFoundError as error:
+        raise UserError(f"watch needs {error.name}; install it with: pip install -e '.[watch]'") from error
+    metadata = SurveyMetadata(start=parse_start(start), probe=parse_depths(depths))
+    watcher = Watcher(_sources(source, archive), metadata, Thresholds(battery_days, low_mv))
+    name = watcher.view().name  # so that a wrong source is told here, and not on the page
+    logging.getLogger("waitress.queue").setLevel(logging.ERROR)  # requests do wait for one another
+    try:
+        server = create_server(application(watcher), host=LOOPBACK, port=port)
+    except OSError as error:
+        raise UserError(f"cannot listen on port {port} ({error.strerror}); give another --port") from error
+    address = f"http://{LOOPBACK}:{server.effective_port}/"  # type: ignore[union-attr]
+    click.echo(f"watching {name} at {address} with metrics at {address}metrics; Ctrl-C stops it")
+    server.run()
+
+
+def _sources(source: Path, archive: Path | None) -> Sources:
+    """A folder may be a run's, a real survey's or the drone's."""
+    survey = source / "survey.toml" if source.is_dir() else source
+    if survey.suffix == ".toml" and survey.is_file():
+        run = survey.parent if survey.with_name(EVENTS).exists() else None
+        if archive and archive.is_dir():
+            archive /= ARCHIVE
+        return Sources(archive or survey.parent / "drone" / ARCHIVE, survey, run)
+    path = source / ARCHIVE if source.is_dir() else source
+    if not path.is_file():
+        raise UserError(f"there is nothing to watch at {source}; give a run's folder, a survey or an archive")
+    if archive:
+        raise UserError(f"{source} is an archive already; leave --archive out")
+    return Sources(path)

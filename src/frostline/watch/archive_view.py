@@ -1,0 +1,74 @@
+"""What a drone's archive knows, all of it read at one instant."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import groupby
+
+from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, HealthRow, MoteRow
+from frostline.formats.survey import HOUR_S
+from frostline.report.pending import Waiting
+from frostline.watch.batteries import hours_left
+
+# An archive cannot tell who is dead, so its causes are fewer than a run's, and less sure.
+_SILENT = "Its source did not answer", "It may be dead. These were pending when it was last heard."
+_NO_LINK = "Its source has no good link", "Move the mote, or place another within its reach."
+_UNDECIDED = "No round had sealed it yet", "A healthy mesh seals within 90 minutes. The next flight will tell."
+CAUSES = _SILENT[0], _NO_LINK[0], _UNDECIDED[0]
+_TROUBLES = {
+    "rounds_left": "it has left a round early since it booted",
+    "budget_exhausted": "it has run out of frames since it booted",
+    "flash_errors": "its flash has failed since it booted",
+}
+
+
+class ArchiveView:
+    """It keeps no reading but each mote's last, since an archive may hold years of them."""
+
+    def __init__(self, archive: Archive) -> None:
+        self.name = archive.survey_name()
+        self.start = archive.start()
+        self.geography = archive.geography()
+        self.flights = archive.flights()
+        self.hours = archive.hours()
+        self.gaps = archive.gaps()
+        self.motes = archive.motes()
+        self.visits = Counter(row.state for row in self.motes)
+        self.rosters = archive.rosters()
+        self.reading_counts = archive.reading_counts()
+        self.last_readings = archive.last_readings()
+        self.reports: dict[int, HealthRow] = {}  # each mote's last
+        self.hours_left: dict[int, float | None] = {}  # of its battery, at the last flight
+        for mote, rows in groupby(archive.health(), lambda row: row.mote):
+            reports = list(rows)
+            self.reports[mote] = reports[-1]
+            self.hours_left[mote] = hours_left(reports, self.flights[-1].at_s)
+        linked = {mote for mote, link in archive.links() if min(link.percent_in, link.percent_out) >= GOOD_LINK_PERCENT}
+        self.unlinked = self.reports.keys() - linked
+
+    @property
+    def hour(self) -> float:
+        """Of the last flight."""
+        return self.flights[-1].at_s / HOUR_S if self.flights else 0.0
+
+    def waiting(self) -> list[Waiting]:
+        """By the motes' own counts when they were last heard. The largest first."""
+        sources = defaultdict(list)
+        for row in self.motes:
+            if row.health and row.health.pending:
+                cause = _SILENT if row.state == "silent" else _NO_LINK if row.mote in self.unlinked else _UNDECIDED
+                sources[cause].append(row)
+        lines = [
+            Waiting(*cause, _pending(rows), len(rows), float("nan"), 0, dict(self._troubles(rows)))
+            for cause, rows in sources.items()
+        ]
+        return sorted(lines, key=lambda line: -line.readings)
+
+    def _troubles(self, rows: list[MoteRow]) -> Iterator[tuple[str, int]]:
+        reported = [row for row in rows if row.mote in self.reports]
+        for counter, text in _TROUBLES.items():
+            if troubled := [row for row in reported if getattr(self.reports[row.mote].vitals, counter)]:
+                yield text, _pending(troubled)
+
+
+def _pending(rows: list[MoteRow]) -> int:
+    return sum(row.health.pending for row in rows if row.health)

@@ -1,0 +1,79 @@
+"""Reads a run's logs as they grow, each line once, and writes nothing."""
+
+import math
+from pathlib import Path
+
+import numpy as np
+
+from frostline.audit.record import FaultRow, FlightRow, LedgerRow, Record, fault_row, read_flights
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.mote.events import MoteEvent
+from frostline.record.events import Drained, FaultBegan, HourClosed, RunEvent
+from frostline.record.log import EVENTS, read_events, whole_lines
+from frostline.record.mote_events import MOTE_EVENTS, parse_mote_events
+from frostline.record.state import RunState
+from frostline.testbed.faults import Fault
+from frostline.testbed.scenario.csv_inputs import read_links
+from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout
+from frostline.testbed.scenario.resolved import by_pair
+
+
+class RunFollower:
+    """A run's record so far. ledger.csv and faults.csv will not do, since they are written at the end."""
+
+    def __init__(self, run: Path, survey: Survey) -> None:
+        self.run = run
+        self.survey = survey
+        self.state = RunState()
+        self.mote_events: list[tuple[float, int, MoteEvent]] = []
+        self._layout = load_layout(run / MOTES_FILE)
+        self._links = by_pair(read_links(run / "links.csv", "", self.survey.motes))
+        self._metered: dict[int, HourClosed] = {}
+        self._flights: list[FlightRow] = []
+        self._offset = 0
+        self._mote_offset = 0
+
+    def catch_up(self) -> None:
+        events, self._offset = read_events(self.run / EVENTS, RunEvent, self._offset)
+        for event in events:
+            self.state.apply(event)
+            if isinstance(event, HourClosed):
+                self._metered.setdefault(event.hour, event)  # a resumed mesh may close an hour again
+        if len(self._flights) < len(self.state.flights):
+            self._flights = read_flights(self.run, self.survey)
+        if (self.run / MOTE_EVENTS).exists():
+            lines = whole_lines(self.run / MOTE_EVENTS, self._mote_offset)
+            self._mote_offset += len(lines)
+            self.mote_events += parse_mote_events(lines.splitlines())
+
+    def record(self, hours: float) -> Record:
+        """It ends at this hour, or at its last event if that is later."""
+        ledger = [
+            LedgerRow(at_s / HOUR_S, mote, payload, outcome, reading, _hours(sealed_s), _hours(expired_s))
+            for (at_s, mote, payload), outcome, reading, sealed_s, expired_s in self.state.ledger
+        ]
+        return Record(
+            self.run,
+            self.survey,
+            # flights.csv may have rounded a flight's hour up.
+            max(hours, self.state.last_s / HOUR_S, *(flight.at for flight in self._flights)),
+            lag_hours=0,
+            positions_m=np.array(self._layout.positions_m),
+            links=self._links,
+            faults=list(map(self._fault, self.state.faults)),
+            ledger=ledger,
+            radio=[row for hour in self._metered.values() for row in hour.radio],
+            flights=self._flights,
+            on_times=[row for hour in self._metered.values() for row in hour.on_times],
+            geography=self._layout.geography,
+        )
+
+    def _fault(self, fault: FaultBegan | Drained) -> FaultRow:
+        if isinstance(fault, Drained):
+            return FaultRow("drained", fault.at_s / HOUR_S, math.inf, 0, 0, [fault.mote])
+        until_s = self.state.ended_s.get(fault.number, fault.until_s)
+        return fault_row(Fault.of(fault))._replace(until=_hours(until_s))
+
+
+def _hours(time_s: float | None) -> float:
+    return math.inf if time_s is None else time_s / HOUR_S

@@ -1,0 +1,46 @@
+"""What the testbed knows of a run at its latest hour. No real survey knows as much between flights."""
+
+from collections import Counter
+from collections.abc import Container
+from typing import Literal
+
+import numpy as np
+
+from frostline.audit.history import History
+from frostline.audit.necks import binding_necks, lasting_split
+from frostline.report.energy import Energy
+from frostline.report.pending import why_pending
+from frostline.report.readings import Readings
+from frostline.report.reasons import last_reasons
+from frostline.report.run_map import STATES, states_at
+from frostline.watch.follower import RunFollower
+from frostline.watch.rounds import rounds_of
+
+FATES = "sealed", "pending", "expired", "refused", "unknown"  # of a reading that was offered
+Phase = Literal["running", "stopped", "finished", "unfinished"]  # the first two are a live mesh's
+
+
+class MeshView:
+    """It is made of the report's parts. `archived` are the ids of the readings that the drone has."""
+
+    def __init__(self, follower: RunFollower, hours: float, phase: Phase, archived: Container[str]) -> None:
+        self.phase = phase
+        self.record = record = follower.record(hours)
+        self.history = history = History(record)
+        self.readings = Readings(record)
+        self.ledger = list(follower.state.ledger)
+        self.fates = Counter(entry.state for entry in self.ledger)
+        self.states = [STATES[index].label for index in states_at(history, self.readings, record.hours)]
+        self.motes_up = 0 if phase == "stopped" else int(history.up[-1].sum())
+        self.rounds = rounds_of(follower.mote_events, history)
+        self.split = lasting_split(history)
+        self.life_hours = Energy(record).life_hours
+        self.retired = set(np.flatnonzero(history.rosters.retired(record.hours)).tolist())
+        if follower.state.rosters:  # a live mesh retires motes between flights too
+            self.retired |= follower.state.rosters.retired
+        necks = binding_necks(history) if self.fates["pending"] else []
+        self.waiting = why_pending(history, necks, archived, last_reasons(follower.mote_events))
+        self.pending_by_mote = self.readings.by_mote(self.readings.pending(record.hours)).tolist()
+        unfetched = [row for row in record.ledger if row.outcome == "accepted" and row.reading not in archived]
+        self.sealed_only = Counter(int(row.at) for row in unfetched if row.sealed_at < np.inf)  # by hour
+        self.unsealed_only = Counter(int(row.at) for row in unfetched) - self.sealed_only

@@ -1,0 +1,114 @@
+"""A view as Prometheus metrics (docs/watch.md lists them). Their seconds are survey seconds."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from math import isfinite
+from typing import Any, get_args
+
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from frostline.formats.survey import HOUR_S
+from frostline.report.pending import Cause
+from frostline.report.run_map import STATES, VISITS
+from frostline.watch.archive_view import CAUSES, ArchiveView
+from frostline.watch.figures import VERDICT_COLOURS
+from frostline.watch.mesh_view import FATES, MeshView
+from frostline.watch.motes import Defect
+from frostline.watch.profiles import shown_readings
+from frostline.watch.rounds import RoundOutcome
+from frostline.watch.view import View
+
+
+def metrics_text(view: View) -> bytes:
+    return generate_latest(_ViewCollector(view))
+
+
+class _ViewCollector(Collector):
+    """A figure that the view lacks is left out, and never given as 0."""
+
+    def __init__(self, view: View) -> None:
+        self._view = view
+
+    def collect(self) -> Iterator[Metric]:
+        view = self._view
+        yield from _of_any(view)
+        yield from _of_each_mote(view)
+        if view.mesh:
+            yield from _of_the_mesh(view.mesh)
+        if view.archive:
+            yield from _of_the_archive(view.archive)
+
+
+def _of_any(view: View) -> Iterator[Metric]:
+    yield _gauge("survey_time_seconds", "Time since hour 0, as far as it is known.", view.hour * HOUR_S)
+    verdicts = Counter(hour.verdict for hour in view.hours)
+    yield _counts("epochs", "Survey hours since the survey began.", "verdict", VERDICT_COLOURS, verdicts)
+    gaps = sum(last - first + 1 for first, last in view.gaps)
+    yield _gauge("gap_epochs", "Survey hours up to the last flight that may lack sealed readings.", gaps)
+    yield _gauge("archived_readings", "Readings in the drone's archive.", view.archived)
+    causes = [cause.value[0] for cause in Cause] if view.mesh else CAUSES
+    pending = {line.cause: line.readings for line in view.waiting}
+    yield _counts("pending_readings", "Readings that await a seal.", "cause", causes, pending)
+    defects = {defect.value: count for defect, count in view.defects.items()}
+    reasons = [defect.value for defect in Defect]
+    yield _counts("motes_to_replace", "Motes that the next trip should replace.", "reason", reasons, defects)
+
+
+def _of_the_mesh(mesh: MeshView) -> Iterator[Metric]:
+    yield _gauge("mesh_running", "1 while a live mesh is up.", mesh.phase == "running")
+    states = [style.label for style in STATES]
+    yield _counts("motes", "Motes, as the testbed sees them.", "state", states, Counter(mesh.states))
+    yield _gauge("silent_motes", "Motes of the roster outside the largest part.", mesh.history.silent[-1])
+    yield _gauge("quorum_motes", "How many motes decode everything.", mesh.record.survey.quorum)
+    yield _counts("readings", "Readings that sensors have offered.", "state", FATES, mesh.fates)
+    oldest_hours = max((line.oldest_hours for line in mesh.waiting), default=0)
+    yield _gauge("oldest_pending_seconds", "The age of the oldest pending reading.", oldest_hours * HOUR_S)
+    outcomes = Counter(one.outcome for one in mesh.rounds)
+    yield _gauge("rounds_under_way", "Rounds that have begun and not ended.", outcomes["under way"])
+    ended = CounterMetricFamily("frostline_rounds", "Rounds that their roots decided.", labels=["outcome"])
+    for outcome in get_args(RoundOutcome):
+        if outcome not in ("under way", "abandoned"):  # a root that thaws may yet decide an abandoned one
+            ended.add_metric([outcome], outcomes[outcome])
+    yield ended
+
+
+def _of_the_archive(archive: ArchiveView) -> Iterator[Metric]:
+    yield _counts("visited_motes", "Motes, as the drone last found them.", "state", VISITS, archive.visits)
+    yield CounterMetricFamily("frostline_flights", "Flights in the archive.", len(archive.flights))
+    if archive.flights:
+        yield _gauge("last_flight_seconds", "When the archive's last flight began.", archive.hour * HOUR_S)
+
+
+def _of_each_mote(view: View) -> Iterator[Metric]:
+    for name, meaning, field, scale in (
+        ("battery_ratio", "The share of a battery's charge that is left.", "battery_percent", 0.01),
+        ("battery_volts", "A battery's voltage.", "battery_mv", 0.001),
+        ("battery_left_seconds", "How long a battery will last at its rate so far.", "battery_hours", HOUR_S),
+    ):
+        family = GaugeMetricFamily(f"frostline_{name}", meaning, labels=["mote"])
+        for mote in view.motes:
+            if (figure := getattr(mote, field)) is not None:
+                family.add_metric([view.geography.label(mote.mote)], scale * figure)
+        yield family
+    if probe := view.metadata.probe:
+        meaning = "The temperatures in a mote's latest reading, however old that is."
+        family = GaugeMetricFamily("frostline_ground_temperature_celsius", meaning, labels=["mote", "depth_m"])
+        for one in view.last_readings.values():
+            for depth_m, value in zip(probe.depths_m, one.profile.temperatures_c if one.profile else (), strict=False):
+                if value is not None:
+                    family.add_metric([view.geography.label(one.mote), f"{depth_m:g}"], value)
+        yield family
+
+
+def _gauge(name: str, meaning: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"frostline_{name}", meaning, value)
+
+
+def _counts(name: str, meaning: str, label: str, words: Iterable[str], counts: Mapping[Any, int]) -> Metric:
+    """Every word has its series, so that an alert sees a 0 and not an absence."""
+    family = GaugeMetricFamily(f"frostline_{name}", meaning, labels=[label])
+    for word in words:
+        family.add_metric([word], counts.get(word, 0))
+    return family

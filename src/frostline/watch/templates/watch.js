@@ -1,0 +1,118 @@
+// Asks the server for the state of the survey, again and again, and shows it. All the working out is the server's.
+
+const PAUSE_MS = 1000;
+const PAUSE_FACTOR = 3; // times as long as an update took, so that a large survey leaves most of a core free
+const PATIENCE_MS = 60000;
+const ZOOM_MAX = 256;
+
+const element = id => document.getElementById(id);
+const map = element("map-figure");
+const chosen = new URLSearchParams(location.hash.slice(1)); // the layer and the mote
+const shown = new Map(); // by element: what it was last given, so that nothing is drawn again for nothing
+let seen = "";
+let asked = 0;
+let timer;
+let zoom = 1;
+let mapFigure;
+
+function isNew(target, content) {
+  const differs = shown.get(target) !== content;
+  shown.set(target, content);
+  return differs;
+}
+
+function fill(target, html) {
+  if (isNew(target, html)) target.innerHTML = html;
+}
+
+async function draw(target, figure, uirevision, dragmode = false) {
+  target.hidden = !figure;
+  if (figure && isNew(target, JSON.stringify(figure))) {
+    const config = { displayModeBar: false, responsive: true, showTips: false, doubleClick: dragmode === "zoom" && "autosize" };
+    await Plotly.react(target, figure.data, { ...figure.layout, uirevision, dragmode }, config);
+  }
+}
+
+// A trace's `meta` is its markers' size relative to a dot. A dot takes about half the room between motes.
+async function drawMap(ranges) {
+  element("map-frame").hidden = element("layers").hidden = !mapFigure;
+  if (!mapFigure) return;
+  const figure = structuredClone(mapFigure);
+  const motes = figure.data.reduce((sum, trace) => sum + trace.x.length, 0);
+  const spacing = (zoom * Math.min(map.clientWidth, map.clientHeight)) / Math.sqrt(motes);
+  for (const trace of figure.data.filter(one => one.meta)) {
+    trace.marker.size = trace.meta * Math.min(Math.max(0.5 * spacing, 3), 12);
+  }
+  if (zoom > 1) {
+    const [x, y] = ranges ?? [map.layout.xaxis.range, map.layout.yaxis.range];
+    figure.layout.xaxis.range = [...x];
+    figure.layout.yaxis.range = [...y];
+  }
+  const isFirst = !map.on;
+  // Until it is zoomed, a finger on the map scrolls the page.
+  await draw(map, figure, zoom, zoom > 1 && "pan");
+  if (isFirst) map.on("plotly_click", event => choose("mote", event.points[0].customdata));
+}
+
+function zoomBy(factor) {
+  const before = zoom;
+  zoom = Math.min(Math.max(zoom * factor, 1), ZOOM_MAX);
+  const narrowed = ({ range: [low, high] }) => [-1, 1].map(side => (low + high + (side * (high - low) * before) / zoom) / 2);
+  drawMap([map.layout.xaxis, map.layout.yaxis].map(narrowed));
+}
+
+async function show(state) {
+  document.title = `${state.name} · Frostline watch`;
+  for (const [name, html] of Object.entries(state.panels)) fill(element(`${name}-panel`), html);
+  const button = name => `<button type="button" data-layer="${name}" aria-pressed="${name === state.layer}">${name}</button>`;
+  fill(element("layers"), state.layers.map(button).join(""));
+  mapFigure = state.figures.map;
+  await drawMap();
+  await draw(element("rounds-figure"), state.figures.rounds, 1);
+  await draw(element("hours-figure"), state.figures.hours, 1);
+  const hasMouse = matchMedia("(pointer: fine)").matches;
+  await draw(element("temperatures-figure"), state.figures.temperatures, `mote ${state.mote}`, hasMouse && "zoom");
+}
+
+async function update() {
+  clearTimeout(timer);
+  const number = ++asked;
+  const began = performance.now();
+  let trouble = "";
+  try {
+    const response = await fetch(`state?${chosen}&seen=${seen}`, { signal: AbortSignal.timeout(PATIENCE_MS) });
+    if (!response.ok) throw new Error(await response.text());
+    const state = response.status === 204 ? null : await response.json();
+    if (state && number === asked) {
+      await show(state);
+      if (number === asked) seen = state.version;
+    }
+  } catch (error) {
+    trouble = `This page is out of date, and keeps trying: ${error.message}`;
+  }
+  if (number !== asked) return; // a click has asked again since
+  element("trouble").textContent = trouble;
+  element("trouble").hidden = !trouble;
+  timer = setTimeout(update, Math.max(PAUSE_MS, PAUSE_FACTOR * (performance.now() - began)));
+}
+
+function choose(key, value) {
+  chosen.set(key, value);
+  history.replaceState(null, "", `#${chosen}`);
+  seen = "";
+  update();
+}
+
+document.addEventListener("click", ({ target: { dataset } }) => {
+  if (dataset.layer) choose("layer", dataset.layer);
+  if (dataset.zoom) zoomBy(Number(dataset.zoom));
+  if (dataset.mote) {
+    choose("mote", dataset.mote);
+    element("readings").scrollIntoView();
+  }
+});
+element("finder").addEventListener("submit", event => {
+  event.preventDefault();
+  choose("mote", event.target.mote.value.trim());
+});
+update();

@@ -1,0 +1,143 @@
+"""Everything that the page and the metrics say at one instant."""
+
+import secrets
+from collections import Counter
+from functools import cached_property
+from itertools import groupby
+from math import floor
+from typing import Literal, NamedTuple
+
+from frostline.drone.coverage import name_spans
+from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.verdicts import Verdict
+from frostline.formats.survey import Survey
+from frostline.geo.geography import UNKNOWN, Point
+from frostline.report.gaps import gaps_of_flights
+from frostline.report.pending import Waiting
+from frostline.watch.archive_view import ArchiveView
+from frostline.watch.mesh_view import MeshView
+from frostline.watch.motes import Defect, MoteFigures, Thresholds, mote_figures
+from frostline.watch.profiles import ShownReading, shown_readings
+
+NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last flight
+
+
+class Hour(NamedTuple):
+    """One survey hour, and where its readings are. No reading is counted twice."""
+
+    hour: int
+    verdict: Verdict | Literal["not fetched"]
+    archived: int
+    sealed_only: int  # in the mesh, and not in the archive. Only the testbed knows this and the next
+    unsealed_only: int
+
+
+class HourSpan(NamedTuple):
+    """Consecutive hours with one verdict."""
+
+    name: str
+    verdict: str
+    archived: int
+
+
+class View:
+    """A run has a `mesh`, and a survey that has been flown has an `archive`. `hour` is the present."""
+
+    def __init__(
+        self,
+        hour: float,
+        survey: Survey | None,
+        mesh: MeshView | None,
+        archive: ArchiveView | None,
+        metadata: SurveyMetadata,
+        thresholds: Thresholds,
+    ) -> None:
+        self.version = secrets.token_hex(8)
+        self.mesh = mesh
+        self.archive = archive
+        self.thresholds = thresholds
+        self.name = survey.name if survey else archive.name if archive else ""
+        self.hour = max(hour, mesh.record.hours if mesh else 0, archive.hour if archive else 0)
+        self.knows_the_present = survey is not None
+        self.metadata = metadata._replace(start=metadata.start or (archive.start if archive else None))
+        self.places_m: list[Point | None] = []
+        self.geography = UNKNOWN
+        if mesh:
+            self.places_m = [(x_m, y_m) for x_m, y_m in mesh.record.positions_m.tolist()]
+            self.geography = mesh.record.geography
+        elif archive:
+            self.places_m = [None if row.x is None or row.y is None else (row.x, row.y) for row in archive.motes]
+            self.geography = archive.geography
+
+    def where(self, mote: int) -> str:
+        place_m = self.places_m[mote]
+        return self.geography.place_text(*place_m) if place_m else "place unknown"
+
+    def find_mote(self, text: str) -> int | None:
+        """By id or name. With no text, the first that has a temperature, or else any reading."""
+        if text:
+            words = ((mote, (str(mote), self.geography.name_of(mote))) for mote in range(len(self.motes)))
+            return next((mote for mote, names in words if text in names), None)
+        last = self.last_readings
+        return min(last, key=lambda mote: (last[mote].profile is None, mote), default=None)
+
+    @cached_property
+    def last_readings(self) -> dict[int, ShownReading]:
+        """By mote, for those that have any."""
+        accepted = (entry for entry in self.mesh.ledger if entry.outcome == "accepted") if self.mesh else ()
+        offered = {entry.offer.mote: entry for entry in accepted}
+        archived = self.archive.last_readings if self.archive else []
+        return {one.mote: one for one in shown_readings(archived, offered.values(), self.metadata)}
+
+    @cached_property
+    def placed(self) -> list[MoteFigures]:
+        return [figures for figures in self.motes if self.places_m[figures.mote]]
+
+    @cached_property
+    def motes(self) -> list[MoteFigures]:
+        return mote_figures(self.mesh, self.archive, self.thresholds)
+
+    @cached_property
+    def to_replace(self) -> list[MoteFigures]:
+        """The most urgent first."""
+        return [figures for defect in Defect for figures in self.motes if figures.defect is defect]
+
+    @property
+    def defects(self) -> Counter[Defect]:
+        return Counter(figures.defect for figures in self.to_replace if figures.defect)
+
+    @cached_property
+    def waiting(self) -> list[Waiting]:
+        return self.mesh.waiting if self.mesh else self.archive.waiting() if self.archive else []
+
+    @cached_property
+    def hours(self) -> list[Hour]:
+        """Every hour since the survey began. Only the archive can call one complete (promise 4)."""
+        judged = {one.hour: one for one in self.archive.hours} if self.archive else {}
+        sealed = self.mesh.sealed_only if self.mesh else Counter[int]()
+        unsealed = self.mesh.unsealed_only if self.mesh else Counter[int]()
+        return [
+            Hour(hour, judged[hour].verdict, judged[hour].readings, sealed[hour], unsealed[hour])
+            if hour in judged
+            else Hour(hour, NOT_FETCHED, 0, sealed[hour], unsealed[hour])
+            for hour in range(max(floor(self.hour) + 1, len(judged)))
+        ]
+
+    @cached_property
+    def spans(self) -> list[HourSpan]:
+        runs = (list(run) for _, run in groupby(self.hours, lambda hour: hour.verdict))
+        return [
+            HourSpan(name_spans([(run[0].hour, run[-1].hour)]), run[0].verdict, sum(one.archived for one in run))
+            for run in runs
+        ]
+
+    @cached_property
+    def gaps(self) -> list[tuple[int, int]]:
+        """The archive's. Without one, those that a run's own flights leave."""
+        if self.archive:
+            return self.archive.gaps
+        return gaps_of_flights(self.mesh.record) if self.mesh else []
+
+    @property
+    def archived(self) -> int:
+        return sum(self.archive.reading_counts.values()) if self.archive else 0

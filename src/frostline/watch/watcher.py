@@ -1,0 +1,128 @@
+"""Keeps a `View` of a run, a survey or an archive up to date with the disk."""
+
+import json
+import threading
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from frostline.device.clock import SurveyClock
+from frostline.drone.archive import open_archive
+from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey_file import read_survey
+from frostline.record.log import EVENTS
+from frostline.record.mote_events import MOTE_EVENTS
+from frostline.testbed.live.control import is_attended
+from frostline.testbed.live.folder import home_of, is_live, read_checkpoint
+from frostline.watch.archive_view import ArchiveView
+from frostline.watch.follower import RunFollower
+from frostline.watch.mesh_view import MeshView, Phase
+from frostline.watch.motes import Thresholds
+from frostline.watch.profiles import ShownReading, shown_readings
+from frostline.watch.view import View
+
+_CLOCK_DECIMALS = 2  # of an hour, so that a real survey's view lasts 36 s
+
+_Stamp = tuple[tuple[int, int] | None, ...]
+
+
+class Sources(NamedTuple):
+    """What is watched. The archive need not exist yet if there is a survey, and a run always has one."""
+
+    archive: Path
+    survey: Path | None = None
+    run: Path | None = None
+
+
+class Watcher:
+    """It reads only when asked, and only what has changed. Threads may share it."""
+
+    def __init__(self, sources: Sources, metadata: SurveyMetadata, thresholds: Thresholds) -> None:
+        self._sources = sources
+        self._metadata = metadata
+        self._thresholds = thresholds
+        self._lock = threading.Lock()
+        self._stamps: dict[str, object] = {}  # of what each part was last made from
+        self._survey: Survey | None = None
+        self._follower: RunFollower | None = None
+        self._archive: ArchiveView | None = None
+        self._archived: set[str] = set()
+        self._view: View | None = None
+
+    def view(self) -> View:
+        """The same object for as long as nothing changes. After a failure the next call tries again."""
+        with self._lock:
+            self._update_survey()
+            self._update_archive()
+            hour, phase = self._clock()
+            run = self._sources.run
+            stamp = hour, phase, run and _stamp(run / EVENTS, run / MOTE_EVENTS)
+            if self._view is None or self._stamps.get("view") != stamp:
+                self._view = self._new_view(hour, phase)
+                self._stamps["view"] = stamp
+            return self._view
+
+    def readings_of(self, view: View, mote: int) -> list[ShownReading]:
+        offered = [entry for entry in view.mesh.ledger if entry.offer.mote == mote] if view.mesh else []
+        if view.archive is None:
+            return shown_readings([], offered, view.metadata)
+        with open_archive(self._sources.archive) as archive:
+            return shown_readings(archive.readings_of(mote), offered, view.metadata)
+
+    def _update_survey(self) -> None:
+        """A new survey file in a run's folder means that another run has taken its place."""
+        _, path, run = self._sources
+        if path and (stamp := _stamp(path)) != self._stamps.get("survey"):
+            self._survey = read_survey(path)
+            self._follower = RunFollower(run, self._survey) if run else None
+            self._stamps = {"survey": stamp}
+
+    def _update_archive(self) -> None:
+        path = self._sources.archive
+        stamp = _stamp(path, path.with_name(f"{path.name}-wal"))
+        if stamp == self._stamps.get("archive"):
+            return
+        self._archive, self._archived, self._view = None, set(), None
+        self._stamps.pop("archive", None)
+        if stamp[0] or not self._survey:
+            with open_archive(path) as archive, archive.snapshot():
+                if self._survey and not archive.is_of(self._survey):
+                    raise UserError(f"{path} belongs to another survey; move it away, or give --archive")
+                self._archive = ArchiveView(archive)
+                if self._follower:
+                    self._archived = {one.reading for one in archive.readings()}
+        self._stamps["archive"] = stamp
+
+    def _clock(self) -> tuple[float, Phase]:
+        """The present hour as far as it is known, and what a run is doing."""
+        if not (run := self._sources.run):
+            is_real = self._survey and self._survey.start_unix_s is not None
+            now_s = SurveyClock.of(self._survey).now_s() if self._survey and is_real else 0
+            return max(round(now_s / HOUR_S, _CLOCK_DECIMALS), 0), "unfinished"
+        if is_live(run):
+            return read_checkpoint(run).now_s / HOUR_S, "running" if is_attended(home_of(run)) else "stopped"
+        with suppress(FileNotFoundError, ValueError, KeyError):
+            return float(json.loads((run / "run.json").read_text())["hours"]), "finished"
+        return 0, "unfinished"
+
+    def _new_view(self, hour: float, phase: Phase) -> View:
+        mesh = None
+        if self._follower:
+            self._follower.catch_up()
+            mesh = MeshView(self._follower, hour, phase, self._archived)
+        return View(hour, self._survey, mesh, self._archive, self._metadata, self._thresholds)
+
+
+def _stamp(*paths: Path) -> _Stamp:
+    """It changes when a file does. An empty file counts as none, since a reader of SQLite makes one."""
+    stamps: list[tuple[int, int] | None] = []
+    for path in paths:
+        try:
+            stat = path.stat()
+        except FileNotFoundError:
+            stamps.append(None)
+        else:
+            stamps.append((stat.st_size, stat.st_mtime_ns) if stat.st_size else None)
+    return tuple(stamps)
