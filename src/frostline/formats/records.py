@@ -73,6 +73,12 @@ class DeploymentRecord(NamedTuple):
     unused: int = 0
 
 
+class HintRecord(NamedTuple):
+    """A `Hint` (hint.py), flattened, or nothing to withdraw one. Only the newest counts."""
+
+    fields: tuple[int, ...]
+
+
 class OwnerRecord(NamedTuple):
     """Whose flash this is, so that a real device can refuse to run it under another key."""
 
@@ -98,6 +104,7 @@ FlashRecord = (
     | RosterPart
     | SyncRecord
     | DeploymentRecord
+    | HintRecord
     | OwnerRecord
     | KeyRecord
 )
