@@ -251,7 +251,9 @@ def export(
     """
     if netcdf and depths is None:
         raise UserError("--netcdf writes ground temperatures; give --depths too, as in --depths 0,0.2,0.5")
-    metadata = SurveyMetadata(_start(start), _origin(origin, outline), _probe(depths), _places(places))
+    metadata = SurveyMetadata(
+        parse_start(start), _origin(origin, outline), parse_depths(depths), _places(places)
+    )
     with open_archive(path) as archive, status_line() as say:
         metadata = metadata._replace(start=metadata.start or archive.start())
         has_places = bool(places) or any(row.x is not None for row in archive.motes())
@@ -263,7 +265,7 @@ def export(
         click.echo("places are in the basin's metres; --origin or --outline gives longitude and latitude")
 
 
-def _start(text: str | None) -> datetime | None:
+def parse_start(text: str | None) -> datetime | None:
     if text is None:
         return None
     try:
@@ -301,7 +303,7 @@ def _places(path: Path | None) -> list[tuple[float, float]] | None:
     return load_layout(path, "--places: ")[0]
 
 
-def _probe(text: str | None) -> ProbeLayout | None:
+def parse_depths(text: str | None) -> ProbeLayout | None:
     try:
         return None if text is None else ProbeLayout([float(depth) for depth in text.split(",")])
     except ValueError as error:

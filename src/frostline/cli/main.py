@@ -18,6 +18,7 @@ _SECTIONS = {
     "Deploy a survey": dict.fromkeys(["survey", "provision", "mote", "sensor"], "device"),
     "Bring the readings home": dict.fromkeys(["fly", "export", "health"], "drone")
     | dict.fromkeys(["decode", "inspect"], "decode"),
+    "Watch a survey": {"watch": "watch"},
     "See whether the promises held": dict.fromkeys(["check", "report", "torture"], "audit"),
     "Use many machines": dict.fromkeys(["key", "host", "observe", "merge"], "cluster"),
 }

@@ -60,7 +60,7 @@ def watch(
       frostline watch drone/archive.sqlite --depths 0,0.2,0.5,1
     """
     try:
-        from waitress import create_server
+        from waitress.server import create_server
 
         from frostline.watch.server import LOOPBACK, application
     except ModuleNotFoundError as error:

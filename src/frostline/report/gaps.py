@@ -12,13 +12,17 @@ from frostline.formats.survey import HOUR_S
 
 def gaps_of(record: Record) -> Iterator[str]:
     """In words: those of the run's own flights, and those of an archive that `frostline fly` left there."""
-    chain = CoverChain([_cover_of(record, flight) for flight in record.flights])
-    if spans := spans_of([hour for hour in chain.hours if not chain.is_complete(hour)]):
+    if spans := gaps_of_flights(record):
         yield f"the flights leave a gap: {name_spans(spans)} may lack sealed readings"
     if (path := record.path / "drone" / "archive.sqlite").exists():
         with open_archive(path) as archive:
             if spans := archive.gaps():
                 yield f"the drone's archive has a gap: {name_spans(spans)} may lack sealed readings"
+
+
+def gaps_of_flights(record: Record) -> list[tuple[int, int]]:
+    chain = CoverChain([_cover_of(record, flight) for flight in record.flights])
+    return spans_of([hour for hour in chain.hours if not chain.is_complete(hour)])
 
 
 def _cover_of(record: Record, flight: FlightRow) -> Cover:

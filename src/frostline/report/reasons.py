@@ -19,7 +19,7 @@ from frostline.mote.events import (
     RoundLeft,
 )
 
-OBSTACLES = {
+_OBSTACLES = {
     Obstacle.TOO_FEW_MOTES: "too few motes joined its round",
     Obstacle.TOO_FEW_VOTES: "too few motes voted for a batch of its round",
     Obstacle.RELAY_BUDGET: "a relay had too few frames left for all of its round",
@@ -52,7 +52,7 @@ def _text(event: MoteEvent, obstacles: Mapping[int, Obstacle]) -> str | None:
         case RoundLeft():
             return _LEAVINGS.get(event.reason, "it lost its way to the root of a round")
         case RoundEnded() if event.sealed < event.sent or event.held_back:
-            if obstacle := OBSTACLES.get(obstacles.get(event.round, Obstacle.NONE)):
+            if obstacle := _OBSTACLES.get(obstacles.get(event.round, Obstacle.NONE)):
                 return obstacle
             if event.sealed < event.sent:
                 return "its round did not seal all that it sent"

@@ -12,7 +12,10 @@ from frostline.watch.batteries import hours_left
 # An archive cannot tell who is dead, so its causes are fewer than a run's, and less sure.
 _SILENT = "Its source did not answer", "It may be dead. These were pending when it was last heard."
 _NO_LINK = "Its source has no good link", "Move the mote, or place another within its reach."
-_UNDECIDED = "No round had sealed it yet", "A healthy mesh seals within 90 minutes. The next flight will tell."
+_UNDECIDED = (
+    "No round had sealed it yet",
+    "A healthy mesh seals within 90 minutes. The next flight will tell.",
+)
 CAUSES = _SILENT[0], _NO_LINK[0], _UNDECIDED[0]
 _TROUBLES = {
     "rounds_left": "it has left a round early since it booted",
@@ -42,7 +45,11 @@ class ArchiveView:
             reports = list(rows)
             self.reports[mote] = reports[-1]
             self.hours_left[mote] = hours_left(reports, self.flights[-1].at_s)
-        linked = {mote for mote, link in archive.links() if min(link.percent_in, link.percent_out) >= GOOD_LINK_PERCENT}
+        linked = {
+            mote
+            for mote, link in archive.links()
+            if min(link.percent_in, link.percent_out) >= GOOD_LINK_PERCENT
+        }
         self.unlinked = self.reports.keys() - linked
 
     @property
@@ -55,7 +62,13 @@ class ArchiveView:
         sources = defaultdict(list)
         for row in self.motes:
             if row.health and row.health.pending:
-                cause = _SILENT if row.state == "silent" else _NO_LINK if row.mote in self.unlinked else _UNDECIDED
+                cause = (
+                    _SILENT
+                    if row.state == "silent"
+                    else _NO_LINK
+                    if row.mote in self.unlinked
+                    else _UNDECIDED
+                )
                 sources[cause].append(row)
         lines = [
             Waiting(*cause, _pending(rows), len(rows), float("nan"), 0, dict(self._troubles(rows)))

@@ -14,7 +14,14 @@ from frostline.watch.view import NOT_FETCHED, View
 Figure = dict[str, Any]
 
 VERDICT_COLOURS = {"complete": TEAL, "unconfirmed": ORANGE, "undecodable": RED, NOT_FETCHED: "#dfe5ec"}
-_SYMBOLS = {"dot": "circle", "speck": "circle", "ring": "circle-open", "cross": "x", "diamond": "diamond"}
+_OUTCOME_COLOURS = {"sealed": BLUE, "partly sealed": PURPLE, "not sealed": ORANGE, "nothing to seal": PALE}
+_SYMBOLS = {
+    "dot": "circle",
+    "speck": "circle",
+    "ring": "circle-open",
+    "cross": "x-thin-open",
+    "diamond": "diamond",
+}
 _ROUNDS_CHARTED_MAX = 200
 _MARKERS_MAX = 300  # on a line; more would hide it
 _SMALL = 0.6  # of a dot's size, for the motes that need no attention
@@ -50,14 +57,21 @@ def map_figure(view: View, layer: str, selected: int | None) -> Figure | None:
     roots = {one.root for one in view.mesh.rounds if one.outcome == "under way"} if view.mesh else set()
     for label, motes, symbol in ("root of a round", roots, "star"), ("selected", {selected}, "square-open"):
         if chosen := [mote for mote in view.placed if mote.mote in motes]:
-            marker = {"symbol": symbol, "color": "#1c2733", "size": 14, "line": {"width": 2 * (symbol != "star")}}
+            marker = {
+                "symbol": symbol,
+                "color": "#1c2733",
+                "size": 14,
+                "line": {"width": 2 * (symbol != "star")},
+            }
             traces.append(_points(view, label, chosen, marker) | {"meta": None})
     axis = {"zeroline": False, "gridcolor": "#fff", "ticksuffix": " m", "exponentformat": "none"}
     layout = {"xaxis": axis, "yaxis": axis | {"scaleanchor": "x"}, "plot_bgcolor": "#f0eee9"}
     return _figure(traces, layout | {"hovermode": "closest"})
 
 
-def _classes(view: View, styles: Sequence[Style], label_of: Callable[[MoteFigures], str | None]) -> list[Figure]:
+def _classes(
+    view: View, styles: Sequence[Style], label_of: Callable[[MoteFigures], str | None]
+) -> list[Figure]:
     groups = ((style, [mote for mote in view.placed if label_of(mote) == style.label]) for style in styles)
     return [_styled(view, style, motes) for style, motes in groups if motes]
 
@@ -92,7 +106,10 @@ def _points(view: View, name: str, motes: list[MoteFigures], marker: Figure, say
         "y": [round(y, 1) for _, y in places_m],
         "customdata": [mote.mote for mote in motes],
         # plotly.js takes some tags in a label for HTML.
-        "text": [f"<b>mote {escape(view.geography.label(mote.mote))}</b><br>{view.where(mote.mote)}" for mote in motes],
+        "text": [
+            f"<b>mote {escape(view.geography.label(mote.mote))}</b><br>{view.where(mote.mote)}"
+            for mote in motes
+        ],
         "hovertemplate": f"%{{text}}<br>{says or name}<extra></extra>",
         "marker": marker,
         "meta": 1,
@@ -110,7 +127,13 @@ def hours_figure(view: View) -> Figure:
     ):
         if any(counts):
             line = {"shape": "hv", "width": 0}
-            steps = {"x": edges, "y": [*counts, counts[-1]], "line": line, "fillcolor": colour, "mode": "lines"}
+            steps = {
+                "x": edges,
+                "y": [*counts, counts[-1]],
+                "line": line,
+                "fillcolor": colour,
+                "mode": "lines",
+            }
             traces.append(steps | {"name": name, "stackgroup": "readings", "hoverinfo": "skip"})
     verdicts = list(VERDICT_COLOURS)
     strip = {
@@ -118,11 +141,15 @@ def hours_figure(view: View) -> Figure:
         "x": edges,
         "y": [0, 1],
         "z": [[verdicts.index(hour.verdict) for hour in view.hours]],
-        "text": [[f"hour {hour.hour}: {hour.verdict}<br>{hour.archived:,} in the archive" for hour in view.hours]],
+        "text": [
+            [f"hour {hour.hour}: {hour.verdict}<br>{hour.archived:,} in the archive" for hour in view.hours]
+        ],
         "hoverinfo": "text",
         "zmin": 0,
         "zmax": len(verdicts) - 1,
-        "colorscale": [[n / (len(verdicts) - 1), colour] for n, colour in enumerate(VERDICT_COLOURS.values())],
+        "colorscale": [
+            [n / (len(verdicts) - 1), colour] for n, colour in enumerate(VERDICT_COLOURS.values())
+        ],
         "showscale": False,
         "xgap": int(len(edges) < 100),
         "yaxis": "y2",
@@ -140,20 +167,21 @@ def rounds_figure(view: View) -> Figure | None:
     decided = [(one, one.decision) for one in rounds if one.decision]
     if not decided:
         return None
-    hours = [round(one.started_at, 3) for one, _ in decided]
-    joined = {
-        "name": "motes that joined",
-        "y": [decision.members for _, decision in decided],
-        "text": [one.outcome for one, _ in decided],
-        "line": {"color": BLUE},
+    traces = [
+        {
+            "name": outcome,
+            "mode": "markers",
+            "x": [round(one.started_at, 3) for one, _ in chosen],
+            "y": [decision.members for _, decision in chosen],
+            "marker": {"color": colour},
+        }
+        for outcome, colour in _OUTCOME_COLOURS.items()
+        if (chosen := [pair for pair in decided if pair[0].outcome == outcome])
+    ]
+    layout = {
+        "xaxis": {"title": {"text": "survey hour"}},
+        "yaxis": {"title": {"text": "motes joined"}, "rangemode": "tozero"},
     }
-    needed = {
-        "name": "votes needed to seal",
-        "y": [decision.votes_needed or None for _, decision in decided],
-        "line": {"color": GREY, "dash": "dot"},
-    }
-    traces = [trace | {"x": hours, "mode": "lines+markers"} for trace in (joined, needed)]
-    layout = {"xaxis": {"title": {"text": "survey hour"}}, "yaxis": {"rangemode": "tozero"}}
     return _figure(traces, layout)
 
 
@@ -169,7 +197,10 @@ def temperature_figure(series: Series, depths_m: Sequence[float]) -> Figure | No
             "y": row,
             "mode": "lines+markers" if len(row) <= _MARKERS_MAX else "lines",
             "marker": {"size": 4},
-            "line": {"color": f"hsl({30 + 230 * number / max(len(rows) - 1, 1):.0f}, 65%, 40%)", "width": 1.5},
+            "line": {
+                "color": f"hsl({30 + 230 * number / max(len(rows) - 1, 1):.0f}, 65%, 40%)",
+                "width": 1.5,
+            },
         }
         for number, (depth_m, row) in enumerate(zip(depths_m, rows, strict=True))
     ]
@@ -185,7 +216,9 @@ def temperature_figure(series: Series, depths_m: Sequence[float]) -> Figure | No
         "hovertemplate": "%{x}<br>%{y} m: %{z} °C<extra></extra>",
         "colorbar": {"ticksuffix": " °C", "thickness": 10, "outlinewidth": 0, "len": 0.48, "y": 0.23},
     }
-    time = {"type": "date", "title": {"text": "UTC"}} if series.is_dated else {"title": {"text": "survey hour"}}
+    time = (
+        {"type": "date", "title": {"text": "UTC"}} if series.is_dated else {"title": {"text": "survey hour"}}
+    )
     layout = {
         "xaxis": time | {"anchor": "y2"},
         "yaxis": {"title": {"text": "°C"}, "domain": [0.54, 1]},

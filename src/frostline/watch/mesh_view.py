@@ -41,6 +41,8 @@ class MeshView:
         necks = binding_necks(history) if self.fates["pending"] else []
         self.waiting = why_pending(history, necks, archived, last_reasons(follower.mote_events))
         self.pending_by_mote = self.readings.by_mote(self.readings.pending(record.hours)).tolist()
-        unfetched = [row for row in record.ledger if row.outcome == "accepted" and row.reading not in archived]
+        unfetched = [
+            row for row in record.ledger if row.outcome == "accepted" and row.reading not in archived
+        ]
         self.sealed_only = Counter(int(row.at) for row in unfetched if row.sealed_at < np.inf)  # by hour
         self.unsealed_only = Counter(int(row.at) for row in unfetched) - self.sealed_only

@@ -1,8 +1,7 @@
 """A view as Prometheus metrics (docs/watch.md lists them). Their seconds are survey seconds."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from math import isfinite
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, get_args
 
 from prometheus_client import generate_latest
@@ -16,7 +15,6 @@ from frostline.watch.archive_view import CAUSES, ArchiveView
 from frostline.watch.figures import VERDICT_COLOURS
 from frostline.watch.mesh_view import FATES, MeshView
 from frostline.watch.motes import Defect
-from frostline.watch.profiles import shown_readings
 from frostline.watch.rounds import RoundOutcome
 from frostline.watch.view import View
 
@@ -94,9 +92,13 @@ def _of_each_mote(view: View) -> Iterator[Metric]:
         yield family
     if probe := view.metadata.probe:
         meaning = "The temperatures in a mote's latest reading, however old that is."
-        family = GaugeMetricFamily("frostline_ground_temperature_celsius", meaning, labels=["mote", "depth_m"])
+        family = GaugeMetricFamily(
+            "frostline_ground_temperature_celsius", meaning, labels=["mote", "depth_m"]
+        )
         for one in view.last_readings.values():
-            for depth_m, value in zip(probe.depths_m, one.profile.temperatures_c if one.profile else (), strict=False):
+            for depth_m, value in zip(
+                probe.depths_m, one.profile.temperatures_c if one.profile else (), strict=False
+            ):
                 if value is not None:
                     family.add_metric([view.geography.label(one.mote), f"{depth_m:g}"], value)
         yield family

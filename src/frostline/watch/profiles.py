@@ -44,7 +44,9 @@ def shown_readings(
     archived: Iterable[Recovered], offered: Iterable[LedgerEntry], metadata: SurveyMetadata
 ) -> list[ShownReading]:
     """Each once, in order of time. The archive's payload outweighs the ledger's, whose state is the newer."""
-    shown = {one.reading: _show(one.mote, one.at_s, one.state, True, one.payload, metadata) for one in archived}
+    shown = {
+        one.reading: _show(one.mote, one.at_s, one.state, True, one.payload, metadata) for one in archived
+    }
     for entry in offered:
         if entry.reading in shown:
             shown[entry.reading] = shown[entry.reading]._replace(state=entry.state)

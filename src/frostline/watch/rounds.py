@@ -6,10 +6,17 @@ from typing import Literal
 
 from frostline.audit.history import History
 from frostline.formats.frames import Outcome
-from frostline.mote.events import MoteEvent, RoundDecided, RoundEnded, RoundLeft, RoundStarted
-from frostline.report.reasons import OBSTACLES
+from frostline.mote.events import MoteEvent, Obstacle, RoundDecided, RoundEnded, RoundLeft, RoundStarted
 
 RoundOutcome = Literal["under way", "sealed", "partly sealed", "not sealed", "nothing to seal", "abandoned"]
+
+_OBSTACLES = {
+    Obstacle.TOO_FEW_MOTES: "too few motes joined",
+    Obstacle.TOO_FEW_VOTES: "too few motes voted",
+    Obstacle.RELAY_BUDGET: "a relay was out of frames",
+    Obstacle.FLASH_FULL: "the flash was full",
+    Obstacle.ROUND_FULL: "the round was full",
+}
 
 
 @dataclass
@@ -34,7 +41,7 @@ class Round:
 
     @property
     def obstacle(self) -> str:
-        return OBSTACLES.get(self.decision.obstacle, "") if self.decision else ""
+        return _OBSTACLES.get(self.decision.obstacle, "") if self.decision else ""
 
 
 def rounds_of(events: Iterable[tuple[float, int, MoteEvent]], history: History) -> list[Round]:

@@ -44,7 +44,7 @@ _UNAVAILABLE = 503
 def application(watcher: Watcher) -> Flask:
     app = Flask(__name__, static_folder=None)
     app.config["TRUSTED_HOSTS"] = _TRUSTED_HOSTS
-    templates = template_environment(__package__)
+    templates = template_environment(__package__).overlay(trim_blocks=False)  # sentences span blocks
     templates.filters["name_spans"] = name_spans
 
     @app.get("/")

@@ -4,7 +4,7 @@ import secrets
 from collections import Counter
 from functools import cached_property
 from itertools import groupby
-from math import floor
+from math import ceil
 from typing import Literal, NamedTuple
 
 from frostline.drone.coverage import name_spans
@@ -66,7 +66,9 @@ class View:
             self.places_m = [(x_m, y_m) for x_m, y_m in mesh.record.positions_m.tolist()]
             self.geography = mesh.record.geography
         elif archive:
-            self.places_m = [None if row.x is None or row.y is None else (row.x, row.y) for row in archive.motes]
+            self.places_m = [
+                None if row.x is None or row.y is None else (row.x, row.y) for row in archive.motes
+            ]
             self.geography = archive.geography
 
     def where(self, mote: int) -> str:
@@ -120,14 +122,16 @@ class View:
             Hour(hour, judged[hour].verdict, judged[hour].readings, sealed[hour], unsealed[hour])
             if hour in judged
             else Hour(hour, NOT_FETCHED, 0, sealed[hour], unsealed[hour])
-            for hour in range(max(floor(self.hour) + 1, len(judged)))
+            for hour in range(max(ceil(self.hour), len(judged), 1))
         ]
 
     @cached_property
     def spans(self) -> list[HourSpan]:
         runs = (list(run) for _, run in groupby(self.hours, lambda hour: hour.verdict))
         return [
-            HourSpan(name_spans([(run[0].hour, run[-1].hour)]), run[0].verdict, sum(one.archived for one in run))
+            HourSpan(
+                name_spans([(run[0].hour, run[-1].hour)]), run[0].verdict, sum(one.archived for one in run)
+            )
             for run in runs
         ]
 
