@@ -31,6 +31,7 @@ from frostline.formats.version import refuse_newer
 from frostline.geo.geography import UNKNOWN, Geography, Point
 
 GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
+ARCHIVE = "archive.sqlite"  # in the drone's folder
 
 _APPLICATION_ID = 0x46524F32  # "FRO2". The format is SQLite's `user_version`
 _SCHEMA = """
@@ -148,6 +149,14 @@ class HourVerdict(NamedTuple):
     verdict: Verdict
     complete_until_flight: int | None  # it lacks nothing that sealed before this flight
     missing_rank: int
+
+
+def archive_at(given: str | Path) -> Path:
+    """From the archive itself, the drone's folder, or the folder of the run or survey that holds that."""
+    path = Path(given)
+    if not path.is_dir():
+        return path
+    return path / ARCHIVE if (path / ARCHIVE).exists() else path / "drone" / ARCHIVE
 
 
 @contextmanager
@@ -272,7 +281,7 @@ class Archive:
 
     def judged(self) -> list[HourVerdict]:
         """By hour, from hour 0 to that of the last flight."""
-        chain = self._chain()
+        chain = self.chain()
         last = len(self._covers()) - 1
         ranks = Counter[int]()
         spoilt = set[int]()
@@ -306,10 +315,13 @@ class Archive:
         """The first and last of each run of hours that are not complete."""
         return spans_of([hour for hour, one in enumerate(self.judged()) if one.verdict != "complete"])
 
+    def chain(self) -> CoverChain:
+        return CoverChain(self._covers())
+
     def needed_s(self) -> float:
         """How far back the next flight must cover to leave no gap, but for those that were given up."""
         (given_up_s,) = self._run("SELECT coalesce(max(given_up_s), 0) FROM flights").fetchone()
-        return self._chain().covered_until_s(given_up_s)
+        return self.chain().covered_until_s(given_up_s)
 
     def motes(self) -> list[MoteRow]:
         return [
@@ -424,7 +436,7 @@ class Archive:
         query = "UPDATE flights SET since_s = ?, in_round_s = ?, finished = 1 WHERE flight = ?"
         self._run(query, (*cover[1:], self._flight))
         if tried_all and isfinite(cover.since_s):
-            given_up_s = min(self._chain().backs_s[self._flight], window_start_s)
+            given_up_s = min(self.chain().backs_s[self._flight], window_start_s)
             self._run("UPDATE flights SET given_up_s = ? WHERE flight = ?", (given_up_s, self._flight))
         self._run("DELETE FROM missing WHERE NOT spoils")
         if cover.since_s <= window_start_s:  # it judges the window afresh, but not what has left it
@@ -435,9 +447,6 @@ class Archive:
     def _covers(self) -> list[Cover]:
         query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
         return list(map(Cover._make, self._run(query)))
-
-    def _chain(self) -> CoverChain:
-        return CoverChain(self._covers())
 
 
 def _fingerprint(survey: Survey) -> bytes:
