@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from frostline.cli.drone import parse_depths, parse_start
-from frostline.cli.flight_report import ARCHIVE
+from frostline.drone.archive import ARCHIVE, archive_at
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.errors import UserError
 from frostline.record.log import EVENTS
@@ -83,10 +83,8 @@ def _sources(source: Path, archive: Path | None) -> Sources:
     survey = source / "survey.toml" if source.is_dir() else source
     if survey.suffix == ".toml" and survey.is_file():
         run = survey.parent if survey.with_name(EVENTS).exists() else None
-        if archive and archive.is_dir():
-            archive /= ARCHIVE
-        return Sources(archive or survey.parent / "drone" / ARCHIVE, survey, run)
-    path = source / ARCHIVE if source.is_dir() else source
+        return Sources(archive_at(archive or survey.parent), survey, run)
+    path = archive_at(source)
     if not path.is_file():
         raise UserError(f"there is nothing to watch at {source}; give a run's folder, a survey or an archive")
     if archive:

@@ -1,7 +1,7 @@
 """A view as Prometheus metrics (docs/watch.md lists them). Their seconds are survey seconds."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, get_args
 
 from prometheus_client import generate_latest
@@ -18,6 +18,8 @@ from frostline.watch.motes import Defect
 from frostline.watch.rounds import RoundOutcome
 from frostline.watch.view import View
 
+_MOTE_LABELS = "mote", "name"
+
 
 def metrics_text(view: View) -> bytes:
     return generate_latest(_ViewCollector(view))
@@ -33,6 +35,8 @@ class _ViewCollector(Collector):
         view = self._view
         yield from _of_any(view)
         yield from _of_each_mote(view)
+        if probe := view.metadata.probe:
+            yield from _of_each_probe(view, probe.depths_m)
         if view.mesh:
             yield from _of_the_mesh(view.mesh)
         if view.archive:
@@ -45,6 +49,9 @@ def _of_any(view: View) -> Iterator[Metric]:
     yield _counts("epochs", "Survey hours since the survey began.", "verdict", VERDICT_COLOURS, verdicts)
     gaps = sum(last - first + 1 for first, last in view.gaps)
     yield _gauge("gap_epochs", "Survey hours up to the last flight that may lack sealed readings.", gaps)
+    if due := view.next_flight:
+        meaning = "Time left until the next flight must take off; negative once it is overdue."
+        yield _gauge("next_flight_due_seconds", meaning, due.hours_left * HOUR_S)
     yield _gauge("archived_readings", "Readings in the drone's archive.", view.archived)
     causes = [cause.value[0] for cause in Cause] if view.mesh else CAUSES
     pending = {line.cause: line.readings for line in view.waiting}
@@ -85,23 +92,34 @@ def _of_each_mote(view: View) -> Iterator[Metric]:
         ("battery_volts", "A battery's voltage.", "battery_mv", 0.001),
         ("battery_left_seconds", "How long a battery will last at its rate so far.", "battery_hours", HOUR_S),
     ):
-        family = GaugeMetricFamily(f"frostline_{name}", meaning, labels=["mote"])
+        family = GaugeMetricFamily(f"frostline_{name}", meaning, labels=_MOTE_LABELS)
         for mote in view.motes:
             if (figure := getattr(mote, field)) is not None:
-                family.add_metric([view.geography.label(mote.mote)], scale * figure)
+                family.add_metric(_labels_of(view, mote.mote), scale * figure)
         yield family
-    if probe := view.metadata.probe:
-        meaning = "The temperatures in a mote's latest reading, however old that is."
-        family = GaugeMetricFamily(
-            "frostline_ground_temperature_celsius", meaning, labels=["mote", "depth_m"]
-        )
-        for one in view.last_readings.values():
-            for depth_m, value in zip(
-                probe.depths_m, one.profile.temperatures_c if one.profile else (), strict=False
-            ):
+
+
+def _of_each_probe(view: View, depths_m: Sequence[float]) -> Iterator[Metric]:
+    temperatures = GaugeMetricFamily(
+        "frostline_ground_temperature_celsius",
+        "The temperatures in a mote's latest reading, however old that is.",
+        labels=[*_MOTE_LABELS, "depth_m"],
+    )
+    ages = GaugeMetricFamily(
+        "frostline_ground_temperature_age_seconds", "The age of that reading.", labels=_MOTE_LABELS
+    )
+    for mote, reading in view.last_readings.items():
+        if reading.profile:
+            ages.add_metric(_labels_of(view, mote), (view.hour - reading.at) * HOUR_S)
+            for depth_m, value in zip(depths_m, reading.profile.temperatures_c, strict=True):
                 if value is not None:
-                    family.add_metric([view.geography.label(one.mote), f"{depth_m:g}"], value)
-        yield family
+                    temperatures.add_metric([*_labels_of(view, mote), f"{depth_m:g}"], value)
+    yield from (temperatures, ages)
+
+
+def _labels_of(view: View, mote: int) -> list[str]:
+    """Prometheus takes an empty label for none."""
+    return [str(mote), view.geography.name_of(mote) or ""]
 
 
 def _gauge(name: str, meaning: str, value: float) -> Metric:

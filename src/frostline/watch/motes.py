@@ -52,7 +52,7 @@ def mote_figures(mesh: MeshView | None, archive: ArchiveView | None, limits: Thr
     motes = []
     for mote in range(count):
         figures = MoteFigures(mote, None, None, None, None, 0, None, None, None, False)
-        if archive and archive.motes:
+        if archive and mote < len(archive.motes):  # it may have been added since the last flight
             figures = _with_archive(figures, archive)
         if mesh:
             figures = _with_mesh(figures, mesh)

@@ -74,6 +74,11 @@ class Series(NamedTuple):
     times: list[float]
     profiles: list[Sequence[float | None] | None]
 
+    def by_depth(self) -> list[list[float | None]]:
+        """A row for each of the probe's sensors, with a cell for each time."""
+        depths = len(self.profiles[0] or ()) if self.profiles else 0
+        return [[profile[depth] if profile else None for profile in self.profiles] for depth in range(depths)]
+
 
 def series_of(readings: Sequence[ShownReading]) -> Series:
     """Of two profiles at one time the first stays, as in an export."""

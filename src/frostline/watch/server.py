@@ -6,7 +6,6 @@ It serves no file of the watched folder, so no path can lead to a key.
 import csv
 import io
 from importlib.resources import files
-from typing import Any
 
 import msgspec
 from flask import Flask, Response, abort, request
@@ -15,9 +14,8 @@ from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4
 from frostline.drone.coverage import name_spans
 from frostline.errors import UserError
 from frostline.report.page import template_environment
-from frostline.watch import figures
 from frostline.watch.metrics import metrics_text
-from frostline.watch.profiles import series_of
+from frostline.watch.page_state import page_state
 from frostline.watch.view import View
 from frostline.watch.watcher import Watcher
 
@@ -37,7 +35,6 @@ _SCRIPTS = {
     "plotly.js": files("plotly") / "package_data" / "plotly.min.js",
     "watch.js": files(__package__) / "templates" / "watch.js",
 }
-_PANELS = "header", "map", "rounds", "pending", "hours", "replace", "mote", "readings"
 _UNAVAILABLE = 503
 
 
@@ -61,27 +58,7 @@ def application(watcher: Watcher) -> Flask:
         view = watcher.view()
         if request.args.get("seen") == view.version:
             return Response(status=204)
-        layers = figures.layers_of(view)
-        layer = next((name for name in layers if name == request.args.get("layer")), layers[0])
-        mote = view.find_mote(request.args.get("mote", ""))
-        readings = [] if mote is None else watcher.readings_of(view, mote)
-        probe = view.metadata.probe
-        context = {"view": view, "selected": mote, "readings": readings, "colours": figures.VERDICT_COLOURS}
-        panels: Any = templates.get_template("panels.html").make_module(context)
-        said = {
-            "version": view.version,
-            "name": view.name,
-            "layers": layers,
-            "layer": layer,
-            "mote": mote,
-            "panels": {name: str(getattr(panels, f"{name}_panel")()) for name in _PANELS},
-            "figures": {
-                "map": figures.map_figure(view, layer, mote),
-                "hours": figures.hours_figure(view),
-                "rounds": figures.rounds_figure(view),
-                "temperatures": probe and figures.temperature_figure(series_of(readings), probe.depths_m),
-            },
-        }
+        said = page_state(watcher, view, templates, request.args)
         return Response(msgspec.json.encode(said), mimetype="application/json")
 
     @app.get("/replace.csv")

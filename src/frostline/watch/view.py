@@ -7,10 +7,11 @@ from itertools import groupby
 from math import ceil
 from typing import Literal, NamedTuple
 
-from frostline.drone.coverage import name_spans
+from frostline.drone.coverage import CoverChain, name_spans
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.verdicts import Verdict
-from frostline.formats.survey import Survey
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import UNKNOWN, Point
 from frostline.report.gaps import gaps_of_flights
 from frostline.report.pending import Waiting
@@ -58,7 +59,7 @@ class View:
         self.thresholds = thresholds
         self.name = survey.name if survey else archive.name if archive else ""
         self.hour = max(hour, mesh.record.hours if mesh else 0, archive.hour if archive else 0)
-        self.knows_the_present = survey is not None
+        self.survey = survey
         self.metadata = metadata._replace(start=metadata.start or (archive.start if archive else None))
         self.places_m: list[Point | None] = []
         self.geography = UNKNOWN
@@ -90,6 +91,19 @@ class View:
         offered = {entry.offer.mote: entry for entry in accepted}
         archived = self.archive.last_readings if self.archive else []
         return {one.mote: one for one in shown_readings(archived, offered.values(), self.metadata)}
+
+    @cached_property
+    def next_flight(self) -> NextFlight | None:
+        """None if a run has ended, or for an archive alone, which knows neither the window nor the time."""
+        if self.survey is None or (self.mesh and self.mesh.phase in ("finished", "unfinished")):
+            return None
+        flights = self.archive.chain if self.archive else CoverChain([])
+        return next_flight(self.survey, flights, self.hour * HOUR_S)
+
+    def last_temperature_c(self, mote: int, depth: int) -> float | None:
+        """In the mote's latest reading. `depth` counts the probe's sensors from the top."""
+        reading = self.last_readings.get(mote)
+        return reading.profile.temperatures_c[depth] if reading and reading.profile else None
 
     @cached_property
     def placed(self) -> list[MoteFigures]:

@@ -7,7 +7,7 @@ const ZOOM_MAX = 256;
 
 const element = id => document.getElementById(id);
 const map = element("map-figure");
-const chosen = new URLSearchParams(location.hash.slice(1)); // the layer and the mote
+const chosen = new URLSearchParams(location.hash.slice(1)); // the layer, its depth and the mote
 const shown = new Map(); // by element: what it was last given, so that nothing is drawn again for nothing
 let seen = "";
 let asked = 0;
@@ -72,6 +72,7 @@ async function show(state) {
   await draw(element("hours-figure"), state.figures.hours, 1);
   const hasMouse = matchMedia("(pointer: fine)").matches;
   await draw(element("temperatures-figure"), state.figures.temperatures, `mote ${state.mote}`, hasMouse && "zoom");
+  await draw(element("envelope-figure"), state.figures.envelope, `mote ${state.mote}`);
 }
 
 async function update() {
@@ -105,6 +106,7 @@ function choose(key, value) {
 
 document.addEventListener("click", ({ target: { dataset } }) => {
   if (dataset.layer) choose("layer", dataset.layer);
+  if (dataset.depth) choose("depth", dataset.depth);
   if (dataset.zoom) zoomBy(Number(dataset.zoom));
   if (dataset.mote) {
     choose("mote", dataset.mote);

@@ -1,0 +1,130 @@
+"""The map and its layers, as the JSON that plotly.js draws."""
+
+from collections.abc import Callable, Mapping, Sequence
+from html import escape
+
+from frostline.report.basin_map import Style
+from frostline.report.charts import GREY, ORANGE, PALE, PURPLE, RED
+from frostline.report.run_map import STATES, VISITS
+from frostline.watch.figures import FROZEN_TO_THAWED, GROUND, INK, Figure, figure_of
+from frostline.watch.motes import Defect, MoteFigures
+from frostline.watch.view import View
+
+_SYMBOLS = {
+    "dot": "circle",
+    "speck": "circle",
+    "ring": "circle-open",
+    "cross": "x-thin-open",
+    "diamond": "diamond",
+}
+_SMALL = 0.6  # of a dot's size, for the motes that need no attention
+_FINE = Style("fine", PALE, "speck")
+_NO_FIGURE = Style("no figure", PALE, "speck")
+_DEFECTS = (
+    Style(Defect.DESTROYED.value, "#4a5563", "cross"),
+    Style(Defect.DRAINED.value, RED, "cross"),
+    Style(Defect.SILENT.value, "#4a5563", "cross"),
+    Style(Defect.BATTERY.value, ORANGE, "diamond"),
+    Style(Defect.FLASH.value, RED, "diamond"),
+    Style(Defect.NO_LINK.value, PURPLE, "ring"),
+)
+
+
+def layers_of(view: View) -> list[str]:
+    """Those that this view has the figures for. The page opens on the first."""
+    sources = {"State": view.mesh, "Drone": view.archive, "Temperature": view.metadata.probe}
+    return [*(layer for layer, source in sources.items() if source), "Battery", "Replace"]
+
+
+def map_figure(view: View, layer: str, depth: int, selected: int | None) -> Figure | None:
+    """None if the motes have no places. The page scales the markers, whose sizes here are relative."""
+    if not view.placed:
+        return None
+    if layer == "State":
+        traces = _classes(view, STATES, lambda mote: mote.state)
+    elif layer == "Drone":
+        traces = _classes(view, list(VISITS.values()), lambda mote: VISITS[mote.visit or "unvisited"].label)
+    elif layer == "Temperature":
+        traces = _temperatures(view, depth)
+    elif layer == "Battery":
+        traces = _batteries(view)
+    else:
+        styles = _FINE, *_DEFECTS
+        traces = _classes(view, styles, lambda mote: mote.defect.value if mote.defect else _FINE.label)
+    roots = {one.root for one in view.mesh.rounds if one.outcome == "under way"} if view.mesh else set()
+    for label, motes, symbol in ("root of a round", roots, "star"), ("selected", {selected}, "square-open"):
+        if chosen := [mote for mote in view.placed if mote.mote in motes]:
+            marker = {
+                "symbol": symbol,
+                "color": INK,
+                "size": 14,
+                "line": {"width": 2 * (symbol != "star")},
+            }
+            traces.append(_points(view, label, chosen, marker) | {"meta": None})
+    axis = {"zeroline": False, "gridcolor": "#fff", "ticksuffix": " m", "exponentformat": "none"}
+    layout = {"xaxis": axis, "yaxis": axis | {"scaleanchor": "x"}, "plot_bgcolor": GROUND}
+    return figure_of(traces, layout | {"hovermode": "closest"})
+
+
+def _classes(
+    view: View, styles: Sequence[Style], label_of: Callable[[MoteFigures], str | None]
+) -> list[Figure]:
+    groups = ((style, [mote for mote in view.placed if label_of(mote) == style.label]) for style in styles)
+    return [_styled(view, style, motes) for style, motes in groups if motes]
+
+
+def _styled(view: View, style: Style, motes: list[MoteFigures]) -> Figure:
+    marker = {"color": style.colour, "symbol": _SYMBOLS[style.shape]}
+    trace = _points(view, f"{style.label} {len(motes):,}", motes, marker, style.label)
+    return trace | {"meta": _SMALL if style.shape == "speck" else 1}
+
+
+def _batteries(view: View) -> list[Figure]:
+    percents = {one.mote: one.battery_percent and round(one.battery_percent, 2) for one in view.placed}
+    if any(percent is not None for percent in percents.values()):
+        # A fixed scale, or batteries that differ by a hundredth of a percent would look far apart.
+        return _scale(view, "charge left", "%", percents, {"colorscale": "Viridis", "cmin": 0, "cmax": 100})
+    voltages = {one.mote: one.battery_mv for one in view.placed}
+    return _scale(view, "voltage", " mV", voltages, {"colorscale": "Viridis"})
+
+
+def _temperatures(view: View, depth: int) -> list[Figure]:
+    values = {one.mote: view.last_temperature_c(one.mote, depth) for one in view.placed}
+    marker = {"colorscale": FROZEN_TO_THAWED, "cmid": 0, "line": {"color": GREY, "width": 0.5}}
+    return _scale(view, "latest temperature", " °C", values, marker)
+
+
+def _scale(
+    view: View, name: str, unit: str, values: Mapping[int, float | None], marker: Figure
+) -> list[Figure]:
+    """The motes that have a value, coloured by it, over those that have none."""
+    traces = []
+    if unknown := [one for one in view.placed if values[one.mote] is None]:
+        traces.append(_styled(view, _NO_FIGURE, unknown))
+    if known := [one for one in view.placed if values[one.mote] is not None]:
+        coloured = marker | {
+            "color": [values[one.mote] for one in known],
+            "colorbar": {"ticksuffix": unit, "thickness": 10, "outlinewidth": 0},
+        }
+        traces.append(_points(view, f"{name} {len(known):,}", known, coloured, f"%{{marker.color}}{unit}"))
+    return traces
+
+
+def _points(view: View, name: str, motes: list[MoteFigures], marker: Figure, says: str = "") -> Figure:
+    places_m = [place_m for mote in motes if (place_m := view.places_m[mote.mote])]
+    return {
+        "type": "scatter",
+        "mode": "markers",
+        "name": name,
+        "x": [round(x, 1) for x, _ in places_m],
+        "y": [round(y, 1) for _, y in places_m],
+        "customdata": [mote.mote for mote in motes],
+        # plotly.js takes some tags in a label for HTML.
+        "text": [
+            f"<b>mote {escape(view.geography.label(mote.mote))}</b><br>{view.where(mote.mote)}"
+            for mote in motes
+        ],
+        "hovertemplate": f"%{{text}}<br>{says or name}<extra></extra>",
+        "marker": marker,
+        "meta": 1,
+    }

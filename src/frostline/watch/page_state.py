@@ -1,0 +1,51 @@
+"""All that the page shows of a view: the HTML of its panels and the JSON of its figures."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import jinja2
+
+from frostline.watch import figures
+from frostline.watch.map_figure import layers_of, map_figure
+from frostline.watch.profiles import series_of
+from frostline.watch.view import View
+from frostline.watch.watcher import Watcher
+
+_PANELS = "header", "map", "rounds", "pending", "hours", "replace", "mote", "readings"  # of panels.html
+
+
+def page_state(
+    watcher: Watcher, view: View, templates: jinja2.Environment, chosen: Mapping[str, str]
+) -> dict[str, Any]:
+    """The reader may have `chosen` a `layer` of the map, its `depth`, and a `mote`."""
+    layers = layers_of(view)
+    layer = next((name for name in layers if name == chosen.get("layer")), layers[0])
+    depths_m = view.metadata.probe.depths_m if view.metadata.probe else ()
+    depth = next((depth for depth in range(len(depths_m)) if str(depth) == chosen.get("depth")), 0)
+    mote = view.find_mote(chosen.get("mote", ""))
+    readings = [] if mote is None else watcher.readings_of(view, mote)
+    series = series_of(readings)
+    context = {
+        "view": view,
+        "layer": layer,
+        "depth": depth,
+        "selected": mote,
+        "readings": readings,
+        "colours": figures.VERDICT_COLOURS,
+    }
+    panels: Any = templates.get_template("panels.html").make_module(context)
+    return {
+        "version": view.version,
+        "name": view.name,
+        "layers": layers,
+        "layer": layer,
+        "mote": mote,
+        "panels": {name: str(getattr(panels, f"{name}_panel")()) for name in _PANELS},
+        "figures": {
+            "map": map_figure(view, layer, depth, mote),
+            "hours": figures.hours_figure(view),
+            "rounds": figures.rounds_figure(view),
+            "temperatures": figures.temperature_figure(series, depths_m),
+            "envelope": figures.envelope_figure(series, depths_m),
+        },
+    }
