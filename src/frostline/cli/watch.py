@@ -66,7 +66,7 @@ def watch(
     except ModuleNotFoundError as error:
         raise UserError(f"watch needs {error.name}; install it with: pip install -e '.[watch]'") from error
     metadata = SurveyMetadata(start=parse_start(start), probe=parse_depths(depths))
-    watcher = Watcher(_sources(source, archive), metadata, Thresholds(battery_days, low_mv))
+    watcher = Watcher(sources_at(source, archive), metadata, Thresholds(battery_days, low_mv))
     name = watcher.view().name  # so that a wrong source is told here, and not on the page
     logging.getLogger("waitress.queue").setLevel(logging.ERROR)  # requests do wait for one another
     try:
@@ -78,7 +78,7 @@ def watch(
     server.run()
 
 
-def _sources(source: Path, archive: Path | None) -> Sources:
+def sources_at(source: Path, archive: Path | None) -> Sources:
     """A folder may be a run's, a real survey's or the drone's."""
     survey = source / "survey.toml" if source.is_dir() else source
     if survey.suffix == ".toml" and survey.is_file():

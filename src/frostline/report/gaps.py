@@ -21,8 +21,12 @@ def gaps_of(record: Record) -> Iterator[str]:
 
 
 def gaps_of_flights(record: Record) -> list[tuple[int, int]]:
-    chain = CoverChain([_cover_of(record, flight) for flight in record.flights])
+    chain = chain_of(record)
     return spans_of([hour for hour in chain.hours if not chain.is_complete(hour)])
+
+
+def chain_of(record: Record) -> CoverChain:
+    return CoverChain([_cover_of(record, flight) for flight in record.flights])
 
 
 def _cover_of(record: Record, flight: FlightRow) -> Cover:

@@ -1,0 +1,147 @@
+"""What `watch` says of a real survey, of which it has only the drone's archive."""
+
+import csv
+import time
+from dataclasses import replace
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import pytest
+
+from frostline.drone.archive import open_archive
+from frostline.drone.rosters import Rosters
+from frostline.formats.health import Battery
+from frostline.formats.origin import Origin
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey_file import pack_survey
+from frostline.geo.geography import Geography
+from tests.watch.watching import PROBE, Watched, record_flight, report
+
+SURVEY = Survey("basin", 6, 10, "guided", bytes(32))
+PLACES_M = [(100.0 * mote, 0.0) for mote in range(6)]
+GEOGRAPHY = Geography(Origin.at(10.75, 46.8), ("HEF-1", "<script>"))
+FULL = Battery(3_600, 100)
+HEALTHY = {mote: report(mote, FULL) for mote in range(6)}
+
+
+@pytest.fixture
+def path(tmp_path: Path) -> Path:
+    return tmp_path / "drone" / "archive.sqlite"
+
+
+def test_each_kind_of_defect_puts_a_mote_on_the_list_until_it_is_retired(path: Path) -> None:
+    record_flight(path, SURVEY, 0, HEALTHY, places_m=PLACES_M)
+    later = {
+        0: report(0, Battery(3_600, 80)),  # 20% in 10 days leaves 40 days
+        1: report(1, Battery(3_000, 100)),
+        2: report(2, FULL, flash_errors=1),
+        3: report(3, FULL, link_percent=20),
+        4: report(4, Battery(3_600, 96)),  # 4% leaves 240 days
+    }
+    record_flight(path, SURVEY, 240, later, geography=GEOGRAPHY)
+    watched = Watched(path, low_mv=3_100)
+    listed = list(csv.DictReader(watched.client.get("/replace.csv").text.splitlines()))
+    assert [(row["mote"], row["reason"]) for row in listed] == [
+        ("5", "did not answer"),
+        ("0", "battery low"),
+        ("1", "battery low"),
+        ("2", "flash failing"),
+        ("3", "no good link"),
+    ]
+    assert [listed[1][key] for key in ("name", "longitude", "latitude")] == ["HEF-1", "10.75", "46.8"]
+    assert "0 (HEF-1) battery low 46.80000° N, 10.75000° E 80% 3,600 mV 40.0 days" in watched.words("replace")
+    left_s = watched.metric("battery_left_seconds", by="mote")
+    assert left_s == pytest.approx({"0": 40 * 24 * HOUR_S, "4": 240 * 24 * HOUR_S})
+
+    with open_archive(path) as archive:
+        archive.keep_rosters(Rosters.at_deployment(6).retiring([5]))
+    assert watched.metric("motes_to_replace", by="reason")["did not answer"] == 0
+
+
+def test_a_new_battery_does_not_inherit_the_rate_of_the_old_one(path: Path) -> None:
+    for day, percent in (0, 60), (1, 30), (2, 100), (12, 95):
+        record_flight(path, SURVEY, 24 * day, {0: report(0, Battery(None, percent))})
+    assert Watched(path).metric("battery_left_seconds", by="mote") == pytest.approx({"0": 190 * 24 * HOUR_S})
+
+
+def test_a_gap_is_named_and_what_an_archive_cannot_know_is_left_out(path: Path) -> None:
+    record_flight(path, SURVEY, 10, HEALTHY)
+    watched = Watched(path)
+    assert "Gap" not in watched.words("header") and watched.metric("gap_epochs") == 0
+    record_flight(path, SURVEY, 70.5, HEALTHY, since=22)
+    with open_archive(path) as archive:
+        [(first, last)] = archive.gaps()
+    assert f"Gap: hours {first} to {last} may lack sealed readings" in watched.words("header")
+    assert watched.metric("gap_epochs") == last - first + 1 >= 12
+    assert watched.metric("next_flight_due_seconds") is watched.metric("rounds_under_way") is None
+    assert watched.state()["figures"]["map"] is None and "There is no map" in watched.words("map")
+
+
+def test_pending_readings_have_the_cause_that_the_drone_can_tell(path: Path) -> None:
+    record_flight(path, SURVEY, 1, {0: report(0, FULL, pending=7)})
+    reports = {1: report(1, FULL, pending=3, link_percent=10), 2: report(2, FULL, pending=1, rounds_left=2)}
+    record_flight(path, SURVEY, 2, reports)
+    watched = Watched(path)
+    assert watched.metric("pending_readings", by="cause") == {
+        "Its source did not answer": 7,
+        "Its source has no good link": 3,
+        "No round had sealed it yet": 1,
+    }
+    assert "For 1, the source says that it has left a round early" in watched.words("pending")
+
+
+def test_a_survey_file_tells_the_time_and_so_the_next_flight(path: Path, tmp_path: Path) -> None:
+    survey = replace(SURVEY, start_unix_s=round(time.time()) - 60 * HOUR_S)
+    (tmp_path / "survey.toml").write_bytes(pack_survey(survey))
+    watched = Watched(tmp_path / "survey.toml")
+    assert "Next flight: OVERDUE since hour 48" in watched.words("header")
+    assert watched.metric("next_flight_due_seconds") == pytest.approx(-12 * HOUR_S, abs=HOUR_S)
+    record_flight(path, survey, 40, HEALTHY)
+    assert "Next flight: by hour 88" in watched.words("header")
+    assert watched.metric("next_flight_due_seconds") == pytest.approx(28 * HOUR_S, abs=HOUR_S)
+    assert "to 59: not fetched" in watched.words("hours") or "to 60: not fetched" in watched.words("hours")
+
+
+def test_temperatures_are_shown_by_depth_and_time_and_no_line_bridges_a_gap(path: Path) -> None:
+    start = datetime(2026, 9, 20, tzinfo=UTC)
+    profiles = {0: [4, 1, -2], 1: [6, None, -2], 2: [2, 0.5, -2], 6: [-4, 0, -2.5]}
+    readings = [(hour, 0, PROBE.pack(one, start + timedelta(hours=hour))) for hour, one in profiles.items()]
+    readings += [(3, 0, b"another instrument".ljust(64, b"\0")), (5, 2, PROBE.pack([1, 2, 3]))]
+    record_flight(path, SURVEY, 7, HEALTHY, readings=readings, places_m=PLACES_M, geography=GEOGRAPHY)
+    watched = Watched(path, PROBE)
+
+    traces = watched.traces("temperatures", mote="HEF-1")
+    assert [(ms / 1_000 - start.timestamp()) / HOUR_S for ms in traces["0 m"]["x"]] == [0, 1, 2, 3, 5, 6]
+    assert traces["0 m"]["y"] == [4, 6, 2, None, None, -4]
+    assert traces["heatmap"]["z"][1] == traces["0.5 m"]["y"] == [1, None, 0.5, None, None, 0]
+    envelope = {name: trace["x"] for name, trace in watched.traces("envelope", mote=0).items()}
+    assert envelope == {
+        "least": [-4, 0, -2.5], "mean": [2, 0.5, -2.125], "most": [6, 1, -2], "latest": [-4, 0, -2.5]
+    }  # fmt: skip
+    assert "Not plotted: 1 payload" in watched.words("mote") and "another instrument" in watched.words(
+        "readings"
+    )
+
+    on_the_map = watched.traces("map", layer="Temperature", depth=2)["latest temperature 2"]
+    assert (on_the_map["customdata"], on_the_map["marker"]["color"]) == ([0, 2], [-2.5, 3])
+    assert watched.metric("ground_temperature_age_seconds", by="mote") == {"0": HOUR_S, "2": 2 * HOUR_S}
+    text = watched.client.get("/metrics").text
+    assert 'frostline_ground_temperature_celsius{depth_m="2",mote="0",name="HEF-1"} -2.5\n' in text
+
+
+def test_without_declared_depths_no_payload_is_taken_for_temperatures(path: Path) -> None:
+    record_flight(path, SURVEY, 2, HEALTHY, readings=[(1, 0, PROBE.pack([1, 2, 3]))], places_m=PLACES_M)
+    watched = Watched(path)
+    assert (
+        watched.state()["figures"]["temperatures"] is None and "Temperature" not in watched.state()["layers"]
+    )
+    assert PROBE.pack([1, 2, 3]).hex() in watched.words("readings")
+    assert watched.metric("ground_temperature_celsius", by="mote") == {}
+
+
+def test_names_and_payloads_are_never_html(path: Path) -> None:
+    readings = [(1, 1, b"<script>".ljust(64, b"\0"))]
+    record_flight(path, SURVEY, 2, HEALTHY, readings=readings, places_m=PLACES_M, geography=GEOGRAPHY)
+    watched = Watched(path)
+    assert "<script>" not in str(watched.state(mote=1))
+    assert "<script>" in watched.words("mote", mote=1) and "<script>" in watched.words("readings", mote=1)

@@ -1,0 +1,119 @@
+"""A real Prometheus scrapes the real command, and the rules of docs/watch.md fire."""
+
+import json
+import re
+import shutil
+import socket
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from urllib.error import URLError
+from urllib.parse import urlencode, urlsplit
+from urllib.request import urlopen
+
+import pytest
+
+from frostline.formats.health import Battery
+from frostline.formats.survey import Survey
+from frostline.formats.survey_file import pack_survey
+from tests.report.runs import SLID
+from tests.support.bench import wait_until
+from tests.watch.watching import DEPTHS, PROBE, Series, Watched, record_flight, report, samples_in, serving
+
+GUIDE = (Path(__file__).parents[2] / "docs" / "watch.md").read_text()
+Query = Callable[[str], dict[Series, float]]
+
+needs_prometheus = pytest.mark.skipif(not shutil.which("prometheus"), reason="needs Debian's prometheus")
+
+
+@contextmanager
+def prometheus(folder: Path, address: str) -> Iterator[Query]:
+    """With the guide's own files, but for the port and the waits."""
+    settings, rules = re.findall(r"```yaml\n(.*?)```", GUIDE, re.DOTALL)
+    settings = settings.replace("127.0.0.1:8750", urlsplit(address).netloc).replace(": 1m", ": 2s")
+    (folder / "prometheus.yml").write_text(settings)
+    (folder / "frostline-rules.yml").write_text(rules)
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        listening = f"127.0.0.1:{free.getsockname()[1]}"
+
+    def query(expression: str) -> dict[Series, float]:
+        assert server.poll() is None
+        try:
+            with urlopen(f"http://{listening}/api/v1/query?{urlencode({'query': expression})}") as response:
+                results = json.load(response)["data"]["result"]
+        except URLError:  # it is still starting
+            return {}
+        samples = {}
+        for result in results:
+            name = result["metric"].pop("__name__", "")
+            labels = (pair for pair in result["metric"].items() if pair[0] not in ("job", "instance"))
+            samples[name, frozenset(labels)] = float(result["value"][1])
+        return samples
+
+    with subprocess.Popen(
+        [
+            "prometheus",
+            f"--web.listen-address={listening}",
+            "--config.file=prometheus.yml",
+            "--storage.tsdb.path=data",
+        ],
+        cwd=folder,
+    ) as server:
+        try:
+            yield query
+        finally:
+            server.kill()
+
+
+def alerts(query: Query) -> set[str]:
+    return {dict(labels)["alertname"] for _, labels in query("ALERTS")}
+
+
+@pytest.fixture
+def overdue(tmp_path: Path) -> Path:
+    """A real survey of 2020, with two flights that left a gap, and none since."""
+    survey = Survey("basin", 6, 10, "guided", bytes(32), start_unix_s=1_600_000_000)
+    (tmp_path / "survey.toml").write_bytes(pack_survey(survey))
+    for hour, percent in (60, 90), (70, 50):
+        reports, readings = {0: report(0, Battery(3_600, percent))}, [(hour - 1, 0, PROBE.pack([1, 0, -1]))]
+        record_flight(
+            tmp_path / "drone" / "archive.sqlite", survey, hour, reports, since=12, readings=readings
+        )
+    return tmp_path / "survey.toml"
+
+
+@needs_prometheus
+def test_it_stores_every_series_of_a_run_and_sees_the_source_fail(run: Path, tmp_path: Path) -> None:
+    with serving(run) as (address, _), prometheus(tmp_path, address) as query:
+        wait_until(lambda: query("up == 1"), "it has scraped")
+        with urlopen(f"{address}metrics") as response:
+            assert query('{__name__=~"frostline_.*"}') == samples_in(response.read().decode())
+        assert list(query('frostline_motes{state="dead"}').values()) == [SLID]
+        wait_until(lambda: alerts(query) == {"MotesToReplace"}, "it asks for new motes")
+
+        (run / "drone" / "archive.sqlite").write_bytes(b"not a database" * 100)
+        wait_until(lambda: alerts(query) == {"WatchDown"}, "it says that the figures are gone")
+        assert query("frostline_motes") == {}
+
+
+@needs_prometheus
+def test_it_raises_the_alarm_for_a_gap_and_a_late_flight(overdue: Path, tmp_path: Path) -> None:
+    with serving(overdue, *DEPTHS) as (address, _), prometheus(tmp_path, address) as query:
+        wait_until(lambda: alerts(query) == {"FlightDue", "Gap", "MotesToReplace"}, "three alerts fire")
+        assert list(query('frostline_ground_temperature_celsius{mote="0",depth_m="2"}').values()) == [-1]
+
+
+@needs_prometheus
+def test_promtool_finds_no_fault_with_the_metrics(run: Path, overdue: Path) -> None:
+    for source in run, overdue:
+        text = Watched(source, PROBE).client.get("/metrics").data
+        subprocess.run(["promtool", "check", "metrics"], input=text, check=True)
+
+
+def test_the_guide_lists_exactly_the_metrics_that_there_are(run: Path, overdue: Path) -> None:
+    texts = (Watched(source, PROBE).client.get("/metrics").text for source in (run, overdue))
+    served = {name for text in texts for name in re.findall(r"# TYPE frostline_(\w+)", text)}
+    table = GUIDE.partition("## Metrics")[2].partition("```")[0]
+    listed = (cell for cell in re.findall(r"^\| (`.*?) \|", table, re.MULTILINE))
+    assert {name for cell in listed for name in re.findall(r"`(\w+)", cell)} == served

@@ -1,0 +1,109 @@
+"""What `watch` says of a run, held against the run's own files."""
+
+import csv
+import shutil
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from frostline.csv_files import rows_of
+from frostline.drone.archive import archive_at, open_archive
+from frostline.record.log import EVENTS
+from frostline.record.mote_events import MOTE_EVENTS
+from tests.drone.flights import fly, real
+from tests.report.runs import MOTES, SLID
+from tests.support.small_mesh import contents, small_mesh
+from tests.watch.watching import Watched, samples_in
+
+
+def destroyed_in(run: Path) -> set[int]:
+    [slide] = (row for row in rows_of(run / "faults.csv") if row["kind"] == "destroy")
+    return set(map(int, slide["motes"].split()))
+
+
+def test_the_page_and_the_metrics_agree_with_the_ledger(run: Path) -> None:
+    watched, dead = Watched(run), destroyed_in(run)
+    accepted = [row for row in rows_of(run / "ledger.csv") if row["outcome"] == "accepted"]
+    pending = [row for row in accepted if not row["sealed_at"]]
+    orphans = sum(int(row["mote"]) in dead for row in pending)
+    with open_archive(archive_at(run)) as archive:
+        archived = {one.reading for one in archive.readings()}
+    assert len(dead) == SLID and 0 < orphans < len(pending) and 0 < len(archived) < len(accepted)
+
+    readings = watched.metric("readings", by="state")
+    assert (readings["sealed"], readings["pending"]) == (len(accepted) - len(pending), len(pending))
+    causes = watched.metric("pending_readings", by="cause")
+    assert (causes["Its source is dead"], sum(causes.values())) == (orphans, len(pending))
+    assert watched.metric("archived_readings") == len(archived)
+    assert watched.metric("epochs", by="verdict") == {
+        "complete": 4, "unconfirmed": 0, "undecodable": 0, "not fetched": 0
+    }  # fmt: skip
+    assert watched.metric("next_flight_due_seconds") is None  # the run is over
+
+    header = watched.words("header")
+    assert "slope <b>" in header and "Finished at hour 4.00" in header
+    assert f"Motes up {MOTES - SLID} " in header and f"Pending {len(pending)} " in header
+    assert set(watched.traces("map")[f"dead {SLID}"]["customdata"]) == dead
+
+    by_hour = Counter(int(float(row["at"])) for row in accepted)
+    stacks = [trace["y"] for trace in watched.traces("hours").values() if "stackgroup" in trace]
+    assert [sum(stack[hour] for stack in stacks) for hour in range(4)] == [by_hour[hour] for hour in range(4)]
+
+
+def test_the_rounds_show_the_landslide(run: Path) -> None:
+    sealed = Watched(run).traces("rounds")["sealed"]
+    members = list(zip(sealed["x"], sealed["y"], strict=True))
+    assert max(count for hour, count in members if hour < 2.4) == MOTES
+    assert max(count for hour, count in members if hour > 2.5) == MOTES - SLID
+
+
+def test_the_list_for_the_next_trip_has_every_destroyed_mote_and_its_place(run: Path) -> None:
+    listed = csv.DictReader(Watched(run).client.get("/replace.csv").text.splitlines())
+    places = {int(row["id"]): (float(row["x"]), float(row["y"])) for row in rows_of(run / "motes.csv")}
+    assert {int(row["mote"]): (row["reason"], float(row["x"]), float(row["y"])) for row in listed} == {
+        mote: ("destroyed", *places[mote]) for mote in destroyed_in(run)
+    }
+
+
+def test_logs_that_grow_by_half_lines_give_the_same_figures_as_whole_ones(run: Path) -> None:
+    whole = samples_in(Watched(run).client.get("/metrics").text)
+    logs = {path: path.read_bytes() for path in (run / EVENTS, run / MOTE_EVENTS)}
+    watched, sealed = Watched(run), []
+    for sevenths in range(8):
+        for path, log in logs.items():
+            path.write_bytes(log[: len(log) * sevenths // 7])
+        watched.state()
+        sealed.append(watched.metric("readings", by="state")["sealed"])
+    assert sealed == sorted(sealed) and len(set(sealed)) > 3
+    assert samples_in(watched.client.get("/metrics").text) == whole
+
+
+def test_watching_changes_no_file_and_shows_no_key(run: Path) -> None:
+    before, watched = contents(run), Watched(run)
+    [key] = (line.split('"')[1] for line in (run / "survey.toml").read_text().splitlines() if "key" in line)
+    for route in "/", "/state", "/metrics", "/replace.csv":
+        assert key not in watched.client.get(route).text
+    for route in "/survey.toml", "/../survey.toml", "/..%2fsurvey.js", "/static/survey.toml":
+        assert watched.client.get(route).status_code == 404
+    assert contents(run) == before
+
+
+def test_an_archive_that_is_removed_takes_its_verdicts_with_it(run: Path) -> None:
+    watched = Watched(run)
+    assert watched.metric("epochs", by="verdict")["complete"] == 4
+    shutil.rmtree(run / "drone")
+    assert watched.metric("epochs", by="verdict")["complete"] == 0
+    assert "Hours 0 to 3: not fetched" in watched.words("hours")
+
+
+@pytest.mark.parametrize("layer", ["State", "Drone", "Battery", "Replace"])
+def test_motes_that_were_added_after_the_last_flight_are_on_the_map(tmp_path: Path, layer: str) -> None:
+    simulator = small_mesh(tmp_path / "run", motes=16, hours=1.1, add=[{"at": 0.8, "motes": [3, 4]}])
+    simulator.run_until(0.5)
+    fly(real(simulator), tmp_path / "run" / "drone", range(16))
+    simulator.run()
+    traces = Watched(tmp_path / "run").traces("map", layer=layer).values()
+    assert sorted(mote for trace in traces if trace["meta"] for mote in trace["customdata"]) == list(
+        range(18)
+    )
