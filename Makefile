@@ -3,7 +3,7 @@ BIN := .venv/bin
 PIP := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
 PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 
-.PHONY: setup compiled demo lint quick test blackbox torture torture-aimed model fuzz peers ns3 scale clean
+.PHONY: setup compiled demo lint quick test blackbox torture torture-aimed model watch-check fuzz peers ns3 scale clean
 
 setup: .venv/ready compiled
 
@@ -55,6 +55,12 @@ torture-aimed: setup
 # JOBS=2 needs less memory. ONLY="rosters losses" makes just those searches.
 model:
 	$(PYTHON) -m model $(addprefix --jobs=,$(JOBS)) $(ONLY)
+
+# `make test` skips these tests where the programs are missing. This refuses to.
+watch-check: .venv/ready
+	@for program in chromium chromedriver prometheus promtool; do command -v $$program >/dev/null \
+		|| { echo "$$program is missing. On Debian: apt install chromium chromium-driver prometheus"; exit 1; }; done
+	$(BIN)/pytest --quiet tests/watch
 
 fuzz: .venv/ready
 	$(BIN)/python -m tests.fuzz

@@ -54,7 +54,7 @@ def test_each_kind_of_defect_puts_a_mote_on_the_list_until_it_is_retired(path: P
     assert left_s == pytest.approx({"0": 40 * 24 * HOUR_S, "4": 240 * 24 * HOUR_S})
 
     with open_archive(path) as archive:
-        archive.keep_rosters(Rosters.at_deployment(6).retiring([5]))
+        archive.keep_rosters(replace(Rosters.at_deployment(6), retired={5}))
     assert watched.metric("motes_to_replace", by="reason")["did not answer"] == 0
 
 

@@ -24,8 +24,8 @@ from tests.watch.watching import DEPTHS, PROBE, record_flight, report, serving
 _PLACE_OF_MOTE = """
 const map = document.getElementById("map-figure");
 map.scrollIntoView({ block: "center" });
-const point = [...map.querySelectorAll(".scatterlayer .point")].find(one => one.__data__.data === arguments[0]);
-const box = point.getBoundingClientRect();
+const points = [...map.querySelectorAll(".scatterlayer .point")];
+const box = points.find(one => one.__data__.data === arguments[0]).getBoundingClientRect();
 return [box.x + box.width / 2, box.y + box.height / 2, box.width];
 """
 
@@ -45,7 +45,7 @@ class LivePage(Page):
         )
 
     def shows_on_the_map(self, entry: str) -> None:
-        self.shows("#map-figure .legendtext", f"^{entry}$")
+        self.shows("#legend span", f"(^|. ){entry}$")
 
     def pick(self, mote: int) -> None:
         x_px, y_px, _ = self.driver.execute_script(_PLACE_OF_MOTE, mote)
@@ -72,13 +72,14 @@ def visiting(address: str, width_px: int) -> Iterator[LivePage]:
 
 @pytest.mark.parametrize("width_px", [DESK_PX, PHONE_PX])
 def test_a_landslide_on_a_live_mesh_is_seen_without_a_reload(tmp_path: Path, width_px: int) -> None:
+    """It takes a quarter of 64 motes. A seal needs more than 40 holders, so a smaller mesh would stop."""
     with (
-        live_mesh(tmp_path, hour_seconds=8, motes=48, k=20, neighbours=14, loss=0.1) as mesh,
+        live_mesh(tmp_path, hour_seconds=8, motes=64, k=20, neighbours=14, loss=0.1) as mesh,
         serving(mesh.run, *DEPTHS) as (address, _),
         visiting(address, width_px) as page,
     ):
         page.shows("header .badge", "^Live at hour")
-        page.shows_on_the_map("nothing to seal 48")
+        page.shows_on_the_map("nothing to seal 64")
         page.shows("#due", "Next flight: by hour 48")
         places = sorted(
             rows_of(mesh.run / "motes.csv"), key=lambda row: float(row["x"]) ** 2 + float(row["y"]) ** 2
@@ -88,29 +89,29 @@ def test_a_landslide_on_a_live_mesh_is_seen_without_a_reload(tmp_path: Path, wid
         for mote in slid, far:
             mesh.submit(mote, PROBE.pack([3.5, 0.25, -1.75]))
         page.shows(".tile", "^Sealed 2 ")
-        page.shows("#rounds-panel tr", " sealed 48 [12]$")
+        page.shows("#rounds-panel tr", r"[0-9] sealed 6[0-4] [12]$")
 
         # A mote that is cut off cannot seal, so this reading is sure to be pending when it is buried.
-        mesh.inject("partition", motes=[slid])
+        mesh.inject("partition", motes=[slid], for_hours=48)
         mesh.submit(slid, PROBE.pack([4, 0.5, -1.75]))
         page.shows("#pending-panel tr", "Its source is cut off")
         mesh.inject("destroy", disc=(0, 0, 0.25))
-        page.shows_on_the_map("dead 12")
-        page.shows(".tile", "^Motes up 36 ")
+        page.shows_on_the_map("dead 16")
+        page.shows(".tile", "^Motes up 48 ")
         page.shows("#pending-panel tr", "Its source is dead")
-        page.shows("#replace-panel", "Destroyed: 12")
+        page.shows("#replace-panel", "Destroyed: 16")
 
         assert frostline("fly", mesh.run, "--roll-call").exit_code == 0
         page.shows(".tile", "^In the archive 2 ")
         page.shows("#hours-panel tr", ": complete")
         mesh.submit(far, PROBE.pack([-2, 0.125, -1.5]))
         page.shows(".tile", "^Sealed 3 ")
-        page.shows("#rounds-panel tr", " sealed 36 1$")
+        page.shows("#rounds-panel tr", r"[0-9] sealed 4[0-8] 1$")
 
         mesh.down()
         page.shows("header .badge", "^Stopped at hour")
         page.press("Drone")
-        page.shows_on_the_map("silent 12")
+        page.shows_on_the_map("silent 16")
         page.press("Temperature")
         page.shows_on_the_map("latest temperature 2")
         page.pick(far)

@@ -9,17 +9,17 @@ import pytest
 
 from frostline.csv_files import rows_of
 from frostline.drone.archive import archive_at, open_archive
+from frostline.formats.survey_file import read_survey
 from frostline.record.log import EVENTS
 from frostline.record.mote_events import MOTE_EVENTS
 from tests.drone.flights import fly, real
 from tests.report.runs import MOTES, SLID
-from tests.support.small_mesh import contents, small_mesh
+from tests.support.small_mesh import contents, play_mesh, small_mesh
 from tests.watch.watching import Watched, samples_in
 
 
 def destroyed_in(run: Path) -> set[int]:
-    [slide] = (row for row in rows_of(run / "faults.csv") if row["kind"] == "destroy")
-    return set(map(int, slide["motes"].split()))
+    return {int(row["mote"]) for row in rows_of(run / "faults.csv") if row["kind"] == "destroy"}
 
 
 def test_the_page_and_the_metrics_agree_with_the_ledger(run: Path) -> None:
@@ -58,6 +58,20 @@ def test_the_rounds_show_the_landslide(run: Path) -> None:
     assert max(count for hour, count in members if hour > 2.5) == MOTES - SLID
 
 
+def test_a_mesh_that_needs_a_roll_call_says_so_at_the_top(run: Path, tmp_path: Path) -> None:
+    assert "Sealing is held up" not in Watched(run).words("header")
+    play_mesh(
+        tmp_path / "stalled",
+        motes=100,
+        hours=1,
+        fault=[{"at": 0.1, "kind": "destroy", "fraction": 0.35}],
+        neighbours=16,
+    )
+    assert "Sealing is held up. Too many motes are silent. Fly a roll call" in Watched(
+        tmp_path / "stalled"
+    ).words("header")
+
+
 def test_the_list_for_the_next_trip_has_every_destroyed_mote_and_its_place(run: Path) -> None:
     listed = csv.DictReader(Watched(run).client.get("/replace.csv").text.splitlines())
     places = {int(row["id"]): (float(row["x"]), float(row["y"])) for row in rows_of(run / "motes.csv")}
@@ -81,7 +95,7 @@ def test_logs_that_grow_by_half_lines_give_the_same_figures_as_whole_ones(run: P
 
 def test_watching_changes_no_file_and_shows_no_key(run: Path) -> None:
     before, watched = contents(run), Watched(run)
-    [key] = (line.split('"')[1] for line in (run / "survey.toml").read_text().splitlines() if "key" in line)
+    key = read_survey(run / "survey.toml").master_key.hex()
     for route in "/", "/state", "/metrics", "/replace.csv":
         assert key not in watched.client.get(route).text
     for route in "/survey.toml", "/../survey.toml", "/..%2fsurvey.js", "/static/survey.toml":

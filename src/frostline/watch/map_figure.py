@@ -18,6 +18,17 @@ _SYMBOLS = {
     "diamond": "diamond",
 }
 _SMALL = 0.6  # of a dot's size, for the motes that need no attention
+_COLOUR_BAR = {
+    "orientation": "h",
+    "x": 0,
+    "xanchor": "left",
+    "y": 1,
+    "ypad": 2,
+    "len": 0.7,
+    "nticks": 4,
+    "thickness": 8,
+    "outlinewidth": 0,
+}
 _FINE = Style("fine", PALE, "speck")
 _NO_FIGURE = Style("no figure", PALE, "speck")
 _DEFECTS = (
@@ -63,7 +74,9 @@ def map_figure(view: View, layer: str, depth: int, selected: int | None) -> Figu
             traces.append(_points(view, label, chosen, marker) | {"meta": None})
     axis = {"zeroline": False, "gridcolor": "#fff", "ticksuffix": " m", "exponentformat": "none"}
     layout = {"xaxis": axis, "yaxis": axis | {"scaleanchor": "x"}, "plot_bgcolor": GROUND}
-    return figure_of(traces, layout | {"hovermode": "closest"})
+    # The legend is the page's own. plotly.js would resize the map whenever its own gained a row.
+    fixed = {"showlegend": False, "margin": {"l": 55, "r": 4, "t": 42, "b": 24, "autoexpand": False}}
+    return figure_of(traces, layout | fixed | {"hovermode": "closest"})
 
 
 def _classes(
@@ -104,7 +117,7 @@ def _scale(
     if known := [one for one in view.placed if values[one.mote] is not None]:
         coloured = marker | {
             "color": [values[one.mote] for one in known],
-            "colorbar": {"ticksuffix": unit, "thickness": 10, "outlinewidth": 0},
+            "colorbar": _COLOUR_BAR | {"ticksuffix": unit},
         }
         traces.append(_points(view, f"{name} {len(known):,}", known, coloured, f"%{{marker.color}}{unit}"))
     return traces

@@ -25,7 +25,9 @@ def page_state(
     mote = view.find_mote(chosen.get("mote", ""))
     readings = [] if mote is None else watcher.readings_of(view, mote)
     series = series_of(readings)
+    the_map = map_figure(view, layer, depth, mote)
     context = {
+        "traces": the_map["data"] if the_map else [],
         "view": view,
         "layer": layer,
         "depth": depth,
@@ -40,9 +42,10 @@ def page_state(
         "layers": layers,
         "layer": layer,
         "mote": mote,
+        "place": None if mote is None else view.places_m[mote],
         "panels": {name: str(getattr(panels, f"{name}_panel")()) for name in _PANELS},
         "figures": {
-            "map": map_figure(view, layer, depth, mote),
+            "map": the_map,
             "hours": figures.hours_figure(view),
             "rounds": figures.rounds_figure(view),
             "temperatures": figures.temperature_figure(series, depths_m),

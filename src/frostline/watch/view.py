@@ -14,13 +14,14 @@ from frostline.drone.verdicts import Verdict
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import UNKNOWN, Point
 from frostline.report.gaps import gaps_of_flights
-from frostline.report.pending import Waiting
+from frostline.report.pending import Cause, Waiting
 from frostline.watch.archive_view import ArchiveView
 from frostline.watch.mesh_view import MeshView
 from frostline.watch.motes import Defect, MoteFigures, Thresholds, mote_figures
 from frostline.watch.profiles import ShownReading, shown_readings
 
 NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last flight
+_STOPPAGES = {cause.value[0] for cause in (Cause.SILENT, Cause.TOO_FEW)}  # they hold up the whole mesh
 
 
 class Hour(NamedTuple):
@@ -125,6 +126,10 @@ class View:
     @cached_property
     def waiting(self) -> list[Waiting]:
         return self.mesh.waiting if self.mesh else self.archive.waiting() if self.archive else []
+
+    @property
+    def stoppage(self) -> Waiting | None:
+        return next((line for line in self.waiting if line.cause in _STOPPAGES), None)
 
     @cached_property
     def hours(self) -> list[Hour]:

@@ -13,7 +13,9 @@ let seen = "";
 let asked = 0;
 let timer;
 let zoom = 1;
+let moves = 0; // of the map by this script. Until the next, plotly.js keeps it where the reader has dragged it
 let mapFigure;
+let selected;
 
 function isNew(target, content) {
   const differs = shown.get(target) !== content;
@@ -48,9 +50,10 @@ async function drawMap(ranges) {
     figure.layout.xaxis.range = [...x];
     figure.layout.yaxis.range = [...y];
   }
+  if (ranges) moves++;
   const isFirst = !map.on;
   // Until it is zoomed, a finger on the map scrolls the page.
-  await draw(map, figure, zoom, zoom > 1 && "pan");
+  await draw(map, figure, moves, zoom > 1 && "pan");
   if (isFirst) map.on("plotly_click", event => choose("mote", event.points[0].customdata));
 }
 
@@ -61,13 +64,22 @@ function zoomBy(factor) {
   drawMap([map.layout.xaxis, map.layout.yaxis].map(narrowed));
 }
 
+// The ranges that bring a place into the middle of the map, if it is out of sight.
+function rangesAround(place) {
+  if (zoom === 1 || !place) return;
+  const ranges = [map.layout.xaxis.range, map.layout.yaxis.range];
+  if (ranges.every(([low, high], axis) => low < place[axis] && place[axis] < high)) return;
+  return ranges.map(([low, high], axis) => [-1, 1].map(side => place[axis] + (side * (high - low)) / 2));
+}
+
 async function show(state) {
   document.title = `${state.name} · Frostline watch`;
   for (const [name, html] of Object.entries(state.panels)) fill(element(`${name}-panel`), html);
   const button = name => `<button type="button" data-layer="${name}" aria-pressed="${name === state.layer}">${name}</button>`;
   fill(element("layers"), state.layers.map(button).join(""));
   mapFigure = state.figures.map;
-  await drawMap();
+  await drawMap(state.mote === selected ? undefined : rangesAround(state.place));
+  selected = state.mote;
   await draw(element("rounds-figure"), state.figures.rounds, 1);
   await draw(element("hours-figure"), state.figures.hours, 1);
   const hasMouse = matchMedia("(pointer: fine)").matches;
