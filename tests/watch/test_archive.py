@@ -72,6 +72,7 @@ def test_a_gap_is_named_and_what_an_archive_cannot_know_is_left_out(path: Path) 
     with open_archive(path) as archive:
         [(first, last)] = archive.gaps()
     assert f"Gap: hours {first} to {last} may lack sealed readings" in watched.words("header")
+    assert watched.words("hours").count("lack nothing that sealed before the flight at hour 10.00") == 1
     assert watched.metric("gap_epochs") == last - first + 1 >= 12
     assert watched.metric("next_flight_due_seconds") is watched.metric("rounds_under_way") is None
     assert watched.state()["figures"]["map"] is None and "There is no map" in watched.words("map")
@@ -99,7 +100,10 @@ def test_a_survey_file_tells_the_time_and_so_the_next_flight(path: Path, tmp_pat
     record_flight(path, survey, 40, HEALTHY)
     assert "Next flight: by hour 88" in watched.words("header")
     assert watched.metric("next_flight_due_seconds") == pytest.approx(28 * HOUR_S, abs=HOUR_S)
-    assert "to 59: not fetched" in watched.words("hours") or "to 60: not fetched" in watched.words("hours")
+    start = datetime.fromtimestamp(survey.start_unix_s, UTC)
+    assert f"{start:%F %R} to {start + timedelta(hours=41):%F %R} UTC 0 Hours 41 to " in watched.words(
+        "hours"
+    )
 
 
 def test_temperatures_are_shown_by_depth_and_time_and_no_line_bridges_a_gap(path: Path) -> None:

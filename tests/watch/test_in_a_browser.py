@@ -116,7 +116,7 @@ def test_a_landslide_on_a_live_mesh_is_seen_without_a_reload(tmp_path: Path, wid
         page.shows_on_the_map("latest temperature 2")
         page.pick(far)
         page.shows("#readings-panel tr", "sealed, archived 3.5, 0.25, -1.75 °C")
-        page.shows("#temperatures-figure .legendtext", "^0.5 m$")
+        wait_until(lambda: page.texts("#temperatures-figure .heatmaplayer image"), "it draws temperatures")
         page.driver.find_element(By.NAME, "mote").send_keys(str(slid), Keys.ENTER)
         page.shows("#mote-panel", "State: dead")
         assert page.overflow_px() == 0

@@ -34,6 +34,7 @@ class ArchiveView:
         self.flights = archive.flights()
         self.hours = archive.hours()
         self.gaps = archive.gaps()
+        self.judged = archive.judged()
         self.chain = archive.chain()
         self.motes = archive.motes()
         self.visits = Counter(row.state for row in self.motes)

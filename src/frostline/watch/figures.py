@@ -122,7 +122,7 @@ def temperature_figure(series: Series, depths_m: Sequence[float]) -> Figure | No
     }
     isotherm = {key: section[key] for key in ("x", "y", "z", "yaxis")} | {
         "type": "contour",
-        "name": "0 °C",
+        "name": "0 °C isotherm",
         "contours": {"type": "constraint", "operation": "=", "value": 0},
         "line": {"color": INK, "width": 1.5, "smoothing": 0},
         "connectgaps": False,
@@ -136,6 +136,7 @@ def temperature_figure(series: Series, depths_m: Sequence[float]) -> Figure | No
         "yaxis": {"title": {"text": "°C"}, "domain": [0.54, 1]},
         "yaxis2": {"title": {"text": "depth, m"}, "domain": [0, 0.46], "autorange": "reversed"},
         "plot_bgcolor": GROUND,
+        "showlegend": False,  # the page has it, since on a phone this one would cover the lines
     }
     return figure_of([*lines, section, isotherm], layout)
 

@@ -30,7 +30,7 @@ _COLOUR_BAR = {
     "outlinewidth": 0,
 }
 _FINE = Style("fine", PALE, "speck")
-_NO_FIGURE = Style("no figure", PALE, "speck")
+_NO_FIGURE = Style("no figure", PALE, "ring")
 _DEFECTS = (
     Style(Defect.DESTROYED.value, "#4a5563", "cross"),
     Style(Defect.DRAINED.value, RED, "cross"),

@@ -26,7 +26,9 @@ def page_state(
     readings = [] if mote is None else watcher.readings_of(view, mote)
     series = series_of(readings)
     the_map = map_figure(view, layer, depth, mote)
+    temperatures = figures.temperature_figure(series, depths_m)
     context = {
+        "curves": [trace for trace in temperatures["data"] if "line" in trace] if temperatures else [],
         "traces": the_map["data"] if the_map else [],
         "view": view,
         "layer": layer,
@@ -48,7 +50,7 @@ def page_state(
             "map": the_map,
             "hours": figures.hours_figure(view),
             "rounds": figures.rounds_figure(view),
-            "temperatures": figures.temperature_figure(series, depths_m),
+            "temperatures": temperatures,
             "envelope": figures.envelope_figure(series, depths_m),
         },
     }

@@ -2,9 +2,10 @@
 
 import secrets
 from collections import Counter
+from datetime import UTC
 from functools import cached_property
 from itertools import groupby
-from math import ceil
+from math import ceil, inf
 from typing import Literal, NamedTuple
 
 from frostline.drone.coverage import CoverChain, name_spans
@@ -38,7 +39,9 @@ class HourSpan(NamedTuple):
     """Consecutive hours with one verdict."""
 
     name: str
+    dates: str  # if hour 0 is known
     verdict: str
+    complete_until: float | None  # the hour of the last flight as of which they lacked nothing
     archived: int
 
 
@@ -76,6 +79,11 @@ class View:
     def where(self, mote: int) -> str:
         place_m = self.places_m[mote]
         return self.geography.place_text(*place_m) if place_m else "place unknown"
+
+    def date_of(self, hour: float) -> str:
+        """In UTC, or nothing if hour 0 is not known."""
+        time = self.metadata.time_of(hour * HOUR_S)
+        return f"{time.astimezone(UTC):%Y-%m-%d %H:%M}" if time else ""
 
     def find_mote(self, text: str) -> int | None:
         """By id or name. With no text, the first that has a temperature, or else any reading."""
@@ -117,7 +125,8 @@ class View:
     @cached_property
     def to_replace(self) -> list[MoteFigures]:
         """The most urgent first."""
-        return [figures for defect in Defect for figures in self.motes if figures.defect is defect]
+        by_life = sorted(self.motes, key=lambda one: inf if one.battery_hours is None else one.battery_hours)
+        return [figures for defect in Defect for figures in by_life if figures.defect is defect]
 
     @property
     def defects(self) -> Counter[Defect]:
@@ -146,13 +155,22 @@ class View:
 
     @cached_property
     def spans(self) -> list[HourSpan]:
-        runs = (list(run) for _, run in groupby(self.hours, lambda hour: hour.verdict))
-        return [
-            HourSpan(
-                name_spans([(run[0].hour, run[-1].hour)]), run[0].verdict, sum(one.archived for one in run)
-            )
-            for run in runs
-        ]
+        spans = []
+        for (verdict, until), run in groupby(
+            self.hours, lambda one: (one.verdict, self._complete_until(one))
+        ):
+            hours = list(run)
+            first, last = hours[0].hour, hours[-1].hour
+            dates = f"{self.date_of(first)} to {self.date_of(last + 1)} UTC" if self.metadata.start else ""
+            archived = sum(one.archived for one in hours)
+            spans.append(HourSpan(name_spans([(first, last)]), dates, verdict, until, archived))
+        return spans
+
+    def _complete_until(self, hour: Hour) -> float | None:
+        if self.archive is None or hour.verdict == NOT_FETCHED:
+            return None
+        flight = self.archive.judged[hour.hour].complete_until_flight
+        return None if flight is None else self.archive.flights[flight].at_s / HOUR_S
 
     @cached_property
     def gaps(self) -> list[tuple[int, int]]:
