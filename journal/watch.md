@@ -44,3 +44,4 @@ A live mesh of 3,000 motes was not watched, nor a run of that size that was long
 - **The first live test could not pass.** It took 12 of 48 motes, and waited for a seal that needs more than 40 holders. The page had said so: "Too few motes are left". The test now takes 16 of 64,
   and that cause is now told at the top of the page.
 - **One late flight makes every earlier hour `unconfirmed`,** which is [right](archive-verdicts.md), but looked like the loss of half a year. The page now adds up to which flight those hours lack nothing.
+- **Sharing the report's style shifted the charts' grid lines** by half a chart, since both use the class `x`. No test saw it; a screenshot did.

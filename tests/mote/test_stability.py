@@ -15,6 +15,7 @@ from frostline.formats.frames import (
     Coded,
     Decision,
     Detour,
+    Hello,
     Join,
     Outcome,
     Phase,
@@ -122,7 +123,7 @@ def test_a_relay_whose_peer_has_faded_takes_only_the_batches_that_it_has_room_fo
     host, shape = MoteHost(config=FULL_SIZE), Guided.shape(FULL_SIZE)
     assignment = blank(Assignment, indexed=3_000, batches=7, motes_per_row=23, slot_steps=5, is_fading=1)
     branches = {1: Branch(1, 1_500, 1_500, 0b111), 2: Branch(1_501, 1_499, 1_499, 0)}
-    peers = Peers(branches, False, _ignore, _ignore, _ignore, _ignore, ())
+    peers = Peers(branches, False, _ignore, _ignore, _ignore, _ignore, (), int)
     relay = Guided(shape, Random(1), host.mote.radio, Timers(host.mote.clock), assignment, peers)
     refusals = []
     for number in range(3, 7):
@@ -150,7 +151,7 @@ def test_a_detour_that_loses_most_of_a_burst_gets_no_more_for_a_while() -> None:
     host, shape = MoteHost(config=FULL_SIZE), Guided.shape(FULL_SIZE)
     assignment = blank(Assignment, indexed=3_000, batches=3, motes_per_row=23, slot_steps=5, is_fading=1)
     send = Router(host.mote.radio).send_codeword
-    peers = Peers({1: Branch(1, 2_999, 2_999, 0)}, False, _ignore, _ignore, _ignore, send, {1})
+    peers = Peers({1: Branch(1, 2_999, 2_999, 0)}, False, _ignore, _ignore, _ignore, send, {1}, int)
     relay = Guided(shape, Random(1), host.mote.radio, Timers(host.mote.clock), assignment, peers)
     for number in range(3):
         relay.launch(number, bytes(shape.generation_size * shape.symbol_bytes))
@@ -273,6 +274,24 @@ def test_a_helper_keeps_the_last_of_its_frames_for_itself(host: MoteHost, spent:
     assert bool(host.said(Detour)) == helps
 
 
+def test_a_helper_s_ration_of_searches_comes_back_with_time(host: MoteHost) -> None:
+    helper = DetourHelper(host.mote.radio, Timers(host.mote.clock, host.mote.rounds.timers))
+    for _ in range(20):
+        host.hear(1, Hello(0, 0, (host.config.mote, 90)))
+
+    def passed_on(origins: range) -> int:
+        host.sent.clear()
+        for origin in origins:
+            helper.on_detour(1, Detour.along(1, 2, 6, (origin, 1), pack_inner(Probe((2,)))))
+            host.wait(0.08)
+            host.call("handle_timer")  # since only eight may wait at once
+        host.wait(92)
+        return len(host.said(Detour))
+
+    assert passed_on(range(100, 200)) == 64 + 1  # that of the first ten seconds
+    assert passed_on(range(200, 300)) == 10
+
+
 @pytest.mark.parametrize(("spent", "leads"), [(0, True), (1_200, False)])
 def test_while_links_fade_a_spent_mote_starts_no_round(host: MoteHost, spent: int, leads: bool) -> None:
     host.hear(1, TreeBeacon(0, 1, 0, 2))
@@ -302,7 +321,7 @@ def test_a_request_is_repeated_less_often_over_a_detour(detoured: set[int], nack
     branches = {1: Branch(1, 1_500, 1_500, 1), 2: Branch(1_501, 1_499, 1_499, 0)}
     sent = []
     peers = Peers(
-        branches, False, _ignore, _ignore, lambda message, peer: sent.append(peer), _ignore, detoured
+        branches, False, _ignore, _ignore, lambda message, peer: sent.append(peer), _ignore, detoured, int
     )
     timers = Timers(host.mote.clock, host.mote.rounds.timers)
     relay = Guided(shape, Random(1), host.mote.radio, timers, assignment, peers)

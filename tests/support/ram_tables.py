@@ -39,18 +39,14 @@ from frostline.mote.time import clock
 
 _TIMED_METHODS = 40  # that are ever handed to the mote's timers or its round's, with some to spare
 _SHORTEST_SUMMARY_ENTRY = len(SummaryEntry._fields)  # in bytes. A page is kept as its frame had it
-# The containers that are not small tables.
+_WITHIN = "an entry of"
+# The containers that are neither small tables nor columns.
 _COUNTED_ELSEWHERE = {
-    # In `tables`
-    *("Disseminator._open", "OpenBatch.unacked", "OpenBatch.ahead", "OpenBatch.sharers", "OpenBatch.bursts"),
-    *("Collector._collected", "Child.fragments", "Collector.forwarded"),
-    *("Store.readings", "Store.pending", "Participant._sent", "Collector._own", "Collector._unreadable"),
-    *("Store.rounds", "RoundIndex.addresses", "Store.roster_parts", "NeighbourTable.table"),
-    *("Tree.children", "Tree.heard_s", "Tree._probes", "IndexRanges.branches", "IndexRanges.children"),
-    *("Telemetry.events", "Telemetry.counters"),
-    *("Timekeeper.contacts", "Contact.short", "Contact.long", "Caller._shared", "Send.frames"),
-    # What follows from a peer's branch by a few divisions
-    *("Guided._ranges", "Guided._needs"),
+    # Held to their caps by `tables`
+    *("Disseminator._open", "Collector._collected", "Child.fragments", "Collector.forwarded"),
+    *("Store.readings", "Store.rounds", "RoundIndex.addresses", "Store.roster_parts", "NeighbourTable.table"),
+    *("Tree.children", "Telemetry.events", "Telemetry.counters"),
+    *("Timekeeper.contacts", "Contact.short", "Contact.long"),
     # Constants
     *("StateMachine._table", "Mote._handlers"),
     # What the host takes after each call
@@ -75,9 +71,13 @@ class SmallTable(NamedTuple):
     entry_bits: int
 
 
+def _children_max(config: MoteConfig) -> int:
+    return CALLED_CHILDREN_MAX if LINK_LAYERS[config.link_layer].is_addressed else CHILDREN_MAX
+
+
 def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
     is_addressed = LINK_LAYERS[config.link_layer].is_addressed
-    children = CALLED_CHILDREN_MAX if is_addressed else CHILDREN_MAX
+    children = _children_max(config)
     peers = children + 1
     age_bits = (retention_s(config.window_s) + HOUR_S).bit_length()
     # A batch holds at least one whole reading.
@@ -108,8 +108,9 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
             lambda mote: len(mote.radio.neighbours.table),
         ),
         # Id, join nonce, report, vote with 29 shortfalls, ranges, and when it was last heard and probed.
+        # Then why it was dropped, whether it is grafted, and its carrier.
         # The rest of the report shares its room with the vote, which `assert_within_caps` holds the mote to.
-        "children": Table(children, 54 + _KEPT_OF_A_REPORT * 16 + (90 + 29 * 12) + 48 + 32, _children),
+        "children": Table(children, 55 + _KEPT_OF_A_REPORT * 16 + (90 + 29 * 12) + 48 + 32 + 9, _children),
         # The type, and the fields of the largest: a nonce, two words and five counts.
         "events": Table(QUEUED_MAX, 5 + 32 + 2 * 3 + 5 * 16, lambda mote: len(mote.events)),
         "counters": Table(len(get_args(MoteEvent)), 32, lambda mote: len(mote.telemetry.counters)),
@@ -161,7 +162,7 @@ def assert_within_caps(mote: Mote) -> None:
 def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]:
     """By the class and the attribute that hold each. Of a link layer, only `rendezvous` is listed."""
     is_addressed = LINK_LAYERS[config.link_layer].is_addressed
-    children = CALLED_CHILDREN_MAX if is_addressed else CHILDREN_MAX
+    children = _children_max(config)
     peers = children + 1
     newcomers = election._CALLED_NEWCOMERS_MAX if is_addressed else election._NEWCOMERS_MAX
     candidates = parent_selection._CANDIDATES_MAX
@@ -203,6 +204,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "DetourHelper._trails": SmallTable(detour._TRAILS_MAX, 21 + 30 + 42 + 20 + 8),
         "DetourHelper._repeated": SmallTable(detour._REPEATED_MAX, 32),
         "DetourHelper._waiting": SmallTable(detour._WAITING_MAX, 8 * (FRAME_BYTES - MAC_BYTES)),
+        "DetourHelper._call": SmallTable(1, 30 + 8 * (FRAME_BYTES - MAC_BYTES)),
         "Disseminator._upstream": SmallTable(BATCHES_MAX, 6),
         # These are further columns of the table of children, which has the ids.
         "Tree._acks": SmallTable(len(Phase), children),
@@ -212,6 +214,13 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Broadcast._unconfirmed": SmallTable(children, 1),
         "Disseminator._full": SmallTable(peers, 1),
         "Disseminator._released": SmallTable(peers, 1),
+        "Disseminator._vacant": SmallTable(children, 1),
+        "Disseminator._last_acked": SmallTable(peers, 6),  # its codewords are among the open ones
+        "IndexRanges._carried": SmallTable(children, 1),
+        "Router.distant": SmallTable(peers + 2, 1),  # with a lost parent, and a mote asked to replace it
+        "Adopter._missing": SmallTable(
+            children, 16 + 4 + 30
+        ),  # with the calls so far and the next one's time
         "Ended._passed_children": SmallTable(children, 1),
     }
     if config.link_layer == "rendezvous":
@@ -219,6 +228,18 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         listed["Resumer._unheard"] = SmallTable(peers, 20)
         listed["Timekeeper._calling"] = SmallTable(CONTACTS_MAX, 6)  # an order of the contacts
     return listed
+
+
+def _columns(peers: int) -> dict[str, int]:
+    """Containers whose bits `tables` counts in the entries of another, with the cap of each."""
+    by_peer = "OpenBatch.unacked", "OpenBatch.ahead", "OpenBatch.sharers", "OpenBatch.bursts", "Tree.heard_s"
+    by_branch = "Tree._probes", "IndexRanges.branches", "IndexRanges.children"
+    derived = "Guided._ranges", "Guided._needs"  # from a peer's branch, by a few divisions
+    by_reading = "Store.pending", "Participant._sent", "Collector._own", "Collector._unreadable"
+    trains = {"Caller._shared": TRAIN_FRAMES, "Send.frames": 1 + TRAIN_FRAMES}
+    return (
+        dict.fromkeys(by_peer + by_branch + derived, peers) | dict.fromkeys(by_reading, READINGS_MAX) | trains
+    )
 
 
 def packed_bytes(config: MoteConfig, shape: BatchShape) -> dict[str, int]:
@@ -236,10 +257,16 @@ def packed_bytes(config: MoteConfig, shape: BatchShape) -> dict[str, int]:
 def assert_small_tables_are_small(mote: Mote) -> None:
     """Finds every container by walking the mote, so one that is left out of the sum is caught too."""
     listed = small_tables(mote.config, mote.shape)
+    peers = _children_max(mote.config) + 1
+    columns = _columns(peers)
     entries: Counter[str] = Counter()
     for names, container in _containers(mote):
         if name := next(filter(listed.__contains__, names), None):
             entries[name] += len(container)
+        elif name := next(filter(columns.__contains__, names), None):
+            assert len(container) <= columns[name], f"{len(container)} entries in {name}"
+        elif names[0].startswith(_WITHIN):
+            assert len(container) <= peers, f"{len(container)} entries in {names[0]}"
         else:
             assert _COUNTED_ELSEWHERE.intersection(names), f"{names[0]} is in no table of ram_tables.py"
     for name, count in entries.items():
@@ -247,25 +274,29 @@ def assert_small_tables_are_small(mote: Mote) -> None:
 
 
 def _containers(mote: Mote) -> list[tuple[list[str], Any]]:
-    """Each that is an attribute, with every name that it goes by. One inside another is part of an entry."""
-    found: dict[int, tuple[list[str], Any]] = {}
+    """Each with every name that it goes by as an attribute. One inside another is named after that."""
+    named: dict[int, tuple[list[str], Any]] = {}
+    within: dict[int, tuple[list[str], Any]] = {}
     seen: set[int] = set()
-    things: list[Any] = [mote]
+    things: list[tuple[str, Any]] = [("", mote)]
     while things:
-        if id(thing := things.pop()) in seen:
+        holder, thing = things.pop()
+        if id(thing) in seen:
             continue
         seen.add(id(thing))
-        if isinstance(thing, dict | list | deque | tuple):
-            things += thing.values() if isinstance(thing, dict) else thing
+        if isinstance(thing, dict | list | set | deque):
+            within[id(thing)] = [f"{_WITHIN} {holder}"], thing
+        if isinstance(thing, dict | list | set | deque | tuple):
+            things += ((holder, item) for item in (thing.values() if isinstance(thing, dict) else thing))
         elif type(thing).__module__.startswith("frostline.mote"):
             owners = type(thing).__mro__
             slots = [name for owner in owners for name in vars(owner).get("__slots__", ())]
             for name in (*getattr(thing, "__dict__", ()), *slots):
-                things.append(value := getattr(thing, name, None))
+                things.append((f"{owners[0].__name__}.{name}", value := getattr(thing, name, None)))
                 if _is_container(value):
-                    names, _ = found.setdefault(id(value), ([], value))
+                    names, _ = named.setdefault(id(value), ([], value))
                     names += [f"{owner.__name__}.{name}" for owner in owners]
-    return list(found.values())
+    return list((within | named).values())
 
 
 def _is_container(value: object) -> bool:
@@ -279,7 +310,10 @@ def _open_batches(mote: Mote) -> list[Any]:
 
 
 def _open_rows(mote: Mote) -> int:
-    return sum(batch.basis.rank for batch in _open_batches(mote))
+    phase = mote.election.round and mote.election.round._phase
+    spares = phase.disseminator._last_acked.values() if isinstance(phase, Disseminating) else ()
+    bases = [batch.basis for batch in _open_batches(mote)] + [basis for _, basis in spares]
+    return sum({id(basis): basis.rank for basis in bases}.values())
 
 
 def _collected_bytes(mote: Mote) -> int:

@@ -57,7 +57,7 @@ def watch(
     \b
     Examples:
       frostline watch runs/live
-      frostline watch drone/archive.sqlite --depths 0,0.2,0.5,1
+      frostline watch bench/survey.toml --archive drone --depths 0,0.2,0.5,1
     """
     try:
         from waitress.server import create_server
@@ -66,7 +66,8 @@ def watch(
     except ModuleNotFoundError as error:
         raise UserError(f"watch needs {error.name}; install it with: pip install -e '.[watch]'") from error
     metadata = SurveyMetadata(start=parse_start(start), probe=parse_depths(depths))
-    watcher = Watcher(sources_at(source, archive), metadata, Thresholds(battery_days, low_mv))
+    sources = sources_at(source, archive)
+    watcher = Watcher(sources, metadata, Thresholds(battery_days, low_mv))
     name = watcher.view().name  # so that a wrong source is told here, and not on the page
     logging.getLogger("waitress.queue").setLevel(logging.ERROR)  # requests do wait for one another
     try:
@@ -75,6 +76,10 @@ def watch(
         raise UserError(f"cannot listen on port {port} ({error.strerror}); give another --port") from error
     address = f"http://{LOOPBACK}:{server.effective_port}/"  # type: ignore[union-attr]
     click.echo(f"watching {name} at {address} with metrics at {address}metrics; Ctrl-C stops it")
+    if not sources.archive.exists():
+        click.echo(
+            f"there is no archive at {sources.archive} yet; if the drone's is elsewhere, give --archive"
+        )
     server.run()
 
 

@@ -132,7 +132,7 @@ def temperature_figure(series: Series, depths_m: Sequence[float]) -> Figure | No
         {"type": "date", "title": {"text": "UTC"}} if series.is_dated else {"title": {"text": "survey hour"}}
     )
     layout = {
-        "xaxis": time | {"anchor": "y2"},
+        "xaxis": time | {"anchor": "y2", "automargin": True},
         "yaxis": {"title": {"text": "°C"}, "domain": [0.54, 1]},
         "yaxis2": {"title": {"text": "depth, m"}, "domain": [0, 0.46], "autorange": "reversed"},
         "plot_bgcolor": GROUND,
