@@ -17,7 +17,7 @@ from frostline.cli.decode import INCOMPLETE
 from frostline.cli.options import json_option, parse_ids, print_result
 from frostline.cli.progress import status_line
 from frostline.device.radio import RADIO_HELP
-from frostline.drone.archive import Archive, archive_at, open_archive
+from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, archive_at, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.exports.folder import Exported, write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
@@ -28,7 +28,6 @@ from frostline.formats.survey import HOUR_S
 from frostline.geo.geography import Point
 
 _TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
-_GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
 _SAME_PLACE_M = 1.0  # five decimals of a degree, as people are shown them
 
 
@@ -213,7 +212,7 @@ def _health_cells(told: Mapping[str, Any]) -> list[object]:
         told["battery_mv"],
         told["battery_percent"],
         told["erase_cycles"],
-        f"{sum(percent >= _GOOD_LINK_PERCENT for percent in worse_ways)} of {len(worse_ways)}",
+        f"{sum(percent >= GOOD_LINK_PERCENT for percent in worse_ways)} of {len(worse_ways)}",
         told["rounds_started"] + told["rounds_joined"],
         told["rounds_left"],
         told["flash_errors"] + told["damage_found"],
@@ -262,7 +261,9 @@ def export(
         given_m, known = _places(places) if places else (None, archive.geography().origin)
         places_m = given_m or [(x, y) for _, x, y, *_ in archive.motes() if x is not None and y is not None]
         placed = _origin_of(outline, known, places_m) if outline else _origin(origin, known)
-        metadata = SurveyMetadata(_start(start) or archive.start(), placed, _probe(depths), given_m)
+        metadata = SurveyMetadata(
+            parse_start(start) or archive.start(), placed, parse_depths(depths), given_m
+        )
         exported = write_exports(archive, metadata, out, netcdf, say)
     print_result(exported._asdict(), _summary(exported, out), as_json)
     if not places_m and not as_json:
@@ -271,7 +272,7 @@ def export(
         click.echo("places are in the basin's metres; --origin or --outline gives longitude and latitude")
 
 
-def _start(text: str | None) -> datetime | None:
+def parse_start(text: str | None) -> datetime | None:
     if text is None:
         return None
     try:
@@ -321,7 +322,7 @@ def _places(path: Path) -> tuple[list[Point], Origin | None]:
     return layout.positions_m, layout.geography.origin
 
 
-def _probe(text: str | None) -> ProbeLayout | None:
+def parse_depths(text: str | None) -> ProbeLayout | None:
     try:
         return None if text is None else ProbeLayout([float(depth) for depth in text.split(",")])
     except ValueError as error:
