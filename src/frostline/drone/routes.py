@@ -2,11 +2,15 @@
 
 from collections.abc import Collection, Sequence
 from itertools import pairwise
-from math import ceil, dist
+from math import ceil, cos, dist, radians, sin
 
 import numpy as np
+from numpy.typing import NDArray
 
 from frostline.geo.geography import Point
+
+_HEADING_STEP_DEGREES = 15
+_GAP_LANES = 2  # a lane ends where it has no mote for so many times its width
 
 
 def lawnmower(positions_m: Sequence[Point], reach_m: float) -> list[Point]:
@@ -19,6 +23,57 @@ def lawnmower(positions_m: Sequence[Point], reach_m: float) -> list[Point]:
         for lane in range(lanes)
         for x in ((east, west) if lane % 2 else (west, east))
     ]
+
+
+def sweep(positions_m: Sequence[Point], reach_m: float) -> list[Point]:
+    """A path that brings every mote within reach. Unlike a lawnmower's, it keeps to the ground that has motes.
+
+    It is the shortest of those whose lanes have one of a dozen headings.
+    """
+    positions = np.array(positions_m)
+    paths = []
+    for heading in map(radians, range(0, 180, _HEADING_STEP_DEGREES)):
+        turn = np.array([[cos(heading), -sin(heading)], [sin(heading), cos(heading)]])
+        paths.append(_join(_lanes(positions @ turn, reach_m)) @ turn.T)
+    shortest = min(paths, key=lambda path: round(np.hypot(*(path - np.roll(path, 1, axis=0)).T).sum()))
+    return [(x, y) for x, y in shortest.round(2).tolist()]
+
+
+def _lanes(positions: NDArray[np.float64], reach_m: float) -> list[NDArray[np.float64]]:
+    """The two ends of each lane. Lanes run along x, and go no further than their own motes."""
+    width_m = 2 * (reach_m - 0.02)  # so that no mote falls out of reach when a waypoint is rounded
+    bands = (positions[:, 1] - positions[:, 1].min()) // width_m
+    lanes = []
+    for band in np.unique(bands):
+        motes = positions[bands == band]
+        motes = motes[np.argsort(motes[:, 0], kind="stable")]
+        for part in np.split(motes, 1 + np.flatnonzero(np.diff(motes[:, 0]) > _GAP_LANES * width_m)):
+            y = (part[:, 1].min() + part[:, 1].max()) / 2
+            lanes.append(np.array([[part[0, 0], y], [part[-1, 0], y]]))
+    return lanes
+
+
+def _join(lanes: list[NDArray[np.float64]]) -> NDArray[np.float64]:
+    """After each lane comes the one that has the nearest end."""
+    path = [lanes[0]]
+    left = np.array(lanes[1:])
+    while len(left):
+        lane, end = divmod(int(np.linalg.norm(left - path[-1][1], axis=2).argmin()), 2)
+        path.append(left[lane][::-1] if end else left[lane])
+        left = np.delete(left, lane, axis=0)
+    return np.concatenate(path)
+
+
+def cut_short(path: Sequence[Point], length_m: float) -> list[Point]:
+    """The first so many metres of a path."""
+    kept = [path[0]]
+    for start, end in pairwise(path):
+        if (leg_m := dist(start, end)) > length_m:
+            x, y = (np.add(start, np.subtract(end, start) * length_m / leg_m)).round(2).tolist()
+            return [*kept, (x, y)]
+        kept.append(end)
+        length_m -= leg_m
+    return kept
 
 
 def met_along(path: Sequence[Point], positions_m: Sequence[Point], reach_m: float) -> dict[int, float]:
@@ -40,19 +95,24 @@ def met_along(path: Sequence[Point], positions_m: Sequence[Point], reach_m: floa
     }
 
 
+def far_apart(positions_m: Sequence[Point], others_m: Sequence[Point], places: int) -> list[Point]:
+    """So many of these positions, each the farthest from the others and from those chosen before it."""
+    positions = np.array(positions_m)
+    gaps = np.full(len(positions), np.inf)
+    for other in others_m:
+        gaps = np.minimum(gaps, np.hypot(*(positions - other).T))
+    chosen: list[Point] = []
+    for _ in range(min(places, len(positions))):
+        chosen.append(positions_m[int(np.argmax(gaps))])
+        gaps = np.minimum(gaps, np.hypot(*(positions - chosen[-1]).T))
+    return chosen
+
+
 def where_next(
     positions_m: Sequence[Point], tried: Collection[int], untried: Collection[int], places: int
 ) -> list[Point]:
     """A path over `untried` motes that are far from the tried and from each other, and so hold other rows."""
-    positions = np.array(positions_m)[list(untried)]
-    gaps = np.full(len(positions), np.inf)
-    for mote in tried:
-        gaps = np.minimum(gaps, np.hypot(*(positions - positions_m[mote]).T))
-    chosen: list[Point] = []
-    for _ in range(min(places, len(positions))):
-        x, y = positions[np.argmax(gaps)].tolist()
-        chosen.append((x, y))
-        gaps = np.minimum(gaps, np.hypot(*(positions - (x, y)).T))
+    chosen = far_apart([positions_m[mote] for mote in untried], [positions_m[mote] for mote in tried], places)
     path = chosen[:1]
     del chosen[:1]
     while chosen:

@@ -4,7 +4,8 @@ The two libraries take 140 MB, which a mote's device has no use for, so they are
 """
 
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -34,24 +35,33 @@ def is_installed() -> bool:
     return all(find_spec(name) for name in ("pyogrio", "pyproj"))
 
 
-def read_features(path: Path, kinds: Sequence[str], what: str) -> list[Feature]:
-    """Those of these kinds, from the one layer that has any. `what` is what the file should be."""
+@contextmanager
+def _reading(path: Path, what: str) -> Iterator[list[str]]:
+    """Yields the names of the file's layers that have shapes. `what` is what the file should be."""
     if not is_installed():
         raise UserError(f"{path}: reading it needs the packages pyogrio and pyproj; {INSTALL}")
     import pyogrio
 
     try:
         with warnings.catch_warnings(action="ignore"):  # such as that heights or measures are dropped
-            layers = {
-                name: features
-                for name, kind in pyogrio.list_layers(path.resolve())
-                if kind and (features := _read_layer(path, name, kinds))
-            }
+            yield [name for name, kind in pyogrio.list_layers(path.resolve()) if kind]
     except (RuntimeError, ValueError, shapely.errors.ShapelyError) as error:  # those of both libraries
         reason = " ".join(str(error).split(";")[0].split())
         raise UserError(
             f"{path}: not {what}; give a GeoJSON, a GeoPackage or a shapefile with its other files ({reason})"
         ) from error
+
+
+def kinds_in(path: Path) -> set[str]:
+    """Of all the shapes in the file."""
+    with _reading(path, "an outline or a layout") as names:
+        return {row[0].geom_type for name in names for row in _read_rows(path, name)[1]}
+
+
+def read_features(path: Path, kinds: Sequence[str], what: str) -> list[Feature]:
+    """Those of these kinds, from the one layer that has any."""
+    with _reading(path, what) as names:
+        layers = {name: features for name in names if (features := _read_layer(path, name, kinds))}
     if len(layers) > 1:
         raise UserError(
             f"{path}: the layers {', '.join(layers)} could each be {what}; take one out,"
@@ -60,14 +70,21 @@ def read_features(path: Path, kinds: Sequence[str], what: str) -> list[Feature]:
     return next(iter(layers.values()), [])
 
 
-def _read_layer(path: Path, layer: str, kinds: Sequence[str]) -> list[Feature]:
+def _read_rows(path: Path, layer: str) -> tuple[dict[str, Any], list[tuple[Any, ...]]]:
+    """What the layer says of itself, and each shape with its attributes."""
     import pyogrio
-    import pyproj
 
     facts, _, packed, columns = pyogrio.raw.read(path.resolve(), layer=layer, force_2d=True)
-    keys = [key.lower() for key in facts["fields"]]
     rows = zip(shapely.from_wkb(packed), *(column.tolist() for column in columns), strict=True)
-    wanted = [row for row in rows if row[0] is not None and row[0].geom_type in kinds]
+    return facts, [row for row in rows if row[0] is not None]
+
+
+def _read_layer(path: Path, layer: str, kinds: Sequence[str]) -> list[Feature]:
+    import pyproj
+
+    facts, rows = _read_rows(path, layer)
+    keys = [key.lower() for key in facts["fields"]]
+    wanted = [row for row in rows if row[0].geom_type in kinds]
     if not wanted:
         return []
     system = pyproj.CRS(facts["crs"]) if facts["crs"] else None

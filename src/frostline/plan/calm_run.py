@@ -43,6 +43,11 @@ class Budget(NamedTuple):
         return {True: "holds", False: "fails", None: "unknown"}[self.holds]
 
 
+def survivors_of(motes: int) -> int:
+    """After the promised loss."""
+    return motes * _SURVIVING_PERCENT // 100
+
+
 def play(
     scenario: ResolvedScenario, site: Site, hours: int, out: Path, on_progress: Callable[[float], None]
 ) -> None:
@@ -72,7 +77,7 @@ class CalmRun:
         strays = int((~self.joined).sum())
         detail = f"{counted(strays, 'mote')} cut off" if strays else "all motes joined"
         detail += f", {self.site.covered:.0%} of the ground in range"
-        return Budget("Links", not strays, detail, "bridge the gaps, or use a longer range")
+        return Budget("Links", not strays, detail, "add motes to bridge the gaps, or use a longer range")
 
     def _frames(self) -> Budget:
         """A mote never passes the budget, so it fails to hold when a mote is held back by it."""
@@ -117,7 +122,7 @@ class CalmRun:
         return Budget("Sealing", percent >= PERCENT_IN_TIME, detail, "add motes, or lower k")
 
     def _quorum(self) -> Budget:
-        left = len(self.joined) * _SURVIVING_PERCENT // 100
+        left = survivors_of(len(self.joined))
         quorum = self.record.survey.quorum
         detail = f"{left:,} for {quorum:,} after losing 40%"
         return Budget("Quorum", left >= quorum, detail, "add motes, or lower k or the quorum")

@@ -46,7 +46,7 @@ class Site:
 
     @cached_property
     def covered(self) -> float:
-        """The share of the ground within range of a joined mote. A scatter leaves thin arms empty."""
+        """The share of the ground within range of a joined mote. Thin arms may be left empty."""
         reached = shapely.buffer(
             shapely.points(self.points[self.graph.largest_part()]), self.range_m, quad_segs=4
         )
@@ -65,4 +65,4 @@ class Site:
                 if other < first:
                     links[other].append((new, self.delivery))
         batteries_j = basin.batteries_j + [float(np.median(basin.batteries_j))] * len(places_m)
-        return replace(self, basin=Basin([(x, y) for x, y in points.tolist()], batteries_j, links))
+        return replace(self, basin=Basin([(x, y) for x, y in points.tolist()], batteries_j, links, basin.geography))

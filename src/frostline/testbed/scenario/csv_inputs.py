@@ -55,7 +55,7 @@ class Row:
 
 
 def _rows(path: Path, named_by: str, header: str) -> Iterator[Row]:
-    return read_rows(path, named_by, header, lambda columns: set(columns) == set(header.split(",")))
+    return read_rows(path, named_by, header, lambda columns: sorted(columns) == sorted(header.split(",")))
 
 
 def read_rows(
@@ -65,7 +65,7 @@ def read_rows(
     lines = csv.reader(read_text(path, named_by).splitlines())
     try:
         columns = [column.strip().lower() for column in next(lines, [])]
-        if len(set(columns)) < len(columns) or not fits(columns):
+        if not fits(columns):
             raise UserError(f"{path}: the header is {','.join(columns)!r:.60}; make it {header}")
         for cells in filter(None, lines):
             where = f"{path}: line {lines.line_num}: "

@@ -58,3 +58,17 @@ def _plain_geojson(path: Path) -> list[shapely.Geometry] | None:
         return [shapely.from_geojson(json.dumps(one.get("geometry", one))) for one in features]
     except (ValueError, TypeError, AttributeError, shapely.errors.ShapelyError):
         return None
+
+
+def is_outline(path: Path, is_to_be_filled: bool) -> bool:
+    """Or else it is a layout. A CSV of degrees, or a file with both points and polygons, could be either.
+
+    Such a file is an outline if it `is_to_be_filled` with motes, or if it is a CSV that ends where it began.
+    """
+    require_file(path)
+    if path.suffix.lower() == ".csv":
+        corners = degrees_in(list(read_rows(path, "", "", lambda _: True)))
+        return len(corners) >= _CORNERS_MIN and (is_to_be_filled or corners[0] == corners[-1])
+    shapes = _plain_geojson(path)
+    kinds = {shape.geom_type for shape in shapes} if shapes else gdal.kinds_in(path)
+    return kinds.isdisjoint(gdal.POINTS) or (is_to_be_filled and not kinds.isdisjoint(gdal.POLYGONS))

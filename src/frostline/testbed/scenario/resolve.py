@@ -56,7 +56,7 @@ def lone_fault(
 
 
 def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
-    basin = make_basin(scenario.basin, scenario.radio, scenario.seed, path)
+    basin = _basin(scenario.basin, scenario.radio, scenario.seed, path)
     selector = _Selector(basin, path.parent)
     _add_motes(scenario, basin, selector, path)
     traffic = None
@@ -83,17 +83,13 @@ def _resolve(scenario: Scenario, path: Path) -> ResolvedScenario:
     return resolved
 
 
-def make_basin(
-    basin: BasinTable, radio: RadioTable, seed: int, path: Path | None, range_m: float = 0
-) -> Basin:
-    """The motes and links of a scenario's tables. `path` is its file, if it has one.
-
-    A `range_m` takes the place of `radio.neighbours`, and scattered motes then stay where they fall.
-    """
+def _basin(basin: BasinTable, radio: RadioTable, seed: int, path: Path) -> Basin:
+    """The motes and links of the tables of the scenario at `path`."""
 
     def file_of(table: str, key: str, name: str) -> tuple[Path, str]:
-        return (path.parent / name, f"{path}: {table}: `{key}`: ") if path else (Path(name), "")
+        return path.parent / name, f"{path}: {table}: `{key}`: "
 
+    range_m = 0.0
     rng = np.random.default_rng(stream(seed, "layout").getrandbits(128))
     if basin.motes:
         batteries_j = [DEFAULT_BATTERY_J] * basin.motes
@@ -106,12 +102,12 @@ def make_basin(
             points, links = shadowed_basin(ground, basin.motes, radio.shadowing, rng)
             return Basin([(x, y) for x, y in points.tolist()], batteries_j, links, geography)
         points = placement.scatter(ground, basin.motes, rng)
-        if radio.neighbours and not range_m:
+        if radio.neighbours:
             points, range_m = placement.join_up(points, ground, radio.neighbours, rng)
     else:
         layout_m, batteries_j, geography = load_layout(*file_of("basin", "layout", str(basin.layout)))
         points = np.array(layout_m)
-        range_m = range_m or placement.range_for(points, radio.neighbours or 0)
+        range_m = placement.range_for(points, radio.neighbours or 0)
     if radio.links:
         links = csv_inputs.read_links(*file_of("radio", "links", radio.links), len(points))
     elif radio.shadowing:

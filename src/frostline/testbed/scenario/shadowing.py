@@ -18,10 +18,11 @@ from scipy.spatial import KDTree
 from frostline.testbed.scenario.placement import Points, graph_of, largest_part, range_for, scatter
 from frostline.testbed.scenario.resolved import GOOD_DELIVERY, GradeName, Links
 
-_DB_PER_DECADE = 33  # of distance
+DB_PER_DECADE = 33  # of distance
 _EDGE_DB = 1.3  # the scale of the logistic curve
 _FAINTEST = 0.05  # a fainter link is left out
 _CANDIDATES_PER_USABLE = 12  # so many nearest neighbours reach about 3.5 ranges, or 18 dB
+_CANDIDATE_RANGES = 3.5
 _SPARE_SHARE = 0.06  # of the motes: so many more are scattered, since some will be cut off
 _POWER_STEP_DB = 0.1
 
@@ -39,22 +40,30 @@ GRADES: dict[GradeName, Grade] = {"rough": Grade(8.5, 3.0, 1.0, 0.96), "harsh": 
 
 
 class _LinkBudget:
-    """The gain of each pair of motes near enough to matter, and the power that the grade calls for."""
+    """The gain of each pair of motes near enough to matter, and the radios' power.
 
-    def __init__(self, points: Points, grade: Grade, rng: np.random.Generator) -> None:
+    That is the power at which the median link of `range_m` delivers half. Without a range it is whatever
+    gives the grade's usable neighbours.
+    """
+
+    def __init__(self, points: Points, grade: Grade, rng: np.random.Generator, range_m: float = 0) -> None:
         self._motes = len(points)
         self._best = grade.best_delivery
-        reach_m = range_for(points, _CANDIDATES_PER_USABLE * grade.usable_neighbours)
+        reach_m = _CANDIDATE_RANGES * range_m or range_for(points, _CANDIDATES_PER_USABLE * grade.usable_neighbours)
         pairs = np.unique(KDTree(points).query_pairs(reach_m, output_type="ndarray"), axis=0)
         self._ends = ends = pairs.T
         metres = np.maximum(np.hypot(*(points[ends[0]] - points[ends[1]]).T), 1)
-        shared_db = rng.normal(0, grade.shadow_db, len(pairs)) - _DB_PER_DECADE * np.log10(metres)
+        shared_db = rng.normal(0, grade.shadow_db, len(pairs)) - DB_PER_DECADE * np.log10(metres)
         sending_db, noise_db = rng.normal(0, grade.radio_db, (2, self._motes))
         self._gain_db = shared_db + sending_db[ends] - noise_db[ends[::-1]]  # there, and back
         # The least power at which each pair is usable.
-        self._needs_db = -_EDGE_DB * math.log(self._best / GOOD_DELIVERY - 1) - self._gain_db.min(axis=0)
-        wanted = math.ceil(self._motes * grade.usable_neighbours / 2)
-        self.power_db = float(np.sort(self._needs_db)[:wanted].max(initial=0))
+        usable_db = -_EDGE_DB * math.log(self._best / GOOD_DELIVERY - 1)
+        self._needs_db = usable_db - self._gain_db.min(axis=0)
+        if range_m:
+            self.power_db = usable_db + DB_PER_DECADE * math.log10(range_m)
+        else:
+            wanted = math.ceil(self._motes * grade.usable_neighbours / 2)
+            self.power_db = float(np.sort(self._needs_db)[:wanted].max(initial=0))
         self.most_power_db = float(self._needs_db.max(initial=0))
 
     def usable(self) -> csr_array:
@@ -73,9 +82,9 @@ class _LinkBudget:
         return [sorted(out) for out in links]
 
 
-def shadowed_links(points: Points, grade: GradeName, rng: np.random.Generator) -> Links:
+def shadowed_links(points: Points, grade: GradeName, rng: np.random.Generator, range_m: float = 0) -> Links:
     """For motes that stand where they stand, cut off or not."""
-    return _LinkBudget(points, GRADES[grade], rng).links(list(range(len(points))))
+    return _LinkBudget(points, GRADES[grade], rng, range_m).links(list(range(len(points))))
 
 
 def shadowed_basin(

@@ -1,0 +1,172 @@
+"""The promised loss of 40% of the motes: where it would hurt most, and whether sealing would then go on.
+
+Landslides are tried all over the site by the arithmetic of a seal, and the worst is played in the simulator.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from frostline.audit.promises.p7_liveness import PERCENT_IN_TIME, SLOW_TIER
+from frostline.audit.record import Mask, read_record
+from frostline.audit.subsets import distances_m
+from frostline.drone.routes import far_apart
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.geo.geography import Point
+from frostline.mote.disseminate.guided import FULL_RANK, Guided
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.seal_bound import backed_needed, usual_slack
+from frostline.mote.settings import check_settings
+from frostline.plan.calm_run import Budget, survivors_of
+from frostline.plan.site import Site
+from frostline.testbed.faults import Destroy
+from frostline.testbed.random_streams import stream
+from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
+from frostline.testbed.sim.simulator import Simulator
+
+TRIAL_HOURS = 6  # so that the readings of an hour and a half after the roll call each have three hours
+_LOSS_HOUR = 1.4  # after the first rounds
+_ROLL_CALL_HOUR = 1.5
+_BURIED_SHARE = 0.25  # promise 2. The rest of the loss is scattered
+_PLACES = 32
+_SEARCH_STEP = 1.05  # between the numbers of motes, or the quorums, that are tried for a mend
+
+
+class Landslide(NamedTuple):
+    """One way to lose 40% of the motes. `joined` is the largest part of the survivors."""
+
+    place_m: Point
+    lost: Mask
+    joined: Mask
+
+    @property
+    def cut_off(self) -> int:
+        return int((~self.lost & ~self.joined).sum())
+
+
+def landslides(site: Site, seed: int, places_m: Sequence[Point] = ()) -> list[Landslide]:
+    """At these places, or else all over the site. The worst is first."""
+    motes = len(site.basin)
+    buried = round(_BURIED_SHARE * motes)
+    found = []
+    for number, place_m in enumerate(places_m or far_apart(site.basin.positions_m, [], _PLACES)):
+        nearest = np.argsort(distances_m(site.points, np.array(place_m)), kind="stable").tolist()
+        lost = np.ones(motes, dtype=np.bool_)
+        lost[stream(seed, "landslide", number).sample(nearest[buried:], survivors_of(motes))] = False
+        found.append(Landslide(place_m, lost, site.graph.largest_part(~lost)))
+    return sorted(found, key=lambda one: -one.cut_off)
+
+
+def can_seal(survey: Survey, joined: int) -> bool:
+    """After the loss and a roll call, with so many of the survivors in one piece. The others are silent."""
+    survivors = survivors_of(survey.deployed)
+    if survivors < survey.quorum:  # the roll call falls short
+        return False
+    config = survey.config_of(0)
+    shape = Guided.shape(config)
+    voters = joined // survey.stripes
+    needed = backed_needed(
+        config.stripe_motes,
+        survivors // survey.stripes,
+        config.quorum,
+        Guided.blind_max(voters, shape, FULL_RANK),
+        survey.holders,
+        shape.spare_holders(survey.holders),
+    )
+    return voters >= needed
+
+
+def fewest_motes(survey: Survey, at_least: int = 1) -> int:
+    """That leave a quorum and the holders after the loss, with a few to spare."""
+    spare = usual_slack(survey.quorum)
+    motes = at_least
+    while True:
+        survivors = survivors_of(motes)
+        # The holders are a quarter of the basin and half their number (promise 1), or all their number.
+        if survivors - spare >= max(survey.quorum, survey.holders + 1, motes // 4 + survey.holders // 2 + 2):
+            return motes
+        motes += 1
+
+
+def play_landslide(
+    scenario: ResolvedScenario, site: Site, slide: Landslide, out: Path, on_progress: Callable[[float], None]
+) -> None:
+    lost = tuple(np.flatnonzero(slide.lost).tolist())
+    trial = replace(
+        scenario,
+        basin=site.basin,
+        hours=TRIAL_HOURS,
+        traffic=None,
+        faults=[Destroy(number=0, at_s=_LOSS_HOUR * HOUR_S, motes=lost, until_s=None)],
+        flights=[FlightPlan(0, _ROLL_CALL_HOUR * HOUR_S, tuple(range(len(site.basin))), roll_call=True)],
+    )
+    Simulator(trial, out, DEFAULT_PROTOCOL).run(None, on_progress)
+
+
+class LandslideRun:
+    """Reads what `play_landslide` left of the worst of `slides`. `stopping` would stop sealing."""
+
+    def __init__(self, slides: Sequence[Landslide], run: Path) -> None:
+        record = read_record(run)
+        self.slides = slides
+        self.worst = slides[0]
+        self._survey = record.survey
+        self._geography = record.geography
+        self.stopping = [one for one in slides if not can_seal(record.survey, int(one.joined.sum()))]
+        due = [
+            row
+            for row in record.ledger
+            if _ROLL_CALL_HOUR <= row.at <= TRIAL_HOURS - SLOW_TIER.hours and self.worst.joined[row.mote]
+        ]
+        in_time = sum(row.sealed_at <= row.at + SLOW_TIER.hours for row in due)
+        self.percent = 100 * in_time / len(due) if due else None
+
+    def budget(self) -> Budget:
+        name = "40% loss"
+        if self.percent is None:
+            mend = self._mend() if self.stopping else "try another --seed"
+            return Budget(name, False if self.stopping else None, "no reading came in time to judge by", mend)
+        holds = self.percent >= PERCENT_IN_TIME
+        detail = f"{math.floor(10 * self.percent) / 10:g}% sealed within 3 hours"
+        if self.worst.cut_off:
+            detail += f", {self.worst.cut_off:,} survivors cut off"
+        return Budget(name, holds, detail, "" if holds else self._mend())
+
+    def describe(self) -> str:
+        where = self._geography.place_text(*self.worst.place_m)
+        return (
+            f"Of {len(self.slides)} landslides tried, {len(self.stopping) or 'none'} would leave too few motes"
+            f" in one piece to seal. The worst, at {where}, was simulated with a roll call after it."
+        )
+
+    def _mend(self) -> str:
+        survey = self._survey
+        survivors = survivors_of(survey.deployed)
+        if not self.stopping:
+            return "the survivors are enough, but their links carry too little; add motes, or lower k"
+        if not can_seal(survey, survivors):
+            return (
+                f"{survivors:,} survivors are too few for a quorum of {survey.quorum:,} and {survey.holders}"
+                f" holders; deploy {fewest_motes(survey, survey.deployed + 1):,} motes, or lower those two"
+            )
+        mends = [f"give --quorum {quorum}" for quorum in self._quorums_that_seal()[:1]]
+        mends += ["bridge the gap with more motes or range", "name the slopes that can slide with --landslide"]
+        return "it splits the survivors; " + ", or ".join(mends)
+
+    def _quorums_that_seal(self) -> list[int]:
+        """The lowest, if there is one. A higher quorum leaves room for more silent motes."""
+        quorum = self._survey.quorum
+        while (quorum := math.ceil(quorum * _SEARCH_STEP)) <= survivors_of(self._survey.deployed):
+            survey = replace(self._survey, chosen_quorum=quorum)
+            if can_seal(survey, int(self.worst.joined.sum()) - usual_slack(quorum)):
+                try:
+                    check_settings(survey)
+                    return [quorum]
+                except UserError:
+                    continue
+        return []
