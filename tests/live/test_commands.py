@@ -104,3 +104,20 @@ def test_every_kind_of_fault_strikes_and_is_recorded(tmp_path: Path) -> None:
             frostline("submit", mesh.run, 2, "x")
     assert len({row["kind"] for row in rows(tmp_path, "faults.csv")}) == 10
     assert frostline("check", mesh.run, "--jobs", 1).exit_code == 0
+
+
+def test_status_names_the_next_flight_and_a_fault_can_be_near_a_point(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, hour_seconds=5, readings_per_hour=2, quorum=2, holders=2) as mesh:
+        assert "next flight: by hour 48, in 4" in frostline("status", mesh.run).stdout
+        mesh.wait_until(0.3)
+        flown = told_in_json("fly", mesh.run)
+        assert 48 < flown["next_flight"]["due_at"] <= flown["at"] + 48
+        assert told_in_json("status", mesh.run)["next_flight"]["due_at"] == flown["next_flight"]["due_at"]
+        moved = (mesh.run / "drone").rename(tmp_path / "moved")
+        assert told_in_json("status", mesh.run)["next_flight"]["due_at"] == 48
+        assert told_in_json("status", mesh.run, "--archive", moved)["next_flight"]["due_at"] > 48
+        for mote in rows(tmp_path, "motes.csv"):
+            near = "--fraction", 0.25, "--near", mote["x"], mote["y"]
+            assert told_in_json("fault", mesh.run, "freeze", "--for", 0, *near)["motes"] == [int(mote["id"])]
+        with pytest.raises(UserError, match="--near needs --fraction"):
+            frostline("fault", mesh.run, "destroy", "--near", 0, 0)
