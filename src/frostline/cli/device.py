@@ -33,7 +33,10 @@ def survey() -> None:
 
 @survey.command()
 @click.argument("folder", type=Path)
-@click.option("--motes", type=_POSITIVE, required=True, metavar="N", help="Their ids are 0 to N - 1.")
+@click.option("--motes", type=_POSITIVE, metavar="N", help="Their ids are 0 to N - 1.")
+@click.option(
+    "--layout", type=Path, metavar="FILE", help="Or their places and names, as in a plan's plan.gpkg."
+)
 @click.option(
     "--readings-per-hour", type=_POSITIVE, required=True, metavar="K", help="Of all motes together."
 )
@@ -63,7 +66,8 @@ def survey() -> None:
 )
 def new(
     folder: Path,
-    motes: int,
+    motes: int | None,
+    layout: Path | None,
     readings_per_hour: int,
     quorum: int | None,
     holders: int,
@@ -76,7 +80,13 @@ def new(
     """
     from frostline.device.provision import create_survey, new_master_key
     from frostline.mote.protocols import DEFAULT_PROTOCOL
+    from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout, write_layout
 
+    places = load_layout(layout, "--layout: ") if layout else None
+    if places and motes is None:
+        motes = len(places.positions_m)
+    elif places or motes is None:
+        raise UserError("give one of --motes, which is their number, and --layout, which has their places")
     made = Survey(
         name=folder.resolve().name,
         deployed=motes,
@@ -90,6 +100,8 @@ def new(
         clock_speed=speed,
     )
     path = create_survey(folder, made)
+    if places:
+        write_layout(folder / MOTES_FILE, places)
     click.echo(f"{path}: {motes:,} motes, of which any {made.quorum:,} decode the last {window_hours} hours.")
     click.echo("Keep it secret, and keep a copy: no reading can be recovered without it.")
 

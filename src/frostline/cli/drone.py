@@ -14,10 +14,10 @@ import click
 from click.core import ParameterSource
 
 from frostline.cli.decode import INCOMPLETE
-from frostline.cli.options import json_option, parse_ids, print_result
+from frostline.cli.options import json_option, parse_ids, parse_origin, print_result
 from frostline.cli.progress import status_line
 from frostline.device.radio import RADIO_HELP
-from frostline.drone.archive import Archive, archive_at, open_archive
+from frostline.drone.archive import ARCHIVE, Archive, archive_at, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.exports.folder import Exported, write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
@@ -25,7 +25,7 @@ from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import HOUR_S
-from frostline.geo.geography import Point
+from frostline.geo.geography import Geography, Point
 
 _TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
 _GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
@@ -51,7 +51,7 @@ _SAME_PLACE_M = 1.0  # five decimals of a degree, as people are shown them
     default="random",
     show_default=True,
     metavar="random|lawnmower|FILE",
-    help="Take whoever answers, sweep the basin, or follow a CSV of waypoints (x,y in metres).",
+    help="Take whoever answers, sweep the basin, or follow a mission or a CSV of x,y or longitude,latitude.",
 )
 @click.option("--reach", "reach_m", default=100.0, show_default=True, help="The radio's, in metres.")
 @click.option("--loss", default=0.1, show_default=True, help="The chance that a frame is lost.")
@@ -113,13 +113,14 @@ def fly(
             raise UserError(f"--wait is {wait_s:g}; make it a number of seconds above 0")
         folder = out or run.parent / "drone"
         facts = fly_by_radio(run, radio, wait_s, roll_call or new_key, retire or (), folder, new_key)
-        lines = radio_lines(facts)
+        lines_of = radio_lines
     else:
         from frostline.cli.flying import testbed_lines
 
         facts = _fly_in_the_testbed(run, flight, route, reach_m, loss, seed, roll_call, retire, out)
-        lines = testbed_lines(facts)
-    print_result(facts, lines, as_json)
+        lines_of = testbed_lines
+    with open_archive(Path(facts["folder"]) / ARCHIVE) as archive:
+        print_result(facts, lines_of(facts, archive.geography()), as_json)
     if not facts["complete"]:
         sys.exit(INCOMPLETE)
 
@@ -158,7 +159,7 @@ def _fly_in_the_testbed(
         raise UserError(f"--reach is {reach_m:g}; make it a metre or more")
     live = flight is None and is_live(run)
     with LiveMesh(run).take_off() if live else nullcontext(ReplayedMotes(run, flight)) as motes:
-        plan = plan_route(route, motes.setup.positions_m, reach_m, stream(seed, "route", motes.now_s()))
+        plan = plan_route(route, motes.setup, reach_m, stream(seed, "route", motes.now_s()))
         link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
         retired = [mote_id(mote, motes.setup.survey.motes, "--retire: ") for mote in retire or ()]
         return fly_and_file(motes.setup, link, plan, roll_call, retired, out or run / "drone")
@@ -183,11 +184,14 @@ def health(path: Path, as_json: bool) -> None:
 
 def _last_health(archive: Archive) -> Iterator[dict[str, Any]]:
     reports = archive.last_health()
+    geography = archive.geography()
     links = defaultdict(list)
     for mote, link in archive.links():
         links[mote].append(link._asdict())
     for row in archive.motes():
         told: dict[str, Any] = {"mote": row.mote, "state": row.state}
+        place_m = None if row.x is None or row.y is None else (row.x, row.y)
+        told |= dict(zip(geography.columns(), geography.cells(row.mote, place_m), strict=True))
         if report := reports.get(row.mote):
             told |= {"heard_at": round(report.heard_s / HOUR_S, 5), "erase_cycles": report.erase_cycles}
             told |= report.battery._asdict() | report.vitals._asdict() | {"links": links[row.mote]}
@@ -195,10 +199,12 @@ def _last_health(archive: Archive) -> Iterator[dict[str, Any]]:
 
 
 def _health_table(motes: list[dict[str, Any]]) -> Iterator[str]:
-    header = "mote,state,heard at,up hours,mV,%,erase cycles,good links,rounds,left early,flash faults"
-    rows = [header.split(",")]
+    header = "state,heard at,up hours,mV,%,erase cycles,good links,rounds,left early,flash faults"
+    places = [key for key in ("name", "longitude", "latitude") if motes and key in motes[0]]
+    rows = [["mote", *places, *header.split(",")]]
     for told in motes:
-        cells = [told["mote"], told["state"], *(_health_cells(told) if "links" in told else ())]
+        cells = [told[key] for key in ("mote", *places, "state")]
+        cells += _health_cells(told) if "links" in told else []
         rows.append(["-" if cell is None else str(cell) for cell in cells])
     columns = zip_longest(*rows, fillvalue="")
     widths = [max(map(len, column)) for column in columns]
@@ -228,10 +234,15 @@ def _health_cells(told: Mapping[str, Any]) -> list[object]:
     metavar="TIME",
     help="When survey hour 0 was, in ISO 8601; UTC if no zone is given. A real survey's archive knows it.",
 )
-@click.option("--places", type=Path, metavar="FILE", help="Where the motes are: a CSV of id,x,y in metres.")
+@click.option("--places", type=Path, metavar="FILE", help="A layout, if the archive lacks the motes' places.")
 @click.option("--depths", metavar="M,M,...", help="The probes' depths: adds a file for `tsp` for each mote.")
 @click.option("--netcdf", is_flag=True, help="With --depths, also write each mote as CF NetCDF.")
-@click.option("--origin", metavar="LON,LAT", help="Where x = y = 0 is, in degrees, if that is not known.")
+@click.option(
+    "--origin",
+    metavar="LON,LAT",
+    callback=parse_origin,
+    help="Where x = y = 0 is, in degrees, if that is not known.",
+)
 @click.option("--outline", type=Path, metavar="FILE", help="Or the outline that the basin was made from.")
 @json_option
 def export(
@@ -241,7 +252,7 @@ def export(
     places: Path | None,
     depths: str | None,
     netcdf: bool,
-    origin: str | None,
+    origin: Origin | None,
     outline: Path | None,
     as_json: bool,
 ) -> None:
@@ -259,10 +270,12 @@ def export(
     if outline and origin is not None:
         raise UserError("--origin and --outline both say where the basin is; give one")
     with open_archive(path) as archive, status_line() as say:
-        given_m, known = _places(places) if places else (None, archive.geography().origin)
+        given_m, known = _places(places) if places else (None, archive.geography())
         places_m = given_m or [(x, y) for _, x, y, *_ in archive.motes() if x is not None and y is not None]
-        placed = _origin_of(outline, known, places_m) if outline else _origin(origin, known)
-        metadata = SurveyMetadata(_start(start) or archive.start(), placed, _probe(depths), given_m)
+        placed = _origin_of(outline, known.origin, places_m) if outline else _origin(origin, known.origin)
+        metadata = SurveyMetadata(
+            _start(start) or archive.start(), placed, _probe(depths), given_m, known.names
+        )
         exported = write_exports(archive, metadata, out, netcdf, say)
     print_result(exported._asdict(), _summary(exported, out), as_json)
     if not places_m and not as_json:
@@ -283,20 +296,12 @@ def _start(text: str | None) -> datetime | None:
     raise UserError(f"--start is {text!r}; make it a time such as 2023-09-01T06:00Z")
 
 
-def _origin(text: str | None, known: Origin | None) -> Origin | None:
+def _origin(given: Origin | None, known: Origin | None) -> Origin | None:
     """`known` came with the motes' places, and no option may contradict it."""
-    if text is None:
-        return known
-    try:
-        longitude, latitude = map(float, text.split(","))
-    except ValueError:
-        longitude = latitude = math.nan
-    if not (abs(longitude) <= 180 and abs(latitude) < 90):
-        raise UserError(f"--origin is {text!r}; make it longitude then latitude, such as -145.58,65.41")
-    if known and math.hypot(*known.metres(longitude, latitude)) > _SAME_PLACE_M:
+    if known and given and math.hypot(*known.metres(given.longitude, given.latitude)) > _SAME_PLACE_M:
         degrees = f"{known.longitude:.5f},{known.latitude:.5f}"
-        raise UserError(f"--origin is {text!r}, but x = y = 0 is known to be at {degrees}; leave it out")
-    return known or Origin.at(longitude, latitude)
+        raise UserError(f"--origin is elsewhere, but x = y = 0 is known to be at {degrees}; leave it out")
+    return known or given
 
 
 def _origin_of(path: Path, known: Origin | None, places_m: list[Point]) -> Origin:
@@ -314,11 +319,11 @@ def _origin_of(path: Path, known: Origin | None, places_m: list[Point]) -> Origi
     return origin
 
 
-def _places(path: Path) -> tuple[list[Point], Origin | None]:
+def _places(path: Path) -> tuple[list[Point], Geography]:
     from frostline.testbed.scenario.layouts import load_layout
 
     layout = load_layout(path, "--places: ")
-    return layout.positions_m, layout.geography.origin
+    return layout.positions_m, layout.geography
 
 
 def _probe(text: str | None) -> ProbeLayout | None:

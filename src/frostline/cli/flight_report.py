@@ -13,13 +13,14 @@ from rich.text import Text
 from frostline.csv_files import append_rows
 from frostline.drone.archive import ARCHIVE, Archive
 from frostline.drone.coverage import name_spans
-from frostline.drone.flight import Flight, FlightResult
+from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.formats.version import FORMAT
-from frostline.geo.geography import Point
+from frostline.geo.geography import UNKNOWN, Geography
 
 _VISITS = "flight,at,order,mote,x,y,state,codewords,useful,received_bytes,sent_bytes,energy_mj"
+_OF_GEOGRAPHY = "name", "longitude", "latitude"  # always there, since a later flight may know more
 _BARS = "·▁▂▃▄▅▆▇█"
 _SHOWN_MAX = 8
 
@@ -91,7 +92,10 @@ def _health_of(archive: Archive, flight: int) -> dict[str, Any]:
 
 
 def lines_of(
-    facts: Mapping[str, Any], of_the_link: Iterable[str], advice: str | None = None
+    facts: Mapping[str, Any],
+    of_the_link: Iterable[str],
+    advice: str | None = None,
+    geography: Geography = UNKNOWN,
 ) -> Iterator[str]:
     """`advice` takes the place of the usual last line."""
     motes = facts["motes"]
@@ -106,7 +110,7 @@ def lines_of(
     )
     yield from of_the_link
     if facts["health"]["motes"]:
-        yield _health_line(facts["health"])
+        yield _health_line(facts["health"], geography)
     yield from _format_lines(facts["other_formats"])
     if facts["roll_call"]:
         yield _roll_call_line(facts)
@@ -115,7 +119,7 @@ def lines_of(
     if facts["has_old_record"]:
         yield "motes have a newer roster than the drone's, so none counts; fly with the newest archive"
     if facts["suspects"]:
-        yield f"dropped false codewords from motes {some(facts['suspects'])}"
+        yield f"dropped false codewords from motes {some_motes(facts['suspects'], geography)}"
     yield f"archive: {Path(facts['folder']) / ARCHIVE}"
     yield f"next flight: {NextFlight(**facts['next_flight']).describe()}"
     if facts["gaps"]:
@@ -138,15 +142,14 @@ def traffic_line(facts: Mapping[str, Any]) -> str:
     return f"radio: {facts['received_bytes']:,} bytes received{ratio}, {facts['sent_bytes']:,} sent"
 
 
-def _health_line(health: Mapping[str, Any]) -> str:
+def _health_line(health: Mapping[str, Any], geography: Geography) -> str:
     parts = [f"health: {health['motes']:,} motes reported"]
     if health["lowest_battery_mv"] is not None:
-        parts.append(
-            f"lowest battery {health['lowest_battery_mv']:,} mV, at mote {health['lowest_battery_mote']}"
-        )
+        mote = geography.label(health["lowest_battery_mote"])
+        parts.append(f"lowest battery {health['lowest_battery_mv']:,} mV, at mote {mote}")
     parts.append(f"most worn flash {health['most_erase_cycles']:g} erase cycles")
     if health["with_flash_faults"]:
-        parts.append(f"flash faults at motes {some(health['with_flash_faults'])}")
+        parts.append(f"flash faults at motes {some_motes(health['with_flash_faults'], geography)}")
     return "; ".join(parts)
 
 
@@ -176,14 +179,20 @@ def some(items: Sequence[object]) -> str:
     return ", ".join(map(str, items[:_SHOWN_MAX])) + (f" and {more} more" if more > 0 else "")
 
 
+def some_motes(motes: Iterable[int], geography: Geography) -> str:
+    return some([geography.label(mote) for mote in motes])
+
+
 def add_visits(
-    folder: Path, flight: Flight, positions_m: Sequence[Point], costs_of: Callable[[int], Iterable[object]]
+    folder: Path, flight: Flight, setup: FlightSetup, costs_of: Callable[[int], Iterable[object]]
 ) -> None:
-    """`costs_of` gives a mote's last three columns."""
+    """`costs_of` gives a mote's bytes received, bytes sent and energy."""
     path = folder / "visits.csv"
     when = flight.number, round(flight.at_s / HOUR_S, 6)
     rows = []
     for order, (mote, *visit) in enumerate(map(astuple, flight.visits.values())):
-        place = positions_m[mote] if mote < len(positions_m) else (None, None)
-        rows.append((*when, order, mote, *place, *visit, *costs_of(mote)))
-    append_rows(path, rows if path.exists() else [_VISITS.split(","), *rows])
+        place_m = setup.positions_m[mote] if mote < len(setup.positions_m) else None
+        degrees = setup.geography.locate(*place_m) if place_m else None
+        geography = setup.geography.name_of(mote), *(degrees or (None, None))
+        rows.append((*when, order, mote, *(place_m or (None, None)), *visit, *costs_of(mote), *geography))
+    append_rows(path, rows if path.exists() else [[*_VISITS.split(","), *_OF_GEOGRAPHY], *rows])

@@ -10,19 +10,16 @@ from frostline.cli.flight_report import (
     facts_of,
     lines_of,
     show_progress,
-    some,
     traffic_line,
 )
-from frostline.csv_files import write_rows
+from frostline.cli.next_route import NEXT_CSV, advice_of, write_next_route
 from frostline.drone.archive import ARCHIVE, open_for_flight
-from frostline.drone.flight import Flight, FlightResult, FlightSetup
-from frostline.drone.routes import lawnmower, met_along, where_next
+from frostline.drone.flight import Flight, FlightSetup
+from frostline.drone.routes import lawnmower, met_along
 from frostline.errors import UserError, writing
-from frostline.geo.geography import Point
+from frostline.geo.geography import Geography
 from frostline.testbed.drone_link import DroneLink
-from frostline.testbed.scenario.csv_inputs import read_waypoints
-
-_SPARE_WAYPOINTS = 3
+from frostline.testbed.scenario.layouts import load_route
 
 
 class FlightRoute(NamedTuple):
@@ -32,14 +29,19 @@ class FlightRoute(NamedTuple):
     flown_m: Mapping[int, float]  # by then. Empty for a random order, which is no path
 
 
-def plan_route(name: str, positions_m: Sequence[Point], reach_m: float, rng: random.Random) -> FlightRoute:
+def plan_route(name: str, setup: FlightSetup, reach_m: float, rng: random.Random) -> FlightRoute:
+    positions_m = setup.positions_m
     if name == "random":
         return FlightRoute(rng.sample(range(len(positions_m)), len(positions_m)), {})
     if name != "lawnmower" and not Path(name).exists():
-        raise UserError(f"unknown --route {name!r}; use random, lawnmower or a CSV file of waypoints")
-    path = lawnmower(positions_m, reach_m) if name == "lawnmower" else read_waypoints(Path(name), "--route ")
+        raise UserError(f"unknown --route {name!r}; use random, lawnmower or a file of waypoints")
+    path = (
+        lawnmower(positions_m, reach_m)
+        if name == "lawnmower"
+        else load_route(Path(name), setup.geography.origin)
+    )
     if not (flown_m := met_along(path, positions_m, reach_m)):
-        raise UserError(f"{name} passes within {reach_m:g} m of no mote; use the metres of motes.csv")
+        raise UserError(f"{name} passes within {reach_m:g} m of no mote; use the places of motes.csv")
     return FlightRoute(list(flown_m), flown_m)
 
 
@@ -67,7 +69,7 @@ def fly_and_file(
         bill = link.bills[mote]
         return bill.received_bytes, bill.sent_bytes, round(bill.energy_mj, 3)
 
-    add_visits(out, flight, setup.positions_m, costs_of)
+    add_visits(out, flight, setup, costs_of)
     total = link.total()
     return facts | {
         "received_bytes": total.received_bytes,
@@ -76,29 +78,14 @@ def fly_and_file(
         "energy_mj": round(total.energy_mj, 3),
         "busiest_mote_mj": round(max(each.energy_mj for each in link.bills.values()), 3),
         "flown_m": round(max(route.flown_m[mote] for mote in flight.visits)) if route.flown_m else None,
-        "next_waypoints": _write_next(out / "next.csv", setup, flight, outcome),
+        **write_next_route(out, setup, flight, outcome, passed=flight.visits),
     }
 
 
-def _write_next(path: Path, setup: FlightSetup, flight: Flight, outcome: FlightResult) -> list[Point]:
-    visits = flight.visits
-    roster = flight.rosters.standing
-    tried = [mote for mote, visit in visits.items() if visit.state != "silent"]
-    untried = [mote for mote in range(setup.survey.motes) if mote in roster and mote not in visits]
-    places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
-    waypoints = where_next(setup.positions_m, tried, untried, places) if untried and places else []
-    if waypoints:
-        write_rows(path, "x,y", waypoints)
-    else:
-        path.unlink(missing_ok=True)
-    return waypoints
-
-
-def testbed_lines(facts: Mapping[str, Any]) -> Iterator[str]:
+def testbed_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
     of_the_link = [
         f"{traffic_line(facts)}, {facts['air_s']:.1f} s on the air",
         f"energy: {facts['energy_mj']:,.0f} mJ in all, {facts['busiest_mote_mj']:.0f} at the busiest mote",
     ]
-    places = some([f"({x:.0f}, {y:.0f})" for x, y in facts["next_waypoints"]])
-    advice = places and f"fly over {places}, with --route {Path(facts['folder']) / 'next.csv'}"
-    return lines_of(facts, of_the_link, advice)
+    advice = advice_of(facts, geography, f", with --route {Path(facts['folder']) / NEXT_CSV}")
+    return lines_of(facts, of_the_link, advice, geography)

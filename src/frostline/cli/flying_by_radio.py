@@ -12,9 +12,10 @@ from frostline.cli.flight_report import (
     facts_of,
     lines_of,
     show_progress,
-    some,
+    some_motes,
     traffic_line,
 )
+from frostline.cli.next_route import advice_of, write_next_route
 from frostline.device.clock import SurveyClock
 from frostline.device.drone_radio import DroneRadio
 from frostline.device.radio import DRONE, open_radio
@@ -24,7 +25,9 @@ from frostline.drone.flight import Flight, FlightSetup
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError, writing
 from frostline.formats.survey_file import read_survey
+from frostline.geo.geography import Geography
 from frostline.mote.settings import most_in_service
+from frostline.testbed.scenario.layouts import MOTES_FILE, Layout, load_layout
 
 _LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
 
@@ -40,6 +43,7 @@ def fly_by_radio(
 ) -> dict[str, Any]:
     """Fly, leave the drone's files in `out`, and return the facts of the flight. `wait_s` is real time."""
     survey = read_survey(survey_path)
+    positions_m, _, geography = _layout_beside(survey_path, survey.motes)
     clock = SurveyClock.of(survey)
     if clock.now_s() < 0:
         raise UserError("this machine's clock is before the survey's start; set it right")
@@ -52,7 +56,8 @@ def fly_by_radio(
     ):
         link = DroneRadio(radio, clock)
         rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
-        flight = Flight(FlightSetup(survey, (), rosters, keep=lambda _: None), link, archive)
+        setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography)
+        flight = Flight(setup, link, archive)
         if retire:
             flight.retire(retire)
         if new_key:
@@ -64,8 +69,9 @@ def fly_by_radio(
                 yield from flight.call_roll(encounters.meet)
 
         show_progress(flight, survey.quorum, flight.fly_past(encounters), briefings())
-        facts = facts_of(flight, flight.land(), archive, survey, link.now_s())
-    add_visits(out, flight, (), lambda mote: (*astuple(link.traffic[mote]), None))
+        outcome = flight.land()
+        facts = facts_of(flight, outcome, archive, survey, link.now_s())
+    add_visits(out, flight, setup, lambda mote: (*astuple(link.traffic[mote]), None))
     tried = {mote for mote, visit in flight.visits.items() if visit.state == "silent"} & encounters.answered
     return facts | {
         "received_bytes": sum(traffic.received_bytes for traffic in link.traffic.values()),
@@ -75,7 +81,18 @@ def fly_by_radio(
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_in_service(survey.deployed)},
         "cut_short": is_cut_short(),
         "heard_but_not_visited": sorted(tried - flight.other_formats.keys()),
+        # A silent mote may be one that the route missed.
+        **write_next_route(out, setup, flight, outcome, passed=encounters.answered),
     }
+
+
+def _layout_beside(survey_path: Path, motes: int) -> Layout:
+    """It may lack the motes that were added last."""
+    path = survey_path.with_name(MOTES_FILE)
+    layout = load_layout(path) if path.exists() else Layout([], [])
+    if len(layout.positions_m) > motes:
+        raise UserError(f"{path} has more motes than the survey's {motes:,}; put this survey's layout there")
+    return layout
 
 
 @contextmanager
@@ -90,7 +107,7 @@ def _noting_signals() -> Iterator[Callable[[], bool]]:
             signal.signal(number, handler)
 
 
-def radio_lines(facts: Mapping[str, Any]) -> Iterator[str]:
+def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
     of_the_link = [f"{traffic_line(facts)}, in {facts['flown_s']:g} s"]
     if facts["cut_short"]:
         of_the_link.append(
@@ -98,10 +115,10 @@ def radio_lines(facts: Mapping[str, Any]) -> Iterator[str]:
         )
     if unvisited := facts["heard_but_not_visited"]:
         of_the_link.append(
-            f"heard motes {some(unvisited)}, but they answered no request:"
+            f"heard motes {some_motes(unvisited, geography)}, but they answered no request:"
             " they left the drone's reach, or have the keys of another survey"
         )
-    return lines_of(facts, [*of_the_link, *_upkeep_lines(facts)])
+    return lines_of(facts, [*of_the_link, *_upkeep_lines(facts)], advice_of(facts, geography), geography)
 
 
 def _upkeep_lines(facts: Mapping[str, Any]) -> Iterator[str]:

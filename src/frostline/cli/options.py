@@ -1,5 +1,6 @@
 """Options that many commands share: `--json`, shipped examples, lists of motes, seeds and cores."""
 
+import math
 import re
 from collections.abc import Callable, Iterable
 from functools import reduce
@@ -9,6 +10,7 @@ from pathlib import Path
 import click
 
 from frostline.errors import UserError
+from frostline.formats.origin import Origin
 
 _Decorator = Callable[[Callable[..., None]], Callable[..., None]]
 _PACKAGE = Path(__file__).parent.parent
@@ -83,6 +85,23 @@ def print_result(value: object, lines: Iterable[str], as_json: bool) -> None:
 def all_of(*options: _Decorator) -> _Decorator:
     """One decorator that gives a command all these options, in this order."""
     return lambda command: reduce(lambda inner, option: option(inner), reversed(options), command)
+
+
+def parse_pair(text: str) -> tuple[float, float] | None:
+    """Two numbers with a comma between them, or else None."""
+    try:
+        first, second = map(float, text.split(","))
+    except ValueError:
+        return None
+    return (first, second) if math.isfinite(first + second) else None
+
+
+def parse_origin(_context: click.Context, _option: click.Parameter, text: str | None) -> Origin | None:
+    if text is None:
+        return None
+    if (place := parse_pair(text)) and abs(place[0]) <= 180 and abs(place[1]) < 90:
+        return Origin.at(*place)
+    raise UserError(f"--origin is {text!r}; make it longitude then latitude, such as -145.58,65.41")
 
 
 def parse_ids(_context: click.Context, option: click.Parameter, text: str | None) -> list[int] | None:

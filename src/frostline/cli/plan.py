@@ -2,20 +2,31 @@
 
 import math
 import sys
-from itertools import count
+from itertools import count, zip_longest
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, get_args
 
 import click
 
-from frostline.cli.options import given_or_shipped, jobs_option, json_option, print_json
+from frostline.cli.options import (
+    given_or_shipped,
+    jobs_option,
+    json_option,
+    parse_origin,
+    parse_pair,
+    print_json,
+)
 from frostline.cli.progress import status_line
 from frostline.cli.run import radio_options
+from frostline.drone.missions import SPEED_M_S
 from frostline.errors import UserError
+from frostline.formats.origin import Origin
 from frostline.formats.survey import DIRECT, MOTES_MAX
+from frostline.geo.geography import Point
 from frostline.testbed.scenario.resolved import GradeName
 
 if TYPE_CHECKING:
+    from frostline.plan.site import Site
     from frostline.plan.survey_plan import SurveyPlan
 
 OVER_BUDGET = 1
@@ -38,31 +49,43 @@ _POSITIVE = _Number(0, 1e9, min_open=True)
 
 @click.command()
 @click.argument("site", type=given_or_shipped)
-@click.option("--motes", type=_COUNT, metavar="N", help="How many to scatter inside an outline.")
+@click.option("--motes", type=_COUNT, metavar="N", help="For an outline; by default as many as it needs.")
 @click.option("-k", "--readings-per-hour", type=_COUNT, metavar="K", help="What the survey is sized for.")
 @click.option("--quorum", type=_COUNT, metavar="Q", help="Any this many motes decode; ⌈1.15 k⌉ by default.")
 @click.option("--window-hours", type=_COUNT, metavar="H", help="How long readings are kept; 48 by default.")
 @click.option("--holders", type=_COUNT, metavar="N", help="The fewest motes behind a seal; 40 by default.")
 @click.option(
+    "--range-m", type=_POSITIVE, metavar="M", help="The radio's: half of all frames arrive this far."
+)
+@click.option("--power-dbm", type=_Number(-50, 50), metavar="DBM", help="Or its power, with antenna gain,")
+@click.option("--sensitivity-dbm", type=_Number(-150, -50), metavar="DBM", help="and its sensitivity.")
+@click.option("--links", type=Path, metavar="CSV", help="Or a layout's measured links: src,dst,delivery.")
+@click.option(
     "--shadowing", type=click.Choice(get_args(GradeName)), help="How uneven links are; rough by default."
 )
-@click.option("--range-m", type=_POSITIVE, metavar="M", help="Or make all links alike, up to this far.")
 @click.option(
-    "--neighbours", type=_Number(1, 1e3), metavar="D", help="Or how many it reaches; 10 by default."
+    "--loss", type=_Number(0, 1), metavar="P", help="Or all links in range miss this share of frames."
 )
 @click.option(
-    "--loss",
-    type=_Number(0, 1),
-    metavar="P",
-    help="The chance that such a link misses a frame; 0.1 by default.",
+    "--origin", metavar="LON,LAT", callback=parse_origin, help="Where x = y = 0 is, for a site in metres."
 )
-@click.option("--links", type=Path, metavar="CSV", help="Or a layout's measured links: src,dst,delivery.")
+@click.option(
+    "--landslide",
+    "landslides",
+    multiple=True,
+    metavar="LON,LAT",
+    help="Try the 40% loss here alone, and not all over. It may be repeated. X,Y for a site in metres.",
+)
+@click.option("--height-m", type=_POSITIVE, metavar="M", help="The drone's; 30 or half the range by default.")
+@click.option(
+    "--speed-m-s", type=_POSITIVE, default=SPEED_M_S, metavar="V", help="The drone's; 10 by default."
+)
 @click.option("--battery-j", type=_POSITIVE, metavar="J", help="Every mote's battery; 20,000 by default.")
 @click.option(
     "--sleep-ua", type=_POSITIVE, metavar="UA", help="A sleeping mote's current, in µA; by default a Telos's."
 )
 @radio_options
-@click.option("--seed", type=int, help="Decides the scatter and the traffic; 1 by default.")
+@click.option("--seed", type=int, help="Decides the links and the traffic; 1 by default.")
 @click.option("--extra", type=click.IntRange(min=0), metavar="N", help="Motes to advise on; 1% by default.")
 @click.option(
     "--hours", type=click.IntRange(min=2), default=8, metavar="H", help="To simulate; 8 by default."
@@ -80,43 +103,64 @@ def plan(
     sleep_ua: float | None,
     radio: str | None,
     link_layer: str | None,
+    origin: Origin | None,
+    landslides: tuple[str, ...],
+    height_m: float | None,
+    speed_m_s: float,
     **given: Any,
 ) -> None:
-    """Say whether the budgets hold, where the necks are, how long batteries last and where to add motes.
+    """Say how many motes a site needs and where, whether the budgets hold, and how to fly over it.
 
-    SITE is an outline (.geojson), a layout (.csv of id,x,y) or a scenario (.toml). It is simulated as given
-    and with the advised motes, by default on the cc2420 radio. Exits 1 unless every budget holds as given.
+    SITE is an outline or a layout (GeoJSON, GeoPackage, shapefile or CSV), or a scenario (.toml). It is
+    simulated as given, with the advised motes, and after losing 40% of them, by default on the cc2420 radio.
+    Exits 1 unless every budget holds as given.
 
-    For example: frostline plan scenarios/long-tongue.geojson --motes 600 -k 160
+    For example: frostline plan scenarios/long-tongue.geojson -k 160 --range-m 200
     """
     from frostline.audit.workers import cores
+    from frostline.plan.flights import Drone
     from frostline.plan.outputs import summary, write_outputs
     from frostline.plan.proposal import Options, read_proposal
     from frostline.plan.survey_plan import SurveyPlan
     from frostline.report.standing_cost import SLEEP_UA
 
     out = out or next(path for number in count(1) if not (path := Path(f"runs/plan-{number}")).exists())
-    proposal = read_proposal(site, Options(**given), radio, link_layer)
+    proposal = read_proposal(site, Options(**given), radio, link_layer, origin)
+    places_m = [_landslide_at(text, proposal.site) for text in landslides]
     if sleep_ua and proposal.scenario.link_layer == DIRECT:
         raise UserError("--sleep-ua is given, but the ideal radio never sleeps; leave it out")
     if extra is None:
         extra = min(math.ceil(_EXTRA_SHARE * len(proposal.site.basin)), _EXTRA_BY_DEFAULT_MAX)
+    drone = Drone(height_m, speed_m_s)
     with status_line() as say:
-        made = SurveyPlan(proposal, out, extra, hours, jobs or cores(), say, sleep_ua or SLEEP_UA)
-    write_outputs(made)
+        made = SurveyPlan(
+            proposal, out, extra, hours, jobs or cores(), say, sleep_ua or SLEEP_UA, drone, places_m
+        )
+    files = write_outputs(made)
     if as_json:
-        print_json(summary(made))
+        print_json(summary(made, files))
     else:
-        _print_plan(made)
-    if not made.runs[0].holds:
+        _print_plan(made, files)
+    if not made.holds:
         sys.exit(OVER_BUDGET)
 
 
-def _print_plan(made: "SurveyPlan") -> None:
+def _landslide_at(text: str, site: "Site") -> Point:
+    origin = site.basin.geography.origin
+    pair = parse_pair(text)
+    place_m = origin.metres(*pair) if origin and pair else pair
+    if not place_m or not site.is_near(place_m):
+        form = "longitude then latitude" if origin else "x,y in metres"
+        raise UserError(f"--landslide is {text!r}, which is no place at this site; give {form}")
+    return place_m
+
+
+def _print_plan(made: "SurveyPlan", files: list[Path]) -> None:
     from rich import box
     from rich.console import Console
     from rich.table import Table
 
+    from frostline.plan.field_files import why_some_are_missing
     from frostline.report.page import span
 
     scenario = made.proposal.scenario
@@ -126,12 +170,19 @@ def _print_plan(made: "SurveyPlan") -> None:
     click.echo(
         f"{scenario.name}: {len(site.basin):,} motes, k = {scenario.readings_per_hour:,},"
         f" quorum {scenario.quorum:,},"
-        f" range {site.range_m:,.0f} m, {made.hours} calm hours simulated on the {radio}"
+        f" {made.hours} calm hours simulated on the {radio}"
     )
+    click.echo(f"radio: {made.proposal.describe_radio()}")
+    if needed := made.proposal.describe_motes_needed():
+        click.echo(needed)
     heads = ["as given", f"with {len(made.extra_m)} more"][: len(runs)]
     table = Table("", *heads, box=box.SIMPLE_HEAD)
-    for budgets in zip(*(run.budgets for run in runs), strict=True):
-        cells = (f"[{'green' if one.holds else 'bold red'}]{one.verdict}[/]: {one.detail}" for one in budgets)
+    for budgets in zip_longest(made.budgets, *(run.budgets for run in runs[1:])):
+        cells = (
+            f"[{'green' if one.holds else 'bold red'}]{one.verdict}[/]: {one.detail}"
+            for one in budgets
+            if one
+        )
         table.add_row(budgets[0].name, *cells)
     figures = [run.figures for run in runs]
     lives = filter(None, (one.energy.lives() for one in runs))
@@ -147,13 +198,23 @@ def _print_plan(made: "SurveyPlan") -> None:
     standing = runs[0].energy.standing
     click.echo(f"batteries also pay {standing.mj_per_hour:,.0f} mJ an hour for {standing.name}")
     click.echo(made.holding_time.describe())
-    for budget in runs[0].budgets:
+    click.echo(made.landslide.describe())
+    for budget in made.budgets:
         if not budget.holds:
             click.echo(f"for {budget.name.lower()}: {budget.mend}")
     for number, neck in enumerate(made.necks, 1):
         loads = " → ".join(f"{load.energy_mj:,.0f}" for load in made.loads(neck.motes))
-        x_m, y_m = neck.place_m
-        click.echo(f"neck {number} at ({x_m:.0f}, {y_m:.0f}): up to {loads} mJ an hour; {neck.stake}")
+        place = site.basin.geography.place_text(*neck.place_m)
+        click.echo(f"neck {number} at {place}: up to {loads} mJ an hour; {neck.stake}")
     if not made.necks:
         click.echo("no necks")
-    click.echo(f"{made.advice()}\nmap: {made.out / 'plan.html'}")
+    click.echo(made.advice())
+    for flight in made.flights:
+        click.echo(
+            f"route {flight.name} ({flight.purpose}): {flight.motes:,} motes, {flight.mission.describe()}"
+        )
+    if files:
+        click.echo(f"for the field, in {made.out}: {', '.join(file.name for file in files)}")
+    if missing := why_some_are_missing(made):
+        click.echo(missing)
+    click.echo(f"map: {made.out / 'plan.html'}")

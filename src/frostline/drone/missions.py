@@ -6,7 +6,7 @@ kilometre along one route, so the autopilot needs terrain data.
 
 from collections.abc import Sequence
 from itertools import pairwise
-from math import dist
+from math import ceil, dist
 from pathlib import Path
 from typing import NamedTuple
 
@@ -49,8 +49,17 @@ class Mission(NamedTuple):
         """In still air, without the climb, the turns and the landing."""
         return self.length_m / self.speed_m_s + self.hold_s * len(self.round_trip_m)
 
+    def figures(self) -> dict[str, float]:
+        return {
+            "length_m": round(self.length_m),
+            "time_s": round(self.time_s),
+            "height_m": self.height_m,
+            "speed_m_s": self.speed_m_s,
+        }
+
     def describe(self) -> str:
-        return f"{self.length_m / 1_000:,.1f} km in {self.time_s / 60:,.0f} min at {self.speed_m_s:g} m/s"
+        flown = f"{self.length_m / 1_000:,.1f} km in {ceil(self.time_s / 60):,} min"
+        return f"{flown} at {self.speed_m_s:g} m/s, {self.height_m:g} m up"
 
 
 def write_mission(path: Path, mission: Mission, origin: Origin) -> None:
@@ -58,7 +67,16 @@ def write_mission(path: Path, mission: Mission, origin: Origin) -> None:
     home = places[0]
     height_m = mission.height_m
     items = [
-        (_ABOVE_SEA, _WAYPOINT, 0, 0, 0, 0, *home, 0),  # the autopilot puts its own home here when it is armed
+        (
+            _ABOVE_SEA,
+            _WAYPOINT,
+            0,
+            0,
+            0,
+            0,
+            *home,
+            0,
+        ),  # the autopilot puts its own home here when it is armed
         (_ABOVE_HOME, _TAKE_OFF, 0, 0, 0, 0, *home, height_m),
         (_ABOVE_HOME, _CHANGE_SPEED, _GROUND_SPEED, mission.speed_m_s, _SAME_THROTTLE, 0, 0, 0, 0),
         *((_ABOVE_TERRAIN, _WAYPOINT, mission.hold_s, 0, 0, 0, *place, height_m) for place in places),
@@ -77,6 +95,8 @@ def read_waypoints(path: Path) -> list[Point]:
         rows = [line.split() for line in lines if line.strip()]
         if header.strip() != _HEADER:
             raise ValueError(header)
-        return [(float(row[_LONGITUDE]), float(row[_LATITUDE])) for row in rows if int(row[_COMMAND]) == _WAYPOINT]
-    except (ValueError, IndexError) as error:
+        return [
+            (float(row[_LONGITUDE]), float(row[_LATITUDE])) for row in rows if int(row[_COMMAND]) == _WAYPOINT
+        ]
+    except (OSError, ValueError, IndexError) as error:
         raise UserError(f"{path}: not a mission; give a file that begins with {_HEADER}") from error

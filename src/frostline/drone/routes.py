@@ -26,7 +26,7 @@ def lawnmower(positions_m: Sequence[Point], reach_m: float) -> list[Point]:
 
 
 def sweep(positions_m: Sequence[Point], reach_m: float) -> list[Point]:
-    """A path that brings every mote within reach. Unlike a lawnmower's, it keeps to the ground that has motes.
+    """A path that brings every mote within reach. Unlike a lawnmower's, it keeps to where they are.
 
     It is the shortest of those whose lanes have one of a dozen headings.
     """

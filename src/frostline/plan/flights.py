@@ -24,6 +24,9 @@ class Drone(NamedTuple):
     speed_m_s: float = SPEED_M_S
 
 
+USUAL_DRONE = Drone()
+
+
 class PlannedFlight(NamedTuple):
     """`name` is that of its file too. It passes within reach of `motes`."""
 
@@ -31,6 +34,13 @@ class PlannedFlight(NamedTuple):
     purpose: str
     mission: Mission
     motes: int
+
+    @property
+    def title(self) -> str:
+        return self.name.replace("-", " ").capitalize()
+
+    def figures(self) -> dict[str, object]:
+        return {"name": self.name, "motes": self.motes, **self.mission.figures()}
 
 
 def height_of(drone: Drone, range_m: float) -> float:
@@ -40,7 +50,9 @@ def height_of(drone: Drone, range_m: float) -> float:
     return height_m
 
 
-def plan_flights(positions_m: list[Point], range_m: float, survey: Survey, drone: Drone) -> list[PlannedFlight]:
+def plan_flights(
+    positions_m: list[Point], range_m: float, survey: Survey, drone: Drone
+) -> list[PlannedFlight]:
     """The air is taken to carry no further than the ground does, which errs on the safe side."""
     height_m = height_of(drone, range_m)
     reach_m = math.sqrt(range_m**2 - height_m**2)

@@ -1,8 +1,6 @@
 """Motes inside an outline: a triangular grid, and how many motes that takes."""
 
 import math
-from collections.abc import Callable
-from dataclasses import replace
 
 import numpy as np
 import shapely
@@ -12,7 +10,6 @@ from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
 from frostline.device.radio import DRONE
-from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.plan.landslides import fewest_motes
 from frostline.plan.load_model import LinkGraph
@@ -54,7 +51,7 @@ def motes_needed(ground: shapely.Geometry, radio: Radio, survey: Survey, seed: i
 
     None if no number will do, as for ground in distant pieces.
     """
-    motes = math.ceil(ground.area / (_ROW_SHARE * (_SPACING_SHARE * radio.range_m) ** 2))
+    motes: int = math.ceil(ground.area / (_ROW_SHARE * (_SPACING_SHARE * radio.range_m) ** 2))
     if motes > IDS_MAX:
         return motes
     motes = fewest_motes(survey, at_least=motes)

@@ -24,6 +24,7 @@ from frostline.mote.seal_bound import backed_needed, usual_slack
 from frostline.mote.settings import check_settings
 from frostline.plan.calm_run import Budget, survivors_of
 from frostline.plan.site import Site
+from frostline.report.page import counted
 from frostline.testbed.faults import Destroy
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
@@ -130,7 +131,7 @@ class LandslideRun:
         name = "40% loss"
         if self.percent is None:
             mend = self._mend() if self.stopping else "try another --seed"
-            return Budget(name, False if self.stopping else None, "no reading came in time to judge by", mend)
+            return Budget(name, False if self.stopping else None, "no reading came to judge by", mend)
         holds = self.percent >= PERCENT_IN_TIME
         detail = f"{math.floor(10 * self.percent) / 10:g}% sealed within 3 hours"
         if self.worst.cut_off:
@@ -140,8 +141,8 @@ class LandslideRun:
     def describe(self) -> str:
         where = self._geography.place_text(*self.worst.place_m)
         return (
-            f"Of {len(self.slides)} landslides tried, {len(self.stopping) or 'none'} would leave too few motes"
-            f" in one piece to seal. The worst, at {where}, was simulated with a roll call after it."
+            f"Of {counted(len(self.slides), 'landslide')} tried, {len(self.stopping) or 'none'} would leave"
+            f" too few motes in one piece to seal. The worst, at {where}, was simulated with a roll call."
         )
 
     def _mend(self) -> str:
@@ -155,7 +156,10 @@ class LandslideRun:
                 f" holders; deploy {fewest_motes(survey, survey.deployed + 1):,} motes, or lower those two"
             )
         mends = [f"give --quorum {quorum}" for quorum in self._quorums_that_seal()[:1]]
-        mends += ["bridge the gap with more motes or range", "name the slopes that can slide with --landslide"]
+        mends += [
+            "bridge the gap with more motes or range",
+            "name the slopes that can slide with --landslide",
+        ]
         return "it splits the survivors; " + ", or ".join(mends)
 
     def _quorums_that_seal(self) -> list[int]:

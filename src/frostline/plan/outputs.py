@@ -1,13 +1,16 @@
-"""A plan's outputs: the page with its map, the list of extra motes, a scenario to go on with, and JSON."""
+"""A plan's outputs: the page with its map, the extra motes, a scenario to go on with, and JSON."""
+
+from pathlib import Path
 
 import numpy as np
 
 from frostline.csv_files import write_rows
 from frostline.errors import writing
 from frostline.plan.calm_run import CalmRun
+from frostline.plan.field_files import why_some_are_missing, write_field_files
 from frostline.plan.survey_plan import RUNS, SurveyPlan
 from frostline.report.basin_map import BasinMap, Layer, Pin, Style
-from frostline.report.charts import PALE, PURPLE, TEAL
+from frostline.report.charts import BLUE, GREY, PALE, PURPLE, TEAL
 from frostline.report.energy import energy_ramp
 from frostline.report.page import write_page
 from frostline.testbed.scenario.schema import radio_keys, write_scenario
@@ -17,10 +20,12 @@ _ROLES = (
     Style("cut off", PURPLE, "ring"),
     Style("extra", TEAL, "diamond"),
 )
+_FATES = Style("joined", BLUE), _ROLES[1], Style("lost", GREY, "cross"), _ROLES[-1]
 _HOURS_PAST_THE_WINDOW = 2
 
 
-def write_outputs(plan: SurveyPlan) -> None:
+def write_outputs(plan: SurveyPlan) -> list[Path]:
+    """Returns the files that are for the field."""
     scenario = plan.proposal.scenario
     run = RUNS[len(plan.runs) - 1]
     hours = scenario.window_hours + _HOURS_PAST_THE_WINDOW
@@ -40,12 +45,17 @@ def write_outputs(plan: SurveyPlan) -> None:
         write_scenario(plan.out / "scenario.toml", table)
     if extra := extra_motes(plan):
         write_rows(plan.out / "extra-motes.csv", ",".join(extra[0]), [list(one.values()) for one in extra])
-    write_page(plan.out / "plan.html", "plan.html", plan=plan, basin_map=_map(plan))
+    files = write_field_files(plan)
+    missing = why_some_are_missing(plan)
+    write_page(
+        plan.out / "plan.html", "plan.html", plan=plan, basin_map=_map(plan), files=files, missing=missing
+    )
+    return files
 
 
 def extra_motes(plan: SurveyPlan) -> list[dict[str, float]]:
     """The most useful chain first, with degrees if the site is on the Earth."""
-    origin = plan.proposal.origin
+    origin = plan.proposal.site.basin.geography.origin
     motes = []
     places = [(number, *place) for number, chain in enumerate(plan.chains_m, 1) for place in chain.tolist()]
     for mote, (chain, x_m, y_m) in enumerate(places, len(plan.proposal.site.basin)):
@@ -54,11 +64,14 @@ def extra_motes(plan: SurveyPlan) -> list[dict[str, float]]:
     return motes
 
 
-def summary(plan: SurveyPlan) -> dict[str, object]:
+def summary(plan: SurveyPlan, files: list[Path]) -> dict[str, object]:
+    geography = plan.proposal.site.basin.geography
+    landslide = plan.landslide
     runs = [_run_summary(run) for run in plan.runs]
     necks = [
         {
             "place_m": neck.place_m,
+            "place": geography.locate(*neck.place_m),
             "width": neck.width,
             "beyond": neck.beyond,
             "loads": [load._asdict() for load in plan.loads(neck.motes)],
@@ -67,13 +80,26 @@ def summary(plan: SurveyPlan) -> dict[str, object]:
     ]
     return {
         "map": str(plan.out / "plan.html"),
+        "files": list(map(str, files)),
+        "holds": plan.holds,
+        "motes_needed": plan.proposal.motes_needed,
         "hours": plan.hours,
         "holding_time": plan.holding_time._asdict(),
         "link_layer": plan.proposal.scenario.link_layer,
         "standing_cost": plan.runs[0].energy.standing._asdict(),
-        "range_m": plan.proposal.site.range_m,
+        "range_m": plan.proposal.range_m,
         "as_given": runs[0],
         "with_extra": runs[1] if len(runs) > 1 else None,
+        "landslide": {
+            **landslide.budget()._asdict(),
+            "tried": len(landslide.slides),
+            "stopping": len(landslide.stopping),
+            "place_m": landslide.worst.place_m,
+            "place": geography.locate(*landslide.worst.place_m),
+            "cut_off": landslide.worst.cut_off,
+            "sealed_percent": landslide.percent,
+        },
+        "flights": [flight.figures() for flight in plan.flights],
         "necks": necks,
         "extra_motes": extra_motes(plan),
         "gain": plan.gain,
@@ -104,18 +130,21 @@ def _map(plan: SurveyPlan) -> BasinMap:
     ramp = energy_ramp(energies_mj)
     life = given.energy.life_layer(1)
     note = f"Radio energy an hour, as given, without {given.energy.standing.name}."
+    roles = np.pad(~given.joined * 1, extra, constant_values=len(_ROLES) - 1)
+    layout = Layer("Layout", "The motes as given, and where extra ones would help most.", _ROLES, roles)
     layers = [
         Layer("Energy", note, ramp, energies_mj[0], absent=_ROLES[-1]),
         life._replace(planes=np.pad(life.planes, extra, constant_values=np.nan), absent=_ROLES[-1]),
-        Layer(
-            "Layout",
-            "The motes as given, and where extra ones would help most.",
-            _ROLES,
-            np.pad(~given.joined * 1, extra, constant_values=len(_ROLES) - 1),
-        ),
+        layout,
     ]
     if last is not given:
         note = "Radio energy an hour once the extra motes are placed, on the same scale."
         layers.append(Layer("With extra", note, ramp, energies_mj[1]))
+    worst = plan.landslide.worst
+    fates = np.pad(1 * ~worst.joined + worst.lost, extra, constant_values=len(_FATES) - 1)
+    layers.append(Layer("Landslide", "The worst loss of 40% that was tried, as given.", _FATES, fates))
+    for flight in plan.flights:
+        note = f"{flight.purpose.capitalize()}: {flight.mission.describe()}."
+        layers.append(layout._replace(name=flight.title, note=note, route_m=flight.mission.round_trip_m))
     pins = [Pin(f"neck {number}", neck.place_m) for number, neck in enumerate(plan.necks, 1)]
-    return BasinMap(last.site.points, last.site.ground, layers, pins)
+    return BasinMap(last.site.points, last.site.ground, layers, pins, geography=last.site.basin.geography)

@@ -59,6 +59,14 @@ class Proposal:
     def range_m(self) -> float:
         return self.radio.range_m if self.radio else self.site.range_m
 
+    def describe_motes_needed(self) -> str | None:
+        if self.motes_needed is None:
+            return None
+        return (
+            f"The outline needs {self.motes_needed:,} motes, to be covered in one piece with this radio"
+            " and to keep a quorum after losing 40%."
+        )
+
     def describe_radio(self) -> str:
         if self.radio:
             return self.radio.describe()
@@ -89,7 +97,9 @@ def read_proposal(
     link_layer = choose_link_layer(radio, link_layer, proposal.scenario.link_layer)
     scenario = replace(proposal.scenario, basin=basin, link_layer=link_layer)
     check_settings(scenario.survey(DEFAULT_PROTOCOL, b""))
-    return replace(proposal, scenario=scenario, site=replace(proposal.site, basin=basin, link_layer=link_layer))
+    return replace(
+        proposal, scenario=scenario, site=replace(proposal.site, basin=basin, link_layer=link_layer)
+    )
 
 
 def _of_scenario(path: Path, options: Options) -> Proposal:
@@ -120,7 +130,9 @@ def _of_outline(path: Path, options: Options) -> Proposal:
     points = spread(ground, motes)
     links = radio.links(points, scenario.seed)
     if not LinkGraph(links).good.nnz:
-        raise UserError(f"{need}, and with {motes:,} no link delivers half both ways; give more, or more range")
+        raise UserError(
+            f"{need}, and with {motes:,} no link delivers half both ways; give more, or more range"
+        )
     basin = Basin([(x, y) for x, y in points.tolist()], [DEFAULT_BATTERY_J] * motes, links, Geography(origin))
     return Proposal(scenario, Site.of(basin, ground, radio.sure_range_m), radio, needed)
 

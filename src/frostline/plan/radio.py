@@ -44,4 +44,7 @@ def range_of(power_dbm: float, sensitivity_dbm: float) -> tuple[float, str]:
     budget_db = power_dbm - sensitivity_dbm
     range_m = math.pow(10, (budget_db - _FIRST_METRE_DB) / DB_PER_DECADE)
     exponent = DB_PER_DECADE / 10
-    return range_m, f"from a link budget of {budget_db:g} dB at 2.4 GHz and a path-loss exponent of {exponent:g}"
+    return (
+        range_m,
+        f"from a link budget of {budget_db:g} dB at 2.4 GHz and a path-loss exponent of {exponent:g}",
+    )

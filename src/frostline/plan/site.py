@@ -10,6 +10,7 @@ from scipy.spatial import KDTree
 from frostline.audit.record import Points
 from frostline.errors import UserError
 from frostline.formats.survey import DIRECT
+from frostline.geo.geography import Point
 from frostline.plan.load_model import LinkGraph
 from frostline.report.basin_map import ground_under
 from frostline.testbed.scenario.placement import range_for
@@ -53,6 +54,11 @@ class Site:
         ground = shapely.make_valid(self.ground)
         return float(shapely.union_all(reached).intersection(ground).area / ground.area)
 
+    def is_near(self, place_m: Point) -> bool:
+        """Within the site's own breadth of it, which a place with its two numbers exchanged is not."""
+        west, south, east, north = self.ground.bounds
+        return bool(self.ground.distance(shapely.Point(place_m)) <= max(east - west, north - south))
+
     def with_motes(self, places_m: Points) -> "Site":
         """The same site with more motes, which take the next ids and the usual battery."""
         basin = self.basin
@@ -65,4 +71,6 @@ class Site:
                 if other < first:
                     links[other].append((new, self.delivery))
         batteries_j = basin.batteries_j + [float(np.median(basin.batteries_j))] * len(places_m)
-        return replace(self, basin=Basin([(x, y) for x, y in points.tolist()], batteries_j, links, basin.geography))
+        return replace(
+            self, basin=Basin([(x, y) for x, y in points.tolist()], batteries_j, links, basin.geography)
+        )

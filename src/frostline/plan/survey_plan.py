@@ -1,6 +1,6 @@
-"""A plan: the site as proposed and with the advised motes, each simulated, and what the two runs showed."""
+"""A plan: the site as proposed, with the advised motes and after a landslide, each simulated."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,8 +10,11 @@ from frostline.audit.record import Mask
 from frostline.audit.workers import share_out
 from frostline.drone.next_flight import HoldingTime
 from frostline.errors import UserError, writing
+from frostline.geo.geography import Point
 from frostline.plan.advice import advise
-from frostline.plan.calm_run import CalmRun, play
+from frostline.plan.calm_run import Budget, CalmRun, play
+from frostline.plan.flights import USUAL_DRONE, Drone, height_of, plan_flights
+from frostline.plan.landslides import TRIAL_HOURS, LandslideRun, landslides, play_landslide
 from frostline.plan.necks import find_necks
 from frostline.plan.proposal import Proposal
 from frostline.report.page import counted
@@ -19,6 +22,7 @@ from frostline.report.standing_cost import SLEEP_UA
 from frostline.testbed.scenario.resolved import ResolvedScenario
 
 RUNS = "as-given", "with-extra"
+_LANDSLIDE_RUN = "landslide"
 _NOISE = 0.1  # motes placed at random moved the busiest 1% by 6% (journal/planning.md)
 
 
@@ -41,10 +45,13 @@ class SurveyPlan:
         jobs: int = 1,
         say: Callable[[str], None] = lambda _: None,
         sleep_ua: float = SLEEP_UA,
+        drone: Drone = USUAL_DRONE,
+        landslides_m: Sequence[Point] = (),
     ) -> None:
         if out.exists() and (not out.is_dir() or any(out.iterdir())):
             raise UserError(f"{out} is in use; choose another --out")
         _refuse_idle_hours(proposal.scenario, hours)
+        drone = drone._replace(height_m=height_of(drone, proposal.range_m))
         with writing(out):
             out.mkdir(parents=True, exist_ok=True)
         self.proposal = proposal
@@ -58,17 +65,34 @@ class SurveyPlan:
         self.chains_m = advise(site, self.quorum, extra, lambda done: say(f"placed {done} of {extra} motes"))
         self.extra_m = np.concatenate([np.empty((0, 2)), *self.chains_m])
         sites = [site, site.with_motes(self.extra_m)] if len(self.extra_m) else [site]
-        jobs = min(jobs, len(sites))
+        slides = landslides(site, scenario.seed, landslides_m)
+        names = [*RUNS[: len(sites)], _LANDSLIDE_RUN]
 
         def simulate(number: int) -> None:
             def on_progress(hour: float) -> None:
-                if jobs == 1 or number == 0:  # side by side, one speaks for both
-                    say(f"simulating {RUNS[number] if jobs == 1 else 'both'}: hour {hour:.1f} of {hours}")
+                if number % jobs == 0:  # of those that run side by side, one speaks for all
+                    last = hours if number < len(sites) else TRIAL_HOURS
+                    say(f"simulating {', '.join(names[number : number + jobs])}: hour {hour:.1f} of {last}")
 
-            play(scenario, sites[number], hours, out / RUNS[number], on_progress)
+            if number < len(sites):
+                play(scenario, sites[number], hours, out / names[number], on_progress)
+            else:
+                play_landslide(scenario, site, slides[0], out / names[number], on_progress)
 
-        share_out(simulate, range(len(sites)), jobs)
+        share_out(simulate, range(len(names)), min(jobs, len(names)))
         self.runs = [CalmRun(one, out / name, sleep_ua) for one, name in zip(sites, RUNS, strict=False)]
+        self.landslide = LandslideRun(slides, out / _LANDSLIDE_RUN)
+        survey = self.runs[0].record.survey
+        self.flights = plan_flights(sites[-1].basin.positions_m, proposal.range_m, survey, drone)
+
+    @property
+    def budgets(self) -> list[Budget]:
+        """Of the site as given."""
+        return [*self.runs[0].budgets, self.landslide.budget()]
+
+    @property
+    def holds(self) -> bool:
+        return all(budget.holds for budget in self.budgets)
 
     def loads(self, motes: Mask) -> list[PeakLoad]:
         """For each run, among these motes of the site as given."""

@@ -37,7 +37,7 @@ def read_boreholes(
     """Each mote that has a profile, one at a time, so that years of them need little memory."""
     if metadata.probe is None:
         return
-    survey = re.sub(r"\W+", "-", archive.survey_name())  # `tsp` cannot read a name with "=" or a line break
+    survey = archive.survey_name()
     for mote, x_m, y_m, _, _ in motes:
         if series := _series(archive.readings_of(mote), metadata, metadata.probe, left_out):
             place = (
@@ -45,7 +45,9 @@ def read_boreholes(
                 if metadata.origin and x_m is not None and y_m is not None
                 else None
             )
-            yield mote, Borehole(f"{survey}-mote-{mote}", place, metadata.probe.depths_m, series)
+            name = f"{survey}-{metadata.geography.name_of(mote) or f'mote-{mote}'}"
+            # `tsp` cannot read a name with "=" or a line break.
+            yield mote, Borehole(re.sub(r"\W+", "-", name), place, metadata.probe.depths_m, series)
 
 
 def _series(

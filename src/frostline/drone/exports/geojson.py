@@ -34,6 +34,7 @@ def _feature(
     del told["heard_s"]
     properties = {
         "mote": mote,
+        **({"name": metadata.geography.name_of(mote)} if metadata.names else {}),
         "state": state,
         "readings": readings,
         "heard_at": round(health.heard_s / HOUR_S, 5) if health else None,

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
+from frostline.geo.geography import Geography
 
 
 class SurveyMetadata(NamedTuple):
@@ -15,6 +16,11 @@ class SurveyMetadata(NamedTuple):
     origin: Origin | None = None
     probe: ProbeLayout | None = None
     places_m: Sequence[tuple[float, float]] | None = None  # by mote, instead of any in the archive
+    names: tuple[str, ...] = ()  # by mote
+
+    @property
+    def geography(self) -> Geography:
+        return Geography(self.origin, self.names)
 
     def time_of(self, at_s: float) -> datetime | None:
         return self.start + timedelta(seconds=at_s) if self.start else None

@@ -76,13 +76,6 @@ def read_rows(
         raise UserError(f"{path}: line {lines.line_num}: not CSV; mend this: {error}") from error
 
 
-def read_waypoints(path: Path, named_by: str) -> list[tuple[float, float]]:
-    rows = list(_rows(path, named_by, "x,y"))
-    if not rows:
-        raise UserError(f"{path}: no waypoints; add a line for each")
-    return [(row.number("x", "a number of metres"), row.number("y", "a number of metres")) for row in rows]
-
-
 def read_links(path: Path, named_by: str, motes: int) -> Links:
     links: list[dict[int, float]] = [{} for _ in range(motes)]
     for row in _rows(path, named_by, "src,dst,delivery"):

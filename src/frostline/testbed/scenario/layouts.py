@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from frostline.csv_files import write_rows
+from frostline.drone import missions
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.geo.degrees import degree_keys, look_like_degrees, origin_of, origin_relating
@@ -58,6 +59,28 @@ def write_layout(path: Path, layout: Layout) -> None:
     write_rows(path, ",".join(["id,x,y,battery_j", *geography.columns()]), rows)
 
 
+def load_route(path: Path, origin: Origin | None) -> list[Point]:
+    """The waypoints of a mission or of a CSV, in the metres of the survey that has this origin."""
+    if path.suffix == missions.SUFFIX:
+        rows, places = [], missions.read_waypoints(path)
+    else:
+        rows = list(read_rows(path, "--route ", "x,y or longitude,latitude", _is_header_of_a_route))
+        places = degrees_in(rows)
+    if not rows and not places:
+        raise UserError(f"{path}: no waypoints; add a line for each")
+    if not places:
+        return _metres_in(rows)
+    if not origin:
+        raise UserError(
+            f"{path} is in degrees, and this survey has no place on the Earth; give x,y in metres"
+        )
+    return [origin.metres(*place) for place in places]
+
+
+def _is_header_of_a_route(columns: Sequence[str]) -> bool:
+    return bool(degree_keys(columns)) or sorted(columns) == ["x", "y"]
+
+
 def _is_header(columns: Sequence[str]) -> bool:
     """A table from a GIS or a GPS has many columns besides. In one of metres, another is a misspelling."""
     return bool(degree_keys(columns)) or _IN_METRES <= set(columns) <= _IN_METRES | {"name", "battery_j"}
@@ -102,6 +125,8 @@ def _by_mote(rows: list[Row], path: Path) -> tuple[list[Row], tuple[str, ...]]:
                 raise UserError(f"{row.where}`id` {mote} is given twice; keep one")
         rows = [by_mote[mote] for mote in range(len(rows))]
         names = [row.text("name") for row in rows]
+    # A GPX file must name every waypoint, so a mote without a name has its id there.
+    names = ["" if name == str(mote) else name for mote, name in enumerate(names)]
     for name, count in Counter(filter(None, names)).items():
         if count > 1:
             raise UserError(f"{path}: {count} motes are called {name!r:.40}; give each its own name")

@@ -49,7 +49,9 @@ class _LinkBudget:
     def __init__(self, points: Points, grade: Grade, rng: np.random.Generator, range_m: float = 0) -> None:
         self._motes = len(points)
         self._best = grade.best_delivery
-        reach_m = _CANDIDATE_RANGES * range_m or range_for(points, _CANDIDATES_PER_USABLE * grade.usable_neighbours)
+        reach_m = _CANDIDATE_RANGES * range_m or range_for(
+            points, _CANDIDATES_PER_USABLE * grade.usable_neighbours
+        )
         pairs = np.unique(KDTree(points).query_pairs(reach_m, output_type="ndarray"), axis=0)
         self._ends = ends = pairs.T
         metres = np.maximum(np.hypot(*(points[ends[0]] - points[ends[1]]).T), 1)

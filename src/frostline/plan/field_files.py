@@ -1,0 +1,75 @@
+"""What a team takes into the field: the plan for a GIS, the motes for a GPS, and missions for the drone."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+import shapely
+
+from frostline.drone.missions import SUFFIX, write_mission
+from frostline.formats.origin import Origin
+from frostline.geo import gdal
+from frostline.geo.gdal import Feature
+from frostline.plan.survey_plan import SurveyPlan
+
+_GEOPACKAGE, _GPX = "plan.gpkg", "motes.gpx"
+
+
+def write_field_files(plan: SurveyPlan) -> list[Path]:
+    """Returns those that it wrote. `why_some_are_missing` says why they may not be all."""
+    origin = plan.proposal.site.basin.geography.origin
+    if not origin:
+        return []
+    missions = [plan.out / f"{flight.name}{SUFFIX}" for flight in plan.flights]
+    for path, flight in zip(missions, plan.flights, strict=True):
+        write_mission(path, flight.mission, origin)
+    if not gdal.is_installed():
+        return missions
+    motes = _motes(plan)
+    ground = shapely.multipolygons(shapely.get_parts(plan.proposal.site.ground))
+    for layer, features in {"motes": motes, "routes": _routes(plan), "ground": [Feature(ground, {})]}.items():
+        gdal.write_layer(plan.out / _GEOPACKAGE, layer, _in_degrees(features, origin))
+    waypoints = [
+        Feature(place, {"name": its["name"] or str(its["id"]), "desc": f"mote {its['id']}, {its['role']}"})
+        for place, its in motes
+    ]
+    gdal.write_layer(plan.out / _GPX, "waypoints", _in_degrees(waypoints, origin))
+    return [plan.out / _GEOPACKAGE, plan.out / _GPX, *missions]
+
+
+def why_some_are_missing(plan: SurveyPlan) -> str | None:
+    if not plan.proposal.site.basin.geography.origin:
+        return "No GeoPackage, GPX or mission was written, for the site is in metres; give --origin LON,LAT."
+    if not gdal.is_installed():
+        return f"No GeoPackage or GPX was written, for they need pyogrio and pyproj; {gdal.INSTALL}"
+    return None
+
+
+def _motes(plan: SurveyPlan) -> list[Feature]:
+    basin = plan.runs[-1].site.basin
+    return [
+        Feature(
+            shapely.Point(x_m, y_m),
+            {
+                "id": mote,
+                "name": basin.geography.name_of(mote) or "",
+                "role": "as given" if mote < len(plan.proposal.site.basin) else "extra",
+                "battery_j": basin.batteries_j[mote],
+                "x": x_m,
+                "y": y_m,
+            },
+        )
+        for mote, (x_m, y_m) in enumerate(basin.positions_m)
+    ]
+
+
+def _routes(plan: SurveyPlan) -> list[Feature]:
+    return [Feature(shapely.LineString(one.mission.round_trip_m), one.figures()) for one in plan.flights]
+
+
+def _in_degrees(features: Sequence[Feature], origin: Origin) -> list[Feature]:
+    shapes = shapely.transform(
+        [feature.shape for feature in features],
+        lambda places: np.array([origin.locate(*one) for one in places]),
+    )
+    return [feature._replace(shape=shape) for feature, shape in zip(features, shapes, strict=True)]
