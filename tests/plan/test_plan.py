@@ -11,7 +11,6 @@ from click.testing import Result
 
 from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
-from frostline.formats.origin import Origin
 from frostline.formats.survey import DIRECT
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.plan.advice import advise
@@ -49,7 +48,7 @@ def plan(
 @pytest.fixture(scope="module")
 def made(tmp_path_factory: pytest.TempPathFactory) -> dict:
     result = plan(tmp_path_factory.mktemp("neck"), LOBES + NECK, "-k", 85, "--extra", 6, "--json")
-    assert result.exit_code == 0
+    assert result.exit_code == 1  # since a landslide can bury the neck
     return json.loads(result.output)
 
 
@@ -101,6 +100,14 @@ def test_the_advice_is_measured_and_helps(made: dict) -> None:
     assert made["gain"] == pytest.approx(1 - after["figures"]["busiest_mj"] / before["figures"]["busiest_mj"])
     assert made["gain"] > 0.15
     assert after["batteries"]["first_hours"] > before["batteries"]["first_hours"]
+
+
+def test_a_landslide_on_the_neck_fails_a_plan_that_is_sound_when_calm(made: dict) -> None:
+    assert made["as_given"]["holds"] and not made["holds"]
+    assert made["landslide"]["cut_off"] > len(LOBE) / 3
+    assert (made["landslide"]["holds"], made["landslide"]["sealed_percent"]) == (False, 0)
+    assert made["files"] == []
+    assert "give --origin LON,LAT" in Path(made["map"]).read_text()
 
 
 def test_the_folder_holds_a_season_with_the_extra_motes(made: dict) -> None:
@@ -177,7 +184,7 @@ def test_the_flash_needed_is_not_lowered_by_hours_that_have_expired(tmp_path: Pa
 
 
 def test_hours_past_the_end_of_a_scenarios_readings_are_refused(tmp_path: Path) -> None:
-    proposal = read_proposal(OUTLINE, Options(motes=50, readings_per_hour=9))
+    proposal = read_proposal(OUTLINE, Options(motes=50, readings_per_hour=9, range_m=600))
     traffic = {hour: proposal.scenario.offers_in(hour) for hour in range(2)}
     proposal = replace(proposal, scenario=replace(proposal.scenario, traffic=traffic))
     with pytest.raises(UserError, match="readings last 2 hours, and --hours is 3"):
@@ -205,31 +212,17 @@ def test_of_measured_links_only_those_good_both_ways_count(tmp_path: Path) -> No
 
 
 @pytest.mark.parametrize(
-    ("options", "radio"),
-    [
-        (Options(), {"shadowing": "rough"}),
-        (Options(shadowing="harsh"), {"shadowing": "harsh"}),
-        (Options(neighbours=10), {"neighbours": 10, "loss": 0.1}),
-    ],
-)
-def test_an_outline_gets_the_layout_of_its_scenario(options: Options, radio: dict) -> None:
-    proposal = read_proposal(OUTLINE, options._replace(motes=200, readings_per_hour=50, seed=4))
-    basin = {"motes": 200, "outline": str(OUTLINE)}
-    table = scenario(name="same", seed=4, hours=1, k=50, basin=basin, radio=radio)
-    assert proposal.site.basin == resolve_scenario(table).basin
-    assert proposal.origin == Origin.of_box(20, 70, 70.03193)
-
-
-@pytest.mark.parametrize(
     ("path", "options", "message"),
     [
         (OUTLINE, Options(motes=9), "-k is missing"),
-        (OUTLINE, Options(readings_per_hour=9), "--motes is missing"),
-        (OUTLINE, Options(9, 9, range_m=5, neighbours=5), "--neighbours is given"),
+        (OUTLINE, Options(9, 9), "range is missing"),
+        (OUTLINE, Options(9, 9, power_dbm=0), "range is missing"),
+        (OUTLINE, Options(9, 9, range_m=5, power_dbm=0), "--power-dbm is given"),
         (OUTLINE, Options(9, 9, range_m=0.1), "no link delivers half"),
-        (OUTLINE, Options(1, 9), "no link delivers half"),
+        (OUTLINE, Options(1, 9, range_m=200), "no link delivers half"),
+        (OUTLINE, Options(None, 9, range_m=5), "a survey has 65,533 at most"),
         (OUTLINE.with_suffix(".toml"), Options(loss=0), "--loss is given"),
-        (OUTLINE, Options(200, 50, window_hours=200), "`window_hours` is 200"),
+        (OUTLINE, Options(200, 50, 300, window_hours=200), "`window_hours` is 200"),
         (Path("absent.csv"), Options(readings_per_hour=9), "absent.csv"),
     ],
 )

@@ -6,6 +6,7 @@ Landslides are tried all over the site by the arithmetic of a seal, and the wors
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from itertools import cycle, islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,7 +25,6 @@ from frostline.mote.seal_bound import backed_needed, usual_slack
 from frostline.mote.settings import check_settings
 from frostline.plan.calm_run import Budget, survivors_of
 from frostline.plan.site import Site
-from frostline.report.page import counted
 from frostline.testbed.faults import Destroy
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
@@ -34,7 +34,7 @@ TRIAL_HOURS = 6  # so that the readings of an hour and a half after the roll cal
 _LOSS_HOUR = 1.4  # after the first rounds
 _ROLL_CALL_HOUR = 1.5
 _BURIED_SHARE = 0.25  # promise 2. The rest of the loss is scattered
-_PLACES = 32
+_TRIES = 32  # each with its own scatter. They cost far less than one simulated hour
 _SEARCH_STEP = 1.05  # between the numbers of motes, or the quorums, that are tried for a mend
 
 
@@ -55,7 +55,8 @@ def landslides(site: Site, seed: int, places_m: Sequence[Point] = ()) -> list[La
     motes = len(site.basin)
     buried = round(_BURIED_SHARE * motes)
     found = []
-    for number, place_m in enumerate(places_m or far_apart(site.basin.positions_m, [], _PLACES)):
+    places_m = places_m or far_apart(site.basin.positions_m, [], _TRIES)
+    for number, place_m in enumerate(islice(cycle(places_m), max(_TRIES, len(places_m)))):
         nearest = np.argsort(distances_m(site.points, np.array(place_m)), kind="stable").tolist()
         lost = np.ones(motes, dtype=np.bool_)
         lost[stream(seed, "landslide", number).sample(nearest[buried:], survivors_of(motes))] = False
@@ -141,7 +142,7 @@ class LandslideRun:
     def describe(self) -> str:
         where = self._geography.place_text(*self.worst.place_m)
         return (
-            f"Of {counted(len(self.slides), 'landslide')} tried, {len(self.stopping) or 'none'} would leave"
+            f"Of {len(self.slides)} landslides tried, {len(self.stopping) or 'none'} would leave"
             f" too few motes in one piece to seal. The worst, at {where}, was simulated with a roll call."
         )
 
@@ -153,13 +154,12 @@ class LandslideRun:
         if not can_seal(survey, survivors):
             return (
                 f"{survivors:,} survivors are too few for a quorum of {survey.quorum:,} and {survey.holders}"
-                f" holders; deploy {fewest_motes(survey, survey.deployed + 1):,} motes, or lower those two"
+                f" holders; deploy {fewest_motes(survey, survey.deployed + 1):,} or more, or lower those two"
             )
-        mends = [f"give --quorum {quorum}" for quorum in self._quorums_that_seal()[:1]]
-        mends += [
-            "bridge the gap with more motes or range",
-            "name the slopes that can slide with --landslide",
-        ]
+        mends = [f"give --quorum {quorum}" for quorum in self._quorums_that_seal()]
+        if self.worst.joined.sum() <= survey.holders:
+            mends.append("deploy more motes or lower --holders")
+        mends += ["bridge the gap with a longer range", "name the slopes that can slide with --landslide"]
         return "it splits the survivors; " + ", or ".join(mends)
 
     def _quorums_that_seal(self) -> list[int]:

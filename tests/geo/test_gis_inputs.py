@@ -1,0 +1,120 @@
+"""Outlines and layouts as a GIS or a GPS writes them."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pyogrio
+import pyproj
+import pytest
+import shapely
+
+from frostline.errors import UserError
+from frostline.geo import gdal
+from frostline.plan.proposal import Options, read_proposal
+from frostline.testbed.scenario.layouts import load_layout, write_layout
+from frostline.testbed.scenario.outlines import load_outline
+
+OUTLINE = Path(__file__).parents[2] / "scenarios" / "long-tongue.geojson"
+GROUND = shapely.from_geojson(OUTLINE.read_text())
+DEGREES, UTM, POLAR = "EPSG:4326", "EPSG:32634", "EPSG:3413"
+PLACES = {"HEF-1": (20.01, 70.0), "HEF-2": (20.0, 70.001), "Zunge ö": (20.02, 70.002)}
+OPTIONS = Options(readings_per_hour=50, range_m=300)
+
+in_each_format = pytest.mark.parametrize("suffix", ["geojson", "gpkg", "shp"])
+in_each_system = pytest.mark.parametrize("system", [DEGREES, UTM, POLAR])
+
+
+def written(path: Path, shapes: list[shapely.Geometry], system: str, layer: str = "site", **columns) -> Path:
+    project = pyproj.Transformer.from_crs(DEGREES, system, always_xy=True).transform
+    packed = shapely.to_wkb(shapely.transform(shapes, project, interleaved=False))
+    values = [np.array(column, dtype=object) for column in columns.values()]
+    kind = shapes[0].geom_type
+    pyogrio.raw.write(path, packed, values, list(columns), layer=layer, geometry_type=kind, crs=system)
+    return path
+
+
+def table(folder: Path, text: str) -> Path:
+    (folder / "site.csv").write_text(text)
+    return folder / "site.csv"
+
+
+@in_each_format
+@in_each_system
+def test_an_outline_gives_the_same_motes_in_any_format_and_system(tmp_path, suffix, system) -> None:
+    given = read_proposal(OUTLINE, OPTIONS).site
+    site = read_proposal(written(tmp_path / f"ice.{suffix}", [GROUND], system), OPTIONS).site
+    np.testing.assert_allclose(site.points, given.points, rtol=0, atol=0.011)
+    np.testing.assert_allclose(site.basin.geography.origin[:2], given.basin.geography.origin[:2], atol=1e-8)
+
+
+@in_each_format
+@in_each_system
+def test_a_layout_keeps_its_names_and_degrees(tmp_path, suffix, system) -> None:
+    points = list(shapely.points(list(PLACES.values())))
+    layout = load_layout(written(tmp_path / f"motes.{suffix}", points, system, Name=list(PLACES)))
+    write_layout(tmp_path / "again.csv", layout)
+    for positions_m, _, geography in layout, load_layout(tmp_path / "again.csv"):
+        assert geography.names == tuple(PLACES)
+        places = [geography.locate(*place_m) for place_m in positions_m]
+        np.testing.assert_allclose(places, list(PLACES.values()), rtol=0, atol=3e-7)
+        true_m = pyproj.Geod(ellps="WGS84").line_length(*zip(*PLACES.values(), strict=True))
+        assert shapely.LineString(positions_m).length == pytest.approx(true_m, rel=0.01)
+
+
+def test_a_csv_that_ends_where_it_began_is_an_outline(tmp_path: Path) -> None:
+    corners = "lon,lat\n10,46\n10.02,46\n10.02,46.01\n10,46.01\n"
+    assert len(read_proposal(table(tmp_path, corners), Options(None, 3, 2_000)).site.basin) == 4
+    proposal = read_proposal(table(tmp_path, corners + "10,46\n"), OPTIONS)
+    assert proposal.site.ground.area == pytest.approx(1_549 * 1_112, rel=0.01)
+    assert len(proposal.site.basin) == proposal.motes_needed
+
+
+def test_a_teams_own_ids_are_names(tmp_path: Path) -> None:
+    layout = load_layout(table(tmp_path, "id,lat,lon,height\n101,46,10,3000\n102,46.001,10,3010\n"))
+    assert [layout.geography.label(mote) for mote in (0, 1)] == ["0 (101)", "1 (102)"]
+
+
+def test_a_site_may_lie_across_the_180th_meridian(tmp_path: Path) -> None:
+    positions_m, _, geography = load_layout(table(tmp_path, "lon,lat\n-179.999,-78\n179.999,-78\n"))
+    assert positions_m[0][0] - positions_m[1][0] == pytest.approx(46.4, abs=0.3)
+    assert geography.place_text(*positions_m[0]) == "78.00000° S, 179.99900° W"
+
+
+@pytest.mark.parametrize(
+    ("text", "mend"),
+    [
+        ("id,x,y\n0,10.75,46.80\n1,10.76,46.81\n2,10.77,46.80\n", "call the columns longitude and latitude"),
+        ("name,lon,lat\nA,10,46\nA,10.001,46\n", "give each its own name"),
+        ("name,lon,lat\nA,634000,5185000\n", "degrees from -180 to 180"),
+        ("name,lon,lat\nA,10,46\nB,10,66\n", "give a single site"),
+    ],
+)
+def test_a_table_that_would_mislead_is_refused(tmp_path: Path, text: str, mend: str) -> None:
+    with pytest.raises(UserError, match=mend):
+        load_layout(table(tmp_path, text))
+
+
+def test_no_coordinate_system_is_guessed(tmp_path: Path) -> None:
+    written(tmp_path / "ice.shp", [GROUND], UTM).with_suffix(".prj").unlink()
+    with pytest.raises(UserError, match="does not say where on the Earth"):
+        load_outline(tmp_path / "ice.shp")
+    document = json.loads(written(tmp_path / "ice.geojson", [GROUND], UTM).read_text())
+    del document["crs"]
+    (tmp_path / "ice.geojson").write_text(json.dumps(document))
+    with pytest.raises(UserError, match="not degrees"):
+        load_outline(tmp_path / "ice.geojson")
+
+
+def test_of_two_layers_neither_is_guessed(tmp_path: Path) -> None:
+    for layer in "summer", "winter":
+        written(tmp_path / "ice.gpkg", [GROUND], UTM, layer)
+    with pytest.raises(UserError, match="summer, winter could each be an outline"):
+        load_outline(tmp_path / "ice.gpkg")
+
+
+def test_without_the_extra_only_plain_geojson_is_read(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr(gdal, "is_installed", lambda: False)
+    assert load_outline(OUTLINE).ground.area > 0
+    with pytest.raises(UserError, match="pip install"):
+        load_outline(written(tmp_path / "ice.gpkg", [GROUND], UTM))

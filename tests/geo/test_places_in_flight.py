@@ -1,0 +1,66 @@
+"""Names and degrees follow a layout through a flight, into the pilot's files and the exports."""
+
+import json
+from pathlib import Path
+
+import pytest
+from pymavlink import mavwp
+
+from frostline.csv_files import rows_of, write_rows
+from frostline.errors import UserError
+from tests.support.bench import SIX, free_radio
+from tests.support.commands import frostline, told_in_json
+from tests.support.small_mesh import MOTES, play_mesh
+
+PLACES = [(round(10.75 + 0.0004 * (n % 8), 4), round(46.8 + 0.0003 * (n // 8), 4)) for n in range(MOTES)]
+
+
+def layout(folder: Path, motes: int) -> Path:
+    rows = [(f"HEF-{mote + 1}", *place) for mote, place in enumerate(PLACES[:motes])]
+    write_rows(folder / "site.csv", "name,longitude,latitude", rows)
+    return folder / "site.csv"
+
+
+def assert_exported(archive: Path, out: Path, motes: int) -> None:
+    frostline("export", archive, "--out", out)
+    features = json.loads((out / "motes.geojson").read_text())["features"]
+    assert [one["properties"]["name"] for one in features] == [f"HEF-{n + 1}" for n in range(motes)]
+    for feature, place in zip(features, PLACES, strict=False):
+        assert feature["geometry"]["coordinates"] == pytest.approx(place, abs=3e-7)
+
+
+def test_a_flight_that_falls_short_leaves_a_mission_that_mends_it(tmp_path: Path) -> None:
+    run, drone = tmp_path / "run", tmp_path / "run" / "drone"
+    play_mesh(run, basin={"layout": str(layout(tmp_path, MOTES))}, flight=[{"at": 1.9}])
+    write_rows(tmp_path / "corner.csv", "longitude,latitude", PLACES[:1])
+    said = frostline("fly", run, "--route", tmp_path / "corner.csv", "--reach", 10).output
+    assert "undecodable" in said and "fly over (46.80210° N, 10.75280° E)" in said
+    assert f"{drone / 'next.waypoints'}, " in said and " km in " in said
+    (visit,) = rows_of(drone / "visits.csv")
+    assert (visit["name"], visit["longitude"], visit["latitude"]) == ("HEF-1", "10.75", "46.8")
+
+    mission = mavwp.MAVWPLoader()
+    mission.load(str(drone / "next.waypoints"))
+    listed = [(float(row["latitude"]), float(row["longitude"])) for row in rows_of(drone / "next.csv")]
+    assert [(one.x, one.y) for one in mission.wpoints[3:-2]] == listed
+
+    mended = told_in_json("fly", run, "--route", drone / "next.waypoints", "--reach", 10)
+    assert mended["new_readings"] and "undecodable" not in {hour["verdict"] for hour in mended["hours"]}
+    assert not (drone / "next.waypoints").exists()
+    assert_exported(run, tmp_path / "out", MOTES)
+
+
+def test_a_real_survey_made_from_a_layout_gives_the_drone_its_places(tmp_path: Path) -> None:
+    survey = tmp_path / "survey"
+    with pytest.raises(UserError, match="give one of --motes"):
+        frostline("survey", "new", survey, "--layout", layout(tmp_path, 6), *SIX)
+    frostline("survey", "new", survey, "--layout", layout(tmp_path, 6), *SIX[2:])
+    frostline("fly", survey / "survey.toml", "--radio", free_radio(), "--wait", 0.1)
+    assert frostline("health", survey).output.splitlines()[1].split() == [
+        "0",
+        "HEF-1",
+        "10.75",
+        "46.8",
+        "silent",
+    ]
+    assert_exported(survey, tmp_path / "out", 6)
