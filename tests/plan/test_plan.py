@@ -42,7 +42,7 @@ def plan(
 ) -> Result:
     write_rows(folder / "site.csv", "id,x,y", [(mote, *place) for mote, place in enumerate(places)])
     arguments = ["plan", folder / "site.csv", "--range-m", RANGE_M, "--out", folder / "plan", "--jobs", 1]
-    return frostline(*arguments, *(["--radio", radio] if radio else []), *options)
+    return frostline(*arguments, "--loss", 0.1, *(["--radio", radio] if radio else []), *options)
 
 
 @pytest.fixture(scope="module")
@@ -194,7 +194,7 @@ def test_hours_past_the_end_of_a_scenarios_readings_are_refused(tmp_path: Path) 
 
 
 def test_a_plan_keeps_the_settings_in_its_run_and_in_the_scenario_that_it_leaves(tmp_path: Path) -> None:
-    settings = "--quorum", 3, "--holders", 2, "--window-hours", 168
+    settings = "--quorum", 3, "--holders", 2, "--window-hours", 168, "--range-m", 100  # any three are joined
     result = plan(tmp_path, LOBE[:3] + LOBE[12:15], "-k", 6, "--extra", 0, "--hours", 3, *settings)
     assert result.exit_code == 0, result.output
     assert "168 hours take" in result.output

@@ -25,6 +25,7 @@ from frostline.mote.seal_bound import backed_needed, usual_slack
 from frostline.mote.settings import check_settings
 from frostline.plan.calm_run import Budget, survivors_of
 from frostline.plan.site import Site
+from frostline.report.page import counted
 from frostline.testbed.faults import Destroy
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
@@ -136,7 +137,7 @@ class LandslideRun:
         holds = self.percent >= PERCENT_IN_TIME
         detail = f"{math.floor(10 * self.percent) / 10:g}% sealed within 3 hours"
         if self.worst.cut_off:
-            detail += f", {self.worst.cut_off:,} survivors cut off"
+            detail += f", {counted(self.worst.cut_off, 'survivor')} cut off"
         return Budget(name, holds, detail, "" if holds else self._mend())
 
     def describe(self) -> str:
