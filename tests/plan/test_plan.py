@@ -159,7 +159,7 @@ def test_a_scenario_is_planned_on_the_radio_that_is_named(tmp_path: Path, keys, 
 def test_budgets_that_fail_say_what_to_do(tmp_path: Path) -> None:
     result = plan(tmp_path, [*LOBE[:30], (900.0, 0.0)], "-k", 40, "--hours", 2, "--extra", 0)
     assert result.exit_code == 1
-    for words in ("fails: 1 mote cut off", "fails: 0% within", "fails: 18 for 46", "for quorum: add motes"):
+    for words in ("fails: 1 mote cut off", "fails: 0% within", "fails: 19 for 46", "for quorum: add motes"):
         assert words in result.output
     assert "Not every budget holds" in (tmp_path / "plan" / "plan.html").read_text()
     with pytest.raises(UserError, match="is in use"):
@@ -194,7 +194,7 @@ def test_hours_past_the_end_of_a_scenarios_readings_are_refused(tmp_path: Path) 
 
 
 def test_a_plan_keeps_the_settings_in_its_run_and_in_the_scenario_that_it_leaves(tmp_path: Path) -> None:
-    settings = "--quorum", 3, "--holders", 2, "--window-hours", 168, "--range-m", 100  # any three are joined
+    settings = "--quorum", 3, "--holders", 2, "--window-hours", 168, "--range-m", 100  # no loss splits it
     result = plan(tmp_path, LOBE[:3] + LOBE[12:15], "-k", 6, "--extra", 0, "--hours", 3, *settings)
     assert result.exit_code == 0, result.output
     assert "168 hours take" in result.output

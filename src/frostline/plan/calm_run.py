@@ -24,7 +24,7 @@ from frostline.report.standing_cost import SLEEP_UA
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
 
-_SURVIVING_PERCENT = 60  # promise 2
+_LOST_PERCENT = 40  # promise 2
 
 _NEAR_THE_BUDGET = 0.9  # a mote stops somewhat short of it
 _NEAR_THE_TIME_BUDGET = 0.75  # and further short of this one, since it can only estimate its own time
@@ -44,8 +44,8 @@ class Budget(NamedTuple):
 
 
 def survivors_of(motes: int) -> int:
-    """After the promised loss."""
-    return motes * _SURVIVING_PERCENT // 100
+    """After no more than the promised loss. So they are more than half, as a roll call needs."""
+    return motes - motes * _LOST_PERCENT // 100
 
 
 def play(
