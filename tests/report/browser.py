@@ -43,7 +43,7 @@ class Page:
 
 
 @contextmanager
-def opened(path: Path, width_px: int = DESK_PX) -> Iterator[Page]:
+def chromium(width_px: int) -> Iterator[webdriver.Chrome]:
     program, driver_program = shutil.which("chromium"), shutil.which("chromedriver")
     if not (program and driver_program):
         pytest.skip("needs Debian's chromium and chromium-driver")
@@ -55,12 +55,22 @@ def opened(path: Path, width_px: int = DESK_PX) -> Iterator[Page]:
     with webdriver.Chrome(options, webdriver.ChromeService(driver_program)) as driver:
         screen = {"width": width_px, "height": 1_200, "deviceScaleFactor": 1, "mobile": False}
         driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+        yield driver
+
+
+def asked_for(driver: webdriver.Chrome, document: str) -> set[str]:
+    """Every address that this page has requested."""
+    events = [json.loads(entry["message"])["message"] for entry in driver.get_log("performance")]
+    requests = [event["params"] for event in events if event["method"] == "Network.requestWillBeSent"]
+    return {one["request"]["url"] for one in requests if one["documentURL"].partition("#")[0] == document}
+
+
+@contextmanager
+def opened(path: Path, width_px: int = DESK_PX) -> Iterator[Page]:
+    with chromium(width_px) as driver:
         driver.get(path.as_uri())
         page = Page(driver)
         page.wait_for("layer-note", ".")
         yield page
         assert driver.get_log("browser") == []
-        events = [json.loads(entry["message"])["message"] for entry in driver.get_log("performance")]
-        requests = [event["params"] for event in events if event["method"] == "Network.requestWillBeSent"]
-        asked = {one["request"]["url"] for one in requests if one["documentURL"] == path.as_uri()}
-        assert asked == {path.as_uri()}
+        assert asked_for(driver, path.as_uri()) == {path.as_uri()}

@@ -17,7 +17,7 @@ from frostline.cli.decode import INCOMPLETE
 from frostline.cli.options import json_option, parse_ids, parse_origin, print_result
 from frostline.cli.progress import status_line
 from frostline.device.radio import RADIO_HELP
-from frostline.drone.archive import ARCHIVE, Archive, archive_at, open_archive
+from frostline.drone.archive import ARCHIVE, GOOD_LINK_PERCENT, Archive, archive_at, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.exports.folder import Exported, write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
@@ -28,7 +28,6 @@ from frostline.formats.survey import HOUR_S
 from frostline.geo.geography import Geography, Point
 
 _TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
-_GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
 _SAME_PLACE_M = 1.0  # five decimals of a degree, as people are shown them
 
 
@@ -219,7 +218,7 @@ def _health_cells(told: Mapping[str, Any]) -> list[object]:
         told["battery_mv"],
         told["battery_percent"],
         told["erase_cycles"],
-        f"{sum(percent >= _GOOD_LINK_PERCENT for percent in worse_ways)} of {len(worse_ways)}",
+        f"{sum(percent >= GOOD_LINK_PERCENT for percent in worse_ways)} of {len(worse_ways)}",
         told["rounds_started"] + told["rounds_joined"],
         told["rounds_left"],
         told["flash_errors"] + told["damage_found"],
@@ -274,7 +273,7 @@ def export(
         places_m = given_m or [(x, y) for _, x, y, *_ in archive.motes() if x is not None and y is not None]
         placed = _origin_of(outline, known.origin, places_m) if outline else _origin(origin, known.origin)
         metadata = SurveyMetadata(
-            _start(start) or archive.start(), placed, _probe(depths), given_m, known.names
+            parse_start(start) or archive.start(), placed, parse_depths(depths), given_m, known.names
         )
         exported = write_exports(archive, metadata, out, netcdf, say)
     print_result(exported._asdict(), _summary(exported, out), as_json)
@@ -284,7 +283,7 @@ def export(
         click.echo("places are in the basin's metres; --origin or --outline gives longitude and latitude")
 
 
-def _start(text: str | None) -> datetime | None:
+def parse_start(text: str | None) -> datetime | None:
     if text is None:
         return None
     try:
@@ -326,7 +325,7 @@ def _places(path: Path) -> tuple[list[Point], Geography]:
     return layout.positions_m, layout.geography
 
 
-def _probe(text: str | None) -> ProbeLayout | None:
+def parse_depths(text: str | None) -> ProbeLayout | None:
     try:
         return None if text is None else ProbeLayout([float(depth) for depth in text.split(",")])
     except ValueError as error:
