@@ -31,6 +31,7 @@ from frostline.mote.protocols import PROTOCOLS
 
 # With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
 TRIES_PER_REQUEST = 16
+_OPENINGS = 3  # of one visit, if the drone is paused or the link is slow while it opens
 
 _Result = TypeVar("_Result")
 _Whom = Callable[[PartialBatch], set[int]]  # the motes that are to be asked for a batch
@@ -106,7 +107,7 @@ class Flight:
         size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
         self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
         self._context = VisitContext(
-            survey, self.rosters, link.now_s, self.decoder.window_start_s, TRIES_PER_REQUEST
+            survey, self.rosters, link.now_s, self.decoder.window_start_s, TRIES_PER_REQUEST, _OPENINGS
         )
 
     @property

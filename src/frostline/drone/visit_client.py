@@ -35,6 +35,7 @@ from frostline.mote.time.clock import LAST_S
 ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old `OpenRequest` replayed
 PAGES_MAX = 128  # more than a flash can fill, so that a captured mote cannot keep the drone for ever
 _BAD_REPLIES_MAX = 3
+_PROMPT_S = 20  # an opening that takes longer may leave the mote's readings more than a minute out
 
 _Result = TypeVar("_Result")
 _Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data, KeyReport)
@@ -56,6 +57,7 @@ class VisitContext:
     now_s: Callable[[], float]  # true survey time
     window_start_s: int
     tries: int  # of a request that brings nothing, before the mote is taken for silent
+    openings: int = 1  # of a visit, until one is prompt. Where visits go in step, a second is no prompter
     other_formats: dict[int, int] = field(default_factory=dict)  # by mote with which no visit could open
 
 
@@ -83,7 +85,16 @@ class VisitClient:
         return min(self.freshness.in_round_s, LAST_S)
 
     def open(self) -> Dialogue[None]:
+        """All that the mote will learn of the time is that it lay within the last opening."""
+        for _ in range(self._context.openings):
+            yield from self._open_once()
+            earliest_s, latest_s = self._bracket_s
+            if latest_s - earliest_s <= _PROMPT_S:
+                return
+
+    def _open_once(self) -> Dialogue[None]:
         context = self._context
+        self._challenge = b""
         earliest_s = floor(context.now_s())
         request = visit.OpenRequest(FORMAT, secrets.token_bytes(CHALLENGE_BYTES))
         try:

@@ -133,10 +133,18 @@ class Clock:
         return ClockSample(self.monotonic_s, self.hardware_s, self._sampled)
 
     def synchronise(self, sample: ClockSample, earliest_s: float, latest_s: float) -> None:
-        """The drone says that true time at `sample` lay between these two. It is harmless to repeat."""
+        """The drone says that true time at `sample` lay between these two. It is harmless to repeat.
+
+        They are far apart if the drone was paused. The clock then moves no further than is sure to be a gain,
+        and the visit dates nothing, since every age that followed from it would be too great.
+        """
         wall_s = sample.hardware_s + self.correction_s
         if not earliest_s - _RIGHT_WITHIN_S <= wall_s <= latest_s + _RIGHT_WITHIN_S:
-            self.correction_s = round((earliest_s + latest_s) / 2 - sample.hardware_s)
+            inset_s = min((latest_s - earliest_s) / 2, _RIGHT_WITHIN_S)
+            nearest_s = min(max(wall_s, earliest_s + inset_s), latest_s - inset_s)
+            self.correction_s = round(nearest_s - sample.hardware_s)
+        if latest_s - earliest_s > GAP_S:
+            return
         last = sample.timestamp
         if not self.sync_intervals or last > self.sync_intervals[-1].last:
             self._add(self._interval_to(last, earliest_s - sample.monotonic_s, latest_s - sample.monotonic_s))
