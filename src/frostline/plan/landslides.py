@@ -4,7 +4,8 @@ Landslides are tried all over the site by the arithmetic of a seal, and the wors
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from itertools import cycle, islice
 from pathlib import Path
@@ -36,7 +37,7 @@ _LOSS_HOUR = 1.4  # after the first rounds
 _ROLL_CALL_HOUR = 1.5
 _BURIED_SHARE = 0.25  # promise 2. The rest of the loss is scattered
 _TRIES = 32  # each with its own scatter. They cost far less than one simulated hour
-_SEARCH_STEP = 1.05  # between the numbers of motes, or the quorums, that are tried for a mend
+_SEARCH_STEP = 1.05  # between the quorums that are tried for a mend
 
 
 class Landslide(NamedTuple):
@@ -157,21 +158,21 @@ class LandslideRun:
                 f"{survivors:,} survivors are too few for a quorum of {survey.quorum:,} and {survey.holders}"
                 f" holders; deploy {fewest_motes(survey, survey.deployed + 1):,} or more, or lower those two"
             )
-        mends = [f"give --quorum {quorum}" for quorum in self._quorums_that_seal()]
-        if self.worst.joined.sum() <= survey.holders:
-            mends.append("deploy more motes or lower --holders")
+        settings = next(self._settings_that_seal(), None)
+        mends = [f"give {settings}"] if settings else []
         mends += ["bridge the gap with a longer range", "name the slopes that can slide with --landslide"]
         return "it splits the survivors; " + ", or ".join(mends)
 
-    def _quorums_that_seal(self) -> list[int]:
-        """The lowest, if there is one. A higher quorum leaves room for more silent motes."""
-        quorum = self._survey.quorum
-        while (quorum := math.ceil(quorum * _SEARCH_STEP)) <= survivors_of(self._survey.deployed):
-            survey = replace(self._survey, chosen_quorum=quorum)
-            if can_seal(survey, int(self.worst.joined.sum()) - usual_slack(quorum)):
-                try:
-                    check_settings(survey)
-                    return [quorum]
-                except UserError:
-                    continue
-        return []
+    def _settings_that_seal(self) -> Iterator[str]:
+        """As options, the most holders and the lowest quorum first. A higher one allows more silent motes."""
+        given = self._survey
+        joined = int(self.worst.joined.sum())
+        for holders in range(given.holders, given.holders // 2, -1):
+            quorum = given.quorum
+            while quorum <= survivors_of(given.deployed):
+                survey = replace(given, chosen_quorum=quorum, holders=holders)
+                if can_seal(survey, joined - usual_slack(quorum)):
+                    with suppress(UserError):
+                        check_settings(survey)
+                        yield f"--quorum {quorum} --holders {holders}"
+                quorum = math.ceil(quorum * _SEARCH_STEP)
