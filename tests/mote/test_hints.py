@@ -61,7 +61,9 @@ def hints_on_flash(simulator: Simulator, mote: int) -> list[HintRecord]:
 def test_a_hint_survives_its_bytes_and_one_that_ends_early_is_refused() -> None:
     time = TimeHint(-(1 << 40), 3_000_000, 5, -39_000, 1, 0, 41_000, 1 << 26, 7, -90, 0)
     links = [LinkHint(29_999, 96, 100, 0, 0, 1), LinkHint(0, 1, 1, 50, 7, 0)]
-    hint = Hint(time, RoundHint(-86_400, 1, 1 << 20), Decision(Outcome.SEALED, 5, due_ticks=200), links)
+    hint = Hint(
+        time, RoundHint(-86_400, 0, 7_200, 1, 1 << 20), Decision(Outcome.SEALED, 5, due_ticks=200), links
+    )
     record = RECORDS.unpack(RECORDS.pack(hint.pack()))
     assert isinstance(record, HintRecord)
     assert Hint.unpack(record) == hint
@@ -117,6 +119,24 @@ def test_the_next_root_keeps_its_turn_through_a_reboot(tmp_path: Path) -> None:
     crash = {"at": due - 0.3, "until": due - 0.29, "kind": "crash", "motes": [root]}
     mesh_with(tmp_path / "crash", 4, crash).run()
     assert round_starts(tmp_path / "crash")[-1] == (pytest.approx(due, abs=0.001), root, StartReason.ITS_TURN)
+
+
+def test_a_reboot_does_not_lift_the_limit_on_starting_rounds(tmp_path: Path) -> None:
+    simulator = mesh_with(tmp_path, 4, {"at": 3.3, "until": 3.31, "kind": "crash"} | LONE)
+    simulator.run_until(3.25)
+    for _ in range(5):
+        core(simulator, 27).election._rate_limit.draw()
+    simulator.run_until(3.32)
+    assert core(simulator, 27).election._rate_limit.wait_s() == pytest.approx(15 * 60 - 0.07 * 3_600, abs=30)
+
+
+def test_a_mote_that_knew_of_no_next_round_does_not_open_the_survey_again(tmp_path: Path) -> None:
+    simulator = mesh_with(tmp_path, 4, {"at": 3.3, "until": 3.31, "kind": "crash", "motes": [0]})
+    simulator.run_until(3.25)
+    core(simulator, 0).election._due_s = None
+    simulator.run_until(3.311)
+    election = core(simulator, 0).election
+    assert election.last_decision and not election._timers.is_set(election._take_turn)
 
 
 def test_a_root_that_is_rolled_back_does_not_take_its_turn_again(tmp_path: Path) -> None:

@@ -28,9 +28,11 @@ class TimeHint(NamedTuple):
 
 
 class RoundHint(NamedTuple):
-    """What the last round left for the next."""
+    """What the last round left for the next. Times are by the hardware clock."""
 
-    due_s: int  # by the hardware clock, or 0 if nobody has said
+    due_s: int  # 0 if nobody has said
+    quiet_until_s: int  # overdue readings start no round before this
+    bucket_full_s: int  # that of the rounds' rate limit
     is_next_root: int
     air_bytes: int  # the mote's load
 

@@ -139,15 +139,25 @@ class RootElection:
         return set(self.round.tree.heard_s) if self.round and self.round.ranges else self._expected or set()
 
     def hint(self) -> RoundHint:
-        due_s = ceil(self._due_s + self._clock.gap_s) if self._due_s else 0
-        is_next_root = self._timers.is_set(self._take_turn)
-        return RoundHint(due_s, int(is_next_root), int(self._radio.layer.air_bytes))
+        gap_s = self._clock.gap_s
+        return RoundHint(
+            due_s=ceil(self._due_s + gap_s) if self._due_s else 0,
+            quiet_until_s=round(self._quiet_until_s + gap_s),
+            bucket_full_s=round(self._rate_limit.full_s + gap_s),
+            is_next_root=int(self._timers.is_set(self._take_turn)),
+            air_bytes=int(self._radio.layer.air_bytes),
+        )
 
     def recall(self, hint: RoundHint, last: Decision, peers: set[int]) -> None:
         """The mote has booted, and awaits the round that its hint names. A neighbour may know better."""
         self._last = last
         self._is_fading = last.is_fading > 0
         self._expected = peers
+        # Or a storm of reboots would lift every brake on starting rounds.
+        self._rate_limit.recall(hint.bucket_full_s - self._clock.gap_s)
+        self._quiet_until_s = min(
+            hint.quiet_until_s - self._clock.gap_s, self._clock.monotonic_s + ROUND_LIMIT_S
+        )
         if not hint.due_s:
             self.await_first_round()
             return

@@ -12,13 +12,16 @@ class RoundRateLimit:
     def __init__(self, clock: Clock, stripes: int) -> None:
         self._clock = clock
         self._each_s = _ROUND_EVERY_S / stripes
-        self._full_s = 0.0  # in monotonic time
+        self.full_s = 0.0  # when it will be, in monotonic time
 
     def draw(self) -> None:
         """An empty bucket runs up no debt, so a wait is never longer than one round's share."""
         now_s = self._clock.monotonic_s
-        self._full_s = min(max(self._full_s, now_s) + self._each_s, now_s + _ROUNDS_AT_ONCE * self._each_s)
+        self.full_s = min(max(self.full_s, now_s) + self._each_s, now_s + _ROUNDS_AT_ONCE * self._each_s)
+
+    def recall(self, full_s: float) -> None:
+        self.full_s = min(full_s, self._clock.monotonic_s + _ROUNDS_AT_ONCE * self._each_s)
 
     def wait_s(self) -> float:
         """How long it is until the bucket holds a round."""
-        return max(self._full_s - self._clock.monotonic_s - (_ROUNDS_AT_ONCE - 1) * self._each_s, 0)
+        return max(self.full_s - self._clock.monotonic_s - (_ROUNDS_AT_ONCE - 1) * self._each_s, 0)

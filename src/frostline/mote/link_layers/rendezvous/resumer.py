@@ -42,13 +42,13 @@ class Resumer(Searcher):
         if not 0 <= self.now - hint.stepped_at <= _HINT_AGE_MAX:
             return False
         self.time.recall(hint)
+        self._is_booting = False
         self._sealed_at = hint.stepped_at - hint.sealed_before
         self._unheard = sorted(peers)
         return True
 
     def _boot(self) -> None:
         if self.time.is_doubted:
-            self._is_booting = False
             self._searches.resume(self.now, self._sealed_at)
             return
         if self._is_first_boot and 0 <= self.now < TICKS_PER_S:  # the survey begins, and all clocks agree
