@@ -124,16 +124,20 @@ def test_the_next_root_keeps_its_turn_through_a_reboot(tmp_path: Path) -> None:
 def test_a_reboot_does_not_lift_the_limit_on_starting_rounds(tmp_path: Path) -> None:
     simulator = mesh_with(tmp_path, 4, {"at": 3.3, "until": 3.31, "kind": "crash"} | LONE)
     simulator.run_until(3.25)
+    before = core(simulator, 27)
     for _ in range(5):
-        core(simulator, 27).election._rate_limit.draw()
+        before.election._rate_limit.draw()
     simulator.run_until(3.32)
-    assert core(simulator, 27).election._rate_limit.wait_s() == pytest.approx(15 * 60 - 0.07 * 3_600, abs=30)
+    after = core(simulator, 27)
+    assert after is not before and after.election._rate_limit.wait_s() > 0
+    full_s = [mote.election._rate_limit.full_s + mote.clock.gap_s for mote in (before, after)]
+    assert full_s[1] == pytest.approx(full_s[0], abs=1)
 
 
 def test_a_mote_that_knew_of_no_next_round_does_not_open_the_survey_again(tmp_path: Path) -> None:
     simulator = mesh_with(tmp_path, 4, {"at": 3.3, "until": 3.31, "kind": "crash", "motes": [0]})
     simulator.run_until(3.25)
-    core(simulator, 0).election._due_s = None
+    core(simulator, 0).election._retry_times.appointed_s = None
     simulator.run_until(3.311)
     election = core(simulator, 0).election
     assert election.last_decision and not election._timers.is_set(election._take_turn)

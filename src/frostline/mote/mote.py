@@ -38,6 +38,7 @@ from frostline.mote.repair.freshness import Freshness
 from frostline.mote.roster_gossip import RosterGossip
 from frostline.mote.round.election import RootElection
 from frostline.mote.round.factory import RoundFactory
+from frostline.mote.round.retry_times import RetryTimes
 from frostline.mote.source import Source
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import HEARTBEAT_S
@@ -80,8 +81,9 @@ class Mote:
         self.repair = repair = AntiEntropy(
             config, shape, rng, timers, radio, radio.neighbours, store, telemetry, announce
         )
+        retry_times = RetryTimes(store.clock, layer.retry_every_s())
         self.rounds = rounds = RoundFactory(
-            config, shape, strategy, rng, timers, radio, store, freshness, source, telemetry
+            config, shape, strategy, rng, timers, radio, store, freshness, source, telemetry, retry_times
         )
         on_missed = partial(repair.start, _REPAIR_AFTER_ROUND_S)
         self.election = election = RootElection(
@@ -93,6 +95,7 @@ class Mote:
             freshness.roster,
             source,
             telemetry,
+            retry_times,
             rounds.new_round,
             on_missed,
         )

@@ -36,6 +36,7 @@ class Source:
         self._asked_s = store.clock.monotonic_s
         self._stalled_s = store.clock.monotonic_s
         self._backlog_before_s = -inf  # in monotonic time
+        self.age_min_s = 0.0  # younger readings stay out of the next round
         # A counter on flash would come back from the past with a rollback, so each later boot starts from a
         # random one. The first starts from 0, since a batch writes its readings' shared bytes only once.
         self._salt = 0 if store.is_first_boot else rng.randrange(_SALTS)
@@ -79,6 +80,8 @@ class Source:
         urgent_s = min(max(self._clock.monotonic_s - self._stalled_s, _URGENT_S_MIN), _URGENT_S_MAX)
         urgent_s = min(urgent_s, self._clock.monotonic_s - self._backlog_before_s)
         for reading in self._store.pending.values():
+            if self.age_min_s and self._clock.age_s(reading.created) < self.age_min_s:
+                continue
             if reading.was_sent and not (can_seal and self._clock.age_s(reading.created) < urgent_s):
                 backlog += 1
                 if not can_seal or self._rng.random() >= backlog_share:

@@ -152,6 +152,10 @@ class LinkLayer:
         """If the survey has just begun and the layer needs an early first round, the wait for it. Else 0."""
         return 0.0
 
+    def retry_every_s(self) -> float:
+        """How far apart the agreed times for retrying a round are, or 0 if a round can begin at any time."""
+        return 0.0
+
     def period_s(self, longest_s: float) -> float:
         """For a root: the wait that it should announce for the next round, which is at most so long."""
         return longest_s

@@ -30,6 +30,7 @@ from frostline.mote.events import DeferReason, RoundDeferred, RoundStarted, Star
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.round.query import RoundQueries
 from frostline.mote.round.rate_limit import RoundRateLimit
+from frostline.mote.round.retry_times import RetryTimes
 from frostline.mote.round.round import ROUND_LIMIT_S, Round
 from frostline.mote.round.states import RoundState
 from frostline.mote.source import Source
@@ -39,7 +40,6 @@ from frostline.mote.time.timers import Action, Timers
 
 _FIRST_ROUND_S = 25 * 60  # after a boot, once links are measured
 _OPENING_ROOT = 0  # of a survey's first round, where the link layer makes an appointment for it
-_POSTPONED_S = 4 * 60  # a round that was due while motes were down is due again at every multiple of this
 _JOINABLE_S = 25 * 60  # after a round was first heard of; a later beacon of it is a replay
 _BUSY_S = 45 * 60  # at the usual timeout scale; a round older than this is given up for any other
 _GRACE_S = 8 * 60  # for the named root's beacon to arrive
@@ -50,6 +50,10 @@ _UNHEARD_S = 20 * 60
 _MERGE_S = 20, 120  # drawn at random, so that of several who have met that group, one starts first
 _SETTLING_S = 5 * 60  # beyond that end, before even an overdue reading starts another
 _REPLY_AGE_S = 30  # at most, from rounding and from waiting to be sent
+_RETRY_NOTICE = 0.9  # of the way from one retry time to the next, when the link layer is told of that
+_NEAR = (
+    1.5  # intervals between retry times; a round that must wake the mesh would end little before one so near
+)
 _FADES_A_ROUND = 2  # that the rest of the tree may have to wait out meanwhile
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02  # of an hour's readings
@@ -72,6 +76,7 @@ class RootElection:
         roster: RosterStore,
         source: Source,
         telemetry: Telemetry,
+        retry_times: RetryTimes,
         new_round: Callable[[TreeBeacon, Decision | None, Iterable[int]], Round],
         on_missed: Action,
     ) -> None:
@@ -86,6 +91,7 @@ class RootElection:
         self._roster = roster
         self._source = source
         self._telemetry = telemetry
+        self._retry_times = retry_times
         self._new_round = new_round
         self._on_missed = on_missed
         self._rate_limit = RoundRateLimit(store.clock, config.stripes)
@@ -100,6 +106,7 @@ class RootElection:
         self._is_recalled = False  # what it knows of the next round is only from its hint
         self._is_forced = False  # by overdue readings, so that only a round under way puts this one off
         self._quiet_until_s = 0.0  # overdue readings start no round before this
+        self._election_s = -inf  # the last retry time at which it listens
         radio.layer.on_other_group = self._on_other_group
 
     @property
@@ -140,8 +147,9 @@ class RootElection:
 
     def hint(self) -> RoundHint:
         gap_s = self._clock.gap_s
+        due_s = self._retry_times.appointed_s
         return RoundHint(
-            due_s=ceil(self._due_s + gap_s) if self._due_s else 0,
+            due_s=ceil(due_s + gap_s) if due_s else 0,
             quiet_until_s=round(self._quiet_until_s + gap_s),
             bucket_full_s=round(self._rate_limit.full_s + gap_s),
             is_next_root=int(self._timers.is_set(self._take_turn)),
@@ -164,14 +172,15 @@ class RootElection:
         due_in_s = min(hint.due_s - self._clock.hardware_s, ROUND_LIMIT_S)
         is_late = due_in_s < 0
         if is_late:  # if all were down, all reckon alike; if not, a reply will come first
-            due_in_s = self.queries.asking_s + (due_in_s - self.queries.asking_s) % _POSTPONED_S
+            self._retry_times.note_appointment(due_in_s)
+            due_in_s = self._retry_times.round_up(self.queries.asking_s) + _REPLY_AGE_S
         due_in_s = self._await_round(due_in_s, last, bool(hint.is_next_root))
         self._due_s = None if is_late else self._clock.monotonic_s + due_in_s
         self._is_recalled = True
 
     def on_clock_gap(self) -> None:
         """Whatever this mote was waiting for may be long past."""
-        self._due_s = None
+        self._due_s = self._retry_times.appointed_s = None
         self._timers.cancel(self._take_turn)
         if running := self.running:
             running.tree.doubt_parent()
@@ -274,9 +283,10 @@ class RootElection:
         self._abandon()
         if self._is_fading:  # which a root that has been cut off does not know
             beacon = beacon._replace(is_fading=1)
-        for action in self._ask_first, self._start_unnamed, self._take_turn, self._merge:
+        for action in self._ask_first, self._start_unnamed, self._take_turn, self._merge, self._await_retry:
             self._timers.cancel(action)
         self._is_forced = self._is_recalled = False
+        self._election_s = -inf
         self._declined = None
         self._radio.layer.enter_round()
         neighbours = self._radio.neighbours
@@ -300,6 +310,10 @@ class RootElection:
         self._is_fading |= decision.is_fading > 0
         if ended.report:
             self._rate_limit.draw()
+        # A relay has frames for about one period's batches, so a retry takes only what the failed round had.
+        has_batches = ended.ranges is not None and ended.ranges.assignment.batches > 0
+        has_failed = not decision.follows_votes or (has_batches and not decision.passed)
+        self._source.age_min_s = self._retry_times.every_s if has_failed else 0.0
         if decision.outcome == Outcome.PARENT_LOST:
             self._after_leaving(ended)
         elif decision.outcome == Outcome.ABORTED:
@@ -320,19 +334,30 @@ class RootElection:
         settled_s = now_s + left_s + settling_s * ended.timers.timeout_scale
         self._quiet_until_s = max(self._quiet_until_s, settled_s)
         self._source.note_orphaned()
-        self._back_off(left_s + _PARENT_LOST_S / self._config.stripes)
+        lost_s = _PARENT_LOST_S / self._config.stripes
+        if every_s := self._retry_times.every_s:
+            self._await_retries(0, max(lost_s - ended.participant.elapsed_s, _GRACE_S))
+            is_first_loss = not self._gave_up_last and self._last is not None and self._last.sealed > 0
+            retry_s = now_s + self._retry_times.round_up(0) if is_first_loss else self._election_s
+            self._quiet_until_s = max(self._quiet_until_s, retry_s + every_s / 2)
+            if ended.tree.is_orphan:  # so that some neighbour insists on calling this branch next time
+                self.queries.ask()
+        else:
+            self._back_off(left_s + lost_s)
         self._timers.after(0, self._reconsider)
         members = self._roster.electorate(ended.participant.stripe).members
         if ended.report and 2 * ended.report.members > members:
             # It is the root that was lost, and that may not come back. Few motes have such a subtree.
             wait_s = self._rng.uniform(_RETRY_S / 2, 2 * _RETRY_S)
-            self._timers.after(self._rate_limit.wait_s() + wait_s, self._take_turn)
+            wait_s = self._retry_times.round_up(self._rate_limit.wait_s() + wait_s)
+            self._timers.after(wait_s, self._take_turn)
 
     def _after_abort(self, ended: Round, decision: Decision) -> None:
         self._last = decision
         wait_s = min(max(decision.due_ticks * TICK_S, self._rate_limit.wait_s()), ROUND_LIMIT_S)
         wait_s = self._radio.layer.expect_round(wait_s)
-        self._back_off(wait_s + _GRACE_S)
+        self._retry_times.note_appointment(wait_s)
+        self._await_retries(wait_s, wait_s + _GRACE_S)
         if ended.tree.parent is None and not self._was_alone(ended):
             self._timers.after(wait_s, self._take_turn)
 
@@ -340,12 +365,14 @@ class RootElection:
         self._last = decision
         left_ticks = decision.due_ticks - decision.took_ticks
         due_in_s = min(max(left_ticks * TICK_S, 60, self._rate_limit.wait_s()), ROUND_LIMIT_S)
+        self._quiet_until_s = 0.0
         is_next_root = bool(ended.ranges and ended.ranges.is_next_root(decision))
         due_in_s = self._await_round(due_in_s, decision, is_next_root and not self._was_alone(ended))
         self._due_s = self._clock.monotonic_s + due_in_s
         # Where links fade, an early round would cut the decision off on its slow way to the sources.
         must_wait = decision.starved >= STARVED_AT_A_NECK or decision.is_fading
-        self._quiet_until_s = self._due_s if must_wait or self._radio.layer.is_slow_to_wake else 0.0
+        if must_wait or self._radio.layer.is_slow_to_wake:
+            self._quiet_until_s = max(self._quiet_until_s, self._due_s)
         if decision.outcome == Outcome.STORED_UNSEALED:
             self._source.note_stall()
         elif decision.starved == OVERLOADED:
@@ -356,10 +383,27 @@ class RootElection:
         due_in_s = self._radio.layer.expect_round(due_in_s, last.took_ticks * TICK_S)
         # A beacon that must wake each hop takes nearly as long to cross the basin as a round does.
         crossing_s = last.took_ticks * TICK_S if not self._radio.overhears else 0
-        self._back_off(due_in_s + _GRACE_S + min(crossing_s, ROUND_LIMIT_S))
+        self._retry_times.note_appointment(due_in_s)
+        self._await_retries(due_in_s, due_in_s + _GRACE_S + min(crossing_s, ROUND_LIMIT_S))
         if is_root:
             self._timers.after(due_in_s, self._take_turn)
         return due_in_s
+
+    def _await_retries(self, due_in_s: float, delay_s: float) -> None:
+        """Listen at each retry time after the appointment, if there is one, and then hold an election."""
+        if every_s := self._retry_times.every_s:
+            self._election_s = self._clock.monotonic_s + self._retry_times.round_up(delay_s)
+            self._timers.after(due_in_s and due_in_s + _RETRY_NOTICE * every_s, self._await_retry)
+            if 0 < due_in_s < _NEAR * every_s:
+                self._quiet_until_s = max(self._quiet_until_s, self._election_s + every_s / 2)
+        self._back_off(delay_s)
+
+    def _await_retry(self) -> None:
+        every_s = self._retry_times.every_s
+        in_s = self._retry_times.round_up(0)
+        if every_s and self._clock.monotonic_s + in_s < self._election_s + every_s / 2:
+            self._radio.layer.expect_round(in_s + _REPLY_AGE_S, every_s / 2)
+            self._timers.after(in_s + _RETRY_NOTICE * every_s, self._await_retry)
 
     # Starting a round
 
@@ -384,6 +428,8 @@ class RootElection:
         """However many motes contend, the first is soon and the crowd late."""
         early = -log(1 - self._rng.random()) / log(self._config.deployed + 1)
         self._timers.cancel(self._start_unnamed)
+        if self._retry_times.every_s:
+            delay_s = self._retry_times.round_up(max(delay_s, self._election_s - self._clock.monotonic_s))
         self._timers.after(delay_s + _BACKOFF_S * max(1 - early, 0), self._ask_first)
 
     def _ask_first(self) -> None:
@@ -413,10 +459,11 @@ class RootElection:
             self._timers.cancel(self._take_turn)
         self._is_recalled = False
         if _RETRY_S < reply.due_in_s <= ROUND_LIMIT_S:
-            self._radio.layer.expect_round(reply.due_in_s + _REPLY_AGE_S)
+            self._election_s = -inf
+            self._retry_times.note_appointment(self._radio.layer.expect_round(reply.due_in_s + _REPLY_AGE_S))
             if self._radio.is_addressed:  # a neighbour that missed the same round may ask only this mote
                 self._due_s = self._clock.monotonic_s + reply.due_in_s
-        if self._is_forced and reply.due_in_s > _RETRY_S:
+        if self._is_forced and reply.due_in_s > max(_RETRY_S, _NEAR * self._retry_times.every_s):
             return
         if self._timers.is_set(self._start_unnamed):
             self._telemetry.report(RoundDeferred(DeferReason.ROUND_IS_COMING, reply.due_in_s))

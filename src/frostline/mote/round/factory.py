@@ -19,6 +19,7 @@ from frostline.mote.round.parent_selection import SeekingParent
 from frostline.mote.round.participant import Participant
 from frostline.mote.round.relay_cost import RelayCost, own_load
 from frostline.mote.round.reporting import Collecting
+from frostline.mote.round.retry_times import RetryTimes
 from frostline.mote.round.root import Root, SealRule
 from frostline.mote.round.round import Round
 from frostline.mote.round.tree import Tree
@@ -42,6 +43,7 @@ class RoundFactory(NamedTuple):
     freshness: Freshness
     source: Source
     telemetry: Telemetry
+    retry_times: RetryTimes
 
     def new_round(self, beacon: TreeBeacon, last: Decision | None, expected: Iterable[int]) -> Round:
         clock = self.store.clock
@@ -70,6 +72,8 @@ class RoundFactory(NamedTuple):
         self, nonce: int, rule: SealRule, last: Decision | None, report: SubtreeReport, grew_s: float
     ) -> Root:
         room = flash_batches(self.store, self.shape)
-        pacing = Pacing(self.config, self.shape, self.rng, self.radio, room, last, report, grew_s)
+        pacing = Pacing(
+            self.config, self.shape, self.rng, self.radio, self.retry_times, room, last, report, grew_s
+        )
         previous = self.freshness.last_round_of(nonce % self.config.stripes)
         return Root(nonce, previous, rule, pacing, self.telemetry)

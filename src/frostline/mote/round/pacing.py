@@ -22,6 +22,7 @@ from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.round.relay_cost import LOAD_PER_E_FOLD, seconds_to_fill_backbone
+from frostline.mote.round.retry_times import RetryTimes
 from frostline.mote.seal_bound import usual_slack
 from frostline.mote.storage.store import Store
 
@@ -47,6 +48,8 @@ _UNSEALED_PERIOD_S = (
 _REST_S = 90  # after a round, while its decision travels
 _REST_SHARE = 6  # and longer by one part in so many of what the round took
 _YIELD_S = 10 * 60  # at most, to a rival round that had more of the mesh
+_BRANCH_SHARE = 0.02  # of the motes; the readings of fewer are not worth an earlier round
+_RETRY_MARGIN_S = 60  # since ticks and the link layer both round a wait down
 _SLOT_STEPS = 5  # between batches, were no frame ever lost
 _GROWTH_MIN_S = 120  # to grow the tree and collect the reports,
 _GROWTH_PER_MOTE_S = 5.5  # and more for each mote across the basin
@@ -87,6 +90,7 @@ class Pacing:
         shape: BatchShape,
         rng: Random,
         radio: Transceiver,
+        retry_times: RetryTimes,
         flash_batches: int,
         last: Decision | None,
         report: SubtreeReport,
@@ -102,6 +106,7 @@ class Pacing:
         self._is_addressed = radio.is_addressed
         # Where links fade, rounds are small and follow closely, unless each tree takes many frames for calls.
         self._has_small_rounds = not radio.is_addressed
+        self._retry_times = retry_times
         self._grew_s = grew_s
 
     @property
@@ -117,6 +122,7 @@ class Pacing:
     def after_abort(self, decision: Decision, absent: float) -> Decision:
         """Of two rounds that split the mesh, the one from which fewer are `absent` should retry first."""
         wait_s = _REST_S + absent * self._rng.uniform(0, _YIELD_S)
+        wait_s = self._retry_wait_s(wait_s)
         # A report that lacks a branch understates what waits.
         if decision.is_fading and self._has_small_rounds:
             minutes = max(self._age_min_minutes(decision, wait_s), self.last.age_min_s // 60)
@@ -135,6 +141,13 @@ class Pacing:
         else:
             period_s = max(self._period_sealed_s(assignment, backed, took_s), soonest_s)
             backlog_share = self._backlog_share(assignment, period_s)
+        next_root = 1 + self._rng.randrange(assignment.indexed)
+        if self._retry_times.every_s:
+            has_failed = decision.outcome != Outcome.SEALED or decision.passed != assignment.every_batch
+            if has_failed or self._has_lost_branch(decision, backed):
+                period_s = self._period_of_retry_s(decision, period_s, soonest_s, took_s)
+            if has_failed and self._has_lost_branch(decision, backed):
+                next_root = 1  # itself, since any other may lie in that branch
         if decision.outcome == Outcome.SEALED and self._is_overloaded(assignment):
             decision = decision._replace(starved=OVERLOADED)
             backlog_share = 0  # the next round will count the backlog that this makes
@@ -143,9 +156,28 @@ class Pacing:
         return self._with_costs(decision)._replace(
             due_ticks=int(period_s // TICK_S),
             took_ticks=round(took_s / TICK_S),
-            next_root=1 + self._rng.randrange(assignment.indexed),
+            next_root=next_root,
             backlog_share=backlog_share,
         )
+
+    def _has_lost_branch(self, decision: Decision, backed: list[int]) -> bool:
+        members = self.report.members
+        lost = max(decision.absent - self.last.absent, 0) + members - min(backed, default=members)
+        return lost > _BRANCH_SHARE * members
+
+    def _period_of_retry_s(
+        self, decision: Decision, period_s: float, soonest_s: float, took_s: float
+    ) -> float:
+        """Those that were lost will hear no decision, and expect the next round at a retry time."""
+        if decision.outcome == Outcome.SEALED:  # their readings have waited for a period already
+            left_s = _SEAL_WITHIN_S - self.last.due_ticks * TICK_S - _ROUNDS_TO_SEAL * took_s
+            period_s = min(period_s, max(left_s, soonest_s, _SECOND_TREE_S))
+        return took_s + self._retry_wait_s(period_s - took_s - self._retry_times.every_s / 2)
+
+    def _retry_wait_s(self, least_s: float) -> float:
+        if not self._retry_times.every_s:
+            return least_s
+        return self._retry_times.round_up(max(least_s, _REST_S)) + _RETRY_MARGIN_S
 
     def _spacing_s(self, assignment: Assignment) -> float:
         """Where calls take frames too, heavy rounds that follow closely leave no relay with enough."""

@@ -51,7 +51,7 @@ from frostline.mote.link_layers.rendezvous.mesh_time import (
     signed,
 )
 from frostline.mote.link_layers.rendezvous.resumer import Resumer
-from frostline.mote.link_layers.rendezvous.schedule import STANDBY, period_of
+from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD, period_of
 from frostline.mote.link_layers.rendezvous.search import share_of
 
 _POOR_ROUND_TRIP: Final = 0.5  # a chance, below which a call mostly takes more than one sample
@@ -61,6 +61,10 @@ _APART: Final = ticks(90 * 60)  # from the majority, which means that it has mis
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
 _WAVE_MAX_S: Final = 900.0  # of sampling for a round that is due, however long the last one took
 _WAIT_MIN_S: Final = 70.0  # for the next round, since motes take no shorter wait than a minute from a root
+_RETRY_CROSSINGS: Final = (
+    3  # of the basin by standby samples, in which time a round that fails has mostly ended
+)
+_RETRY_CYCLES_MIN: Final = 2  # so that motes sleep between retry times
 _ROOT_DELAY_S: Final = 0.5  # so that its neighbours are sampling already
 
 # Promise 6 limits the radio's time. Each frame of the budget pays for some, and time beyond that is charged
@@ -171,6 +175,11 @@ class Rendezvous(Resumer):
         """Crystals drift apart until a decision has let each measure its rate."""
         is_opening = self._is_booting and not self.time.is_lost
         return self.expect_round(CYCLE / TICKS_PER_S + 1) if is_opening else 0.0
+
+    def retry_every_s(self) -> float:
+        """Whole cycles, since rounds begin with one."""
+        crossing = sqrt(self._deployed) * STANDBY_PERIOD
+        return max(round(_RETRY_CROSSINGS * crossing / CYCLE), _RETRY_CYCLES_MIN) * CYCLE / TICKS_PER_S
 
     def period_s(self, longest_s: float) -> float:
         """Rounds begin with the cycle of mesh time, so motes agree however late the decision reaches each."""
