@@ -4,6 +4,8 @@ Each decision names the next root and its time. If that fails, there is an elect
 which very few motes speak before they hear a beacon. Of rounds that meet while their trees still grow, the
 earlier name wins. Motes share no clock, so every wait is relative, and a replay is known by its name.
 
+On a radio that sleeps, retries and elections keep to agreed times (retry_times.py).
+
 Rounds may overlap or be missed, since each seals on its own votes or not at all. Only two rules here bear on
 safety (repair/freshness.py). A mote never joins a round of an older roster than its own, and never returns to
 a round that it holds codewords of, or has left since its boot.
@@ -50,10 +52,9 @@ _UNHEARD_S = 20 * 60
 _MERGE_S = 20, 120  # drawn at random, so that of several who have met that group, one starts first
 _SETTLING_S = 5 * 60  # beyond that end, before even an overdue reading starts another
 _REPLY_AGE_S = 30  # at most, from rounding and from waiting to be sent
-_RETRY_NOTICE = 0.9  # of the way from one retry time to the next, when the link layer is told of that
-_NEAR = (
-    1.5  # intervals between retry times; a round that must wake the mesh would end little before one so near
-)
+_LISTENING = 0.5  # of the way from one retry time to the next, by when an election's beacon has mostly come
+_RETRY_NOTICE = 0.9  # of that way, when the link layer is told of the next
+_NEAR = 1.5  # intervals of those; a round that must wake the mesh would hardly end before one so near
 _FADES_A_ROUND = 2  # that the rest of the tree may have to wait out meanwhile
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02  # of an hour's readings
@@ -143,7 +144,9 @@ class RootElection:
     @property
     def peers(self) -> set[int]:
         """In the last tree that got as far as an assignment."""
-        return set(self.round.tree.heard_s) if self.round and self.round.ranges else self._expected or set()
+        if self.round and self.round.ranges:
+            return self.round.tree.neighbouring_peers()
+        return self._expected or set()
 
     def hint(self) -> RoundHint:
         gap_s = self._clock.gap_s
@@ -335,13 +338,8 @@ class RootElection:
         self._quiet_until_s = max(self._quiet_until_s, settled_s)
         self._source.note_orphaned()
         lost_s = _PARENT_LOST_S / self._config.stripes
-        if every_s := self._retry_times.every_s:
-            self._await_retries(0, max(lost_s - ended.participant.elapsed_s, _GRACE_S))
-            is_first_loss = not self._gave_up_last and self._last is not None and self._last.sealed > 0
-            retry_s = now_s + self._retry_times.round_up(0) if is_first_loss else self._election_s
-            self._quiet_until_s = max(self._quiet_until_s, retry_s + every_s / 2)
-            if ended.tree.is_orphan:  # so that some neighbour insists on calling this branch next time
-                self.queries.ask()
+        if self._retry_times.every_s:
+            self._await_root(ended, max(lost_s - ended.participant.elapsed_s, _GRACE_S))
         else:
             self._back_off(left_s + lost_s)
         self._timers.after(0, self._reconsider)
@@ -351,6 +349,20 @@ class RootElection:
             wait_s = self._rng.uniform(_RETRY_S / 2, 2 * _RETRY_S)
             wait_s = self._retry_times.round_up(self._rate_limit.wait_s() + wait_s)
             self._timers.after(wait_s, self._take_turn)
+
+    def _await_root(self, ended: Round, delay_s: float) -> None:
+        """It may not know of one loss, so overdue readings wait only for its first chance to retry."""
+        self._await_retries(0, delay_s)
+        is_first_loss = not self._gave_up_last and self._last is not None and self._last.sealed > 0
+        first_s = self._clock.monotonic_s + self._retry_times.round_up(0)
+        self._keep_quiet_for(first_s if is_first_loss else self._election_s)
+        if ended.tree.is_orphan:  # so that some neighbour insists on calling this branch next time
+            self.queries.ask()
+
+    def _keep_quiet_for(self, retry_s: float) -> None:
+        """Overdue readings wait for as long as the mote listens for a round that begins then."""
+        until_s = retry_s + _LISTENING * self._retry_times.every_s
+        self._quiet_until_s = max(self._quiet_until_s, until_s)
 
     def _after_abort(self, ended: Round, decision: Decision) -> None:
         self._last = decision
@@ -390,19 +402,22 @@ class RootElection:
         return due_in_s
 
     def _await_retries(self, due_in_s: float, delay_s: float) -> None:
-        """Listen at each retry time after the appointment, if there is one, and then hold an election."""
+        """Listen at each retry time after the appointment, and hold an election after about `delay_s`.
+
+        `due_in_s` is 0 if the mote knows of no appointment that is yet to come.
+        """
         if every_s := self._retry_times.every_s:
             self._election_s = self._clock.monotonic_s + self._retry_times.round_up(delay_s)
             self._timers.after(due_in_s and due_in_s + _RETRY_NOTICE * every_s, self._await_retry)
             if 0 < due_in_s < _NEAR * every_s:
-                self._quiet_until_s = max(self._quiet_until_s, self._election_s + every_s / 2)
+                self._keep_quiet_for(self._election_s)
         self._back_off(delay_s)
 
     def _await_retry(self) -> None:
         every_s = self._retry_times.every_s
         in_s = self._retry_times.round_up(0)
         if every_s and self._clock.monotonic_s + in_s < self._election_s + every_s / 2:
-            self._radio.layer.expect_round(in_s + _REPLY_AGE_S, every_s / 2)
+            self._radio.layer.expect_round(in_s + _REPLY_AGE_S, _LISTENING * every_s)
             self._timers.after(in_s + _RETRY_NOTICE * every_s, self._await_retry)
 
     # Starting a round

@@ -122,7 +122,8 @@ class Pacing:
     def after_abort(self, decision: Decision, absent: float) -> Decision:
         """Of two rounds that split the mesh, the one from which fewer are `absent` should retry first."""
         wait_s = _REST_S + absent * self._rng.uniform(0, _YIELD_S)
-        wait_s = self._retry_wait_s(wait_s)
+        if self._retry_times.every_s:  # rivals that retry at once merge as their trees grow
+            wait_s = self._retry_wait_s(0)
         # A report that lacks a branch understates what waits.
         if decision.is_fading and self._has_small_rounds:
             minutes = max(self._age_min_minutes(decision, wait_s), self.last.age_min_s // 60)
@@ -175,8 +176,6 @@ class Pacing:
         return took_s + self._retry_wait_s(period_s - took_s - self._retry_times.every_s / 2)
 
     def _retry_wait_s(self, least_s: float) -> float:
-        if not self._retry_times.every_s:
-            return least_s
         return self._retry_times.round_up(max(least_s, _REST_S)) + _RETRY_MARGIN_S
 
     def _spacing_s(self, assignment: Assignment) -> float:

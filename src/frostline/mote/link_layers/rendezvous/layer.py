@@ -65,6 +65,7 @@ _RETRY_CROSSINGS: Final = (
     3  # of the basin by standby samples, in which time a round that fails has mostly ended
 )
 _RETRY_CYCLES_MIN: Final = 2  # so that motes sleep between retry times
+_RETRY_CYCLES_MAX: Final = 10  # so that a reading can wait for a period and a retry, and be in time
 _ROOT_DELAY_S: Final = 0.5  # so that its neighbours are sampling already
 
 # Promise 6 limits the radio's time. Each frame of the budget pays for some, and time beyond that is charged
@@ -84,6 +85,7 @@ class Rendezvous(Resumer):
         self._wave_ticks = ticks(60 + 4 * sqrt(context.config.deployed))  # for a beacon to cross the basin
         self._mean_offset = 0.0  # of its subtree's time
         self._deployed = context.config.deployed
+        self._stripes = context.config.stripes
         self._tree_motes = self._tree_lost_links = 0  # of that subtree
         self._credit_s = 0.0
 
@@ -177,9 +179,10 @@ class Rendezvous(Resumer):
         return self.expect_round(CYCLE / TICKS_PER_S + 1) if is_opening else 0.0
 
     def retry_every_s(self) -> float:
-        """Whole cycles, since rounds begin with one."""
+        """Whole cycles, since rounds begin with one. With stripes, rounds follow each other more closely."""
         crossing = sqrt(self._deployed) * STANDBY_PERIOD
-        return max(round(_RETRY_CROSSINGS * crossing / CYCLE), _RETRY_CYCLES_MIN) * CYCLE / TICKS_PER_S
+        cycles = min(round(_RETRY_CROSSINGS * crossing / CYCLE), _RETRY_CYCLES_MAX) // self._stripes
+        return max(cycles, _RETRY_CYCLES_MIN) * CYCLE / TICKS_PER_S
 
     def period_s(self, longest_s: float) -> float:
         """Rounds begin with the cycle of mesh time, so motes agree however late the decision reaches each."""

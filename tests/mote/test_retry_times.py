@@ -1,0 +1,82 @@
+"""On the radio that sleeps, a round that fails is tried again at a time that all its motes can reckon."""
+
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from frostline.mote.events import RoundDecided, RoundEnded, RoundStarted, StartReason
+from frostline.mote.link_layers.rendezvous.schedule import AWAITING
+from frostline.mote.round.retry_times import RetryTimes
+from frostline.record.mote_events import read_mote_events
+from frostline.testbed.sim.simulator import Simulator
+from tests.support.small_mesh import breaches, small_mesh
+
+MOTES = 150
+EVERY_HOURS = 4 / 60  # at that size
+SECOND = 1 / 3_600
+
+
+def mesh_with(out: Path, hours: float, *faults: dict[str, Any]) -> Simulator:
+    radio = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
+    return small_mesh(out, hours=hours, motes=MOTES, k=60, radio=radio, fault=list(faults))
+
+
+def events_of(out: Path, kind: type, after: float) -> list[tuple[float, int, Any]]:
+    return [entry for entry in read_mote_events(out) if isinstance(entry[2], kind) and entry[0] > after]
+
+
+@pytest.fixture(scope="module")
+def appointment(tmp_path_factory: pytest.TempPathFactory) -> tuple[float, int]:
+    """The hour and the root of the last round of an undisturbed run."""
+    out = tmp_path_factory.mktemp("calm")
+    mesh_with(out, 2).run()
+    hour, root, _ = events_of(out, RoundStarted, 0)[-1]
+    return hour, root
+
+
+def test_a_wait_ends_at_the_next_retry_time_or_is_left_as_it_is() -> None:
+    clock: Any = type("Clock", (), {"monotonic_s": 1_000.0})
+    times, without = RetryTimes(clock, 600), RetryTimes(clock, 0)
+    assert times.round_up(77) == 77
+    for one in times, without:
+        one.note_appointment(-100)
+    assert [times.round_up(wait_s) for wait_s in (0, 499, 510, 600)] == [500, 500, 500, 1_100]
+    assert without.round_up(77) == 77
+
+
+def test_motes_that_were_cut_off_or_rebooted_listen_when_the_root_tries_again(
+    tmp_path: Path, appointment: tuple[float, int]
+) -> None:
+    due, root = appointment
+    struck = [mote for mote in range(0, MOTES, 2) if mote != root]
+    crash = {"at": due + 20 * SECOND, "until": due + 56 * SECOND, "kind": "crash", "motes": struck}
+    mesh_with(tmp_path / "first", due + 2, crash).run()
+    assert not breaches(tmp_path / "first")
+    retry, _, event = events_of(tmp_path / "first", RoundStarted, crash["at"])[0]
+    assert event.reason == StartReason.ITS_TURN
+    intervals = (retry - due) / EVERY_HOURS
+    assert intervals == pytest.approx(round(intervals), abs=0.01)
+
+    again = mesh_with(tmp_path / "again", due + 2, crash)
+    again.run_until(retry)
+    cores: Any = again.mesh.cores
+    waiting = [core for core in cores.values() if not core.election.running]
+    assert len(waiting) > len(struck)
+    assert all(core.radio.layer.level == AWAITING for core in waiting)
+    rebooted = [cores[mote] for mote in struck]
+    assert all(core.election._quiet_until_s > core.clock.monotonic_s for core in rebooted)
+
+
+def test_a_retry_leaves_out_readings_that_came_after_the_failure(
+    tmp_path: Path, appointment: tuple[float, int]
+) -> None:
+    due, root = appointment
+    struck = [mote for mote in range(0, MOTES, 2) if mote != root]
+    crash = {"at": due + 20 * SECOND, "until": due + 56 * SECOND, "kind": "crash", "motes": struck}
+    simulator = mesh_with(tmp_path, due + 2, crash)
+    simulator.run()
+    retry = next(event for _, _, event in events_of(tmp_path, RoundDecided, due) if event.sealed)
+    ends = [event for _, _, event in events_of(tmp_path, RoundEnded, due)]
+    assert any(event.held_back for event in ends if event.round == retry.round)
+    assert not any(event.held_back for event in ends if event.round == ends[-1].round)
