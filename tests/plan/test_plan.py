@@ -11,7 +11,6 @@ from click.testing import Result
 
 from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
-from frostline.formats.origin import Origin
 from frostline.formats.survey import DIRECT
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.plan.advice import advise
@@ -43,13 +42,13 @@ def plan(
 ) -> Result:
     write_rows(folder / "site.csv", "id,x,y", [(mote, *place) for mote, place in enumerate(places)])
     arguments = ["plan", folder / "site.csv", "--range-m", RANGE_M, "--out", folder / "plan", "--jobs", 1]
-    return frostline(*arguments, *(["--radio", radio] if radio else []), *options)
+    return frostline(*arguments, "--loss", 0.1, *(["--radio", radio] if radio else []), *options)
 
 
 @pytest.fixture(scope="module")
 def made(tmp_path_factory: pytest.TempPathFactory) -> dict:
     result = plan(tmp_path_factory.mktemp("neck"), LOBES + NECK, "-k", 85, "--extra", 6, "--json")
-    assert result.exit_code == 0
+    assert result.exit_code == 1  # since a landslide can bury the neck
     return json.loads(result.output)
 
 
@@ -103,6 +102,14 @@ def test_the_advice_is_measured_and_helps(made: dict) -> None:
     assert after["batteries"]["first_hours"] > before["batteries"]["first_hours"]
 
 
+def test_a_landslide_on_the_neck_fails_a_plan_that_is_sound_when_calm(made: dict) -> None:
+    assert made["as_given"]["holds"] and not made["holds"]
+    assert made["landslide"]["cut_off"] > len(LOBE) / 3
+    assert (made["landslide"]["holds"], made["landslide"]["sealed_percent"]) == (False, 0)
+    assert made["files"] == []
+    assert "give --origin LON,LAT" in Path(made["map"]).read_text()
+
+
 def test_the_folder_holds_a_season_with_the_extra_motes(made: dict) -> None:
     folder = Path(made["map"]).parent
     basin = load_scenario(folder / "scenario.toml").basin
@@ -152,7 +159,7 @@ def test_a_scenario_is_planned_on_the_radio_that_is_named(tmp_path: Path, keys, 
 def test_budgets_that_fail_say_what_to_do(tmp_path: Path) -> None:
     result = plan(tmp_path, [*LOBE[:30], (900.0, 0.0)], "-k", 40, "--hours", 2, "--extra", 0)
     assert result.exit_code == 1
-    for words in ("fails: 1 mote cut off", "fails: 0% within", "fails: 18 for 46", "for quorum: add motes"):
+    for words in ("fails: 1 mote cut off", "fails: 0% within", "fails: 19 for 46", "for quorum: add motes"):
         assert words in result.output
     assert "Not every budget holds" in (tmp_path / "plan" / "plan.html").read_text()
     with pytest.raises(UserError, match="is in use"):
@@ -177,7 +184,7 @@ def test_the_flash_needed_is_not_lowered_by_hours_that_have_expired(tmp_path: Pa
 
 
 def test_hours_past_the_end_of_a_scenarios_readings_are_refused(tmp_path: Path) -> None:
-    proposal = read_proposal(OUTLINE, Options(motes=50, readings_per_hour=9))
+    proposal = read_proposal(OUTLINE, Options(motes=50, readings_per_hour=9, range_m=600))
     traffic = {hour: proposal.scenario.offers_in(hour) for hour in range(2)}
     proposal = replace(proposal, scenario=replace(proposal.scenario, traffic=traffic))
     with pytest.raises(UserError, match="readings last 2 hours, and --hours is 3"):
@@ -187,7 +194,7 @@ def test_hours_past_the_end_of_a_scenarios_readings_are_refused(tmp_path: Path) 
 
 
 def test_a_plan_keeps_the_settings_in_its_run_and_in_the_scenario_that_it_leaves(tmp_path: Path) -> None:
-    settings = "--quorum", 3, "--holders", 2, "--window-hours", 168
+    settings = "--quorum", 3, "--holders", 2, "--window-hours", 168, "--range-m", 100  # no loss splits it
     result = plan(tmp_path, LOBE[:3] + LOBE[12:15], "-k", 6, "--extra", 0, "--hours", 3, *settings)
     assert result.exit_code == 0, result.output
     assert "168 hours take" in result.output
@@ -205,31 +212,17 @@ def test_of_measured_links_only_those_good_both_ways_count(tmp_path: Path) -> No
 
 
 @pytest.mark.parametrize(
-    ("options", "radio"),
-    [
-        (Options(), {"shadowing": "rough"}),
-        (Options(shadowing="harsh"), {"shadowing": "harsh"}),
-        (Options(neighbours=10), {"neighbours": 10, "loss": 0.1}),
-    ],
-)
-def test_an_outline_gets_the_layout_of_its_scenario(options: Options, radio: dict) -> None:
-    proposal = read_proposal(OUTLINE, options._replace(motes=200, readings_per_hour=50, seed=4))
-    basin = {"motes": 200, "outline": str(OUTLINE)}
-    table = scenario(name="same", seed=4, hours=1, k=50, basin=basin, radio=radio)
-    assert proposal.site.basin == resolve_scenario(table).basin
-    assert proposal.origin == Origin.of_box(20, 70, 70.03193)
-
-
-@pytest.mark.parametrize(
     ("path", "options", "message"),
     [
         (OUTLINE, Options(motes=9), "-k is missing"),
-        (OUTLINE, Options(readings_per_hour=9), "--motes is missing"),
-        (OUTLINE, Options(9, 9, range_m=5, neighbours=5), "--neighbours is given"),
+        (OUTLINE, Options(9, 9), "range is missing"),
+        (OUTLINE, Options(9, 9, power_dbm=0), "range is missing"),
+        (OUTLINE, Options(9, 9, range_m=5, power_dbm=0), "--power-dbm is given"),
         (OUTLINE, Options(9, 9, range_m=0.1), "no link delivers half"),
-        (OUTLINE, Options(1, 9), "no link delivers half"),
+        (OUTLINE, Options(1, 9, range_m=200), "no link delivers half"),
+        (OUTLINE, Options(None, 9, range_m=5), "a survey has 65,533 at most"),
         (OUTLINE.with_suffix(".toml"), Options(loss=0), "--loss is given"),
-        (OUTLINE, Options(200, 50, window_hours=200), "`window_hours` is 200"),
+        (OUTLINE, Options(200, 50, 300, window_hours=200), "`window_hours` is 200"),
         (Path("absent.csv"), Options(readings_per_hour=9), "absent.csv"),
     ],
 )

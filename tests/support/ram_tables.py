@@ -17,9 +17,16 @@ from frostline.mote.disseminate.base import rows_max
 from frostline.mote.events import QUEUED_MAX, MoteEvent
 from frostline.mote.link import budget
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
+from frostline.mote.link.orders import FOREVER
 from frostline.mote.link_layers.rendezvous import exchange
 from frostline.mote.link_layers.rendezvous.caller import LONG_FRAMES_MAX, RELAYED_FRAMES_MAX, SHORT_FRAMES_MAX
-from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact, is_relayed
+from frostline.mote.link_layers.rendezvous.contact import (
+    INNER_BYTES,
+    SUBTREES_MAX,
+    TRAIN_FRAMES,
+    Contact,
+    is_relayed,
+)
 from frostline.mote.link_layers.rendezvous.timekeeper import CONTACTS_MAX
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.mote.mote import Mote
@@ -132,10 +139,21 @@ def _rendezvous_tables() -> dict[str, Table]:
         return [entry for peer in contacts(mote) for entry in peer.long]
 
     return {
-        # Id; four moments; three offsets and a drift; its error, level, flags and counts; its subtree; a part
-        # of a shared train; the next call; and in the link's estimator, its best PRR and shared neighbours.
+        # Id; four moments; three offsets and a drift; its error, level, flags and counts; a part
+        # of a shared train; the next call; in the link's estimator, its best PRR and shared neighbours; and
+        # the hours since it fell silent.
         "contacts": Table(
-            CONTACTS_MAX, 20 + 4 * 30 + 4 * 22 + 29 + 54 + 40 + 20 + 14, lambda mote: len(contacts(mote))
+            CONTACTS_MAX, 20 + 4 * 30 + 4 * 22 + 32 + 40 + 20 + 14 + 6, lambda mote: len(contacts(mote))
+        ),
+        # Its place among the contacts; when it joined, and its offset then; two notes.
+        "children's rates": Table(
+            CALLED_CHILDREN_MAX,
+            6 + 30 + 22 + 2 * 12,
+            lambda mote: sum(peer.joined_at > -FOREVER for peer in contacts(mote)),
+        ),
+        # Its place among the contacts, and its note of them.
+        "children's subtrees": Table(
+            SUBTREES_MAX, 6 + 54 + 12, lambda mote: sum(bool(peer.subtree) for peer in contacts(mote))
         ),
         "short frames": Table(
             SHORT_FRAMES_MAX, 8 * INNER_BYTES, lambda mote: sum(len(peer.short) for peer in contacts(mote))
@@ -225,6 +243,8 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     }
     if config.link_layer == "rendezvous":
         listed["Rendezvous.appointments"] = SmallTable(exchange._APPOINTMENTS_MAX, 30 + 16 + 8 + 20)
+        # Two for each child and one for the parent. Their bits are in the table of children's rates.
+        listed["Contact.notes"] = SmallTable(2 * peers, 2)
         listed["Resumer._unheard"] = SmallTable(peers, 20)
         listed["Timekeeper._calling"] = SmallTable(CONTACTS_MAX, 6)  # an order of the contacts
     return listed

@@ -48,6 +48,7 @@ class Resumer(Searcher):
         return True
 
     def _boot(self) -> None:
+        self.heard_at = self.now
         if self.time.is_doubted:
             self._searches.resume(self.now, self._sealed_at)
             return

@@ -1,0 +1,189 @@
+"""The charts, as the JSON that plotly.js draws."""
+
+from collections.abc import Callable, Sequence
+from statistics import fmean
+from typing import Any
+
+from frostline.report.charts import BLUE, GREY, ORANGE, PALE, PURPLE, RED, TEAL
+from frostline.watch.profiles import Series
+from frostline.watch.view import NOT_FETCHED, View
+
+Figure = dict[str, Any]
+
+VERDICT_COLOURS = {"complete": TEAL, "unconfirmed": ORANGE, "undecodable": RED, NOT_FETCHED: "#dfe5ec"}
+_OUTCOME_COLOURS = {"sealed": BLUE, "partly sealed": PURPLE, "not sealed": ORANGE, "nothing to seal": PALE}
+_ROUNDS_CHARTED_MAX = 200
+_MEAN_DECIMALS = 4  # as many as a payload has
+_MARKERS_MAX = 300  # on a line; more would hide it
+FROZEN_TO_THAWED = [[0, BLUE], [0.5, "#f7f7f7"], [1, RED]]  # to be centred on 0 °C
+GROUND = "#f0eee9"
+INK = "#1c2733"
+
+
+def hours_figure(view: View) -> Figure:
+    """Steps and a strip, not bars, so that a year of hours is still a few shapes."""
+    edges = list(range(len(view.hours) + 1))
+    traces: list[Figure] = []
+    for name, colour, counts in (
+        ("in the archive", TEAL, [hour.archived for hour in view.hours]),
+        ("sealed, not fetched", BLUE, [hour.sealed_only for hour in view.hours]),
+        ("unsealed, not fetched", ORANGE, [hour.unsealed_only for hour in view.hours]),
+    ):
+        if any(counts):
+            line = {"shape": "hv", "width": 0}
+            steps = {
+                "x": edges,
+                "y": [*counts, counts[-1]],
+                "line": line,
+                "fillcolor": colour,
+                "mode": "lines",
+            }
+            traces.append(steps | {"name": name, "stackgroup": "readings", "hoverinfo": "skip"})
+    verdicts = list(VERDICT_COLOURS)
+    strip = {
+        "type": "heatmap",
+        "x": edges,
+        "y": [0, 1],
+        "z": [[verdicts.index(hour.verdict) for hour in view.hours]],
+        "text": [
+            [f"hour {hour.hour}: {hour.verdict}<br>{hour.archived:,} in the archive" for hour in view.hours]
+        ],
+        "hoverinfo": "text",
+        "zmin": 0,
+        "zmax": len(verdicts) - 1,
+        "colorscale": [
+            [n / (len(verdicts) - 1), colour] for n, colour in enumerate(VERDICT_COLOURS.values())
+        ],
+        "showscale": False,
+        "xgap": int(len(edges) < 100),
+        "yaxis": "y2",
+    }
+    layout = {
+        "xaxis": {"title": {"text": "survey hour"}, "anchor": "y2", "range": [0, edges[-1]]},
+        "yaxis": {"title": {"text": "readings"}, "domain": [0.2, 1], "rangemode": "tozero"},
+        "yaxis2": {"domain": [0, 0.14], "tickvals": [0.5], "ticktext": ["verdict"], "ticks": ""},
+    }
+    return figure_of([*traces, strip], layout)
+
+
+def rounds_figure(view: View) -> Figure | None:
+    rounds = view.mesh.rounds[-_ROUNDS_CHARTED_MAX:] if view.mesh else []
+    decided = [(one, one.decision) for one in rounds if one.decision]
+    if not decided:
+        return None
+    traces = [
+        {
+            "name": outcome,
+            "mode": "markers",
+            "x": [round(one.started_at, 3) for one, _ in chosen],
+            "y": [decision.members for _, decision in chosen],
+            "marker": {"color": colour},
+        }
+        for outcome, colour in _OUTCOME_COLOURS.items()
+        if (chosen := [pair for pair in decided if pair[0].outcome == outcome])
+    ]
+    layout = {
+        "xaxis": {"title": {"text": "survey hour"}},
+        "yaxis": {"title": {"text": "motes joined"}, "rangemode": "tozero"},
+    }
+    return figure_of(traces, layout)
+
+
+def temperature_figure(series: Series, depths_m: Sequence[float]) -> Figure | None:
+    """A line for each depth, above the same values as colours by depth and time."""
+    if not series.times:
+        return None
+    rows = series.by_depth()
+    lines = [
+        {
+            "name": f"{depth_m:g} m",
+            "x": series.times,
+            "y": row,
+            "mode": "lines+markers" if len(row) <= _MARKERS_MAX else "lines",
+            "marker": {"size": 4},
+            "line": {
+                "color": f"hsl({30 + 230 * number / max(len(rows) - 1, 1):.0f}, 65%, 40%)",
+                "width": 1.5,
+            },
+        }
+        for number, (depth_m, row) in enumerate(zip(depths_m, rows, strict=True))
+    ]
+    section = {
+        "type": "heatmap",
+        "x": series.times,
+        "y": list(depths_m),
+        "z": rows,
+        "yaxis": "y2",
+        "colorscale": FROZEN_TO_THAWED,
+        "zmid": 0,
+        "hoverongaps": False,
+        "hovertemplate": "%{x}<br>%{y} m: %{z} °C<extra></extra>",
+        "colorbar": {"ticksuffix": " °C", "thickness": 10, "outlinewidth": 0, "len": 0.48, "y": 0.23},
+    }
+    isotherm = {key: section[key] for key in ("x", "y", "z", "yaxis")} | {
+        "type": "contour",
+        "name": "0 °C isotherm",
+        "contours": {"type": "constraint", "operation": "=", "value": 0},
+        "line": {"color": INK, "width": 1.5, "smoothing": 0},
+        "connectgaps": False,
+        "hoverinfo": "skip",
+    }
+    time = (
+        {"type": "date", "title": {"text": "UTC"}} if series.is_dated else {"title": {"text": "survey hour"}}
+    )
+    layout = {
+        "xaxis": time | {"anchor": "y2", "automargin": True},
+        "yaxis": {"title": {"text": "°C"}, "domain": [0.54, 1]},
+        "yaxis2": {"title": {"text": "depth, m"}, "domain": [0, 0.46], "autorange": "reversed"},
+        "plot_bgcolor": GROUND,
+        "showlegend": False,  # the page has it, since on a phone this one would cover the lines
+    }
+    return figure_of([*lines, section, isotherm], layout)
+
+
+def envelope_figure(series: Series, depths_m: Sequence[float]) -> Figure | None:
+    """The trumpet curve: the least, the mean and the most at each depth, and the latest profile."""
+    rows = ([value for value in row if value is not None] for row in series.by_depth())
+    measured = {depth_m: row for depth_m, row in zip(depths_m, rows, strict=False) if row}
+    if not measured:
+        return None
+
+    def curve(name: str, colour: str, summarise: Callable[[list[float]], float]) -> Figure:
+        values = [round(summarise(row), _MEAN_DECIMALS) for row in measured.values()]
+        return {"name": name, "x": values, "y": list(measured), "mode": "lines", "line": {"color": colour}}
+
+    traces = [
+        curve("least", BLUE, min),
+        curve("most", RED, max) | {"fill": "tonextx", "fillcolor": "#ffffffb0"},
+        curve("mean", GREY, fmean),
+        {
+            "name": "latest",
+            "x": series.profiles[-1],
+            "y": list(depths_m),
+            "mode": "lines+markers",
+            "line": {"color": INK, "dash": "dot"},
+        },
+    ]
+    layout = {
+        "xaxis": {"title": {"text": "°C"}},
+        "yaxis": {"title": {"text": "depth, m"}, "autorange": "reversed"},
+        "plot_bgcolor": GROUND,
+    }
+    return figure_of(traces, layout)
+
+
+def figure_of(traces: list[Figure], layout: Figure) -> Figure:
+    common = {
+        "margin": {"l": 55, "r": 10, "t": 10, "b": 40},
+        "font": {"family": "system-ui, sans-serif", "color": "#5a6877"},
+        "showlegend": True,
+        "legend": {
+            "orientation": "h",
+            "x": 0,
+            "y": 1.01,
+            "yanchor": "bottom",
+            "itemsizing": "constant",
+            "traceorder": "normal",
+        },
+    }
+    return {"data": traces, "layout": common | layout}
