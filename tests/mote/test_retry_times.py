@@ -8,6 +8,7 @@ import pytest
 from frostline.mote.events import RoundDecided, RoundEnded, RoundStarted, StartReason
 from frostline.mote.link_layers.rendezvous.schedule import AWAITING
 from frostline.mote.round.retry_times import RetryTimes
+from frostline.mote.time.clock import Clock
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.sim.simulator import Simulator
 from tests.support.small_mesh import breaches, small_mesh
@@ -36,7 +37,7 @@ def appointment(tmp_path_factory: pytest.TempPathFactory) -> tuple[float, int]:
 
 
 def test_a_wait_ends_at_the_next_retry_time_or_is_left_as_it_is() -> None:
-    clock: Any = type("Clock", (), {"monotonic_s": 1_000.0})
+    clock = Clock(1_000.0, 1_000.0)
     times, without = RetryTimes(clock, 600), RetryTimes(clock, 0)
     assert times.round_up(77) == 77
     for one in times, without:
