@@ -42,6 +42,7 @@ class Resumer(Searcher):
         if not 0 <= self.now - hint.stepped_at <= _HINT_AGE_MAX:
             return False
         self.time.recall(hint)
+        self._is_booting = False
         self._sealed_at = hint.stepped_at - hint.sealed_before
         self._unheard = sorted(peers)
         return True
@@ -49,7 +50,6 @@ class Resumer(Searcher):
     def _boot(self) -> None:
         self.heard_at = self.now
         if self.time.is_doubted:
-            self._is_booting = False
             self._searches.resume(self.now, self._sealed_at)
             return
         if self._is_first_boot and 0 <= self.now < TICKS_PER_S:  # the survey begins, and all clocks agree
