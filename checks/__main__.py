@@ -11,19 +11,23 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from checks.bench.judge import judge_bench
+from checks.bench.seasons import BENCHES
 from checks.decodes import Trials
 from checks.misuse import mistakes_get_one_line, tiny_survey
 from checks.mutations import mutations_are_caught
 from checks.rules import RULES
 from checks.seasons import SEASONS
 
+NAMES = [*BENCHES, *SEASONS]
 
-def obtain(folder):
+
+def obtain(folder, play):
     """Plays the season, unless the folder already has its record."""
     kept = folder / "record.pickle"
     if not kept.exists():
         folder.mkdir()
-        kept.write_bytes(pickle.dumps(SEASONS[folder.name](folder)))
+        kept.write_bytes(pickle.dumps(play(folder)))
     return pickle.loads(kept.read_bytes())
 
 
@@ -37,14 +41,25 @@ def judge(record, tiny):
     return cases
 
 
+def try_season(folder, tiny, foreign):
+    record = obtain(folder, SEASONS[folder.name])
+    for flight in record.flights:
+        Trials(record, flight, foreign).run()
+    return f"quorum {record.plan.quorum}, lag at most {record.summary['lag_s']} s", judge(record, tiny)
+
+
+def try_bench(folder):
+    play, must_break = BENCHES[folder.name]
+    record = obtain(folder, play)
+    counts = f"{len(record.accepted)} readings accepted, {len(record.sealed(record.ended))} sealed"
+    return f"{record.ended:.1f} hours, {counts}, {len(record.flights)} flights", judge_bench(record, must_break)
+
+
 def examine(tiny, foreign, folder):
     """Prints the season's verdicts. Returns whether all held, and the rules that met a case."""
     try:
-        record = obtain(folder)
-        for flight in record.flights:
-            Trials(record, flight, foreign).run()
-        cases = judge(record, tiny)
-        lines = [f"== {folder.name}: quorum {record.plan.quorum}, lag at most {record.summary['lag_s']} s"]
+        summary, cases = try_bench(folder) if folder.name in BENCHES else try_season(folder, tiny, foreign)
+        lines = [f"== {folder.name}: {summary}"]
     except Exception:
         cases = {"the season finishes": [(False, traceback.format_exc())]}
         lines = [f"== {folder.name}"]
@@ -59,13 +74,13 @@ def examine(tiny, foreign, folder):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("seasons", nargs="*", help=f"of {', '.join(SEASONS)}; by default all")
+    parser.add_argument("seasons", nargs="*", help=f"of {', '.join(NAMES)}; by default all")
     parser.add_argument("--out", type=Path, help="a season already in this folder is only judged again")
     parser.add_argument("--jobs", type=int, default=6, help="seasons at a time")
     arguments = parser.parse_args()
-    if unknown := set(arguments.seasons) - set(SEASONS):
+    if unknown := set(arguments.seasons) - set(NAMES):
         parser.error(f"no such season: {', '.join(unknown)}")
-    names = arguments.seasons or list(SEASONS)
+    names = arguments.seasons or NAMES
     out = (arguments.out or Path("runs/blackbox") / time.strftime("%m%d-%H%M%S")).resolve()
     out.mkdir(parents=True, exist_ok=True)
     print(f"Records are kept in {out}", flush=True)

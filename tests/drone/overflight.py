@@ -50,11 +50,14 @@ class Overflight:
         self._step_s = lasts_s / (len(places) + _IN_REACH)
         self._start_s = self.now_s()
 
-    def fly(self, folder: Path, roll_call: bool = False, comes_back: bool = True) -> Flight:
+    def fly(self, folder: Path, roll_call: bool = False, comes_back: bool = True, retire: Iterable[int] = (), new_key: bool = False) -> Flight:
         survey = self._simulator.survey
         with open_for_flight(folder / "archive.sqlite") as archive:
             rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
             flight = Flight(FlightSetup(survey, (), rosters, lambda _: None), self, archive)
+            flight.retire(retire)
+            if new_key:
+                flight.change_key()
             encounters = Encounters(self.call, self.now_s, 1e9, lambda: not self._in_reach())
             list(flight.fly_past(encounters))
             if roll_call and comes_back:  # and meets a quarter of them again
@@ -63,6 +66,11 @@ class Overflight:
             list(flight.call_roll(encounters.meet) if roll_call else ())
             flight.land()
             return flight
+
+    def pause(self, seconds: float) -> None:
+        """It hovers, and its program stands still."""
+        self._spend(seconds)
+        self._start_s += seconds
 
     def call(self, excused: Iterable[int]) -> list[int]:
         self._spend(_CALL_S)

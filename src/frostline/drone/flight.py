@@ -163,7 +163,6 @@ class Flight:
                     if mote not in self.visits:
                         self.visits[mote] = VisitSummary(mote)
                         self._archive.note_mote(mote, "silent", None)
-        self._finish_decoding()
 
     def call_roll(self, meet: Meet = in_turn) -> Iterator[int]:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
@@ -180,6 +179,7 @@ class Flight:
         yield from meet(sorted(versions, key=lambda mote: mote not in old), partial(self._brief, briefed))
 
     def land(self) -> FlightResult:
+        self._finish_decoding()  # however the flight ended, since its cover counts on all that its rows give
         archive = self._archive
         cover = self.decoder.cover()
         missing = self.decoder.missing(cover)
