@@ -52,7 +52,8 @@ def try_bench(folder):
     play, must_break = BENCHES[folder.name]
     record = obtain(folder, play)
     counts = f"{len(record.accepted)} readings accepted, {len(record.sealed(record.ended))} sealed"
-    return f"{record.ended:.1f} hours, {counts}, {len(record.flights)} flights", judge_bench(record, must_break)
+    counts += f", {len(record.flights)} flights, the air's lag {record.lag_s:.1f} s"
+    return f"{record.ended:.1f} hours, {counts}", judge_bench(record, must_break)
 
 
 def examine(tiny, foreign, folder):

@@ -62,5 +62,5 @@ def judge_bench(record, must_break):
 def _is_caught(record, rule):
     mutant = copy.deepcopy(record)
     _MUTATIONS[rule](mutant)
-    failures = [sum(not holds for holds, _ in rule(one)) for one in (record, mutant)]
-    return failures[1] > failures[0], f"{rule.__name__} missed its mutation"
+    known, found = ({case for holds, case in rule(one) if not holds} for one in (record, mutant))
+    return bool(found - known), f"{rule.__name__} missed its mutation"

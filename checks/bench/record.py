@@ -74,6 +74,7 @@ class BenchRecord:
     probes: list = field(default_factory=list)
     sent: dict = field(default_factory=dict)  # by mote: the hour of each frame to its neighbours
     longest_frame: int = 0
+    lag_s: float = 0  # survey seconds, within which the air passed on 99% of frames
     flash_bytes: dict = field(default_factory=dict)  # by mote
     troubles: list = field(default_factory=list)  # daemons that exited or logged a traceback
 

@@ -1,6 +1,7 @@
 """A bench of daemons on a grid, with its sensors, its operator and its drone. It writes all into a record."""
 
 import json
+import math
 import random
 import shutil
 import signal
@@ -78,7 +79,6 @@ class Rig(ExitStack):
         super().__init__()
         self.record = BenchRecord(QUORUM, WINDOW)
         self.rng = random.Random(seed)
-        self.cut = set()  # motes that hear only each other
         self.folder = folder
         self._survey = folder / "survey" / "survey.toml"
         self._places = {mote: divmod(mote, COLUMNS) for mote in range(MOTES)}
@@ -90,14 +90,14 @@ class Rig(ExitStack):
         call("survey", "new", self._survey.parent, "--motes", MOTES, "--readings-per-hour", HOURLY, *settings)
         call("provision", self._survey, "--out", folder / "motes")
         self._start_s = tomllib.loads(self._survey.read_text())["start_unix_s"]
-        self.air = self.enter_context(closing(Air(self._places, self._hears, seed)))
+        links = {mote: self._neighbours(mote) for mote in self._places}
+        self.air = self.enter_context(closing(Air(links, seed)))
         self.daemons = self.enter_context(closing(Daemons(folder / "motes", self.air)))
         self.callback(self._is_over.set)
 
-    def _hears(self, one, other):
-        (row, column), (other_row, other_column) = self._places[one], self._places[other]
-        is_near = abs(row - other_row) <= 1 and abs(column - other_column) <= 1
-        return is_near and (one in self.cut) == (other in self.cut)
+    def _neighbours(self, mote):
+        near = (other for other, place in self._places.items() if math.dist(place, self._places[mote]) < 2)
+        return [other for other in near if other != mote]
 
     # Time
 
@@ -190,10 +190,10 @@ class Rig(ExitStack):
 
     def cut_off(self, *motes):
         self._note("cut", motes)
-        self.cut.update(motes)
+        self.air.cut(motes, True)
 
     def heal(self, *motes):
-        self.cut.difference_update(motes)
+        self.air.cut(motes, False)
         self._note_end({"cut"}, motes)
 
     def flash(self, mote):
@@ -266,12 +266,13 @@ class Rig(ExitStack):
         for mote, daemon in self.daemons.running.items():
             record.troubles += [f"mote {mote} exited by itself"] * (daemon.poll() is not None)
         self.daemons.close()
+        metered = self.air.stop()
         for mote in self._places:
-            record.sent[mote] = list(map(self._hour_of, self.air.sent[mote]))
+            record.sent[mote] = list(map(self._hour_of, metered.sent[mote]))
             record.flash_bytes[mote] = self.flash(mote).stat().st_size
             if "Traceback" in (self.daemons.folder / f"{mote}.log").read_text():
                 record.troubles.append(f"mote {mote} logged a traceback")
-        record.longest_frame = self.air.longest
+        record.longest_frame, record.lag_s = metered.longest, metered.lag_s * SPEED
         for number, (hour, images) in enumerate(self._copies):
             self._probe(self.folder / f"copies-{number}", hour, images)
         return record
@@ -288,9 +289,9 @@ class Rig(ExitStack):
             "most-upset": sorted(images, key=lambda mote: -upset[mote]),
             "random": self.rng.sample(sorted(images), len(images)),
         }
-        with closing(Air(images, lambda *_: False, 0)) as air, closing(Daemons(folder, air)) as daemons:
+        with closing(Air(dict.fromkeys(images, ()), 0)) as air, closing(Daemons(folder, air)) as daemons:
             daemons.start(list(images))
             for way, order in orders.items():
-                air.in_reach = set(order[:QUORUM])
+                air.let_the_drone_reach(order[:QUORUM])
                 flight = self._fly(f"{folder.name}-{way}", air, folder / way)
                 self.record.probes.append(Probe(hour, order[:QUORUM], flight))

@@ -105,7 +105,9 @@ def a_current_quorum_completes_the_window(record):
     """Promise 4."""
     for flight in record.flights:
         if len(flight.current) >= record.quorum:
-            verdicts = {said for hour, said in flight.verdicts.items() if hour >= _window_start(record, flight)}
+            verdicts = {
+                said for hour, said in flight.verdicts.items() if hour >= _window_start(record, flight)
+            }
             yield verdicts == {"complete"}, f"{flight.name} says {sorted(verdicts)}"
 
 
@@ -115,7 +117,7 @@ def the_archive_keeps_its_readings(record):
 
 
 def an_old_or_empty_flash_does_not_count(record):
-    """A mote is behind while the window holds a reading that was taken and sealed in the time that it lost."""
+    """A mote is behind while the window has a reading that was taken and sealed in the time that it lost."""
     for fault in record.faults:
         lost = [offer.at for offer in record.sealed(fault.at) if offer.at > fault.to]
         for flight in record.flights if fault.kind in (*SPOILS_FLASH, "added") and lost else ():

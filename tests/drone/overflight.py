@@ -50,7 +50,14 @@ class Overflight:
         self._step_s = lasts_s / (len(places) + _IN_REACH)
         self._start_s = self.now_s()
 
-    def fly(self, folder: Path, roll_call: bool = False, comes_back: bool = True, retire: Iterable[int] = (), new_key: bool = False) -> Flight:
+    def fly(
+        self,
+        folder: Path,
+        roll_call: bool = False,
+        comes_back: bool = True,
+        retire: Iterable[int] = (),
+        new_key: bool = False,
+    ) -> Flight:
         survey = self._simulator.survey
         with open_for_flight(folder / "archive.sqlite") as archive:
             rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)

@@ -18,7 +18,9 @@ from tests.drone.synthetic import draw_batch
 from tests.support.small_mesh import breaches, play_mesh
 
 
-@pytest.mark.parametrize("states", [[BatchState.SEALED], [BatchState.SEALED, BatchState.OPEN], [BatchState.SEALED] * 2])
+@pytest.mark.parametrize(
+    "states", [[BatchState.SEALED], [BatchState.SEALED, BatchState.OPEN], [BatchState.SEALED] * 2]
+)
 def test_a_flight_keeps_what_too_few_agree_on_and_is_complete(
     rng: random.Random, tmp_path: Path, states: list[BatchState]
 ) -> None:
