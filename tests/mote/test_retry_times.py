@@ -5,6 +5,7 @@ from typing import Any
 
 import pytest
 
+from frostline.formats.frames import Decision, Outcome
 from frostline.mote.events import RoundDecided, RoundEnded, RoundStarted, StartReason
 from frostline.mote.link_layers.rendezvous.schedule import AWAITING
 from frostline.mote.round.retry_times import RetryTimes
@@ -81,3 +82,31 @@ def test_a_retry_leaves_out_readings_that_came_after_the_failure(
     ends = [event for _, _, event in events_of(tmp_path, RoundEnded, due)]
     assert any(event.held_back for event in ends if event.round == retry.round)
     assert not any(event.held_back for event in ends if event.round == ends[-1].round)
+
+
+def test_a_mote_that_has_lost_a_round_since_its_island_decided_starts_none_to_merge(
+    tmp_path: Path, appointment: tuple[float, int]
+) -> None:
+    due, _ = appointment
+    simulator = mesh_with(tmp_path, due + 1)
+    simulator.run_until(due + 0.2)
+    cores: Any = simulator.mesh.cores
+    lost, decided = cores[5].election, cores[6].election
+    for election in lost, decided:
+        election._last = election._last._replace(outcome=Outcome.STORED_UNSEALED)
+    lost._on_end(lost.round, Decision(Outcome.PARENT_LOST))
+    for election in lost, decided:
+        election._merge()
+    assert decided.running and not lost.running
+
+
+def test_a_round_that_is_lost_by_a_reboot_counts_as_a_loss(
+    tmp_path: Path, appointment: tuple[float, int]
+) -> None:
+    due, root = appointment
+    mote = (root + 1) % MOTES
+    crash = {"at": due + 20 * SECOND, "until": due + 0.2, "kind": "crash", "motes": [mote]}
+    simulator = mesh_with(tmp_path, due + 1, crash)
+    simulator.run_until(due + 0.2 + SECOND)
+    cores: Any = simulator.mesh.cores
+    assert cores[mote].election._gave_up_last

@@ -175,6 +175,7 @@ class RootElection:
         due_in_s = min(hint.due_s - self._clock.hardware_s, ROUND_LIMIT_S)
         is_late = due_in_s < 0
         if is_late:  # if all were down, all reckon alike; if not, a reply will come first
+            self._gave_up_last = True
             self._retry_times.note_appointment(due_in_s)
             due_in_s = self._retry_times.round_up(self.queries.asking_s) + _REPLY_AGE_S
         due_in_s = self._await_round(due_in_s, last, bool(hint.is_next_root))
@@ -184,6 +185,7 @@ class RootElection:
     def on_clock_gap(self) -> None:
         """Whatever this mote was waiting for may be long past."""
         self._due_s = self._retry_times.appointed_s = None
+        self._election_s = -inf
         self._timers.cancel(self._take_turn)
         if running := self.running:
             running.tree.doubt_parent()
@@ -204,6 +206,8 @@ class RootElection:
     def _merge(self) -> None:
         if self.running or not self._last or self._last.outcome != Outcome.STORED_UNSEALED:
             return
+        if self._due_s is None and self._clock.monotonic_s < self._election_s:
+            return  # it has lost a round since, and whoever else did will listen at the next retry time
         if wait_s := self._rate_limit.wait_s():
             self._timers.after(wait_s + _MERGE_S[0], self._merge)
         else:
