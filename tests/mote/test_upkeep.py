@@ -40,21 +40,25 @@ AFTER = (CHANGE_AT, math.inf)
 
 
 class Thief:
-    """Has the first mesh key, hears every frame, and can send to any mote in any other's name."""
+    """Has the mesh key of one epoch, hears every frame, and can send to any mote in any other's name."""
 
-    def __init__(self, out: Path, attack: Callable[..., None], hours: tuple[float, float]) -> None:
+    def __init__(
+        self, out: Path, attack: Callable[..., None], hours: tuple[float, float], epoch: int
+    ) -> None:
         self.forged = 0
         self.join_nonces: dict[int, int] = {}
         self._attack = attack
         self._hours = hours
+        self._epoch = epoch
         self._round = b""
-        flights = [{"at": CHANGE_AT, "retire": [STOLEN], "new_key": True}, {"at": 6}]
+        flights: list[dict] = [{"at": 0.005, "new_key": True}] if epoch else []
+        flights += [{"at": CHANGE_AT, "retire": [STOLEN], "new_key": True}, {"at": 6}]
         dug_out = [{"at": 0.01, "kind": "destroy", "motes": [STOLEN]}]
         self.simulator = small_mesh(out, tap=self._hear, hours=6, fault=dug_out, flight=flights)
 
     def _hear(self, at_s: float, sender: int, frame: bytes, receivers: list[int]) -> None:
         """Frames are not encrypted, so it reads them all. The true keys only save the test a parser."""
-        keys = map(self.simulator.survey.mesh_key_of, (0, 1))
+        keys = map(self.simulator.survey.mesh_key_of, (self._epoch, self._epoch + 1))
         opened = next(filter(None, (open_frame(key, self._round, sender, frame) for key in keys)), None)
         message = opened and opened[0]
         if isinstance(message, TreeBeacon):
@@ -66,7 +70,7 @@ class Thief:
 
     def send(self, sender: int, message: Message, receivers: list[int]) -> None:
         self.forged += 1
-        frame = pack_frame(self.simulator.survey.mesh_key, self._round, sender, 0, message)
+        frame = pack_frame(self.simulator.survey.mesh_key_of(self._epoch), self._round, sender, 0, message)
         self.simulator.mesh._deliver(sender, frame, receivers)
 
 
@@ -89,21 +93,23 @@ def fake_seals(thief: Thief, sender: int, message: Message, receivers: list[int]
             runner.queue.add(runner.queue.now_s + 0.001, Priority.MOTE, thief.send, sender, decision, [mote])
 
 
+@pytest.mark.parametrize("epoch", [0, 1], ids=["the first key", "a key from the drone"])
 @pytest.mark.parametrize("attack", [pollute, fake_seals])
 def test_the_holder_of_the_key_in_use_makes_sources_seal_what_no_quorum_decodes(
-    tmp_path: Path, attack: Callable[..., None]
+    tmp_path: Path, attack: Callable[..., None], epoch: int
 ) -> None:
     """The control of the next test."""
-    thief = Thief(tmp_path, attack, BEFORE)
+    thief = Thief(tmp_path, attack, BEFORE, epoch)
     thief.simulator.run()
     assert "sealed but not decoded" in "".join(breaches(tmp_path)["2"])
 
 
+@pytest.mark.parametrize("epoch", [0, 1], ids=["the first key", "a key from the drone"])
 @pytest.mark.parametrize("attack", [pollute, fake_seals])
 def test_the_holder_of_an_old_key_can_neither_spoil_a_batch_nor_fake_a_seal(
-    tmp_path: Path, attack: Callable[..., None]
+    tmp_path: Path, attack: Callable[..., None], epoch: int
 ) -> None:
-    thief = Thief(tmp_path, attack, AFTER)
+    thief = Thief(tmp_path, attack, AFTER, epoch)
     monitor = Monitor.attached_to(thief.simulator)
     thief.simulator.run()
     assert thief.forged > 100
