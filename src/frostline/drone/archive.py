@@ -30,6 +30,7 @@ from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey, m
 from frostline.formats.version import refuse_newer
 from frostline.geo.geography import UNKNOWN, Geography, Point
 
+GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
 ARCHIVE = "archive.sqlite"  # in the drone's folder
 
 _APPLICATION_ID = 0x46524F32  # "FRO2". The format is SQLite's `user_version`

@@ -24,7 +24,7 @@ from frostline.report.standing_cost import SLEEP_UA
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
 
-_SURVIVING_PERCENT = 60  # promise 2
+_LOST_PERCENT = 40  # promise 2
 
 _NEAR_THE_BUDGET = 0.9  # a mote stops somewhat short of it
 _NEAR_THE_TIME_BUDGET = 0.75  # and further short of this one, since it can only estimate its own time
@@ -41,6 +41,11 @@ class Budget(NamedTuple):
     @property
     def verdict(self) -> str:
         return {True: "holds", False: "fails", None: "unknown"}[self.holds]
+
+
+def survivors_of(motes: int) -> int:
+    """After no more than the promised loss. So they are more than half, as a roll call needs."""
+    return motes - motes * _LOST_PERCENT // 100
 
 
 def play(
@@ -72,7 +77,7 @@ class CalmRun:
         strays = int((~self.joined).sum())
         detail = f"{counted(strays, 'mote')} cut off" if strays else "all motes joined"
         detail += f", {self.site.covered:.0%} of the ground in range"
-        return Budget("Links", not strays, detail, "bridge the gaps, or use a longer range")
+        return Budget("Links", not strays, detail, "add motes to bridge the gaps, or use a longer range")
 
     def _frames(self) -> Budget:
         """A mote never passes the budget, so it fails to hold when a mote is held back by it."""
@@ -117,7 +122,7 @@ class CalmRun:
         return Budget("Sealing", percent >= PERCENT_IN_TIME, detail, "add motes, or lower k")
 
     def _quorum(self) -> Budget:
-        left = len(self.joined) * _SURVIVING_PERCENT // 100
+        left = survivors_of(len(self.joined))
         quorum = self.record.survey.quorum
         detail = f"{left:,} for {quorum:,} after losing 40%"
         return Budget("Quorum", left >= quorum, detail, "add motes, or lower k or the quorum")

@@ -55,7 +55,7 @@ class Row:
 
 
 def _rows(path: Path, named_by: str, header: str) -> Iterator[Row]:
-    return read_rows(path, named_by, header, lambda columns: set(columns) == set(header.split(",")))
+    return read_rows(path, named_by, header, lambda columns: sorted(columns) == sorted(header.split(",")))
 
 
 def read_rows(
@@ -65,7 +65,7 @@ def read_rows(
     lines = csv.reader(read_text(path, named_by).splitlines())
     try:
         columns = [column.strip().lower() for column in next(lines, [])]
-        if len(set(columns)) < len(columns) or not fits(columns):
+        if not fits(columns):
             raise UserError(f"{path}: the header is {','.join(columns)!r:.60}; make it {header}")
         for cells in filter(None, lines):
             where = f"{path}: line {lines.line_num}: "
@@ -74,13 +74,6 @@ def read_rows(
             yield Row(dict(zip(columns, cells, strict=True)), where)
     except csv.Error as error:
         raise UserError(f"{path}: line {lines.line_num}: not CSV; mend this: {error}") from error
-
-
-def read_waypoints(path: Path, named_by: str) -> list[tuple[float, float]]:
-    rows = list(_rows(path, named_by, "x,y"))
-    if not rows:
-        raise UserError(f"{path}: no waypoints; add a line for each")
-    return [(row.number("x", "a number of metres"), row.number("y", "a number of metres")) for row in rows]
 
 
 def read_links(path: Path, named_by: str, motes: int) -> Links:

@@ -1,0 +1,175 @@
+"""The live page as a person meets it, served by the real command."""
+
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+from selenium.webdriver import ActionChains, Keys
+from selenium.webdriver.common.by import By
+
+from frostline.csv_files import rows_of
+from frostline.formats.health import Battery
+from frostline.formats.survey import Survey
+from tests.report.browser import DESK_PX, PHONE_PX, Page, asked_for, chromium
+from tests.support.bench import wait_until
+from tests.support.commands import frostline
+from tests.support.live_mesh import live_mesh
+from tests.support.stub_motes import play_toys
+from tests.watch.watching import DEPTHS, PROBE, record_flight, report, serving
+
+# Where on the screen the library has drawn a mote, after scrolling it into view.
+_PLACE_OF_MOTE = """
+const map = document.getElementById("map-figure");
+map.scrollIntoView({ block: "center" });
+const points = [...map.querySelectorAll(".scatterlayer .point")];
+const box = points.find(one => one.__data__.data === arguments[0]).getBoundingClientRect();
+return [box.x + box.width / 2, box.y + box.height / 2, box.width];
+"""
+
+
+class LivePage(Page):
+    """Its parts are replaced as it goes, so each is looked for and read in one step."""
+
+    def texts(self, selector: str) -> list[str]:
+        script = (
+            "return [...document.querySelectorAll(arguments[0])].map(one => one.innerText ?? one.textContent)"
+        )
+        return [" ".join(text.split()) for text in self.driver.execute_script(script, selector)]
+
+    def shows(self, selector: str, pattern: str) -> None:
+        wait_until(
+            lambda: any(re.search(pattern, text) for text in self.texts(selector)), f"it shows {pattern}"
+        )
+
+    def shows_on_the_map(self, entry: str) -> None:
+        self.shows("#legend span", f"(^|. ){entry}$")
+
+    def pick(self, mote: int) -> None:
+        x_px, y_px, _ = self.driver.execute_script(_PLACE_OF_MOTE, mote)
+        hand = ActionChains(self.driver)
+        hand.w3c_actions.pointer_action.move_to_location(round(x_px), round(y_px)).click()
+        hand.perform()
+        self.shows("#mote-panel h3", f"^Mote {mote} ")
+
+    def span_m(self) -> list[float]:
+        return self.driver.execute_script(
+            "return [...document.getElementById('map-figure')._fullLayout.xaxis.range]"
+        )
+
+
+@contextmanager
+def visiting(address: str, width_px: int) -> Iterator[LivePage]:
+    """The page may log no error, and ask nothing of any other server."""
+    with chromium(width_px) as driver:
+        driver.get(address)
+        yield LivePage(driver)
+        assert driver.get_log("browser") == []
+        assert all(url.startswith((address, "data:", "blob:")) for url in asked_for(driver, address))
+
+
+@pytest.mark.parametrize("width_px", [DESK_PX, PHONE_PX])
+def test_a_landslide_on_a_live_mesh_is_seen_without_a_reload(tmp_path: Path, width_px: int) -> None:
+    """It takes a quarter of 64 motes. A seal needs more than 40 holders, so a smaller mesh would stop."""
+    with (
+        live_mesh(tmp_path, hour_seconds=8, motes=64, k=20, neighbours=14, loss=0.1) as mesh,
+        serving(mesh.run, *DEPTHS) as (address, _),
+        visiting(address, width_px) as page,
+    ):
+        page.shows("header .badge", "^Live at hour")
+        page.shows_on_the_map("nothing to seal 64")
+        page.shows("#due", "Next flight: by hour 48")
+        places = sorted(
+            rows_of(mesh.run / "motes.csv"), key=lambda row: float(row["x"]) ** 2 + float(row["y"]) ** 2
+        )
+        slid, far = int(places[0]["id"]), int(places[-1]["id"])
+
+        for mote in slid, far:
+            mesh.submit(mote, PROBE.pack([3.5, 0.25, -1.75]))
+        page.shows(".tile", "^Sealed 2 ")
+        page.shows("#rounds-panel tr", r"[0-9] sealed 6[0-4] [12]$")
+
+        # A mote that is cut off cannot seal, so this reading is sure to be pending when it is buried.
+        mesh.inject("partition", motes=[slid], for_hours=48)
+        mesh.submit(slid, PROBE.pack([4, 0.5, -1.75]))
+        page.shows("#pending-panel tr", "Its source is cut off")
+        mesh.inject("destroy", disc=(0, 0, 0.25))
+        page.shows_on_the_map("dead 16")
+        page.shows(".tile", "^Motes up 48 ")
+        page.shows("#pending-panel tr", "Its source is dead")
+        page.shows("#replace-panel", "Destroyed: 16")
+
+        assert frostline("fly", mesh.run, "--roll-call").exit_code == 0
+        page.shows(".tile", "^In the archive 2 ")
+        page.shows("#hours-panel tr", ": complete")
+        mesh.submit(far, PROBE.pack([-2, 0.125, -1.5]))
+        page.shows(".tile", "^Sealed 3 ")
+        page.shows("#rounds-panel tr", r"[0-9] sealed 4[0-8] 1$")
+
+        mesh.down()
+        page.shows("header .badge", "^Stopped at hour")
+        page.press("Drone")
+        page.shows_on_the_map("silent 16")
+        page.press("Temperature")
+        page.shows_on_the_map("latest temperature 2")
+        page.pick(far)
+        page.shows("#readings-panel tr", "sealed, archived 3.5, 0.25, -1.75 °C")
+        wait_until(lambda: page.texts("#temperatures-figure .heatmaplayer image"), "it draws temperatures")
+        page.driver.find_element(By.NAME, "mote").send_keys(str(slid), Keys.ENTER)
+        page.shows("#mote-panel", "State: dead")
+        assert page.overflow_px() == 0
+
+
+@pytest.mark.parametrize("width_px", [DESK_PX, PHONE_PX])
+def test_one_of_3000_motes_can_be_found_and_picked(tmp_path: Path, width_px: int) -> None:
+    slide = {"at": 0.001, "kind": "destroy", "disc": {"x": 0, "y": 0, "fraction": 0.25}}
+    run = play_toys(tmp_path, motes=3_000, neighbours=10, hours=0.002, fault=[slide]).folder.path
+    with serving(run) as (address, _), visiting(address, width_px) as page:
+        page.shows_on_the_map("dead 750")
+        assert len(page.texts("#map-figure .scatterlayer .point")) == 3_000
+        west, east = page.span_m()
+        for _ in range(3):
+            page.press("+")
+        wait_until(lambda: page.span_m()[1] - page.span_m()[0] < (east - west) / 7, "it has zoomed in")
+
+        before = page.span_m()
+        hand = ActionChains(page.driver).move_to_element(page["map-figure"]).click_and_hold()
+        hand.move_by_offset(30, 0).move_by_offset(30, 0).release().perform()
+        wait_until(lambda: page.span_m()[0] < before[0], "it has been dragged")
+        dragged = page.span_m()
+
+        middle_m = sum(dragged) / 2, (west + east) / 2
+        rows = rows_of(run / "motes.csv")
+        nearest = min(
+            rows, key=lambda row: abs(complex(float(row["x"]), float(row["y"])) - complex(*middle_m))
+        )
+        page.pick(int(nearest["id"]))
+        assert page.driver.execute_script(_PLACE_OF_MOTE, int(nearest["id"]))[2] >= 6
+        page.press("Replace")
+        page.shows_on_the_map("destroyed 750")
+        assert page.span_m() == pytest.approx(dragged)
+
+        # A mote that is asked for by its id is brought into the zoomed map.
+        corner = max(rows_of(run / "motes.csv"), key=lambda row: float(row["x"]))
+        page.driver.find_element(By.NAME, "mote").send_keys(corner["id"], Keys.ENTER)
+        wait_until(
+            lambda: page.span_m()[0] < float(corner["x"]) < page.span_m()[1], "the map has moved there"
+        )
+        assert page.overflow_px() == 0
+
+
+def test_a_page_whose_server_has_gone_says_so_and_then_recovers(tmp_path: Path) -> None:
+    survey, path = Survey("basin", 6, 10, "guided", bytes(32)), tmp_path / "archive.sqlite"
+    record_flight(path, survey, 1, {0: report(0, Battery())})
+    with serving(path) as (address, server), chromium(DESK_PX) as driver:
+        driver.get(address)
+        page = LivePage(driver)
+        page.shows("header .badge", "Archive at hour 1.00")
+        server.kill()
+        page.wait_for("trouble", "This page is out of date")
+        record_flight(path, survey, 2, {})
+        with serving(path, "--port", urlsplit(address).port):
+            page.shows("header .badge", "Archive at hour 2.00")
+            wait_until(lambda: not page["trouble"].is_displayed(), "the warning has gone")
