@@ -5,6 +5,7 @@ from dataclasses import replace
 from pathlib import Path
 from random import Random
 from typing import Any
+from unittest.mock import patch
 
 from benchmarks.board.trace import Sent, Trace
 from frostline.formats.survey import MoteConfig
@@ -12,6 +13,7 @@ from frostline.mote.events import RoundDecided
 from frostline.mote.link.orders import Order, Result
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
+from frostline.mote.repair.server import RepairServer
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim.simulator import Simulator
@@ -59,13 +61,20 @@ class _Recorded:
 
 
 def record(scenario: ResolvedScenario, protocol: str, hours: float) -> dict[str, tuple[Trace, Sent]]:
-    """By role. Faults and flights are left out."""
-    with tempfile.TemporaryDirectory() as folder:
+    """By role. Faults and flights are left out.
+
+    So is a mote that listed its rounds for a repair. It would list the made-up rounds of a replay too, and
+    its neighbour's recorded frames would no longer answer its own.
+    """
+    listing = patch.object(RepairServer, "digest", autospec=True, side_effect=RepairServer.digest)
+    with tempfile.TemporaryDirectory() as folder, listing as digest:
         simulator = Simulator(replace(scenario, faults=[], flights=[]), Path(folder), protocol, _Recorded)
         simulator.run(hours)
         events = read_mote_events(Path(folder))
         sealed = [(event.sealed, mote) for _, mote, event in events if isinstance(event, RoundDecided)]
-    cores: dict[int, Any] = simulator.mesh.cores
+    listed = {call.args[0]._config.mote for call in digest.call_args_list}
+    cores: dict[int, Any] = {mote: core for mote, core in simulator.mesh.cores.items() if mote not in listed}
+    _, root = max((count, mote) for count, mote in sealed if mote in cores)
     relay = max(cores.values(), key=lambda core: core.sent.frames)
-    roles = {"busiest relay": relay, "root": cores[max(sealed)[1]]}
+    roles = {"busiest relay": relay, "root": cores[root]}
     return {role: (replace(core.trace, survey=simulator.survey), core.sent) for role, core in roles.items()}
