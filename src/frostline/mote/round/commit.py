@@ -5,7 +5,7 @@ whether *all* the readings that it forwarded passed, so no reading needs a name 
 """
 
 from functools import partial
-from math import sqrt
+from math import inf, log, sqrt
 
 from frostline.formats.frames import Coded, Decision, Message, Phase, RankReport, Reject, SubtreeReport, Vote
 from frostline.mote.disseminate.base import Disseminator
@@ -15,6 +15,7 @@ from frostline.mote.round.collect import Collector
 from frostline.mote.round.participant import Participant
 from frostline.mote.round.phase import NOTHING_YET, RoundPhase
 from frostline.mote.round.ranges import IndexRanges
+from frostline.mote.round.relay_cost import FEW_IN_FADING
 from frostline.mote.round.reporting import WATCHED_MOTES_MIN
 from frostline.mote.round.root import SealRule
 from frostline.mote.round.transport import Broadcast
@@ -26,6 +27,8 @@ _NO_ROOM_S = 5 * STEP_S  # until a batch that did not fit in RAM is tried again
 _CROSSING_S = 2 * STEP_S  # for each mote across the basin, since a batch is repaired at every hop
 
 _STALL_CROSSINGS = 3  # a batch may wait for a graft more than once on its way across a large basin
+
+_STRAGGLER_S = 60  # of real time: a leaf's vote finds a detour by then, and each e-fold of motes adds as much
 
 _SLEEPY_CROSSING = 2  # times as long, where each hop must wait for its peer to wake
 _SLEEPY_CROSSING_MAX = 6
@@ -57,7 +60,7 @@ class Disseminating(RoundPhase):
         self._ranges = ranges
         self._deadline_s = 0.0
         self._grafts_s = 0.0  # for which they may hold every batch up
-        self._is_finished = False  # every batch has come, or those still missing seem unlikely to
+        self._finished_s = inf  # when every batch had come, or those still missing seemed unlikely to
 
     def start(self, collector: Collector, crossing_s: float, on_finished: Action) -> float:
         """Return when the batches should all have come, in monotonic time."""
@@ -90,6 +93,10 @@ class Disseminating(RoundPhase):
     def _has_every_batch(self) -> bool:
         return self.disseminator.done == self.assignment.every_batch
 
+    @property
+    def _is_finished(self) -> bool:
+        return self._finished_s < inf
+
     def lacks(self, number: int) -> bool:
         return not self.disseminator.done >> number & 1
 
@@ -115,13 +122,35 @@ class Disseminating(RoundPhase):
             self._timers.after(stalled_s, self._finish)
 
     def _finish(self) -> None:
-        self._is_finished = True
+        self._finished_s = min(self._finished_s, self._timers.now_s)
         for child in self._tree.yet_to_vote():
             if self._ranges.branches[child].motes == 1:
-                self._tree.probe(
-                    child, self._tree.radio.coalesce_s
-                )  # a leaf votes just once unless it is asked again
+                # A leaf votes just once unless it is asked again.
+                self._tree.probe(child, self._tree.radio.coalesce_s)
+        self._mind_stragglers()
+
+    def _mind_stragglers(self) -> None:
+        """Look again each time that a child ceases to be worth the wait."""
+        if (left_s := min(self._waits_s(), default=inf)) < inf:
+            self._timers.after(left_s + STEP_S, self._mind_stragglers)
         self._on_finished()
+
+    def _waits_s(self) -> list[float]:
+        """How much longer to wait for each vote that is still worth it."""
+        spent_s = self._timers.now_s - self._finished_s
+        waits_s = (self._patience_s(child) - spent_s for child in self._tree.yet_to_vote())
+        return [wait_s for wait_s in waits_s if wait_s > 0]
+
+    def _patience_s(self, child: int) -> float:
+        """Where links fade, some mote always lacks a batch for minutes, and the round can do without it.
+
+        A larger branch gets longer, so that it has time to give up a straggler of its own first.
+        """
+        motes = self._ranges.branches[child].motes
+        is_spared = self.assignment.is_fading > 0 and self._tree.radio.overhears
+        if not is_spared or motes > FEW_IN_FADING * self._participant.config.quorum:
+            return inf
+        return _STRAGGLER_S * (1 + log(motes)) / min(self._timers.timeout_scale, 1.0)
 
     # Peers
 
@@ -171,7 +200,7 @@ class Disseminating(RoundPhase):
 
     def is_ready_to_vote(self, rule: SealRule) -> bool:
         """It votes early if its subtree alone has lost so many that nothing can seal, to end the round."""
-        if self._is_finished and not self._tree.yet_to_vote():
+        if self._is_finished and not self._waits_s():
             return True
         lost = 0
         for mote, child in self._tree.children.items():

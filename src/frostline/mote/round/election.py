@@ -234,7 +234,8 @@ class RootElection:
         assignment = running.ranges.assignment
         members = self._roster.electorate(running.participant.stripe).members
         is_vain = not assignment.can_seal and 2 * assignment.indexed < members
-        return is_vain and self._radio.is_addressed and self._radio.neighbours.is_sound(sender)
+        is_slow = self._radio.is_addressed or running.tree.is_fading
+        return is_vain and is_slow and self._radio.neighbours.is_sound(sender)
 
     def on_key_change(self) -> None:
         """What it has heard of a round under the old key may be forged, so that must not lead to a seal."""

@@ -45,6 +45,9 @@ _UNSEALED_PERIOD_S = (
     50 * 60,
 )  # drawn at random, or the sides of a healed partition might never meet
 _REST_S = 90  # after a round, while its decision travels
+_FADING_REST_S = (
+    4 * 60
+)  # where it must go round dead links; a mote that still awaits it misses the next round
 _REST_SHARE = 6  # and longer by one part in so many of what the round took
 _YIELD_S = 10 * 60  # at most, to a rival round that had more of the mesh
 _SLOT_STEPS = 5  # between batches, were no frame ever lost
@@ -107,6 +110,10 @@ class Pacing:
         budget = self.report.batch_budget
         return min(budget, FADING_BATCHES_MAX) if self.report.is_fading else budget
 
+    @property
+    def _rest_s(self) -> float:
+        return _FADING_REST_S if self.report.is_fading and not self._is_addressed else _REST_S
+
     def slot_steps(self) -> int:
         return round(
             (_CALLED_SLOTS if self._is_addressed else 1) * _SLOT_STEPS / self._neighbours.typical_prr**2
@@ -114,7 +121,7 @@ class Pacing:
 
     def after_abort(self, decision: Decision, absent: float) -> Decision:
         """Of two rounds that split the mesh, the one from which fewer are `absent` should retry first."""
-        wait_s = _REST_S + absent * self._rng.uniform(0, _YIELD_S)
+        wait_s = self._rest_s + absent * self._rng.uniform(0, _YIELD_S)
         if decision.is_fading:  # a report that lacks a branch understates what waits
             minutes = max(self._age_min_minutes(decision, wait_s), self.last.age_min_s // 60)
             decision = decision._replace(starved=minutes)
@@ -123,7 +130,7 @@ class Pacing:
     def after_votes(
         self, decision: Decision, assignment: Assignment, backed: list[int], took_s: float
     ) -> Decision:
-        soonest_s = max(took_s + (_REST_S + took_s / _REST_SHARE), self._spacing_s(assignment))
+        soonest_s = max(took_s + (self._rest_s + took_s / _REST_SHARE), self._spacing_s(assignment))
         backlog_share = 0
         if decision.outcome != Outcome.SEALED:
             period_s = max(self._period_unsealed_s(soonest_s), soonest_s)

@@ -45,7 +45,7 @@ _CALLED_E_FOLD_TURNS = 0.3  # of an hour's frames on the backbone
 _CALLED_FREE_SHARE = 0.15  # of the budget, which the last round takes from an ordinary mote
 
 # Where links fade
-_FEW_IN_FADING = 0.05  # of a quorum; the root then allows for four times as many to be lost
+FEW_IN_FADING = 0.05  # of a quorum; the root then allows for four times as many to be lost
 _FADING_PRR = 0.45  # any link may fade, and a batch then costs a relay about what it does on such a link
 _SPENT_WAIT_S = 120  # for a mote with no frames left; most faded links to other parents are back by then
 _WAIT_E_FOLD_FRAMES = 250  # so that a mote with frames for a whole round waits only a few seconds
@@ -145,7 +145,7 @@ class RelayCost:
         """How many batches this relay has the frames to pass on. Any more would be sent in vain."""
         if not self._radio.layer.keeps_frame_budget:
             return BATCHES_MAX
-        if report.motes <= _FEW_MOTES or (is_fading and report.motes <= _FEW_IN_FADING * self._config.quorum):
+        if report.motes <= _FEW_MOTES or (is_fading and report.motes <= FEW_IN_FADING * self._config.quorum):
             return BATCHES_MAX
         neighbours = self._radio.neighbours
         prr = min(map(neighbours.likely_prr_out, peers), default=neighbours.typical_prr)

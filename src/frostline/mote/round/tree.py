@@ -216,11 +216,17 @@ class Tree:
         return policy.no_faster_than(self.router.round_trip_s(mote) / scale)
 
     def retry_policy(self, peer: int) -> RetryPolicy:
-        """A fade is waited out, unless it only cuts off a few motes that hold up nobody else."""
         policy = self.link_policy(peer)
-        report = self.children[peer].report if peer in self.children else None
-        is_needed = report is None or report.batches > 0 or report.motes > self.slack
-        return policy.outlasting(self.fade_s) if self.is_fading and is_needed else policy
+        return policy.outlasting(self.fade_s) if self.is_fading and self._is_worth_a_fade(peer) else policy
+
+    def _is_worth_a_fade(self, peer: int) -> bool:
+        """A fade is waited out, unless it only cuts off a few motes that hold up nobody else."""
+        if peer not in self.children:
+            return True
+        if report := self.children[peer].report:
+            return report.batches > 0 or report.motes > self.slack
+        # A child beyond a poor link is nearly always a leaf, and often never heard that it was accepted.
+        return self.radio.neighbours.is_usable(self.router.stand_in(peer))
 
     def probe(self, peer: int, delay_s: float) -> None:
         """Keep asking for this peer's `RankReport` until it has `answered` or is dropped."""
