@@ -110,7 +110,10 @@ class RootElection:
     def _is_busy(self) -> bool:
         """Whether this mote is in a round that it has no reason to think is over."""
         running = self.running
-        if not running or running.is_stale or running.is_idle or not running.has_prospects:
+        if not running or running.is_stale or not running.has_prospects:
+            return False
+        # Where links fade, idle motes are the helpers of the detours that the votes and the decision take.
+        if running.is_idle and not (running.tree.is_fading and self._radio.overhears):
             return False
         # Were rounds slower than the limit, each would be given up for the next, and none would ever end.
         scale = max(running.limit_scale, 1.0) if self._gave_up_last else running.limit_scale
@@ -198,7 +201,7 @@ class RootElection:
             return
         elif self._is_stray(sender):
             self.expect(sender)
-        elif current and not self._prefers(name, sender):
+        elif current and not self._prefers(name, sender) and beacon.follows != current.name.tag:
             self._declined = sender, beacon
             self.expect(sender)
             current.tree.doubt_parent()
@@ -259,6 +262,10 @@ class RootElection:
                 self._is_fading = before.ranges.assignment.is_fading > 0
 
     def _enter(self, beacon: TreeBeacon) -> Round:
+        last = self.round
+        if last and last.state is RoundState.DECIDED and (last.tree.is_fading or not self._radio.overhears):
+            # A branch that a fade or a reboot has cut off would go on waiting, and miss this round too.
+            beacon = beacon._replace(follows=last.name.tag)
         self._abandon()
         if self._is_fading:  # which a root that has been cut off does not know
             beacon = beacon._replace(is_fading=1)

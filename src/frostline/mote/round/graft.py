@@ -66,8 +66,11 @@ class Adopter:
     def call_orphans_of(self, lost: int) -> bool:
         """Return False if there can be none. A child that is not silent tells its own when it leaves."""
         child = self._tree.children[lost]
-        is_leaf = child.report.motes == 1 if child.report else self.assigned is not None
-        if self._is_stopped or child.drop_reason is not DropReason.SILENT or is_leaf:
+        if child.report:
+            has_orphans = child.report.motes > 1
+        else:
+            has_orphans = not self.assigned and self._tree.may_have_branch(lost)
+        if self._is_stopped or child.drop_reason is not DropReason.SILENT or not has_orphans:
             return False
         self._missing[lost] = child.report.motes - 1 if child.report else 0
         vacancy = Vacancy()

@@ -44,6 +44,7 @@ class Child:
 
     join_nonce: int
     report: SubtreeReport | None = None
+    has_answered: bool = False  # a probe, and so shown that it has taken this parent
     report_tries: int = 0  # heard while fragments were missing
     vote: Vote | None = None
     drop_reason: DropReason | None = None
@@ -225,8 +226,12 @@ class Tree:
             return True
         if report := self.children[peer].report:
             return report.batches > 0 or report.motes > self.slack
-        # A child beyond a poor link is nearly always a leaf, and often never heard that it was accepted.
-        return self.radio.neighbours.is_usable(self.router.stand_in(peer))
+        return self.may_have_branch(peer)
+
+    def may_have_branch(self, child: int) -> bool:
+        """Before its report. Beyond a poor link, most are leaves or never heard that they were accepted."""
+        neighbour = self.router.stand_in(child)
+        return self.children[child].has_answered or self.radio.neighbours.is_usable(neighbour)
 
     def probe(self, peer: int, delay_s: float) -> None:
         """Keep asking for this peer's `RankReport` until it has `answered` or is dropped."""
