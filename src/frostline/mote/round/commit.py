@@ -74,6 +74,8 @@ class Disseminating(RoundPhase):
         crossing_s = max(crossing_s, least_s)
         if self._tree.radio.is_addressed:  # a tree that had to wake its motes grew far slower than batches go
             crossing_s = min(max(crossing_s, _SLEEPY_CROSSING * least_s), _SLEEPY_CROSSING_MAX * least_s)
+        elif self._tree.is_fading:  # the tree waited out fades too, which are allowed for below
+            crossing_s = max(min(crossing_s, self._tree.fade_s / 2), least_s)
         stalled_s = max(max(STALLED_S, crossing_s) + self._tree.fade_s, self._grafts_s)
         wait_s = self.assignment.batches * slot_steps * STEP_S + stalled_s
         self._deadline_s = self._timers.now_s + wait_s

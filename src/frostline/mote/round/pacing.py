@@ -112,9 +112,9 @@ class Pacing:
         budget = self.report.batch_budget
         return min(budget, FADING_BATCHES_MAX) if self.report.is_fading and self._has_small_rounds else budget
 
-    @property
-    def _rest_s(self) -> float:
-        return _FADING_REST_S if self.report.is_fading and self._has_small_rounds else _REST_S
+    def _rest_s(self, took_s: float) -> float:
+        least_s = _FADING_REST_S if self.report.is_fading and self._has_small_rounds else 0
+        return max(_REST_S + took_s / _REST_SHARE, least_s)
 
     def slot_steps(self) -> int:
         return round(
@@ -123,7 +123,7 @@ class Pacing:
 
     def after_abort(self, decision: Decision, absent: float) -> Decision:
         """Of two rounds that split the mesh, the one from which fewer are `absent` should retry first."""
-        wait_s = self._rest_s + absent * self._rng.uniform(0, _YIELD_S)
+        wait_s = self._rest_s(0) + absent * self._rng.uniform(0, _YIELD_S)
         # A report that lacks a branch understates what waits.
         if decision.is_fading and self._has_small_rounds:
             minutes = max(self._age_min_minutes(decision, wait_s), self.last.age_min_s // 60)
@@ -133,7 +133,7 @@ class Pacing:
     def after_votes(
         self, decision: Decision, assignment: Assignment, backed: list[int], took_s: float
     ) -> Decision:
-        soonest_s = max(took_s + (self._rest_s + took_s / _REST_SHARE), self._spacing_s(assignment))
+        soonest_s = max(took_s + self._rest_s(took_s), self._spacing_s(assignment))
         backlog_share = 0
         if decision.outcome != Outcome.SEALED:
             period_s = max(self._period_unsealed_s(soonest_s), soonest_s)
