@@ -139,6 +139,12 @@ class LinkLayer:
     def enter_round(self) -> None:
         """The mote has heard of a round, or started one. Frames of any earlier round are of no use now."""
 
+    def note_in_round(self, mote: int) -> None:
+        """A message of this mote's round has come from that neighbour."""
+
+    def note_child(self, mote: int) -> None:
+        """That neighbour has just joined the round's tree below this mote."""
+
     def note_subtree(self, motes: int, parent: int | None) -> None:
         """The mote has reported for so many, itself included. The more they are, the more wait on it."""
 
@@ -150,6 +156,10 @@ class LinkLayer:
 
     def opening_round_s(self) -> float:
         """If the survey has just begun and the layer needs an early first round, the wait for it. Else 0."""
+        return 0.0
+
+    def retry_every_s(self) -> float:
+        """How far apart the agreed times for retrying a round are, or 0 if a round can begin at any time."""
         return 0.0
 
     def period_s(self, longest_s: float) -> float:

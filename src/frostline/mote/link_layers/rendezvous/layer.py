@@ -23,12 +23,16 @@ from math import sqrt
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
-from frostline.formats.frames import is_of_a_round
+from frostline.formats.frames import Decision, SubtreeReport, is_of_a_round
 from frostline.formats.link_header import (
+    RATE_UNIT,
+    Note,
+    RateShift,
     SearchShare,
     SubtreeTime,
     pack_note,
 )
+from frostline.formats.records import to_signed, to_unsigned
 from frostline.formats.survey import MOTES_MAX
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.orders import (
@@ -43,16 +47,18 @@ from frostline.mote.link.orders import (
 )
 from frostline.mote.link_layers.rendezvous import schedule
 from frostline.mote.link_layers.rendezvous.caller import CLEAR, GUARD_MIN, LEAD, SILENT_FAILURES
-from frostline.mote.link_layers.rendezvous.contact import Contact
+from frostline.mote.link_layers.rendezvous.contact import SUBTREES_MAX, Contact
 from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE
 from frostline.mote.link_layers.rendezvous.mesh_time import (
     CYCLE,
+    RATE_ERROR,
     Consensus,
     signed,
 )
 from frostline.mote.link_layers.rendezvous.resumer import Resumer
-from frostline.mote.link_layers.rendezvous.schedule import STANDBY, period_of
+from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD, period_of
 from frostline.mote.link_layers.rendezvous.search import share_of
+from frostline.mote.link_layers.rendezvous.timekeeper import CALL_BACK, OTHER_TIME
 
 _POOR_ROUND_TRIP: Final = 0.5  # a chance, below which a call mostly takes more than one sample
 _LINGER_PERIODS: Final = 6  # of sampling after a round, which is enough for one more series of calls
@@ -61,6 +67,11 @@ _APART: Final = ticks(90 * 60)  # from the majority, which means that it has mis
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
 _WAVE_MAX_S: Final = 900.0  # of sampling for a round that is due, however long the last one took
 _WAIT_MIN_S: Final = 70.0  # for the next round, since motes take no shorter wait than a minute from a root
+_RETRY_CROSSINGS: Final = (
+    3  # of the basin by standby samples, in which time a round that fails has mostly ended
+)
+_RETRY_CYCLES_MIN: Final = 2  # so that motes sleep between retry times
+_RETRY_CYCLES_MAX: Final = 10  # so that a reading can wait for a period and a retry, and be in time
 _ROOT_DELAY_S: Final = 0.5  # so that its neighbours are sampling already
 
 # Promise 6 limits the radio's time. Each frame of the budget pays for some, and time beyond that is charged
@@ -78,9 +89,11 @@ class Rendezvous(Resumer):
         super().__init__(context)
         context.budget.allow_for_calls()
         self._wave_ticks = ticks(60 + 4 * sqrt(context.config.deployed))  # for a beacon to cross the basin
-        self._mean_offset = 0.0  # of its subtree's time
+        self._mean = Consensus(0, 0.0)  # of its subtree's time
+        self._shift: float | None = None  # of its rate, if its parent has sent one in this round
         self._deployed = context.config.deployed
-        self._tree_motes = self._tree_lost_links = 0  # of that subtree
+        self._stripes = context.config.stripes
+        self._tree_lost_links = 0
         self._credit_s = 0.0
 
     # How the round is going
@@ -95,10 +108,19 @@ class Rendezvous(Resumer):
                 peer.level = schedule.AWAITING if was_due else STANDBY
             peer.is_in_round = peer.heard_at == self.now
             peer.subtree = None
+            peer.notes = []
+            peer.ignored = 0
+            peer.joined_at = -FOREVER
             peer.is_planned = False
+        self._shift = None
         self._awake_until = self._awake_from
         self._round_until = FOREVER
         self._set_round_level(schedule.AWAITING)
+
+    def note_child(self, mote: int) -> None:
+        peer = self.contacts.get(mote)
+        if peer and 0 <= self.now - peer.heard_at < TICKS_PER_S and not self._has_agreed_start:
+            peer.joined_at, peer.joined_offset = peer.heard_at, peer.offset
 
     def note_subtree(self, motes: int, parent: int | None) -> None:
         """Over a poor link a call takes several samples, and the whole round waits for the slowest leaf."""
@@ -106,25 +128,34 @@ class Rendezvous(Resumer):
         if parent is not None and self._neighbours[parent].prr_round_trip < _POOR_ROUND_TRIP:
             level = min(level, schedule.AWAITING)
         self._set_round_level(level)
+        # On lossy links two failures are common, and such links would take the allowance from true ones.
+        failures = SILENT_FAILURES if self._searches.is_cut_off else SILENT_FAILURES + 1
+        lost_links = self._searches.lost_links = len(self._silent(failures))
         # An island must keep the rate of the rest, and not that of its own few crystals.
         pull = self.time.pull(self.now) if abs(self.now - self._sealed_at) < _APART else 0.0
         mean = Consensus(int(not self.time.is_lost), pull)
-        lost_links = self._searches.lost_links = len(self._silent())
         for peer in self.contacts.values():
             if below := peer.subtree:
-                ahead = (below.offset >> 1) * (-1 if below.offset & 1 else 1)
-                mean = mean.joined(Consensus(below.motes, signed(peer.offset + ahead)), self.time.knows_rate)
+                rate = to_signed(below.rate) * RATE_UNIT
+                rate += (peer.rate_in_round() or 0.0) if peer.has_other_rate() else 0.0
+                theirs = Consensus(below.motes, signed(peer.offset + to_signed(below.offset)), rate)
+                mean = mean.joined(theirs, self.time.knows_rate)
                 lost_links += below.lost_links
-        self._mean_offset = offset = signed(mean.offset)
-        self._tree_motes, self._tree_lost_links = motes, lost_links
+        self._mean = mean
+        self._tree_motes = motes if parent is None else 0
+        self._tree_lost_links = lost_links
         self._searches.forget_share()
         if parent is not None:
-            note = SubtreeTime(mean.motes, lost_links, 2 * round(abs(offset)) + int(offset < 0))
-            self.send(pack_note(note), SubtreeTime, (parent,))
+            offset = to_unsigned(round(signed(mean.offset)))
+            note = SubtreeTime(mean.motes, lost_links, offset, to_unsigned(round(mean.rate / RATE_UNIT)))
+            self._contact(parent).notes.append((SubtreeReport, pack_note(note)))
 
-    def take_note(self, peer: Contact, note: SubtreeTime | SearchShare) -> None:
+    def take_note(self, peer: Contact, note: Note) -> None:
         if isinstance(note, SubtreeTime):
-            peer.subtree = note
+            if peer.subtree or sum([bool(other.subtree) for other in self.contacts.values()]) < SUBTREES_MAX:
+                peer.subtree = note
+        elif isinstance(note, RateShift):
+            self._shift = to_signed(note.shift) * RATE_UNIT
         else:
             self._searches.share = note.share
 
@@ -137,11 +168,14 @@ class Rendezvous(Resumer):
                     peer.forget_time()
                 peer.leave_round()
         if parent and parent.heard_at > -FOREVER and not parent.is_lost:
-            self._step(parent.offset, 0.0)
+            self._pass_time_on(parent.offset, self._shift, children)
             parent.leave_round()
             self._reference = -1
         elif (source == self._mote and children) or (parent and parent.is_lost and not self.time.is_lost):
-            self._step(self._mean_offset, 0.0)
+            step = signed(self._mean.offset)
+            is_new = self.time.is_surprised_by(self.now, step) or abs(self._mean.rate) > RATE_ERROR
+            is_measured = any(self._contact(mote).rate_in_round() is not None for mote in children)
+            self._pass_time_on(step, self._mean.rate if is_new and is_measured else None, children)
         if has_sealed:
             if abs(self.now - self._sealed_at) > _APART:  # those that it could not reach may be back
                 for peer in self.contacts.values():
@@ -158,19 +192,45 @@ class Rendezvous(Resumer):
         self._round_until = self.now + _LINGER_PERIODS * period_of(self._round_level)
         self.has_news = True
 
+    def _pass_time_on(self, step: float, shift: float | None, children: Sequence[int]) -> None:
+        """Take a step. A child that could not learn the same rate from its own step is told that rate."""
+        peers = [self._contact(mote) for mote in children]
+        rates = [peer.rate_in_round() for peer in peers]
+        are_strange = [
+            peer.has_other_rate() or peer.is_lost or not peer.knows_rate or abs(peer.offset) > OTHER_TIME
+            for peer in peers
+        ]
+        before = self.time.rate
+        self._step(step, 0.0, shift=shift)
+        if self.time.is_lost or not self.time.knows_rate:
+            return
+        for peer, rate, is_strange in zip(peers, rates, are_strange, strict=True):
+            if rate is not None if is_strange else shift is not None:
+                note = RateShift(to_unsigned(round((self.time.rate - before - (rate or 0.0)) / RATE_UNIT)))
+                peer.notes.append((Decision, pack_note(note)))
+
     def _share_out_searches(self, is_root: bool, children: Sequence[int], has_sealed: bool) -> None:
         """Only the branches that have lost links need to be told."""
         if is_root and self._tree_lost_links:
             missing = sum(map(self._is_member, range(self._deployed))) - self._tree_motes
             self._searches.share = share_of(self._tree_motes, missing, self._tree_lost_links, has_sealed)
-        told = [mote for mote in children if (below := self._contact(mote).subtree) and below.lost_links]
-        if told and self._searches.share:
-            self.send(pack_note(SearchShare(self._searches.share)), SearchShare, told)
+        for peer in map(self._contact, children if self._searches.share else ()):
+            if peer.subtree and peer.subtree.lost_links:
+                peer.notes.append((Decision, pack_note(SearchShare(self._searches.share))))
+        if has_sealed and self._searches.share:  # those that are back must not dilute the next share
+            for mote in self._silent():
+                self._call_later(self.contacts[mote], CALL_BACK + self._rng.randrange(CALL_BACK))
 
     def opening_round_s(self) -> float:
         """Crystals drift apart until a decision has let each measure its rate."""
         is_opening = self._is_booting and not self.time.is_lost
         return self.expect_round(CYCLE / TICKS_PER_S + 1) if is_opening else 0.0
+
+    def retry_every_s(self) -> float:
+        """Whole cycles, since rounds begin with one. With stripes, rounds follow each other more closely."""
+        crossing = sqrt(self._deployed) * STANDBY_PERIOD
+        cycles = min(round(_RETRY_CROSSINGS * crossing / CYCLE), _RETRY_CYCLES_MAX) // self._stripes
+        return max(cycles, _RETRY_CYCLES_MIN) * CYCLE / TICKS_PER_S
 
     def period_s(self, longest_s: float) -> float:
         """Rounds begin with the cycle of mesh time, so motes agree however late the decision reaches each."""
