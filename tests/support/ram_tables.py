@@ -115,9 +115,9 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
             lambda mote: len(mote.radio.neighbours.table),
         ),
         # Id, join nonce, report, vote with 29 shortfalls, ranges, and when it was last heard and probed.
-        # Then why it was dropped, whether it is grafted, and its carrier.
+        # Then whether it has answered, why it was dropped, whether it is grafted, and its carrier.
         # The rest of the report shares its room with the vote, which `assert_within_caps` holds the mote to.
-        "children": Table(children, 55 + _KEPT_OF_A_REPORT * 16 + (90 + 29 * 12) + 48 + 32 + 9, _children),
+        "children": Table(children, 55 + _KEPT_OF_A_REPORT * 16 + (90 + 29 * 12) + 48 + 32 + 10, _children),
         # The type, and the fields of the largest: a nonce, two words and five counts.
         "events": Table(QUEUED_MAX, 5 + 32 + 2 * 3 + 5 * 16, lambda mote: len(mote.events)),
         "counters": Table(len(get_args(MoteEvent)), 32, lambda mote: len(mote.telemetry.counters)),

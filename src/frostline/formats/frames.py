@@ -147,7 +147,7 @@ class TreeBeacon(NamedTuple):
     roster_version: int
     timeout_eighths: int
     is_fading: int = 0  # as far as I know, or the motes above me
-    follows: int = 0  # the `tag` of a round that I or they have seen decided, where no decision is overheard
+    follows: int = 0  # the `tag` of a round that I or they have seen decided, where decisions come slowly
 
 
 # Within a round. A child goes by a random `join_nonce`, which a reboot or a change of parent renews.
