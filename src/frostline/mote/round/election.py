@@ -118,7 +118,10 @@ class RootElection:
     def _is_busy(self) -> bool:
         """Whether this mote is in a round that it has no reason to think is over."""
         running = self.running
-        if not running or running.is_stale or running.is_idle or not running.has_prospects:
+        if not running or running.is_stale or not running.has_prospects:
+            return False
+        # Where links fade, idle motes are the helpers of the detours that the votes and the decision take.
+        if running.is_idle and not (running.tree.is_fading and self._radio.overhears):
             return False
         # Were rounds slower than the limit, each would be given up for the next, and none would ever end.
         scale = max(running.limit_scale, 1.0) if self._gave_up_last else running.limit_scale
@@ -175,6 +178,7 @@ class RootElection:
         due_in_s = min(hint.due_s - self._clock.hardware_s, ROUND_LIMIT_S)
         is_late = due_in_s < 0
         if is_late:  # if all were down, all reckon alike; if not, a reply will come first
+            self._gave_up_last = True
             self._retry_times.note_appointment(due_in_s)
             due_in_s = self._retry_times.round_up(self.queries.asking_s) + _REPLY_AGE_S
         due_in_s = self._await_round(due_in_s, last, bool(hint.is_next_root))
@@ -184,6 +188,7 @@ class RootElection:
     def on_clock_gap(self) -> None:
         """Whatever this mote was waiting for may be long past."""
         self._due_s = self._retry_times.appointed_s = None
+        self._election_s = -inf
         self._timers.cancel(self._take_turn)
         if running := self.running:
             running.tree.doubt_parent()
@@ -204,6 +209,8 @@ class RootElection:
     def _merge(self) -> None:
         if self.running or not self._last or self._last.outcome != Outcome.STORED_UNSEALED:
             return
+        if self._due_s is None and self._clock.monotonic_s < self._election_s:
+            return  # it has lost a round since, and whoever else did will listen at the next retry time
         if wait_s := self._rate_limit.wait_s():
             self._timers.after(wait_s + _MERGE_S[0], self._merge)
         else:
@@ -256,7 +263,8 @@ class RootElection:
         assignment = running.ranges.assignment
         members = self._roster.electorate(running.participant.stripe).members
         is_vain = not assignment.can_seal and 2 * assignment.indexed < members
-        return is_vain and self._radio.is_addressed and self._radio.neighbours.is_sound(sender)
+        is_slow = self._radio.is_addressed or running.tree.is_fading
+        return is_vain and is_slow and self._radio.neighbours.is_sound(sender)
 
     def on_key_change(self) -> None:
         """What it has heard of a round under the old key may be forged, so that must not lead to a seal."""
@@ -280,9 +288,10 @@ class RootElection:
                 self._is_fading = before.ranges.assignment.is_fading > 0
 
     def _enter(self, beacon: TreeBeacon) -> Round:
-        if self.round and self.round.state is RoundState.DECIDED and not self._radio.overhears:
+        last = self.round
+        if last and last.state is RoundState.DECIDED and (last.tree.is_fading or not self._radio.overhears):
             # A branch that a fade or a reboot has cut off would go on waiting, and miss this round too.
-            beacon = beacon._replace(follows=self.round.name.tag)
+            beacon = beacon._replace(follows=last.name.tag)
         self._abandon()
         if self._is_fading:  # which a root that has been cut off does not know
             beacon = beacon._replace(is_fading=1)
