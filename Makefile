@@ -51,6 +51,9 @@ torture-aimed: setup
 	$(BIN)/frostline torture --aimed --seeds 1..2000
 	$(BIN)/frostline torture --aimed --upkeep --seeds 1..500
 	$(BIN)/frostline torture --aimed --seeds 1..100 --branches
+	$(BIN)/python -m tests.audit.tiny_surveys 1 500
+	$(BIN)/python -m tests.drone.aimed_overflight 1 60
+	$(BIN)/python -m tests.mote.relay_storm 1 30
 
 # JOBS=2 needs less memory. ONLY="rosters losses" makes just those searches.
 model:

@@ -33,6 +33,15 @@ def stripe_of(mesh_key: bytes, stripes: int, mote: int) -> int:
     return (int.from_bytes(start) + place) % stripes
 
 
+def stripe_in_service(in_service: int, stripes: int) -> int:
+    """The number whose quarter a seal must exceed, to be spread beyond any quarter of the basin (promise 1).
+
+    Stripes are dealt by chance, so such a quarter may hold more than a quarter of one. That it holds more
+    than a third is within `_RISK`, for a stripe of 650 motes or more.
+    """
+    return in_service if stripes == 1 else -(-4 * in_service // (3 * stripes))
+
+
 @lru_cache(maxsize=4)  # simulated motes share a process, and so the work
 def stripe_sizes(mesh_key: bytes, stripes: int, members: bytes) -> tuple[int, ...]:
     """How many of a roster's members are in each stripe."""

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from frostline.errors import UserError
+from frostline.formats.stripes import stripe_in_service
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote.disseminate.guided import Guided, has_room_for_silent
 from frostline.mote.seal_bound import fewest_holders, most_silent
@@ -72,12 +73,13 @@ def _too_many_holders(survey: Survey) -> str | None:
     config = survey.config_of(0)
     shape = Guided.shape(config)
     motes = survey.deployed // survey.stripes
+    in_service = stripe_in_service(survey.deployed, survey.stripes)
 
     def can_be_found(holders: int) -> bool:
         """Too few motes for promise 1 excuse a wait, but too few for the spare holders do not."""
         spare = shape.spare_holders(holders)
         heard = motes - most_silent(config.quorum) if spare else motes
-        return fewest_holders(config.stripe_motes, 0, holders, spare) <= heard
+        return fewest_holders(in_service, 0, holders, spare) <= heard
 
     if can_be_found(survey.holders):
         return None
