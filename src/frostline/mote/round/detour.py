@@ -13,7 +13,7 @@ in directed diffusion.
 """
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from math import ceil, log
@@ -368,11 +368,7 @@ def _flood(radio: Transceiver, search: Detour) -> None:
     if len(route) > 1 and radio.neighbours.is_usable(search.target):
         _send_if_it_fits(radio, search, (search.target,))
     if len(route) <= search.ring:
-        skipped = {*route, search.target}
-        for mote in filter(radio.neighbours.is_sound, radio.neighbours.best(_CALLED_MAX)):
-            if mote not in skipped:
-                _send_if_it_fits(radio, search, (mote,))
-                radio.layer.try_briefly(mote)
+        _call_each(radio, search, filter(radio.neighbours.is_sound, radio.neighbours.best(_CALLED_MAX)))
 
 
 def _flood_call(radio: Transceiver, call: Detour) -> None:
@@ -380,10 +376,15 @@ def _flood_call(radio: Transceiver, call: Detour) -> None:
     if radio.overhears:
         _send_if_it_fits(radio, call, EVERYONE)
         return
-    skipped = {*call.opened()[0], call.target}
-    for mote in filter(radio.neighbours.is_usable, radio.neighbours.best(2 * _CALLED_MAX)):
-        if mote not in skipped:
-            _send_if_it_fits(radio, call, (mote,))
+    _call_each(radio, call, filter(radio.neighbours.is_usable, radio.neighbours.best(2 * _CALLED_MAX)))
+
+
+def _call_each(radio: Transceiver, flood: Detour, neighbours: Iterable[int]) -> None:
+    """Where many have died at once, calls to them would take the frames that the next rounds need."""
+    skipped = {*flood.opened()[0], flood.target}
+    for mote in neighbours:
+        if mote not in skipped and not radio.layer.failures(mote):
+            _send_if_it_fits(radio, flood, (mote,))
             radio.layer.try_briefly(mote)
 
 
