@@ -32,7 +32,7 @@ _NACK_AGAIN_S = STEP_S / 2
 _NACKS_MAX = 6
 _DETOUR_NACKS_MAX = 2  # each goes in several copies at every hop
 _LULL_SLOTS = 5
-LONG_BURST = 8  # codewords, which are worth a probe first where links fade
+LONG_BURST = 8  # codewords, which are worth a call, or a probe first where links fade
 _FULL_S = 10 * STEP_S  # until a peer that had no room is asked again
 _BRIEFLY_FULL_S = 4 * STEP_S  # the same where no link fades, so that it only has a batch or two to pass on
 _POOR_DETOUR_S = 40 * STEP_S  # until one that lost most of a burst gets another; the link may be back by then
@@ -171,9 +171,7 @@ class Disseminator(ABC):
         self._last_acked: dict[int, tuple[int, Basis]] = {}
         self.is_closed = False
         self._lull_s = _LULL_SLOTS * assignment.slot_steps * STEP_S
-        self._all_launched_s = (
-            timers.now_s + assignment.batches * assignment.slot_steps * STEP_S + self._lull_s
-        )
+        self._last_launch_s = timers.now_s + assignment.batches * assignment.slot_steps * STEP_S
         self._rows = 0
         self._rows_max = rows_max(shape, radio.is_addressed)
         self._awaited = 0  # the batch of which a codeword last came from upstream
@@ -394,6 +392,7 @@ class Disseminator(ABC):
         self.is_closed = True
         self._timers.cancel(self._send_nack)
         self._timers.cancel(self._share_next)
+        self._timers.cancel(self._offer_all)
         self._open.clear()
         self._last_acked.clear()
         self._rows = 0
@@ -413,7 +412,7 @@ class Disseminator(ABC):
         self._shrink(number, batch)
         self._make_room()
         # Leaves are asked at the end. If the next batch is held up, that would be after they have voted.
-        is_last = not self._radio.overhears and self._timers.now_s > self._all_launched_s
+        is_last = not self._radio.overhears and self._timers.now_s > self._last_launch_s + self._lull_s
         self._timers.after(2 * STEP_S if is_last else self._lull_s, self._probe_unacked)
         return row
 
@@ -468,11 +467,19 @@ class Disseminator(ABC):
         """Waking a peer costs as much as a few codewords, so it waits until they make a burst."""
         if self.done == self._assignment.every_batch:
             self._probe_unacked()
+        least = self._generation_size
+        if least < LONG_BURST and (left_s := self._last_launch_s - self._timers.now_s) > STEP_S / 2:
+            least = LONG_BURST  # only until then, or flows that meet would wait for each other
+            self._timers.after(left_s, self._offer_all)
         for peer in batch.unacked:
             waiting = sum(peer in other.unacked for other in self._open.values())
-            is_burst = waiting * self._need_of(peer)[1] >= self._generation_size
+            is_burst = waiting * self._need_of(peer)[1] >= least
             if is_burst and peer not in batch.sharers:
                 self._peers.probe(peer, 0)
+
+    def _offer_all(self) -> None:
+        for batch in self._open.values():
+            self._offer_bursts(batch)
 
     def _must_pull(self, peer: int) -> bool:
         if peer in self._peers.detoured or peer in self._full or peer in self._vacant:

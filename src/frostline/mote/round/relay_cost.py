@@ -36,6 +36,7 @@ _SEVERAL_LISTENERS = 1.08  # a burst must go on until the unluckiest has enough
 _CONTROL_FRAMES_PER_BATCH = 2.4  # were none lost
 _POOR_LINK_MARGIN = 0.4
 _HEADERS_PER_BURST = 4  # were none lost
+_CALLS_BESIDES_BATCHES = 2  # to each child: the assignment, and a last probe
 _OWN_BURSTS = 0.3  # that are not already reckoned among the control frames
 _FEW_MOTES = 8  # a subtree this small may go short rather than hold the whole round back
 
@@ -156,8 +157,9 @@ class RelayCost:
             prr = min(prr, _FADING_PRR)
         upwards = _frames_to_pass(self._strategy.shape(self._config).generation_size, prr)
         downwards = _frames_to_pass(self._strategy.rows_for(report.indexed, self._config), prr)
-        left = self._radio.budget.bulk_left() - report.readings
+        left = self._radio.budget.bulk_left() - float(report.readings)
         if not self._radio.overhears:
+            left -= len(children) * _CALLS_BESIDES_BATCHES * _HEADERS_PER_BURST / prr**2
             apart = self._frames_apart(children, prr)
             upwards += apart
             downwards += apart
