@@ -56,7 +56,7 @@ from frostline.mote.link_layers.rendezvous.mesh_time import (
     signed,
 )
 from frostline.mote.link_layers.rendezvous.resumer import Resumer
-from frostline.mote.link_layers.rendezvous.schedule import STANDBY, period_of
+from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD, period_of
 from frostline.mote.link_layers.rendezvous.search import share_of
 from frostline.mote.link_layers.rendezvous.timekeeper import CALL_BACK, OTHER_TIME
 
@@ -67,6 +67,11 @@ _APART: Final = ticks(90 * 60)  # from the majority, which means that it has mis
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
 _WAVE_MAX_S: Final = 900.0  # of sampling for a round that is due, however long the last one took
 _WAIT_MIN_S: Final = 70.0  # for the next round, since motes take no shorter wait than a minute from a root
+_RETRY_CROSSINGS: Final = (
+    3  # of the basin by standby samples, in which time a round that fails has mostly ended
+)
+_RETRY_CYCLES_MIN: Final = 2  # so that motes sleep between retry times
+_RETRY_CYCLES_MAX: Final = 10  # so that a reading can wait for a period and a retry, and be in time
 _ROOT_DELAY_S: Final = 0.5  # so that its neighbours are sampling already
 
 # Promise 6 limits the radio's time. Each frame of the budget pays for some, and time beyond that is charged
@@ -87,6 +92,7 @@ class Rendezvous(Resumer):
         self._mean = Consensus(0, 0.0)  # of its subtree's time
         self._shift: float | None = None  # of its rate, if its parent has sent one in this round
         self._deployed = context.config.deployed
+        self._stripes = context.config.stripes
         self._tree_lost_links = 0
         self._credit_s = 0.0
 
@@ -219,6 +225,12 @@ class Rendezvous(Resumer):
         """Crystals drift apart until a decision has let each measure its rate."""
         is_opening = self._is_booting and not self.time.is_lost
         return self.expect_round(CYCLE / TICKS_PER_S + 1) if is_opening else 0.0
+
+    def retry_every_s(self) -> float:
+        """Whole cycles, since rounds begin with one. With stripes, rounds follow each other more closely."""
+        crossing = sqrt(self._deployed) * STANDBY_PERIOD
+        cycles = min(round(_RETRY_CROSSINGS * crossing / CYCLE), _RETRY_CYCLES_MAX) // self._stripes
+        return max(cycles, _RETRY_CYCLES_MIN) * CYCLE / TICKS_PER_S
 
     def period_s(self, longest_s: float) -> float:
         """Rounds begin with the cycle of mesh time, so motes agree however late the decision reaches each."""
