@@ -5,7 +5,6 @@ from random import Random
 
 import pytest
 
-from frostline.csv_files import rows_of
 from frostline.formats.cc2420 import DRONE_CHANNEL
 from frostline.formats.frames import Assignment, Probe, Vacancy
 from frostline.formats.link_header import SHARE_STEPS
@@ -18,7 +17,7 @@ from frostline.mote.link_layers.rendezvous.search import Searches
 from frostline.mote.mote import Mote
 from frostline.mote.round.detour import Router
 from frostline.mote.time.timers import Timers
-from tests.support.small_mesh import play_mesh, small_mesh
+from tests.support.small_mesh import small_mesh
 
 SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
 HOUR = ticks(3_600)
@@ -61,9 +60,11 @@ def test_the_search_for_a_mote_that_stays_silent_falls_to_a_third() -> None:
 
 def test_a_mote_samples_twice_as_often_only_while_it_is_alone(tmp_path: Path) -> None:
     cut = {"at": 1.5, "until": 6, "kind": "partition", "motes": [5]}
-    play_mesh(tmp_path, hours=10, radio=SLEEPING, fault=[cut])
-    wakes = [int(row["wakes"]) for row in rows_of(tmp_path / "radio.csv") if row["mote"] == "5"]
-    assert wakes[9] < 2 * HOUR / STANDBY_PERIOD <= wakes[5]
+    simulator = small_mesh(tmp_path, hours=10, radio=SLEEPING, fault=[cut])
+    layer = simulator.mesh.cores[5].radio.layer
+    for hour, samples in (1.4, 1), (5.5, 2), (9.5, 1):
+        simulator.run_until(hour)
+        assert samples * layer._samplings[0].period == pytest.approx(STANDBY_PERIOD, rel=0.01)
 
 
 def test_a_caller_lets_some_standby_samples_pass_or_it_might_meet_another_at_every_one(
