@@ -129,8 +129,9 @@ class Caller(Timekeeper):
 
     def latency_s(self, neighbour: int) -> float:
         peer = self.contacts.get(neighbour)
+        is_awake = peer is not None and (peer.is_in_round or 0 <= self.now - peer.heard_at < TICKS_PER_S)
         # One sample in three is let pass, after a call that has failed.
-        period_s = 1.5 * period_of(peer.level if peer and peer.is_in_round else STANDBY) / TICKS_PER_S
+        period_s = 1.5 * period_of(peer.level if peer and is_awake else STANDBY) / TICKS_PER_S
         return max(period_s, _LATENCY_MIN_S)
 
     def is_sending(self, kind: type) -> bool:

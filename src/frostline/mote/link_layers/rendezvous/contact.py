@@ -15,6 +15,7 @@ SHORT_MAX: Final = 6
 SUBTREES_MAX: Final = 16  # that are remembered, which is one for each child that a mote may have
 _DRIFT_BASELINE: Final = ticks(12)  # over which a tick of rounding is less than RATE_ERROR
 _ROUNDING: Final = 2  # ticks, at most, in the difference of two offsets
+_KEPT: Final[frozenset[type]] = frozenset((Decision, Join))  # until they are acknowledged
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
 
 
@@ -113,8 +114,9 @@ class Contact:
         """The caller may have missed these, and would then ask again.
 
         But it could not ask for a decision, since a mote that has one takes another time and goes to sleep.
+        Nor does it know that a Join is owed, and it soon closes to children.
         """
-        self.short = [entry for entry in self.short if entry[0] is Decision or entry[1] not in inner]
+        self.short = [entry for entry in self.short if entry[0] in _KEPT or entry[1] not in inner]
 
     def measure_drift(self) -> None:
         """Call this after a header, while both motes still go by their bare crystals."""

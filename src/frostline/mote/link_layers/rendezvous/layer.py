@@ -217,8 +217,9 @@ class Rendezvous(Resumer):
         for peer in map(self._contact, children if self._searches.share else ()):
             if peer.subtree and peer.subtree.lost_links:
                 peer.notes.append((Decision, pack_note(SearchShare(self._searches.share))))
-        if has_sealed and self._searches.share:  # those that are back must not dilute the next share
-            for mote in self._silent():
+        # Those that are back must not dilute the next share. An island can afford to try only twice.
+        for mote in self._silent() if self._searches.share else ():
+            if has_sealed or self.failures(mote) < SILENT_FAILURES + 2:
                 self._call_later(self.contacts[mote], CALL_BACK + self._rng.randrange(CALL_BACK))
 
     def opening_round_s(self) -> float:

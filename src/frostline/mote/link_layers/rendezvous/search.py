@@ -45,7 +45,7 @@ _SEALED_LATELY: Final = ticks(72 * 60)  # by then the next round is overdue
 _SEARCH_SHARE: Final = 0.35 / 3_600  # of the time, in the long run
 _SHARE_MAX: Final = 12 / 3_600  # of the time, for a mote that spends for its island; a sixth of promise 6
 _CREDIT_MAX: Final = STANDBY_PERIOD // 2  # so that what is saved up costs at most half a sweep
-_AIMED_MAX: Final = ticks(0.4)  # which spans what two groups drift apart in some hours
+_SHORT: Final = ticks(0.4)  # for a search, which spans what two groups drift apart in some hours
 # How far a lost neighbour's time may be off: by drift, or since it has booted and goes by its bare crystal.
 _LIKELY_OFFSETS: Final = ticks(0.1), ticks(0.7)
 AIMED_FOR: Final = ticks(10 * 3_600)  # by then two groups have mostly drifted further apart than that
@@ -176,8 +176,11 @@ class Searches:
             credit = min(credit, pooled * 2 * _SEARCH_EVERY)
         elif now > self._doubted_at and not is_lost:
             self._credit.rate += _AFTER_DOUBT / max(now - self._doubted_at, _SEARCH_EVERY)
-        is_short = is_alone or (self.is_aimed if silent else not may_have_strangers)
-        longest = _AIMED_MAX if is_short else _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
+        longest: float = _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
+        if is_alone or not (silent or may_have_strangers):
+            longest = _SHORT
+        elif silent and self.is_aimed:  # the rest is for the search at other phases, which follows at once
+            longest = max(_SHORT, pooled * _SEARCH_EVERY / 2)
         length = int(min(credit, longest, STANDBY_PERIOD - 1))
         return length if length >= SEARCH_TONE else 0
 

@@ -60,7 +60,8 @@ class Searcher(Listener):
             earliest = self.now + LEAD
             if silent and searches.is_aimed:  # near the instant at which one of them used to sample
                 mote = self._rng.choice([mote for mote in silent if ages[mote] < AIMED_FOR])
-                phase = self.contacts[mote].slot.phase(STANDBY) - length // 2
+                peer = self.contacts[mote]
+                phase = peer.slot.phase(STANDBY) - round(peer.offset) - length // 2
                 phase += searches.likely_offset()
             else:
                 phase = searches.covered
