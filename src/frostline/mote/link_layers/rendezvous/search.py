@@ -176,11 +176,11 @@ class Searches:
             credit = min(credit, pooled * 2 * _SEARCH_EVERY)
         elif now > self._doubted_at and not is_lost:
             self._credit.rate += _AFTER_DOUBT / max(now - self._doubted_at, _SEARCH_EVERY)
-        longest: float = _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
+        longest = _NEIGHBOURS_HOPED * STANDBY_PERIOD // max(silent, 1)
         if is_alone or not (silent or may_have_strangers):
             longest = _SHORT
         elif silent and self.is_aimed:  # the rest is for the search at other phases, which follows at once
-            longest = max(_SHORT, pooled * _SEARCH_EVERY / 2)
+            longest = max(_SHORT, int(pooled * _SEARCH_EVERY / 2))
         length = int(min(credit, longest, STANDBY_PERIOD - 1))
         return length if length >= SEARCH_TONE else 0
 
