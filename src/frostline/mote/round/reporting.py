@@ -7,7 +7,7 @@ from math import ceil
 from zlib import crc32
 
 from frostline.formats.batch import AGE_HOURS_MAX
-from frostline.formats.frames import Coded, Fragment, FragmentRequest, Phase, SubtreeReport
+from frostline.formats.frames import Coded, Fragment, FragmentRequest, Phase, RankReport, SubtreeReport
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import HOUR_S
 from frostline.mote.events import DropReason
@@ -39,6 +39,10 @@ class Collecting(RoundPhase):
         child = self._tree.children.get(sender)
         if child and not child.report:
             self.collector.hold(child, fragment, self._tree.children.values())
+
+    def on_rank_report(self, sender: int, report: RankReport) -> None:
+        if child := self._tree.children.get(sender):
+            child.has_answered = True
 
     def on_report(self, sender: int, report: SubtreeReport) -> bool:
         is_new = not self._tree.children[sender].report
