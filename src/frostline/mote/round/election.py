@@ -336,8 +336,8 @@ class RootElection:
             self._on_missed()
 
     def _was_alone(self, ended: Round) -> bool:
-        """Then it should ask before it calls every neighbour again."""
-        return self._radio.is_addressed and not ended.tree.heard_s
+        """Then it should ask before it calls every neighbour again. Children that it lost may be back."""
+        return self._radio.is_addressed and not ended.tree.heard_s and not ended.tree.children
 
     def _after_leaving(self, ended: Round) -> None:
         now_s = self._clock.monotonic_s
