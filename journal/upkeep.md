@@ -37,4 +37,25 @@ Frames keep the thief out, and readings have their own sources' MACs. So digests
 - **On the sleeping radio, a mote that nobody knew never heard the next key in use.** Seed 1020 of the aimed torture gave an added mote the key in use and the next at one flight, after which the mesh changed over.
   Its searches were under the old key, and nobody had a reason to call it, so it was cut off until the next flight. Searches now go under both keys.
 
+## The aimed torture
+`frostline torture --aimed --upkeep`, while other work on the mote was landing. A seed that seals nothing does not count.
 
+| radio | commit | seeds | counted | failed |
+| --- | --- | --- | --: | --- |
+| ideal | a01f41e | 1 to 121 | 120 | none |
+| ideal | e9e7e0f | 215 to 250 | 36 | none |
+| cc2420 | before 0c511f9 | 1002 to 1053, stopped early | about 50 | 1020, as told above; 1027 |
+| cc2420 | a01f41e | 1020 to 1049 | 29 | 1042 |
+| cc2420 | e9e7e0f | 1027 to 1048 | 22 | none |
+
+Seeds 1027 and 1042 broke promise 7, and no other. Both pass at e9e7e0f, but **no change was aimed at either,** and any change to the mote makes a seed play out differently.
+
+- In 1027 two fifths of the motes lose 30% of their frames. Ten readings of one burst took up to two and a half hours. The change of key had ended over an hour before them.
+- 1042 changes no key. Nothing can seal for hours, and motes run out of frames. After the roll call that ends this, five rounds of 10 to 19 batches reach nearly every mote and seal none, for `too_few_votes` or `relay_budget`.
+  A later run that passed had such rounds too.
+
+So both look like the sleeping radio's trouble with large rounds, and not like a fault of upkeep.
+
+## Ninety days
+[upkeep.md](../docs/upkeep.md#measured) has the figures. The season was played twice, before the rule on repeated grants and at 24fb1f0, and took 47 and 54 minutes of one core.
+Every file of the two runs was the same but `survey.toml`, whose format had changed. The check takes 9 minutes.
