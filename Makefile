@@ -2,8 +2,10 @@ PYTHON ?= python3
 BIN := .venv/bin
 PIP := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
 PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
+# The pages of the site, and the other files that they link to.
+PAGES := *.md benchmarks/README.md checks/README.md docs journal examples LICENSE src/frostline/mote/events.py
 
-.PHONY: setup compiled demo lint quick test blackbox devices torture torture-aimed model watch-check fuzz peers ns3 scale clean
+.PHONY: setup compiled demo lint quick test docs blackbox devices torture torture-aimed model watch-check fuzz peers ns3 scale clean
 
 setup: .venv/ready compiled
 
@@ -16,6 +18,10 @@ setup: .venv/ready compiled
 # The tools for working on it, too.
 .venv/ready: .venv/program
 	$(PIP) --editable '.[dev]'
+	touch $@
+
+.venv/docs: .venv/program
+	$(PIP) --editable '.[docs]'
 	touch $@
 
 # The faster simulator. It is moved into place only when whole, and without it the source runs.
@@ -43,6 +49,12 @@ quick: .venv/ready
 
 test: lint quick compiled
 	$(PYTEST) -m slow
+
+# The site is left in build/site. Its pages are gathered first, since MkDocs takes them from one folder.
+docs: .venv/docs
+	rm -rf build/pages && mkdir -p build/pages
+	cp --recursive --parents $(PAGES) build/pages
+	$(BIN)/mkdocs build --strict
 
 torture: setup
 	$(BIN)/frostline torture --seeds 1..1000

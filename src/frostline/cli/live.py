@@ -92,11 +92,21 @@ def follow_reading(mesh: LiveMesh, reading_id: str, wait: bool, timeout: float |
     metavar="S",
     help="Real seconds to a survey hour, if this machine can follow: 60 at first, then as last time.",
 )
+@click.option(
+    "--radio",
+    type=click.Choice(["ideal"]),
+    help="Keep a new mesh's radios always on, where its scenario has them sleep, as a plan's does.",
+)
 @click.option("--protocol", metavar="NAME", help="A new mesh's way of disseminating codewords.")
 @verbose_option
 @json_option
 def up(
-    mesh: LiveMesh, scenario: Path | None, hour_seconds: float | None, protocol: str | None, as_json: bool
+    mesh: LiveMesh,
+    scenario: Path | None,
+    hour_seconds: float | None,
+    radio: str | None,
+    protocol: str | None,
+    as_json: bool,
 ) -> None:
     """Start a live mesh in the folder RUN, or resume the one there.
 
@@ -106,7 +116,7 @@ def up(
     """
     with status_line() as say:
         say("booting the motes")
-        status = mesh.up(scenario, hour_seconds=hour_seconds, protocol=protocol)
+        status = mesh.up(scenario, hour_seconds=hour_seconds, protocol=protocol, radio=radio)
     print_status(mesh, status, as_json)
 
 

@@ -63,13 +63,14 @@ class LiveMesh:
         *,
         hour_seconds: float | None = None,
         protocol: str | None = None,
+        radio: str | None = None,
     ) -> Status:
         """Start a new mesh on the scenario's basin and radio, or resume the one that is here."""
         if hour_seconds is not None and not 1 <= hour_seconds <= HOUR_S:
             raise UserError(f"--hour-seconds is {hour_seconds:g}; make it a number from 1 to {HOUR_S}")
         if not is_live(self.run):
-            self._deploy(Path(scenario or DEFAULT_SCENARIO), protocol)
-        elif scenario or protocol:
+            self._deploy(Path(scenario or DEFAULT_SCENARIO), protocol, radio)
+        elif scenario or protocol or radio:
             raise UserError(
                 f"{self.run} already holds a mesh; resume it with `frostline up {self.run}` alone,"
                 " or choose another folder"
@@ -205,7 +206,7 @@ class LiveMesh:
             yield transport
             transport.land()
 
-    def _deploy(self, scenario_path: Path, protocol: str | None) -> None:
+    def _deploy(self, scenario_path: Path, protocol: str | None, radio: str | None) -> None:
         """Make the folder of a mesh that has yet to boot."""
         from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
         from frostline.testbed.process.machine import require_disk
@@ -215,8 +216,8 @@ class LiveMesh:
         run = self.run
         if protocol not in (None, *PROTOCOLS):
             raise UserError(f"unknown --protocol {protocol!r}; use one of {', '.join(PROTOCOLS)}")
-        scenario = load_scenario(scenario_path)
-        scenario.require_ideal_radio("a live mesh")
+        scenario = load_scenario(scenario_path).on_radio(radio)
+        scenario.require_ideal_radio("a live mesh", "add --radio ideal")
         scenario.require_no_upkeep("a live mesh")
         if run.is_file():
             raise UserError(

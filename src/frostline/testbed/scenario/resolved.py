@@ -112,12 +112,12 @@ class ResolvedScenario:
                 "play it with `frostline run` or `frostline sim`"
             )
 
-    def require_ideal_radio(self, setting: str) -> None:
+    def require_ideal_radio(self, setting: str, mend: str = 'set model = "ideal" under [radio]') -> None:
         """The cc2420 radio must hold the clock, so a `setting` that follows the wall clock cannot have it."""
         if self.link_layer != DIRECT:
             raise UserError(
                 f"{setting} cannot use the cc2420 radio that {self.name!r} asks for; "
-                'set model = "ideal" under [radio], or play it with `frostline run` or `frostline sim`'
+                f"{mend}, or play it with `frostline run` or `frostline sim`"
             )
 
     @property
