@@ -7,28 +7,15 @@ sixth mote stands on a borehole, and replays a stretch of it, one row each surve
 """
 
 import argparse
-import csv
 import subprocess
 import sys
-from datetime import UTC, datetime
 from pathlib import Path
 
-from frostline.formats.probe import ProbeLayout
 from frostline.testbed.live import LiveMesh
+from frostline.testbed.live.logger_csv import read_profiles
 
 MOTES_A_BOREHOLE = 6
 HOURS_BETWEEN_FLIGHTS = 36  # within the 48 that the mesh keeps
-
-
-def read_profiles(path: Path) -> tuple[list[str], list[bytes]]:
-    """The depths as written, and a payload for each row."""
-    with path.open(newline="") as file:
-        (_, *depths), *rows = csv.reader(file)
-    probe = ProbeLayout([float(depth) for depth in depths])
-    return depths, [
-        probe.pack([float(cell) for cell in cells], datetime.fromisoformat(time).replace(tzinfo=UTC))
-        for time, *cells in rows
-    ]
 
 
 def frostline(*arguments: str | Path) -> None:
@@ -36,7 +23,7 @@ def frostline(*arguments: str | Path) -> None:
 
 
 def survey(temperatures: Path, run: Path, hours: int) -> None:
-    depths, payloads = read_profiles(temperatures)
+    probe, payloads = read_profiles(temperatures)
     stretches = [payloads[start : start + hours] for start in range(0, len(payloads) - hours + 1, hours)]
     mesh = LiveMesh(run)
     boreholes = dict(zip(range(0, mesh.up(hour_seconds=2).motes, MOTES_A_BOREHOLE), stretches, strict=False))
@@ -56,7 +43,8 @@ def survey(temperatures: Path, run: Path, hours: int) -> None:
     finally:
         mesh.down()
     archive = run / "drone" / "archive.sqlite"
-    frostline("export", archive, "--out", run / "exports", "--depths", ",".join(depths), "--netcdf")
+    depths = ",".join(map(str, probe.depths_m))
+    frostline("export", archive, "--out", run / "exports", "--depths", depths, "--netcdf")
 
 
 if __name__ == "__main__":

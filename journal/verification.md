@@ -207,7 +207,7 @@ This list is of d994524. [The promises](../docs/promises.md#where-progress-stops
 - **Promise 7 under heavy churn or on poor links, when round trips take a second and at times ten.** The default pace keeps clear of that, and
   there both of the independent check's hardest seasons pass ([tempo.md](tempo.md)).
 - **An overloaded neck thrashes, and can hold readings back with its motes just short of the 1,350 frames** at which the checker excuses it
-  ([necks.md](necks.md#an-overloaded-neck-thrashes-and-still-does)). Seen at ded4b7c, with 98.76% sealed in time, and once more during those trials. Both seasons have passed since, but the cause remains.
+  ([necks.md](necks.md#an-overloaded-neck-thrashed)). Seen at ded4b7c, with 98.76% sealed in time, and once more during those trials. Both seasons have passed since, but the cause remains.
 - **A roll call that leaves 40 members or fewer stops sealing** until the next. Seen on 50 motes.
 - **Promises 2 and 6 after a whole region is rolled back**, in the two corners of [the promises](../docs/promises.md#what-safety-assumes). One torture
   seed reached that of promise 6 at 3fd3ded; rationing `Join`s narrowed it, and no run since has shown either. Mending them would break promise 7 after a plain crash ([poor-links.md](poor-links.md)).

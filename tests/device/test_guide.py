@@ -4,18 +4,14 @@ Its `sh` and `python` blocks make one script. Only the UDP port is changed, so t
 machine. The script itself waits for each daemon and each seal, and stops at the first command that fails.
 """
 
-import os
 import re
-import signal
-import subprocess
 import sys
-from contextlib import suppress
 from pathlib import Path
 
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from tests.support.bench import PATIENCE_S, free_radio
-from tests.support.commands import PROGRAM
+from tests.support.shell import run_script
 
 GUIDE = Path(__file__).parents[2] / "docs" / "deploy.md"
 LEFT = {0, 1, 2, 3, 6}
@@ -30,27 +26,8 @@ def script_of(page: str) -> str:
     return re.sub(r"udp:\d+\b", free_radio(), script)
 
 
-def run(script: str, folder: Path) -> str:
-    """Returns all that it printed. Nothing that it started is left running."""
-    environment = os.environ | {"PATH": f"{PROGRAM.parent}{os.pathsep}{os.environ['PATH']}"}
-    output = folder / "output.txt"
-    with output.open("w") as file:
-        shell = subprocess.Popen(
-            ["bash", "-exc", script], cwd=folder, env=environment, stdout=file, stderr=file, process_group=0
-        )
-    try:
-        with suppress(subprocess.TimeoutExpired):
-            shell.wait(3 * PATIENCE_S)
-        assert shell.returncode == 0, output.read_text()
-    finally:
-        with suppress(ProcessLookupError):
-            os.killpg(shell.pid, signal.SIGKILL)
-        shell.wait()
-    return output.read_text()
-
-
 def test_the_guide_works_as_it_is_written(tmp_path: Path) -> None:
-    said = run(script_of(GUIDE.read_text()), tmp_path)
+    said = run_script(script_of(GUIDE.read_text()), tmp_path, 3 * PATIENCE_S)
     exports = tmp_path / "exports"
 
     readings = list(rows_of(exports / "readings.csv"))

@@ -3,11 +3,13 @@
 import pickle
 import stat
 from collections.abc import Iterator
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
 
 from frostline.errors import UserError
+from frostline.formats.probe import ProbeLayout
 from frostline.testbed.live import LiveMesh, control
 from frostline.testbed.live.folder import home_of
 from tests.support.commands import frostline, told_in_json
@@ -133,3 +135,38 @@ def test_a_live_meshs_report_takes_what_came_home_from_the_archive(tmp_path: Pat
         mesh.down()
     assert flown["new_readings"] == 1
     assert told_in_json("report", mesh.run, "--jobs", 1)["readings"] == {"home": 1, "pending": 3}
+
+
+@pytest.mark.parametrize(
+    ("text", "mend"),
+    [
+        ("time,deep\n2026-08-01,1\n", "such as time,0"),
+        ("time,1,0.5\n2026-08-01,1,2\n", "each deeper"),
+        ("time,0\n", "no temperatures"),
+        ("time,0\n2026-08-01,1\nMonday,2\n", "line 3: the first column is no time"),
+        ("time,0\n2026-08-01,1\n2026-08-02,warm\n", "line 3: `0` is 'warm'"),
+        ("time,0\n2026-08-01,-9999\n", "line 2: -9999.0 °C is beyond"),
+    ],
+)
+def test_no_row_of_a_bad_loggers_file_is_submitted(
+    mesh: LiveMesh, tmp_path: Path, text: str, mend: str
+) -> None:
+    (tmp_path / "logger.csv").write_text(text)
+    before = mesh.status().readings
+    with pytest.raises(UserError, match=mend):
+        frostline("submit", mesh.run, 0, "--csv", tmp_path / "logger.csv")
+    assert mesh.status().readings == before
+
+
+def test_a_loggers_rows_keep_their_zone_and_gaps_and_are_not_called_sealed_early(tmp_path: Path) -> None:
+    path = tmp_path / "logger.csv"
+    path.write_text("Time,0,0.5\n2026-08-01T14:00,1.5,\n2026-08-01T17:00+02:00,-2,0.25\n")
+    with live_mesh(tmp_path, hour_seconds=60) as mesh:  # too few motes to seal
+        done = frostline("submit", mesh.run, 0, "--csv", path, "--timeout", 0)
+        assert (done.exit_code, done.stdout) == (1, "mote 0 took every row of logger.csv: 2 pending\n")
+        mesh.down()
+    probe = ProbeLayout([0, 0.5])
+    assert [probe.unpack(bytes.fromhex(row["payload"])) for row in rows(tmp_path, "ledger.csv")] == [
+        ((1.5, None), datetime(2026, 8, 1, 14, tzinfo=UTC)),
+        ((-2, 0.25), datetime(2026, 8, 1, 15, tzinfo=UTC)),
+    ]

@@ -1,7 +1,10 @@
 """The commands of a live mesh. Each is a thin face of `LiveMesh`."""
 
+import math
 import os
 import sys
+import time
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, get_args
@@ -157,18 +160,40 @@ def _next_flight(run: Path, given: Path | None, hour: float) -> "NextFlight":
 @click.argument("mote", type=int)
 @click.argument("payload")
 @click.option("--hex", "in_hex", is_flag=True, help="PAYLOAD is hex digits, not text.")
+@click.option(
+    "--csv",
+    "is_csv",
+    is_flag=True,
+    help="PAYLOAD is a logger's file, with a header such as time,0,0.2,0.5 for depths in metres, and °C"
+    " below. Each row becomes a reading.",
+)
 @wait_option
 @timeout_option
 @json_option
 def submit(
-    mesh: LiveMesh, mote: int, payload: str, in_hex: bool, wait: bool, timeout: float | None, as_json: bool
+    mesh: LiveMesh,
+    mote: int,
+    payload: str,
+    in_hex: bool,
+    is_csv: bool,
+    wait: bool,
+    timeout: float | None,
+    as_json: bool,
 ) -> None:
     """Give a reading to a mote of a live mesh, and print its id.
 
     Zeros fill PAYLOAD up to 64 bytes. Exits 1 if the mote does not accept it.
 
-    For example: frostline submit runs/live 7 "frost at 0.4 m" --wait
+    \b
+    Examples:
+      frostline submit runs/live 7 "frost at 0.4 m" --wait
+      frostline submit runs/live 7 --csv scenarios/borehole.csv --wait
     """
+    if is_csv and in_hex:
+        raise UserError("a logger's file is not hex; leave --hex out")
+    if is_csv:
+        _submit_profiles(mesh, mote, given_or_shipped(payload), wait, timeout, as_json)
+        return
     try:
         raw = bytes.fromhex(payload) if in_hex else os.fsencode(payload)
     except ValueError as error:
@@ -178,6 +203,32 @@ def submit(
     except NotAccepted as error:
         raise click.ClickException(f"{error}; try again later, or another mote") from error
     follow_reading(mesh, reading.id, wait, timeout, as_json)
+
+
+def _submit_profiles(
+    mesh: LiveMesh, mote: int, path: Path, wait: bool, timeout: float | None, as_json: bool
+) -> None:
+    from frostline.testbed.live.logger_csv import read_profiles
+
+    _, payloads = read_profiles(path)
+    readings = []
+    for payload in payloads:
+        try:
+            readings.append(mesh.submit(mote, payload))
+        except NotAccepted as error:
+            taken = f"it took the first {len(readings):,} of {len(payloads):,} rows"
+            raise click.ClickException(f"{error}; {taken}") from error
+    waits = wait or timeout is not None
+    if waits:
+        give_up_s = time.monotonic() + (math.inf if timeout is None else timeout)
+        with status_line() as say:
+            say("waiting for the readings to seal")
+            readings = [mesh.wait(one.id, give_up_s - time.monotonic()) for one in readings]
+    states = Counter(one.state for one in readings)
+    counts = ", ".join(f"{count:,} {state}" for state, count in states.items())
+    print_result({"readings": readings}, [f"mote {mote} took every row of {path.name}: {counts}"], as_json)
+    if waits and states["sealed"] < len(readings):
+        sys.exit(NOT_SEALED)
 
 
 @click.command()

@@ -82,7 +82,7 @@ class CalmRun:
     def _frames(self) -> Budget:
         """A mote never passes the budget, so it fails to hold when a mote is held back by it."""
         peak = self.figures.peak_frames
-        detail = f"at most {peak:,} of {FRAMES_PER_HOUR:,} in 60 min"
+        detail = f"at most {peak:,} of {FRAMES_PER_HOUR:,} radio messages in 60 min"
         return Budget(
             "Frames", peak < _NEAR_THE_BUDGET * FRAMES_PER_HOUR, detail, "widen the necks, or lower k"
         )
@@ -124,5 +124,5 @@ class CalmRun:
     def _quorum(self) -> Budget:
         left = survivors_of(len(self.joined))
         quorum = self.record.survey.quorum
-        detail = f"{left:,} for {quorum:,} after losing 40%"
+        detail = f"{left:,} for {quorum:,} needed, after losing 40%"
         return Budget("Quorum", left >= quorum, detail, "add motes, or lower k or the quorum")

@@ -1,0 +1,70 @@
+"""The README's "Try it", by the commands on that page, and what its text says of them.
+
+The program is installed already, so `make setup` is left out. The page's port is changed, so that two runs
+can share a machine. Where the reader is told to open the page, the script saves what the page would show.
+"""
+
+import json
+import re
+import shutil
+import socket
+import sys
+from contextlib import suppress
+from datetime import datetime
+from pathlib import Path
+
+from frostline.csv_files import rows_of
+from frostline.errors import UserError
+from frostline.testbed.live import LiveMesh
+from tests.support.live_mesh import kill
+from tests.support.shell import run_script
+
+ROOT = Path(__file__).parents[2]
+PATIENCE_S = 1_800
+FETCH = "import sys, urllib.request; urllib.request.urlretrieve(*sys.argv[1:])"
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return server.getsockname()[1]
+
+
+def script_of(text: str, port: int) -> str:
+    steps = []
+    for commands, choice in re.findall(
+        r"^```sh\n(.*?)^```$|<http://127.0.0.1:8750/#(\S+)>", text, re.M | re.S
+    ):
+        look = f"'{sys.executable}' -c '{FETCH}' 'http://127.0.0.1:{port}/state?{choice}' shown.json\n"
+        steps.append(commands.replace("frostline watch", f"frostline watch --port {port}") or look)
+    setup, *rest = steps
+    assert setup.startswith("make setup")
+    return "".join(rest)
+
+
+def profiles_in(path: Path) -> list[list[object]]:
+    rows = (list(row.values()) for row in rows_of(path))
+    return [[datetime.fromisoformat(time).replace(tzinfo=None), *map(float, cells)] for time, *cells in rows]
+
+
+def test_the_try_works_as_it_is_written(tmp_path: Path) -> None:
+    text = (ROOT / "README.md").read_text().partition("\n## Try it\n")[2].partition("\n## ")[0]
+    shutil.copytree(ROOT / "scenarios", tmp_path / "scenarios")
+    try:
+        said = run_script(script_of(text, free_port()), tmp_path, PATIENCE_S)
+    finally:
+        with suppress(UserError):  # it may never have started
+            kill(LiveMesh(tmp_path / "runs/live"))
+
+    assert all((tmp_path / path).exists() for path in re.findall(r"`(runs/\S+)`", text))
+    assert re.findall(r"needs \d+ motes", said) == re.findall(r"needs \d+ motes", text) != []
+    logged = profiles_in(ROOT / "scenarios/borehole.csv")
+    assert f"{len(logged)} hourly profiles" in text
+    assert f"{len(logged)} sealed" in said
+    assert profiles_in(tmp_path / "runs/exports/boreholes/mote-0.csv") == logged
+
+    shown = json.loads((tmp_path / "shown.json").read_text())
+    panels = " ".join(re.sub("<.*?>", " ", " ".join(shown["panels"].values())).split())
+    assert "State: dead" in panels
+    assert f"It has {len(logged)} readings in the archive" in panels
+    lines = {trace.get("name"): trace for trace in shown["figures"]["temperatures"]["data"]}
+    assert lines["0 m"]["y"] == [surface_c for _, surface_c, *_ in logged]
