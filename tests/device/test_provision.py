@@ -1,7 +1,7 @@
 """What `survey new` and `provision` write, and what they refuse."""
 
 import base64
-from dataclasses import replace
+from dataclasses import astuple, replace
 from pathlib import Path
 from random import Random
 
@@ -13,6 +13,7 @@ from frostline.device.settings_file import read_settings
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey, write_survey
 from frostline.mote.mote import Mote
+from frostline.mote.protocols import PROTOCOLS
 from tests.support.bench import SIX, Bench
 from tests.support.commands import frostline
 
@@ -22,7 +23,8 @@ def test_a_mote_gets_two_keys_and_only_the_owner_can_read_any(tmp_path: Path) ->
     survey = read_survey(bench.survey)
     assert all(path.stat().st_mode & 0o077 == 0 for path in tmp_path.rglob("*"))
     provisioned = read_settings(bench.folder(2) / "mote.toml").config
-    assert provisioned.shape and replace(provisioned, shape=None) == survey.config_of(2)
+    assert replace(provisioned, shape=None) == survey.config_of(2)
+    assert provisioned.shape == astuple(PROTOCOLS[survey.protocol].choose_shape(survey.config_of(2)))
     given = b"".join(path.read_bytes() for path in bench.folder(2).iterdir())
 
     def has(key: bytes) -> bool:

@@ -173,6 +173,9 @@ def assert_within_caps(mote: Mote) -> None:
         assert table.entries(mote) <= table.cap, f"{table.entries(mote)} {name}"
     for child in mote.election.round.tree.children.values() if mote.election.round else ():
         assert not child.vote or child.report == without_sums(child.report), "a whole report beside a vote"
+    if current := mote.election.round:
+        forwarded = len(current._collecting.collector.forwarded) // READING_BYTES
+        assert forwarded < mote.shape.readings, f"{forwarded} forwarded readings"
     if _open_batches(mote):
         assert not mote.election.round._collecting.collector.forwarded, "forwarded readings beside codewords"
 

@@ -13,6 +13,8 @@ from selenium.webdriver.common.by import By
 from frostline.csv_files import rows_of
 from frostline.formats.health import Battery
 from frostline.formats.survey import Survey
+from frostline.mote.events import RoundDecided
+from frostline.record.mote_events import read_mote_events
 from tests.report.browser import DESK_PX, PHONE_PX, Page, asked_for, chromium
 from tests.support.bench import wait_until
 from tests.support.commands import frostline
@@ -47,6 +49,19 @@ class LivePage(Page):
     def shows_on_the_map(self, entry: str) -> None:
         self.shows("#legend span", f"(^|. ){entry}$")
 
+    def shows_a_sealed_round(self, run: Path, members: range, readings: str) -> None:
+        """No promise has every mote join a round, but the page must give exactly the count of its root."""
+
+        def is_shown() -> bool:
+            return any(
+                re.search(f"^[0-9.]+ {root} sealed {event.members} {readings}$", row)
+                for row in self.texts("#rounds-panel tr")
+                for _, root, event in read_mote_events(run)
+                if isinstance(event, RoundDecided) and event.sealed and event.members in members
+            )
+
+        wait_until(is_shown, "it shows a round as its root counted it")
+
     def pick(self, mote: int) -> None:
         x_px, y_px, _ = self.driver.execute_script(_PLACE_OF_MOTE, mote)
         hand = ActionChains(self.driver)
@@ -67,7 +82,9 @@ def visiting(address: str, width_px: int) -> Iterator[LivePage]:
         driver.get(address)
         yield LivePage(driver)
         assert driver.get_log("browser") == []
-        assert all(url.startswith((address, "data:", "blob:")) for url in asked_for(driver, address))
+        asked = asked_for(driver, address)
+        assert address in asked
+        assert all(url.startswith((address, "data:", "blob:")) for url in asked)
 
 
 @pytest.mark.parametrize("width_px", [DESK_PX, PHONE_PX])
@@ -89,7 +106,7 @@ def test_a_landslide_on_a_live_mesh_is_seen_without_a_reload(tmp_path: Path, wid
         for mote in slid, far:
             mesh.submit(mote, PROBE.pack([3.5, 0.25, -1.75]))
         page.shows(".tile", "^Sealed 2 ")
-        page.shows("#rounds-panel tr", r"[0-9] sealed 6[0-4] [12]$")
+        page.shows_a_sealed_round(mesh.run, range(60, 65), "[12]")
 
         # A mote that is cut off cannot seal, so this reading is sure to be pending when it is buried.
         mesh.inject("partition", motes=[slid], for_hours=48)
@@ -106,7 +123,7 @@ def test_a_landslide_on_a_live_mesh_is_seen_without_a_reload(tmp_path: Path, wid
         page.shows("#hours-panel tr", ": complete")
         mesh.submit(far, PROBE.pack([-2, 0.125, -1.5]))
         page.shows(".tile", "^Sealed 3 ")
-        page.shows("#rounds-panel tr", r"[0-9] sealed 4[0-8] 1$")
+        page.shows_a_sealed_round(mesh.run, range(41, 49), "1")
 
         mesh.down()
         page.shows("header .badge", "^Stopped at hour")
@@ -117,8 +134,11 @@ def test_a_landslide_on_a_live_mesh_is_seen_without_a_reload(tmp_path: Path, wid
         page.pick(far)
         page.shows("#readings-panel tr", "sealed, archived 3.5, 0.25, -1.75 °C")
         wait_until(lambda: page.texts("#temperatures-figure .heatmaplayer image"), "it draws temperatures")
+        page.shows("#mote-panel .key", "^0.5 m$")
         page.driver.find_element(By.NAME, "mote").send_keys(str(slid), Keys.ENTER)
         page.shows("#mote-panel", "State: dead")
+        page.driver.get(f"{address}#mote={far}")
+        page.shows("#mote-panel h3", f"^Mote {far} ")
         assert page.overflow_px() == 0
 
 

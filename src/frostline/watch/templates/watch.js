@@ -129,4 +129,6 @@ element("finder").addEventListener("submit", event => {
   event.preventDefault();
   choose("mote", event.target.mote.value.trim());
 });
+// An address that is typed or pasted differs only after its #, which loads no page by itself.
+addEventListener("hashchange", () => location.reload());
 update();
