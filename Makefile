@@ -5,7 +5,11 @@ PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 # The pages of the site, and the other files that they link to.
 PAGES := *.md benchmarks/README.md checks/README.md docs journal examples LICENSE src/frostline/mote/events.py
 
-.PHONY: setup compiled demo lint quick test docs blackbox devices torture torture-aimed model watch-check fuzz peers ns3 scale clean
+.PHONY: install setup compiled demo lint quick test docs blackbox devices torture torture-aimed model watch-check fuzz peers ns3 scale clean
+
+# All that a survey team uses, without the developers' tools, and without the minutes of compiling.
+install: .venv/program
+	$(PIP) --editable '.[gis,netcdf,watch]'
 
 setup: .venv/ready compiled
 
@@ -28,7 +32,7 @@ setup: .venv/ready compiled
 compiled: .venv/ready
 ifneq ($(FROSTLINE_PLAIN),1)
 	@$(BIN)/python -m frostline.compiled || { \
-		echo "Compiling the simulator, which takes a minute or two."; \
+		echo "Compiling the simulator, which takes a few minutes."; \
 		rm -rf .venv/compiled .venv/compiling; \
 		FROSTLINE_COMPILE=1 $(PIP) --no-build-isolation --no-deps --target .venv/compiling . \
 			&& mv .venv/compiling .venv/compiled \

@@ -1,6 +1,6 @@
 """The README's "Try it", by the commands on that page, and what its text says of them.
 
-The program is installed already, so `make setup` is left out. The page's port is changed, so that two runs
+The program is installed already, so `make install` is left out. The page's port is changed, so that two runs
 can share a machine. Where the reader is told to open the page, the script saves what the page would show.
 """
 
@@ -37,7 +37,7 @@ def script_of(text: str, port: int) -> str:
         look = f"'{sys.executable}' -c '{FETCH}' 'http://127.0.0.1:{port}/state?{choice}' shown.json\n"
         steps.append(commands.replace("frostline watch", f"frostline watch --port {port}") or look)
     setup, *rest = steps
-    assert setup.startswith("make setup")
+    assert setup.startswith("make install")
     return "".join(rest)
 
 
