@@ -47,6 +47,7 @@ _UNSEALED_PERIOD_S = (
 )  # drawn at random, or the sides of a healed partition might never meet
 _REST_S = 90  # after a round, while its decision travels
 _REST_SHARE = 6  # and longer by one part in so many of what the round took
+_FADING_REST_S = 4 * 60  # at least, where the decision must go round dead links
 _YIELD_S = 10 * 60  # at most, to a rival round that had more of the mesh
 _BRANCH_SHARE = 0.02  # of the motes; the readings of fewer are not worth an earlier round
 _RETRY_MARGIN_S = 60  # since ticks and the link layer both round a wait down
@@ -114,6 +115,10 @@ class Pacing:
         budget = self.report.batch_budget
         return min(budget, FADING_BATCHES_MAX) if self.report.is_fading and self._has_small_rounds else budget
 
+    def _rest_s(self, took_s: float) -> float:
+        least_s = _FADING_REST_S if self.report.is_fading and self._has_small_rounds else 0
+        return max(_REST_S + took_s / _REST_SHARE, least_s)
+
     def slot_steps(self) -> int:
         return round(
             (_CALLED_SLOTS if self._is_addressed else 1) * _SLOT_STEPS / self._neighbours.typical_prr**2
@@ -121,7 +126,7 @@ class Pacing:
 
     def after_abort(self, decision: Decision, absent: float) -> Decision:
         """Of two rounds that split the mesh, the one from which fewer are `absent` should retry first."""
-        wait_s = _REST_S + absent * self._rng.uniform(0, _YIELD_S)
+        wait_s = self._rest_s(0) + absent * self._rng.uniform(0, _YIELD_S)
         if self._retry_times.every_s:  # rivals that retry at once merge as their trees grow
             wait_s = self._retry_wait_s(0)
         # A report that lacks a branch understates what waits.
@@ -133,7 +138,7 @@ class Pacing:
     def after_votes(
         self, decision: Decision, assignment: Assignment, backed: list[int], took_s: float
     ) -> Decision:
-        soonest_s = max(took_s + (_REST_S + took_s / _REST_SHARE), self._spacing_s(assignment))
+        soonest_s = max(took_s + self._rest_s(took_s), self._spacing_s(assignment))
         backlog_share = 0
         if decision.outcome != Outcome.SEALED:
             period_s = max(self._period_unsealed_s(soonest_s), soonest_s)

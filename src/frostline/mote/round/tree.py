@@ -44,6 +44,7 @@ class Child:
 
     join_nonce: int
     report: SubtreeReport | None = None
+    has_answered: bool = False  # a probe, and so shown that it has taken this parent
     report_tries: int = 0  # heard while fragments were missing
     vote: Vote | None = None
     drop_reason: DropReason | None = None
@@ -217,11 +218,21 @@ class Tree:
         return policy.no_faster_than(self.router.round_trip_s(mote) / scale)
 
     def retry_policy(self, peer: int) -> RetryPolicy:
-        """A fade is waited out, unless it only cuts off a few motes that hold up nobody else."""
         policy = self.link_policy(peer)
-        report = self.children[peer].report if peer in self.children else None
-        is_needed = report is None or report.batches > 0 or report.motes > self.slack
-        return policy.outlasting(self.fade_s) if self.is_fading and is_needed else policy
+        return policy.outlasting(self.fade_s) if self.is_fading and self._is_worth_a_fade(peer) else policy
+
+    def _is_worth_a_fade(self, peer: int) -> bool:
+        """A fade is waited out, unless it only cuts off a few motes that hold up nobody else."""
+        if peer not in self.children:
+            return True
+        if report := self.children[peer].report:
+            return report.batches > 0 or report.motes > self.slack
+        return self.may_have_branch(peer)
+
+    def may_have_branch(self, child: int) -> bool:
+        """Before its report. Beyond a poor link, most are leaves or never heard that they were accepted."""
+        neighbour = self.router.stand_in(child)
+        return self.children[child].has_answered or self.radio.neighbours.is_usable(neighbour)
 
     def probe(self, peer: int, delay_s: float) -> None:
         """Keep asking for this peer's `RankReport` until it has `answered` or is dropped."""
