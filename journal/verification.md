@@ -201,6 +201,25 @@ The reader wrote none of these changes. A bug was planted wherever reading did n
 | 159f5c6: `Peers` in three tests of `test_stability` | As strict. The one that counts codewords sends them through the real router. |
 | 159f5c6: the torture's frail batteries on cc2420 | It changes that workload, but does not ease it. In seeds 3, 4 and 10 the same seven motes die, now within 0.02 hours of the drawn time, and before up to 0.13 early. The ideal radio's seeds are untouched. |
 
+### Those mends, read in their turn
+This reader wrote none of them either. Two tests had lost demands, and one cap was claimed and not checked. Each is mended.
+
+| change | verdict |
+| --- | --- |
+| `ram_tables.py`: columns, and lists within entries (9d906a1) | As strict. Their caps are now those that the sum assumes. One is above the old 192: `Participant._sent` may name all 960 own readings, and the sum has its bit for each. `Collector.forwarded` was listed as held to a cap, and was not, nor had it ever been. **Tightened** to the length that the sum assumes. |
+| `test_budgets`: columns and lists that grow | It only adds, and each case plants its own bug. |
+| `test_provision`: all but the shape must be the survey's | Stricter for the settings, but **any shape now passed**, where the test before wanted the right one. **Restored**: it demands both, and fails if provisioning changes the shape. |
+| `test_a_far_step_…`: a fourth case | Stricter. It fails if a far step is let into the rate. |
+| `test_rules`: a rollback to its own instant | It only adds, and fails without the checker's mend. |
+| `test_settings`: the sum on both radios | Stricter, with the same settings and limit. A shape does not depend on the link layer. |
+| `test_drone_formats`: an edited quorum (7042a90) | The old case is back word for word. The file fails if `quorum_check` is ignored. |
+| `test_export` (9db2ff2, 3ccfd94) | One call follows a new name, with the same expected places. The rest only adds, and fails if a wrong outline is accepted. |
+| `test_versions` (c9fe776) | As strict. A helper follows a new signature, and no demand changed. |
+| the report's tests and `live/test_commands` (8dedaee, ad4bffc, 607fd7e) | They only add. The last scrolls the map into view, and demands the same words. |
+| `report/browser.py`: `chromium` and `asked_for` | As strict for the report, and it now sees requests made under a `#` too. The live page's use of it would have passed with no request seen at all, and now demands the page's own. |
+| `watch`: 60 to 64 and 40 to 48 motes in a round, for exact counts | A range is right, since no promise has every mote join, and the exact test had 36 survivors and could never pass. But it was **weaker**: a page that showed one mote too few passed it, and `test_run.py` too. **Tightened**: the row must give exactly the count in its root's own event, and 40, which cannot seal, is out of the range. That bug now fails it. |
+| `watch`: a drawn image, for the legend's `0.5 m` (93358fe) | The legend had moved out of the chart, and its demand was dropped. **Restored**, beside the image. |
+
 ## Broken, and known
 This list is of d994524. [The promises](../docs/promises.md#where-progress-stops) have the present one.
 

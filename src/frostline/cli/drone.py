@@ -342,7 +342,8 @@ def _summary(exported: Exported, out: Path) -> Iterator[str]:
     if exported.motes_with_health:
         yield f"{out / 'health.csv'} and links.csv: the reports of {exported.motes_with_health:,} motes"
     if exported.boreholes:
-        yield f"{out / 'boreholes'}: {exported.profiles:,} profiles from {exported.boreholes:,} motes"
+        motes = "mote" if exported.boreholes == 1 else "motes"
+        yield f"{out / 'boreholes'}: {exported.profiles:,} profiles from {exported.boreholes:,} {motes}"
     if exported.other_payloads:
         yield f"only in readings.csv: {exported.other_payloads:,} payloads not packed for these depths"
     if exported.clashing:

@@ -102,7 +102,8 @@ def lines_of(
     verdicts = Counter(hour["verdict"] for hour in facts["hours"])
     tally = ", ".join(f"{count} {verdict}" for verdict, count in sorted(verdicts.items()))
     new = facts["new_readings"]
-    yield f"flight {facts['flight']} at hour {facts['at']:g}: {new:,} new readings; window's hours: {tally}"
+    hour = round(facts["at"], 2)
+    yield f"flight {facts['flight']} at hour {hour:g}: {new:,} new readings; window's hours: {tally}"
     flown = "" if facts.get("flown_m") is None else f", in {facts['flown_m'] / 1_000:.1f} km"
     yield (
         f"motes: {motes['current']:,} current (a quorum is {facts['quorum']:,}), {motes['behind']:,} behind,"

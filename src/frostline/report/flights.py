@@ -58,7 +58,7 @@ def summarise_flight(evidence: FlightEvidence) -> FlightSummary:
             int((shares < 1).sum()) + 1 if shares[-1] == 1 and returned == len(evidence.owed) else None
         )
     chart = Chart(
-        f"Flight {evidence.flight.number}, hour {evidence.flight.at:g}",
+        f"Flight {evidence.flight.number}, hour {round(evidence.flight.at, 2):g}",
         Axis("motes pulled", 1.2 * max(len(motes), quorum), log=True),
         SHARE,
         lines,

@@ -13,6 +13,7 @@ Figure = dict[str, Any]
 VERDICT_COLOURS = {"complete": TEAL, "unconfirmed": ORANGE, "undecodable": RED, NOT_FETCHED: "#dfe5ec"}
 _OUTCOME_COLOURS = {"sealed": BLUE, "partly sealed": PURPLE, "not sealed": ORANGE, "nothing to seal": PALE}
 _ROUNDS_CHARTED_MAX = 200
+_HOURS_CHARTED_MIN = 12  # or the first hour would fill the chart with one block
 _MEAN_DECIMALS = 4  # as many as a payload has
 _MARKERS_MAX = 300  # on a line; more would hide it
 FROZEN_TO_THAWED = [[0, BLUE], [0.5, "#f7f7f7"], [1, RED]]  # to be centred on 0 °C
@@ -59,7 +60,11 @@ def hours_figure(view: View) -> Figure:
         "yaxis": "y2",
     }
     layout = {
-        "xaxis": {"title": {"text": "survey hour"}, "anchor": "y2", "range": [0, edges[-1]]},
+        "xaxis": {
+            "title": {"text": "survey hour"},
+            "anchor": "y2",
+            "range": [0, max(edges[-1], _HOURS_CHARTED_MIN)],
+        },
         "yaxis": {"title": {"text": "readings"}, "domain": [0.2, 1], "rangemode": "tozero"},
         "yaxis2": {"domain": [0, 0.14], "tickvals": [0.5], "ticktext": ["verdict"], "ticks": ""},
     }
@@ -83,7 +88,7 @@ def rounds_figure(view: View) -> Figure | None:
         if (chosen := [pair for pair in decided if pair[0].outcome == outcome])
     ]
     layout = {
-        "xaxis": {"title": {"text": "survey hour"}},
+        "xaxis": {"title": {"text": "survey hour"}, "rangemode": "nonnegative"},
         "yaxis": {"title": {"text": "motes joined"}, "rangemode": "tozero"},
     }
     return figure_of(traces, layout)
