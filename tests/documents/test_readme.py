@@ -4,6 +4,7 @@ The program is installed already, so `make install` is left out. The page's port
 can share a machine. Where the reader is told to open the page, the script saves what the page would show.
 """
 
+import csv
 import json
 import re
 import shutil
@@ -13,7 +14,6 @@ from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 
-from frostline.csv_files import rows_of
 from frostline.errors import UserError
 from frostline.testbed.live import LiveMesh
 from tests.support.live_mesh import kill
@@ -34,7 +34,8 @@ def script_of(text: str, port: int) -> str:
     for commands, choice in re.findall(
         r"^```sh\n(.*?)^```$|<http://127.0.0.1:8750/#(\S+)>", text, re.M | re.S
     ):
-        look = f"'{sys.executable}' -c '{FETCH}' 'http://127.0.0.1:{port}/state?{choice}' shown.json\n"
+        fetch = f"'{sys.executable}' -c '{FETCH}' 'http://127.0.0.1:{port}/state?{choice}' shown.json"
+        look = f"until {fetch}; do kill -0 $!; sleep 1; done\n"  # the watch may still be starting
         steps.append(commands.replace("frostline watch", f"frostline watch --port {port}") or look)
     setup, *rest = steps
     assert setup.startswith("make install")
@@ -42,7 +43,7 @@ def script_of(text: str, port: int) -> str:
 
 
 def profiles_in(path: Path) -> list[list[object]]:
-    rows = (list(row.values()) for row in rows_of(path))
+    _, *rows = csv.reader(line for line in path.read_text().splitlines() if not line.startswith("#"))
     return [[datetime.fromisoformat(time).replace(tzinfo=None), *map(float, cells)] for time, *cells in rows]
 
 
