@@ -32,17 +32,38 @@ All breaches were of promise 7. The two columns are of different seeds, and of f
 | `--ground shadowed` | not run (4 of 6 after the first mends) | 15 of 16 (101 to 110, 201 to 206); 206 fails |
 | both | 20 of 24 | 23 of 24 (101 to 124); 109 fails |
 
-The last column is of commit 004bc16. The seeds that are named below were last run on earlier commits, but for 108, 109 and 206.
+The last column is of commit 004bc16.
 
 ## Wrong guesses
 - **That any round which cannot seal may be left for another.** In one replay a large part then kept breaking up, and first sealed an hour later than without the rule. Now only a minority leaves.
 - **That motes whose clocks all jump alike could go on sealing.** Mesh time applies each mote's rate to the jump, which parts them by a few milliseconds each time.
   Leaving the jump out kept 94 of 100 motes near one another through an hour of jumps (aimed seed 50). But nothing sealed in time, and vain calls more than doubled, so it was taken out again.
 
+## A second campaign
+Unseen seeds from 1,001 on ran throughout, each on the code of its moment: 356 of 360 aimed ones passed, and 118 of 119 plain ones. No safety promise was breached.
+Those failures, earlier ones that came back, and three tests that failed on a new draw led to these mends.
+
+| what was seen | cause | mend |
+| --- | --- | --- |
+| A lone mote with ten sound links stayed lost for over four hours (plain 1071). A wiped one with two was found after four | Aimed searches went on for ever in a part that seals. Below about 2 s an hour they took the whole allowance, and the search at other phases lost its turn | The two kinds strictly alternate. Only a neighbour that fell silent within ten hours is aimed at. A mote that hears nobody samples twice as often |
+| Four strobes of 100 ms in a row missed a mote that was 15 ms off | Two hidden callers met at each of its standby samples. They drew apart by the period of a round, which is shorter | They let standby samples pass |
+| When 36 of 90 motes stopped in a round, the rest sent 280 headers of floods each. They were then too short of frames to merge for an hour and a half (aimed 1182 and 1106) | Searches for a detour, and calls for orphans, went again and again to the dead | A flood leaves out neighbours that have fallen silent. In a replay, floods took about 115 frames a living mote for 275. Leaving them out only after two series of calls left about 185 |
+| Overloaded surveys of 90 motes held round after round that sealed little (aimed 180 and 1020) | A batch is two codewords there, and each took a call. The budget of batches also left out the calls that every child takes, so the busiest relay overspent by a tenth | A peer is called for eight codewords at least, until the last batch is launched. Those calls are reckoned |
+| Groups of 82 and 28, 0.3 s apart, did not meet across their one link for two hours (aimed 1106) | The aim ignored the last measured offset, an aimed search never grew with the allowance, and stale lost links took most of the island's | All three are changed. They were not measured apart |
+| A mote with four inviters joined none, in an undisturbed round | A Join that was lost in the exchange was dropped, and was repeated only after 11 s, as if the inviter slept | It is kept until it is acknowledged. A neighbour that has just spoken is taken to sample as it said |
+| A root did not retry, though all listened for it | It had lost all three of its children, and so took itself for alone | Only a root that had none does |
+
+The test of motes that have forgotten their neighbours passed on 37 of 40 other seeds before the first mend, and on all 40 after it.
+Nine overloaded seeds sealed 24,476 readings for 20,867, though the later runs also had [retry times](../docs/link-layer.md#after-a-round-that-fails). One of them sealed 1% fewer.
+Rough ground with 600 motes costs the same over six hours and three seeds: 73.7 mJ an hour before and after, and 101.4 and 102.3 for the busiest 1%.
+
+### Options that were not taken
+- **Disjoint arcs of the standby period, handed down the tree.** Each link's search already goes on where its last one ended, and one pass in eight is lost to the link anyway. Sampling twice as often gains more for a mote with few links, and needs no message. Arcs were not built.
+- **Bursts of 16 or 32 codewords.** In one replay the busiest relay spent 43 frames a batch with either, 39 with eight, and 48 before.
+- **Holding small bursts to the end of the round.** Flows that met then waited for each other, and the first round failed.
+- **A faster simulator.** A profile of one seed showed no hot spot. The time is spread over the air, the link layer and the round, and the monitor took 3%.
+
 ## What still breaches promise 7
-- **A clock that jumps every minute or two, for an hour or more** (aimed seeds 5, 50 and 108; on shadowed ground, aimed 8 and 12). This is how the torture makes a clock run fast. A jump leaves nothing of the phase, and a sweep
-  after each would take more than the radio's 72 s an hour. Such motes are out of reach until the jumps end, and so are their readings. If they are many, nothing seals meanwhile.
-- **An island of one to three motes, after a fault has ended** (aimed seed 22; on shadowed ground, aimed 34). Its sweep was spent while it was cut off, or it was wiped and knows no neighbour outside. It then has 0.35 s an hour to search with,
-  and the majority does not search at all. One more sweep a day would take a lone mote past twice the usual energy.
-- **Lossy or fading links** (on shadowed ground, seed 3 and aimed 4 and 32). Two or three readings in a hundred are late, while rounds split and are retried. This has not been worked on.
-- **Not examined:** on shadowed ground, seed 206 (93% on time, at a neck) and aimed 109 (98.9%, as a fade begins).
+- **The first hours after heavy loss** (aimed 425 in every replay, and 1231 in most). Links are measured only by use, so good ones still seem poor, and a few motes are left out of round after round.
+- **Two groups with one link between them.** Each search finds the other only by chance, so a wait of two hours remains possible.
+- **Relays that run out of frames in a small survey.** A subtree of eight motes or fewer sets no limit on a round's batches, though it may hold more votes than the round can spare. This was found by reading.

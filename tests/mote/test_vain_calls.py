@@ -6,11 +6,12 @@ from random import Random
 import pytest
 
 from frostline.formats.cc2420 import DRONE_CHANNEL
-from frostline.formats.frames import Assignment, Probe, Vacancy
+from frostline.formats.frames import Assignment, Join, Probe, RankReport, Vacancy
 from frostline.formats.link_header import SHARE_STEPS
 from frostline.mote.disseminate.base import LONG_BURST, Branch, Peers
 from frostline.mote.disseminate.guided import Guided
 from frostline.mote.link.orders import NOTHING, Send, Sleep, ticks
+from frostline.mote.link_layers.rendezvous.contact import Contact
 from frostline.mote.link_layers.rendezvous.layer import Rendezvous
 from frostline.mote.link_layers.rendezvous.schedule import AWAITING, STANDBY_PERIOD
 from frostline.mote.link_layers.rendezvous.search import Searches
@@ -85,6 +86,14 @@ def test_a_caller_lets_some_standby_samples_pass_or_it_might_meet_another_at_eve
             layer.resume(NOTHING)
         gaps.add(round((calls[4] - calls[3]) / STANDBY_PERIOD))
     assert gaps == {1, 2}
+
+
+def test_a_join_outlasts_an_exchange_that_breaks_off_though_an_answer_does_not() -> None:
+    peer = Contact(1)
+    peer.add(Join, b"join")
+    peer.add(RankReport, b"report")
+    peer.drop_answers(peer.next_inner())
+    assert peer.next_inner() == [b"join"]
 
 
 def test_a_flood_leaves_out_neighbours_that_have_fallen_silent(tmp_path: Path) -> None:
