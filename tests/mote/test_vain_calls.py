@@ -18,7 +18,7 @@ from frostline.mote.link_layers.rendezvous.search import Searches
 from frostline.mote.mote import Mote
 from frostline.mote.round.detour import Router
 from frostline.mote.time.timers import Timers
-from tests.support.small_mesh import small_mesh
+from tests.support.small_mesh import MOTES, small_mesh
 
 SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
 HOUR = ticks(3_600)
@@ -66,6 +66,15 @@ def test_a_mote_samples_twice_as_often_only_while_it_is_alone(tmp_path: Path) ->
     for hour, samples in (1.4, 1), (5.5, 2), (9.5, 1):
         simulator.run_until(hour)
         assert samples * layer._samplings[0].period == pytest.approx(STANDBY_PERIOD, rel=0.01)
+
+
+def test_a_missing_mote_is_searched_for_though_others_have_been_added(tmp_path: Path) -> None:
+    added = [{"at": 0.5, "motes": [20, 30, 40]}]
+    cut = {"at": 3, "until": 8, "kind": "partition", "motes": [5]}
+    simulator = small_mesh(tmp_path, hours=8, radio=SLEEPING, add=added, flight=[{"at": 1.5}], fault=[cut])
+    simulator.run_until(7.5)
+    assert simulator.mesh.cores[6].freshness.roster.stripe_sizes == (MOTES + 3,)
+    assert any(mote.radio.layer._searches.share for mote in simulator.mesh.cores.values())
 
 
 def test_a_caller_lets_some_standby_samples_pass_or_it_might_meet_another_at_every_one(

@@ -70,7 +70,8 @@ class Mote:
         budget.recall()
         self.freshness = freshness = Freshness(config, store, telemetry)
         neighbours = NeighbourTable(config.mote)
-        context = LinkContext(config, rng, budget, neighbours, store.is_first_boot, freshness.roster.lists)
+        roster = freshness.roster
+        context = LinkContext(config, rng, budget, neighbours, store.is_first_boot, roster.lists, roster.size)
         self._layer = layer = LINK_LAYERS[config.link_layer](context)
         self.keys = keys = MeshKeys(config, store, freshness, layer, telemetry, self._on_key_change)
         self.radio = radio = Transceiver(context, layer, strategy.numbers_overheard)

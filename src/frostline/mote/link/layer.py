@@ -32,6 +32,7 @@ class LinkContext(NamedTuple):
     neighbours: NeighbourTable
     is_first_boot: bool
     is_member: Callable[[int], bool]  # of the roster
+    members: Callable[[], int]  # how many there are, with any that were added since this mote was deployed
 
 
 def _ignore(neighbour: int) -> None:

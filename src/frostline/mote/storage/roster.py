@@ -146,6 +146,9 @@ class RosterStore:
         self._keep_only(roster.version)
         self._forget_after(roster.version, self._end)
 
+    def size(self) -> int:
+        return sum(self.stripe_sizes)
+
     def electorate(self, stripe: int) -> Electorate:
         return Electorate(self.stripe_sizes[stripe], self._in_service)
 

@@ -92,6 +92,7 @@ class Rendezvous(Resumer):
         self._mean = Consensus(0, 0.0)  # of its subtree's time
         self._shift: float | None = None  # of its rate, if its parent has sent one in this round
         self._deployed = context.config.deployed
+        self._members = context.members
         self._stripes = context.config.stripes
         self._tree_lost_links = 0
         self._credit_s = 0.0
@@ -212,7 +213,7 @@ class Rendezvous(Resumer):
     def _share_out_searches(self, is_root: bool, children: Sequence[int], has_sealed: bool) -> None:
         """Only the branches that have lost links need to be told."""
         if is_root and self._tree_lost_links:
-            missing = sum(map(self._is_member, range(self._deployed))) - self._tree_motes
+            missing = self._members() - self._tree_motes
             self._searches.share = share_of(self._tree_motes, missing, self._tree_lost_links, has_sealed)
         for peer in map(self._contact, children if self._searches.share else ()):
             if peer.subtree and peer.subtree.lost_links:
