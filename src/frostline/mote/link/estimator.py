@@ -5,7 +5,7 @@ measure the link from it. Its reports say what it has measured of the link to it
 does not mean that it hears us. And a question that it answers, or does not, tests that report.
 """
 
-from math import sqrt
+from math import log, sqrt
 
 _MEMORY_FRAMES = 96  # the estimate follows about this many of the neighbour's latest frames
 _MEMORY_KEPT = 0.75  # when that is full
@@ -15,6 +15,7 @@ _SILENT_HOUR_FRAMES = 4  # taken as lost
 _FLUKE = 0.001  # a streak as unlikely as this means that the link has changed
 _FALL = 0.2
 _BEST_LOST_AN_HOUR = 0.005  # so that a lasting change is accepted within days
+_RESTORED_FRAMES = 24  # of evidence, so that a wrong guess is soon outweighed
 _STREAK_MIN = 6
 _STREAK_MAX = 15
 
@@ -130,6 +131,17 @@ class LinkEstimator:
     def has_fallen(self) -> bool:
         """Whether it has surely been better than it now seems."""
         return self.prr_min < self.best - _FALL
+
+    def odds_of_recovery(self, heard: int, sent: int) -> float:
+        """The log of how much likelier that burst is if the link is back at its best than if it is not."""
+        if self.prr_in >= self.best - _FALL:
+            return 0.0
+        missed = sent - heard
+        return heard * log(self.best / self.prr_in) + missed * log((1 - self.best) / (1 - self.prr_in))
+
+    def restore(self) -> None:
+        """Take it to be as good both ways as it has been."""
+        self.recall(max(self.best, self.prr_in), _RESTORED_FRAMES, max(self.best, self.prr_out))
 
     @property
     def reported(self) -> float:

@@ -39,6 +39,7 @@ _TRUSTED = 0.9  # of a link's estimate, in reckoning that
 _ANSWERS_EXPECTED = 8  # to a question that any neighbour can answer
 _ASKS_MIN = 3
 _FADE_MEMORY_HOURS = 2
+_LOG_ODDS_OF_RECOVERY = 9  # about ten thousand to one, which a dozen frames in a row give after heavy loss
 
 _UNKNOWN = LinkEstimator(0)
 
@@ -56,6 +57,7 @@ class NeighbourTable:
         self.faded_hours = 0  # for which it still remembers that a link has faded
         self.has_link_acks = False  # so that the link layer itself repeats what is lost
         self._mote = mote
+        self._recovery = 0.0  # the log of the odds that a spell of heavy loss has ended
 
     def __getitem__(self, mote: int) -> LinkEstimator:
         return self.table.get(mote, _UNKNOWN)
@@ -77,6 +79,19 @@ class NeighbourTable:
         if mote not in self.table and self._make_room():
             self.table[mote] = LinkEstimator(0)
         return self.table.get(mote)
+
+    def watch_for_recovery(self, link: LinkEstimator, heard: int, sent: int) -> None:
+        """Page's CUSUM test, over all the links that have fallen, since weather moves them together.
+
+        Where only use measures a link, each would otherwise take hours to be trusted again.
+        """
+        self._recovery = max(self._recovery + link.odds_of_recovery(heard, sent), 0.0)
+        if self._recovery > _LOG_ODDS_OF_RECOVERY:
+            self._recovery = 0.0
+            for each in self.table.values():
+                if each.has_fallen:
+                    each.restore()
+            self.refresh()
 
     def _make_room(self) -> bool:
         if len(self.table) >= NEIGHBOURS_MAX:

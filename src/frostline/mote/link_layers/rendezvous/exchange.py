@@ -260,6 +260,8 @@ class Exchanger(DutyCycled):
             yield from self.hear_train(peer, channel, train)
         if header.turn and (link := self._neighbours.table.get(peer.mote)):
             link.note_burst(_HEADER_WEIGHT, _HEADER_WEIGHT * (header.repeats + 1))
+            if header.turn > 1:  # a first answer that is lost leaves no trace
+                self._neighbours.watch_for_recovery(link, 1, header.repeats + 1)
         for frame in header.inner:
             if note := open_note(frame):
                 self.take_note(peer, note)
@@ -282,6 +284,7 @@ class Exchanger(DutyCycled):
             and (heard or train.frames <= _PROBES)
             and (link := self._neighbours.table.get(peer.mote))
         ):
+            self._neighbours.watch_for_recovery(link, heard, train.frames)
             link.note_burst(heard, train.frames)
 
     def _take_frame(self, peer: Contact, frame: bytes) -> None:
