@@ -3,7 +3,8 @@
 from collections.abc import Sequence
 from typing import Final
 
-from frostline.formats.cc2420 import TICKS_PER_S
+from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
+from frostline.formats.frames import Assignment, Decision, Join, Probe, SubtreeReport, Vote
 from frostline.formats.link_header import (
     DELAY_MAX,
 )
@@ -48,6 +49,10 @@ _SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is call
 _ATTEMPTS: Final = 5  # calls to a failure, of which the last two allow for a slower or a drifted neighbour
 _BRIEF_ATTEMPTS: Final = 2  # calls, where it matters little or has failed before
 _SKIPPED_MAX: Final = 16  # samples that are let pass between two calls to a peer that seems to be gone
+# A neighbour that has gone over to another round takes this one's questions, but cannot open them.
+_QUESTIONS: Final[frozenset[type]] = frozenset((Assignment, Decision, Join, Probe, SubtreeReport, Vote))
+_IGNORED_MAX: Final = 4  # of those, before that is the likely reason for its silence
+_IGNORED_PART: Final = 8  # it is then sent only one in so many, in case its answers were lost after all
 # Two token buckets keep silent neighbours from using up the battery or the frame budget.
 _VAIN_TICKS_MAX: Final = ticks(0.8)  # of unanswered calls
 _VAIN_SHARE: Final = 0.1 / 3_600  # of the time, in the long run, which is a tenth of the usual energy
@@ -78,9 +83,15 @@ class Caller(Timekeeper):
             is_new = not peer.has_frames
             if is_new and peer.failures and not self._may_try_again(peer):
                 continue
-            if not self._has_room(frame, kind):
+            if peer.ignored >= _IGNORED_MAX and kind in _QUESTIONS and self._rng.randrange(_IGNORED_PART):
                 continue
-            peer.add(kind, frame)
+            for other, note in peer.notes:
+                if other is kind and self._has_room(note, kind):
+                    peer.add(kind, note)
+            if self._has_room(frame, kind):
+                peer.add(kind, frame)
+            elif not peer.has_frames:
+                continue
             peer.is_optional = False
             if is_new:
                 if not peer.failures:
@@ -111,6 +122,10 @@ class Caller(Timekeeper):
         return peer.failures < _SILENT_CALLS or (
             has_tokens and self._rng.random() * peer.failures < _SILENT_CALLS
         )
+
+    def note_in_round(self, mote: int) -> None:
+        if peer := self.contacts.get(mote):
+            peer.ignored = 0
 
     def latency_s(self, neighbour: int) -> float:
         peer = self.contacts.get(neighbour)
@@ -199,7 +214,6 @@ class Caller(Timekeeper):
             level += attempts // 3
         earliest = max(self.now + LEAD, peer.not_before)
         offset, guard = self._aim(peer, earliest + period_of(level))
-        is_blind = self.time.is_lost and peer.heard_at == -FOREVER  # then it is for a search to find the peer
         can_afford = self._vain_calls.tokens(self.now) > 0 and 3 * self._budget.bulk_left() > BULK_BUDGET
         wide = max(WIDER * guard, WIDE_GUARD, 2 * self.time.error_since(self._sealed_at, earliest))
         if is_missing and can_afford and peer.failures < _SILENT_CALLS:
@@ -208,7 +222,11 @@ class Caller(Timekeeper):
             offset += self._rng.uniform(-1, 1) * min(wide, _GUARD_MAX)  # many narrow calls cover that too
         elif attempts >= 3:
             guard *= 2
-        guard = min(guard, _BLIND_GUARD if is_blind else _GUARD_MAX)
+        if guard > WIDE_GUARD and attempts + peer.failures and 2 * self._budget.bulk_left() < BULK_BUDGET:
+            # A long strobe counts as many frames, and a mote that runs out of them is lost to the round.
+            offset += self._rng.uniform(-1, 1) * (min(guard, _GUARD_MAX) - WIDE_GUARD) / 2
+            guard = float(WIDE_GUARD)
+        guard = min(guard, _BLIND_GUARD if self._is_blind_to(peer) else _GUARD_MAX)
         instant = self._instant(peer, level, offset, earliest + int(guard) + _CONTENTION)
         if peer.is_in_round and attempts + peer.failures >= 2:  # it may have left the round
             standby = self._instant(peer, STANDBY, offset, earliest + int(guard) + _CONTENTION)
@@ -218,6 +236,10 @@ class Caller(Timekeeper):
         peer.call_from = int(instant - guard) - self._rng.randrange(_CONTENTION)
         peer.call_until = min(int(instant + guard), peer.call_from + period_of(level)) + SAMPLE_TICKS
         peer.is_planned = True
+
+    def _is_blind_to(self, peer: Contact) -> bool:
+        """Then a call succeeds only if the mote was merely paused. Otherwise a search must find the peer."""
+        return self.time.is_lost and peer.heard_at == -FOREVER and not self.jumps.is_dense
 
     def _is_worth_a_strobe(self, peer: Contact) -> bool:
         """Whether the peer may sample densely, and a strobe of a whole period is the way to reach it."""
@@ -269,9 +291,13 @@ class Caller(Timekeeper):
         frames_left = self._budget.frames_left()
         result = yield Listen(peer.channel, SAMPLE_TICKS, SAMPLE_TICKS, purpose)
         self.was_busy = result.sensed >= 0
+        ignored = peer.ignored
+        if any(kind in _QUESTIONS for kind, _ in peer.short):  # an answer within the exchange undoes this
+            peer.ignored = min(ignored + 1, _IGNORED_MAX)
         if not self.was_busy and (yield from self.call(peer, purpose)):
             self._after_exchange(peer)
             return
+        peer.ignored = min(peer.ignored, ignored)
         if not peer.is_in_round:
             self._vain_calls.spend(self.now, self.now - began)
         if peer.failures >= (1 if peer.is_in_round else _SILENT_CALLS):
@@ -282,13 +308,17 @@ class Caller(Timekeeper):
         skipped = self._rng.randrange(
             min((3 if peer.attempts else 2) << doubt, _SKIPPED_MAX) if peer.is_in_round else 2
         )
-        peer.not_before = peer.call_until + min(skipped * period_of(peer.level), STANDBY_PERIOD)
+        level = STANDBY if peer.channel == DRONE_CHANNEL and not peer.is_in_round else peer.level
+        peer.not_before = peer.call_until + min(skipped * period_of(level), STANDBY_PERIOD)
         if self.was_busy and self._rng.randrange(4):
             return
         peer.attempts += 1
         is_spent = not self._budget.bulk_left()  # its last frames are for answers, or it is taken for dead
-        is_brief = peer.is_optional or ((peer.failures > 0 or is_spent) and not peer.is_in_round)
+        is_unlikely = peer.failures > 0 or is_spent or self._is_blind_to(peer)
+        is_brief = peer.is_optional or (is_unlikely and not peer.is_in_round)
         if peer.attempts >= (_BRIEF_ATTEMPTS if is_brief else _ATTEMPTS):
+            if not peer.failures:
+                peer.failed_at = self.now
             peer.failures += 1
             peer.attempts = 0
             peer.wants_call = False
