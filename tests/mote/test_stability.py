@@ -150,7 +150,7 @@ def test_helpers_whose_trails_cross_pass_each_codeword_on_once(host: MoteHost) -
 def test_a_detour_that_loses_most_of_a_burst_gets_no_more_for_a_while() -> None:
     host, shape = MoteHost(config=FULL_SIZE), Guided.shape(FULL_SIZE)
     assignment = blank(Assignment, indexed=3_000, batches=3, motes_per_row=23, slot_steps=5, is_fading=1)
-    send = Router(host.mote.radio).send_codeword
+    send = Router(host.mote.radio, host.mote._timers).send_codeword
     peers = Peers({1: Branch(1, 2_999, 2_999, 0)}, False, _ignore, _ignore, _ignore, send, {1}, int)
     relay = Guided(shape, Random(1), host.mote.radio, Timers(host.mote.clock), assignment, peers)
     for number in range(3):

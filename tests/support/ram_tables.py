@@ -227,6 +227,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         # These are further columns of the table of children, which has the ids.
         "Tree._acks": SmallTable(len(Phase), children),
         "Router._unanswered": SmallTable(peers, 8),
+        "Router._search_ends_s": SmallTable(peers, 16),
         "Collector._places": SmallTable(children, 2 * 8),
         "Broadcast._first": SmallTable(children, 1),
         "Broadcast._unconfirmed": SmallTable(children, 1),

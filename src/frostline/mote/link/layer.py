@@ -148,6 +148,9 @@ class LinkLayer:
     def note_subtree(self, motes: int, parent: int | None) -> None:
         """The mote has reported for so many, itself included. The more they are, the more wait on it."""
 
+    def note_helping(self) -> None:
+        """The mote is on a detour between two others, and will pass on their codewords."""
+
     def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
         """The mote's part is over, but for telling `children`.
 

@@ -41,7 +41,8 @@ _WIDE_RING = 3  # from here on, a search also takes links that are poor but not 
 _SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
 _SEARCH_EVERY_S = 10.0  # after those, so that a slow round is not left without detours
 _WAITING_MAX = 8  # searches, each a whole frame, that await their turn to go; tortures have led to five
-_SLEEPY_SEARCHES_MAX = 8  # that a mote starts in one round
+_SLEEPY_BACK_OFF = 4  # vain searches, after which a mote waits once more the length of one before the next
+_SLEEPY_RENEWAL = 0.5  # of that rate, where each neighbour must be called by itself
 _CALLED_MAX = 6  # neighbours, each of which then counts as two searches
 _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
 _DEAD_LINK_WAIT_S = STEP_S / 4  # a search waits longer after a poorer link, so the best route arrives first
@@ -72,13 +73,15 @@ class Route(NamedTuple):
 class Router:
     """Sends a round's messages to peers, directly or by a detour."""
 
-    def __init__(self, radio: Transceiver) -> None:
+    def __init__(self, radio: Transceiver, timers: Timers) -> None:
         self.routes: dict[int, Route] = {}  # by peer
         self.distant: set[int] = set()
         self._unanswered: dict[int, int] = {}  # by peer: questions since it was last heard
+        self._search_ends_s: dict[int, float] = {}  # by peer, where helpers sleep
         self._radio = radio
+        self._timers = timers
         self._number = 0
-        self._searches = 0
+        self._vain_searches = 0  # since the last that found a peer
 
     def send(self, message: Message, peer: int) -> None:
         if route := self.routes.get(peer):
@@ -86,6 +89,8 @@ class Router:
         may_be_back = not self._radio.overhears and peer not in self.distant  # nothing else would show it
         if not route or may_be_back:
             self._radio.send(message, (peer,))
+        if route and may_be_back:
+            self._radio.layer.try_briefly(peer)
 
     def stand_in(self, peer: int) -> int:
         """The neighbour by whose link to reckon losses on the way to that peer."""
@@ -137,14 +142,20 @@ class Router:
             if searches < 0 or helpers or not self._radio.overhears:
                 in_reach.append(peer)
             if searches >= 0:
-                if not self._radio.overhears:
-                    self._searches += 1
-                    if peer not in self.distant:
-                        self.routes.pop(peer, None)
                 ring = max(_RINGS[searches % len(_RINGS)], helpers)
+                if not self._radio.overhears:
+                    self._await_search(peer, ring)
+                    if searches and peer not in self.distant:  # at first the route may only be slow
+                        self.routes.pop(peer, None)
                 _flood(self._radio, self._wrap(message_for([peer]), peer, (), ring))
         if in_reach:
             self.send_all(message_for, in_reach)
+
+    def _await_search(self, peer: int, ring: int) -> None:
+        """Each search takes many calls, so one must end before the next, and vain ones grow ever rarer."""
+        wait_s = self.search_s(ring) * (1 + self._vain_searches // _SLEEPY_BACK_OFF)
+        self._search_ends_s[peer] = self._timers.now_s + wait_s / self._timers.timeout_scale
+        self._vain_searches += 1
 
     def _helpers_to_distant(self, peer: int) -> int:
         """A search with fewer would hardly find it, and each makes a question likelier to be lost."""
@@ -156,12 +167,12 @@ class Router:
         asked = self._unanswered.get(peer, 0)
         tries = self._radio.neighbours.tries_before_search(self.stand_in(peer))
         tries += self._helpers_to_distant(peer)
+        if self._timers.now_s < self._search_ends_s.get(peer, 0.0):
+            return -1
         if not self._radio.overhears and peer not in self.routes:  # each of its failures is several tries
-            if self._radio.layer.failures(peer) <= asked:
-                return -1
-            if self._searches >= _SLEEPY_SEARCHES_MAX:
-                return -1
             tries //= 2
+            if self._radio.layer.failures(peer) <= min(asked, tries):
+                return -1
         self._unanswered[peer] = asked + 1
         return asked - tries
 
@@ -175,6 +186,8 @@ class Router:
         if is_distant and not helpers and peer in self.routes and not self._radio.neighbours.is_good(peer):
             return False  # a stray frame, over a link that is worse than the route
         self._unanswered.pop(peer, None)
+        if self._search_ends_s.pop(peer, 0.0) and helpers:
+            self._vain_searches = 0
         before = self.routes.pop(peer, None)
         if not helpers:
             return False
@@ -296,9 +309,8 @@ class DetourHelper:
         return neighbour in neighbours.table and not neighbours.is_grey(neighbour)
 
     def _ration(self) -> float:
-        """Where each neighbour must be called by itself, a search costs too much to be renewed."""
         age_s = (self._timers.now_s - self._began_s) * self._timers.timeout_scale
-        return _SEARCHES_MAX + (age_s / _SEARCH_EVERY_S if self._radio.overhears else 0)
+        return _SEARCHES_MAX + age_s / _SEARCH_EVERY_S * (1 if self._radio.overhears else _SLEEPY_RENEWAL)
 
     def _can_extend(self, sender: int, search: Detour) -> bool:
         helpers_after = min(search.ring, HELPERS_MAX) - search.route_length
@@ -329,6 +341,7 @@ class DetourHelper:
         request = unpack_inner(inner)
         if not isinstance(request, RankReport):
             return
+        self._radio.layer.note_helping()
         now_s = self._timers.now_s
         other = self._trails.pop((next_hop, is_helper), None)
         done = request.done & other.done if other and now_s < other.until_s else request.done

@@ -71,7 +71,7 @@ class Tree:
         self.children: dict[int, Child] = {}
         self.heard_s: dict[int, float] = {}  # by peer; one that is dropped is struck out
         self.is_fading = is_fading
-        self.router = Router(radio)
+        self.router = Router(radio, timers)
         self.helper = DetourHelper(radio, timers)
         self._telemetry = telemetry
         self.slack = slack

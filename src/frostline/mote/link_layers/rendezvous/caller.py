@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
-from frostline.formats.frames import Assignment, Decision, Join, Probe, SubtreeReport, Vote
+from frostline.formats.frames import Assignment, Decision, Detour, Join, Probe, SubtreeReport, Vote
 from frostline.formats.link_header import (
     DELAY_MAX,
 )
@@ -208,7 +208,8 @@ class Caller(Timekeeper):
         may_have_decision = not self._is_in_round and peer.failures > 0 and attempts % 2 == 1
         if is_missing or may_have_decision:
             level = STANDBY
-        elif peer.is_in_round and peer.is_optional:  # not a peer in the tree, so it may have slowed since
+        elif peer.is_optional and (peer.is_in_round or peer.holds(Detour)):
+            # It is not a peer in the tree, so it may have slowed since.
             level = max(level, schedule.SLOWEST)
         elif level < schedule.SLOWEST:
             level += attempts // 3

@@ -144,6 +144,10 @@ class Rendezvous(Resumer):
             note = SubtreeTime(mean.motes, lost_links, offset, to_unsigned(round(mean.rate / RATE_UNIT)))
             self._contact(parent).notes.append((SubtreeReport, pack_note(note)))
 
+    def note_helping(self) -> None:
+        if self._is_in_round:
+            self._set_round_level(schedule.level_for(MOTES_MAX))
+
     def take_note(self, peer: Contact, note: Note) -> None:
         if isinstance(note, SubtreeTime):
             if peer.subtree or sum([bool(other.subtree) for other in self.contacts.values()]) < SUBTREES_MAX:
