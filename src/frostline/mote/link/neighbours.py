@@ -57,6 +57,7 @@ class NeighbourTable:
         self.faded_hours = 0  # for which it still remembers that a link has faded
         self.has_link_acks = False  # so that the link layer itself repeats what is lost
         self._mote = mote
+        self._former_prr = 0.0  # of its better links, while most of those have fallen
         self._recovery = 0.0  # the log of the odds that a spell of heavy loss has ended
 
     def __getitem__(self, mote: int) -> LinkEstimator:
@@ -170,6 +171,9 @@ class NeighbourTable:
         links = [prr for prr in links if 2 * prr >= links[0]]
         better = links[: len(links) // 2 + 1]
         self.typical_prr = min(max(sum(better) / max(len(better), 1), _TYPICAL_MIN), _TYPICAL_MAX)
+        once = sorted(self.table.values(), key=lambda link: -link.best)[:_LINKS_FOR_A_TREND]
+        has_fallen = 2 * sum(link.has_fallen for link in once) > len(once)
+        self._former_prr = min(once[-1].best, _TYPICAL_MAX) if has_fallen else 0.0
 
     @property
     def tries_factor(self) -> float:
@@ -211,11 +215,16 @@ class NeighbourTable:
     def link_cost(self, mote: int) -> float:
         """What this link costs beyond a typical one, in hops. It is like ETX, but weighs the way in more.
 
-        A grey link is a last resort.
+        A grey link is a last resort. Under heavy loss only the links that are used are seen to fall, and the
+        poor ones would seem the best. So then each counts as it was before.
         """
         link = self[mote]
-        frames = self.typical_prr * sqrt(self.typical_prr) / (link.prr_in * sqrt(link.prr_out))
-        wary_grade = (link.prr_min - _WARY * link.standard_error) / self.typical_prr
+        typical, prr_in, prr_out = self.typical_prr, link.prr_in, link.prr_out
+        if self._former_prr:
+            typical = max(typical, self._former_prr)
+            prr_in, prr_out = max(prr_in, link.best), max(prr_out, link.best)
+        frames = typical * sqrt(typical) / (prr_in * sqrt(prr_out))
+        wary_grade = (min(prr_in, prr_out) - _WARY * link.standard_error) / typical
         return max(frames - 1, 0) + max(_GOOD - wary_grade, 0) ** 2 * _GREY_HOPS
 
     def likely_prr_out(self, mote: int) -> float:
