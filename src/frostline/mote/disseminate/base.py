@@ -335,6 +335,8 @@ class Disseminator(ABC):
             count = 1  # a whole burst is seldom lost. It may wait in a queue, which another would lengthen
         if count > 0:
             count = self._radio.neighbours.with_redundancy(count, self._peers.stand_in(peer))
+            if peer in self._peers.detoured:
+                count = min(count, self._radio.layer.relayed_frames_max)
             self._send(number, batch.basis, peer, count)
             batch.bursts[need] = now_s, deficit
 

@@ -11,7 +11,7 @@ from typing import ClassVar, Final, NamedTuple
 from frostline.formats.cc2420 import BYTE_S, TICKS_PER_S
 from frostline.formats.frames import open_frame
 from frostline.formats.hint import TimeHint
-from frostline.formats.survey import MoteConfig
+from frostline.formats.survey import FRAMES_PER_HOUR, MoteConfig
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.link.orders import FOREVER, NOTHING, Listen, Order, Result, Send, Sleep
@@ -49,6 +49,7 @@ class LinkLayer:
     is_addressed: ClassVar[bool] = False
     keeps_frame_budget: ClassVar[bool] = True  # a peer may not; then no batch waits for want of frames
     needs_hellos: ClassVar[bool] = False  # though it does not overhear: it leaves measuring links to them
+    relayed_frames_max: ClassVar[int] = FRAMES_PER_HOUR  # that a helper on a detour has room for at once
     is_slow_to_wake: ClassVar[bool] = False  # so an early round is no quicker than the one that is due
     shares_bursts: ClassVar[bool] = False  # see `share`
     # Whether a frame that is for others usually arrives too, so that a gap in sequence numbers is a loss.

@@ -104,15 +104,13 @@ class Pacing:
         self._rng = rng
         self._neighbours = radio.neighbours
         self._is_addressed = radio.is_addressed
-        # Where links fade, rounds are small and follow closely, unless each tree takes many frames for calls.
-        self._has_small_rounds = not radio.is_addressed
         self._retry_times = retry_times
         self._grew_s = grew_s
 
     @property
     def batch_budget(self) -> int:
         budget = self.report.batch_budget
-        return min(budget, FADING_BATCHES_MAX) if self.report.is_fading and self._has_small_rounds else budget
+        return min(budget, FADING_BATCHES_MAX) if self.report.is_fading else budget
 
     def slot_steps(self) -> int:
         return round(
@@ -125,7 +123,7 @@ class Pacing:
         if self._retry_times.every_s:  # rivals that retry at once merge as their trees grow
             wait_s = self._retry_wait_s(0)
         # A report that lacks a branch understates what waits.
-        if decision.is_fading and self._has_small_rounds:
+        if decision.is_fading:
             minutes = max(self._age_min_minutes(decision, wait_s), self.last.age_min_s // 60)
             decision = decision._replace(starved=minutes)
         return self._with_costs(decision._replace(due_ticks=int(wait_s // TICK_S)))
@@ -152,7 +150,7 @@ class Pacing:
         if decision.outcome == Outcome.SEALED and self._is_overloaded(assignment):
             decision = decision._replace(starved=OVERLOADED)
             backlog_share = 0  # the next round will count the backlog that this makes
-        elif decision.is_fading and self._has_small_rounds:
+        elif decision.is_fading:
             decision = decision._replace(starved=self._age_min_minutes(decision, period_s))
         return self._with_costs(decision)._replace(
             due_ticks=int(period_s // TICK_S),
@@ -223,7 +221,7 @@ class Pacing:
         if report.backlog and self.last.outcome == Outcome.STORED_UNSEALED:
             return 0.0
         has_backlog = report.backlog > self._shape.readings or self._is_overloaded(assignment)
-        if assignment.is_fading and self._has_small_rounds:
+        if assignment.is_fading:
             is_behind = has_backlog or report.batches > assignment.batches or self.last.age_min_s
             return 0.0 if is_behind else _FADING_PERIOD_S / stripes
         is_retry = not self.last.sealed and self.last.starved < STARVED_AT_A_NECK

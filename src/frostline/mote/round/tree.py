@@ -26,6 +26,7 @@ _ORPHAN_S = 80 * STEP_S  # for the grandparent to notice the silence too, and to
 _ORPHAN_CALLS = 2  # of the widest, for which it waits besides where helpers sleep
 _NAMES_PER_FRAME = 20
 _FADE_S = 6 * 60  # promise 7 counts a link as absent once it has been dead for five minutes
+_CALLED_FADE_S = 150  # where each call takes frames; by then searches have mostly found what detour there is
 _WATCHES_A_FADE = 3  # of a relay that is known to be in the tree
 
 
@@ -207,7 +208,8 @@ class Tree:
     @property
     def fade_s(self) -> float:
         """How much longer than usual a silence may last, in the round's time."""
-        return _FADE_S / self.timers.timeout_scale if self.is_fading else 0.0
+        fade_s = _CALLED_FADE_S if self.radio.is_addressed else _FADE_S
+        return fade_s / self.timers.timeout_scale if self.is_fading else 0.0
 
     def link_policy(self, mote: int) -> RetryPolicy:
         """How long to keep trying a link that is not thought to fade."""

@@ -46,7 +46,13 @@ from frostline.mote.link.orders import (
     ticks,
 )
 from frostline.mote.link_layers.rendezvous import schedule
-from frostline.mote.link_layers.rendezvous.caller import CLEAR, GUARD_MIN, LEAD, SILENT_FAILURES
+from frostline.mote.link_layers.rendezvous.caller import (
+    CLEAR,
+    GUARD_MIN,
+    LEAD,
+    RELAYED_FRAMES_MAX,
+    SILENT_FAILURES,
+)
 from frostline.mote.link_layers.rendezvous.contact import SUBTREES_MAX, Contact
 from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE
 from frostline.mote.link_layers.rendezvous.mesh_time import (
@@ -84,6 +90,7 @@ class Rendezvous(Resumer):
     """Receiver-based preamble sampling on a shared time, with a channel for each receiver."""
 
     shares_bursts = True
+    relayed_frames_max = RELAYED_FRAMES_MAX
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
