@@ -118,7 +118,10 @@ class RootElection:
     def _is_busy(self) -> bool:
         """Whether this mote is in a round that it has no reason to think is over."""
         running = self.running
-        if not running or running.is_stale or running.is_idle or not running.has_prospects:
+        if not running or running.is_stale or not running.has_prospects:
+            return False
+        # Where links fade, idle motes are the helpers of the detours that the votes and the decision take.
+        if running.is_idle and not (running.tree.is_fading and self._radio.overhears):
             return False
         # Were rounds slower than the limit, each would be given up for the next, and none would ever end.
         scale = max(running.limit_scale, 1.0) if self._gave_up_last else running.limit_scale
@@ -256,7 +259,8 @@ class RootElection:
         assignment = running.ranges.assignment
         members = self._roster.electorate(running.participant.stripe).members
         is_vain = not assignment.can_seal and 2 * assignment.indexed < members
-        return is_vain and self._radio.is_addressed and self._radio.neighbours.is_sound(sender)
+        is_slow = self._radio.is_addressed or running.tree.is_fading
+        return is_vain and is_slow and self._radio.neighbours.is_sound(sender)
 
     def on_key_change(self) -> None:
         """What it has heard of a round under the old key may be forged, so that must not lead to a seal."""
@@ -280,9 +284,10 @@ class RootElection:
                 self._is_fading = before.ranges.assignment.is_fading > 0
 
     def _enter(self, beacon: TreeBeacon) -> Round:
-        if self.round and self.round.state is RoundState.DECIDED and not self._radio.overhears:
+        last = self.round
+        if last and last.state is RoundState.DECIDED and (last.tree.is_fading or not self._radio.overhears):
             # A branch that a fade or a reboot has cut off would go on waiting, and miss this round too.
-            beacon = beacon._replace(follows=self.round.name.tag)
+            beacon = beacon._replace(follows=last.name.tag)
         self._abandon()
         if self._is_fading:  # which a root that has been cut off does not know
             beacon = beacon._replace(is_fading=1)
