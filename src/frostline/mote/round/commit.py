@@ -149,7 +149,7 @@ class Disseminating(RoundPhase):
         A larger branch gets longer, so that it has time to give up a straggler of its own first.
         """
         motes = self._ranges.branches[child].motes
-        is_spared = self.assignment.is_fading > 0 and self._tree.radio.overhears
+        is_spared = self.assignment.is_fading > 0
         if not is_spared or motes > FEW_IN_FADING * self._participant.config.quorum:
             return inf
         return _STRAGGLER_S * (1 + log(motes)) / min(self._timers.timeout_scale, 1.0)

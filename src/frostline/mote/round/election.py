@@ -58,6 +58,7 @@ _NEAR = 1.5  # intervals of those; a round that must wake the mesh would hardly 
 _FADES_A_ROUND = 2  # that the rest of the tree may have to wait out meanwhile
 _OVERDUE_S = 60 * 60  # no reading waits this long for a round unless one has passed it by
 _WORTH_A_ROUND = 0.02  # of an hour's readings
+_FEW = 0.01  # of the motes, whose readings promise 7 allows to be late
 _NONCE_BITS = 32
 _NEWCOMERS_MAX = 16
 _CALLED_NEWCOMERS_MAX = 5  # where each must be called by itself
@@ -98,6 +99,7 @@ class RootElection:
         self._rate_limit = RoundRateLimit(store.clock, config.stripes)
         self._last: Decision | None = None
         self._is_fading = False  # as the last assignment said, or any decision since
+        self._is_among_few = False  # by the last round that it saw to the end
         self._gave_up_last = False  # it left the round before this one with no decision
         self._expected: set[int] | None = None  # the last tree joined everyone, so its links can again
         self._newcomers: set[int] = set()
@@ -221,7 +223,7 @@ class RootElection:
             current.receive(sender, beacon)
         elif not self._is_joinable(name, beacon):
             return
-        elif self._is_stray(sender):
+        elif self._is_stray(sender, beacon):
             self.expect(sender)
         elif current and not self._prefers(name, sender) and beacon.follows != current.name.tag:
             self._declined = sender, beacon
@@ -243,10 +245,12 @@ class RootElection:
         if len(self._heard_s) > _REMEMBERED_MAX:
             del self._heard_s[next(iter(self._heard_s))]
 
-    def _is_stray(self, sender: int) -> bool:
-        """An island's round, heard over a grey link, must not draw a mote from rounds that seal on time."""
+    def _is_stray(self, sender: int, beacon: TreeBeacon) -> bool:
+        """An island's round must not draw a mote from rounds that seal on time. It is invited to the next."""
         is_sealing = self._last is not None and self._last.outcome == Outcome.SEALED
         is_early = self._due_s is not None and self._clock.monotonic_s < self._due_s - _RETRY_S
+        if is_sealing and is_early and beacon.is_optional:
+            return True
         return is_sealing and (is_early or self._is_busy) and self._radio.neighbours.is_grey(sender)
 
     def _prefers(self, name: RoundName, sender: int) -> bool:
@@ -380,6 +384,8 @@ class RootElection:
 
     def _after_votes(self, ended: Round, decision: Decision) -> None:
         self._last = decision
+        indexed = ended.ranges.assignment.indexed * self._config.stripes if ended.ranges else 0
+        self._is_among_few = indexed <= _FEW * self._config.deployed
         left_ticks = decision.due_ticks - decision.took_ticks
         due_in_s = min(max(left_ticks * TICK_S, 60, self._rate_limit.wait_s()), ROUND_LIMIT_S)
         self._quiet_until_s = 0.0
@@ -504,6 +510,11 @@ class RootElection:
             return
         self._start_round(StartReason.READINGS_OVERDUE if self._is_forced else StartReason.ELECTED)
 
+    def _is_optional(self, reason: StartReason) -> bool:
+        if self._last and self._last.outcome == Outcome.STORED_UNSEALED:
+            return self._is_among_few
+        return reason is StartReason.ELECTED
+
     def _start_round(self, reason: StartReason) -> None:
         if self._is_fading and self._radio.budget.is_nearly_spent:  # no tree leads round its own root
             self._back_off(_GRACE_S)
@@ -517,6 +528,8 @@ class RootElection:
             roster_version=self._roster.version,
             timeout_eighths=self._radio.rtt.timeout_eighths,
         )
+        if self._radio.is_addressed:  # where a round that nobody expects costs every mote twice the usual
+            beacon = beacon._replace(is_optional=int(self._is_optional(reason)))
         started = self._enter(beacon)
         self._telemetry.report(RoundStarted(beacon.nonce, reason))
         started.lead()

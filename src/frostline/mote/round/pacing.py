@@ -114,7 +114,7 @@ class Pacing:
         return min(budget, FADING_BATCHES_MAX) if self.report.is_fading else budget
 
     def _rest_s(self, took_s: float) -> float:
-        least_s = _FADING_REST_S if self.report.is_fading and self._has_small_rounds else 0
+        least_s = _FADING_REST_S if self.report.is_fading else 0
         return max(_REST_S + took_s / _REST_SHARE, least_s)
 
     def slot_steps(self) -> int:
