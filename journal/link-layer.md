@@ -47,9 +47,42 @@ Rough 1 for 12 hours, start-up included, one run each. A short run overstates th
 
 Harsh ground needed about 40. The period now follows what the last tree's busiest fork could have passed on.
 
+## Making it last
+Runs of 12 hours had looked sound. Over 50, harsh ground stopped sealing in time after about 15, and rough ground started up to twice the rounds that it needed.
+
+| seen | cause | mend |
+| --- | --- | --- |
+| relays spent more headers than codewords | short codewords went inside headers, each of which needs an answer | all codewords go in trains |
+| trees took poor links whenever relays were short of frames | the penalty for a spent relay saturated, so any link was cheaper | a wait that is exponential in the frames spent, and a link's cost that is quadratic in its shortfall |
+| poor links were thought good | an exchange that fails leaves no trace, so headers flatter a link | a header counts a quarter of a frame in a train |
+| a whole branch missed a decision | a callee drops an answer that is not acknowledged, since the caller would ask again. It cannot ask for a decision | a decision stays queued, and a mote that has heard nothing for six minutes asks its parent |
+| **every mote's rate reached its limit of 80 ppm after 14 to 20 hours** | only differences of rate are ever corrected. A quarter of a tick of rounding at each hop, carried on by a trend factor above one, moved all rates together | the factor is at most one, and each round takes back 3% of the mean rate. It now stays within 9 ppm |
+
+Only the last was what brought harsh ground down. The first four were found while looking for it in the frame budget, where the damage showed.
+
+| 50 hours, one run each | before the last mend | after |
+| --- | --: | --: |
+| rough 1: rounds started | 128 | 71 |
+| rough 1: busiest 1% | 139.6 | 118.5, and 122.3 in a second run with grafts |
+| harsh 1: busiest 1% | readings were late | 158.0 |
+
+## Where it stopped
+Of the 118.5 on rough 1, trains are 45.1, samples in a round 15.7, samples while one is due 14.7, standby 14.7, turns 10.3, calls 9.9, being called 6.6 and discovery 1.5.
+Trains and standby are what the code and the drone need. So the last attempts were on the samples: rough 2 for 14 hours, one run each.
+
+| | samples, of the busiest 1% | mean | busiest 1% | rounds started |
+| --- | --: | --: | --: | --: |
+| as it is | 30.3 | 85.9 | 141.1 | 19 |
+| relays sample half as often | 26.0 | 86.5 | 139.6 | 22 |
+| and so do all while the tree grows | 22.0 | 85.2 | 139.6 | 22 |
+
+What the samples save, the longer rounds and the missed calls spend. Two runs of one design differ by 4, so neither is a gain.
+A relay cost of half the size gave 143.7 for 139.6 over 50 hours.
+
 ## Wrong guesses
 - That energy would be the constraint. It was 120 on the first run that worked. **The constraint is the budget of 1,500 frames**, because every call and header is one, and a mote that has none left looks dead for an hour.
 - That a fork could send each batch twice. On paper it needed 1,420 frames, which was taken for "borderline".
 - That the root's time is as good as any. It is for one round, but a step that all share is still learnt as drift by those whose last step came at another time.
 - That link reports could wait for the first round. Without them, motes took parents that heard one frame in twenty.
 - That the mote which lost an acknowledgement would be there at the next sample. It had taken the new time and gone to sleep.
+- That a rate which all motes share can be anything. It can, until it meets the limit that guards against a wrong one.
