@@ -152,6 +152,16 @@ class LinkLayer:
     def note_helping(self) -> None:
         """The mote is on a detour between two others, and will pass on their codewords."""
 
+    def note_distant_step(self, parent: int, step: int) -> None:
+        """The decision has come by a detour, and says that the parent's `last_step` was this."""
+
+    def last_step(self) -> int:
+        """By how much it last moved the time that it shares with its neighbours, in its own units."""
+        return 0
+
+    def linger(self, seconds: float) -> None:
+        """After `leave_round`: the decision may need this mote as a helper for so long."""
+
     def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
         """The mote's part is over, but for telling `children`.
 

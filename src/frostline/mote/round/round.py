@@ -20,6 +20,7 @@ from typing import Any
 from frostline.formats import frames
 from frostline.formats.frames import Ack, Assignment, Decision, Outcome, Phase, Reject, SubtreeReport
 from frostline.formats.reading import TICK_S
+from frostline.formats.records import to_signed, to_unsigned
 from frostline.formats.survey import HOUR_S
 from frostline.mote.disseminate.base import Disseminator, Peers
 from frostline.mote.events import DropReason, LeaveReason, RoundJoined, RoundLeft, Telemetry
@@ -40,6 +41,7 @@ from frostline.mote.state_machine import StateMachine
 from frostline.mote.time.timers import STEP_S
 
 ROUND_LIMIT_S = HOUR_S  # with no progress
+_LINGERED_FADES = 2  # in which a decision has mostly gone round the dead links near a mote
 _FORGOTTEN_S = 6 * 60  # of silence from the parent, which is longer than any phase usually lasts
 
 
@@ -227,7 +229,11 @@ class Round:
             layer.leave_round(None, children, has_sealed=False)
             return decision
         source = self.tree.radio.mote if self.tree.parent is None else self.tree.parent
+        if source in self.tree.router.routes:
+            layer.note_distant_step(source, to_signed(decision.time_step))
         layer.leave_round(source, children, decision.outcome == Outcome.SEALED)
+        layer.linger(self.tree.fade_s * self.timers.timeout_scale * _LINGERED_FADES)
+        decision = decision._replace(time_step=to_unsigned(layer.last_step()))
         if self.tree.parent is not None:
             return decision
         wait_s = layer.period_s((decision.due_ticks - decision.took_ticks) * TICK_S)

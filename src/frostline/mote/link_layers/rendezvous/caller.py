@@ -26,7 +26,7 @@ from frostline.mote.link_layers.rendezvous.mesh_time import (
 )
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD, period_of
 from frostline.mote.link_layers.rendezvous.shared_train import parts_of
-from frostline.mote.link_layers.rendezvous.timekeeper import WIDE_GUARD, WIDER, Timekeeper
+from frostline.mote.link_layers.rendezvous.timekeeper import OTHER_TIME, WIDE_GUARD, WIDER, Timekeeper
 from frostline.mote.link_layers.rendezvous.token_bucket import TokenBucket
 
 # Frames that wait, for all neighbours together. These are what the mote's RAM has room for.
@@ -209,13 +209,17 @@ class Caller(Timekeeper):
         may_have_decision = not self._is_in_round and peer.failures > 0 and attempts % 2 == 1
         if is_missing or may_have_decision:
             level = STANDBY
-        elif peer.is_optional and (peer.is_in_round or peer.holds(Detour)):
+        elif peer.holds(Detour) and not peer.is_in_round and self.now < self._round_until:
+            level = STANDBY if attempts % 2 else schedule.SLOWEST  # it is in the round, or lingers, or sleeps
+        elif peer.is_optional and peer.is_in_round:
             # It is not a peer in the tree, so it may have slowed since.
             level = max(level, schedule.SLOWEST)
         elif level < schedule.SLOWEST:
             level += attempts // 3
         earliest = max(self.now + LEAD, peer.not_before)
         offset, guard = self._aim(peer, earliest + period_of(level))
+        if peer.holds(Detour) and not peer.is_in_round:  # it may not have taken the decision's step yet
+            guard += min(abs(self._last_step), OTHER_TIME)
         can_afford = self._vain_calls.tokens(self.now) > 0 and 3 * self._budget.bulk_left() > BULK_BUDGET
         wide = max(WIDER * guard, WIDE_GUARD, 2 * self.time.error_since(self._sealed_at, earliest))
         if is_missing and can_afford and peer.failures < _SILENT_CALLS:

@@ -120,6 +120,7 @@ class Rendezvous(Resumer):
             peer.joined_at = -FOREVER
             peer.is_planned = False
         self._shift = None
+        self._last_step = 0.0
         self._awake_until = self._awake_from
         self._round_until = FOREVER
         self._set_round_level(schedule.AWAITING)
@@ -160,6 +161,18 @@ class Rendezvous(Resumer):
     def note_helping(self) -> None:
         if self._is_in_round:
             self._set_round_level(schedule.level_for(MOTES_MAX))
+
+    def note_distant_step(self, parent: int, step: int) -> None:
+        """Without it the whole branch would keep its old time, and be missed by the next round's calls."""
+        peer = self._contact(parent)
+        peer.offset = signed(peer.offset + step)
+        peer.heard_at = self.now if peer.heard_at == -FOREVER else peer.heard_at
+
+    def last_step(self) -> int:
+        return round(self._last_step)
+
+    def linger(self, seconds: float) -> None:
+        self._round_until = max(self._round_until, self.now + ticks(seconds))
 
     def take_note(self, peer: Contact, note: Note) -> None:
         if isinstance(note, SubtreeTime):

@@ -42,6 +42,7 @@ class Timekeeper(Exchanger):
         self._is_booting = True
         self._round_until = -FOREVER  # FOREVER while it is in one
         self._reference = -1  # the neighbour against which it is measuring its rate
+        self._last_step = 0.0  # since its last round began
         self._has_agreed_start = False  # and has taken no step since
         self._tree_motes = 0  # in the tree, if it was the root of its last round
         self._sealed_at = 0  # when it last took the time of a majority
@@ -125,6 +126,7 @@ class Timekeeper(Exchanger):
         if self.jumps.is_unsteady:  # it stays lost, so that nobody takes a time that may have jumped
             return
         is_far = abs(step) > WIDE_GUARD
+        self._last_step = step
         if shift is None:
             self.time.step(self.now, step, error, is_reference or self._has_agreed_start)
         else:
