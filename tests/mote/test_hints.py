@@ -162,7 +162,7 @@ def test_a_mote_whose_clock_jumped_while_it_was_down_finds_the_time(
 ) -> None:
     crash = {"at": 3.3, "until": 3.31, "kind": "crash"} | LONE
     simulator = mesh_with(tmp_path, 5, crash, {"at": 3.305, "kind": "skew", "hours": jump_hours} | LONE)
-    simulator.run_until(3.311)
+    simulator.run_until(3.310001)  # just after the boot, since its first call may put it right
     assert spread_s(simulator) > 1 or core(simulator, 27).radio.layer.time.is_lost
     simulator.run_until(3.7)
     assert spread_s(simulator) < 0.02
