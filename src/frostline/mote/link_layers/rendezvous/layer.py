@@ -46,7 +46,13 @@ from frostline.mote.link.orders import (
     ticks,
 )
 from frostline.mote.link_layers.rendezvous import schedule
-from frostline.mote.link_layers.rendezvous.caller import CLEAR, GUARD_MIN, LEAD, SILENT_FAILURES
+from frostline.mote.link_layers.rendezvous.caller import (
+    CLEAR,
+    GUARD_MIN,
+    LEAD,
+    RELAYED_FRAMES_MAX,
+    SILENT_FAILURES,
+)
 from frostline.mote.link_layers.rendezvous.contact import SUBTREES_MAX, Contact
 from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE
 from frostline.mote.link_layers.rendezvous.mesh_time import (
@@ -84,6 +90,7 @@ class Rendezvous(Resumer):
     """Receiver-based preamble sampling on a shared time, with a channel for each receiver."""
 
     shares_bursts = True
+    relayed_frames_max = RELAYED_FRAMES_MAX
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
@@ -114,6 +121,7 @@ class Rendezvous(Resumer):
             peer.joined_at = -FOREVER
             peer.is_planned = False
         self._shift = None
+        self._last_step = 0.0
         self._awake_until = self._awake_from
         self._round_until = FOREVER
         self._set_round_level(schedule.AWAITING)
@@ -150,6 +158,22 @@ class Rendezvous(Resumer):
             offset = to_unsigned(round(signed(mean.offset)))
             note = SubtreeTime(mean.motes, lost_links, offset, to_unsigned(round(mean.rate / RATE_UNIT)))
             self._contact(parent).notes.append((SubtreeReport, pack_note(note)))
+
+    def note_helping(self) -> None:
+        if self._is_in_round:
+            self._set_round_level(schedule.level_for(MOTES_MAX))
+
+    def note_distant_step(self, parent: int, step: int) -> None:
+        """Without it the whole branch would keep its old time, and be missed by the next round's calls."""
+        peer = self._contact(parent)
+        peer.offset = signed(peer.offset + step)
+        peer.heard_at = self.now if peer.heard_at == -FOREVER else peer.heard_at
+
+    def last_step(self) -> int:
+        return round(self._last_step)
+
+    def linger(self, seconds: float) -> None:
+        self._round_until = max(self._round_until, self.now + ticks(seconds))
 
     def take_note(self, peer: Contact, note: Note) -> None:
         if isinstance(note, SubtreeTime):
