@@ -74,7 +74,7 @@ def test_a_missing_mote_is_searched_for_though_others_have_been_added(tmp_path: 
     simulator = small_mesh(tmp_path, hours=8, radio=SLEEPING, add=added, flight=[{"at": 1.5}], fault=[cut])
     simulator.run_until(7.5)
     assert simulator.mesh.cores[6].freshness.roster.stripe_sizes == (MOTES + 3,)
-    assert any(mote.radio.layer._searches.share for mote in simulator.mesh.cores.values())
+    assert any(core.radio.layer._searches.share for mote, core in simulator.mesh.cores.items() if mote != 5)
 
 
 def test_a_caller_lets_some_standby_samples_pass_or_it_might_meet_another_at_every_one(
