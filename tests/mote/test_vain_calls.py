@@ -109,7 +109,7 @@ def test_a_flood_leaves_out_neighbours_that_have_fallen_silent(tmp_path: Path) -
     mote, layer = idle_mote(tmp_path)
     silent, *others = mote.radio.neighbours.best(3)
     layer.contacts[silent].failures = 1
-    Router(mote.radio).call(Vacancy(), 63, 2)
+    Router(mote.radio, Timers(mote.clock)).call(Vacancy(), 63, 2)
     assert not layer.contacts[silent].has_frames
     assert all(layer.contacts[other].has_frames for other in others)
 
