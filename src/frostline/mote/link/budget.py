@@ -76,6 +76,10 @@ class TxBudget:
         return self.spent() > BULK_BUDGET / 4
 
     @property
+    def is_half_spent(self) -> bool:
+        return 2 * self.bulk_left() < BULK_BUDGET
+
+    @property
     def is_nearly_spent(self) -> bool:
         """Whether the mote needs what is left for its own place in the tree."""
         return self.bulk_left() < BULK_BUDGET / 4

@@ -49,6 +49,7 @@ _DEAD_LINK_WAIT_S = STEP_S / 4  # a search waits longer after a poorer link, so 
 _CALL_E_FOLD_S = STEP_S  # a call for orphans waits so long for each factor of e that a link loses,
 _CALL_HOP_E_FOLDS = 0.05  # and a little at any hop, since each helper is one more mote that may fail
 _FADED_STREAK = 4  # so many messages in a row by a detour, and none directly, are no bad luck
+_DIRECT_EVERY = 8  # messages, for which a faded link is tried again where that takes a call of its own
 _HOP_LOSS_MAX = 0.15
 _COPIES_MAX = 3
 _ROUTES_MAX = 16
@@ -87,6 +88,7 @@ class Router:
         if route := self.routes.get(peer):
             _forward(self._radio, route.helpers[0], self._wrap(message, peer, route.helpers, 0))
         may_be_back = not self._radio.overhears and peer not in self.distant  # nothing else would show it
+        may_be_back &= self._radio.layer.failures(peer) < _FADED_STREAK or not self._number % _DIRECT_EVERY
         if not route or may_be_back:
             self._radio.send(message, (peer,))
         if route and may_be_back:
@@ -317,6 +319,9 @@ class DetourHelper:
         if helpers_after < 0 or self._searches >= self._ration() or self._radio.budget.is_nearly_spent:
             return False
         if len(self._waiting) >= _WAITING_MAX:
+            return False
+        # A helper may have to pass on every batch, so at first the search is for one that has the frames.
+        if not self._radio.overhears and search.ring < _WIDE_RING and self._radio.budget.is_half_spent:
             return False
         return self._is_fit(sender, search) and (helpers_after > 0 or self._is_fit(search.target, search))
 
