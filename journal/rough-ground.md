@@ -105,6 +105,7 @@ On seed 2 the branching burst kept the promise with 99.25%, and its batteries wi
 
 The warning was a new input to the mote, as a low-voltage comparator would give. But a mote may learn only from frames, its sensor, its flash and its clock, so it was taken out.
 Its code is in commits 714735e and 595dc28, and the two rows for batteries above are with it. Without it, both breached promise 7 again: 85.1% sealed within 90 minutes on rough ground, and 80.3% on the branching one (commit 25a791d).
+[Grafts](grafting.md) later mended that, and all the cells were measured again.
 
 Smaller rounds were not tried in its place: deaths follow the frames relayed, so they would recur with the same traffic.
 The warning did not make rounds safe either. On the branching ground failing motes still became relays, and three rounds in a row failed in the run above.
@@ -228,7 +229,7 @@ The first guess was that rounds could simply carry more. Ten batches, a larger r
 fail rounds or take almost nothing, as more relays ran out of frames. All three were left out.
 
 At 40% the trouble is more often time than frames. One round of 37 minutes failed with no mote out of frames, and 218 motes used up their ration of searches in it, against 22 in a round of 11 minutes.
-Renewing that ration, and ending a stalled round sooner, are the next things to try.
+Renewing that ration, and ending a stalled round sooner, were the next things to try, and [grafting.md](grafting.md#fading-of-40) has what came of them.
 
 ## The overloaded neck
 Two lobes joined by a file of five links of 0.52, offered 8,000 readings in 10 hours (`stability neck`). Four seeds sealed 5,606, 5,983, 6,221 and 6,084, with no breach of the
