@@ -148,6 +148,7 @@ class TreeBeacon(NamedTuple):
     timeout_eighths: int
     is_fading: int = 0  # as far as I know, or the motes above me
     follows: int = 0  # the `tag` of a round that I or they have seen decided, where decisions come slowly
+    is_optional: int = 0  # its root has only lost touch, so a mesh whose rounds seal on time may decline it
 
 
 # Within a round. A child goes by a random `join_nonce`, which a reboot or a change of parent renews.
@@ -335,6 +336,9 @@ class Decision(NamedTuple):
     motes_per_row: int = 0  # as it was assigned
     is_fading: int = 0
     absent: int = 0  # members that were not in the tree
+    time_step: int = (
+        0  # that the sender's link layer took, zigzag coded, for a child that it cannot reach directly
+    )
     children: tuple[int, ...] = ()  # twice each join nonce, plus one if all that child's readings passed
 
     @property
