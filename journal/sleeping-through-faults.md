@@ -51,11 +51,17 @@ Those failures, earlier ones that came back, and three tests that failed on a ne
 | Overloaded surveys of 90 motes held round after round that sealed little (aimed 180 and 1020) | A batch is two codewords there, and each took a call. The budget of batches also left out the calls that every child takes, so the busiest relay overspent by a tenth | A peer is called for eight codewords at least, until the last batch is launched. Those calls are reckoned |
 | Groups of 82 and 28, 0.3 s apart, did not meet across their one link for two hours (aimed 1106) | The aim ignored the last measured offset, an aimed search never grew with the allowance, and stale lost links took most of the island's | All three are changed. They were not measured apart |
 | A mote with four inviters joined none, in an undisturbed round | A Join that was lost in the exchange was dropped, and was repeated only after 11 s, as if the inviter slept | It is kept until it is acknowledged. A neighbour that has just spoken is taken to sample as it said |
+| After motes had been added, nobody searched for a lone one for eleven hours (aimed 7009, with `--upkeep --settings`) | The root counted only the members among the first ids, and so found none missing | It takes the roster's size. In a replay the mote was back within an hour |
 | A root did not retry, though all listened for it | It had lost all three of its children, and so took itself for alone | Only a root that had none does |
 
 The test of motes that have forgotten their neighbours passed on 37 of 40 other seeds before the first mend, and on all 40 after it.
 Nine overloaded seeds sealed 24,476 readings for 20,867, though the later runs also had [retry times](../docs/link-layer.md#after-a-round-that-fails). One of them sealed 1% fewer.
 Rough ground with 600 motes costs the same over six hours and three seeds: 73.7 mJ an hour before and after, and 101.4 and 102.3 for the busiest 1%.
+
+| on further unseen seeds | aimed | plain |
+| --- | --- | --- |
+| commit 78d7b5d, with all but the mend for added motes | 164 of 164 | 55 of 55 |
+| commit 9d73ef6 | 47 of 47 | 16 of 16 |
 
 ### Options that were not taken
 - **Disjoint arcs of the standby period, handed down the tree.** Each link's search already goes on where its last one ended, and one pass in eight is lost to the link anyway. Sampling twice as often gains more for a mote with few links, and needs no message. Arcs were not built.
@@ -64,6 +70,7 @@ Rough ground with 600 motes costs the same over six hours and three seeds: 73.7 
 - **A faster simulator.** A profile of one seed showed no hot spot. The time is spread over the air, the link layer and the round, and the monitor took 3%.
 
 ## What still breaches promise 7
-- **The first hours after heavy loss** (aimed 425 in every replay, and 1231 in most). Links are measured only by use, so good ones still seem poor, and a few motes are left out of round after round.
+- **Aimed seed 1106,** in which 46 of 110 motes are wiped while their clocks jump every 18 s. It passed in one replay. At 9d73ef6 three of its 61 readings are late.
+- **Perhaps the first hours after heavy loss.** Aimed 425 failed in every replay, and 1231 in most, until links were made to recover together. Each has passed once since.
 - **Two groups with one link between them.** Each search finds the other only by chance, so a wait of two hours remains possible.
 - **Relays that run out of frames in a small survey.** A subtree of eight motes or fewer sets no limit on a round's batches, though it may hold more votes than the round can spare. This was found by reading.
