@@ -1,16 +1,19 @@
 # Rebooting asleep
 
-On [the radio that sleeps](../docs/link-layer.md), two of the upsets of `benchmarks/stability.py` stopped sealing for hours. In `blackout` all motes are down for half an hour.
-In `reboots` a tenth crash for 36 s, every 6 minutes, for two hours.
+On [the radio that sleeps](../docs/link-layer.md), three of the upsets of `benchmarks/stability.py` made readings late. In `blackout` all motes are down for half an hour.
+In `reboots` a tenth crash for 36 s, every 6 minutes, for two hours. In `batteries` a tenth run out, one by one, within three hours. Each begins at hour 3.
 
-## The problem
+There were two causes. A reboot forgot the mesh, and *hints* mend that. A failed round was retried at times that nobody expected, and *retry times* mend that.
+Each figure below is of one run. The mote changed in other ways between some of them, and the same seed then takes another course.
+
+## What a reboot forgot
 A reboot forgot mesh time, the crystal's rate and every neighbour. The mote announced itself and swept, which takes 400 mJ and some 200 frames, and its neighbours called back.
 After a blackout of 3,000 motes on rough ground, the median mote had spent 566 of its 1,500 frames before the first round, and its clock was 216 ms from the median.
 Links were known from a few announcements only, so trees took poor ones. Three rounds in a row then sealed nothing, for want of frames.
 
 But the clock runs on through a crash, so nearly all that was forgotten was still true.
 
-## The design
+## Hints
 The mote writes [a hint](../docs/link-layer.md#a-reboot) about once a round.
 
 - **It is a record of its own.** The state record is written every 64 frames and every six minutes, so 200 bytes more in it would have worn the flash far more. The ideal radio never writes one, and keeps its bytes.
@@ -28,3 +31,60 @@ The hard case is a quarter of 64 motes whose clocks all jump while they are down
 
 The second was the first design. The motes of the region bore each other out, and were then found only as an island is. The third also has no deadline, and so a state less.
 With one series of calls to its peers, a blackout of four hours still brought two sweeps among 64 motes, because guards were then long and the channel busy. So there are two series.
+
+## What hints gained
+On rough ground, 800 motes, seed 1. Energy is the mean mote's in mJ, and an undisturbed hour costs about 55.
+
+| | hours 3 to 8 | all readings sealed within 90 minutes |
+| --- | --- | --: |
+| blackout, no hints | 927, 508, 100, 41, 73, 47 | 98.5% |
+| blackout, hints | 49, 72, 46, 44, 46, 59 | 100% |
+| reboots, no hints | 682, 897, 416, 209, 83, 74 | 73.3% |
+| reboots, hints | 110, 472, 232, 81, 72, 45 | 85.9% |
+
+That settled the blackout, at 3,000 motes too. The storm of reboots still breached promise 7 there.
+
+## A storm of reboots
+**What the promise asks.** A mote that was down in the last hour may be counted silent, and in this storm that is two thirds of all motes. So no pace is owed while it lasts.
+What is owed is the backlog, and 90 minutes for the readings from about hour 5.9 on, an hour after the last crash. The share of *all* readings that seal within 90 minutes, which guided the first attempts, was the wrong figure.
+
+**What went wrong.** A round of 3,000 motes takes five minutes or more, so nearly every one met a crash of 300 motes, and none sealed. The harm was in the retries.
+
+1. Each failure made twenty minutes' readings newly overdue, and about sixteen of their sources then started a round each.
+   On the ideal radio the first beacon silences the rest within seconds. Here a beacon that nobody expects takes minutes to cross the basin, so all sixteen grew trees.
+2. Such a tree takes whichever link wakes first. The poorest tenth of its links delivered under 0.73 to 0.81, against 0.88 in a round by appointment.
+3. So there were about six waves of rounds an hour, and relays had no frames left when the storm ended. The next four rounds sealed nothing, and the first seal came 90 minutes after the last crash.
+
+Dying batteries showed the same on a small scale. A lost branch of 50 motes started a round that woke all the rest, took 10 to 18 minutes, and lost more branches.
+
+**Options.** All are with hints, on rough ground. The first rows are at 600 motes, where the promise was kept anyway.
+
+| | rounds started after hour 3 | hour 4 in mJ | verdict |
+| --- | --- | --- | --- |
+| grafts and nothing else, seeds 1 and 2 | 15, 42 | 188, 378 | |
+| a mote that has lost a round samples for 12 minutes | 39, 26 | 421, 324 | no gain; dropped |
+| a rebooted mote tells its former peers at once that it is in no round, seeds 1 to 3 | 9, 44, 134 | 136, 408, 365 | 28, 19 and 20 rounds without it; dropped |
+| both of those | 17, 51, 31 | 193, 446, 360 | no gain |
+| the limits on starting rounds are kept in the hint, seed 1, no grafts | 43 | 364 | kept, since a reboot must not lift a limit, but not enough |
+| retry times, seeds 1 to 3 | 21, 15, 24 | 277, 305, 336 | kept |
+
+| at 3,000 motes, seed 1 | rounds started | hours 3 to 8 in mJ | owed within 90 minutes, and sealed | backlog cleared |
+| --- | --: | --- | --: | --- |
+| hints | 130 | 135, 325, 278, 162, 143, 154 | **94.1%** | not by hour 10 |
+| with grafts, and the limits in the hint | 77 | 173, 376, 273, 221, 120, 122 | 100% | not by hour 9 |
+| with retry times | 24 | 183, 284, 174, 137, 116, 67 | 99.96% | hour 7.7 |
+
+The options that were dropped treat a symptom, and leave the number of unexpected rounds as it was. [Retry times](../docs/link-layer.md#after-a-round-that-fails) remove the cause.
+A mote that hears no decision cannot be told when the next round is, but it can reckon it from the last appointment, which is in its hint.
+An undisturbed run of 600 motes for six hours gives the same figures with and without them: 89 frames, a mean of 73.4 mJ, and 102.3 for the busiest 1%.
+
+**Not tried: a round that survives a reboot.** A relay would have to keep its children's nonces, their reports and its open batches on flash, and [the seal's argument](../docs/design.md#why-a-rebooted-mote-cannot-fake-a-seal) rests on its forgetting them.
+Promise 7 does not ask for it.
+
+**Three further mends came from the runs.**
+
+- *A retry met more than it could carry.* With 300 motes dying, on seed 2, the retry met 17 batches and had frames for 13, of all ages. Of the readings owed within 90 minutes, 97.9% sealed in time without retry times, and 96.2% with them.
+  Now sources keep the youngest out of a retry, and 99.6% did.
+- *Fragments took themselves for islands.* In two hours with no decision, neighbours' times drift over 10 ms apart. A mote that had once heard a decision which could not seal then started a round to merge, again and again.
+  On the branching outline that made 125 rounds. A mote that has lost a round since now waits for the retry time.
+- *A reboot made each loss look like the first,* so overdue readings waited for only one retry time. A round that is lost by a reboot now counts.
