@@ -50,20 +50,20 @@ What is owed is the backlog, and 90 minutes for the readings from about hour 5.9
 
 **What went wrong.** A round of 3,000 motes takes five minutes or more, so nearly every one met a crash of 300 motes, and none sealed. The harm was in the retries.
 
-1. Each failure made twenty minutes' readings newly overdue, and about sixteen of their sources then started a round each.
-   On the ideal radio the first beacon silences the rest within seconds. Here a beacon that nobody expects takes minutes to cross the basin, so all sixteen grew trees.
-2. Such a tree takes whichever link wakes first. The poorest tenth of its links delivered under 0.73 to 0.81, against 0.88 in a round by appointment.
+1. Each failure made twenty minutes' readings newly overdue, and up to a dozen of their sources then started a round each.
+   On the ideal radio the first beacon silences the rest within seconds. Here a beacon that nobody expects takes minutes to cross the basin, so all of them grew trees.
+2. Such a tree takes whichever link wakes first. The poorest tenth of its links delivered under 0.71 to 0.81, against 0.88 in a round by appointment.
 3. So there were about six waves of rounds an hour, and relays had no frames left when the storm ended. The next four rounds sealed nothing, and the first seal came 90 minutes after the last crash.
 
-Dying batteries showed the same on a small scale. A lost branch of 50 motes started a round that woke all the rest, took 10 to 18 minutes, and lost more branches.
+Dying batteries showed the same on a small scale. A lost branch of under a hundred motes started a round that woke all the rest, took 10 to 18 minutes, and lost more branches.
 
 **Options.** All are with hints, on rough ground. The first rows are at 600 motes, where the promise was kept anyway.
 
 | | rounds started after hour 3 | hour 4 in mJ | verdict |
 | --- | --- | --- | --- |
-| grafts and nothing else, seeds 1 and 2 | 15, 42 | 188, 378 | |
-| a mote that has lost a round samples for 12 minutes | 39, 26 | 421, 324 | no gain; dropped |
-| a rebooted mote tells its former peers at once that it is in no round, seeds 1 to 3 | 9, 44, 134 | 136, 408, 365 | 28, 19 and 20 rounds without it; dropped |
+| grafts and nothing else, seeds 1 to 3 | 28, 19, 20 | 392, 353, 231 | |
+| a mote that has lost a round samples for 12 minutes | 30, 35, 38 | 378, 420, 362 | no gain; dropped |
+| a rebooted mote tells its former peers at once that it is in no round, seeds 1 to 3 | 9, 44, 134 | 136, 408, 365 | erratic; dropped |
 | both of those | 17, 51, 31 | 193, 446, 360 | no gain |
 | the limits on starting rounds are kept in the hint, seed 1, no grafts | 43 | 364 | kept, since a reboot must not lift a limit, but not enough |
 | retry times, seeds 1 to 3 | 21, 15, 24 | 277, 305, 336 | kept |
