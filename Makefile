@@ -2,8 +2,14 @@ PYTHON ?= python3
 BIN := .venv/bin
 PIP := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
 PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
+# The pages of the site, and the other files that they link to.
+PAGES := *.md benchmarks/README.md checks/README.md docs journal examples LICENSE src/frostline/mote/events.py
 
-.PHONY: setup compiled demo lint quick test blackbox devices torture torture-aimed model watch-check fuzz peers ns3 scale clean
+.PHONY: install setup compiled demo lint quick test docs blackbox devices torture torture-aimed model watch-check fuzz peers ns3 scale clean
+
+# All that a survey team uses, without the developers' tools, and without the minutes of compiling.
+install: .venv/program
+	$(PIP) --editable '.[gis,netcdf,watch]'
 
 setup: .venv/ready compiled
 
@@ -18,11 +24,15 @@ setup: .venv/ready compiled
 	$(PIP) --editable '.[dev]'
 	touch $@
 
+.venv/docs: .venv/program
+	$(PIP) --editable '.[docs]'
+	touch $@
+
 # The faster simulator. It is moved into place only when whole, and without it the source runs.
 compiled: .venv/ready
 ifneq ($(FROSTLINE_PLAIN),1)
 	@$(BIN)/python -m frostline.compiled || { \
-		echo "Compiling the simulator, which takes a minute or two."; \
+		echo "Compiling the simulator, which takes a few minutes."; \
 		rm -rf .venv/compiled .venv/compiling; \
 		FROSTLINE_COMPILE=1 $(PIP) --no-build-isolation --no-deps --target .venv/compiling . \
 			&& mv .venv/compiling .venv/compiled \
@@ -44,6 +54,12 @@ quick: .venv/ready
 test: lint quick compiled
 	$(PYTEST) -m slow
 
+# The site is left in build/site. Its pages are gathered first, since MkDocs takes them from one folder.
+docs: .venv/docs
+	rm -rf build/pages && mkdir -p build/pages
+	cp --recursive --parents $(PAGES) build/pages
+	$(BIN)/mkdocs build --strict
+
 torture: setup
 	$(BIN)/frostline torture --seeds 1..1000
 
@@ -51,6 +67,9 @@ torture-aimed: setup
 	$(BIN)/frostline torture --aimed --seeds 1..2000
 	$(BIN)/frostline torture --aimed --upkeep --seeds 1..500
 	$(BIN)/frostline torture --aimed --seeds 1..100 --branches
+	$(BIN)/python -m tests.audit.tiny_surveys 1 500
+	$(BIN)/python -m tests.drone.aimed_overflight 1 60
+	$(BIN)/python -m tests.mote.relay_storm 1 30
 
 # JOBS=2 needs less memory. ONLY="rosters losses" makes just those searches.
 model:

@@ -173,6 +173,9 @@ def assert_within_caps(mote: Mote) -> None:
         assert table.entries(mote) <= table.cap, f"{table.entries(mote)} {name}"
     for child in mote.election.round.tree.children.values() if mote.election.round else ():
         assert not child.vote or child.report == without_sums(child.report), "a whole report beside a vote"
+    if current := mote.election.round:
+        forwarded = len(current._collecting.collector.forwarded) // READING_BYTES
+        assert forwarded < mote.shape.readings, f"{forwarded} forwarded readings"
     if _open_batches(mote):
         assert not mote.election.round._collecting.collector.forwarded, "forwarded readings beside codewords"
 
@@ -227,6 +230,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         # These are further columns of the table of children, which has the ids.
         "Tree._acks": SmallTable(len(Phase), children),
         "Router._unanswered": SmallTable(peers, 8),
+        "Router._search_ends_s": SmallTable(peers, 16),
         "Collector._places": SmallTable(children, 2 * 8),
         "Broadcast._first": SmallTable(children, 1),
         "Broadcast._unconfirmed": SmallTable(children, 1),

@@ -11,7 +11,7 @@ from typing import ClassVar, Final, NamedTuple
 from frostline.formats.cc2420 import BYTE_S, TICKS_PER_S
 from frostline.formats.frames import open_frame
 from frostline.formats.hint import TimeHint
-from frostline.formats.survey import MoteConfig
+from frostline.formats.survey import FRAMES_PER_HOUR, MoteConfig
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.link.orders import FOREVER, NOTHING, Listen, Order, Result, Send, Sleep
@@ -32,6 +32,7 @@ class LinkContext(NamedTuple):
     neighbours: NeighbourTable
     is_first_boot: bool
     is_member: Callable[[int], bool]  # of the roster
+    members: Callable[[], int]  # how many there are, with any that were added since this mote was deployed
 
 
 def _ignore(neighbour: int) -> None:
@@ -49,6 +50,7 @@ class LinkLayer:
     is_addressed: ClassVar[bool] = False
     keeps_frame_budget: ClassVar[bool] = True  # a peer may not; then no batch waits for want of frames
     needs_hellos: ClassVar[bool] = False  # though it does not overhear: it leaves measuring links to them
+    relayed_frames_max: ClassVar[int] = FRAMES_PER_HOUR  # that a helper on a detour has room for at once
     is_slow_to_wake: ClassVar[bool] = False  # so an early round is no quicker than the one that is due
     shares_bursts: ClassVar[bool] = False  # see `share`
     # Whether a frame that is for others usually arrives too, so that a gap in sequence numbers is a loss.
@@ -147,6 +149,19 @@ class LinkLayer:
 
     def note_subtree(self, motes: int, parent: int | None) -> None:
         """The mote has reported for so many, itself included. The more they are, the more wait on it."""
+
+    def note_helping(self) -> None:
+        """The mote is on a detour between two others, and will pass on their codewords."""
+
+    def note_distant_step(self, parent: int, step: int) -> None:
+        """The decision has come by a detour, and says that the parent's `last_step` was this."""
+
+    def last_step(self) -> int:
+        """By how much it last moved the time that it shares with its neighbours, in its own units."""
+        return 0
+
+    def linger(self, seconds: float) -> None:
+        """After `leave_round`: the decision may need this mote as a helper for so long."""
 
     def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
         """The mote's part is over, but for telling `children`.

@@ -46,7 +46,13 @@ from frostline.mote.link.orders import (
     ticks,
 )
 from frostline.mote.link_layers.rendezvous import schedule
-from frostline.mote.link_layers.rendezvous.caller import CLEAR, GUARD_MIN, LEAD, SILENT_FAILURES
+from frostline.mote.link_layers.rendezvous.caller import (
+    CLEAR,
+    GUARD_MIN,
+    LEAD,
+    RELAYED_FRAMES_MAX,
+    SILENT_FAILURES,
+)
 from frostline.mote.link_layers.rendezvous.contact import SUBTREES_MAX, Contact
 from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE
 from frostline.mote.link_layers.rendezvous.mesh_time import (
@@ -84,6 +90,7 @@ class Rendezvous(Resumer):
     """Receiver-based preamble sampling on a shared time, with a channel for each receiver."""
 
     shares_bursts = True
+    relayed_frames_max = RELAYED_FRAMES_MAX
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
@@ -92,6 +99,7 @@ class Rendezvous(Resumer):
         self._mean = Consensus(0, 0.0)  # of its subtree's time
         self._shift: float | None = None  # of its rate, if its parent has sent one in this round
         self._deployed = context.config.deployed
+        self._members = context.members
         self._stripes = context.config.stripes
         self._tree_lost_links = 0
         self._credit_s = 0.0
@@ -113,6 +121,7 @@ class Rendezvous(Resumer):
             peer.joined_at = -FOREVER
             peer.is_planned = False
         self._shift = None
+        self._last_step = 0.0
         self._awake_until = self._awake_from
         self._round_until = FOREVER
         self._set_round_level(schedule.AWAITING)
@@ -149,6 +158,22 @@ class Rendezvous(Resumer):
             offset = to_unsigned(round(signed(mean.offset)))
             note = SubtreeTime(mean.motes, lost_links, offset, to_unsigned(round(mean.rate / RATE_UNIT)))
             self._contact(parent).notes.append((SubtreeReport, pack_note(note)))
+
+    def note_helping(self) -> None:
+        if self._is_in_round:
+            self._set_round_level(schedule.level_for(MOTES_MAX))
+
+    def note_distant_step(self, parent: int, step: int) -> None:
+        """Without it the whole branch would keep its old time, and be missed by the next round's calls."""
+        peer = self._contact(parent)
+        peer.offset = signed(peer.offset + step)
+        peer.heard_at = self.now if peer.heard_at == -FOREVER else peer.heard_at
+
+    def last_step(self) -> int:
+        return round(self._last_step)
+
+    def linger(self, seconds: float) -> None:
+        self._round_until = max(self._round_until, self.now + ticks(seconds))
 
     def take_note(self, peer: Contact, note: Note) -> None:
         if isinstance(note, SubtreeTime):
@@ -212,13 +237,14 @@ class Rendezvous(Resumer):
     def _share_out_searches(self, is_root: bool, children: Sequence[int], has_sealed: bool) -> None:
         """Only the branches that have lost links need to be told."""
         if is_root and self._tree_lost_links:
-            missing = sum(map(self._is_member, range(self._deployed))) - self._tree_motes
+            missing = self._members() - self._tree_motes
             self._searches.share = share_of(self._tree_motes, missing, self._tree_lost_links, has_sealed)
         for peer in map(self._contact, children if self._searches.share else ()):
             if peer.subtree and peer.subtree.lost_links:
                 peer.notes.append((Decision, pack_note(SearchShare(self._searches.share))))
-        if has_sealed and self._searches.share:  # those that are back must not dilute the next share
-            for mote in self._silent():
+        # Those that are back must not dilute the next share. An island can afford to try only twice.
+        for mote in self._silent() if self._searches.share else ():
+            if has_sealed or self.failures(mote) < SILENT_FAILURES + 2:
                 self._call_later(self.contacts[mote], CALL_BACK + self._rng.randrange(CALL_BACK))
 
     def opening_round_s(self) -> float:
