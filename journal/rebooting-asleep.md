@@ -88,3 +88,35 @@ Promise 7 does not ask for it.
 - *Fragments took themselves for islands.* In two hours with no decision, neighbours' times drift over 10 ms apart. A mote that had once heard a decision which could not seal then started a round to merge, again and again.
   On the branching outline that made 125 rounds. A mote that has lost a round since now waits for the retry time.
 - *A reboot made each loss look like the first,* so overdue readings waited for only one retry time. A round that is lost by a reboot now counts.
+
+## Where it stands
+These are the upsets of `benchmarks/stability.py` at 3,000 motes, played for fewer than its 17 hours. Each was played once, and held to `frostline check`. No promise but the seventh was breached.
+The shares are of the readings that it owes. The last column is the mean mote's energy from the third hour after the backlog cleared, against the same survivors in peace. The aim is at most 1.5.
+
+| upset | ground, seed | hours | within 90 minutes | within 3 hours | cleared at hour | cost afterwards |
+| --- | --- | --: | --: | --: | --: | --- |
+| reboots | rough 1 | 13 | 100% | 100% | 8.2 | 1.05 |
+| reboots | rough 2 † | 9 | 100% | 100% | 8.8 | not played so far |
+| reboots | harsh 1 | 13 | 100% | 100% | 11.1 | 1.12 already in hours 11 and 12 |
+| reboots | harsh 2 | 9 | 100% | 100% | 8.4 | not played so far |
+| reboots | branching 1 | 11 | **89.4%** | 99.85% | never | |
+| blackout | rough 1 | 8 | 100% | 100% | 3.9 | 1.07 |
+| blackout | rough 2 | 6 | 100% | none owed | 3.8 | not played so far |
+| blackout | harsh 1 | 9 | 100% | 100% | 3.9 | 1.20 |
+| blackout | branching 1 † | 9 | **98.95%** | 100% | 4.5 | 0.70 |
+| batteries | rough 1 † | 10 | 99.96% | 100% | 7.3 | 1.17 already in hours 8 and 9 |
+| batteries | harsh 1 | 11 | 99.96% | **76.9%** | never | |
+| batteries | branching 1 † | 12 | **97.9%** | **61.1%** | never | |
+
+† Before the last two of the three mends above, and for the first of these rows before all three.
+
+The runs with 300 dying motes further above destroy the same motes at the same hours, which spares the first pass that sizes their batteries. With all the mends, seed 2 of rough ground kept the promise so, over 7 hours.
+
+**What is left.**
+
+- **Dying batteries on harsh ground.** Six rounds in a row sealed nothing, most of them for a lost branch that no graft saved. Afterwards rounds carried about as much as arrived, so the backlog stayed.
+  The decision's `cost_offset` rose from 21 to 91 meanwhile. It rises whenever a tree grows slowly, and then spent relays are shunned less. Calls to dead neighbours may be what slows the tree. That was not tested.
+- **The branching outline has no room for a backlog.** Its busiest relay sends twice the frames of any other, and rounds take about 18 batches an hour where 15 arrive.
+  With no upset at all, 98.6% sealed within 90 minutes over 11 hours. The blackout's late readings are that run's, from before the blackout.
+- **An election with few contenders begins late** in the time for which motes listen, so its beacon may still have to wake the far side.
+- **A failed round is dear.** In the storm at 600 motes, detours and calls for orphans took over two fifths of the frames of all calls.
