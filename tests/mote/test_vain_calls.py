@@ -74,7 +74,7 @@ def test_a_missing_mote_is_searched_for_though_others_have_been_added(tmp_path: 
     simulator = small_mesh(tmp_path, hours=8, radio=SLEEPING, add=added, flight=[{"at": 1.5}], fault=[cut])
     simulator.run_until(7.5)
     assert simulator.mesh.cores[6].freshness.roster.stripe_sizes == (MOTES + 3,)
-    assert any(mote.radio.layer._searches.share for mote in simulator.mesh.cores.values())
+    assert any(core.radio.layer._searches.share for mote, core in simulator.mesh.cores.items() if mote != 5)
 
 
 def test_a_caller_lets_some_standby_samples_pass_or_it_might_meet_another_at_every_one(
@@ -109,7 +109,7 @@ def test_a_flood_leaves_out_neighbours_that_have_fallen_silent(tmp_path: Path) -
     mote, layer = idle_mote(tmp_path)
     silent, *others = mote.radio.neighbours.best(3)
     layer.contacts[silent].failures = 1
-    Router(mote.radio).call(Vacancy(), 63, 2)
+    Router(mote.radio, Timers(mote.clock)).call(Vacancy(), 63, 2)
     assert not layer.contacts[silent].has_frames
     assert all(layer.contacts[other].has_frames for other in others)
 
