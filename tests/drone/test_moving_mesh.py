@@ -10,7 +10,7 @@ from frostline.formats.visit import OpenRequest
 from tests.drone.flights import kind_of_request
 from tests.support.small_mesh import MOTES, small_mesh
 
-STRAGGLERS = 2
+STRAGGLERS = 4  # too few to decode a batch; two must know that it sealed, and an idle leaf may not
 
 
 @pytest.fixture(autouse=True)
