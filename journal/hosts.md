@@ -66,7 +66,7 @@ decodes what it has, and asks once more if that falls short.
 
 ## The survey on 100 machines
 Each had one core, but for the three keepers with two. Between any two, a round trip took 10 ms and up to 2 more, and 1% of packets were lost each
-way. It is the brief's landslide cut from 62 hours to 11, so **the 48-hour window never filled**: flash reached 28 KB, and nothing expired.
+way. It is the full-size landslide cut from 62 hours to 11, so **the 48-hour window never filled**: flash reached 28 KB, and nothing expired.
 
 Four waves of failure struck between hours 3.3 and 5.4, each set off by a round's traffic reaching a host in mid-basin:
 

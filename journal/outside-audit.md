@@ -1,6 +1,6 @@
 # An outsider's audit
 
-Written from the brief, the README, `docs/` and `--help`, without sight of the source, the tests or the other checks. It uses
+Written from the requirements, the README, `docs/` and `--help`, without sight of the source, the tests or the other checks. It uses
 the `frostline` command and the `frostline.live` client, and never `frostline check`.
 
     make outsider                          # every season, six at a time; exits 1 on a breach

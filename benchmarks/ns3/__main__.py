@@ -36,7 +36,7 @@ _GROUNDS = {"calm": {"neighbours": 10, "loss": 0.1}, "rough": {"shadowing": "rou
 
 
 def scenario_for(ground: str, seed: int, motes: int, hours: float) -> ResolvedScenario:
-    """As many readings a mote as in the brief's basin."""
+    """As many readings a mote as in the full-size basin."""
     survey = {"name": ground, "seed": seed, "hours": hours, "readings_per_hour": 4 * motes // 15}
     return resolve_scenario({**survey, "basin": {"motes": motes}, "radio": _GROUNDS[ground]})
 

@@ -22,9 +22,8 @@ from frostline.formats.survey import FRAME_BYTES, HOUR_S, PAYLOAD_BYTES, MoteCon
 from frostline.testbed.scenario.placement import AREA_PER_MOTE_M2
 
 _GOSSIP_S = 50 * 60  # all rounds of an epoch, and their retries, end within the next
-_SPACING_M = math.sqrt(
-    AREA_PER_MOTE_M2
-)  # r is 1 + distance / spacing, or close pairs would talk to none else
+# r is 1 + distance / spacing, or close pairs would talk to none else.
+_SPACING_M = math.sqrt(AREA_PER_MOTE_M2)
 _PIECE = struct.Struct(">HBBB")  # the gossiper, its count of messages, this piece's place, and how many
 
 

@@ -1,4 +1,4 @@
-"""Seasons of 300 to 420 motes at the brief's load, k = 4n/15. All is drawn from fixed seeds."""
+"""Seasons of 300 to 420 motes at the full-size basin's load, k = 4n/15. All is drawn from fixed seeds."""
 
 import math
 import random

@@ -13,9 +13,22 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.visit import VisitServer
 from frostline.testbed.replayed_motes import AnswerView
-from tests.drone.flights import SURVEY, fly, served_by
-from tests.drone.synthetic import draw_batch
+from tests.drone.flights import SURVEY, Flown, fly, served_by
+from tests.drone.synthetic import Batch, close_batch, draw_batch
 from tests.support.small_mesh import breaches, play_mesh
+
+SMALL = replace(SURVEY, deployed=6, readings_per_hour=6, chosen_quorum=3, holders=3)
+WIDTH = PROTOCOLS[SMALL.protocol].shape(SMALL.config_of(0)).coefficient_bytes
+
+
+def fly_over(folder: Path, rng: random.Random, holdings: list[tuple[Batch, BatchState]]) -> Flown:
+    """The first motes each hold all of a batch's rank, and the others nothing."""
+    units = [bytes(place) + b"\1" + bytes(WIDTH - place - 1) for place in range(WIDTH)]
+    servers = {}
+    for mote in range(SMALL.deployed):
+        held = [batch.codeword(unit, state) for batch, state in holdings[mote : mote + 1] for unit in units]
+        servers[mote] = VisitServer(SMALL.key_of(mote), AnswerView(Answer(mote, 0, held, []), 0), rng)
+    return fly(served_by(servers, SMALL, Rosters.at_deployment(6), 3 * HOUR_S), folder, range(6))
 
 
 @pytest.mark.parametrize(
@@ -25,17 +38,26 @@ def test_a_flight_keeps_what_too_few_agree_on_and_is_complete(
     rng: random.Random, tmp_path: Path, states: list[BatchState]
 ) -> None:
     """The rest of the quorum missed the round, which its seal allowed for."""
-    survey = replace(SURVEY, deployed=6, readings_per_hour=6, chosen_quorum=3, holders=3)
-    width = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
-    batch = draw_batch(rng, 2.2, width)
-    units = [bytes(place) + b"\1" + bytes(width - place - 1) for place in range(width)]
-    servers = {}
-    for mote in range(survey.deployed):
-        held = [batch.codeword(unit, state) for state in states[mote : mote + 1] for unit in units]
-        servers[mote] = VisitServer(survey.key_of(mote), AnswerView(Answer(mote, 0, held, []), 0), rng)
-    flown = fly(served_by(servers, survey, Rosters.at_deployment(6), 3 * HOUR_S), tmp_path, range(6))
+    batch = draw_batch(rng, 2.2, WIDTH)
+    flown = fly_over(tmp_path, rng, [(batch, state) for state in states])
     assert flown.verdicts == {"complete"}
     assert {one.reading for one in flown.readings} == set(map(reading_id, batch.readings))
+
+
+@pytest.mark.parametrize("is_padded", [False, True])
+@pytest.mark.parametrize(("holders", "liar"), [(2, 0), (2, 1), (3, 0), (3, 1), (3, 2)])
+def test_a_forged_batch_hides_none_of_the_readings_that_other_holders_gave(
+    rng: random.Random, tmp_path: Path, holders: int, liar: int, is_padded: bool
+) -> None:
+    """A captured mote gives a content that verifies under the batch's name, with a reading left out."""
+    batch = draw_batch(rng, 2.2, WIDTH)
+    forged = close_batch(batch.name, batch.readings[1:], WIDTH)
+    if is_padded:  # so that its rows are as long as the true ones, and take their rank
+        forged.content = forged.content.ljust(len(batch.content), b"\0")
+    holdings = [(forged if mote == liar else batch, BatchState.SEALED) for mote in range(holders)]
+    flown = fly_over(tmp_path, rng, holdings)
+    lacking = set(map(reading_id, batch.readings)) - {one.reading for one in flown.readings}
+    assert "undecodable" in flown.verdicts or not lacking
 
 
 @pytest.mark.parametrize("quorum", [1, 2])

@@ -16,7 +16,10 @@ from pyproj import Geod
 from frostline.csv_files import rows_of, write_rows
 from frostline.drone.routes import met_along, sweep
 from frostline.errors import UserError
+from frostline.formats.survey import Survey
 from frostline.geo import gdal
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.plan.landslides import can_seal
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.radio import Radio
 from frostline.testbed.scenario.layouts import load_layout, load_route
@@ -89,6 +92,12 @@ def test_sixty_motes_at_five_readings_an_hour_stop_sealing_after_the_loss(tmp_pa
     assert result.output.count("fails") == 1
     assert "fails: 0% sealed within 3 hours" in result.output
     assert "36 survivors are too few for a quorum of 6 and 40 holders" in result.output
+
+
+def test_with_stripes_a_plan_knows_that_a_seal_takes_a_third() -> None:
+    survey = Survey("striped", 4_000, 1_600, DEFAULT_PROTOCOL, bytes(32))
+    assert survey.stripes == 2
+    assert can_seal(survey, 1_420) and not can_seal(survey, 4_000 // 3)
 
 
 def test_a_sound_plan_seals_after_losing_forty_percent(made) -> None:

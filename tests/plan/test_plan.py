@@ -11,6 +11,7 @@ from click.testing import Result
 
 from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
+from frostline.formats.origin import Origin
 from frostline.formats.survey import DIRECT
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.plan.advice import advise
@@ -209,6 +210,18 @@ def test_of_measured_links_only_those_good_both_ways_count(tmp_path: Path) -> No
     site = read_proposal(layout, Options(readings_per_hour=9, links=links)).site
     assert site.graph.largest_part().tolist() == [True, True, False, False]
     assert (site.range_m, site.delivery) == (pytest.approx(30), 0.8)
+
+
+def test_an_outline_gets_its_origin_and_the_links_that_its_options_ask_for() -> None:
+    usual = Options(motes=200, readings_per_hour=50, range_m=300, seed=4)
+    changes = {}, {"shadowing": "rough"}, {"shadowing": "harsh"}, {"seed": 5}, {"loss": 0.2}
+    default, rough, harsh, reseeded, even = (
+        read_proposal(OUTLINE, usual._replace(**change)).site.basin for change in changes
+    )
+    assert default.geography.origin == Origin.of_box(20, 70, 70.03193)
+    assert default == rough
+    assert harsh.links != default.links != reseeded.links
+    assert even.links == links_within(np.array(even.positions_m), 300, 0.2)
 
 
 @pytest.mark.parametrize(

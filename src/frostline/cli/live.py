@@ -266,9 +266,7 @@ def _kinds(lasting: bool) -> str:
 @click.option(
     "--near", type=float, nargs=2, metavar="X Y", help="With --fraction: those nearest this point, in metres."
 )
-@click.option(
-    "--disc", type=float, nargs=3, hidden=True
-)  # X Y F is --near X Y --fraction F, as in a scenario
+@click.option("--disc", type=float, nargs=3, hidden=True)  # a scenario's form of --near X Y --fraction F
 @click.option("--all", "everyone", is_flag=True, help="Hit every mote.")
 @click.option("--for", "for_hours", type=float, metavar="H", help="How many survey hours it lasts.")
 @_options_of_kinds

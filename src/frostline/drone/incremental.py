@@ -184,8 +184,8 @@ class IncrementalDecoder:
             reports = self.reports[name].by_mote.values()
             hours = name.hours()
             is_false = cover.since_s <= self.window_start_s and batch.is_polluted
-            # One that verifies has decoded, even if it has too few holders to agree on it.
-            if was_sealed(reports) and (is_false or (self._should_decode(name) and not batch.salvage())):
+            # One that most of its holders uphold has decoded, however few they are.
+            if was_sealed(reports) and (is_false or (self._should_decode(name) and not batch.is_upheld())):
                 affected = hours_affected(name, window)
                 first = min(hours.start, affected.start)
                 found.append(MissingBatch(name, first, affected.stop - 1, True, batch.missing_rank))

@@ -8,7 +8,7 @@ of suspects count for no rank.
 
 import random
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from typing import NamedTuple
 
 from frostline.coding.basis import Basis, inconsistent_rows
@@ -90,10 +90,11 @@ class PartialBatch:
 
     def salvage(self) -> list[bytes]:
         """The readings that verify, though too few motes agree on the batch to say that it has no more."""
-        for basis in self._bases.values():
-            if (readings := verified_readings(self._survey, self.name, basis.solve())) is not None:
-                return list(filter(None, readings))
-        return []
+        return [raw for _, readings in self._verified() for raw in readings if raw]
+
+    def is_upheld(self) -> bool:
+        """Whether a content verifies and most holders agree with it, which is the rule of `rebuild.py`."""
+        return any(2 * len(self._agreeing(content)) > len(self.holders) for content, _ in self._verified())
 
     def is_worth_a_search(self) -> bool:
         return self.is_full_rank and self._count_rows() >= self._search_at
@@ -110,12 +111,22 @@ class PartialBatch:
     def _count_rows(self) -> int:
         return sum(len(rows) for given in self._rows.values() for rows in given.values())
 
+    def _verified(self) -> Iterator[tuple[bytes, list[bytes | None]]]:
+        """Each content that verifies, with its readings. There are several only if one was forged."""
+        for basis in self._bases.values():
+            content = basis.solve()
+            if content and (readings := verified_readings(self._survey, self.name, content)) is not None:
+                yield content, readings
+
     def _solved_by(self, content: bytes | None) -> Solved | None:
         if not content or (readings := verified_readings(self._survey, self.name, content)) is None:
             return None
-        size = self._generation_size
-        given = self._rows[size + len(content) // size]
-        agreeing = {mote for mote in given if not inconsistent_rows(b"".join(given[mote]), size, content)}
+        agreeing = self._agreeing(content)
         if len(agreeing) < _AGREEING_MIN:
             return None
         return Solved(list(filter(None, readings)), self.holders - agreeing)
+
+    def _agreeing(self, content: bytes) -> set[int]:
+        size = self._generation_size
+        given = self._rows[size + len(content) // size]
+        return {mote for mote in given if not inconsistent_rows(b"".join(given[mote]), size, content)}

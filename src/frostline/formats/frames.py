@@ -336,9 +336,8 @@ class Decision(NamedTuple):
     motes_per_row: int = 0  # as it was assigned
     is_fading: int = 0
     absent: int = 0  # members that were not in the tree
-    time_step: int = (
-        0  # that the sender's link layer took, zigzag coded, for a child that it cannot reach directly
-    )
+    # The step that the sender's link layer took, zigzag coded, for a child that it cannot reach directly.
+    time_step: int = 0
     children: tuple[int, ...] = ()  # twice each join nonce, plus one if all that child's readings passed
 
     @property

@@ -18,6 +18,7 @@ from frostline.audit.record import Mask, read_record
 from frostline.audit.subsets import distances_m
 from frostline.drone.routes import far_apart
 from frostline.errors import UserError
+from frostline.formats.stripes import stripe_in_service
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import Point
 from frostline.mote.disseminate.guided import FULL_RANK, Guided
@@ -75,7 +76,7 @@ def can_seal(survey: Survey, joined: int) -> bool:
     shape = Guided.shape(config)
     voters = joined // survey.stripes
     needed = backed_needed(
-        config.stripe_motes,
+        stripe_in_service(survey.deployed, survey.stripes),
         survivors // survey.stripes,
         config.quorum,
         Guided.blind_max(voters, shape, FULL_RANK),

@@ -41,10 +41,7 @@ FADING_BATCHES_MAX = 8  # the busiest helper, whom no report speaks for, spends 
 _FADING_BATCHES_INVITED = 6.5  # the root's last batch is short, and some sources never hear the least age
 _OVERLOAD_HOURS = 1.5  # of traffic; a round that turns more away leaves readings that cannot all be in time
 _PERIOD_GROWTH = 1.4  # from one calm period to the next
-_UNSEALED_PERIOD_S = (
-    25 * 60,
-    50 * 60,
-)  # drawn at random, or the sides of a healed partition might never meet
+_UNSEALED_PERIOD_S = 25 * 60, 50 * 60  # drawn at random, or the sides of a healed partition might never meet
 _REST_S = 90  # after a round, while its decision travels
 _REST_SHARE = 6  # and longer by one part in so many of what the round took
 _FADING_REST_S = 4 * 60  # at least, where the decision must go round dead links

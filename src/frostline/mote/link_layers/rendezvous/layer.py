@@ -73,9 +73,7 @@ _APART: Final = ticks(90 * 60)  # from the majority, which means that it has mis
 _LATE_DECISION_S: Final = 20.0  # a root rounds its wait so that the cycle begins this much before its end
 _WAVE_MAX_S: Final = 900.0  # of sampling for a round that is due, however long the last one took
 _WAIT_MIN_S: Final = 70.0  # for the next round, since motes take no shorter wait than a minute from a root
-_RETRY_CROSSINGS: Final = (
-    3  # of the basin by standby samples, in which time a round that fails has mostly ended
-)
+_RETRY_CROSSINGS: Final = 3  # of the basin by standby samples, by when a failing round has mostly ended
 _RETRY_CYCLES_MIN: Final = 2  # so that motes sleep between retry times
 _RETRY_CYCLES_MAX: Final = 10  # so that a reading can wait for a period and a retry, and be in time
 _ROOT_DELAY_S: Final = 0.5  # so that its neighbours are sampling already

@@ -27,9 +27,7 @@ ANNOUNCEMENT_COPIES: Final = 8  # of the header, which is enough for a first est
 SEARCH_TONE: Final = ticks(80e-3)  # between headers; a shorter one would take more frames to a sweep
 SEARCH_COPIES: Final = 2  # of the header, after each tone
 ALONE_AFTER: Final = ticks(72 * 60)  # with no header heard, by when a round is overdue
-ALONE_PERIOD: Final = (
-    STANDBY_PERIOD // 2
-)  # between its samples then, which doubles what others' searches find
+ALONE_PERIOD: Final = STANDBY_PERIOD // 2  # between samples then, which doubles what others' searches find
 
 _ANNOUNCEMENTS: Final = 5  # so that two which collide still leave enough
 _REPORTING: Final = 2  # the last of them also say how well the others were heard
