@@ -68,6 +68,7 @@ nav:
       - docs/flash-log.md
       - docs/pcap.md
   - The evidence:
+      - docs/results.md
       - docs/checking.md
       - checks/README.md
       - docs/model.md
