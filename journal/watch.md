@@ -16,7 +16,7 @@ version of the report's logic. Its cost therefore grows with a run's length, and
 The page polls, and gets an empty reply if nothing has changed. A stream would need a thread for each reader and its own way to reconnect.
 
 ## The library
-It must come from PyPI with its JavaScript inside, work offline, and draw lines, a heat map, a contour and a map that can be zoomed. plotly.js does all of that in one file
+It must be a Python package with its JavaScript inside, work offline, and draw lines, a heat map, a contour and a map that can be zoomed. plotly.js does all of that in one file
 of 4.7 MB. A tiled map would have no tiles offline. The package takes 65 MB, so it is an extra, and `make demo` does not install it.
 
 Drawing 3,000 motes took 160 ms as SVG and 235 ms with WebGL (in software); with the processor slowed four times, 851 and 811 ms. SVG was chosen, since it needs no graphics driver.

@@ -13,7 +13,7 @@ from contextlib import ExitStack, closing, suppress
 
 from checks.bench.air import DRONE, Air
 from checks.bench.record import BenchRecord, Fault, Flight, Offer, Probe
-from checks.devices.daemons import wait_until
+from checks.devices.daemons import answers, wait_until
 from checks.program import PATIENCE_S, PROGRAM, call, read_table, read_verdicts, start
 from checks.record import NEVER
 from frostline.device.sensor import NoDaemon, NoReply, NotAccepted, Sensor
@@ -47,7 +47,7 @@ class Daemons:
             words = "mote", self.folder / str(mote), "--radio", self._air.radio(mote)
             self.running[mote] = start(self.folder / f"{mote}.log", *words)
         for mote in motes:
-            wait_until(lambda mote=mote: self._answers(mote), f"mote {mote} answers")
+            wait_until(lambda mote=mote: answers(self, mote), f"mote {mote} answers")
 
     def kill(self, motes):
         """The file of fates goes too, so that whatever a sensor is told later comes from the flash."""
@@ -64,12 +64,8 @@ class Daemons:
     def close(self):
         self.kill(list(self.running))
 
-    def _answers(self, mote):
-        if self.running[mote].poll() is not None:
-            raise RuntimeError(f"mote {mote} has exited: {(self.folder / f'{mote}.log').read_text()[-600:]}")
-        with suppress(NoDaemon, NoReply):
-            return bool(self.sensor(mote).status())
-        return False
+    def log(self, mote):
+        return (self.folder / f"{mote}.log").read_text()
 
 
 class Rig(ExitStack):
@@ -270,7 +266,7 @@ class Rig(ExitStack):
         for mote in self._places:
             record.sent[mote] = list(map(self._hour_of, metered.sent[mote]))
             record.flash_bytes[mote] = self.flash(mote).stat().st_size
-            if "Traceback" in (self.daemons.folder / f"{mote}.log").read_text():
+            if "Traceback" in self.daemons.log(mote):
                 record.troubles.append(f"mote {mote} logged a traceback")
         record.longest_frame, record.lag_s = metered.longest, metered.lag_s * SPEED
         for number, (hour, images) in enumerate(self._copies):

@@ -18,6 +18,15 @@ def wait_until(holds, what):
         time.sleep(0.2)
 
 
+def answers(daemons, mote):
+    """Whether its daemon answers the sensor yet."""
+    if daemons.running[mote].poll() is not None:
+        raise RuntimeError(f"mote {mote} has exited: {daemons.log(mote)[-600:]}")
+    with suppress(NoDaemon, NoReply):
+        return bool(daemons.sensor(mote).status())
+    return False
+
+
 class Daemons:
     """Mote n has the interface wpan<n>, the folder n in `folders` and the log n.log in `logs`."""
 
@@ -40,7 +49,7 @@ class Daemons:
         booting = []
 
         def are_all_up():
-            booting[:] = [mote for mote in booting if not self._answers(mote)]
+            booting[:] = [mote for mote in booting if not answers(self, mote)]
             while waiting and len(booting) < _BOOTING_AT_ONCE:
                 booting.append(mote := waiting.pop(0))
                 self.running[mote] = start(self._logs / f"{mote}.log", *self.command(mote))
@@ -65,10 +74,3 @@ class Daemons:
         return max(map(log.rfind, ["RoundJoined", "RoundStarted"])) > max(
             map(log.rfind, ["RoundEnded", "RoundLeft", "RoundDecided", " is up, "])
         )
-
-    def _answers(self, mote):
-        if self.running[mote].poll() is not None:
-            raise RuntimeError(f"mote {mote} has exited: {self.log(mote)[-600:]}")
-        with suppress(NoDaemon, NoReply):
-            return bool(self.sensor(mote).status())
-        return False

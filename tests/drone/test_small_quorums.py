@@ -9,7 +9,7 @@ import pytest
 from frostline.drone.rosters import Rosters
 from frostline.formats.answer import Answer, BatchState
 from frostline.formats.reading import reading_id
-from frostline.formats.survey import HOUR_S
+from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.visit import VisitServer
 from frostline.testbed.replayed_motes import AnswerView
@@ -21,33 +21,43 @@ SMALL = replace(SURVEY, deployed=6, readings_per_hour=6, chosen_quorum=3, holder
 WIDTH = PROTOCOLS[SMALL.protocol].shape(SMALL.config_of(0)).coefficient_bytes
 
 
-def fly_over(folder: Path, rng: random.Random, holdings: list[tuple[Batch, BatchState]]) -> Flown:
-    """The first motes each hold all of a batch's rank, and the others nothing."""
+def fly_over(
+    folder: Path, rng: random.Random, holdings: list[tuple[Batch, BatchState]], hour: int = 0
+) -> Flown:
+    """The first motes each hold all of a batch's rank, and the others nothing.
+
+    All horizons are at `hour`. The flight is at hour 3, or else a window after them.
+    """
     units = [bytes(place) + b"\1" + bytes(WIDTH - place - 1) for place in range(WIDTH)]
     servers = {}
     for mote in range(SMALL.deployed):
         held = [batch.codeword(unit, state) for batch, state in holdings[mote : mote + 1] for unit in units]
-        servers[mote] = VisitServer(SMALL.key_of(mote), AnswerView(Answer(mote, 0, held, []), 0), rng)
-    return fly(served_by(servers, SMALL, Rosters.at_deployment(6), 3 * HOUR_S), folder, range(6))
+        servers[mote] = VisitServer(
+            SMALL.key_of(mote), AnswerView(Answer(mote, 0, held, []), hour * HOUR_S), rng
+        )
+    at_s = hour * HOUR_S + WINDOW_S if hour else 3 * HOUR_S
+    return fly(served_by(servers, SMALL, Rosters.at_deployment(6), at_s), folder, range(6))
 
 
+@pytest.mark.parametrize("horizon_hour", [0, 1])
 @pytest.mark.parametrize(
     "states", [[BatchState.SEALED], [BatchState.SEALED, BatchState.OPEN], [BatchState.SEALED] * 2]
 )
 def test_a_flight_keeps_what_too_few_agree_on_and_is_complete(
-    rng: random.Random, tmp_path: Path, states: list[BatchState]
+    rng: random.Random, tmp_path: Path, states: list[BatchState], horizon_hour: int
 ) -> None:
     """The rest of the quorum missed the round, which its seal allowed for."""
     batch = draw_batch(rng, 2.2, WIDTH)
-    flown = fly_over(tmp_path, rng, [(batch, state) for state in states])
+    flown = fly_over(tmp_path, rng, [(batch, state) for state in states], horizon_hour)
     assert flown.verdicts == {"complete"}
     assert {one.reading for one in flown.readings} == set(map(reading_id, batch.readings))
 
 
+@pytest.mark.parametrize("horizon_hour", [0, 1])
 @pytest.mark.parametrize("is_padded", [False, True])
 @pytest.mark.parametrize(("holders", "liar"), [(2, 0), (2, 1), (3, 0), (3, 1), (3, 2)])
 def test_a_forged_batch_hides_none_of_the_readings_that_other_holders_gave(
-    rng: random.Random, tmp_path: Path, holders: int, liar: int, is_padded: bool
+    rng: random.Random, tmp_path: Path, holders: int, liar: int, is_padded: bool, horizon_hour: int
 ) -> None:
     """A captured mote gives a content that verifies under the batch's name, with a reading left out."""
     batch = draw_batch(rng, 2.2, WIDTH)
@@ -55,7 +65,7 @@ def test_a_forged_batch_hides_none_of_the_readings_that_other_holders_gave(
     if is_padded:  # so that its rows are as long as the true ones, and take their rank
         forged.content = forged.content.ljust(len(batch.content), b"\0")
     holdings = [(forged if mote == liar else batch, BatchState.SEALED) for mote in range(holders)]
-    flown = fly_over(tmp_path, rng, holdings)
+    flown = fly_over(tmp_path, rng, holdings, horizon_hour)
     lacking = set(map(reading_id, batch.readings)) - {one.reading for one in flown.readings}
     assert "undecodable" in flown.verdicts or not lacking
 

@@ -27,7 +27,7 @@ from frostline.formats.frames import (
     unpack_inner,
 )
 from frostline.formats.survey import DIRECT, HOUR_S
-from frostline.mote.events import DropReason, Grafted, Obstacle, RoundDecided
+from frostline.mote.events import DropReason, Grafted, RoundDecided
 from frostline.mote.round.commit import passed_for
 from frostline.mote.round.graft import graft_nonce
 from frostline.mote.round.round import Round
@@ -39,7 +39,7 @@ from tests.support.small_mesh import breaches, play_mesh, small_mesh
 
 # In a whole mesh
 
-MESH: dict[str, Any] = {"motes": 200, "k": 54, "hours": 1.5}
+MESH: dict[str, Any] = {"motes": 200, "k": 54}
 BRANCH_MOTES = 30  # far more than a round of that mesh can afford to lose
 
 
@@ -85,16 +85,16 @@ def _find_relay(out: Path, mesh: dict[str, Any], is_ripe: Callable[[Round], bool
     ],
 )
 def test_a_round_outlives_a_relay(tmp_path: Path, link_layer: str, is_ripe: Callable[[Round], bool]) -> None:
-    mesh = MESH | {"radio": {"neighbours": 12, "loss": 0.1, "link_layer": link_layer}}
+    hours, flight_at = (1.2, 1.1) if link_layer == DIRECT else (1.5, 1.4)
+    mesh = MESH | {"hours": hours, "radio": {"neighbours": 12, "loss": 0.1, "link_layer": link_layer}}
     hour, relay, nonce = _find_relay(tmp_path / "calm", mesh, is_ripe)
     out = tmp_path / "upset"
-    play_mesh(out, fault=[{"at": hour, "kind": "destroy", "motes": [relay]}], flight=[{"at": 1.4}], **mesh)
+    destroy = {"at": hour, "kind": "destroy", "motes": [relay]}
+    play_mesh(out, fault=[destroy], flight=[{"at": flight_at}], **mesh)
     events = [event for _, _, event in read_mote_events(out)]
     assert any(isinstance(event, Grafted) and event.lost == relay for event in events)
     decided = next(event for event in events if isinstance(event, RoundDecided) and event.round == nonce)
-    # A detour costs more frames than a link, so a round may take on fewer batches. All of those must seal.
-    assert decided.obstacle in (Obstacle.NONE, Obstacle.RELAY_BUDGET)
-    assert decided.sealed
+    assert decided.sealed == decided.batches > 0
     assert not breaches(out)
 
 

@@ -41,11 +41,9 @@ def spread_s(simulator: Simulator) -> float:
 
 
 def searched_mj(simulator: Simulator) -> float:
-    """So far, by all the motes of the fault together. Others may search for them while they are down."""
+    """So far, by all motes together."""
     meter: Any = simulator.meter
-    return float(
-        sum(meter.purposes["discovery"].by_mote_mj[mote] for mote in simulator.scenario.faults[0].motes)
-    )
+    return float(sum(meter.purposes["discovery"].by_mote_mj[mote] for mote in range(MOTES)))
 
 
 def round_starts(out: Path) -> list[tuple[float, int, StartReason]]:
@@ -104,11 +102,15 @@ def test_a_hint_is_written_about_once_a_round_and_never_on_the_ideal_radio(tmp_p
 )
 def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> None:
     simulator = mesh_with(tmp_path, fault["until"] + 2, {"at": 3.3} | fault)
-    simulator.run_until(3.2)
-    before_mj = searched_mj(simulator)
+    so_far_mj = []
+    for hour in 1, 3.3, fault["until"] - 1e-6:
+        simulator.run_until(hour)
+        so_far_mj.append(searched_mj(simulator))
+    opening_mj, down_mj, back_mj = so_far_mj
+    excused_mj = back_mj - down_mj if "motes" in fault else 0  # the others search while one is down for hours
     simulator.run()
     assert not breaches(tmp_path)
-    assert searched_mj(simulator) - before_mj < SWEEP_MJ
+    assert searched_mj(simulator) - opening_mj - excused_mj < SWEEP_MJ
     assert spread_s(simulator) < 0.02
     assert {reason for _, _, reason in round_starts(tmp_path)} == {StartReason.ITS_TURN}
 

@@ -24,6 +24,12 @@ def mesh_with(out: Path, hours: float, *faults: dict[str, Any]) -> Simulator:
     return small_mesh(out, hours=hours, motes=MOTES, k=60, radio=radio, fault=list(faults))
 
 
+def crash_of_half(due: float, root: int) -> dict[str, Any]:
+    """In the round that is due then. Its root is spared."""
+    struck = [mote for mote in range(0, MOTES, 2) if mote != root]
+    return {"at": due + 20 * SECOND, "until": due + 56 * SECOND, "kind": "crash", "motes": struck}
+
+
 def events_of(out: Path, kind: type, after: float) -> list[tuple[float, int, Any]]:
     return [entry for entry in read_mote_events(out) if isinstance(entry[2], kind) and entry[0] > after]
 
@@ -51,8 +57,7 @@ def test_motes_that_were_cut_off_or_rebooted_listen_when_the_root_tries_again(
     tmp_path: Path, appointment: tuple[float, int]
 ) -> None:
     due, root = appointment
-    struck = [mote for mote in range(0, MOTES, 2) if mote != root]
-    crash = {"at": due + 20 * SECOND, "until": due + 56 * SECOND, "kind": "crash", "motes": struck}
+    crash = crash_of_half(due, root)
     mesh_with(tmp_path / "first", due + 2, crash).run()
     assert not breaches(tmp_path / "first")
     retry, _, event = events_of(tmp_path / "first", RoundStarted, crash["at"])[0]
@@ -64,9 +69,9 @@ def test_motes_that_were_cut_off_or_rebooted_listen_when_the_root_tries_again(
     again.run_until(retry)
     cores: Any = again.mesh.cores
     waiting = [core for core in cores.values() if not core.election.running]
-    assert len(waiting) > len(struck)
+    assert len(waiting) > len(crash["motes"])
     assert all(core.radio.layer.level == AWAITING for core in waiting)
-    rebooted = [cores[mote] for mote in struck]
+    rebooted = [cores[mote] for mote in crash["motes"]]
     assert all(core.election._quiet_until_s > core.clock.monotonic_s for core in rebooted)
 
 
@@ -74,8 +79,7 @@ def test_a_retry_leaves_out_readings_that_came_after_the_failure(
     tmp_path: Path, appointment: tuple[float, int]
 ) -> None:
     due, root = appointment
-    struck = [mote for mote in range(0, MOTES, 2) if mote != root]
-    crash = {"at": due + 20 * SECOND, "until": due + 56 * SECOND, "kind": "crash", "motes": struck}
+    crash = crash_of_half(due, root)
     simulator = mesh_with(tmp_path, due + 2, crash)
     simulator.run()
     retry = next(event for _, _, event in events_of(tmp_path, RoundDecided, due) if event.sealed)

@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from frostline.csv_files import rows_of
 from frostline.formats.cc2420 import DRONE_CHANNEL
 from frostline.formats.frames import Assignment, Join, Probe, RankReport, Vacancy
 from frostline.formats.link_header import SHARE_STEPS
@@ -66,6 +67,9 @@ def test_a_mote_samples_twice_as_often_only_while_it_is_alone(tmp_path: Path) ->
     for hour, samples in (1.4, 1), (5.5, 2), (9.5, 1):
         simulator.run_until(hour)
         assert samples * layer._samplings[0].period == pytest.approx(STANDBY_PERIOD, rel=0.01)
+    simulator.run()
+    wakes = [int(row["wakes"]) for row in rows_of(tmp_path / "radio.csv") if row["mote"] == "5"]
+    assert wakes[9] < 2 * HOUR / STANDBY_PERIOD <= wakes[5]
 
 
 def test_a_missing_mote_is_searched_for_though_others_have_been_added(tmp_path: Path) -> None:

@@ -63,7 +63,7 @@ class PartialBatch:
     def is_polluted(self) -> bool:
         """Whether a polluted row may be what keeps it from decoding."""
         has_a_suspect = any(mote in self._suspects for mote in self.holders)
-        return has_a_suspect or (self.is_full_rank and not self.salvage())
+        return has_a_suspect or (self.is_full_rank and not self.is_upheld())
 
     def null_vector(self, rng: random.Random) -> bytes:
         """A vector that tells whether a codeword would add rank. It overlooks one in 256 of those that do."""
