@@ -2,7 +2,7 @@
 
 A fault test's limits, timing, workload and seed may not be changed. One that is itself wrong is replaced by one as strict, and someone who did not
 write the change checks it. This page is that check, for everything since commit d994524. The promises changed then, so a test of the old wording was wrong.
-[The last section](#the-restructuring) is a second check, of the restructuring that followed.
+Later sections check [the restructuring](#the-restructuring) that followed, and then [the work on grafts, hints and daemons](#grafts-hints-and-daemons).
 
 ## What did not change
 - The fifteen seasons of `tests/audit/cases.py` were compared, key by key, with the files in which the breaches were first reported. Faults, seeds, sizes, hours, flights
@@ -151,3 +151,40 @@ Two more went with the one log of events:
 ### A limit that remains
 The small tables of a mote have an allowance of 3,072 bytes. Tests cap the entries of each, but none adds up their bytes. The detours' new tables (16 routes, 24 remembered frames
 and 4 trails) came out of that allowance, which did not grow.
+
+## Grafts, hints and daemons
+Someone who wrote none of them read the edits to existing tests in the 150 commits up to 2d29426, and those that merges made to the mote's tests.
+Four tests had been weakened, besides the two that 07e788c restored. Each is restored and passes, but for two cases that were wrong.
+
+| test | verdict |
+| --- | --- |
+| `mote/test_graft`: a round outlives a relay | **Weaker.** A merge (2048774) let the round seal only some of its batches, and f36c4db had moved the flight from hour 1.1 to 1.4 on the ideal radio too. **Restored**: every batch seals, and the old cases have their old times. |
+| `mote/test_hints`: no sweep (34bca95) | **Weaker** in all five cases: it counted only the searches of the motes that were struck. Only one case was wrong. While a lone mote is down for four hours the others rightly search, and that run spends 1,792 mJ. **Restored** to all motes from hour 1, but for those four hours of that case. |
+| `mote/test_vain_calls`: a mote that is alone (9001ab7) | **Weaker.** It read the intended period, where it had counted metered wakes. **Restored**, beside the new demand. |
+| `drone/test_moving_mesh`: 4 stragglers for 2 (c2e9bcc) | The control was wrong: with 2, the plain pull now decodes too. With 4 it fails as it should. But the real cases lost their workload as well. **Restored**: they run with both. |
+| `mote/test_hints`: the limit on starting rounds (f5b6236) | It asked only for some wait. 07e788c restored the exact wait, to 1 s where it had been 30. |
+| `mote/test_hints`: no second opening; a hint's bytes | They follow a field that moved and two that are new. |
+| `mote/test_hints`: a clock that jumped (616f1c3) | As strict. Only the look that shows the fault took effect comes sooner. The faults, deadline and limit are the same. |
+| `plan/test_plan` | The test of an outline's layout was dropped, and 07e788c brought back its demands. Exit 1 follows from the new landslide, and the calm plan must still hold. `--loss 0.1` names the old default. 19 survivors of 31 is right for a loss of at most 40%. The six-mote plan got a longer range, but tests only that settings are kept. |
+| `fuzz/visits` (237af1c) | It only adds. Each case has its own generator and the new flight comes last, so no old draw moved. |
+| `mote/test_upkeep`: the thief (75f17ba) | It only adds. With the first key, the flights and forgeries are the old ones. |
+| `mote/test_stability`: a helper's ration | As strict. A new cap of eight waiting searches forced the burst to be spread over 8 s. The counts are still exact, over the same 100 s. The 65th search is the one that those seconds begin to earn. |
+| `mote/test_rendezvous_parts` (0bfe01b) | The same values, and a new field that must be 0. |
+| `support/ram_tables` | The limit is the same. A subtree's time moved from every contact to a table of its own, whose cap the mote enforces and the tests check. The other rows only add. |
+| `mote/test_vain_calls`: a missing mote (4f7b66d) | Stricter: the missing mote's own search no longer satisfies it. |
+| `documents/test_readme`, `device/test_guide` | As strict. A target was renamed, comments in an export are skipped, and the page is awaited for as long as its server lives. The guide's runner moved, with the same patience. |
+| `device/test_provision`, `watch/test_in_a_browser`, `ram_tables` (038a667) | Stricter, each. |
+| `mote/test_round_states`, `drone/test_encounters` | A new event is demanded too, and a tolerance of a tenth became an exact value. |
+| `benchmarks/board/record.py` | Not a fault test. Its "busiest relay" is now the busiest that listed no rounds for a repair, which may flatter it. docs/small-board.md says so. |
+| the season `daemons`: the air in a process | Sound. Links, loss, replays, forgeries, seed, speed and limits are the same. The air's lag was never a fault of the season, and is now printed. That the lag made the first run late is still an inference. |
+| `checks/bench`: how a mutation counts | Sound. On a record that keeps a rule, the two counts agree. On one that breaks it, the season fails anyway. |
+| `mote/test_retry_times` | It can fail. Six bugs were planted and each was caught, and each of the five tests caught one or more. |
+
+### The safety mends, read as code
+| mend | verdict |
+| --- | --- |
+| A paused drone (a8d0e9d) | Sound. A visit that is loose by 239 s, after a root whose clock is five minutes fast, can still make an age 172 s too great. That is within the margins of expiry and eviction. |
+| No visit dates what came after it (ba4e876) | Sound. It can only make an age smaller. |
+| Every landing salvages (d2adc20) | Sound. The salvage comes before the cover and the verdicts. |
+| A batch that verifies spoils no verdict (e2ac36c, 07e788c) | The first let a forged batch pass. The second mended that only while a quorum's horizons were at hour 0. In an older survey, a captured mote that was met first still got `complete` with a reading left out, against two honest holders. **Mended**, and `test_small_quorums` now runs at both ages. |
+| A seal takes a third of a stripe (6f65716) | Sound for stripes of 650 motes, which the default quorum ensures at deployment. **A chosen quorum allows smaller ones, and they are not refused** ([scale.md](../docs/scale.md#stripes)). |
