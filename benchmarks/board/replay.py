@@ -160,7 +160,7 @@ def _caches() -> Iterator[tuple[object, str, Any]]:
 
 
 def _is_cache(value: object) -> bool:
-    return hasattr(value, "cache_clear")
+    return hasattr(type(value), "cache_clear")  # a proxy, as Flask has, may raise if it is asked itself
 
 
 def empty_caches() -> None:

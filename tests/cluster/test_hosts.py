@@ -76,6 +76,8 @@ def test_the_observer_has_the_whole_record_whatever_befell_the_hosts(tmp_path: P
     assert "unknown" in {row["outcome"] for row in ledger}
     assert {row["mote"] for row in rows(tmp_path, "radio.csv") if int(row["rx_frames"])} == set("0123")
     assert all(int(row["tx_frames"]) <= 62 for row in rows(tmp_path, "radio.csv"))
+    for metered in cluster.events(1, Metered):
+        assert all(at_s <= (metered.hour + 1) * 3_600 for sent, *_ in metered.radio.values() for at_s in sent)
 
 
 def test_a_host_that_comes_back_has_had_each_fault_once(tmp_path: Path) -> None:

@@ -66,6 +66,10 @@ class HostBackend(ProcessBackend):
         super().__init__(pool, meter, outbox, clock)
         self._spent_mj = spent_mj
 
+    def advance(self, stop_s: float, next_s: float) -> float:
+        """The motes' clock waits for the hour to be closed, or a late close would count later frames."""
+        return super().advance(min(stop_s, (self._meter.hour + 1) * HOUR_S), next_s)
+
     def count(self, tally: Tally) -> None:
         super().count(tally)
         for mote in self._spent_mj:
