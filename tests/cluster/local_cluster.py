@@ -58,6 +58,13 @@ class LocalCluster(ExitStack):
             self.launch(index)
         wait_until(lambda: all(len(self.incarnations(host)) > before[host] for host in before))
 
+    def start_unobserved(self, *hosts: int) -> None:
+        """Returns when each has booted its motes, so that a flight which is already due finds them."""
+        for host in hosts:
+            self.launch(host)
+        folders = [self.folder / f"hosts/host-{host}" for host in hosts]
+        wait_until(lambda: all(map(_has_polled, folders)))
+
     def observe_until_power_cut(self, function: str, call: int) -> None:
         """Run the observer until it is about to call this function for that time."""
         self.launch(OBSERVER, f"import tests.cluster.power_cut as cut; cut.before({function!r}, {call})")
@@ -91,6 +98,10 @@ class LocalCluster(ExitStack):
         merged = Merge(resolved, read_secret(self.folder / "toy.key"), [self.folder / source])
         merged.write(self.folder / out)
         return merged
+
+
+def _has_polled(host: Path) -> bool:
+    return any(b'"Polled"' in path.read_bytes() for path in host.glob("outbox-*.jsonl"))
 
 
 def _free_ports(count: int) -> list[int]:

@@ -147,8 +147,7 @@ def test_a_roll_is_called_once_wherever_in_a_flight_the_observer_loses_power(tmp
     mesh = {"motes": 60, "k": 16, "neighbours": 10, "loss": 0.1}
     loss = [{"at": 0.5, "kind": "destroy", "motes": [0, 1]}]
     with LocalCluster(tmp_path, 3, 6, Mote, fault=loss, flight=[{"at": 1}, {"at": 2.5}], **mesh) as cluster:
-        for host in range(3):
-            cluster.launch(host)
+        cluster.start_unobserved(0, 1, 2)
         cluster.observe_until_power_cut(f"{FLIGHTS}:ClusterTransport.exchange", 3)  # while it takes answers
         cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator._record", 1)  # when they are written
         assert not cluster.logged(AnswersStored)
@@ -175,7 +174,7 @@ def test_a_roll_is_called_once_wherever_in_a_flight_the_observer_loses_power(tmp
 def test_an_observer_with_an_old_disk_does_not_call_the_roll_again(tmp_path: Path) -> None:
     loss = [{"at": 0.1, "kind": "destroy", "motes": [0]}]
     with LocalCluster(tmp_path, 1, 1, Mote, motes=8, fault=loss, flight=[{"at": 3}, {"at": 5}]) as cluster:
-        cluster.launch(0)
+        cluster.start_unobserved(0)
         cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator.fly", 1)
         old = cluster.log_path.read_bytes()
         cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator.fly", 2)
