@@ -387,7 +387,6 @@ class RootElection:
             self._timers.after(wait_s, self._take_turn)
 
     def _after_votes(self, ended: Round, decision: Decision) -> None:
-        was_stalled = self._last is not None and self._last.outcome == Outcome.STORED_UNSEALED
         self._last = decision
         indexed = ended.ranges.assignment.indexed * self._config.stripes if ended.ranges else 0
         self._is_among_few = indexed <= _FEW * self._config.deployed
@@ -404,9 +403,7 @@ class RootElection:
         if decision.outcome == Outcome.STORED_UNSEALED:
             self._source.note_stall()
         elif decision.starved == OVERLOADED:
-            # Groups that sleep take a while to merge, and what came meanwhile is owed its seal in time.
-            merging_s = self._retry_times.every_s if was_stalled else 0.0
-            self._source.note_overload(ended.participant.joined_s - merging_s)
+            self._source.note_overload(ended.participant.joined_s)
 
     def _await_round(self, due_in_s: float, last: Decision, is_root: bool) -> float:
         """Return the wait on which all agree."""
