@@ -45,6 +45,17 @@ Its median mote has spent 400 frames on vain rounds, its clocks are 25 to 75 ms 
 At 3,000 motes, 188 readings were late before these, and 44 after them. That is 98.4% of a run of 9.5 hours, and so still a breach. The first mend alone, and the first two, showed no gain,
 and retry times came between, so it is not known what each is worth. At 1,200 motes the promise was kept with the first two.
 
+**The late readings were those of the first minutes after the loss.** The groups took 50 minutes to merge, and the first round that could seal had room for one batch of 29.
+That counts as an overload, so readings over 40 minutes old became backlog. Sparing a further 20 minutes after a stall gained nothing, and was taken out.
+
+| rough ground unless it says otherwise | hours | within 90 minutes | within 3 hours | backlog on time |
+| --- | --: | --: | --: | --: |
+| seed 1, at 2d29426 | 9.5 | 99.47% | **98.55%**: 6 late | not yet due |
+| seed 1, sparing 20 minutes more | 14 | 99.81% | 99.83%: 7 late | all |
+| harsh ground, the same | 14 | **85.51%** | **89.40%** | **553 of 2,711** |
+
+On harsh ground rounds then took 3 to 12 batches each for seven hours, which is hardly more than arrived.
+
 Not tried: noticing the loss and then keeping still. That would save the frames, the rates and the estimates all at once. The difficulty is that a link which delivers 0.5 is owed its rounds, and one that delivers 0.38 is not,
 and it takes about 150 frames to tell them apart.
 
