@@ -52,6 +52,7 @@ That counts as an overload, so readings over 40 minutes old became backlog. Spar
 | --- | --: | --: | --: | --: |
 | seed 1, at 2d29426 | 9.5 | 99.47% | **98.55%**: 6 late | not yet due |
 | seed 1, sparing 20 minutes more | 14 | 99.81% | 99.83%: 7 late | all |
+| seed 2, the same | 14 | **98.65%** | 99.85% | **2,811 of 2,814** |
 | harsh ground, the same | 14 | **85.51%** | **89.40%** | **553 of 2,711** |
 
 On harsh ground rounds then took 3 to 12 batches each for seven hours, which is hardly more than arrived.
