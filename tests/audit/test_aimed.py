@@ -50,6 +50,15 @@ def test_only_shadowed_ground_has_uneven_links_that_fade(
         assert all(("rough" in table["name"] or "harsh" in table["name"]) == shadowed for table in tables)
 
 
+def test_clocks_are_laid_over_a_seed_and_change_nothing_else(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(aimed, "hour_of_a_step", lambda table, folder, protocol, after, rng: after)
+    plain, overlaid = (aimed.draw(2, tmp_path, with_clocks=flag).table for flag in (False, True))
+    assert all(overlaid[key][: len(plain[key])] == plain[key] for key in ("fault", "flight"))
+    assert {fault["kind"] for fault in overlaid["fault"][len(plain["fault"]) :]} >= {"skew", "wipe"}
+
+
 def test_seasons_that_break_an_assumption_are_known(tmp_path: Path) -> None:
     asleep = {"at": 0.4, "kind": "freeze", "until": 0.6, "motes": [0]}
     table = SMALL | {"fault": [asleep], "flight": [{"at": 0.5}]}

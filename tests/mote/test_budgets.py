@@ -28,13 +28,14 @@ from frostline.mote.round.tree import CHILDREN_MAX
 from frostline.mote.storage.index import READINGS_MAX
 from frostline.mote.storage.retention import CAPACITY_BYTES, ROUNDS_MAX, retention_s
 from frostline.mote.time.clock import NEVER
+from frostline.testbed.flash import MemoryFlash
 from tests.support.mote_host import MoteHost, blank
 from tests.support.ram_tables import (
     assert_small_tables_are_small,
     assert_within_caps,
     packed_bytes,
 )
-from tests.support.small_mesh import FULL_SIZE, small_mesh
+from tests.support.small_mesh import FULL_SIZE, FailingFlash, small_mesh
 
 LARGER = [(30_000, 800), (12_000, 3_200), (30_000, 8_000), (30_000, 1_199)]  # motes, and k
 KEEP_S = retention_s(FULL_SIZE.window_s)
@@ -192,6 +193,23 @@ def test_a_reboot_loop_keeps_the_frame_budget_in_any_sixty_minutes(up_s: float) 
     assert all(
         later - earlier > HOUR_S for earlier, later in zip(sent_s, sent_s[FRAMES_PER_HOUR:], strict=False)
     )
+
+
+@pytest.mark.parametrize("operation", ["program", "sync"])
+def test_reboots_on_a_flash_that_takes_no_writes_keep_the_frame_budget(
+    host: MoteHost, operation: str
+) -> None:
+    """After an hour its count in RAM is whole, and it can serve as a relay again."""
+    image, sent = host.flash.snapshot(), 0
+    while host.clock_s < HOUR_S - 600:
+        host = MoteHost(FailingFlash(MemoryFlash(image), operation), host.clock_s + 1)
+        for _ in range(400):
+            host.hear(1, RosterRequest(0))
+            host.wait(1.4)
+        sent += len(host.sent)
+    assert sent <= FRAMES_PER_HOUR
+    host.wait(HOUR_S)
+    assert host.mote.radio.budget.frames_left() > FRAMES_PER_HOUR // 2
 
 
 def test_damage_that_takes_the_count_of_frames_does_not_break_the_budget(host: MoteHost) -> None:

@@ -94,6 +94,21 @@ def test_a_seal_that_the_flash_did_not_take_leaves_the_reading_pending() -> None
     assert held(host) == {reading: True} and host.notices == [ReadingEvent(reading, "sealed")]
 
 
+@pytest.mark.parametrize("told", [ReadingState.SEALED, ReadingState.EXPIRED])
+def test_a_fate_that_failed_to_sync_does_not_replace_the_one_that_was_told(told: ReadingState) -> None:
+    chip = MemoryFlash()
+    flash = FailingFlash(chip, "erase")
+    host = MoteHost(flash)
+    reading = host.offer()
+    pending = list(host.mote.store.pending.values())
+    flash.sync = fail
+    with pytest.raises(OSError):
+        host.mote.source.finalise(pending, ReadingState(ReadingState.SEALED + ReadingState.EXPIRED - told))
+    flash.sync = chip.sync
+    host.mote.source.finalise(pending, told)
+    assert host.mote.notices == MoteHost(chip, 1).notices == [ReadingEvent(reading, told.name.lower())]
+
+
 def test_a_mote_boots_on_a_failing_flash_with_an_expiry_due(host: MoteHost) -> None:
     reading = host.offer()
     host.wait(WINDOW_S)

@@ -11,6 +11,7 @@ from frostline.audit.timeline import Timeline
 from frostline.testbed.crystal import DRIFT_MAX
 
 _UNNOTICED_HOURS_MAX = 0.25  # of one step: a mote that reboots counts a short absence as time passed
+_TO_AND_FRO_HOURS = 4 / 60  # jumps that never gain more than this between them make no time pass
 
 
 class Jumps(NamedTuple):
@@ -53,7 +54,17 @@ class Clocks:
         """Hours forward that the mote may take for time passed. A long step it can notice."""
         skews = self._timeline.faults_of(mote, ["skew"], by + self._lag_hours)
         steps = (skew.hours for skew in skews if skew.hours > 0 and skew.at > after - self._lag_hours)
-        return sum(min(step, _UNNOTICED_HOURS_MAX) for step in steps)
+        return min(sum(min(step, _UNNOTICED_HOURS_MAX) for step in steps), self.gained(mote, after, by))
+
+    def gained(self, mote: int, after: float, by: float) -> float:
+        """Hours that its clock has jumped forward, but none if it only went a little to and fro."""
+        skews = self._timeline.faults_of(mote, ["skew"], by + self._lag_hours)
+        lead = most = 0.0
+        for skew in sorted(skews, key=lambda fault: fault.at):
+            if skew.at > after - self._lag_hours:
+                lead = max(lead + skew.hours, 0)
+                most = max(most, lead)
+        return self.jumps(mote, after, by).forward if most > _TO_AND_FRO_HOURS else 0.0
 
     def error(self, mote: int, at: float) -> Jumps:
         """How far the mote's time may be behind at that hour, and how far ahead."""

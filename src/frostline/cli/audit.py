@@ -85,6 +85,7 @@ def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
     "--window-hours", type=click.IntRange(4), metavar="H", help="With --aimed: this window for every seed."
 )
 @click.option("--upkeep", is_flag=True, help="With --aimed: add and replace motes, and change the key.")
+@click.option("--clocks", is_flag=True, help="With --aimed: add clocks that go wrong and come right again.")
 @click.option("--shrink/--no-shrink", default=True, help="With --aimed: find a failure's fewest faults.")
 @click.option(
     "--branches", is_flag=True, help="List the mote's branches that no seed took. Several times slower."
@@ -114,6 +115,7 @@ def torture(
     aimed: bool,
     window_hours: int | None,
     upkeep: bool,
+    clocks: bool,
     shrink: bool,
     branches: bool,
     motes: int,
@@ -148,8 +150,11 @@ def torture(
         if upkeep:
             drawing = partial(drawing, with_upkeep=True)
             options += " --upkeep"
-    elif upkeep:
-        raise UserError("--upkeep belongs to the aimed torture; add --aimed")
+        if clocks:
+            drawing = partial(drawing, with_clocks=True)
+            options += " --clocks"
+    elif upkeep or clocks:
+        raise UserError(f"--{'upkeep' if upkeep else 'clocks'} belongs to the aimed torture; add --aimed")
     else:
         drawing = partial(draw.draw, fewest_motes=motes, shadowed=shadowed)
         options = f" --motes {motes}"

@@ -30,7 +30,7 @@ from frostline.formats.visit import (
 )
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.storage.roster import digest_of, parts_of
-from frostline.mote.time.clock import LAST_S
+from frostline.mote.time.clock import LAST_S, dates_the_past
 
 ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old `OpenRequest` replayed
 PAGES_MAX = 128  # more than a flash can fill, so that a captured mote cannot keep the drone for ever
@@ -118,8 +118,10 @@ class VisitClient:
             if has_key and rosters.next_key_epoch > rosters.key_epoch:
                 yield from self._hand_key(rosters.next_key_epoch)
         admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) else 0
-        sync = visit.TimeSync(*self._bracket_s, admitted, expected)
+        sync = visit.TimeSync(*self._bracket_s, rosters.visited_s.get(self.mote, 0), admitted, expected)
         self.freshness = yield from self._ask(sync, FreshnessReport)
+        if dates_the_past(*self._bracket_s):
+            rosters.visited_s[self.mote] = sync.earliest_s
         rosters.note_version(context.survey, self.mote, self.freshness.roster_version, context.now_s())
         self.horizon_s = rosters.horizon_s(self.mote, self.freshness)
 

@@ -62,7 +62,7 @@ class StateRecord(NamedTuple):
 
 
 class SyncRecord(NamedTuple):
-    """The clock's `SyncInterval`s, flattened. Only the newest counts."""
+    """The clock's `SyncInterval`s, flattened, and any `set_back_from_s`. Only the newest counts."""
 
     fields: tuple[int, ...]
 
@@ -95,6 +95,13 @@ class KeyRecord(NamedTuple):
     keys: bytes
 
 
+class SetBackRecord(NamedTuple):
+    """The clock was set back at this timestamp. Readings that were then pending are so much younger."""
+
+    timestamp: int
+    seconds: int
+
+
 FlashRecord = (
     CodewordRecord
     | OutcomeRecord
@@ -107,6 +114,7 @@ FlashRecord = (
     | HintRecord
     | OwnerRecord
     | KeyRecord
+    | SetBackRecord
 )
 RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 

@@ -65,6 +65,7 @@ class TimeSync(NamedTuple):
 
     earliest_s: int
     latest_s: int
+    visited_s: int  # no later than the drone's last visit that dated this mote's past; 0 if there was none
     admitted: int  # 0, or 1 more than the roster version for which the drone admits the mote
     expected: bytes  # the `root_digest` that the drone expects, if any
 

@@ -13,6 +13,7 @@ visit.py       answering the drone
 """
 
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from random import Random
 from typing import Any
@@ -130,6 +131,7 @@ class Mote:
         }
 
     def _boot(self, rng: Random) -> None:
+        self._allow_for_set_back()
         has_resumed = self._hints.resume()
         self._layer.start(self._deliver)
         self._discovery.start()
@@ -225,9 +227,20 @@ class Mote:
         if self.clock.advance(clock_s):
             return True
         self.telemetry.report(ClockGap(round(self.clock.gap_s - gap_s)))
+        self._allow_for_set_back()
         self.election.on_clock_gap()
         self._catch_up(_REPAIR_AFTER_S)
         return False
+
+    def _allow_for_set_back(self) -> None:
+        """Monotonic time counts a small step forward and no step back, so it may now be ahead."""
+        if seconds := self.clock.set_back_s:
+            self.clock.set_back_s = 0.0
+            with suppress(OSError):
+                self.store.save_sync_intervals()
+                self.store.sync()
+            self.radio.budget.note_set_back(seconds)
+            self.source.note_set_back(seconds)
 
     def _finish_call(self) -> None:
         """See to what the call left undone, and tell the host when to wake the mote."""

@@ -1,16 +1,17 @@
 """A mote's own readings, from their submission to their seal or expiry (promises 1 and 3)."""
 
+from contextlib import suppress
 from math import inf
 from random import Random
 
 from frostline.formats.reading import SALT_BITS, reading_id, sign_reading
-from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState
+from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState, SetBackRecord
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.index import READINGS_MAX, OwnReading
 from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT
-from frostline.mote.storage.store import SAVE_EVERY_S, Store
+from frostline.mote.storage.store import SAVE_EVERY_S, SHORT_OUTAGE_S, Store
 from frostline.mote.time.clock import GAP_S
 
 PENDING_MIN = 64  # that a mote will hold, however full the window
@@ -108,6 +109,13 @@ class Source:
         self._asked_s = self._clock.monotonic_s
         pending = self._store.pending.values()
         return sum(0 <= self._clock.age_s(reading.created) - after_s < since_s for reading in pending)
+
+    def note_set_back(self, seconds: float) -> None:
+        """The clock may be taking back a step that passed for time, and none longer than an outage does."""
+        if self._store.pending:
+            record = SetBackRecord(self._clock.timestamp(), round(min(seconds, SHORT_OUTAGE_S)))
+            with suppress(OSError):
+                self._store.write(record, sync=True)
 
     def expire(self) -> None:
         """Expire the readings that are a window old, and keep the others' ages safe from a crash."""

@@ -260,7 +260,7 @@ class MoteView:
 
     def take_time_sync(self, sync: TimeSync) -> None:
         with suppress(OSError):
-            self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s)
+            self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s, sync.visited_s)
         if sync.admitted:
             self._freshness.admit(sync.admitted - 1)
 

@@ -33,6 +33,7 @@ def would_be_current(simulator: Simulator, mote: int) -> bool:
         return False
     rosters = simulator.drone.rosters
     now_s = mesh.now_s()
-    lost_s, missed_s = core.freshness.preview(mesh.clock_s(mote), now_s, rosters.standing)
+    visited_s = rosters.visited_s.get(mote, 0)
+    lost_s, missed_s = core.freshness.preview(mesh.clock_s(mote), now_s, visited_s, rosters.standing)
     told = FreshnessReport(rosters.standing.version, lost_s, missed_s, in_round_s=0, pending=0, digests=b"")
     return rosters.horizon_s(mote, told) <= window_start_s(simulator.survey, now_s)

@@ -77,6 +77,6 @@ class Budgets(Checker):
         """
         start, end = row.hour - 1, row.hour + 1
         losses = self.history.faults_of(row.mote, ["wipe", "rollback"], end)
-        jumped_hours = self.history.clocks.jumps(row.mote, start, end).forward
+        jumped_hours = self.history.clocks.gained(row.mote, start, end)
         own_hours = math.ceil(1 + max(jumped_hours - TIME_GOOD_TO_HOURS, 0))
         return own_hours + sum(start <= fault.until <= end for fault in losses)

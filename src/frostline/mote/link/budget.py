@@ -6,6 +6,7 @@ Frames are *reserved* on flash before they go, a few at a time, so no crash can 
 
 from collections import deque
 from contextlib import suppress
+from math import ceil
 
 from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote.events import BudgetExhausted, Telemetry
@@ -20,6 +21,7 @@ _CALLS_RESERVE = 40  # more, where each control message takes a call too
 _RESERVED_MIN = 2  # a boot takes what was reserved as sent, so a mote that has just booted asks for little
 _RESERVED_MAX = 64
 _SLOTS_SAVED_AS_ONE = 5
+_FLASH_TRIES = 10  # at a boot, so that a flaky chip is not taken for a dead one
 # Under heavy loss unanswered Joins alone would take the whole budget.
 _JOINS_AT_ONCE = 120
 _JOIN_EVERY_S = 15
@@ -40,6 +42,7 @@ class TxBudget:
         self._spent = 0
         self._joins_repaid_s = 0.0  # in monotonic time
         self._reported_slot = -1
+        self._overpaid_s = 0.0  # by which set-backs have been rounded up to whole slots
 
     def allow_for_calls(self) -> None:
         self._bulk_budget = BULK_BUDGET - _CALLS_RESERVE
@@ -53,8 +56,26 @@ class TxBudget:
                 last_slot = (newest - age + 1) * _SLOTS_SAVED_AS_ONE - 1
                 self._add(min(last_slot, self._slot), min(frames, _BUDGET))
             self._add(self._slot, min(ahead, _RESERVED_MAX))
-        if store.has_stale_state:  # the newest count may be gone
+        # The newest count may be gone, or may never have been written.
+        if store.has_stale_state or not (store.is_first_boot or self._can_save()):
             self._add(self._slot, max(_BUDGET - self.spent(), 0))
+            self._save()
+
+    def _can_save(self) -> bool:
+        for _ in range(_FLASH_TRIES):
+            with suppress(OSError):
+                self._store.save_state()
+                return True
+        return False
+
+    def note_set_back(self, seconds: float) -> None:
+        """Frames count for so much longer, or a clock that went to and fro would renew the budget."""
+        slots = ceil((seconds - self._overpaid_s) / _SLOT_S)
+        self._overpaid_s += slots * _SLOT_S - seconds
+        if slots and self.spent():
+            counted, self._slots, self._spent = self._slots, deque(), 0
+            for slot, frames in counted:
+                self._add(min(slot + slots, self._slot), frames)
             self._save()
 
     def spent(self) -> int:

@@ -59,10 +59,12 @@ class Freshness:
 
     # With the drone
 
-    def synchronise(self, sample: ClockSample, earliest_s: float, latest_s: float) -> None:
+    def synchronise(
+        self, sample: ClockSample, earliest_s: float, latest_s: float, visited_s: int = 0
+    ) -> None:
         """Take the drone's time, durably."""
         correction_s = self._clock.correction_s
-        self._clock.synchronise(sample, earliest_s, latest_s)
+        self._clock.synchronise(sample, earliest_s, latest_s, visited_s)
         self._store.save_sync_intervals()
         if step_s := self._clock.correction_s - correction_s:
             self._telemetry.report(ClockSet(step_s))
@@ -114,11 +116,11 @@ class Freshness:
             self._store.lost_until = self._lost_under_newer_roster()
             self._store.save_state()
 
-    def preview(self, hardware_s: float, now_s: float, roster: Roster) -> tuple[int, int]:
+    def preview(self, hardware_s: float, now_s: float, visited_s: int, roster: Roster) -> tuple[int, int]:
         """`lost_s` and `missed_s` if the drone came now with this roster. It changes nothing."""
         clock = self._clock.copy()
         clock.advance(hardware_s)
-        clock.synchronise(clock.sample(), now_s, now_s)
+        clock.synchronise(clock.sample(), now_s, now_s, visited_s)
         is_newer = roster.version > self.roster.version
         lost_until = self._lost_under_newer_roster() if is_newer else self._store.lost_until
         is_on_every_roster = self.is_on_every_roster and (not is_newer or self._stays_on(roster))

@@ -25,6 +25,7 @@ from frostline.formats.records import (
     OwnerRecord,
     ReadingRecord,
     ReadingState,
+    SetBackRecord,
     StateRecord,
     SyncRecord,
 )
@@ -154,6 +155,9 @@ class LogIndex:
                 for at in range(0, len(keys), KEY_BYTES):
                     if reading := self.readings.get(keys[at : at + KEY_BYTES]):
                         self._set_state(reading, ReadingState(state))
+            case SetBackRecord(timestamp, seconds):
+                for reading in self.pending.values():
+                    reading.created = max(reading.created, min(reading.created + seconds, timestamp))
             case StateRecord():
                 self.state = record
                 self._state_address = address
@@ -200,8 +204,8 @@ class LogIndex:
             del self.readings[old.key]
 
     def _set_state(self, reading: OwnReading, state: ReadingState) -> None:
-        """A final state never changes."""
-        if reading.state == ReadingState.PENDING:
+        """A second final state is written only if the first failed to sync, and so was never told."""
+        if state != ReadingState.PENDING:
             reading.state = state
         if reading.state == ReadingState.PENDING:
             self.pending[reading.key] = reading

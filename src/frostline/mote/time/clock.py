@@ -12,7 +12,7 @@ things apart (docs/time.md):
 """
 
 from collections.abc import Sequence
-from math import ceil
+from math import ceil, inf
 from typing import NamedTuple, TypeAlias
 
 from frostline.formats.reading import LAST_TICK, TICK_S
@@ -29,6 +29,11 @@ _ESTIMATES_MAX = 8
 _BEACON_AGE_S = 10 * 60  # how old a root's wall time may be when its beacon arrives
 _DRIFT_S = 60  # offsets that differ by less agree
 _RIGHT_WITHIN_S = 20  # with a tick's rounding, a reading's time is then good to a minute
+
+
+def dates_the_past(earliest_s: float, latest_s: float) -> bool:
+    """Whether a visit that opened between these two times was prompt enough for that."""
+    return latest_s - earliest_s <= GAP_S
 
 
 class ClockSample(NamedTuple):
@@ -71,6 +76,8 @@ class Clock:
         "correction_s",
         "gap_s",
         "monotonic_s",
+        "set_back_from_s",
+        "set_back_s",
         "slipped_s",
         "sync_intervals",
     )
@@ -81,8 +88,10 @@ class Clock:
         self.monotonic_s = monotonic_s
         self.gap_s = hardware_s - monotonic_s  # the hardware clock's lead on monotonic time
         self.slipped_s = 0.0  # of monotonic time, which the radio has shown to be small jumps; timers omit it
+        self.set_back_s = 0.0  # by the hardware clock, since the mote last allowed for that
         self.correction_s = correction_s
         self.sync_intervals = list(known)
+        self.set_back_from_s = -inf  # wall time's highest offset before a set-back, since the last visit
         self._sampled = NEVER  # the timestamp of the last sample
         self._estimates = [OffsetEstimate(self.timestamp(), self.gap_s + correction_s)]
 
@@ -98,6 +107,7 @@ class Clock:
         clock = Clock(self.hardware_s, self.monotonic_s, self.correction_s, self.sync_intervals)
         clock._estimates = list(self._estimates)
         clock._sampled = self._sampled
+        clock.set_back_from_s = self.set_back_from_s
         return clock
 
     def advance(self, hardware_s: float) -> bool:
@@ -109,7 +119,14 @@ class Clock:
             return True
         self.gap_s += step_s
         self._estimates = [OffsetEstimate(self.timestamp(), self.gap_s + self.correction_s)]
+        if step_s < 0:
+            self.note_set_back(-step_s)
         return False
+
+    def note_set_back(self, seconds: float) -> None:
+        """The hardware clock reads so much less than it has read before."""
+        self.set_back_s += seconds
+        self.set_back_from_s = max(self.set_back_from_s, self.gap_s + self.correction_s + seconds)
 
     def timestamp(self, ago_s: float = 0.0) -> Timestamp:
         """It is rounded up, so that ages are rounded down. The present is later than the last `sample`."""
@@ -132,34 +149,48 @@ class Clock:
         self._sampled = min(self.timestamp(), int(self.monotonic_s) + 2)  # however many come in one second
         return ClockSample(self.monotonic_s, self.hardware_s, self._sampled)
 
-    def synchronise(self, sample: ClockSample, earliest_s: float, latest_s: float) -> None:
+    def synchronise(
+        self, sample: ClockSample, earliest_s: float, latest_s: float, visited_s: int = 0
+    ) -> None:
         """The drone says that true time at `sample` lay between these two. It is harmless to repeat.
 
         They are far apart if the drone was paused. The clock then moves no further than is sure to be a gain,
         and the visit dates nothing, since every age that followed from it would be too great.
+        `visited_s` is the drone's last visit that did date the past, which the flash may have lost.
         """
         wall_s = sample.hardware_s + self.correction_s
         if not earliest_s - _RIGHT_WITHIN_S <= wall_s <= latest_s + _RIGHT_WITHIN_S:
             inset_s = min((latest_s - earliest_s) / 2, _RIGHT_WITHIN_S)
             nearest_s = min(max(wall_s, earliest_s + inset_s), latest_s - inset_s)
             self.correction_s = round(nearest_s - sample.hardware_s)
-        if latest_s - earliest_s > GAP_S:
+        if not dates_the_past(earliest_s, latest_s):
             return
         last = sample.timestamp
         if not self.sync_intervals or last > self.sync_intervals[-1].last:
-            self._add(self._interval_to(last, earliest_s - sample.monotonic_s, latest_s - sample.monotonic_s))
+            low_s, high_s = earliest_s - sample.monotonic_s, latest_s - sample.monotonic_s
+            self._add(self._interval_to(last, low_s, high_s, visited_s))
+            self.set_back_from_s = -inf
             has_no_gap = abs(self.gap_s - (sample.hardware_s - sample.monotonic_s)) < 1
             since = last + 1 if has_no_gap else self.timestamp()
             self._estimates = [OffsetEstimate(since, self.gap_s + self.correction_s)]
 
-    def _interval_to(self, last: Timestamp, low_s: float, high_s: float) -> SyncInterval:
+    def _interval_to(self, last: Timestamp, low_s: float, high_s: float, visited_s: int) -> SyncInterval:
         """Counting back from the drone's time is too early if this clock has run fast, and an estimate is too
         early if its clock was slow. Where the two agree, neither is, or both by the very same amount."""
-        for estimate in self._estimates:
+        for estimate in () if self._may_have_run_fast(last, high_s, visited_s) else self._estimates:
             if estimate.timestamp <= last and estimate.agrees_with(low_s, high_s):
                 offset_s = max(estimate.offset_s + estimate.stale_s, high_s)
                 return SyncInterval(estimate.timestamp, last, last + ceil(offset_s))
         return SyncInterval(last, last, last + ceil(high_s))
+
+    def _may_have_run_fast(self, last: Timestamp, high_s: float, visited_s: int) -> bool:
+        """Whether anything speaks against counting back from `last`. Sound clocks give no such sign."""
+        own = self._estimates[0]  # made at the last boot, gap or visit
+        is_before_a_visit = own.timestamp + high_s < visited_s - _DRIFT_S
+        has_made_up_a_set_back = high_s < self.set_back_from_s - _DRIFT_S
+        # Its own clock says later, and not so late that the drone's time refutes it.
+        is_disputed = _DRIFT_S < own.offset_s - high_s <= last - own.timestamp
+        return is_before_a_visit or has_made_up_a_set_back or is_disputed
 
     def _add(self, new: SyncInterval) -> None:
         if self.sync_intervals:

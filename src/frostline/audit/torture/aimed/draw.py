@@ -6,6 +6,7 @@ from pathlib import Path
 
 from frostline.audit.record import Points
 from frostline.audit.torture.aimed.assumptions import keeps_the_assumptions
+from frostline.audit.torture.aimed.clocks import draw_clocks
 from frostline.audit.torture.aimed.faults import AimedFaults
 from frostline.audit.torture.aimed.flights import draw_flights, draw_roll_calls
 from frostline.audit.torture.aimed.steps import hour_of_a_step
@@ -46,6 +47,7 @@ def draw(
     draws_settings: bool = False,
     link_layer: str = DIRECT,
     with_upkeep: bool = False,
+    with_clocks: bool = False,
 ) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links may also fade."""
     rng = stream(seed, "aimed")
@@ -88,6 +90,8 @@ def draw(
     if rng.random() < _STEP_CHANCE and not is_loaded:
         aimed = _with_a_fault_at_a_step(table, schedule, folder, protocol, rng)
         table = aimed if keeps_the_assumptions(aimed, folder) else table
+    if with_clocks:
+        table = draw_clocks(table, schedule, folder, stream(seed, "clocks"))
     return DrawnScenario(table, [], 0)
 
 

@@ -1,0 +1,123 @@
+"""Clocks that go wrong and come right again: to and fro, or set back and then creeping."""
+
+from pathlib import Path
+
+import pytest
+
+from frostline.audit.check import check_run
+from frostline.drone.rosters import Rosters
+from frostline.formats.frames import RosterRequest
+from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, WINDOW_S
+from frostline.mote.storage.log import BLOCKS
+from frostline.mote.time.clock import Clock
+from frostline.testbed.flash import MemoryFlash
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import MOTES, breaches, play_mesh
+from tests.support.stub_motes import Table
+
+BASIN = {"motes": 90, "k": 30, "neighbours": 9, "window_hours": 6}
+
+
+def creep(host: MoteHost, hours: int) -> None:
+    """It takes no true time."""
+    host.wait(hours * HOUR_S)
+
+
+def to_and_fro(host: MoteHost, reboots: bool) -> MoteHost:
+    if reboots:
+        return host.reboot(down_s=500).reboot(down_s=-500)
+    host.jump(200)
+    host.jump(-200)
+    return host
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_a_clock_that_goes_to_and_fro_does_not_renew_the_frame_budget(host: MoteHost, reboots: bool) -> None:
+    sent = 0
+    while host.clock_s < HOUR_S - 600:
+        for _ in range(100):
+            host.hear(1, RosterRequest(0))
+            host.wait(1.1)
+        sent += len(host.sent)
+        host.sent.clear()
+        host = to_and_fro(host, reboots)
+    assert FRAMES_PER_HOUR // 2 < sent <= FRAMES_PER_HOUR
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_nor_does_it_expire_a_reading_early(host: MoteHost, reboots: bool) -> None:
+    host.offer()
+    for _ in range(20):
+        host.wait(600)
+        host = to_and_fro(host, reboots)
+    host = host.reboot()
+    host.wait_until(WINDOW_S)
+    assert not host.notices
+    host.wait(4 * HOUR_S)
+    assert [notice.state for notice in host.notices] == ["expired"]
+
+
+def test_nor_does_it_keep_a_sleeping_radio_on_too_long(tmp_path: Path) -> None:
+    steps = [
+        {"at": 1.2 + step / 1_800, "kind": "skew", "hours": (-1) ** step / 18, "motes": [3, 4, 5, 6]}
+        for step in range(3_600)
+    ]
+    play_mesh(
+        tmp_path, **BASIN, hours=3.3, radio={"model": "cc2420", "neighbours": 9, "loss": 0.1}, fault=steps
+    )
+    found = check_run(tmp_path)
+    assert found["6"].figures["most_frames"] <= FRAMES_PER_HOUR and found["6"].figures["most_on_s"] <= 72
+    assert not found["3"].breaches
+
+
+@pytest.mark.parametrize("seen", ["awake", "at a boot", "before a boot", "a lap of the log ago"])
+def test_a_loss_is_not_dated_by_a_clock_that_was_seen_to_go_back(seen: str) -> None:
+    """It is wiped at hour 40. The clock is set back by 30 hours, and makes them up before the visit."""
+    host = MoteHost(MemoryFlash(), 40 * HOUR_S)
+    host.wait(600)
+    if seen == "at a boot":
+        host = host.reboot(down_s=-30 * HOUR_S)
+    else:
+        host.jump(-30 * HOUR_S)
+    store = host.mote.store
+    while seen == "a lap of the log ago" and store.blocks_written < 2 * BLOCKS:
+        store.save_state()
+    if seen in ("before a boot", "a lap of the log ago"):
+        store.save_state()
+        host = host.reboot()
+    creep(host, 30)
+    assert host.visit().horizon_s >= 40 * HOUR_S
+
+
+@pytest.mark.parametrize("is_sound", [False, True])
+def test_a_wipe_is_never_dated_before_the_last_visit(host: MoteHost, is_sound: bool) -> None:
+    """It is wiped at hour 40, and its clock may start again from zero and catch up."""
+    rosters = Rosters.at_deployment(MOTES)
+    host.jump(39 * HOUR_S)
+    host.visit(rosters=rosters)
+    host = MoteHost(MemoryFlash(), 40 * HOUR_S * is_sound)
+    host.wait_until(42 * HOUR_S)
+    assert host.visit(rosters=rosters).horizon_s == pytest.approx((40 if is_sound else 42) * HOUR_S, abs=5)
+
+
+def test_a_slow_root_does_not_bear_out_a_clock_that_crept() -> None:
+    """It boots at hour 40 with a sound clock, which then gains the 3 hours that a root's has lost."""
+    clock = Clock(40 * HOUR_S, 100)
+    booted = clock.timestamp()
+    clock.note_root_time(37 * HOUR_S, 100)
+    for _ in range(5 * 36):
+        clock.advance(clock.hardware_s + 100)
+    clock.synchronise(clock.sample(), 42 * HOUR_S, 42 * HOUR_S)
+    assert clock.latest_s(booted) >= 40 * HOUR_S
+
+
+@pytest.mark.parametrize(
+    ("set_back_at", "flights"), [(7.2, []), (7, [{"at": 3}])], ids=["awake", "to before a visit"]
+)
+def test_a_wiped_basin_whose_clocks_make_up_a_set_back_is_not_complete(
+    tmp_path: Path, set_back_at: float, flights: list[Table]
+) -> None:
+    faults = [{"at": 7, "kind": "wipe", "until": 7.01}, {"at": set_back_at, "kind": "skew", "hours": -6}]
+    faults += [{"at": 7.3 + step / 250, "kind": "skew", "hours": 0.03} for step in range(200)]
+    play_mesh(tmp_path, **BASIN, hours=9.1, fault=faults, flight=[*flights, {"at": 9}])
+    assert not breaches(tmp_path)
