@@ -122,6 +122,17 @@ def test_a_round_that_straddled_a_flight_is_owed_by_the_next(tmp_path: Path, in_
     assert fly(made_up(holdings, 58, 10), tmp_path, QUORUM).outcome.gaps == gaps
 
 
+@pytest.mark.parametrize(("route", "gaps"), [(MORE, []), (QUORUM, [(0, 8)])])
+def test_one_mote_that_slept_in_a_round_leaves_no_gap_if_a_quorum_can_do_without_it(
+    tmp_path: Path, route: range, gaps
+) -> None:
+    holdings = {mote: [] for mote in MORE}
+    others, sleeper = made_up(holdings, 10), made_up(holdings, 10, in_round_s=5 * 3_600)
+    mixed = others._replace(serve=lambda mote, frame: (others if mote else sleeper).serve(mote, frame))
+    assert fly(mixed, tmp_path, route).verdicts == {"complete"}
+    assert fly(made_up(holdings, 57, 9), tmp_path, MORE).outcome.gaps == gaps
+
+
 def test_every_check_of_a_round_of_many_narrow_batches_is_heeded(
     rng: random.Random, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

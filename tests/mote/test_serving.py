@@ -172,7 +172,7 @@ def test_a_time_that_was_held_back_cannot_turn_the_clock_back_or_date_anything_e
     assert clock.latest_s(timestamps[0]) >= 11 * HOUR_S
 
 
-@pytest.mark.parametrize("lost_hours", [0, 4, 9])
+@pytest.mark.parametrize("lost_hours", [0, 4, 8, 9])
 def test_a_sleep_counts_as_time_in_a_round_though_the_clock_lost_some_of_it(lost_hours: int) -> None:
     host = MoteHost()
     while not host.mote.election.running:

@@ -26,8 +26,8 @@ def creep(host: MoteHost, hours: int) -> None:
 def to_and_fro(host: MoteHost, reboots: bool) -> MoteHost:
     if reboots:
         return host.reboot(down_s=500).reboot(down_s=-500)
-    host.jump(200)
-    host.jump(-200)
+    host.jump(100)
+    host.jump(-100)
     return host
 
 

@@ -31,10 +31,11 @@ from frostline.formats.answer import BatchState, FlightId, SourceReading
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import batches_in
 from frostline.formats.reading import describe_reading, is_authentic, source_of
-from frostline.formats.survey import Survey
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.visit import IndexEntry
 
 _FAILED_SEARCHES_PER_VISIT = 2  # one success names the polluter, and so mends the other batches for nothing
+_STRAGGLER_S = HOUR_S  # in a round by the take-off. Such a mote has mostly been asleep, or has a wrong clock
 
 
 @dataclass(slots=True)
@@ -63,6 +64,11 @@ class VisitEnd(NamedTuple):
     horizon_s: float
     in_round_s: int
 
+    @property
+    def joined_s(self) -> float:
+        """It has cast any vote that it ever will for a round that was planned before this."""
+        return self.opened_s - self.in_round_s
+
 
 class IncrementalDecoder:
     """Decodes batches as their rows come. It writes to the archive, so use it inside `Archive.saving`."""
@@ -76,7 +82,7 @@ class IncrementalDecoder:
         self.heard: dict[int, VisitEnd | None] = {}  # by mote that gave its index; None if it then broke off
         self.window_start_s = window_start_s(survey, flight.at_s)
         self.needed_s = min(self.window_start_s, archive.needed_s())  # how far back it should cover
-        self.reaching: set[int] = set()  # the motes whose horizons are that early
+        self.reaching: set[int] = set()  # the motes whose horizons are that early, but for stragglers
         self.generation_size = generation_size
         self._survey = survey
         self._archive = archive
@@ -111,7 +117,7 @@ class IncrementalDecoder:
 
     def end_visit(self, mote: int, end: VisitEnd) -> None:
         self.heard[mote] = end
-        if end.horizon_s <= self.needed_s:
+        if end.horizon_s <= self.needed_s and not self._is_straggler(end):
             self.reaching.add(mote)
 
     def take_codeword(self, batch: PartialBatch, mote: int, row: bytes) -> bool:
@@ -170,9 +176,17 @@ class IncrementalDecoder:
         return self.reports[batch.name].unfetched if batch.missing_rank <= most_missing else set()
 
     def cover(self) -> Cover:
-        since_s = quorum_horizon_s(self._survey, self._horizons_s(self._unfetched()))
+        """A straggler would end it long before the flight, so it is left out if the others will do."""
+        unfetched = self._unfetched()
+        since_s = quorum_horizon_s(self._survey, self._horizons_s(unfetched))
+        left_out = {mote for mote, end in self.heard.items() if end and self._is_straggler(end)}
+        without_s = quorum_horizon_s(self._survey, self._horizons_s(unfetched | left_out))
+        if without_s <= max(since_s, self.needed_s):
+            since_s = without_s
+        else:
+            left_out.clear()
         at_s = self._flight.at_s
-        joined_s = (end.opened_s - end.in_round_s for end in self.heard.values() if end)
+        joined_s = (end.joined_s for mote, end in self.heard.items() if end and mote not in left_out)
         return Cover(at_s, since_s, max(ceil(round(at_s - min(joined_s, default=at_s), 3)), 0))
 
     def missing(self, cover: Cover) -> list[MissingBatch]:
@@ -205,6 +219,9 @@ class IncrementalDecoder:
             hour: (count * self.generation_size - missing[hour], count * self.generation_size)
             for hour, count in known.items()
         }
+
+    def _is_straggler(self, end: VisitEnd) -> bool:
+        return end.joined_s < self._flight.at_s - _STRAGGLER_S
 
     def _should_decode(self, name: BatchName) -> bool:
         """Whether a quorum that has lost nothing was met after the seal. Those met before prove nothing."""

@@ -73,8 +73,8 @@ class Participant:
     def elapsed_max_s(self) -> int:
         """How long ago it can have entered the round in true time, allowing for gaps in its clock."""
         slept_s = self.clock.gap_s - self._joined_gap_s
-        if slept_s:  # its clock may have lost time meanwhile, as far as the drone has since put it forward
-            slept_s += max(self.clock.correction_s - self._joined_correction_s, 0)
+        # Its clock may have lost time, or stood still, by as much as the drone has since put it forward.
+        slept_s += max(self.clock.correction_s - self._joined_correction_s, 0)
         return int(min(self.elapsed_s + max(slept_s, 0), LAST_S)) + 1
 
     # Reporting
