@@ -43,13 +43,14 @@ from frostline.mote.round.retry_times import RetryTimes
 from frostline.mote.source import Source
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import HEARTBEAT_S
-from frostline.mote.time.timers import Timers
+from frostline.mote.time.timers import STEP_S, Timers
 from frostline.mote.visit import MoteView, VisitServer
 
 _MAINTENANCE_S = 20 * 60
 _MAINTENANCES_PER_SCRUB = 5
 _REPAIR_AFTER_S = 6 * 60  # so that links are measured first
 _REPAIR_AFTER_ROUND_S = 25 * 60  # one repair then serves a run of failed rounds
+_UNSTEADY_S = 10 * 60  # after a set-back, a call that comes late is taken for a jump forward
 _LOAD_KEPT = 0.985  # from hour to hour, so that load is a matter of the last three days
 
 
@@ -112,6 +113,7 @@ class Mote:
         self.wake_at_s = 0.0
         layer.read_clock(clock_s)
         self._maintenances = 0
+        self._unsteady_until_s = 0.0  # in monotonic time
         self._handlers = self._handlers_between_rounds()
         self._boot(rng)
 
@@ -155,10 +157,7 @@ class Mote:
             self._finish_call()
 
     def handle_radio(self, result: Result, clock_s: float) -> None:
-        before_s = self.clock.monotonic_s
-        self._read_clock(clock_s)
-        if result.is_late and self._layer.expects_jumps():  # or each would expire a round's waits at once
-            self.clock.slipped_s += self.clock.monotonic_s - before_s
+        self._read_clock(clock_s, is_jump=result.is_late and self._layer.expects_jumps())
         if result.sender >= 0:
             self._follow_key(result.sender, result.frame)
         self._layer.resume(result)
@@ -220,11 +219,14 @@ class Mote:
         """The host's own figures for the drone, such as the battery's. They are passed on, and never read."""
         self._view.attachment = attachment
 
-    def _read_clock(self, clock_s: float) -> bool:
+    def _read_clock(self, clock_s: float, is_jump: bool = False) -> bool:
         """Begin a call. Return False if the clock had a gap."""
         self._layer.read_clock(clock_s)
         gap_s = self.clock.gap_s
+        before_s = self.clock.monotonic_s
         if self.clock.advance(clock_s):
+            if is_jump or (before_s < self._unsteady_until_s and clock_s > self.wake_at_s + STEP_S):
+                self.clock.slipped_s += self.clock.monotonic_s - before_s  # or each would end a round's waits
             return True
         self.telemetry.report(ClockGap(round(self.clock.gap_s - gap_s)))
         self._allow_for_set_back()
@@ -236,6 +238,7 @@ class Mote:
         """Monotonic time counts a small step forward and no step back, so it may now be ahead."""
         if seconds := self.clock.set_back_s:
             self.clock.set_back_s = 0.0
+            self._unsteady_until_s = self.clock.monotonic_s + _UNSTEADY_S
             with suppress(OSError):
                 self.store.save_sync_intervals()
                 self.store.sync()
