@@ -57,16 +57,15 @@ def test_nor_does_it_expire_a_reading_early(host: MoteHost, reboots: bool) -> No
     assert [notice.state for notice in host.notices] == ["expired"]
 
 
-def test_nor_does_it_end_the_waits_of_a_round(host: MoteHost) -> None:
+def test_nor_does_it_cut_a_wait_short(host: MoteHost) -> None:
+    fired = []
     to_and_fro(host, reboots=False)
-    while not host.mote.election.running:
-        host.wait(1)
-        to_and_fro(host, reboots=False)
-    timers = host.mote.election.running.timers
-    began_s = timers.now_s
+    host.mote._timers.after(30, lambda: fired.append(host.clock_s))
+    host.call("handle_timer")
     for _ in range(10):
         to_and_fro(host, reboots=False)
-    assert timers.now_s == pytest.approx(began_s, abs=1)
+    host.wait(60)
+    assert fired == [pytest.approx(30, abs=1)]
 
 
 def test_nor_does_it_keep_a_sleeping_radio_on_too_long(tmp_path: Path) -> None:

@@ -105,7 +105,7 @@ class Store(LogIndex):
             return Clock(hardware_s, start_s, to_signed(state.correction_s))
         clock = Clock(hardware_s, monotonic_s, to_signed(state.correction_s), intervals)
         if len(synced) % len(SyncInterval._fields):
-            clock.set_back_from_s = to_signed(synced[-1])
+            clock.set_back_from_s = float(to_signed(synced[-1]))
         if self.state and elapsed_s <= -1:
             clock.note_set_back(-elapsed_s)
         return clock
