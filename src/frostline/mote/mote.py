@@ -41,7 +41,7 @@ from frostline.mote.round.election import RootElection
 from frostline.mote.round.factory import RoundFactory
 from frostline.mote.round.retry_times import RetryTimes
 from frostline.mote.source import Source
-from frostline.mote.storage.store import Store
+from frostline.mote.storage.store import SHORT_OUTAGE_S, Store
 from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.mote.time.timers import STEP_S, Timers
 from frostline.mote.visit import MoteView, VisitServer
@@ -236,7 +236,7 @@ class Mote:
 
     def _allow_for_set_back(self) -> None:
         """Monotonic time counts a small step forward and no step back, so it may now be ahead."""
-        if seconds := self.clock.set_back_s:
+        if seconds := min(self.clock.set_back_s, SHORT_OUTAGE_S):  # no longer step passes for time
             self.clock.set_back_s = 0.0
             self._unsteady_until_s = self.clock.monotonic_s + _UNSTEADY_S
             with suppress(OSError):

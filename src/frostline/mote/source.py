@@ -11,7 +11,7 @@ from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.storage.index import READINGS_MAX, OwnReading
 from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT
-from frostline.mote.storage.store import SAVE_EVERY_S, SHORT_OUTAGE_S, Store
+from frostline.mote.storage.store import SAVE_EVERY_S, Store
 from frostline.mote.time.clock import GAP_S
 
 PENDING_MIN = 64  # that a mote will hold, however full the window
@@ -111,9 +111,9 @@ class Source:
         return sum(0 <= self._clock.age_s(reading.created) - after_s < since_s for reading in pending)
 
     def note_set_back(self, seconds: float) -> None:
-        """The clock may be taking back a step that passed for time, and none longer than an outage does."""
+        """Pending readings are so much younger, or a clock that went to and fro would expire them early."""
         if self._store.pending:
-            record = SetBackRecord(self._clock.timestamp(), round(min(seconds, SHORT_OUTAGE_S)))
+            record = SetBackRecord(self._clock.timestamp(), round(seconds))
             with suppress(OSError):
                 self._store.write(record, sync=True)
 
