@@ -1,10 +1,11 @@
 """A mote's own readings, from their submission to their seal or expiry (promises 1 and 3)."""
 
+from contextlib import suppress
 from math import inf
 from random import Random
 
 from frostline.formats.reading import SALT_BITS, reading_id, sign_reading
-from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState
+from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState, SetBackRecord
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
 from frostline.mote.ports import ReadingEvent, Refused
@@ -108,6 +109,13 @@ class Source:
         self._asked_s = self._clock.monotonic_s
         pending = self._store.pending.values()
         return sum(0 <= self._clock.age_s(reading.created) - after_s < since_s for reading in pending)
+
+    def note_set_back(self, seconds: float) -> None:
+        """Pending readings are so much younger, or a clock that went to and fro would expire them early."""
+        if self._store.pending:
+            record = SetBackRecord(self._clock.timestamp(), round(seconds))
+            with suppress(OSError):
+                self._store.write(record, sync=True)
 
     def expire(self) -> None:
         """Expire the readings that are a window old, and keep the others' ages safe from a crash."""
