@@ -170,10 +170,10 @@ def test_a_detour_that_loses_most_of_a_burst_gets_no_more_for_a_while() -> None:
 
 
 def test_a_fresh_tree_takes_no_more_batches_than_a_helper_has_frames_for() -> None:
-    sums = {"batches": 14, "batch_budget": 28}
+    sums = {"batches": 20, "batch_budget": 28}
     sealed = Decision(Outcome.SEALED, passed=1)
-    assert root_without(0, sealed, **sums).assignment().batches == 14
-    assert root_without(0, sealed, faded=300, **sums).assignment().batches == 8
+    assert root_without(0, sealed, **sums).assignment().batches == 20
+    assert root_without(0, sealed, faded=300, **sums).assignment().batches == 16
 
 
 def test_the_root_does_not_allow_a_second_time_for_fading_that_the_relays_have_allowed_for() -> None:
@@ -185,7 +185,7 @@ def test_while_links_fade_young_readings_wait_until_the_rounds_have_caught_up() 
     last = Decision(Outcome.SEALED, passed=1)
     minutes = []
     for batches in 20, 8, 5:
-        last = decide(root_without(0, last, faded=300, batches=batches, batch_budget=12), 3_000)
+        last = decide(root_without(0, last, faded=300, batches=batches, batch_budget=8), 3_000)
         minutes.append(last.age_min_s / 60)
     assert minutes[0] > minutes[1] > minutes[2] == 0
     assert last.due_ticks * TICK_S < 10 * 60  # since those that waited are now due

@@ -93,9 +93,7 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
         "open codewords": Table(rows_max(shape, is_addressed), 8 * shape.row_bytes, _open_rows),
         # For each peer: whether it is ahead or, later, is owed the batch; whether it shares a burst; and the
         # size and age of its last one.
-        "open batches": Table(
-            BATCHES_MAX, 16 + peers * (1 + is_addressed + 6 + 4), lambda mote: len(_open_batches(mote))
-        ),
+        "open batches": Table(BATCHES_MAX, 16 + peers * (2 + 6 + 4), lambda mote: len(_open_batches(mote))),
         "bytes of others' readings": Table(COLLECTED_MAX * READING_BYTES, 8, _collected_bytes),
         # Its age in seconds, as none is kept for longer than a window; its address and fate; and whether it
         # was ever sent, is in this round, and could not be read. Its key is a digest of its record.
@@ -256,8 +254,14 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
 
 def _columns(peers: int) -> dict[str, int]:
     """Containers whose bits `tables` counts in the entries of another, with the cap of each."""
-    by_peer = "OpenBatch.unacked", "OpenBatch.ahead", "OpenBatch.sharers", "OpenBatch.bursts", "Tree.heard_s"
-    by_branch = "Tree._probes", "IndexRanges.branches", "IndexRanges.children"
+    by_peer = (
+        "OpenBatch.unacked",
+        "OpenBatch.ahead",
+        "OpenBatch.sharers",
+        "OpenBatch.askers",
+        "OpenBatch.bursts",
+    )
+    by_branch = "Tree.heard_s", "Tree._probes", "IndexRanges.branches", "IndexRanges.children"
     derived = "Guided._ranges", "Guided._needs"  # from a peer's branch, by a few divisions
     by_reading = "Store.pending", "Participant._sent", "Collector._own", "Collector._unreadable"
     trains = {"Caller._shared": TRAIN_FRAMES, "Send.frames": 1 + TRAIN_FRAMES}

@@ -76,6 +76,7 @@ class OpenBatch:
     unacked: list[int] = field(default_factory=list)  # peers, in the order in which they are served
     ahead: set[int] = field(default_factory=set)  # peers that overheard enough before this mote was done
     sharers: list[int] = field(default_factory=list)  # peers that wait for one burst to them all
+    askers: list[int] = field(default_factory=list)  # the same, of pulled peers that overhear
     requests: int = 0
     bursts: dict[Hashable, tuple[float, int]] = field(default_factory=dict)  # by need: when, and how many
 
@@ -236,23 +237,31 @@ class Disseminator(ABC):
         if is_innovative:
             self._rows += 1
             if self._is_enough(number, batch.basis):
+                if self._radio.overhears and self._upstream[number] in self._peers.detoured:
+                    self._answer_burst(number)  # upstream cannot overhear that the batch goes on
                 return self._finish(number, batch)
             self._on_innovative(number, batch.basis)
             self._make_room()
         # A leaf holds nobody up, so it waits to be asked and tells of all its losses in one frame.
         upstream = self._upstream[number]
-        is_from_upstream = upstream in self._peers.detoured if coded.is_repeated else sender == upstream
+        is_from_upstream = sender == upstream or (coded.is_repeated and upstream in self._peers.detoured)
         if is_from_upstream and not self._peers.is_leaf and self._radio.overhears:
-            self._timers.after(_BURST_OVER_S, self._send_nack)
-            self._awaited = number
-            self._nacks = 0
+            self._answer_burst(number)
         return None
+
+    def _answer_burst(self, number: int) -> None:
+        self._timers.after(_BURST_OVER_S, self._send_nack)
+        self._awaited = number
+        self._nacks = 0
 
     def _send_nack(self) -> None:
         """Repeat it until codewords come. That takes one frame to get through, where a probe takes two."""
         upstream = self._upstream[self._awaited]
-        nacks_max = _DETOUR_NACKS_MAX if upstream in self._peers.detoured else _NACKS_MAX
-        if upstream is not None and not self.done >> self._awaited & 1 and self._nacks < nacks_max:
+        is_detoured = upstream in self._peers.detoured
+        nacks_max = _DETOUR_NACKS_MAX if is_detoured else _NACKS_MAX
+        if self.done >> self._awaited & 1:
+            nacks_max = int(is_detoured)  # and that is an acknowledgement
+        if upstream is not None and self._nacks < nacks_max:
             self._nacks += 1
             self._peers.send(self.rank_report(), upstream)
             self._timers.after(_NACK_AGAIN_S, self._send_nack)
@@ -293,21 +302,42 @@ class Disseminator(ABC):
         if is_detoured:
             need = sender  # it overhears no burst that is meant for others
         asked = 0
+        enough = max(most / 2, LONG_BURST if self._radio.overhears else 0)
         for number, batch in self._open.items():
-            if sender in batch.sharers:
+            if sender in batch.askers:
+                asked += most
+            if sender in batch.sharers or sender in batch.askers:
                 continue
             if sender in batch.unacked and report.refused >> number & 1:
                 is_held_up = self._assignment.is_fading > 0 or self._radio.overhears
                 self._peers.probe(sender, _FULL_S if is_held_up else _BRIEFLY_FULL_S)
             elif sender in batch.unacked and batch.requests < _REQUESTS_MAX:
                 deficit = min(missing.get(number, most), most)
-                # A detour may carry requests and yet lose nearly all codewords, so it gets a batch at a time.
-                if is_detoured and (2 * asked >= most or self._rests_detour(batch, sender, deficit)):
+                # A detour may carry requests and yet lose nearly all codewords, so it gets a burst at a time.
+                if is_detoured and (asked >= enough or self._rests_detour(batch, sender, deficit)):
                     return
                 asked += deficit
                 batch.requests += 1
-                self._repair(number, batch, sender, need, deficit)
+                if deficit == most and need not in batch.bursts and self._is_fork(batch, sender):
+                    batch.askers.append(sender)
+                    self._timers.within(_CROSSING_S, self._serve_askers)
+                else:
+                    self._repair(number, batch, sender, need, deficit)
                 self._await_ack(sender)
+
+    def _is_fork(self, batch: OpenBatch, asker: int) -> bool:
+        """Whether others may be about to ask for a long burst too. One each would soon spend the budget."""
+        heavy = [peer for peer in batch.unacked if self._need_of(peer)[1] >= LONG_BURST]
+        return self._radio.overhears and self.sending_means_done and asker in heavy and len(heavy) > 1
+
+    def _serve_askers(self) -> None:
+        for number, batch in self._open.items():
+            if peers := [peer for peer in batch.askers if peer in batch.unacked]:
+                self._push(number, batch.basis, peers)
+            for peer in peers:
+                need, count = self._need_of(peer)
+                batch.bursts[peer if peer in self._peers.detoured else need] = self._timers.now_s, count
+            batch.askers = []
 
     def _rests_detour(self, batch: OpenBatch, peer: int, deficit: int) -> bool:
         """Whether the peer must wait, because under a third of the last long burst reached it."""
@@ -395,6 +425,7 @@ class Disseminator(ABC):
         self._timers.cancel(self._send_nack)
         self._timers.cancel(self._share_next)
         self._timers.cancel(self._offer_all)
+        self._timers.cancel(self._serve_askers)
         self._open.clear()
         self._last_acked.clear()
         self._rows = 0
@@ -433,8 +464,13 @@ class Disseminator(ABC):
                 batch.bursts[need] = self._timers.now_s, count if self.sending_means_done else 0
                 if is_relay:
                     self._await_ack(peer)
-            elif is_relay:
+            elif is_relay and not self._can_wait(peer):
                 self._peers.probe(peer, 0)
+
+    def _can_wait(self, peer: int) -> bool:
+        """Asking over a detour costs more than a short burst, so those wait for the last batch or a lull."""
+        is_short = self._need_of(peer)[1] < LONG_BURST and self.done != self._assignment.every_batch
+        return is_short and peer not in self._full and peer not in self._vacant
 
     def _sharers(self, batch: OpenBatch) -> list[int]:
         """At a fork of the backbone, a burst for each peer would take more frames than the budget has."""

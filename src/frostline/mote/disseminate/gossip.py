@@ -53,7 +53,7 @@ class Gossip(Disseminator):
 
     def _send(self, number: int, basis: Basis, peer: int, count: int) -> None:
         for _ in range(count):
-            self._radio.send(Coded(number, self._recode(basis)))
+            self._radio.send(Coded(number, self._recode(basis), peer in self._peers.detoured))
 
     def _on_innovative(self, number: int, basis: Basis) -> None:
         if self._rng.random() * (len(self._radio.neighbours.table) + 1) < _VOICES:

@@ -138,8 +138,9 @@ class Guided(Disseminator):
         return codewords
 
     def _push(self, number: int, basis: Basis, peers: list[int]) -> None:
-        for coded, _ in self._shared_burst(number, basis, peers):
-            self._radio.send(coded)
+        for coded, takers in self._shared_burst(number, basis, peers):
+            is_detoured = any(peer in self._peers.detoured for peer in takers)
+            self._radio.send(coded._replace(is_repeated=True) if is_detoured else coded)
 
     def _shared_burst(self, number: int, basis: Basis, peers: list[int]) -> list[tuple[Coded, Sequence[int]]]:
         burst: list[tuple[Coded, Sequence[int]]] = []
@@ -150,7 +151,7 @@ class Guided(Disseminator):
         unfitted = [order[taker] for row_range, _, taker in parts if row_range == WHOLE]
         whole = [peer for peer, rank in zip(peers, order, strict=True) if unfitted and rank >= unfitted[0]]
         for row_range, count, taker in parts:
-            count = self._radio.neighbours.with_redundancy(count, peers[taker])
+            count = self._radio.neighbours.with_redundancy(count, self._peers.stand_in(peers[taker]))
             takers = [peer for peer in peers if peer in whole or self._can_use(peer, row_range)]
             burst += [(coded, takers) for coded in self._combinations(number, basis, row_range, count)]
         return burst

@@ -90,25 +90,29 @@ class LinkEstimator:
         """Whether the last frame was a new one, as far as its number shows."""
         return self._stray is None
 
-    def note_sequence(self, sequence: int) -> None:
+    def note_sequence(self, sequence: int, may_fade: bool = False) -> None:
         gap = (sequence - self._sequence) % _SEQUENCES
         if 0 < gap <= _GAP_MAX:
-            self._count(sequence, gap)
+            self._count(sequence, gap, may_fade)
             return
         step = (sequence - self._stray) % _SEQUENCES if self._stray is not None else 0
         self._followers = self._followers + 1 if 0 < step <= _CLOSE_GAP else 0
         self._stray = sequence
         if 0 < gap < _SEQUENCES // 2 and 0 < step <= _GAP_MAX:
-            self._count(sequence, max(step, _FEW_FRAMES))
+            self._count(sequence, max(step, _FEW_FRAMES), may_fade)
         elif self._followers >= _CLOSE_FOLLOWERS:
             self._sequence = sequence
             self._stray = None
 
-    def _count(self, sequence: int, gap: int) -> None:
+    def _count(self, sequence: int, gap: int, may_fade: bool) -> None:
+        """The length of a fade says nothing of the link, so then any run of losses counts as a usual one.
+
+        That leaves the PRR while the link is alive. If losses are independent after all, it is unbiased.
+        """
         self._sequence = sequence
         self._stray = None
+        self.sent += 1 + self.sent / max(self._heard, 1) if may_fade and gap > 1 else gap
         self._heard += 1
-        self.sent += gap
         self._streak = streak = self._streak + 1 if gap == 1 else 0
         if _STREAK_MIN <= streak <= _STREAK_MAX and self.prr_in**streak < _FLUKE:
             self._heard = self.sent = float(streak)  # the link has become better

@@ -55,6 +55,7 @@ class NeighbourTable:
         self.table: dict[int, LinkEstimator] = {}
         self.typical_prr = _TYPICAL_MAX
         self.faded_hours = 0  # for which it still remembers that a link has faded
+        self.are_fading = False  # as the latest round has it
         self.has_link_acks = False  # so that the link layer itself repeats what is lost
         self._mote = mote
         self._former_prr = 0.0  # of its better links, while most of those have fallen
@@ -69,7 +70,7 @@ class NeighbourTable:
         if link is not None:
             link.frames += 1
             if sequence >= 0:
-                link.note_sequence(sequence)
+                link.note_sequence(sequence, self.are_fading)
         elif sequence >= 0 and self._make_room():
             # Numbers start at one. But after a boot, the others show how long this mote has been listening.
             listened = max((other.sent for other in self.table.values()), default=0.0)

@@ -9,7 +9,7 @@ The tree stays as it is. To the round a detour is a slower link, and to a seal's
 A graft (graft.py) joins two motes that are seldom neighbours. Such a *distant* peer keeps its route for good.
 
 A codeword fills a frame and has no room for a route. It follows the trail of the request for it instead, as
-in directed diffusion.
+in directed diffusion. One bit marks it, so that helpers leave alone what its sender means for other peers.
 """
 
 from collections import deque
@@ -25,6 +25,7 @@ from frostline.formats.frames import (
     HELPERS_MAX,
     Coded,
     Detour,
+    Fragment,
     Graft,
     Message,
     RankReport,
@@ -32,6 +33,7 @@ from frostline.formats.frames import (
     pack_inner,
     unpack_inner,
 )
+from frostline.mote.link.budget import BULK_BUDGET
 from frostline.mote.link.layer import EVERYONE
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.time.timers import STEP_S, Timers
@@ -46,11 +48,15 @@ _SLEEPY_RENEWAL = 0.5  # of that rate, where each neighbour must be called by it
 _CALLED_MAX = 6  # neighbours, each of which then counts as two searches
 _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
 _DEAD_LINK_WAIT_S = STEP_S / 4  # a search waits longer after a poorer link, so the best route arrives first
+_SPENT_LOSS = 0.3  # a helper with no frames left waits as if its links lost so much more,
+_RELAY_LOSS = 0.15  # and so does one that has long bursts of its own to send
 _CALL_E_FOLD_S = STEP_S  # a call for orphans waits so long for each factor of e that a link loses,
 _CALL_HOP_E_FOLDS = 0.05  # and a little at any hop, since each helper is one more mote that may fail
 _FADED_STREAK = 4  # so many messages in a row by a detour, and none directly, are no bad luck
 _DIRECT_EVERY = 8  # messages, for which a faded link is tried again where that takes a call of its own
 _HOP_LOSS_MAX = 0.15
+_OVERHEARD_HOP_LOSS_MAX = 0.3  # where asking again is quick, and takes no call
+_ROUTE_TRIES = 5  # there, before a search replaces a route
 _COPIES_MAX = 3
 _ROUTES_MAX = 16
 _REMEMBERED_MAX = 24  # frames, so that a flood passes each mote once
@@ -124,7 +130,10 @@ class Router:
     def send_codeword(self, coded: Coded, peer: int) -> None:
         """It has no room for a route, so it goes to the nearest helper, which has the trail."""
         route = self.routes.get(peer)
-        self._radio.send(coded, (route.helpers[0] if route else peer,))
+        if route:
+            self._radio.send(coded._replace(is_repeated=True), (route.helpers[0],))
+        else:
+            self._radio.send(coded, (peer,))
 
     def send_all(self, message_for: MessageFor, peers: Sequence[int]) -> None:
         """Those that are in direct reach share a frame. With no peers, it is sent to be overheard."""
@@ -168,6 +177,8 @@ class Router:
         """Count a question. The result is negative unless it should go as a search."""
         asked = self._unanswered.get(peer, 0)
         tries = self._radio.neighbours.tries_before_search(self.stand_in(peer))
+        if self._radio.overhears and peer in self.routes and peer not in self.distant:
+            tries = min(tries, _ROUTE_TRIES)  # however poor the direct link, which it does not take
         tries += self._helpers_to_distant(peer)
         if self._timers.now_s < self._search_ends_s.get(peer, 0.0):
             return -1
@@ -237,9 +248,10 @@ class DetourHelper:
         self._radio = radio
         self._timers = timers
         self._seen: deque[tuple[int, int]] = deque(maxlen=_REMEMBERED_MAX)  # origins and numbers
-        self._trails: dict[tuple[int, bool], Trail] = {}  # by the next hop, and whether that is a helper
+        self._trails: dict[int, Trail] = {}  # by the next hop
         self._repeated: deque[int] = deque(maxlen=_REPEATED_MAX)  # checksums
         self._waiting: list[Detour] = []  # searches
+        self.is_large_relay = False
         self._searches = 0
         self._began_s = timers.now_s
         self._calls = 0  # for orphans, which come when the searches for their parent have used up that ration
@@ -268,7 +280,7 @@ class DetourHelper:
             return Arrival(route[0], tuple(reversed(taken[1:])), message)
         if mote == ahead[0] and not self._radio.budget.is_nearly_spent:
             self._seen.append((route[0], detour.number))
-            self._lay_trail(sender, ahead[1], len(ahead) > 2, inner)
+            self._lay_trail(sender, ahead[1], inner)
             _forward(self._radio, ahead[1], detour)
         elif mote not in route and self._can_extend(sender, detour):
             self._seen.append((route[0], detour.number))
@@ -306,8 +318,8 @@ class DetourHelper:
 
     def _is_fit(self, neighbour: int, search: Detour) -> bool:
         neighbours = self._radio.neighbours
-        if search.ring < _WIDE_RING:
-            return neighbours.is_usable(neighbour)
+        if search.ring < _WIDE_RING:  # no hop repairs, so the sender pays for the losses of them all
+            return neighbours.is_good(neighbour) if self._radio.overhears else neighbours.is_usable(neighbour)
         return neighbour in neighbours.table and not neighbours.is_grey(neighbour)
 
     def _ration(self) -> float:
@@ -334,7 +346,13 @@ class DetourHelper:
         if self._is_fit(search.target, search):
             prr *= neighbours[search.target].prr_min
         self._waiting.append(search)
-        self._timers.after((1 - prr) * _DEAD_LINK_WAIT_S, partial(self._pass_on, search))
+        loss = -log(prr) + self._reluctance() if self._radio.overhears else 1 - prr
+        self._timers.after(loss * _DEAD_LINK_WAIT_S, partial(self._pass_on, search))
+
+    def _reluctance(self) -> float:
+        """A helper may have to pass on every batch, so of equal routes the one with frames to spare wins."""
+        spent = 1 - self._radio.budget.bulk_left() / BULK_BUDGET
+        return _SPENT_LOSS * spent + (_RELAY_LOSS if self.is_large_relay else 0.0)
 
     def _pass_on(self, search: Detour) -> None:
         self._waiting.remove(search)
@@ -342,21 +360,21 @@ class DetourHelper:
 
     # Codewords
 
-    def _lay_trail(self, sender: int, next_hop: int, is_helper: bool, inner: bytes) -> None:
+    def _lay_trail(self, sender: int, next_hop: int, inner: bytes) -> None:
         request = unpack_inner(inner)
         if not isinstance(request, RankReport):
             return
         self._radio.layer.note_helping()
         now_s = self._timers.now_s
-        other = self._trails.pop((next_hop, is_helper), None)
+        other = self._trails.pop(next_hop, None)
         done = request.done & other.done if other and now_s < other.until_s else request.done
-        self._trails[next_hop, is_helper] = Trail(now_s + _TRAIL_S + self._sleepy_s, done, sender)
+        self._trails[next_hop] = Trail(now_s + _TRAIL_S + self._sleepy_s, done, sender)
         if len(self._trails) > _TRAILS_MAX:
             del self._trails[next(iter(self._trails))]
 
     def awaits(self, sender: int, number: int, is_repeated: bool) -> bool:
         """Whether a codeword of that batch from that sender is on a trail."""
-        trail = self._trails.get((sender, is_repeated)) if self._trails else None
+        trail = self._trails.get(sender) if is_repeated else None
         if trail is None:
             return False
         return self._timers.now_s < trail.until_s and trail.frames_left > 0 and not trail.done >> number & 1
@@ -364,16 +382,20 @@ class DetourHelper:
     def on_coded(self, sender: int, coded: Coded) -> None:
         if self.awaits(sender, coded.number, coded.is_repeated) and crc32(coded.body) not in self._repeated:
             self._repeated.append(crc32(coded.body))
-            trail = self._trails[sender, coded.is_repeated]
+            trail = self._trails[sender]
             trail.frames_left -= 1
             trail.until_s = max(trail.until_s, self._timers.now_s + _BURST_GAP_S)
-            self._radio.send(coded._replace(is_repeated=True), (trail.back,))
+            self._radio.send(coded, (trail.back,))
 
 
 def _forward(radio: Transceiver, next_hop: int, detour: Detour) -> None:
-    """No hop acknowledges, so a poor one gets several copies."""
+    """No hop acknowledges, so a poor one gets several copies. Any fragment makes good another."""
+    if radio.overhears and isinstance(unpack_inner(detour.opened()[1]), Fragment):
+        _send_if_it_fits(radio, detour, (next_hop,))
+        return
+    loss_max = _OVERHEARD_HOP_LOSS_MAX if radio.overhears else _HOP_LOSS_MAX
     loss = min(max(1 - radio.neighbours[next_hop].prr_out, 0.01), 0.9)
-    for _ in range(min(ceil(log(_HOP_LOSS_MAX) / log(loss)), _COPIES_MAX)):
+    for _ in range(min(ceil(log(loss_max) / log(loss)), _COPIES_MAX)):
         _send_if_it_fits(radio, detour, (next_hop,))
 
 

@@ -36,9 +36,12 @@ _SPACING_S_PER_CODEWORD = 2.4  # so that a round of an hour's batches is not fol
 _CALLED_SLOTS = 1.6  # times as long, since a fork must call each of its peers twice for a batch
 _FORK_MARGIN = 0.85  # since the next tree's busiest fork may be busier
 _CAUTIOUS_GROWTH = 1.1
-_FADING_PERIOD_S = 20 * 60  # a round then takes few batches, and is slow
-FADING_BATCHES_MAX = 8  # the busiest helper, whom no report speaks for, spends about 140 frames on each
-_FADING_BATCHES_INVITED = 6.5  # the root's last batch is short, and some sources never hear the least age
+_FADING_PERIOD_S = 25 * 60  # a round is then slow, and half of what it costs is not for its batches
+_FADING_BATCHES_MAX = 16  # the busiest helper, whom no report speaks for, spends about 80 frames on each
+_CALLED_FADING_PERIOD_S = 20 * 60  # the same two where each neighbour must be called
+_CALLED_FADING_BATCHES_MAX = 8
+_FADING_SHARE_INVITED = 0.8  # the root's last batch is short, and some sources never hear the least age
+_FADING_BATCHES_INVITED = 6.5  # at least, since the next tree may well have more frames than this one
 _OVERLOAD_HOURS = 1.5  # of traffic; a round that turns more away leaves readings that cannot all be in time
 _PERIOD_GROWTH = 1.4  # from one calm period to the next
 _UNSEALED_PERIOD_S = 25 * 60, 50 * 60  # drawn at random, or the sides of a healed partition might never meet
@@ -108,7 +111,8 @@ class Pacing:
     @property
     def batch_budget(self) -> int:
         budget = self.report.batch_budget
-        return min(budget, FADING_BATCHES_MAX) if self.report.is_fading else budget
+        most = _CALLED_FADING_BATCHES_MAX if self._is_addressed else _FADING_BATCHES_MAX
+        return min(budget, most) if self.report.is_fading else budget
 
     def _rest_s(self, took_s: float) -> float:
         least_s = _FADING_REST_S if self.report.is_fading else 0
@@ -199,8 +203,12 @@ class Pacing:
             return 0
         batch_s = HOUR_S * self._shape.readings / self._config.readings_per_hour
         left = self.report.batches - decision.passed.bit_count()
-        waiting_s = self.last.age_min_s + left * batch_s + period_s  # of traffic, by the next round
-        return min(max(int((waiting_s - _FADING_BATCHES_INVITED * batch_s) // 60), 0), AGE_MIN_MINUTES_MAX)
+        left_s = left * batch_s
+        if decision.outcome == Outcome.ABORTED and not self._is_addressed:
+            left_s = max(left_s, self.last.due_ticks * TICK_S)  # what a lost branch has, no report says
+        waiting_s = self.last.age_min_s + left_s + period_s  # of traffic, by the next round
+        invited = max(_FADING_SHARE_INVITED * self.batch_budget, _FADING_BATCHES_INVITED)
+        return min(max(int((waiting_s - invited * batch_s) // 60), 0), AGE_MIN_MINUTES_MAX)
 
     def _with_costs(self, decision: Decision) -> Decision:
         """Relay costs are paid in time. Where they make the tree slow to grow, all are lowered alike."""
@@ -225,7 +233,8 @@ class Pacing:
         has_backlog = report.backlog > self._shape.readings or self._is_overloaded(assignment)
         if assignment.is_fading:
             is_behind = has_backlog or report.batches > assignment.batches or self.last.age_min_s
-            return 0.0 if is_behind else _FADING_PERIOD_S / stripes
+            usual_s = _CALLED_FADING_PERIOD_S if self._is_addressed else _FADING_PERIOD_S
+            return 0.0 if is_behind else usual_s / stripes
         is_retry = not self.last.sealed and self.last.starved < STARVED_AT_A_NECK
         if is_retry and report.batches > assignment.batches > 0:
             return 0.0  # what it turned away has already waited for a round that failed

@@ -47,7 +47,7 @@ _CALLED_FREE_SHARE = 0.15  # of the budget, which the last round takes from an o
 
 # Where links fade
 FEW_IN_FADING = 0.05  # of a quorum; the root then allows for four times as many to be lost
-_FADING_PRR = 0.45  # any link may fade, and a batch then costs a relay about what it does on such a link
+_FADING_PRR = 0.55  # any link may fade, and a batch then costs a relay about what it does on such a link
 _SPENT_WAIT_S = 120  # for a mote with no frames left; most faded links to other parents are back by then
 _WAIT_E_FOLD_FRAMES = 250  # so that a mote with frames for a whole round waits only a few seconds
 

@@ -10,6 +10,7 @@ from frostline.formats.batch import AGE_HOURS_MAX
 from frostline.formats.frames import Coded, Fragment, FragmentRequest, Phase, RankReport, SubtreeReport
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import HOUR_S
+from frostline.mote.disseminate.base import LONG_BURST
 from frostline.mote.events import DropReason
 from frostline.mote.round.aggregate import add_reports, is_plausible, without_sums
 from frostline.mote.round.collect import Collector
@@ -60,8 +61,9 @@ class Collecting(RoundPhase):
             tree.drop(sender, DropReason.INVALID_MESSAGE)  # it has another parent after all
             return False
         child.report_tries += 1
-        # Its readings are left out if they take too long to come.
-        is_in_time = child.report_tries < tree.radio.neighbours.retry_policy(sender).tries
+        # Its readings are left out if they take too long to come. Each fragment that does come earns a try.
+        tries = tree.radio.neighbours.retry_policy(sender).tries + len(child.fragments)
+        is_in_time = child.report_tries < tries
         if is_in_time and (missing := self.collector.collect(sender, child, report)):
             tree.router.send(FragmentRequest(child.join_nonce, missing), sender)
             return False
@@ -127,7 +129,10 @@ class Reported(RoundPhase):
         self._is_waiting = True
 
     def send(self) -> None:
-        self._send(self._collector.batch_readings)
+        """A long burst into a link that may be dead waits until the parent asks for it."""
+        is_unsure = self._tree.is_fading and self._tree.radio.overhears
+        needed = self._collector.fragments_needed
+        self._send(0 if is_unsure and needed >= LONG_BURST else needed)
 
     def send_to_new_parent(self, report: SubtreeReport) -> None:
         self._report = report

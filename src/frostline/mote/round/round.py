@@ -141,6 +141,7 @@ class Round:
             return
         self.report = report = self._collecting.aggregate()
         self.tree.radio.layer.note_subtree(report.motes, self.tree.parent)
+        self.tree.helper.is_large_relay = 4 * report.motes > self.participant.config.quorum
         self.tree.is_fading |= report.is_fading
         reported = Reported(self.tree, self._convergecast, self._collecting.collector, report)
         self._enter(RoundTrigger.CHILDREN_REPORTED, reported)
@@ -301,6 +302,7 @@ class Round:
         if self.report is None:
             self._builder.note_in_round(sender)
         HANDLERS[type(message)](self, sender, message)
+        self.tree.radio.neighbours.are_fading = self.tree.is_fading
 
     def _on_beacon(self, sender: int, beacon: frames.TreeBeacon) -> None:
         self.tree.is_fading |= beacon.is_fading > 0

@@ -224,11 +224,12 @@ class Tree:
         return policy.outlasting(self.fade_s) if self.is_fading and self._is_worth_a_fade(peer) else policy
 
     def _is_worth_a_fade(self, peer: int) -> bool:
-        """A fade is waited out, unless it only cuts off a few motes that hold up nobody else."""
+        """A fade is waited out, unless it only cuts off a few motes that hold up nobody and nothing."""
         if peer not in self.children:
             return True
         if report := self.children[peer].report:
-            return report.batches > 0 or report.motes > self.slack
+            has_stake = report.readings > 0 and self.radio.overhears  # only the decision can seal those
+            return report.batches > 0 or report.motes > self.slack or has_stake
         return self.may_have_branch(peer)
 
     def may_have_branch(self, child: int) -> bool:
