@@ -22,6 +22,7 @@ from frostline.formats.frames import (
     Probe,
     RankReport,
     SubtreeReport,
+    TreeBeacon,
     pack_inner,
 )
 from frostline.formats.reading import READING_BYTES, TICK_S
@@ -187,7 +188,7 @@ def test_a_fade_is_waited_out_for_a_leaf_that_needs_the_decision(readings: int) 
 def test_a_root_that_has_lost_a_branch_reckons_what_waits_by_the_time_since_the_last_round() -> None:
     last = Decision(Outcome.SEALED, passed=1, due_ticks=57 * 60 // TICK_S, motes_per_row=23)
     report = blank(SubtreeReport, motes=600, members=600, faded=60, batches=3, batch_budget=15)
-    assert 10 * 60 < root_of(FULL_SIZE, 3_000, report, last).abort().age_min_s < 30 * 60
+    assert 15 * 60 < root_of(FULL_SIZE, 3_000, report, last).abort().age_min_s < 35 * 60
 
 
 def test_peers_that_ask_together_at_a_fork_share_one_burst(host: MoteHost) -> None:
@@ -207,3 +208,15 @@ def test_peers_that_ask_together_at_a_fork_share_one_burst(host: MoteHost) -> No
     host.wait(1)
     assert len(host.said(Coded)) == SHAPE.generation_size
     assert sum(coded.is_repeated for coded in host.said(Coded)) == 24  # the rows of the peer on a detour
+
+
+@pytest.mark.parametrize(("is_fading", "sent"), [(0, 2), (1, 1)])
+def test_a_mote_that_missed_the_onset_of_fading_sends_only_its_older_readings(
+    host: MoteHost, is_fading: int, sent: int
+) -> None:
+    for wait_s in 30 * 60, 10 * 60:
+        host.offer()
+        host.wait(wait_s)
+    host.mote.election._last = Decision(Outcome.SEALED, passed=1, due_ticks=57 * 60 // TICK_S)
+    host.hear(PARENT, TreeBeacon(0, 7, 0, 8, is_fading))
+    assert len(host.mote.election.round.participant.choose_readings()[0]) == sent

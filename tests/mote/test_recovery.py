@@ -55,7 +55,7 @@ def test_what_a_retry_turns_away_goes_at_once_but_not_at_a_neck(
 
 
 def test_the_backlog_gets_only_the_room_that_a_round_has_while_links_fade() -> None:
-    sums = {"batches": 6, "batch_budget": 56, "backlog": 2_000}
+    sums = {"batches": 6, "batch_budget": 42, "backlog": 2_000}
     assert 2 * decision_on(faded=300, **sums).backlog_share < decision_on(**sums).backlog_share
 
 

@@ -170,10 +170,10 @@ def test_a_detour_that_loses_most_of_a_burst_gets_no_more_for_a_while() -> None:
 
 
 def test_a_fresh_tree_takes_no_more_batches_than_a_helper_has_frames_for() -> None:
-    sums = {"batches": 20, "batch_budget": 28}
+    sums = {"batches": 14, "batch_budget": 28}
     sealed = Decision(Outcome.SEALED, passed=1)
-    assert root_without(0, sealed, **sums).assignment().batches == 20
-    assert root_without(0, sealed, faded=300, **sums).assignment().batches == 16
+    assert root_without(0, sealed, **sums).assignment().batches == 14
+    assert root_without(0, sealed, faded=300, **sums).assignment().batches == 12
 
 
 def test_the_root_does_not_allow_a_second_time_for_fading_that_the_relays_have_allowed_for() -> None:

@@ -299,6 +299,9 @@ class RootElection:
         self._abandon()
         if self._is_fading:  # which a root that has been cut off does not know
             beacon = beacon._replace(is_fading=1)
+        if beacon.is_fading and self._last and not self._last.is_fading and self._radio.overhears:
+            # It has missed the abort that named a least age, and a calm period's readings would not all fit.
+            self._source.age_min_s = self._last.due_ticks * TICK_S / 2
         for action in self._ask_first, self._start_unnamed, self._take_turn, self._merge, self._await_retry:
             self._timers.cancel(action)
         self._is_forced = self._is_recalled = False
