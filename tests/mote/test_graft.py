@@ -192,6 +192,20 @@ def test_a_lost_relay_that_speaks_again_is_not_counted_beside_its_orphans() -> N
     assert _witnesses(host) == 8
 
 
+@pytest.mark.parametrize(("has_lost_an_orphan", "counted"), [(False, 20), (True, 8)])
+def test_where_helpers_sleep_a_lost_relay_is_taken_back_until_there_is_a_graft(
+    has_lost_an_orphan: bool, counted: int
+) -> None:
+    host = _calling_for_orphans()
+    host.mote.radio.overhears = False
+    if has_lost_an_orphan:
+        _graft(host, ORPHAN, 12, 8)
+    host.hear(LOST, Vote(LOST_NONCE, witnesses=20))
+    _graft(host, ORPHAN, 12, 8)
+    host.hear(ORPHAN, Vote(graft_nonce(ORPHAN), witnesses=8))
+    assert _witnesses(host) == counted
+
+
 def test_an_orphan_whose_lost_parent_had_voted_is_not_counted_again() -> None:
     """A second child keeps the mote from voting meanwhile."""
     host = _joined()

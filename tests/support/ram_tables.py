@@ -19,9 +19,10 @@ from frostline.mote.link import budget
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.link.orders import FOREVER
 from frostline.mote.link_layers.rendezvous import exchange
-from frostline.mote.link_layers.rendezvous.caller import LONG_FRAMES_MAX, RELAYED_FRAMES_MAX, SHORT_FRAMES_MAX
+from frostline.mote.link_layers.rendezvous.caller import LONG_FRAMES_MAX, SHORT_FRAMES_MAX
 from frostline.mote.link_layers.rendezvous.contact import (
     INNER_BYTES,
+    RELAYED_FRAMES_MAX,
     SUBTREES_MAX,
     TRAIN_FRAMES,
     Contact,
@@ -53,7 +54,7 @@ _COUNTED_ELSEWHERE = {
     *("Disseminator._open", "Collector._collected", "Child.fragments", "Collector.forwarded"),
     *("Store.readings", "Store.rounds", "RoundIndex.addresses", "Store.roster_parts", "NeighbourTable.table"),
     *("Tree.children", "Telemetry.events", "Telemetry.counters"),
-    *("Timekeeper.contacts", "Contact.short", "Contact.long"),
+    *("Timekeeper.contacts", "Contact.short", "Contact.long", "Contact.unreceipted"),
     # Constants
     *("StateMachine._table", "Mote._handlers"),
     # What the host takes after each call
@@ -136,7 +137,7 @@ def _rendezvous_tables() -> dict[str, Table]:
         return list(mote.radio.layer.contacts.values())
 
     def long(mote: Mote) -> list[tuple[type, bytes]]:
-        return [entry for peer in contacts(mote) for entry in peer.long]
+        return [entry for peer in contacts(mote) for entry in peer.long + peer.unreceipted]
 
     return {
         # Id; four moments; three offsets and a drift; its error, level, flags and counts; a part
@@ -221,7 +222,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "TreeBuilder._invited": SmallTable((peers + newcomers + NEIGHBOURS_MAX) * is_addressed, 20),
         "TreeBuilder._due_s": SmallTable((peers + newcomers + NEIGHBOURS_MAX) * is_addressed, 16),  # of those
         "Router.routes": SmallTable(detour._ROUTES_MAX, 20 + HELPERS_MAX * 20 + 6),
-        "DetourHelper._seen": SmallTable(detour._REMEMBERED_MAX, 20 + 7),
+        "DetourHelper._seen": SmallTable(detour._REMEMBERED_MAX, 32),
         "DetourHelper._trails": SmallTable(detour._TRAILS_MAX, 21 + 30 + 42 + 20 + 8),
         "DetourHelper._repeated": SmallTable(detour._REPEATED_MAX, 32),
         "DetourHelper._waiting": SmallTable(detour._WAITING_MAX, 8 * (FRAME_BYTES - MAC_BYTES)),
@@ -243,12 +244,14 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Adopter._missing": SmallTable(
             children, 16 + 4 + 30
         ),  # with the calls so far and the next one's time
+        "Adopter._reports": SmallTable(children, 1),  # each stays in its child's entry, marked as void
         "Ended._passed_children": SmallTable(children, 1),
     }
     if config.link_layer == "rendezvous":
         listed["Rendezvous.appointments"] = SmallTable(exchange._APPOINTMENTS_MAX, 30 + 16 + 8 + 20)
         # Two for each child and one for the parent. Their bits are in the table of children's rates.
         listed["Contact.notes"] = SmallTable(2 * peers, 2)
+        listed["Contact.tags"] = SmallTable(RELAYED_FRAMES_MAX, 8)  # of the one exchange that is under way
         listed["Resumer._unheard"] = SmallTable(peers, 20)
         listed["Timekeeper._calling"] = SmallTable(CONTACTS_MAX, 6)  # an order of the contacts
     return listed

@@ -99,8 +99,14 @@ class RateShift(NamedTuple):
     shift: int  # which gives it the sender's rate; as in SubtreeTime
 
 
-Note: TypeAlias = SubtreeTime | SearchShare | RateShift
-_NOTES: Codec[Note] = Codec((SubtreeTime, SearchShare, RateShift))
+class Receipt(NamedTuple):
+    """The last byte of each frame on a detour that the last train brought. It comes first in a header."""
+
+    tags: bytes
+
+
+Note: TypeAlias = SubtreeTime | SearchShare | RateShift | Receipt
+_NOTES: Codec[Note] = Codec((SubtreeTime, SearchShare, RateShift, Receipt))
 
 
 def pack_note(note: Note) -> bytes:

@@ -17,7 +17,7 @@ from typing import ClassVar, NamedTuple
 
 from frostline.coding.basis import Basis
 from frostline.formats.frames import Assignment, Coded, Message, RankReport, batches_in, in_groups
-from frostline.formats.survey import MoteConfig
+from frostline.formats.survey import FRAMES_PER_HOUR, MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.time.timers import STEP_S, Timers
@@ -293,6 +293,8 @@ class Disseminator(ABC):
         if is_detoured:
             need = sender  # it overhears no burst that is meant for others
         asked = 0
+        is_lossy = is_detoured and self._radio.overhears  # otherwise each hop makes its own losses good
+        room = self._radio.layer.relayed_frames_max if is_detoured else FRAMES_PER_HOUR  # at a helper
         for number, batch in self._open.items():
             if sender in batch.sharers:
                 continue
@@ -302,11 +304,13 @@ class Disseminator(ABC):
             elif sender in batch.unacked and batch.requests < _REQUESTS_MAX:
                 deficit = min(missing.get(number, most), most)
                 # A detour may carry requests and yet lose nearly all codewords, so it gets a batch at a time.
-                if is_detoured and (2 * asked >= most or self._rests_detour(batch, sender, deficit)):
+                if is_lossy and (2 * asked >= most or self._rests_detour(batch, sender, deficit)):
+                    return
+                if not room:
                     return
                 asked += deficit
                 batch.requests += 1
-                self._repair(number, batch, sender, need, deficit)
+                room -= self._repair(number, batch, sender, need, deficit, room)
                 self._await_ack(sender)
 
     def _rests_detour(self, batch: OpenBatch, peer: int, deficit: int) -> bool:
@@ -321,22 +325,25 @@ class Disseminator(ABC):
         self._peers.probe(peer, left_s)
         return True
 
-    def _repair(self, number: int, batch: OpenBatch, peer: int, need: Hashable, deficit: int) -> None:
+    def _repair(
+        self, number: int, batch: OpenBatch, peer: int, need: Hashable, deficit: int, room: int
+    ) -> int:
+        """Return how many codewords it sent."""
         now_s = self._timers.now_s
         at_s, last = batch.bursts.get(need, (0.0, 0))
         count = deficit
-        if not self._radio.overhears:
+        if not self._radio.overhears and peer not in self._peers.detoured:
             pass  # a request answers the probe that followed the last burst, and serves this peer alone
-        elif now_s - at_s < _CROSSING_S:
+        elif now_s - at_s < _CROSSING_S and self._radio.overhears:
             count -= last
         elif 0 < last <= deficit:
             count = 1  # a whole burst is seldom lost. It may wait in a queue, which another would lengthen
-        if count > 0:
-            count = self._radio.neighbours.with_redundancy(count, self._peers.stand_in(peer))
-            if peer in self._peers.detoured:
-                count = min(count, self._radio.layer.relayed_frames_max)
-            self._send(number, batch.basis, peer, count)
-            batch.bursts[need] = now_s, deficit
+        if count <= 0:
+            return 0
+        count = min(self._radio.neighbours.with_redundancy(count, self._peers.stand_in(peer)), room)
+        self._send(number, batch.basis, peer, count)
+        batch.bursts[need] = now_s, deficit
+        return count
 
     def release(self, peer: int) -> None:
         """The peer has voted or is lost, so it needs nothing more."""

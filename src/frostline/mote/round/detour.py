@@ -13,7 +13,7 @@ in directed diffusion.
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from math import ceil, log
@@ -25,6 +25,7 @@ from frostline.formats.frames import (
     HELPERS_MAX,
     Coded,
     Detour,
+    Fragment,
     Graft,
     Message,
     RankReport,
@@ -33,10 +34,12 @@ from frostline.formats.frames import (
     unpack_inner,
 )
 from frostline.mote.link.layer import EVERYONE
+from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.link.transceiver import Transceiver
-from frostline.mote.time.timers import STEP_S, Timers
+from frostline.mote.time.timers import STEP_S, Action, Timers
 
 _RINGS = 1, 2, 2, 3, 3, HELPERS_MAX  # how many helpers each search in turn may take
+_SLEEPY_RINGS = 1, 2, 3, 4, HELPERS_MAX  # where a search is too slow to be repeated
 _WIDE_RING = 3  # from here on, a search also takes links that are poor but not grey
 _SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
 _SEARCH_EVERY_S = 10.0  # after those, so that a slow round is not left without detours
@@ -46,9 +49,14 @@ _SLEEPY_RENEWAL = 0.5  # of that rate, where each neighbour must be called by it
 _CALLED_MAX = 6  # neighbours, each of which then counts as two searches
 _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
 _DEAD_LINK_WAIT_S = STEP_S / 4  # a search waits longer after a poorer link, so the best route arrives first
+_SLEEPY_TRY_S = 8.0  # that a search waits for each further try which a link takes; waking adds less
+_SLEEPY_WAIT_MAX_S = 24.0
+_SLEEPY_SPENT_S = 3.0  # more at a helper that has spent half its frames
+_FAILURES_MAX = 3  # in a row, before a search leaves a neighbour out, since one brief call often fails
 _CALL_E_FOLD_S = STEP_S  # a call for orphans waits so long for each factor of e that a link loses,
 _CALL_HOP_E_FOLDS = 0.05  # and a little at any hop, since each helper is one more mote that may fail
 _FADED_STREAK = 4  # so many messages in a row by a detour, and none directly, are no bad luck
+_DEAD_FAILURES = 2  # series of calls, after which a link with a detour is seldom tried
 _DIRECT_EVERY = 8  # messages, for which a faded link is tried again where that takes a call of its own
 _HOP_LOSS_MAX = 0.15
 _COPIES_MAX = 3
@@ -71,12 +79,17 @@ class Route(NamedTuple):
     streak: int
 
 
+def _any_helpers(peer: int) -> int:
+    return HELPERS_MAX
+
+
 class Router:
     """Sends a round's messages to peers, directly or by a detour."""
 
     def __init__(self, radio: Transceiver, timers: Timers) -> None:
         self.routes: dict[int, Route] = {}  # by peer
         self.distant: set[int] = set()
+        self.helpers_max: Callable[[int], int] = _any_helpers  # that a search for that peer is worth
         self._unanswered: dict[int, int] = {}  # by peer: questions since it was last heard
         self._search_ends_s: dict[int, float] = {}  # by peer, where helpers sleep
         self._radio = radio
@@ -88,7 +101,8 @@ class Router:
         if route := self.routes.get(peer):
             _forward(self._radio, route.helpers[0], self._wrap(message, peer, route.helpers, 0))
         may_be_back = not self._radio.overhears and peer not in self.distant  # nothing else would show it
-        may_be_back &= self._radio.layer.failures(peer) < _FADED_STREAK or not self._number % _DIRECT_EVERY
+        may_be_back &= self._radio.layer.failures(peer) < _DEAD_FAILURES or not self._number % _DIRECT_EVERY
+        may_be_back &= not isinstance(message, Fragment)
         if not route or may_be_back:
             self._radio.send(message, (peer,))
         if route and may_be_back:
@@ -97,7 +111,7 @@ class Router:
     def stand_in(self, peer: int) -> int:
         """The neighbour by whose link to reckon losses on the way to that peer."""
         route = self.routes.get(peer)
-        return route.helpers[0] if route and peer in self.distant else peer
+        return route.helpers[0] if route and (peer in self.distant or not self._radio.overhears) else peer
 
     def take_route(self, peer: int, helpers: tuple[int, ...]) -> None:
         """To a mote that is about to become a distant peer."""
@@ -144,12 +158,15 @@ class Router:
             if searches < 0 or helpers or not self._radio.overhears:
                 in_reach.append(peer)
             if searches >= 0:
-                ring = max(_RINGS[searches % len(_RINGS)], helpers)
+                rings = _RINGS if self._radio.overhears else _SLEEPY_RINGS
+                ring = max(min(rings[searches % len(rings)], self.helpers_max(peer)), helpers)
                 if not self._radio.overhears:
                     self._await_search(peer, ring)
                     if searches and peer not in self.distant:  # at first the route may only be slow
                         self.routes.pop(peer, None)
-                _flood(self._radio, self._wrap(message_for([peer]), peer, (), ring))
+                _flood(
+                    self._radio, self._timers, self._wrap(message_for([peer]), peer, (), ring), (), _nothing
+                )
         if in_reach:
             self.send_all(message_for, in_reach)
 
@@ -216,6 +233,10 @@ class Call(NamedTuple):
     vacancy: Vacancy
 
 
+def _nothing() -> None:
+    pass
+
+
 def _ignore(call: Call) -> None:
     pass
 
@@ -236,7 +257,7 @@ class DetourHelper:
     def __init__(self, radio: Transceiver, timers: Timers) -> None:
         self._radio = radio
         self._timers = timers
-        self._seen: deque[tuple[int, int]] = deque(maxlen=_REMEMBERED_MAX)  # origins and numbers
+        self._seen: deque[int] = deque(maxlen=_REMEMBERED_MAX)
         self._trails: dict[tuple[int, bool], Trail] = {}  # by the next hop, and whether that is a helper
         self._repeated: deque[int] = deque(maxlen=_REPEATED_MAX)  # checksums
         self._waiting: list[Detour] = []  # searches
@@ -252,7 +273,7 @@ class DetourHelper:
     def on_detour(self, sender: int, detour: Detour) -> Arrival | None:
         mote = self._radio.mote
         route, inner = detour.opened()
-        if sender not in route or route[0] == mote or (route[0], detour.number) in self._seen:
+        if sender not in route or route[0] == mote or (name := _name_of(detour, route, inner)) in self._seen:
             return None
         behind = route[: route.index(sender) + 1]
         ahead = (*route[len(behind) :], detour.target)
@@ -263,15 +284,15 @@ class DetourHelper:
             is_last_hop = self._is_fit(sender, detour) if detour.ring else len(ahead) == 1
             if not (is_last_hop or sender == route[0]) or not (message := unpack_inner(inner)):
                 return None
-            self._seen.append((route[0], detour.number))
+            self._seen.append(name)
             taken = route if isinstance(message, Graft) else behind  # one frame heard directly proves little
             return Arrival(route[0], tuple(reversed(taken[1:])), message)
         if mote == ahead[0] and not self._radio.budget.is_nearly_spent:
-            self._seen.append((route[0], detour.number))
+            self._seen.append(name)
             self._lay_trail(sender, ahead[1], len(ahead) > 2, inner)
             _forward(self._radio, ahead[1], detour)
         elif mote not in route and self._can_extend(sender, detour):
-            self._seen.append((route[0], detour.number))
+            self._seen.append(name)
             longer = Detour.along(detour.number, detour.target, detour.ring, (*route, mote), inner)
             self._extend(sender, longer)
         return None
@@ -282,7 +303,7 @@ class DetourHelper:
         """Its route will carry a whole branch's codewords, so a copy over better links may overtake it."""
         mote = self._radio.mote
         route, _ = call.opened()
-        if mote in route or mote == call.target or not self._is_fit(sender, call):
+        if mote in route or (mote == call.target and self._radio.overhears) or not self._is_fit(sender, call):
             return
         wait_s = _CALL_E_FOLD_S * (_CALL_HOP_E_FOLDS - log(self._radio.neighbours[sender].prr_min))
         due_s = self._timers.now_s + wait_s
@@ -296,9 +317,9 @@ class DetourHelper:
         _, call, vacancy = self._call
         self._call = None
         route, inner = call.opened()
-        self._seen.append((route[0], call.number))
+        self._seen.append(_name_of(call, route, inner))
         is_rationed = self._calls >= _SEARCHES_MAX or self._radio.budget.is_nearly_spent
-        if len(route) <= min(call.ring, HELPERS_MAX) and not is_rationed:
+        if len(route) <= min(call.ring, HELPERS_MAX) and not is_rationed and self._radio.mote != call.target:
             longer = Detour.along(call.number, call.target, call.ring, (*route, self._radio.mote), inner)
             self._calls += 1 if self._radio.overhears else 2 * _CALLED_MAX
             _flood_call(self._radio, longer)
@@ -307,7 +328,7 @@ class DetourHelper:
     def _is_fit(self, neighbour: int, search: Detour) -> bool:
         neighbours = self._radio.neighbours
         if search.ring < _WIDE_RING:
-            return neighbours.is_usable(neighbour)
+            return (neighbours.is_usable if self._radio.overhears else neighbours.is_sound)(neighbour)
         return neighbour in neighbours.table and not neighbours.is_grey(neighbour)
 
     def _ration(self) -> float:
@@ -321,7 +342,7 @@ class DetourHelper:
         if len(self._waiting) >= _WAITING_MAX:
             return False
         # A helper may have to pass on every batch, so at first the search is for one that has the frames.
-        if not self._radio.overhears and search.ring < _WIDE_RING and self._radio.budget.is_half_spent:
+        if not self._radio.overhears and search.ring == 1 and self._radio.budget.is_half_spent:
             return False
         return self._is_fit(sender, search) and (helpers_after > 0 or self._is_fit(search.target, search))
 
@@ -334,11 +355,14 @@ class DetourHelper:
         if self._is_fit(search.target, search):
             prr *= neighbours[search.target].prr_min
         self._waiting.append(search)
-        self._timers.after((1 - prr) * _DEAD_LINK_WAIT_S, partial(self._pass_on, search))
+        wait_s = (1 - prr) * _DEAD_LINK_WAIT_S
+        if not self._radio.overhears:
+            wait_s = _SLEEPY_SPENT_S * self._radio.budget.is_half_spent / self._timers.timeout_scale
+        self._timers.after(wait_s, partial(self._pass_on, search))
 
     def _pass_on(self, search: Detour) -> None:
-        self._waiting.remove(search)
-        _flood(self._radio, search)
+        target = (search.target,) if self._is_fit(search.target, search) else ()
+        _flood(self._radio, self._timers, search, target, partial(self._waiting.remove, search))
 
     # Codewords
 
@@ -370,6 +394,11 @@ class DetourHelper:
             self._radio.send(coded._replace(is_repeated=True), (trail.back,))
 
 
+def _name_of(detour: Detour, route: tuple[int, ...], inner: bytes) -> int:
+    """The number alone would not do, since a few bursts of fragments bring it round again."""
+    return crc32(inner, (route[0] * _NUMBERS + detour.number) & 0xFFFF_FFFF)
+
+
 def _forward(radio: Transceiver, next_hop: int, detour: Detour) -> None:
     """No hop acknowledges, so a poor one gets several copies."""
     loss = min(max(1 - radio.neighbours[next_hop].prr_out, 0.01), 0.9)
@@ -377,33 +406,56 @@ def _forward(radio: Transceiver, next_hop: int, detour: Detour) -> None:
         _send_if_it_fits(radio, detour, (next_hop,))
 
 
-def _flood(radio: Transceiver, search: Detour) -> None:
-    """Where each neighbour must be called by itself, a search goes to the best few."""
+def _flood(radio: Transceiver, timers: Timers, search: Detour, also: Sequence[int], on_done: Action) -> None:
+    """Where each neighbour must be called by itself, a search goes to the best few, and `also` to these."""
     if radio.overhears:
         _send_if_it_fits(radio, search, EVERYONE)
+        on_done()
         return
-    route, _ = search.opened()
-    if len(route) > 1 and radio.neighbours.is_usable(search.target):
-        _send_if_it_fits(radio, search, (search.target,))
-    if len(route) <= search.ring:
-        _call_each(radio, search, filter(radio.neighbours.is_sound, radio.neighbours.best(_CALLED_MAX)))
+    is_fit = radio.neighbours.is_usable if search.ring >= _WIDE_RING else radio.neighbours.is_sound
+    fit = filter(is_fit, _answering(radio, search, _FAILURES_MAX))
+    others = [mote for mote in fit if mote != search.target]
+    called = [*also, *others[: _CALLED_MAX if search.route_length <= search.ring else 0]]
+    _call_in_turn(radio, timers, search, sorted(called, key=partial(_link_wait_s, radio)), 0.0, on_done)
+
+
+def _call_in_turn(
+    radio: Transceiver, timers: Timers, search: Detour, left: list[int], waited_s: float, on_done: Action
+) -> None:
+    """Each is called after the wait for its link, so the first copy to reach a mote has come the best way."""
+    while left and (due_s := _link_wait_s(radio, left[0])) < waited_s + _SLEEPY_HOP_S / 4:
+        mote = left.pop(0)
+        _send_if_it_fits(radio, search, (mote,))
+        if mote != search.target:
+            radio.layer.try_briefly(mote)
+    if left:
+        rest = partial(_call_in_turn, radio, timers, search, left, due_s, on_done)
+        timers.after((due_s - waited_s) / timers.timeout_scale, rest)
+    else:
+        on_done()
+
+
+def _link_wait_s(radio: Transceiver, neighbour: int) -> float:
+    """In real time. Calls and headers must cross both ways, so a link's cost goes as the square."""
+    tries = (radio.neighbours.typical_prr / radio.neighbours[neighbour].prr_min) ** 2
+    return min(_SLEEPY_TRY_S * max(tries - 1, 0.0), _SLEEPY_WAIT_MAX_S)
 
 
 def _flood_call(radio: Transceiver, call: Detour) -> None:
-    """It has no living target to aim at, so it goes to twice as many neighbours as a search."""
+    """Its target is seldom alive, so it goes to twice as many neighbours as a search."""
     if radio.overhears:
         _send_if_it_fits(radio, call, EVERYONE)
         return
-    _call_each(radio, call, filter(radio.neighbours.is_usable, radio.neighbours.best(2 * _CALLED_MAX)))
+    for mote in list(filter(radio.neighbours.is_usable, _answering(radio, call, 1)))[: 2 * _CALLED_MAX]:
+        _send_if_it_fits(radio, call, (mote,))
+        radio.layer.try_briefly(mote)
 
 
-def _call_each(radio: Transceiver, flood: Detour, neighbours: Iterable[int]) -> None:
-    """Where many have died at once, calls to them would take the frames that the next rounds need."""
-    skipped = {*flood.opened()[0], flood.target}
-    for mote in neighbours:
-        if mote not in skipped and not radio.layer.failures(mote):
-            _send_if_it_fits(radio, flood, (mote,))
-            radio.layer.try_briefly(mote)
+def _answering(radio: Transceiver, flood: Detour, failures: int) -> list[int]:
+    """The best first. Where many have died, calls to them would take the next round's frames."""
+    route, _ = flood.opened()
+    best = radio.neighbours.best(NEIGHBOURS_MAX)
+    return [mote for mote in best if mote not in route and radio.layer.failures(mote) < failures]
 
 
 def _send_if_it_fits(radio: Transceiver, detour: Detour, to: Sequence[int]) -> None:

@@ -14,7 +14,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from frostline.formats.frames import Graft, SubtreeReport, Vacancy, Vote
+from frostline.formats.frames import HELPERS_MAX, Graft, SubtreeReport, Vacancy, Vote
 from frostline.mote.disseminate.base import Branch, Disseminator
 from frostline.mote.events import DropReason, Grafted, Telemetry
 from frostline.mote.link.retransmit import Retransmitter
@@ -52,6 +52,7 @@ class Adopter:
         self._telemetry = telemetry
         self._on_settled = on_settled
         self._missing: dict[int, int] = {}  # by lost child: its motes that have no parent yet, if known
+        self._reports: dict[int, SubtreeReport | None] = {}  # of those that were lost since the last graft
         self._is_stopped = False
 
     @property
@@ -62,17 +63,19 @@ class Adopter:
         """The round is over, and its decision is not worth a call."""
         self._is_stopped = True
         self._missing.clear()
+        self._reports.clear()
 
     def call_orphans_of(self, lost: int) -> bool:
-        """Return False if there can be none. A child that is not silent tells its own when it leaves."""
+        """Return False if none is worth it. A child that is not silent tells its own when it leaves."""
         child = self._tree.children[lost]
         if child.report:
-            has_orphans = child.report.motes > 1
+            has_orphans = child.report.motes > 1 and self._tree.helpers_max(lost) == HELPERS_MAX
         else:
             has_orphans = not self.assigned and self._tree.may_have_branch(lost)
         if self._is_stopped or child.drop_reason is not DropReason.SILENT or not has_orphans:
             return False
         self._missing[lost] = child.report.motes - 1 if child.report else 0
+        self._reports[lost] = child.report
         vacancy = Vacancy()
         if self.assigned:
             branch = self.assigned.ranges.branches[lost]
@@ -96,8 +99,17 @@ class Adopter:
         wait_s = (calls + 1) * _CALL_GAP_S + tree.router.search_s(ring) / tree.timers.timeout_scale
         tree.timers.after(wait_s, partial(self._call, lost, vacancy, calls + 1))
 
+    def take_back(self, lost: int) -> None:
+        """Only its link was lost. Unless somebody has been adopted since, nothing has come of that."""
+        if lost in self._reports:
+            del self._missing[lost]
+            self._tree.children[lost].report = self._reports.pop(lost)
+            self._tree.take_back(lost)
+            self._tree.timers.after(0, self._on_settled)
+
     def _settle(self, lost: int) -> None:
         del self._missing[lost]
+        self._reports.pop(lost, None)
         if self.assigned:
             self.assigned.disseminator.release(lost)
         self._on_settled()
@@ -117,6 +129,7 @@ class Adopter:
         else:
             is_adopted = graft.join_nonce < JOIN_NONCES and tree.adopt(orphan, graft.join_nonce)
         if is_adopted:
+            self._reports.clear()
             tree.router.distant.add(orphan)
             self._telemetry.report(Grafted(orphan, graft.lost, graft.motes))
         return is_adopted

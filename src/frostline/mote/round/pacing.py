@@ -223,6 +223,11 @@ class Pacing:
         if report.backlog and self.last.outcome == Outcome.STORED_UNSEALED:
             return 0.0
         has_backlog = report.backlog > self._shape.readings or self._is_overloaded(assignment)
+        if assignment.is_fading and self._is_addressed and not has_backlog:
+            # A tree costs every mote many calls, so the next comes only when it can be filled.
+            batches = _FADING_BATCHES_INVITED - (report.batches - assignment.batches)
+            fills_s = HOUR_S * batches * self._shape.readings / self._config.readings_per_hour
+            return min(fills_s - self.last.age_min_s, _FADING_PERIOD_S / stripes)
         if assignment.is_fading:
             is_behind = has_backlog or report.batches > assignment.batches or self.last.age_min_s
             return 0.0 if is_behind else _FADING_PERIOD_S / stripes

@@ -125,6 +125,7 @@ class Reported(RoundPhase):
         self._collector = collector
         self._report = report
         self._is_waiting = True
+        self._asked = 0, 0.0  # for how many fragments, and until when they may be on their way
 
     def send(self) -> None:
         self._send(self._collector.batch_readings)
@@ -146,7 +147,12 @@ class Reported(RoundPhase):
         return [parent] if parent is not None and self._report.motes >= WATCHED_MOTES_MIN else []
 
     def on_fragment_request(self, sender: int, request: FragmentRequest) -> None:
-        if sender == self._tree.parent and request.join_nonce == self._tree.join_nonce:
+        """On a slow detour, copies of the report bring copies of the request."""
+        tree = self._tree
+        has_crossed = request.fragments == self._asked[0] and tree.timers.now_s < self._asked[1]
+        if sender == tree.parent and request.join_nonce == tree.join_nonce and not has_crossed:
+            way_s = tree.router.round_trip_s(sender) / tree.timers.timeout_scale
+            self._asked = request.fragments, tree.timers.now_s + way_s
             self._send(request.fragments)
 
     def on_report(self, sender: int, report: SubtreeReport) -> bool:

@@ -43,6 +43,7 @@ from frostline.mote.time.timers import STEP_S
 ROUND_LIMIT_S = HOUR_S  # with no progress
 _LINGERED_FADES = 2  # in which a decision has mostly gone round the dead links near a mote
 _FORGOTTEN_S = 6 * 60  # of silence from the parent, which is longer than any phase usually lasts
+_OF_STRANGERS = frames.TreeBeacon, frames.Join, Reject  # as a peer that has rebooted may send
 
 
 class Round:
@@ -296,11 +297,24 @@ class Round:
         return is_on_trail or self._phase.lacks(number) or sender in self.tree.heard_s
 
     def receive(self, sender: int, message: frames.Message, helpers: tuple[int, ...] = ()) -> None:
+        is_back = sender not in self.tree.heard_s and self._take_back(sender, message)
         self.tree.note_alive(sender, helpers)
+        if is_back and isinstance(self._phase, Reported):
+            self._phase.send()
         self.tree.radio.layer.note_in_round(sender)
         if self.report is None:
             self._builder.note_in_round(sender)
         HANDLERS[type(message)](self, sender, message)
+
+    def _take_back(self, peer: int, message: frames.Message) -> bool:
+        """Searches are slow where helpers sleep, and may end too late. Return whether it is the parent."""
+        if self.has_ended or self.tree.radio.overhears or type(message) in _OF_STRANGERS:
+            return False
+        if peer != self.tree.parent:
+            self._adopter.take_back(peer)
+            return False
+        self.tree.take_back(peer)
+        return True
 
     def _on_beacon(self, sender: int, beacon: frames.TreeBeacon) -> None:
         self.tree.is_fading |= beacon.is_fading > 0
@@ -340,8 +354,12 @@ class Round:
         return self._can_graft and not self.has_ended and not self.tree.is_fading
 
     def _on_call(self, call: Call) -> None:
-        if not self.has_ended:
+        if self.has_ended:
+            return
+        if call.lost != self.tree.radio.mote:
             self._adoptee.on_call(call)
+        elif call.caller == self.tree.parent:
+            self.receive(call.caller, frames.Probe((call.lost,)), call.helpers)
 
     def _on_vacancy(self, sender: int, vacancy: frames.Vacancy) -> None:
         """Outside a search it names nobody."""

@@ -27,6 +27,9 @@ _ORPHAN_CALLS = 2  # of the widest, for which it waits besides where helpers sle
 _NAMES_PER_FRAME = 20
 _FADE_S = 6 * 60  # promise 7 counts a link as absent once it has been dead for five minutes
 _CALLED_FADE_S = 150  # where each call takes frames; by then searches have mostly found what detour there is
+_SEARCHES_S = 45  # more for a good link before any is known to fade, since helpers that sleep are slow
+_VITAL_SLACKS = 16  # a round cannot seal without so large a branch, so it waits for it on any radio
+_WIDE_SLACKS = 4  # a smaller branch is searched for only nearby
 _WATCHES_A_FADE = 3  # of a relay that is known to be in the tree
 
 
@@ -91,6 +94,7 @@ class Tree:
     ) -> None:
         """`leave` is called when this mote has no way to the root."""
         self._awaited = awaited
+        self.router.helpers_max = self.helpers_max
         self._on_child_lost = on_child_lost
         self.leave = leave
         self.timers.after(_QUIET_S, self._watch)
@@ -166,6 +170,16 @@ class Tree:
         else:
             self._leave_as_orphan()
 
+    def take_back(self, peer: int) -> None:
+        """It was given up as silent, and has spoken before anything came of that."""
+        self.heard_s[peer] = self.timers.now_s
+        self.is_fading = True
+        if peer == self.parent:
+            self.timers.cancel(self._leave_as_orphan)
+        else:
+            self.children[peer].drop_reason = None
+        self.probe(peer, 0)
+
     def _leave_as_orphan(self) -> None:
         self.leave(LeaveReason.PARENT_LOST)
 
@@ -221,7 +235,13 @@ class Tree:
 
     def retry_policy(self, peer: int) -> RetryPolicy:
         policy = self.link_policy(peer)
-        return policy.outlasting(self.fade_s) if self.is_fading and self._is_worth_a_fade(peer) else policy
+        spell_s = self.fade_s
+        if not self.is_fading and not self.radio.overhears and self.radio.neighbours.is_good(peer):
+            spell_s = _SEARCHES_S / self.timers.timeout_scale
+        report = self.children[peer].report if peer in self.children else None
+        if self.is_fading and report and report.motes > _VITAL_SLACKS * self.slack:
+            spell_s = _FADE_S / self.timers.timeout_scale
+        return policy.outlasting(spell_s) if spell_s and self._is_worth_a_fade(peer) else policy
 
     def _is_worth_a_fade(self, peer: int) -> bool:
         """A fade is waited out, unless it only cuts off a few motes that hold up nobody else."""
@@ -230,6 +250,16 @@ class Tree:
         if report := self.children[peer].report:
             return report.batches > 0 or report.motes > self.slack
         return self.may_have_branch(peer)
+
+    def helpers_max(self, peer: int) -> int:
+        """Where links fade and helpers must be called, wide searches for a few motes would spend the mesh."""
+        below = [child.report for mote, child in self.children.items() if peer in (mote, self.parent)]
+        if not self.is_fading or self.radio.overhears or (peer != self.parent and not any(below)):
+            return HELPERS_MAX
+        motes = sum(report.motes for report in below if report)
+        if motes > _WIDE_SLACKS * self.slack or any(report.batches for report in below if report):
+            return HELPERS_MAX
+        return 3 if 2 * motes > self.slack else 2
 
     def may_have_branch(self, child: int) -> bool:
         """Before its report. Beyond a poor link, most are leaves or never heard that they were accepted."""
@@ -284,8 +314,9 @@ class Tree:
         for peer in self._awaited():
             # Where a fade stalls the round, frequent probes over detours would use up the backbone's frames.
             # But only a probe finds a child that never joined, or fetches a leaf's lost vote.
-            report = self.children[peer].report if peer in self.children else None
-            is_relay = peer == self.parent or (report is not None and report.motes > 1)
+            child = self.children.get(peer)
+            is_slow_relay = child is not None and child.has_answered and not self.radio.overhears
+            is_relay = child is None or (child.report.motes > 1 if child.report else is_slow_relay)
             since_s = long_ago_s - self.fade_s / _WATCHES_A_FADE if is_relay else long_ago_s
             if self.heard_s.get(peer, since_s) < since_s:
                 self.probe(peer, 0)

@@ -19,7 +19,13 @@ from frostline.mote.link.orders import (
     ticks,
 )
 from frostline.mote.link_layers.rendezvous import schedule
-from frostline.mote.link_layers.rendezvous.contact import TRAIN_FRAMES, Contact, is_long, is_relayed
+from frostline.mote.link_layers.rendezvous.contact import (
+    RELAYED_FRAMES_MAX,
+    TRAIN_FRAMES,
+    Contact,
+    is_long,
+    is_relayed,
+)
 from frostline.mote.link_layers.rendezvous.mesh_time import (
     CRYSTAL_ERROR,
     RATE_ERROR,
@@ -32,7 +38,6 @@ from frostline.mote.link_layers.rendezvous.token_bucket import TokenBucket
 # Frames that wait, for all neighbours together. These are what the mote's RAM has room for.
 SHORT_FRAMES_MAX: Final = 28
 LONG_FRAMES_MAX: Final = 128
-RELAYED_FRAMES_MAX: Final = 32
 
 # Aiming a call
 LEAD: Final = WAKE_TICKS + SAMPLE_TICKS + TURN_TICKS  # to wake and assess the channel before a call
@@ -48,7 +53,6 @@ SILENT_FAILURES: Final = 2  # in a row, before a neighbour is searched for
 _SILENT_CALLS: Final = 3  # after so many failures in a row, a neighbour is called ever more seldom
 _ATTEMPTS: Final = 5  # calls to a failure, of which the last two allow for a slower or a drifted neighbour
 _BRIEF_ATTEMPTS: Final = 2  # calls, where it matters little or has failed before
-_SKIPPED_MAX: Final = 16  # samples that are let pass between two calls to a peer that seems to be gone
 # A neighbour that has gone over to another round takes this one's questions, but cannot open them.
 _QUESTIONS: Final[frozenset[type]] = frozenset((Assignment, Decision, Join, Probe, SubtreeReport, Vote))
 _IGNORED_MAX: Final = 4  # of those, before that is the likely reason for its silence
@@ -105,7 +109,7 @@ class Caller(Timekeeper):
         waiting = self._calling.values()
         if not is_long(kind, frame):
             return sum([len(peer.short) for peer in waiting]) < SHORT_FRAMES_MAX
-        long = [entry for peer in waiting for entry in peer.long]
+        long = [entry for peer in waiting for entry in peer.long + peer.unreceipted]
         if is_relayed(kind, frame):
             return sum([is_relayed(*entry) for entry in long]) < RELAYED_FRAMES_MAX
         return len(long) < LONG_FRAMES_MAX
@@ -211,7 +215,7 @@ class Caller(Timekeeper):
             level = STANDBY
         elif peer.holds(Detour) and not peer.is_in_round and self.now < self._round_until:
             level = STANDBY if attempts % 2 else schedule.SLOWEST  # it is in the round, or lingers, or sleeps
-        elif peer.is_optional and peer.is_in_round:
+        elif peer.is_optional and (peer.is_in_round or attempts):
             # It is not a peer in the tree, so it may have slowed since.
             level = max(level, schedule.SLOWEST)
         elif level < schedule.SLOWEST:
@@ -309,13 +313,11 @@ class Caller(Timekeeper):
         if peer.failures >= (1 if peer.is_in_round else _SILENT_CALLS):
             self._vain_frames.spend(self.now, frames_left - self._budget.frames_left())
         # Two callers that cannot sense each other would meet at every sample, unless one lets some pass.
-        # Once bad luck is an unlikely reason for the silence, it lets more and more pass.
-        doubt = max(peer.failures - self._neighbours.tries_before_search(peer.mote) // 2, 0)
-        skipped = self._rng.randrange(
-            min((3 if peer.attempts else 2) << doubt, _SKIPPED_MAX) if peer.is_in_round else 2
-        )
+        skipped = self._rng.randrange(3 if peer.attempts and peer.is_in_round else 2)
         level = STANDBY if peer.channel == DRONE_CHANNEL and not peer.is_in_round else peer.level
         peer.not_before = peer.call_until + min(skipped * period_of(level), STANDBY_PERIOD)
+        if peer.is_in_round and self.seems_gone(peer):
+            peer.not_before = peer.call_until + self._rng.randrange(STANDBY_PERIOD // 2, STANDBY_PERIOD)
         if self.was_busy and self._rng.randrange(4):
             return
         peer.attempts += 1
@@ -333,6 +335,7 @@ class Caller(Timekeeper):
             peer.long = []
 
     def _after_exchange(self, peer: Contact) -> None:
+        peer.unreceipted, peer.tags = [], []
         peer.is_in_round = self._is_in_round and peer.level < STANDBY
         if not peer.is_in_round and not peer.has_frames:
             peer.level = STANDBY  # it may be about to sleep

@@ -2,7 +2,19 @@
 
 from typing import Final
 
-from frostline.formats.frames import REPEATED, Coded, Decision, Fragment, Join, Probe, RankReport, RoundQuery
+from frostline.formats.frames import (
+    CODED,
+    KINDS,
+    REPEATED,
+    Coded,
+    Decision,
+    Detour,
+    Fragment,
+    Join,
+    Probe,
+    RankReport,
+    RoundQuery,
+)
 from frostline.formats.link_header import SubtreeTime
 from frostline.mote.link.orders import FOREVER, ticks
 from frostline.mote.link_layers.rendezvous.mesh_time import CRYSTAL_ERROR, OTHER_RATE
@@ -12,10 +24,13 @@ from frostline.mote.link_layers.rendezvous.shared_train import Appointment
 INNER_BYTES: Final = 56  # of short frames in one header, which is repeated whole if it is lost
 TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second
 SHORT_MAX: Final = 6
+RELAYED_FRAMES_MAX: Final = 32  # that wait, for all neighbours together
+_RESENDS_MAX: Final = 2  # trains in a row of frames that a receipt left out
+_DETOUR: Final = KINDS.index(Detour)
 SUBTREES_MAX: Final = 16  # that are remembered, which is one for each child that a mote may have
 _DRIFT_BASELINE: Final = ticks(12)  # over which a tick of rounding is less than RATE_ERROR
 _ROUNDING: Final = 2  # ticks, at most, in the difference of two offsets
-_KEPT: Final[frozenset[type]] = frozenset((Decision, Join))  # until they are acknowledged
+_KEPT: Final[frozenset[type]] = frozenset((Decision, Detour, Join))  # until they are acknowledged
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
 
 
@@ -27,6 +42,10 @@ def is_long(kind: type, frame: bytes) -> bool:
 def is_relayed(kind: type, frame: bytes) -> bool:
     """Whether a long frame may hold what this mote keeps nowhere else."""
     return frame[0] & REPEATED != 0 if kind is Coded else kind is not Fragment
+
+
+def is_on_detour(frame: bytes) -> bool:
+    return len(frame) > 0 and (frame[0] >= CODED | REPEATED or frame[0] == _DETOUR)
 
 
 class Contact:
@@ -54,6 +73,9 @@ class Contact:
         self.short: list[tuple[type, bytes]] = []
         self.long: list[tuple[type, bytes]] = []
         self.notes: list[tuple[type, bytes]] = []  # each goes before every frame of that kind, in this round
+        self.unreceipted: list[tuple[type, bytes]] = []  # of the last train, if they are on a detour
+        self.resends = 0
+        self.tags: list[int] = []  # the last byte of each such frame that it has sent, for the receipt
         self.invitation: Appointment | None = None  # to a shared train
         self.is_held = False  # until that train has gone, since what waits may ask about it
         self.wants_call = False  # even with nothing to say, to compare times and links
@@ -92,14 +114,22 @@ class Contact:
     def take_train(self) -> list[bytes]:
         if self.is_held:
             return []
-        train = [frame for _, frame in self.long[:TRAIN_FRAMES]]
+        train = self.long[:TRAIN_FRAMES]
         del self.long[:TRAIN_FRAMES]
-        return train
+        if self.resends < _RESENDS_MAX:
+            self.unreceipted = [entry for entry in train if is_on_detour(entry[1])]
+        return [frame for _, frame in train]
 
-    def next_inner(self) -> list[bytes]:
+    def take_receipt(self, tags: bytes) -> None:
+        lost = [entry for entry in self.unreceipted if entry[1][-1] not in tags]
+        self.long = lost + self.long
+        self.unreceipted = []
+        self.resends = self.resends + 1 if lost else 0
+
+    def next_inner(self, used: int = 0) -> list[bytes]:
         """Short frames ask about the long ones before them, so they never overtake those."""
         inner: list[bytes] = []
-        room = 0 if self.long or self.is_held else INNER_BYTES
+        room = 0 if self.long or self.unreceipted or self.is_held else INNER_BYTES - used
         for _, frame in self.short:
             room -= len(frame) + 1
             if room < 0:
@@ -114,7 +144,8 @@ class Contact:
         """The caller may have missed these, and would then ask again.
 
         But it could not ask for a decision, since a mote that has one takes another time and goes to sleep.
-        Nor does it know that a Join is owed, and it soon closes to children.
+        Nor does it know that a Join is owed, and it soon closes to children. And a helper that calls again
+        brings the same detour, which is answered only once.
         """
         self.short = [entry for entry in self.short if entry[0] in _KEPT or entry[1] not in inner]
 

@@ -4,7 +4,8 @@ The caller sends a tone across the instant of the callee's sample, and then a he
 uncertain it *strobes*, as in X-MAC: it sends tones and headers by turns, and listens for an answer between.
 Each turn is a header, which acknowledges the turn before, and perhaps a train of long frames. Only the caller
 repeats a header unasked, so the two never talk over each other for long. A train is never repeated, since the
-protocol above asks for what it lacks.
+protocol above asks for what it lacks. But on a detour the losses of its hops would multiply, so there the
+next header has a *receipt*, and what that leaves out is sent again.
 """
 
 from collections.abc import Generator
@@ -18,15 +19,23 @@ from frostline.formats.link_header import (
     PRR_STEPS,
     LinkHeader,
     Note,
+    Receipt,
     is_header,
     open_header,
     open_note,
+    pack_note,
 )
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.link.estimator import LinkEstimator
 from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, Listen, Order, Result, Send, air_ticks, ticks
-from frostline.mote.link_layers.rendezvous.contact import INNER_BYTES, TRAIN_FRAMES, Contact
+from frostline.mote.link_layers.rendezvous.contact import (
+    INNER_BYTES,
+    RELAYED_FRAMES_MAX,
+    TRAIN_FRAMES,
+    Contact,
+    is_on_detour,
+)
 from frostline.mote.link_layers.rendezvous.jumps import Jumps
 from frostline.mote.link_layers.rendezvous.mesh_time import CYCLE, LOST_BITS, MeshTime, signed
 from frostline.mote.link_layers.rendezvous.schedule import DENSE, STANDBY, STANDBY_PERIOD, UNSTEADY
@@ -91,6 +100,10 @@ class Exchanger(DutyCycled):
             self.drone_sampled_at = self.now
         return abs(self.now - self.drone_sampled_at) < _DRONE_OVERDUE and self._budget.frames_left() > 0
 
+    def seems_gone(self, peer: Contact) -> bool:
+        """Whether bad luck is by now an unlikely reason for its silence."""
+        return peer.failures > 0 and peer.failures > self._neighbours.tries_before_search(peer.mote) // 2
+
     # The caller
 
     def call(self, peer: Contact, purpose: str) -> Generator[Order, Result, bool]:
@@ -106,7 +119,7 @@ class Exchanger(DutyCycled):
             theirs = yield from self._hear(peer, channel, _EMPTY_REPLY if is_last else SAMPLE_TICKS, purpose)
             if theirs or self.was_busy:
                 break
-        if not theirs and not self.was_busy:
+        if not theirs and not self.was_busy and not self.seems_gone(peer):
             # Over a good link, silence more likely means that the peer was busy than that a frame was lost.
             round_trip = self._neighbours[peer.mote].prr_round_trip
             repeats = sum([round_trip < bound for bound in _REPEAT_BELOW])
@@ -195,8 +208,11 @@ class Exchanger(DutyCycled):
     def _header(self, peer: Contact, turn: int, train: list[bytes], is_first: bool) -> LinkHeader:
         header = LinkHeader()
         header.turn = turn
-        header.inner = peer.next_inner()
-        header.more = not peer.is_held and (bool(peer.long) or len(header.inner) < len(peer.short))
+        receipt = [pack_note(Receipt(bytes(peer.tags)))] if turn and peer.tags else []
+        peer.tags = []
+        inner = peer.next_inner(sum([len(note) + 1 for note in receipt]))
+        header.inner = receipt + inner
+        header.more = not peer.is_held and (bool(peer.long) or len(inner) < len(peer.short))
         if part := peer.invitation:
             header.train_frames, header.train_ticks, header.train_delay = part.frames, part.ticks, 1
         elif train:
@@ -262,11 +278,13 @@ class Exchanger(DutyCycled):
             link.note_burst(_HEADER_WEIGHT, _HEADER_WEIGHT * (header.repeats + 1))
             if header.turn > 1:  # a first answer that is lost leaves no trace
                 self._neighbours.watch_for_recovery(link, 1, header.repeats + 1)
-        for frame in header.inner:
-            if note := open_note(frame):
-                self.take_note(peer, note)
-            else:
+        notes = [open_note(frame) for frame in header.inner]
+        peer.take_receipt(notes[0].tags if notes and isinstance(notes[0], Receipt) else b"")
+        for frame, note in zip(header.inner, notes, strict=True):
+            if note is None:
                 self.deliver(peer.mote, frame)
+            elif not isinstance(note, Receipt):
+                self.take_note(peer, note)
 
     def hear_train(self, peer: Contact, channel: int, train: Appointment) -> Steps:
         heard = 0
@@ -288,6 +306,8 @@ class Exchanger(DutyCycled):
             link.note_burst(heard, train.frames)
 
     def _take_frame(self, peer: Contact, frame: bytes) -> None:
+        if is_on_detour(frame) and len(peer.tags) < RELAYED_FRAMES_MAX:
+            peer.tags.append(frame[-1])
         if frame != PROBE_FRAME:
             self.deliver(peer.mote, frame)
 

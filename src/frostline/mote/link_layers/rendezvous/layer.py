@@ -50,10 +50,9 @@ from frostline.mote.link_layers.rendezvous.caller import (
     CLEAR,
     GUARD_MIN,
     LEAD,
-    RELAYED_FRAMES_MAX,
     SILENT_FAILURES,
 )
-from frostline.mote.link_layers.rendezvous.contact import SUBTREES_MAX, Contact
+from frostline.mote.link_layers.rendezvous.contact import RELAYED_FRAMES_MAX, SUBTREES_MAX, Contact
 from frostline.mote.link_layers.rendezvous.exchange import DRONE_DUE
 from frostline.mote.link_layers.rendezvous.mesh_time import (
     CYCLE,
@@ -179,7 +178,7 @@ class Rendezvous(Resumer):
                 peer.subtree = note
         elif isinstance(note, RateShift):
             self._shift = to_signed(note.shift) * RATE_UNIT
-        else:
+        elif isinstance(note, SearchShare):
             self._searches.share = note.share
 
     def leave_round(self, source: int | None, children: Sequence[int], has_sealed: bool) -> None:
