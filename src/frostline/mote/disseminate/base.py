@@ -460,7 +460,7 @@ class Disseminator(ABC):
             peers = [peer for peer in batch.sharers if peer in batch.unacked]
             if full := [peer for peer in peers if self._full.get(peer, 0) >> number & 1]:
                 for peer in full:  # the others wait for it, or the batch would have to go twice
-                    self._peers.probe(peer, _BRIEFLY_FULL_S)
+                    self._peers.probe(peer, _FULL_S if self._assignment.is_fading else _BRIEFLY_FULL_S)
                 continue
             batch.sharers = []
             if peers:

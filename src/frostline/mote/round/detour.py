@@ -39,7 +39,7 @@ from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.time.timers import STEP_S, Action, Timers
 
 _RINGS = 1, 2, 2, 3, 3, HELPERS_MAX  # how many helpers each search in turn may take
-_SLEEPY_RINGS = 1, 2, 3, 4, HELPERS_MAX  # where a search is too slow to be repeated
+_SLEEPY_RINGS = 1, 2, 3, 4, HELPERS_MAX, 2, HELPERS_MAX, 3, HELPERS_MAX  # where few have time to go
 _WIDE_RING = 3  # from here on, a search also takes links that are poor but not grey
 _SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
 _SEARCH_EVERY_S = 10.0  # after those, so that a slow round is not left without detours
@@ -57,6 +57,7 @@ _CALL_E_FOLD_S = STEP_S  # a call for orphans waits so long for each factor of e
 _CALL_HOP_E_FOLDS = 0.05  # and a little at any hop, since each helper is one more mote that may fail
 _FADED_STREAK = 4  # so many messages in a row by a detour, and none directly, are no bad luck
 _DEAD_FAILURES = 2  # series of calls, after which a link with a detour is seldom tried
+_TRIES_A_FAILURE = 5
 _DIRECT_EVERY = 8  # messages, for which a faded link is tried again where that takes a call of its own
 _HOP_LOSS_MAX = 0.15
 _COPIES_MAX = 3
@@ -90,6 +91,7 @@ class Router:
         self.routes: dict[int, Route] = {}  # by peer
         self.distant: set[int] = set()
         self.helpers_max: Callable[[int], int] = _any_helpers  # that a search for that peer is worth
+        self.is_fading: Callable[[], bool] = bool  # and so a fade is likelier than bad luck much sooner
         self._unanswered: dict[int, int] = {}  # by peer: questions since it was last heard
         self._search_ends_s: dict[int, float] = {}  # by peer, where helpers sleep
         self._radio = radio
@@ -189,7 +191,7 @@ class Router:
         if self._timers.now_s < self._search_ends_s.get(peer, 0.0):
             return -1
         if not self._radio.overhears and peer not in self.routes:  # each of its failures is several tries
-            tries //= 2
+            tries = (tries - 1) // _TRIES_A_FAILURE if self.is_fading() else tries // 2
             if self._radio.layer.failures(peer) <= min(asked, tries):
                 return -1
         self._unanswered[peer] = asked + 1
@@ -331,13 +333,19 @@ class DetourHelper:
             return (neighbours.is_usable if self._radio.overhears else neighbours.is_sound)(neighbour)
         return neighbour in neighbours.table and not neighbours.is_grey(neighbour)
 
-    def _ration(self) -> float:
+    def _ration(self, ring: int) -> float:
+        """The widest searches are for large branches, so where all are dear, the others leave them some."""
         age_s = (self._timers.now_s - self._began_s) * self._timers.timeout_scale
-        return _SEARCHES_MAX + age_s / _SEARCH_EVERY_S * (1 if self._radio.overhears else _SLEEPY_RENEWAL)
+        ration = _SEARCHES_MAX + age_s / _SEARCH_EVERY_S * (1 if self._radio.overhears else _SLEEPY_RENEWAL)
+        return ration + (_SEARCHES_MAX if ring > _WIDE_RING and not self._radio.overhears else 0)
 
     def _can_extend(self, sender: int, search: Detour) -> bool:
         helpers_after = min(search.ring, HELPERS_MAX) - search.route_length
-        if helpers_after < 0 or self._searches >= self._ration() or self._radio.budget.is_nearly_spent:
+        if (
+            helpers_after < 0
+            or self._searches >= self._ration(search.ring)
+            or self._radio.budget.is_nearly_spent
+        ):
             return False
         if len(self._waiting) >= _WAITING_MAX:
             return False

@@ -27,7 +27,7 @@ _ORPHAN_CALLS = 2  # of the widest, for which it waits besides where helpers sle
 _NAMES_PER_FRAME = 20
 _FADE_S = 6 * 60  # promise 7 counts a link as absent once it has been dead for five minutes
 _CALLED_FADE_S = 150  # where each call takes frames; by then searches have mostly found what detour there is
-_SEARCHES_S = 45  # more for a good link before any is known to fade, since helpers that sleep are slow
+_SEARCHES_S = 45  # more at least for a good link that may have faded, where helpers sleep and are slow
 _VITAL_SLACKS = 16  # a round cannot seal without so large a branch, so it waits for it on any radio
 _WIDE_SLACKS = 4  # a smaller branch is searched for only nearby
 _WATCHES_A_FADE = 3  # of a relay that is known to be in the tree
@@ -95,6 +95,7 @@ class Tree:
         """`leave` is called when this mote has no way to the root."""
         self._awaited = awaited
         self.router.helpers_max = self.helpers_max
+        self.router.is_fading = lambda: self.is_fading
         self._on_child_lost = on_child_lost
         self.leave = leave
         self.timers.after(_QUIET_S, self._watch)
@@ -235,13 +236,15 @@ class Tree:
 
     def retry_policy(self, peer: int) -> RetryPolicy:
         policy = self.link_policy(peer)
-        spell_s = self.fade_s
-        if not self.is_fading and not self.radio.overhears and self.radio.neighbours.is_good(peer):
-            spell_s = _SEARCHES_S / self.timers.timeout_scale
-        report = self.children[peer].report if peer in self.children else None
-        if self.is_fading and report and report.motes > _VITAL_SLACKS * self.slack:
-            spell_s = _FADE_S / self.timers.timeout_scale
-        return policy.outlasting(spell_s) if spell_s and self._is_worth_a_fade(peer) else policy
+        is_worth_it = self._is_worth_a_fade(peer)
+        if self.is_fading and is_worth_it:
+            report = self.children[peer].report if peer in self.children else None
+            is_vital = report is not None and report.motes > _VITAL_SLACKS * self.slack
+            return policy.outlasting(_FADE_S / self.timers.timeout_scale if is_vital else self.fade_s)
+        may_have_faded = (self.is_fading or is_worth_it) and self.radio.neighbours.is_good(peer)
+        if may_have_faded and not self.radio.overhears:
+            return policy.outlasting(_SEARCHES_S / self.timers.timeout_scale)
+        return policy
 
     def _is_worth_a_fade(self, peer: int) -> bool:
         """A fade is waited out, unless it only cuts off a few motes that hold up nobody else."""
