@@ -13,7 +13,7 @@ in directed diffusion. One bit marks it, so that helpers leave alone what its se
 """
 
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from math import ceil, log
@@ -35,10 +35,12 @@ from frostline.formats.frames import (
 )
 from frostline.mote.link.budget import BULK_BUDGET
 from frostline.mote.link.layer import EVERYONE
+from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.link.transceiver import Transceiver
-from frostline.mote.time.timers import STEP_S, Timers
+from frostline.mote.time.timers import STEP_S, Action, Timers
 
 _RINGS = 1, 2, 2, 3, 3, HELPERS_MAX  # how many helpers each search in turn may take
+_SLEEPY_RINGS = 1, 2, 3, 4, HELPERS_MAX, 2, HELPERS_MAX, 3, HELPERS_MAX  # where few have time to go
 _WIDE_RING = 3  # from here on, a search also takes links that are poor but not grey
 _SEARCHES_MAX = 64  # that a mote passes on in one round, so that failures cannot raise the load far
 _SEARCH_EVERY_S = 10.0  # after those, so that a slow round is not left without detours
@@ -50,9 +52,15 @@ _SLEEPY_HOP_S = 2.0  # of real time, until a helper wakes
 _DEAD_LINK_WAIT_S = STEP_S / 4  # a search waits longer after a poorer link, so the best route arrives first
 _SPENT_LOSS = 0.3  # a helper with no frames left waits as if its links lost so much more,
 _RELAY_LOSS = 0.15  # and so does one that has long bursts of its own to send
+_SLEEPY_TRY_S = 8.0  # that a search waits for each further try which a link takes; waking adds less
+_SLEEPY_WAIT_MAX_S = 24.0
+_SLEEPY_SPENT_S = 3.0  # more at a helper that has spent half its frames
+_FAILURES_MAX = 3  # in a row, before a search leaves a neighbour out, since one brief call often fails
 _CALL_E_FOLD_S = STEP_S  # a call for orphans waits so long for each factor of e that a link loses,
 _CALL_HOP_E_FOLDS = 0.05  # and a little at any hop, since each helper is one more mote that may fail
 _FADED_STREAK = 4  # so many messages in a row by a detour, and none directly, are no bad luck
+_DEAD_FAILURES = 2  # series of calls, after which a link with a detour is seldom tried
+_TRIES_A_FAILURE = 5
 _DIRECT_EVERY = 8  # messages, for which a faded link is tried again where that takes a call of its own
 _HOP_LOSS_MAX = 0.15
 _OVERHEARD_HOP_LOSS_MAX = 0.3  # where asking again is quick, and takes no call
@@ -77,12 +85,18 @@ class Route(NamedTuple):
     streak: int
 
 
+def _any_helpers(peer: int) -> int:
+    return HELPERS_MAX
+
+
 class Router:
     """Sends a round's messages to peers, directly or by a detour."""
 
     def __init__(self, radio: Transceiver, timers: Timers) -> None:
         self.routes: dict[int, Route] = {}  # by peer
         self.distant: set[int] = set()
+        self.helpers_max: Callable[[int], int] = _any_helpers  # that a search for that peer is worth
+        self.is_fading: Callable[[], bool] = bool  # and so a fade is likelier than bad luck much sooner
         self._unanswered: dict[int, int] = {}  # by peer: questions since it was last heard
         self._search_ends_s: dict[int, float] = {}  # by peer, where helpers sleep
         self._radio = radio
@@ -94,7 +108,8 @@ class Router:
         if route := self.routes.get(peer):
             _forward(self._radio, route.helpers[0], self._wrap(message, peer, route.helpers, 0))
         may_be_back = not self._radio.overhears and peer not in self.distant  # nothing else would show it
-        may_be_back &= self._radio.layer.failures(peer) < _FADED_STREAK or not self._number % _DIRECT_EVERY
+        may_be_back &= self._radio.layer.failures(peer) < _DEAD_FAILURES or not self._number % _DIRECT_EVERY
+        may_be_back &= not isinstance(message, Fragment)
         if not route or may_be_back:
             self._radio.send(message, (peer,))
         if route and may_be_back:
@@ -103,7 +118,7 @@ class Router:
     def stand_in(self, peer: int) -> int:
         """The neighbour by whose link to reckon losses on the way to that peer."""
         route = self.routes.get(peer)
-        return route.helpers[0] if route and peer in self.distant else peer
+        return route.helpers[0] if route and (peer in self.distant or not self._radio.overhears) else peer
 
     def take_route(self, peer: int, helpers: tuple[int, ...]) -> None:
         """To a mote that is about to become a distant peer."""
@@ -153,12 +168,15 @@ class Router:
             if searches < 0 or helpers or not self._radio.overhears:
                 in_reach.append(peer)
             if searches >= 0:
-                ring = max(_RINGS[searches % len(_RINGS)], helpers)
+                rings = _RINGS if self._radio.overhears else _SLEEPY_RINGS
+                ring = max(min(rings[searches % len(rings)], self.helpers_max(peer)), helpers)
                 if not self._radio.overhears:
                     self._await_search(peer, ring)
                     if searches and peer not in self.distant:  # at first the route may only be slow
                         self.routes.pop(peer, None)
-                _flood(self._radio, self._wrap(message_for([peer]), peer, (), ring))
+                _flood(
+                    self._radio, self._timers, self._wrap(message_for([peer]), peer, (), ring), (), _nothing
+                )
         if in_reach:
             self.send_all(message_for, in_reach)
 
@@ -183,7 +201,7 @@ class Router:
         if self._timers.now_s < self._search_ends_s.get(peer, 0.0):
             return -1
         if not self._radio.overhears and peer not in self.routes:  # each of its failures is several tries
-            tries //= 2
+            tries = (tries - 1) // _TRIES_A_FAILURE if self.is_fading() else tries // 2
             if self._radio.layer.failures(peer) <= min(asked, tries):
                 return -1
         self._unanswered[peer] = asked + 1
@@ -227,6 +245,10 @@ class Call(NamedTuple):
     vacancy: Vacancy
 
 
+def _nothing() -> None:
+    pass
+
+
 def _ignore(call: Call) -> None:
     pass
 
@@ -247,7 +269,7 @@ class DetourHelper:
     def __init__(self, radio: Transceiver, timers: Timers) -> None:
         self._radio = radio
         self._timers = timers
-        self._seen: deque[tuple[int, int]] = deque(maxlen=_REMEMBERED_MAX)  # origins and numbers
+        self._seen: deque[int] = deque(maxlen=_REMEMBERED_MAX)
         self._trails: dict[int, Trail] = {}  # by the next hop
         self._repeated: deque[int] = deque(maxlen=_REPEATED_MAX)  # checksums
         self._waiting: list[Detour] = []  # searches
@@ -264,7 +286,7 @@ class DetourHelper:
     def on_detour(self, sender: int, detour: Detour) -> Arrival | None:
         mote = self._radio.mote
         route, inner = detour.opened()
-        if sender not in route or route[0] == mote or (route[0], detour.number) in self._seen:
+        if sender not in route or route[0] == mote or (name := _name_of(detour, route, inner)) in self._seen:
             return None
         behind = route[: route.index(sender) + 1]
         ahead = (*route[len(behind) :], detour.target)
@@ -275,15 +297,15 @@ class DetourHelper:
             is_last_hop = self._is_fit(sender, detour) if detour.ring else len(ahead) == 1
             if not (is_last_hop or sender == route[0]) or not (message := unpack_inner(inner)):
                 return None
-            self._seen.append((route[0], detour.number))
+            self._seen.append(name)
             taken = route if isinstance(message, Graft) else behind  # one frame heard directly proves little
             return Arrival(route[0], tuple(reversed(taken[1:])), message)
         if mote == ahead[0] and not self._radio.budget.is_nearly_spent:
-            self._seen.append((route[0], detour.number))
+            self._seen.append(name)
             self._lay_trail(sender, ahead[1], inner)
             _forward(self._radio, ahead[1], detour)
         elif mote not in route and self._can_extend(sender, detour):
-            self._seen.append((route[0], detour.number))
+            self._seen.append(name)
             longer = Detour.along(detour.number, detour.target, detour.ring, (*route, mote), inner)
             self._extend(sender, longer)
         return None
@@ -294,7 +316,7 @@ class DetourHelper:
         """Its route will carry a whole branch's codewords, so a copy over better links may overtake it."""
         mote = self._radio.mote
         route, _ = call.opened()
-        if mote in route or mote == call.target or not self._is_fit(sender, call):
+        if mote in route or (mote == call.target and self._radio.overhears) or not self._is_fit(sender, call):
             return
         wait_s = _CALL_E_FOLD_S * (_CALL_HOP_E_FOLDS - log(self._radio.neighbours[sender].prr_min))
         due_s = self._timers.now_s + wait_s
@@ -308,9 +330,9 @@ class DetourHelper:
         _, call, vacancy = self._call
         self._call = None
         route, inner = call.opened()
-        self._seen.append((route[0], call.number))
+        self._seen.append(_name_of(call, route, inner))
         is_rationed = self._calls >= _SEARCHES_MAX or self._radio.budget.is_nearly_spent
-        if len(route) <= min(call.ring, HELPERS_MAX) and not is_rationed:
+        if len(route) <= min(call.ring, HELPERS_MAX) and not is_rationed and self._radio.mote != call.target:
             longer = Detour.along(call.number, call.target, call.ring, (*route, self._radio.mote), inner)
             self._calls += 1 if self._radio.overhears else 2 * _CALLED_MAX
             _flood_call(self._radio, longer)
@@ -318,22 +340,28 @@ class DetourHelper:
 
     def _is_fit(self, neighbour: int, search: Detour) -> bool:
         neighbours = self._radio.neighbours
-        if search.ring < _WIDE_RING:  # no hop repairs, so the sender pays for the losses of them all
-            return neighbours.is_good(neighbour) if self._radio.overhears else neighbours.is_usable(neighbour)
+        if search.ring < _WIDE_RING:  # a poor hop costs frames for every batch
+            return (neighbours.is_good if self._radio.overhears else neighbours.is_sound)(neighbour)
         return neighbour in neighbours.table and not neighbours.is_grey(neighbour)
 
-    def _ration(self) -> float:
+    def _ration(self, ring: int) -> float:
+        """The widest searches are for large branches, so where all are dear, the others leave them some."""
         age_s = (self._timers.now_s - self._began_s) * self._timers.timeout_scale
-        return _SEARCHES_MAX + age_s / _SEARCH_EVERY_S * (1 if self._radio.overhears else _SLEEPY_RENEWAL)
+        ration = _SEARCHES_MAX + age_s / _SEARCH_EVERY_S * (1 if self._radio.overhears else _SLEEPY_RENEWAL)
+        return ration + (_SEARCHES_MAX if ring > _WIDE_RING and not self._radio.overhears else 0)
 
     def _can_extend(self, sender: int, search: Detour) -> bool:
         helpers_after = min(search.ring, HELPERS_MAX) - search.route_length
-        if helpers_after < 0 or self._searches >= self._ration() or self._radio.budget.is_nearly_spent:
+        if (
+            helpers_after < 0
+            or self._searches >= self._ration(search.ring)
+            or self._radio.budget.is_nearly_spent
+        ):
             return False
         if len(self._waiting) >= _WAITING_MAX:
             return False
         # A helper may have to pass on every batch, so at first the search is for one that has the frames.
-        if not self._radio.overhears and search.ring < _WIDE_RING and self._radio.budget.is_half_spent:
+        if not self._radio.overhears and search.ring == 1 and self._radio.budget.is_half_spent:
             return False
         return self._is_fit(sender, search) and (helpers_after > 0 or self._is_fit(search.target, search))
 
@@ -346,8 +374,10 @@ class DetourHelper:
         if self._is_fit(search.target, search):
             prr *= neighbours[search.target].prr_min
         self._waiting.append(search)
-        loss = -log(prr) + self._reluctance() if self._radio.overhears else 1 - prr
-        self._timers.after(loss * _DEAD_LINK_WAIT_S, partial(self._pass_on, search))
+        wait_s = (self._reluctance() - log(prr)) * _DEAD_LINK_WAIT_S
+        if not self._radio.overhears:
+            wait_s = _SLEEPY_SPENT_S * self._radio.budget.is_half_spent / self._timers.timeout_scale
+        self._timers.after(wait_s, partial(self._pass_on, search))
 
     def _reluctance(self) -> float:
         """A helper may have to pass on every batch, so of equal routes the one with frames to spare wins."""
@@ -355,8 +385,8 @@ class DetourHelper:
         return _SPENT_LOSS * spent + (_RELAY_LOSS if self.is_large_relay else 0.0)
 
     def _pass_on(self, search: Detour) -> None:
-        self._waiting.remove(search)
-        _flood(self._radio, search)
+        target = (search.target,) if self._is_fit(search.target, search) else ()
+        _flood(self._radio, self._timers, search, target, partial(self._waiting.remove, search))
 
     # Codewords
 
@@ -388,6 +418,11 @@ class DetourHelper:
             self._radio.send(coded, (trail.back,))
 
 
+def _name_of(detour: Detour, route: tuple[int, ...], inner: bytes) -> int:
+    """The number alone would not do, since a few bursts of fragments bring it round again."""
+    return crc32(inner, (route[0] * _NUMBERS + detour.number) & 0xFFFF_FFFF)
+
+
 def _forward(radio: Transceiver, next_hop: int, detour: Detour) -> None:
     """No hop acknowledges, so a poor one gets several copies. Any fragment makes good another."""
     if radio.overhears and isinstance(unpack_inner(detour.opened()[1]), Fragment):
@@ -399,33 +434,56 @@ def _forward(radio: Transceiver, next_hop: int, detour: Detour) -> None:
         _send_if_it_fits(radio, detour, (next_hop,))
 
 
-def _flood(radio: Transceiver, search: Detour) -> None:
-    """Where each neighbour must be called by itself, a search goes to the best few."""
+def _flood(radio: Transceiver, timers: Timers, search: Detour, also: Sequence[int], on_done: Action) -> None:
+    """Where each neighbour must be called by itself, a search goes to the best few, and `also` to these."""
     if radio.overhears:
         _send_if_it_fits(radio, search, EVERYONE)
+        on_done()
         return
-    route, _ = search.opened()
-    if len(route) > 1 and radio.neighbours.is_usable(search.target):
-        _send_if_it_fits(radio, search, (search.target,))
-    if len(route) <= search.ring:
-        _call_each(radio, search, filter(radio.neighbours.is_sound, radio.neighbours.best(_CALLED_MAX)))
+    is_fit = radio.neighbours.is_usable if search.ring >= _WIDE_RING else radio.neighbours.is_sound
+    fit = filter(is_fit, _answering(radio, search, _FAILURES_MAX))
+    others = [mote for mote in fit if mote != search.target]
+    called = [*also, *others[: _CALLED_MAX if search.route_length <= search.ring else 0]]
+    _call_in_turn(radio, timers, search, sorted(called, key=partial(_link_wait_s, radio)), 0.0, on_done)
+
+
+def _call_in_turn(
+    radio: Transceiver, timers: Timers, search: Detour, left: list[int], waited_s: float, on_done: Action
+) -> None:
+    """Each is called after the wait for its link, so the first copy to reach a mote has come the best way."""
+    while left and (due_s := _link_wait_s(radio, left[0])) < waited_s + _SLEEPY_HOP_S / 4:
+        mote = left.pop(0)
+        _send_if_it_fits(radio, search, (mote,))
+        if mote != search.target:
+            radio.layer.try_briefly(mote)
+    if left:
+        rest = partial(_call_in_turn, radio, timers, search, left, due_s, on_done)
+        timers.after((due_s - waited_s) / timers.timeout_scale, rest)
+    else:
+        on_done()
+
+
+def _link_wait_s(radio: Transceiver, neighbour: int) -> float:
+    """In real time. Calls and headers must cross both ways, so a link's cost goes as the square."""
+    tries = (radio.neighbours.typical_prr / radio.neighbours[neighbour].prr_min) ** 2
+    return min(_SLEEPY_TRY_S * max(tries - 1, 0.0), _SLEEPY_WAIT_MAX_S)
 
 
 def _flood_call(radio: Transceiver, call: Detour) -> None:
-    """It has no living target to aim at, so it goes to twice as many neighbours as a search."""
+    """Its target is seldom alive, so it goes to twice as many neighbours as a search."""
     if radio.overhears:
         _send_if_it_fits(radio, call, EVERYONE)
         return
-    _call_each(radio, call, filter(radio.neighbours.is_usable, radio.neighbours.best(2 * _CALLED_MAX)))
+    for mote in list(filter(radio.neighbours.is_usable, _answering(radio, call, 1)))[: 2 * _CALLED_MAX]:
+        _send_if_it_fits(radio, call, (mote,))
+        radio.layer.try_briefly(mote)
 
 
-def _call_each(radio: Transceiver, flood: Detour, neighbours: Iterable[int]) -> None:
-    """Where many have died at once, calls to them would take the frames that the next rounds need."""
-    skipped = {*flood.opened()[0], flood.target}
-    for mote in neighbours:
-        if mote not in skipped and not radio.layer.failures(mote):
-            _send_if_it_fits(radio, flood, (mote,))
-            radio.layer.try_briefly(mote)
+def _answering(radio: Transceiver, flood: Detour, failures: int) -> list[int]:
+    """The best first. Where many have died, calls to them would take the next round's frames."""
+    route, _ = flood.opened()
+    best = radio.neighbours.best(NEIGHBOURS_MAX)
+    return [mote for mote in best if mote not in route and radio.layer.failures(mote) < failures]
 
 
 def _send_if_it_fits(radio: Transceiver, detour: Detour, to: Sequence[int]) -> None:
