@@ -57,6 +57,18 @@ def test_nor_does_it_expire_a_reading_early(host: MoteHost, reboots: bool) -> No
     assert [notice.state for notice in host.notices] == ["expired"]
 
 
+@pytest.mark.parametrize(("set_backs", "is_spent"), [(1, False), (2, True)])
+def test_one_long_set_back_costs_no_frames(host: MoteHost, set_backs: int, is_spent: bool) -> None:
+    budget = host.mote.radio.budget
+    for _ in range(FRAMES_PER_HOUR):
+        budget.charge()
+    host.wait(HOUR_S / 2)
+    for _ in range(set_backs):
+        host.jump(-9 * HOUR_S)
+    host.wait(HOUR_S / 2 + 480)
+    assert (budget.frames_left() == 0) == is_spent
+
+
 def test_nor_does_it_cut_a_wait_short(host: MoteHost) -> None:
     fired = []
     to_and_fro(host, reboots=False)

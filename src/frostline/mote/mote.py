@@ -133,7 +133,7 @@ class Mote:
         }
 
     def _boot(self, rng: Random) -> None:
-        self._allow_for_set_back()
+        self._allow_for_set_back(may_be_repeated=True)
         has_resumed = self._hints.resume()
         self._layer.start(self._deliver)
         self._discovery.start()
@@ -229,21 +229,27 @@ class Mote:
                 self.clock.slipped_s += self.clock.monotonic_s - before_s  # or each would end a round's waits
             return True
         self.telemetry.report(ClockGap(round(self.clock.gap_s - gap_s)))
-        self._allow_for_set_back()
+        self._allow_for_set_back(may_be_repeated=before_s < self._unsteady_until_s)
         self.election.on_clock_gap()
         self._catch_up(_REPAIR_AFTER_S)
         return False
 
-    def _allow_for_set_back(self) -> None:
-        """Monotonic time counts a small step forward and no step back, so it may now be ahead."""
-        if seconds := min(self.clock.set_back_s, SHORT_OUTAGE_S):  # no longer step passes for time
-            self.clock.set_back_s = 0.0
-            self._unsteady_until_s = self.clock.monotonic_s + _UNSTEADY_S
-            with suppress(OSError):
-                self.store.save_sync_intervals()
-                self.store.sync()
-            self.radio.budget.note_set_back(seconds)
-            self.source.note_set_back(seconds)
+    def _allow_for_set_back(self, may_be_repeated: bool) -> None:
+        """Monotonic time counts a small step forward and no step back, so it may now be ahead.
+
+        No step longer than a short outage passes for time, so one long set-back is just a jump.
+        """
+        seconds = self.clock.set_back_s
+        if not seconds:
+            return
+        self.clock.set_back_s = 0.0
+        self._unsteady_until_s = self.clock.monotonic_s + _UNSTEADY_S
+        with suppress(OSError):
+            self.store.save_sync_intervals()
+            self.store.sync()
+        if may_be_repeated or seconds <= SHORT_OUTAGE_S:
+            self.radio.budget.note_set_back(min(seconds, SHORT_OUTAGE_S))
+            self.source.note_set_back(min(seconds, SHORT_OUTAGE_S))
 
     def _finish_call(self) -> None:
         """See to what the call left undone, and tell the host when to wake the mote."""
