@@ -63,9 +63,11 @@ def test_one_long_set_back_costs_no_frames(host: MoteHost, set_backs: int, is_sp
     for _ in range(FRAMES_PER_HOUR):
         budget.charge()
     host.wait(HOUR_S / 2)
+    host.call("handle_timer")  # so that it has read its clock
     for _ in range(set_backs):
         host.jump(-9 * HOUR_S)
     host.wait(HOUR_S / 2 + 480)
+    host.call("handle_timer")
     assert (budget.frames_left() == 0) == is_spent
 
 
