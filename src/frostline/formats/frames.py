@@ -331,7 +331,7 @@ class Decision(NamedTuple):
     mean_log_load: int = 0
     cost_offset: int = 0
     # How far rounds lag for want of frames. That is how many in a row turned batches away, up to
-    # STARVED_AT_A_NECK, or where links fade it is `age_min_s` in minutes. At worst it is OVERLOADED.
+    # STARVED_AT_A_NECK, and above that or where links fade it is `age_min_s` in minutes, or OVERLOADED.
     starved: int = 0
     motes_per_row: int = 0  # as it was assigned
     is_fading: int = 0
@@ -343,7 +343,7 @@ class Decision(NamedTuple):
     @property
     def age_min_s(self) -> int:
         """Younger readings stay out of the next round, so that the older ones all fit."""
-        is_set = self.is_fading and self.starved != OVERLOADED
+        is_set = (self.is_fading or self.starved > STARVED_AT_A_NECK) and self.starved != OVERLOADED
         return 60 * min(self.starved, AGE_MIN_MINUTES_MAX) if is_set else 0
 
     @property

@@ -111,6 +111,11 @@ class Disseminator(ABC):
     def rows_for(motes: int, config: MoteConfig) -> int:
         """About how many codewords of a batch a relay sends to so many motes below it, before loss."""
 
+    @staticmethod
+    def rows_each(motes: int, shape: BatchShape, motes_per_row: int) -> int:
+        """How many codewords of a batch a single leaf is due."""
+        return 1
+
     @abstractmethod
     def _row(self, body: bytes) -> bytes | None:
         """The codeword in a frame, with its coefficients spelt out."""

@@ -65,6 +65,10 @@ class Guided(Disseminator):
         rows = 1 + 5 * motes * generation_size // (4 * config.quorum)  # with a few motes silent
         return min(generation_size, rows)
 
+    @staticmethod
+    def rows_each(motes: int, shape: BatchShape, motes_per_row: int) -> int:
+        return _layout(motes, motes_per_row, shape)[1]
+
     def __init__(
         self,
         shape: BatchShape,

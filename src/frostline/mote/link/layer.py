@@ -109,6 +109,9 @@ class LinkLayer:
     def cancel(self, kind: type, neighbour: int) -> None:
         """Frames of that kind need no longer reach that neighbour."""
 
+    def measure(self, neighbour: int) -> None:
+        """Learn more of that link, where only use measures one."""
+
     def try_briefly(self, neighbour: int) -> None:
         """What now waits for that neighbour is worth only a try or two."""
 

@@ -28,6 +28,8 @@ _PROMISED = 0.5  # of all frames
 _GREY = 0.35
 _GREY_HOPS = 900
 _CALLED_MIN = 2  # neighbours, however poor their links
+_SURE_FRAMES = 64  # of evidence, after which a link that seems poor is believed to be
+_BRIDGE_SHARED = 1  # neighbours in common, at most
 _WARY = 0.5  # standard errors, taken off an estimate in choosing a parent
 
 # Trying again
@@ -207,6 +209,12 @@ class NeighbourTable:
             mote for mote, link in self.table.items() if self.is_usable(mote) or link.best >= _TYPICAL_MIN
         ]
         return worth if len(worth) >= _CALLED_MIN else self.best(_CALLED_MIN)
+
+    def doubtful_bridges(self) -> list[int]:
+        """Those that it hears well but shuns after a few frames, and that few of its neighbours can reach."""
+        bridges = [mote for mote, link in self.table.items() if 0 <= link.shared <= _BRIDGE_SHARED]
+        unsure = [mote for mote in bridges if self[mote].sent < _SURE_FRAMES]
+        return [mote for mote in unsure if self[mote].prr_in >= _WORTH_KEEPING and not self.is_good(mote)]
 
     def best(self, count: int) -> list[int]:
         """Of those that have been heard lately, if there are enough."""

@@ -400,10 +400,17 @@ class RootElection:
         must_wait = decision.starved >= STARVED_AT_A_NECK or decision.is_fading
         if must_wait or self._radio.layer.is_slow_to_wake:
             self._quiet_until_s = max(self._quiet_until_s, self._due_s)
+        if decision.starved and not decision.is_fading:
+            self._seek_other_ways()
         if decision.outcome == Outcome.STORED_UNSEALED:
             self._source.note_stall()
         elif decision.starved == OVERLOADED:
             self._source.note_overload(ended.participant.joined_s)
+
+    def _seek_other_ways(self) -> None:
+        """A neck may only seem one, if the link beside it was unlucky in the few frames that measured it."""
+        for mote in self._radio.neighbours.doubtful_bridges():
+            self._radio.layer.measure(mote)
 
     def _await_round(self, due_in_s: float, last: Decision, is_root: bool) -> float:
         """Return the wait on which all agree."""

@@ -54,6 +54,9 @@ _GROWTH_PER_MOTE_S = 5.5  # and more for each mote across the basin
 _SLEEPY_GROWTH = 2.0  # times as long, where each hop must wait for its neighbour to wake
 _BUSIEST_LOAD_MIN = LOAD_PER_E_FOLD  # no offset makes the busiest neighbourhood cheaper than this
 _COST_OFFSET_MAX = 1 << 12
+_QUEUE_PERIOD_S = 19 * 60  # while rounds lag, where calls leave a relay the frames for fewer batches
+_INVITED_PERIODS = 2  # of traffic, which is a little more than a round then takes
+_QUEUED_S_MAX = 70 * 60  # of traffic in one round, which is more than any period brings
 _CALM = Decision(Outcome.SEALED, passed=1, due_ticks=_PERIOD_MAX_S // TICK_S)  # assumed after a boot
 
 
@@ -110,6 +113,11 @@ class Pacing:
         budget = self.report.batch_budget
         return min(budget, FADING_BATCHES_MAX) if self.report.is_fading else budget
 
+    @property
+    def _batch_s(self) -> float:
+        """In which the survey's usual traffic fills a batch."""
+        return HOUR_S * self._shape.readings / self._config.readings_per_hour
+
     def _rest_s(self, took_s: float) -> float:
         least_s = _FADING_REST_S if self.report.is_fading else 0
         return max(_REST_S + took_s / _REST_SHARE, least_s)
@@ -149,11 +157,16 @@ class Pacing:
                 period_s = self._period_of_retry_s(decision, period_s, soonest_s, took_s)
             if has_failed and self._has_lost_branch(decision, backed):
                 next_root = 1  # itself, since any other may lie in that branch
-        if decision.outcome == Outcome.SEALED and self._is_overloaded(assignment):
+        age_min_s = self._queue_age_min_s(decision, assignment, period_s)
+        is_overloaded = self._is_overloaded(assignment) or age_min_s > self._age_min_max_s(decision)
+        if decision.outcome == Outcome.SEALED and is_overloaded:
             decision = decision._replace(starved=OVERLOADED)
             backlog_share = 0  # the next round will count the backlog that this makes
         elif decision.is_fading:
             decision = decision._replace(starved=self._age_min_minutes(decision, period_s))
+        elif age_min_s > 0:
+            minutes = min(int(age_min_s // 60), AGE_MIN_MINUTES_MAX)
+            decision = decision._replace(starved=max(minutes, decision.starved))
         return self._with_costs(decision)._replace(
             due_ticks=int(period_s // TICK_S),
             took_ticks=round(took_s / TICK_S),
@@ -202,6 +215,36 @@ class Pacing:
         waiting_s = self.last.age_min_s + left * batch_s + period_s  # of traffic, by the next round
         return min(max(int((waiting_s - _FADING_BATCHES_INVITED * batch_s) // 60), 0), AGE_MIN_MINUTES_MAX)
 
+    @property
+    def _is_queueing(self) -> bool:
+        """Whether readings take turns by age while rounds lag. Fading has a rule of its own."""
+        return self._is_addressed and self._config.stripes == 1 and not self.report.is_fading
+
+    def _queue_age_min_s(self, decision: Decision, assignment: Assignment, period_s: float) -> float:
+        """The next round is offered what this one left, and only as many younger readings as should fit."""
+        lags = self._turned_away(assignment) or self.last.age_min_s
+        if not self._is_queueing or not lags or decision.outcome != Outcome.SEALED:
+            return 0.0
+        met_s = max(self._met(), 0) / self._shape.readings * self._batch_s
+        if met_s > _QUEUED_S_MAX and not self._are_many_silent(decision):
+            return 0.0  # this may be a burst, which a queue would hide
+        left_s = met_s * (1 - decision.passed.bit_count() / max(self.report.batches, 1))
+        invited_s = max(_INVITED_PERIODS * period_s, self.batch_budget * self._batch_s)
+        return self.last.age_min_s + period_s - max(invited_s - left_s, 0)
+
+    def _age_min_max_s(self, decision: Decision) -> float:
+        """Beyond this, readings that wait their turn have no time left for two rounds."""
+        return _SEAL_WITHIN_S * (2 if self._are_many_silent(decision) else 1) - 2 * _QUEUE_PERIOD_S
+
+    def _are_many_silent(self, decision: Decision) -> bool:
+        """Promise 7 then allows twice as long."""
+        return 6 * decision.absent > self._config.quorum
+
+    def _met(self) -> float:
+        """The readings that this round was offered, other than backlog."""
+        backlog = self.report.backlog * self.last.backlog_share / FULL_SHARE
+        return self.report.batches * self._shape.readings - backlog
+
     def _with_costs(self, decision: Decision) -> Decision:
         """Relay costs are paid in time. Where they make the tree slow to grow, all are lowered alike."""
         target_s = _GROWTH_MIN_S + _GROWTH_PER_MOTE_S * sqrt(self._config.deployed)
@@ -237,6 +280,11 @@ class Pacing:
         )
         if self._is_addressed:
             period_s = min(period_s, self._period_with_calls_s(assignment, took_s) / stripes)
+        lags_again = self.last.age_min_s or (self.last.starved and report.batches > assignment.batches)
+        if self._is_queueing and (has_backlog or lags_again):
+            # Each tree costs a relay about two batches, so a spent neck passes more in fewer rounds.
+            is_spent = report.batch_budget * self._batch_s < _QUEUE_PERIOD_S
+            return _PERIOD_MIN_S if is_spent else min(period_s, _QUEUE_PERIOD_S)
         if has_backlog or report.batches > assignment.batches:
             # A round takes no more than one relay can pass on, so only more trees can clear a backlog sooner.
             longest_s = _PERIOD_MIN_S if has_backlog else _WARY_PERIOD_S
@@ -277,10 +325,12 @@ class Pacing:
         batches = min(two_rounds / 2, self.flash_batches, BATCHES_MAX)
         size = self._shape.readings
         # Room is kept for as many new readings as this round met, or a narrow neck would have none to spare.
-        met = report.batches * size - report.backlog * self.last.backlog_share / FULL_SHARE
+        met = self._met()
         fresh = min(self._config.readings_per_hour * period_s / HOUR_S, max(met, 0))
         # Those of them that it turned away will come again.
         fresh += max(met, 0) * self._turned_away(assignment) / max(report.batches * size, 1)
+        if self._is_queueing:  # and so will those that were too young for it
+            fresh += self._config.readings_per_hour * self.last.age_min_s / HOUR_S
         # Some always goes, or the last few readings, too few to hurry for, could wait for ever.
         spare = max(batches * size - fresh, size)
         return min(max(int(FULL_SHARE * spare / max(report.backlog, 1)), 0), FULL_SHARE)

@@ -92,9 +92,9 @@ class Participant:
     def choose_readings(self) -> tuple[list[OwnReading], int]:
         """Its own readings for this round, and the size of its backlog."""
         last = self._last
-        # Where links fade, an abort means only that a branch was lost, and the oldest readings cannot wait.
-        is_retry = last is not None and last.outcome == Outcome.ABORTED and last.is_fading > 0
-        can_seal = last is None or last.outcome == Outcome.SEALED or is_retry
+        # Where rounds lag, an abort means only that a branch was lost, and the oldest readings cannot wait.
+        is_retry = last and last.outcome == Outcome.ABORTED and (last.is_fading or last.age_min_s)
+        can_seal = last is None or last.outcome == Outcome.SEALED or bool(is_retry)
         self._sent, backlog = self._source.choose(can_seal, last.backlog_share / FULL_SHARE if last else 0)
         if last and last.age_min_s:
             self._sent = [one for one in self._sent if self.clock.age_s(one.created) >= last.age_min_s]

@@ -109,9 +109,11 @@ class Root:
         extra = int(rule.quorum * _SLACK_IN_TROUBLE) if is_in_trouble else 0
         blind_allowed -= usual_slack(rule.quorum)
         usual = rule.strategy.motes_per_row(indexed, rule.shape, blind_allowed)
+        usual_rows = rule.strategy.rows_each(indexed, rule.shape, usual)
         while True:
             motes_per_row = rule.strategy.motes_per_row(indexed, rule.shape, blind_allowed - extra)
-            if 2 * motes_per_row >= usual:
+            rows = rule.strategy.rows_each(indexed, rule.shape, motes_per_row)
+            if 2 * motes_per_row >= usual and rows <= 2 * usual_rows:
                 return motes_per_row
             extra //= 2
 

@@ -206,7 +206,7 @@ class Exchanger(DutyCycled):
             is_measured = link.sent > _SOME_FRAMES
             header.prr_in = max(round(link.prr_in * PRR_STEPS), 1) if is_measured else 0
             header.prr_out = round(link.reported * PRR_STEPS)
-            header.wants_probes = is_first and _needs_probes(link) and not self._budget.is_low
+            header.wants_probes = is_first and _needs_probes(link)
         return header
 
     def _turn(

@@ -157,6 +157,12 @@ class Rendezvous(Resumer):
             note = SubtreeTime(mean.motes, lost_links, offset, to_unsigned(round(mean.rate / RATE_UNIT)))
             self._contact(parent).notes.append((SubtreeReport, pack_note(note)))
 
+    def measure(self, neighbour: int) -> None:
+        peer = self._contact(neighbour)
+        if not peer.has_frames and peer.failures < SILENT_FAILURES:
+            peer.is_optional = True
+            self._call_later(peer, CALL_BACK + self._rng.randrange(CALL_BACK))
+
     def note_helping(self) -> None:
         if self._is_in_round:
             self._set_round_level(schedule.level_for(MOTES_MAX))
