@@ -206,7 +206,8 @@ class Exchanger(DutyCycled):
             is_measured = link.sent > _SOME_FRAMES
             header.prr_in = max(round(link.prr_in * PRR_STEPS), 1) if is_measured else 0
             header.prr_out = round(link.reported * PRR_STEPS)
-            header.wants_probes = is_first and _needs_probes(link)
+            may_ask = not self._budget.is_low or self.level == STANDBY  # a round has no time to spare
+            header.wants_probes = is_first and _needs_probes(link) and may_ask
         return header
 
     def _turn(
