@@ -114,6 +114,11 @@ class Pacing:
         return min(budget, FADING_BATCHES_MAX) if self.report.is_fading else budget
 
     @property
+    def affords_more_rows(self) -> bool:
+        """Where each peer must be called, no relay has the frames for further rows to every leaf."""
+        return not self._is_addressed
+
+    @property
     def _batch_s(self) -> float:
         """In which the survey's usual traffic fills a batch."""
         return HOUR_S * self._shape.readings / self._config.readings_per_hour

@@ -112,8 +112,8 @@ class Root:
         usual_rows = rule.strategy.rows_each(indexed, rule.shape, usual)
         while True:
             motes_per_row = rule.strategy.motes_per_row(indexed, rule.shape, blind_allowed - extra)
-            rows = rule.strategy.rows_each(indexed, rule.shape, motes_per_row)
-            if 2 * motes_per_row >= usual and rows <= 2 * usual_rows:
+            adds_rows = rule.strategy.rows_each(indexed, rule.shape, motes_per_row) > usual_rows
+            if 2 * motes_per_row >= usual and (self._pacing.affords_more_rows or not adds_rows):
                 return motes_per_row
             extra //= 2
 
