@@ -112,7 +112,7 @@ The shares are of the readings that it owes. The last column is the mean mote's 
 
 The runs with 300 dying motes further above destroy the same motes at the same hours, which spares the first pass that sizes their batteries. With all the mends, seed 2 of rough ground kept the promise so, over 7 hours.
 
-**What is left.**
+**What was left.** [Lagging asleep](lagging-asleep.md) takes up the first two.
 
 - **Dying batteries on harsh ground.** Six rounds in a row sealed nothing, most of them for a lost branch that no graft saved. Afterwards rounds carried about as much as arrived, so the backlog stayed.
   The decision's `cost_offset` rose from 21 to 91 meanwhile. It rises whenever a tree grows slowly, and then spent relays are shunned less. Calls to dead neighbours may be what slows the tree. That was not tested.
