@@ -35,6 +35,7 @@ The middle column had no queue, and twice the wait for a spent relay.
 The rule on rows was last narrowed after all of these runs. That matters only with over about 370 silent, and on the ideal radio, where it no longer applies.
 
 In peace on rough ground, 600 motes for 7 hours, the busiest 1% spent 98.4, 89.6, 99.1 and 95.5 mJ on seeds 1 to 4 before, and 98.4, 91.4, 98.0 and 95.5 after.
+At 3,000 motes on seed 1 it rose from 154.7 to 159.8, and the mean from 92.0 to 94.0. One pair does not tell that from chance.
 
 ## What failed
 - **Twice the wait for a spent relay.** The model gave up to a tenth more. But at a true neck the waits of several relays add up: trees took 17 minutes, rival rounds began, and the backbone took links of 0.46.
