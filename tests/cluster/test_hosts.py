@@ -184,6 +184,18 @@ def test_an_observer_with_an_old_disk_does_not_call_the_roll_again(tmp_path: Pat
     assert not cluster.logged(AnswersStored | Landed)
 
 
+def test_a_roll_call_before_any_host_is_up_changes_no_roster(tmp_path: Path) -> None:
+    with LocalCluster(tmp_path, 1, 1, Mote, motes=8, flight=[{"at": 1}, {"at": 2}]) as cluster:
+        cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator.fly", 2)
+        cluster.start_unobserved(0)
+        cluster.start(OBSERVER)
+        wait_until(lambda: len(cluster.logged(Landed)) == 2)
+    first, second = cluster.logged(AnswersStored)
+    assert not first.answered
+    assert second.at_take_off == first.at_take_off
+    assert len(second.answered) == 8
+
+
 def test_a_second_observer_is_refused(tmp_path: Path) -> None:
     with LocalCluster(tmp_path, 1, 1, Beacon) as cluster:
         cluster.start(OBSERVER, 0)

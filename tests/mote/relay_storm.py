@@ -3,7 +3,8 @@
 `frostline check` sees a count that is too high only once it makes a quorum blind. This sees one vote too
 many, and any seal of a reading that was in no sealed batch.
 
-`python -m tests.mote.relay_storm FIRST LAST [LINK_LAYER]` plays those seeds. It needs the plain source.
+`python -m tests.mote.relay_storm FIRST LAST [LINK_LAYER [FADE]]` plays those seeds, with every link dead for
+the share FADE of the time. It needs the plain source.
 """
 
 import random
@@ -25,6 +26,7 @@ from frostline.mote.round.participant import Participant
 from frostline.mote.round.root import Root
 from frostline.mote.round.round import Round
 from frostline.mote.round.states import RoundState
+from frostline.mote.round.tree import Tree
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.faults import Crash, Freeze, Partition, Wipe
 from frostline.testbed.sim.simulator import Simulator
@@ -47,6 +49,7 @@ class Truth:
     def __init__(self) -> None:
         self.breaches: list[str] = []
         self.sealed: set[str] = set()  # the readings of the batches that sealed
+        self.taken_back = Counter[str]()
         self._votes: dict[int, dict[int, Vote]] = defaultdict(dict)  # by round and mote
         self._batches: dict[tuple[int, int], list[bytes]] = {}  # by round and number
 
@@ -56,6 +59,7 @@ class Truth:
             (Participant, "vote", self._see_vote),
             (Participant, "pack", self._see_batch),
             (Root, "decision", self._see_decision),
+            (Tree, "take_back", self._see_return),
         ):
             stack.enter_context(patch.object(owner, name, _followed_by(getattr(owner, name), see)))
         return stack
@@ -65,6 +69,9 @@ class Truth:
         if voter.config.mote in votes:
             self.breaches.append(f"mote {voter.config.mote} voted twice in round {voter.name.nonce}")
         votes[voter.config.mote] = vote
+
+    def _see_return(self, _: None, tree: Tree, peer: int) -> None:
+        self.taken_back["parents taken back" if peer == tree.parent else "children taken back"] += 1
 
     def _see_batch(self, _: bytes, closer: Participant, number: int, readings: list[bytes]) -> None:
         if self._batches.setdefault((closer.name.nonce, number), readings) != readings:
@@ -111,16 +118,23 @@ def _strike(simulator: Simulator, relay: int, current: Round, number: int, rng: 
     simulator.runner.faults.inject(fault)
 
 
-def play_storm(seed: int, out: Path, link_layer: str = DIRECT) -> tuple[list[str], Counter[str]]:
+def play_storm(
+    seed: int, out: Path, link_layer: str = DIRECT, fade: float = 0
+) -> tuple[list[str], Counter[str]]:
     """The breaches, and how much was tried."""
     rng = random.Random(seed)
-    echo = {"at": 0, "until": _HOURS, "kind": "echo", "motes": list(range(_MOTES))}
-    echo |= {"chance": rng.choice((0.02, 0.3)), "delay": rng.choice((0.002, 0.02, 0.1))}
+    throughout = {"at": 0, "until": _HOURS, "motes": list(range(_MOTES))}
+    echo = throughout | {
+        "kind": "echo",
+        "chance": rng.choice((0.02, 0.3)),
+        "delay": rng.choice((0.002, 0.02, 0.1)),
+    }
     radio = {"neighbours": rng.choice((8, 12)), "loss": rng.choice((0.05, 0.2)), "link_layer": link_layer}
+    faults = [echo, throughout | {"kind": "fade", "chance": fade, "minutes": 2}] if fade else [echo]
     truth = Truth()
     met = Counter[str]()
     with truth.watching():
-        simulator = small_mesh(out, seed=seed, motes=_MOTES, k=_K, hours=_HOURS, radio=radio, fault=[echo])
+        simulator = small_mesh(out, seed=seed, motes=_MOTES, k=_K, hours=_HOURS, radio=radio, fault=faults)
         struck = Counter[int]()  # by round
         most = rng.choice((2, 4, 8))  # in a round; with no limit, none would come to its decision
         while simulator.hour < _HOURS:
@@ -135,6 +149,7 @@ def play_storm(seed: int, out: Path, link_layer: str = DIRECT) -> tuple[list[str
         simulator.finish()
     sealed = {entry.reading for entry in simulator.ledger if entry.sealed_at_s}
     met["sealed"] = len(sealed)
+    met.update(truth.taken_back)
     for _, _, event in read_mote_events(out):
         if isinstance(event, Grafted):
             met["grafts with indices" if event.motes else "grafts before the report"] += 1
@@ -146,7 +161,7 @@ if __name__ == "__main__":
     total = Counter[str]()
     for one in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
         with TemporaryDirectory() as scratch:
-            found, tried = play_storm(one, Path(scratch), *sys.argv[3:])
+            found, tried = play_storm(one, Path(scratch), *sys.argv[3:4], *map(float, sys.argv[4:]))
         total.update(tried, breaches=len(found))
         print(one, dict(tried), *found[:5], flush=True)
     print("in all:", dict(total))

@@ -1,9 +1,12 @@
 """After an upset, rounds must end, and fresh readings must not queue behind old ones (docs/stability.md)."""
 
+from dataclasses import replace
+
 import pytest
 
 from frostline.formats.frames import OVERLOADED, Decision, Hello, Outcome, SubtreeReport, TreeBeacon
 from frostline.formats.reading import TICK_S
+from frostline.formats.survey import DIRECT
 from frostline.mote.link.neighbours import NeighbourTable
 from tests.support.mote_host import MoteHost, blank
 from tests.support.roots import decide, root_of
@@ -12,9 +15,10 @@ from tests.support.small_mesh import FULL_SIZE, MOTES
 MINUTE_S = 60
 
 
-def decision_on(**sums: int) -> Decision:
+def decision_on(link_layer: str = DIRECT, **sums: int) -> Decision:
     report = blank(SubtreeReport, motes=3_000, members=3_000, **sums)
-    return decide(root_of(FULL_SIZE, 3_000, report, Decision(Outcome.SEALED, passed=1)), 3_000)
+    config = replace(FULL_SIZE, link_layer=link_layer)
+    return decide(root_of(config, 3_000, report, Decision(Outcome.SEALED, passed=1)), 3_000)
 
 
 @pytest.mark.parametrize("faded", [0, 300])
@@ -54,9 +58,13 @@ def test_what_a_retry_turns_away_goes_at_once_but_not_at_a_neck(
     assert (decide(root, 3_000).due_ticks * TICK_S < 10 * MINUTE_S) == hurries
 
 
-def test_the_backlog_gets_only_the_room_that_a_round_has_while_links_fade() -> None:
-    sums = {"batches": 6, "batch_budget": 42, "backlog": 2_000}
-    assert 2 * decision_on(faded=300, **sums).backlog_share < decision_on(**sums).backlog_share
+@pytest.mark.parametrize(("link_layer", "budget"), [(DIRECT, 42), ("rendezvous", 28)])
+def test_the_backlog_gets_only_the_room_that_a_round_has_while_links_fade(
+    link_layer: str, budget: int
+) -> None:
+    sums = {"batches": 6, "batch_budget": budget, "backlog": 2_000}
+    fading, calm = (decision_on(link_layer, faded=faded, **sums) for faded in (300, 0))
+    assert 2 * fading.backlog_share < calm.backlog_share
 
 
 def test_a_mote_that_gave_up_one_round_stays_longer_in_the_next(host: MoteHost) -> None:

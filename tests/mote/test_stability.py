@@ -1,6 +1,7 @@
 """Failures must not raise the load, and a faded link must not end a round (docs/stability.md)."""
 
 from collections import Counter
+from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
 from random import Random
@@ -174,6 +175,9 @@ def test_a_fresh_tree_takes_no_more_batches_than_a_helper_has_frames_for() -> No
     sealed = Decision(Outcome.SEALED, passed=1)
     assert root_without(0, sealed, **sums).assignment().batches == 14
     assert root_without(0, sealed, faded=300, **sums).assignment().batches == 12
+    report = blank(SubtreeReport, motes=3_000, members=3_000, faded=300, **sums)
+    asleep = replace(FULL_SIZE, link_layer="rendezvous")
+    assert root_of(asleep, 3_000, report, sealed).assignment().batches == 8
 
 
 def test_the_root_does_not_allow_a_second_time_for_fading_that_the_relays_have_allowed_for() -> None:
