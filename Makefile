@@ -71,6 +71,7 @@ torture-aimed: setup
 	$(BIN)/python -m tests.audit.tiny_surveys 1 500
 	$(BIN)/python -m tests.drone.aimed_overflight 1 60
 	$(BIN)/python -m tests.mote.relay_storm 1 30
+	$(BIN)/python -m tests.mote.relay_storm 1 6 rendezvous --fade 0.2 --impatient
 
 # JOBS=2 needs less memory. ONLY="rosters losses" makes just those searches.
 model:

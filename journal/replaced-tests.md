@@ -188,3 +188,32 @@ Four tests had been weakened, besides the two that 07e788c restored. Each is res
 | Every landing salvages (d2adc20) | Sound. The salvage comes before the cover and the verdicts. |
 | A batch that verifies spoils no verdict (e2ac36c, 07e788c) | The first let a forged batch pass. The second mended that only while a quorum's horizons were at hour 0. In an older survey, a captured mote that was met first still got `complete` with a reading left out, against two honest holders. **Mended**, and `test_small_quorums` now runs at both ages. |
 | A seal takes a third of a stripe (6f65716) | Sound for stripes of 650 motes, which the default quorum ensures at deployment. **A chosen quorum allows smaller ones, and they are not refused** ([scale.md](../docs/scale.md#stripes)). |
+
+## Clocks, fading and the radio that sleeps
+Someone who wrote none of them read every edit to an existing test or checker after 2d29426. No limit was loosened and no seed was changed.
+
+| test | verdict |
+| --- | --- |
+| `cluster/test_hosts`: two tests wait for their hosts before the observer starts (ece1ead) | **A change of timing after a failure, and sound.** The old tests were wrong: they needed the hosts to boot within 8 and 11 s, and on an overloaded machine those took 14. A flight over hosts that are down rightly meets nobody. The faults, flights, power cuts and assertions are the same. What the old tests met by accident now has a test of its own: such a roll call changes no roster, and the next meets every mote. |
+| `cluster/test_hosts`: the whole record | Stricter. No frame may be counted in an hour that ended before it was sent. The mend is in the testbed, and the limit of 62 stands. |
+| `audit/clocks.py`, `p6_budgets.py` | Stricter. `gained` is the old sum of jumps forward, or else 0, and it is used only as an excuse. A clock that once gains over four minutes still has every jump excused, so to and fro by more than that is judged as loosely as before. |
+| `audit/monitor/probe.py` | It gives the preview the time of the last visit, as the drone does. |
+| `torture --clocks` | It only adds, from a random stream of its own. |
+| `mote/test_stability`, `mote/test_recovery`: three figures for fading (2971088) | They follow a cap that rose from 8 batches to 12 on the ideal radio. Two workloads were scaled with it, and keep their ratio to the cap. The cap is still 8 on the radio that sleeps, which these tests did not try. **Two now run there with their old figures,** and the third's budget of 8 is what the cap had made of its 12. |
+| `support/ram_tables` | The limit is the same. Two entries grew, and the new containers are counted. |
+| `mote/test_retry_times`, `checks/bench/rig.py`, `checks/devices/daemons.py` | Code moved, and no value changed. |
+| `formats/test_drone_formats`, `mote/test_strangers` | They follow the new field of `TimeSync`. |
+| `mote/test_serving`, `mote/test_stripe_spread`, `drone/test_small_quorums` | They only add cases. |
+| `mote/test_graft`, `test_hints`, `test_vain_calls`, `drone/test_moving_mesh` | The restorations of the last section have survived the merges. |
+| `mote/relay_storm` | The reader added `--fade` and `--impatient`. Without them it draws as before. |
+
+### The safety mends, read as code
+| mend | verdict |
+| --- | --- |
+| Three signs that a clock ran fast | Sound. Each can only date a loss later. The drone's record of visits is stored with its rosters. |
+| A set-back holds frames, and makes pending readings younger | Sound. A boot recalls the budget before it allows for a set-back. Compaction copies a reading with its shifted age, so no replay shifts it twice or loses a shift. |
+| A boot tries a write; the later fate stands | Sound. A fate is written only for a pending reading, so no second one follows one that was told. |
+| A straggler is left out of a cover | Sound. It is then left out of the quorum too, and missing batches are still judged with it. |
+| `is_polluted` asks whether most holders uphold a content | Sound. It can only spoil more verdicts. |
+| A seal's share of a small stripe | Sound, and never less than before. The binomial bound holds for any quarter, since each run of ids gives a stripe one mote. It takes a stripe's size from the motes in service, which is only approximate after many are retired. |
+| `take_back` | Sound, as [seal.md](../docs/seal.md#grafts-keep-b-honest) argues. A mote neither reports nor votes while it calls, so the report that it restores belongs to the phase that it is still in. Any adoption voids every saved report. The child's readings keep their places meanwhile, and a child that has rebooted has another nonce. The timer of the old calls is not cancelled, so a child that is lost again at once may be called for twice over and given up sooner. That costs only time. |

@@ -3,10 +3,10 @@
 `frostline check` sees a count that is too high only once it makes a quorum blind. This sees one vote too
 many, and any seal of a reading that was in no sealed batch.
 
-`python -m tests.mote.relay_storm FIRST LAST [LINK_LAYER [FADE]]` plays those seeds, with every link dead for
-the share FADE of the time. It needs the plain source.
+`python -m tests.mote.relay_storm FIRST LAST [LINK_LAYER]` plays those seeds. It needs the plain source.
 """
 
+import argparse
 import random
 import sys
 from collections import Counter, defaultdict
@@ -21,6 +21,7 @@ from frostline.formats.frames import Assignment, Decision, Vote
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import DIRECT, HOUR_S
 from frostline.mote.events import Grafted
+from frostline.mote.link.retransmit import RetryPolicy
 from frostline.mote.round.aggregate import VoteCount
 from frostline.mote.round.participant import Participant
 from frostline.mote.round.root import Root
@@ -157,11 +158,23 @@ def play_storm(
     return truth.breaches + false, met
 
 
+def _give_up_soon(tree: Tree, peer: int) -> RetryPolicy:
+    """No count may rest on how long a mote waits. With this, many a living peer is lost and taken back."""
+    return tree.link_policy(peer).short()
+
+
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("seeds", type=int, nargs=2)
+    parser.add_argument("link_layer", nargs="?", default=DIRECT)
+    parser.add_argument("--fade", type=float, default=0, help="each link's share of time dead")
+    parser.add_argument("--impatient", action="store_true", help="motes give up their peers far too soon")
+    asked = parser.parse_args()
+    policy = _give_up_soon if asked.impatient else Tree.retry_policy
     total = Counter[str]()
-    for one in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
-        with TemporaryDirectory() as scratch:
-            found, tried = play_storm(one, Path(scratch), *sys.argv[3:4], *map(float, sys.argv[4:]))
+    for one in range(asked.seeds[0], asked.seeds[1] + 1):
+        with TemporaryDirectory() as scratch, patch.object(Tree, "retry_policy", policy):
+            found, tried = play_storm(one, Path(scratch), asked.link_layer, asked.fade)
         total.update(tried, breaches=len(found))
         print(one, dict(tried), *found[:5], flush=True)
     print("in all:", dict(total))
