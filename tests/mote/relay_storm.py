@@ -6,6 +6,7 @@ many, and any seal of a reading that was in no sealed batch.
 `python -m tests.mote.relay_storm FIRST LAST [LINK_LAYER]` plays those seeds. It needs the plain source.
 """
 
+import argparse
 import random
 import sys
 from collections import Counter, defaultdict
@@ -20,11 +21,13 @@ from frostline.formats.frames import Assignment, Decision, Vote
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import DIRECT, HOUR_S
 from frostline.mote.events import Grafted
+from frostline.mote.link.retransmit import RetryPolicy
 from frostline.mote.round.aggregate import VoteCount
 from frostline.mote.round.participant import Participant
 from frostline.mote.round.root import Root
 from frostline.mote.round.round import Round
 from frostline.mote.round.states import RoundState
+from frostline.mote.round.tree import Tree
 from frostline.record.mote_events import read_mote_events
 from frostline.testbed.faults import Crash, Freeze, Partition, Wipe
 from frostline.testbed.sim.simulator import Simulator
@@ -47,6 +50,7 @@ class Truth:
     def __init__(self) -> None:
         self.breaches: list[str] = []
         self.sealed: set[str] = set()  # the readings of the batches that sealed
+        self.taken_back = Counter[str]()
         self._votes: dict[int, dict[int, Vote]] = defaultdict(dict)  # by round and mote
         self._batches: dict[tuple[int, int], list[bytes]] = {}  # by round and number
 
@@ -56,6 +60,7 @@ class Truth:
             (Participant, "vote", self._see_vote),
             (Participant, "pack", self._see_batch),
             (Root, "decision", self._see_decision),
+            (Tree, "take_back", self._see_return),
         ):
             stack.enter_context(patch.object(owner, name, _followed_by(getattr(owner, name), see)))
         return stack
@@ -65,6 +70,9 @@ class Truth:
         if voter.config.mote in votes:
             self.breaches.append(f"mote {voter.config.mote} voted twice in round {voter.name.nonce}")
         votes[voter.config.mote] = vote
+
+    def _see_return(self, _: None, tree: Tree, peer: int) -> None:
+        self.taken_back["parents taken back" if peer == tree.parent else "children taken back"] += 1
 
     def _see_batch(self, _: bytes, closer: Participant, number: int, readings: list[bytes]) -> None:
         if self._batches.setdefault((closer.name.nonce, number), readings) != readings:
@@ -111,16 +119,23 @@ def _strike(simulator: Simulator, relay: int, current: Round, number: int, rng: 
     simulator.runner.faults.inject(fault)
 
 
-def play_storm(seed: int, out: Path, link_layer: str = DIRECT) -> tuple[list[str], Counter[str]]:
+def play_storm(
+    seed: int, out: Path, link_layer: str = DIRECT, fade: float = 0
+) -> tuple[list[str], Counter[str]]:
     """The breaches, and how much was tried."""
     rng = random.Random(seed)
-    echo = {"at": 0, "until": _HOURS, "kind": "echo", "motes": list(range(_MOTES))}
-    echo |= {"chance": rng.choice((0.02, 0.3)), "delay": rng.choice((0.002, 0.02, 0.1))}
+    throughout = {"at": 0, "until": _HOURS, "motes": list(range(_MOTES))}
+    echo = throughout | {
+        "kind": "echo",
+        "chance": rng.choice((0.02, 0.3)),
+        "delay": rng.choice((0.002, 0.02, 0.1)),
+    }
     radio = {"neighbours": rng.choice((8, 12)), "loss": rng.choice((0.05, 0.2)), "link_layer": link_layer}
+    faults = [echo, throughout | {"kind": "fade", "chance": fade, "minutes": 2}] if fade else [echo]
     truth = Truth()
     met = Counter[str]()
     with truth.watching():
-        simulator = small_mesh(out, seed=seed, motes=_MOTES, k=_K, hours=_HOURS, radio=radio, fault=[echo])
+        simulator = small_mesh(out, seed=seed, motes=_MOTES, k=_K, hours=_HOURS, radio=radio, fault=faults)
         struck = Counter[int]()  # by round
         most = rng.choice((2, 4, 8))  # in a round; with no limit, none would come to its decision
         while simulator.hour < _HOURS:
@@ -135,6 +150,7 @@ def play_storm(seed: int, out: Path, link_layer: str = DIRECT) -> tuple[list[str
         simulator.finish()
     sealed = {entry.reading for entry in simulator.ledger if entry.sealed_at_s}
     met["sealed"] = len(sealed)
+    met.update(truth.taken_back)
     for _, _, event in read_mote_events(out):
         if isinstance(event, Grafted):
             met["grafts with indices" if event.motes else "grafts before the report"] += 1
@@ -142,11 +158,23 @@ def play_storm(seed: int, out: Path, link_layer: str = DIRECT) -> tuple[list[str
     return truth.breaches + false, met
 
 
+def _give_up_soon(tree: Tree, peer: int) -> RetryPolicy:
+    """No count may rest on how long a mote waits. With this, many a living peer is lost and taken back."""
+    return tree.link_policy(peer).short()
+
+
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("seeds", type=int, nargs=2)
+    parser.add_argument("link_layer", nargs="?", default=DIRECT)
+    parser.add_argument("--fade", type=float, default=0, help="each link's share of time dead")
+    parser.add_argument("--impatient", action="store_true", help="motes give up their peers far too soon")
+    asked = parser.parse_args()
+    policy = _give_up_soon if asked.impatient else Tree.retry_policy
     total = Counter[str]()
-    for one in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
-        with TemporaryDirectory() as scratch:
-            found, tried = play_storm(one, Path(scratch), *sys.argv[3:])
+    for one in range(asked.seeds[0], asked.seeds[1] + 1):
+        with TemporaryDirectory() as scratch, patch.object(Tree, "retry_policy", policy):
+            found, tried = play_storm(one, Path(scratch), asked.link_layer, asked.fade)
         total.update(tried, breaches=len(found))
         print(one, dict(tried), *found[:5], flush=True)
     print("in all:", dict(total))
