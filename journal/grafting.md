@@ -70,6 +70,49 @@ Wrong guesses:
 - That renewing a helper's ration of searches with time would mend it. It was kept, but seed 16 then gave the worst run of all.
 - That the rest between rounds could be four minutes and a sixth of the round besides. Rounds then took fewer batches an hour than came.
 
+## Where the frames went
+Every frame of the same fading was sorted by its sender and its kind. For a round of eight batches, the 30 busiest motes sent 620 to 750 frames each, and only half were codewords.
+A round of four cost them 520 to 580, so most of the cost was the round's and not the batches'. Yet rounds took eight at most, and so came every 15 to 20 minutes.
+
+| found | mend |
+| --- | --- |
+| Fragments went in three copies at each hop, on top of their own redundancy, and often into a dead link first. One mote sent 295. | They go once, and a long burst of them waits for the parent's request. |
+| Each request went in two or three copies at each hop. | A hop may lose 30% before it gets another copy, and a route gets five tries at most. |
+| A leaf beyond a detour was asked twice for each single codeword. | A small branch is asked once for all batches, and a burst that came by a detour is acknowledged unasked. |
+| Helpers repeated codewords that were meant for other peers. | The sender marks those for a detour. |
+| A fork sent each pulled peer a burst of its own, 120 frames for a batch of 38. | Peers that ask together share one. |
+| Fades counted as loss, and the tree's links under one half grew from about 10 to 150. One of 0.15 carried 1,335 motes. | The estimate is of the link while it is alive. |
+| Some routes delivered a quarter of the frames. | The first searches take only good links, and shun helpers that have spent much or are large relays. |
+| A few sources in each round were given up, and never heard that their readings had sealed. | A fade is waited out for a child with readings. |
+| The first round of a spell mostly aborts, and the branch that it lost heard no least age. The retry met 17 batches. | The root reckons the age by the time that has passed, and such motes keep their younger readings back. |
+
+A round now takes up to twelve batches, and the next comes after 25 minutes. In the third hour the relays had frames for 7 to 12 batches, but once for three. Before, it was 3 to 9. Seven come in each period.
+The mends were measured together. At 600 motes, leaving out any one was lost in the scatter, and two seeds gave 278 frames a mote with them and 296 without.
+
+Fading lasts for three hours or a little more. Seeds 21, 22 and 24 were studied. Seeds 41 to 44 were played on the way, and 43 led to the last mend. Seeds 51 to 55 were played once, at the end.
+
+| seed | from hour | before | up to 16 batches, without the last mend | as built |
+| --- | --: | --: | --- | --: |
+| 21 | 1.1 | **94.11%** | 99.53% in an earlier form | 100% |
+| 22 | 0.5 | **98.74%** | 99.82% in that form | |
+| 24 | 0.3 | **76.09%** | 99.58% in that form | |
+| 41, 42, 44 | 0.3, 0.7, 1.3 | | 100%, 99.84%, 100% | |
+| 43 | 1.1 | | **stopped**: two relays ran out in a round of 14 batches, and seven failed | |
+| 51 to 54 | 0.3, 0.7, 1.1, 1.3 | | | 100% each |
+| 55 | 0.9 | | | **98.78%** |
+
+**Seed 55 breaches promise 7.** Its first round did not abort, so no age was named, and it turned away two batches of 14. The second aborted, and the third came too late for 24 readings.
+Seed 24's mean fell from 280 mJ to 178 in the earlier form.
+In peace on the radio that sleeps, three paired seeds of 600 motes gave the same figures to the last digit. On the ideal radio, seed 1 for five hours gave a mean of 73.2 against 70.2 before, and a busiest 1% of 182.9 against 175.4.
+
+Wrong guesses:
+- That a tree should wait longer for good links, with beacons repeated for a minute and poor links four times as slow. On seed 24 rounds took 15 to 20 minutes in place of 12 to 15, and had frames for 6 to 10 batches in place of 11.
+- That fragments could simply go once. Their parent then ran out of patience, and one round sealed 319 of 432 readings although every batch passed. Each fragment that comes now earns a try.
+  That has a price: over one very poor route a mote sent 481 fragments.
+- That sharing a burst at a fork was needless, since it showed nothing at 600 motes. Without it a fork ran out of frames on seed 21, and six batches of 14 failed.
+
+A spent relay still neither tells its branch nor hands it on.
+
 ## Can the fading mode go?
 It cannot. Grafts and detours were left on, and motes never concluded that links fade.
 
