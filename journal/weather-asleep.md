@@ -29,8 +29,40 @@ The runs after the first mend also had grafts. Those after four also had retry t
 **Small rounds or large?** On the ideal radio, rounds take at most eight batches while links fade, and follow closely. A tree here takes about 70 frames of every mote, so large rounds were tried.
 At 1,200 motes they were cheaper: 205 and 175 mJ for the busiest 1%, against 231 and 226. At 2,000 they sealed 82.2% in time, against 97.1%. Small rounds stay. Commit 4f8ccc1 has the large ones.
 
-**It is not solved at 3,000 motes.** A batch that takes a detour cannot share a train, and costs its sender about twice the frames. A round of eight batches then leaves no margin at a fork, and one spent relay
-costs every batch that has yet to cross it. Not tried: letting the first helper take part in the shared train, and a second tree for only the motes that a batch did not reach.
+### At 3,000 motes
+The guess was that forks ran out of frames. A trace of every frame showed otherwise: on rough ground, rounds failed because heavy links were given up with good detours at hand.
+In an undisturbed round 70% of the busiest motes' frames are codewords, so little could be gained there. While links faded, under half were.
+
+| seen | cause | mend |
+| --- | --- | --- |
+| a search reached its target, and no answer came | the answer was lost once and dropped, and the repeated search was taken for a copy | a detour stays queued until it is acknowledged |
+| a mote with six good neighbours searched through one | one brief call that failed struck a neighbour off. Invitations often failed so, since a leaf had slowed its samples | three failures strike it off, and the second brief call allows for a slower neighbour |
+| a good link was given up after 35 s and two searches | nobody yet knew that links were fading | 45 s more, wider searches sooner, and a peer that speaks again is taken back |
+| a helper and a parent ignored a child's answers for a minute | its fragments had brought the numbers of its detours round again | a detour is remembered by its content too |
+| routes ran over links of 0.2 to 0.6, at 300 to 700 headers a round | the first copy wins, and waking a neighbour took longer than the wait for a poor link | the sender waits up to 24 s |
+| a burst over a detour took three or four requests | the losses of its hops multiplied | receipts |
+| each end of a dead link sent it 100 to 180 frames | it was called at nearly every sample, with repeats | every six seconds, without |
+| searches took 19 to 54 frames of the mean mote in a round | two thirds or more of those were for branches of under 13 motes | those get two or three helpers |
+| **on harsh ground rounds fell 4 to 9 votes short** | a parent gave a small branch up before its third series of calls had failed, and so before any search | where links fade, one series is enough. In one round the lost votes fell from 121 to 11 |
+| rounds of four batches came every ten minutes | any least age counted as being behind | the next round comes when it can be filled, or after 20 minutes |
+
+Copies of a request for fragments are now answered once, the widest searches have a ration of their own, and a branch that the round cannot do without is waited for for six minutes.
+The mends were measured in groups, so it is not known what each is worth. The table has runs of eight hours, with the fade from hour 3 to hour 6.
+
+| | within 90 minutes, before | after | busiest 1%, before | after |
+| --- | --: | --: | --: | --: |
+| rough 1 | 83.4% | 100% | | 257 |
+| rough 2 | 80.3% | 100% | 304 | 275 |
+| rough 3 | | 100% | | 276 |
+| rough 1, undisturbed | 100% | 100% | 145.9 | 143.9 |
+| rough 2, undisturbed | 100% | CALM |
+
+Those runs came before two last changes. The 45 s had applied after the assignment too, and a graft then came after its orphans had voted. They no longer do, and motes wait 28 s longer for a batch that a graft holds up.
+
+**It is not solved on harsh ground.** Seeds 1 and 3 were stopped once several rounds had sealed little or nothing, and seed 2 did no better with a fade that began earlier.
+In the rounds that were traced, a link to 600 motes or more had only a way round of three to six helpers, or over a poor link, and its ends ran out of frames or time.
+A round that takes over 18 minutes then misses a retry time, and the next comes after 40. The median mote spends 140 to 200 frames on a round, so three rounds an hour leave a neck little.
+Not tried: letting a helper that already has a batch serve it, letting the first helper take part in the shared train, and a second tree for only the motes that a batch did not reach.
 
 ## Heavy loss
 Nothing is owed while no link delivers half. But readings that are offered just after the loss has ended are owed their 90 minutes, and the mesh then has three handicaps.

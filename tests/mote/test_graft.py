@@ -62,8 +62,8 @@ def _has_voted(current: Round) -> bool:
 
 def _find_relay(out: Path, mesh: dict[str, Any], is_ripe: Callable[[Round], bool]) -> tuple[float, int, int]:
     """The first hour at which a relay of a large branch is ripe, that relay, and its round."""
-    simulator = small_mesh(out, **mesh)
-    for tenths in range(int(0.3 * HOUR_S * 10), int(1.2 * HOUR_S * 10)):
+    simulator = small_mesh(out, **mesh | {"hours": 2.5})  # the first tree may happen to have none
+    for tenths in range(int(0.3 * HOUR_S * 10), int(2.2 * HOUR_S * 10)):
         hour = tenths / 10 / HOUR_S
         simulator.run_until(hour)
         for mote, core in simulator.mesh.cores.items():
@@ -88,7 +88,9 @@ def test_a_round_outlives_a_relay(tmp_path: Path, link_layer: str, is_ripe: Call
     mesh = MESH | {"radio": {"neighbours": 12, "loss": 0.1, "link_layer": link_layer}}
     hour, relay, nonce = _find_relay(tmp_path / "calm", mesh, is_ripe)
     out = tmp_path / "upset"
-    play_mesh(out, fault=[{"at": hour, "kind": "destroy", "motes": [relay]}], flight=[{"at": 1.4}], **mesh)
+    later = int(hour >= 1.2)
+    mesh |= {"hours": 1.5 + later, "flight": [{"at": 1.4 + later}]}
+    play_mesh(out, fault=[{"at": hour, "kind": "destroy", "motes": [relay]}], **mesh)
     events = [event for _, _, event in read_mote_events(out)]
     assert any(isinstance(event, Grafted) and event.lost == relay for event in events)
     decided = next(event for event in events if isinstance(event, RoundDecided) and event.round == nonce)

@@ -7,7 +7,17 @@ whether *all* the readings that it forwarded passed, so no reading needs a name 
 from functools import partial
 from math import inf, log, sqrt
 
-from frostline.formats.frames import Coded, Decision, Message, Phase, RankReport, Reject, SubtreeReport, Vote
+from frostline.formats.frames import (
+    HELPERS_MAX,
+    Coded,
+    Decision,
+    Message,
+    Phase,
+    RankReport,
+    Reject,
+    SubtreeReport,
+    Vote,
+)
 from frostline.mote.disseminate.base import Disseminator
 from frostline.mote.events import DropReason
 from frostline.mote.round.aggregate import VoteCount, add_votes, is_within
@@ -70,7 +80,8 @@ class Disseminating(RoundPhase):
         for number in ranges.own_batches:
             self._timers.after((number + 1) * slot_steps * STEP_S, partial(self._launch, collector, number))
         least_s = _CROSSING_S * sqrt(self._participant.config.deployed)
-        self._grafts_s = _STALL_CROSSINGS * least_s
+        calls_s = self._tree.router.search_s(HELPERS_MAX) / self._timers.timeout_scale
+        self._grafts_s = _STALL_CROSSINGS * least_s + calls_s
         crossing_s = max(crossing_s, least_s)
         if self._tree.radio.is_addressed:  # a tree that had to wake its motes grew far slower than batches go
             crossing_s = min(max(crossing_s, _SLEEPY_CROSSING * least_s), _SLEEPY_CROSSING_MAX * least_s)

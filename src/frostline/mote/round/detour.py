@@ -341,13 +341,9 @@ class DetourHelper:
 
     def _can_extend(self, sender: int, search: Detour) -> bool:
         helpers_after = min(search.ring, HELPERS_MAX) - search.route_length
-        if (
-            helpers_after < 0
-            or self._searches >= self._ration(search.ring)
-            or self._radio.budget.is_nearly_spent
-        ):
+        if helpers_after < 0 or self._searches >= self._ration(search.ring):
             return False
-        if len(self._waiting) >= _WAITING_MAX:
+        if len(self._waiting) >= _WAITING_MAX or self._radio.budget.is_nearly_spent:
             return False
         # A helper may have to pass on every batch, so at first the search is for one that has the frames.
         if not self._radio.overhears and search.ring == 1 and self._radio.budget.is_half_spent:

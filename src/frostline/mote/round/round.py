@@ -159,6 +159,7 @@ class Round:
         self._phase.stop()
         self.participant.take_assignment(assignment)
         self.tree.is_fading |= assignment.is_fading > 0
+        self.tree.has_assignment = True
         self.ranges = ranges = IndexRanges(assignment, self.tree, collector, self.participant)
         disseminator = self._new_disseminator(assignment, ranges.peers())
         phase = Disseminating(self.participant, self.tree, self._broadcast, ranges, disseminator, report)

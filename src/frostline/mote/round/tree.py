@@ -76,6 +76,7 @@ class Tree:
         self.children: dict[int, Child] = {}
         self.heard_s: dict[int, float] = {}  # by peer; one that is dropped is struck out
         self.is_fading = is_fading
+        self.has_assignment = False
         self.router = Router(radio, timers)
         self.helper = DetourHelper(radio, timers)
         self._telemetry = telemetry
@@ -241,8 +242,9 @@ class Tree:
             report = self.children[peer].report if peer in self.children else None
             is_vital = report is not None and report.motes > _VITAL_SLACKS * self.slack
             return policy.outlasting(_FADE_S / self.timers.timeout_scale if is_vital else self.fade_s)
-        may_have_faded = (self.is_fading or is_worth_it) and self.radio.neighbours.is_good(peer)
-        if may_have_faded and not self.radio.overhears:
+        # Until the assignment, links may be fading unknown to this mote. After it, a graft must not be late.
+        may_have_faded = self.is_fading or (is_worth_it and not self.has_assignment)
+        if may_have_faded and not self.radio.overhears and self.radio.neighbours.is_good(peer):
             return policy.outlasting(_SEARCHES_S / self.timers.timeout_scale)
         return policy
 
