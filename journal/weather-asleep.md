@@ -55,9 +55,11 @@ The mends were measured in groups, so it is not known what each is worth. The ta
 | rough 2 | 80.3% | 100% | 304 | 275 |
 | rough 3 | | 100% | | 276 |
 | rough 1, undisturbed | 100% | 100% | 145.9 | 143.9 |
-| rough 2, undisturbed | 100% | CALM |
+| rough 2, undisturbed | 100% | 100% | 143.3 | 147.6 |
 
+Undisturbed, the mean mote rose from 87.8 and 88.0 to 90.1 and 93.9. Rough 2 had twelve rounds for eleven, and two runs each cannot tell that from chance.
 Those runs came before two last changes. The 45 s had applied after the assignment too, and a graft then came after its orphans had voted. They no longer do, and motes wait 28 s longer for a batch that a graft holds up.
+With those, rough 4 was run through its first five rounds of fading, and each sealed all that it took.
 
 **It is not solved on harsh ground.** Seeds 1 and 3 were stopped once several rounds had sealed little or nothing, and seed 2 did no better with a fade that began earlier.
 In the rounds that were traced, a link to 600 motes or more had only a way round of three to six helpers, or over a poor link, and its ends ran out of frames or time.
