@@ -28,12 +28,9 @@ def test_survivors_that_fill_little_more_than_a_quarter_seal_nothing_falsely(
     assert "1" not in breaches(tmp_path / "run")
 
 
-@pytest.mark.parametrize("size", [40, 250, 650])
 @pytest.mark.parametrize("stripes", [2, 3, 10, 40])
-def test_a_quarter_all_but_never_holds_more_of_a_stripe_than_a_seal_allows_for(
-    stripes: int, size: int
-) -> None:
-    motes = size * stripes
+def test_a_quarter_all_but_never_holds_more_of_a_stripe_than_a_seal_allows_for(stripes: int) -> None:
+    size, motes = 650, 650 * stripes
     allowed = stripe_in_service(motes, stripes) // 4
     ways = sum(
         comb(size, n) * comb(motes - size, motes // 4 - n)

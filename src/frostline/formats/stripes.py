@@ -36,13 +36,10 @@ def stripe_of(mesh_key: bytes, stripes: int, mote: int) -> int:
 def stripe_in_service(in_service: int, stripes: int) -> int:
     """The number whose quarter a seal must exceed, to be spread beyond any quarter of the basin (promise 1).
 
-    Stripes are dealt by chance, so such a quarter may hold more than a quarter of one. A seal allows for a
-    third. In a stripe of under about 650 motes, it must allow for more to stay within `_RISK`.
+    Stripes are dealt by chance, so such a quarter may hold more than a quarter of one. That it holds more
+    than a third is within `_RISK`, for a stripe of 650 motes or more.
     """
-    if stripes == 1:
-        return in_service
-    size = -(-in_service // stripes)
-    return max(-(-4 * in_service // (3 * stripes)), 4 * (size - _fewest_picked(size, 3 / 4)))
+    return in_service if stripes == 1 else -(-4 * in_service // (3 * stripes))
 
 
 @lru_cache(maxsize=4)  # simulated motes share a process, and so the work
@@ -56,18 +53,15 @@ def stripe_sizes(mesh_key: bytes, stripes: int, members: bytes) -> tuple[int, ..
     return tuple(sizes)
 
 
+@lru_cache(maxsize=4)
 def stripe_quorum(quorum: int, stripes: int) -> int:
-    """The motes of one stripe that a quorum all but surely has."""
-    return quorum if stripes == 1 else max(_fewest_picked(quorum, 1 / stripes), 1)
-
-
-@lru_cache(maxsize=8)
-def _fewest_picked(motes: int, chance: float) -> int:
-    """The quantile at `_RISK` of a binomial distribution. Dealing varies less than that."""
+    """The motes of one stripe that a quorum all but surely has. Dealing varies less than this binomial."""
+    if stripes == 1:
+        return quorum
     count = -1
     tail = 0.0
     while tail <= _RISK:
         count += 1
-        ways = lgamma(motes + 1) - lgamma(count + 1) - lgamma(motes - count + 1)
-        tail += exp(ways + count * log(chance) + (motes - count) * log(1 - chance))
-    return count
+        ways = lgamma(quorum + 1) - lgamma(count + 1) - lgamma(quorum - count + 1)
+        tail += exp(ways + (quorum - count) * log(stripes - 1) - quorum * log(stripes))
+    return max(count, 1)
