@@ -187,7 +187,7 @@ Four tests had been weakened, besides the two that 07e788c restored. Each is res
 | No visit dates what came after it (ba4e876) | Sound. It can only make an age smaller. |
 | Every landing salvages (d2adc20) | Sound. The salvage comes before the cover and the verdicts. |
 | A batch that verifies spoils no verdict (e2ac36c, 07e788c) | The first let a forged batch pass. The second mended that only while a quorum's horizons were at hour 0. In an older survey, a captured mote that was met first still got `complete` with a reading left out, against two honest holders. **Mended**, and `test_small_quorums` now runs at both ages. |
-| A seal takes a third of a stripe (6f65716) | Sound for stripes of 650 motes, which the default quorum ensures at deployment. **A chosen quorum allows smaller ones, and they are not refused** ([scale.md](../docs/scale.md#stripes)). |
+| A seal takes a third of a stripe (6f65716) | Sound for stripes of 650 motes, which the default quorum ensures at deployment. A chosen quorum allowed smaller ones, which are now refused ([scale.md](../docs/scale.md#stripes)). |
 
 ## Clocks, fading and the radio that sleeps
 Someone who wrote none of them read every edit to an existing test or checker after 2d29426. No limit was loosened and no seed was changed.
@@ -215,5 +215,5 @@ Someone who wrote none of them read every edit to an existing test or checker af
 | A boot tries a write; the later fate stands | Sound. A fate is written only for a pending reading, so no second one follows one that was told. |
 | A straggler is left out of a cover | Sound. It is then left out of the quorum too, and missing batches are still judged with it. |
 | `is_polluted` asks whether most holders uphold a content | Sound. It can only spoil more verdicts. |
-| A seal's share of a small stripe | Sound, and never less than before. The binomial bound holds for any quarter, since each run of ids gives a stripe one mote. It takes a stripe's size from the motes in service, which is only approximate after many are retired. |
+| A seal's share of a small stripe | Sound, but it was taken out again: five tests then failed, since a stripe of 100 motes could not seal after losing 40%. Such stripes are refused instead. |
 | `take_back` | Sound, as [seal.md](../docs/seal.md#grafts-keep-b-honest) argues. A mote neither reports nor votes while it calls, so the report that it restores belongs to the phase that it is still in. Any adoption voids every saved report. The child's readings keep their places meanwhile, and a child that has rebooted has another nonce. The timer of the old calls is not cancelled, so a child that is lost again at once may be called for twice over and given up sooner. That costs only time. |

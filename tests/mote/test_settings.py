@@ -50,6 +50,7 @@ def is_accepted(survey: Survey) -> bool:
         (3_000, 800, {"quorum": 100}, {"quorum": 154, "readings_per_hour": 487}),
         (3_000, 800, {"quorum": 2_500}, {"quorum": 2_249}),
         (12_000, 3_200, {"quorum": 300}, {"quorum": 847, "readings_per_hour": 1_000}),
+        (1_000, 3_200, {"quorum": 700}, {"readings_per_hour": 1_199}),
         (3_000, 800, {"quorum": 300, "window_hours": 168}, {"window_hours": 66, "readings_per_hour": 288}),
         (3_000, 800, {"holders": 2_000}, {"holders": 1_908}),
         (6, 6, {"holders": 3}, {"quorum": 4}),

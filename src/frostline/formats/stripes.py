@@ -9,6 +9,7 @@ from hashlib import blake2s
 from math import exp, lgamma, log
 
 READINGS_PER_STRIPE = 800  # an hour; half as many again still fit
+STRIPE_MOTES_MIN = 650  # or a quarter of the basin might hold over a third of one
 _WIDE_MOTES = 6_000  # more may need GF(65,536), whose coefficients take twice the flash,
 _WIDE_STRIPE_READINGS_MAX = 1_000  # so that only this many readings an hour fit
 _RISK = 2**-20  # that a quorum picked without the key has too few of some one stripe
@@ -37,7 +38,7 @@ def stripe_in_service(in_service: int, stripes: int) -> int:
     """The number whose quarter a seal must exceed, to be spread beyond any quarter of the basin (promise 1).
 
     Stripes are dealt by chance, so such a quarter may hold more than a quarter of one. That it holds more
-    than a third is within `_RISK`, for a stripe of 650 motes or more.
+    than a third is within `_RISK`, for a stripe of STRIPE_MOTES_MIN or more.
     """
     return in_service if stripes == 1 else -(-4 * in_service // (3 * stripes))
 

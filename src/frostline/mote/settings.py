@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from frostline.errors import UserError
-from frostline.formats.stripes import stripe_in_service
+from frostline.formats.stripes import STRIPE_MOTES_MIN, stripe_in_service
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote.disseminate.guided import Guided, has_room_for_silent
 from frostline.mote.seal_bound import fewest_holders, most_silent
@@ -24,7 +24,7 @@ def check_settings(survey: Survey, where: str = "") -> None:
     With the default quorum and holders only the window is checked, though a basin may be too small to seal.
     """
     is_default = survey.chosen_quorum is None and survey.holders == DEFAULT_HOLDERS
-    checks = [] if is_default else [_quorum_too_high, _quorum_too_low, _too_many_holders]
+    checks = [] if is_default else [_quorum_too_high, _stripes_too_small, _quorum_too_low, _too_many_holders]
     for check in (*checks, _window_too_long):
         if refusal := check(survey):
             raise UserError(where + refusal)
@@ -47,6 +47,22 @@ def _quorum_too_high(survey: Survey) -> str | None:
     return (
         f"the quorum is {survey.quorum:,}, but a seal takes most of the {survey.deployed:,} motes, and two"
         f" thirds of a quorum may be silent; make `quorum` {highest} or less"
+    )
+
+
+def _stripes_too_small(survey: Survey) -> str | None:
+    """The default quorum is large enough to rule them out."""
+
+    def fits(k: int) -> bool:
+        stripes = replace(survey, readings_per_hour=k).stripes
+        return stripes == 1 or survey.deployed >= stripes * STRIPE_MOTES_MIN
+
+    k = survey.readings_per_hour
+    if survey.chosen_quorum is None or fits(k):
+        return None
+    return (
+        f"{k:,} readings an hour take {survey.stripes} stripes, and each needs {STRIPE_MOTES_MIN} motes to be"
+        f" surely spread over the basin; add motes, or make `readings_per_hour` {_last(1, k, fits)} or less"
     )
 
 
