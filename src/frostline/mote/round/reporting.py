@@ -83,8 +83,9 @@ class Collecting(RoundPhase):
             for mote, child in self._tree.living_children()
             if child.report and 4 * child.report.motes > report.motes
         ]
-        if self._tree.radio.is_addressed and self._tree.parent is not None:
-            heavy.append(self._tree.parent)
+        if self._tree.radio.is_addressed:
+            heavy += [] if self._tree.parent is None else [self._tree.parent]
+            heavy = list(map(self._tree.router.stand_in, heavy))  # each hop of a detour repairs its losses
         own_budget = self._cost.batch_budget(report, heavy, self._tree.is_fading, below)
         budgets = [own_budget, *(each.batch_budget for each in below)]
         for child in self._tree.children.values():
