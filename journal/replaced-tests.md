@@ -203,8 +203,10 @@ Someone who wrote none of them read every edit to an existing test or checker af
 | `support/ram_tables` | The limit is the same. Two entries grew, and the new containers are counted. |
 | `mote/test_retry_times`, `checks/bench/rig.py`, `checks/devices/daemons.py` | Code moved, and no value changed. |
 | `formats/test_drone_formats`, `mote/test_strangers` | They follow the new field of `TimeSync`. |
-| `mote/test_serving`, `mote/test_stripe_spread`, `drone/test_small_quorums` | They only add cases. |
+| `mote/test_serving`, `mote/test_settings`, `drone/test_small_quorums` | They only add cases. |
+| `mote/test_stripe_spread` | It is as it was. Its cases of 40 and 250 motes came and went with a mend (below). A survey can still get such stripes by retiring motes, and the promises now say so. |
 | `mote/test_graft`, `test_hints`, `test_vain_calls`, `drone/test_moving_mesh` | The restorations of the last section have survived the merges. |
+| `mote/test_graft`: the search for a relay runs to hour 2.2, not 1.2 (8e1f9f1) | As strict. The old test was wrong to count on the first trees having such a relay. Only one case of five looks further: `rendezvous` while collecting, which strikes at hour 1.92 and flies an hour later than it did. Its earlier rounds hide no failure, since both seal every batch on 200 votes. |
 | `mote/relay_storm` | The reader added `--fade` and `--impatient`. Without them it draws as before. |
 
 ### The safety mends, read as code

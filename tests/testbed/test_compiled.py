@@ -9,9 +9,11 @@ from pathlib import Path
 import pytest
 
 import frostline
+from frostline import compiled
 from frostline.audit.torture.draw import draw
 from frostline.testbed.scenario.schema import write_scenario
 from tests.support.small_mesh import contents
+from tests.support.stub_motes import write_toy
 
 _RUN_AND_TELL = """
 import atexit, sys
@@ -40,6 +42,15 @@ def test_a_storm_gives_the_same_bytes_compiled_and_plain(storm: Path, tmp_path: 
         pytest.skip("this source has not been compiled; `make compiled` does that")
     assert simulate(storm, tmp_path / "plain", FROSTLINE_PLAIN="1") == ".py"
     assert contents(tmp_path / "compiled") == contents(tmp_path / "plain")
+
+
+def test_a_compiled_installation_runs_motes_on_processes(tmp_path: Path) -> None:
+    if not compiled.is_up_to_date():
+        pytest.skip("this source has not been compiled; `make compiled` does that")
+    write_toy(tmp_path, hours=1)
+    command = [sys.executable, "-m", "frostline", "run", "toy.toml", "--out=run"]
+    environment = os.environ | {"PYTHONPATH": str(compiled._BUILD.parent)}
+    subprocess.run(command, cwd=tmp_path, env=environment, check=True)
 
 
 def test_after_an_edit_the_source_runs(storm: Path, tmp_path: Path) -> None:

@@ -32,6 +32,10 @@ class Tally:
         self.tx_kinds: Counter[tuple[bytes, int]] = Counter()  # frames, by first byte and size
         self.rx_kinds: Counter[tuple[bytes, int]] = Counter()
 
+    def __getnewargs__(self) -> tuple[int]:
+        """A shard sends its tally to the runner, and a compiled class is unpickled through `__init__`."""
+        return (len(self.tx_bytes),)
+
     def sent(self, sender: int, frame: bytes, now_s: float) -> None:
         self.sent_at_s[sender].append(now_s)
         self.tx_bytes[sender] += len(frame)
