@@ -77,6 +77,10 @@ class Meter:
         self._up_since_s = [0.0] * len(batteries_j)
         self._was_up: set[int] = set()
 
+    def __getnewargs__(self) -> tuple[list[float]]:
+        """A live mesh pickles its meter. See `Tally`."""
+        return ([],)
+
     def set_up(self, mote: int, up: bool, now_s: float) -> None:
         if up:
             self._up_since_s[mote] = min(self._up_since_s[mote], now_s)
