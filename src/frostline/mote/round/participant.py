@@ -141,9 +141,10 @@ class Participant:
         if not self._assignment.can_seal or self.role is Role.RELAY_ONLY:
             return Vote()
         is_witness = self._freshness.note_vote(self._membership, self._assignment.previous)
-        lacking = self._assignment.every_batch & ~self._stored
         if not self._freshness.make_durable():
             return Vote()
+        self._stored &= self._store.read_back(self.name)  # the first may have been written minutes ago
+        lacking = self._assignment.every_batch & ~self._stored
         if self.role is Role.NON_VOTING:
             return Vote(non_voting=0 if lacking else 1)
         return Vote(backed=1, witnesses=int(is_witness), short=lacking)

@@ -256,6 +256,12 @@ class Store(LogIndex):
         self._lose(index, number)
         return None
 
+    def read_back(self, name: RoundName) -> int:
+        """The batches of that round whose codewords are sound, as a bitmap."""
+        if (index := self.rounds.get(name)) is None:
+            return 0
+        return sum(1 << number for number in list(index.addresses) if self.row_of(index, number))
+
     def _lose(self, index: RoundIndex, number: int) -> None:
         del index.addresses[number]
         index.held &= ~(1 << number)
