@@ -74,3 +74,27 @@ Grafts with replays and reboots, hints, the change of key, the closing of roster
 - No season was built on real processes or daemons, and none with stripes or at 3,000 motes.
 - Eviction counts sealed readings to guard against a fast clock, and counts one twice if it sealed twice. With fast clocks everywhere and many such readings, it might take a round of the window. This was only reasoned.
 - Two devices that run under one id are still both counted.
+
+## The check after the last mends
+Someone who wrote none of the vault ran these on 8cafd44, on an overloaded machine. [The suite's page](../checks/README.md#not-checked) gained the new promises that no season checks.
+
+| check | result |
+| --- | --- |
+| all 24 seasons of `python -m checks`, with `daemons` and `daemons-planted` | Every promise held, and every rule met a case. The motes on processes ran the source, and the simulated ones were compiled |
+| a first start of that suite, with everything compiled | **Stopped,** since the first six seasons on processes could not run (below). The live run among `blackout`'s mistakes later failed for the same cause, and passed on the source |
+| `relay_storm` 1 to 12 | clean: 276 faults, 288 grafts and 2,078 readings sealed |
+| `relay_storm 1 6 rendezvous --fade 0.2 --impatient` | clean: 547 children and 442 parents taken back, and 511 readings sealed. Two seeds sealed nothing |
+| `aimed_overflight` 1 to 20 | clean |
+| `tiny_surveys` 1 to 200 | **Seed 114 broke promise 1,** as it does on 2d29426 (below) |
+
+The plain storm hardly takes anybody back: once, in two runs on `rendezvous`. So `--impatient` makes motes give up their peers far too soon.
+A bug was then planted, by which a child is taken back after a graft. Two seeds of eleven saw it, one as 179 votes counted for 93.
+
+**A vote for damaged codewords.** In seed 114, seven flashes of fifteen were corrupted after most of a round's codewords were written, and 13 s before the votes. All voted.
+Five readings sealed on fewer than the survey's 11 holders, the first on 7. No quorum failed to decode. A mote now reads its codewords back before it votes (db6e3fe).
+Damage between a vote and its seal cannot be seen by any protocol, and the monitor would still call that a breach.
+
+**A compiled installation could not run motes on processes,** because `Tally` and `Meter` did not unpickle. `make setup` runs those from the source, so it was not affected. Both are mended, and the season `flood` then held, compiled.
+
+The suite was not played again on db6e3fe. There, `tiny_surveys` 1 to 200, `torture --aimed` 1 to 10 and `relay_storm` 1 to 3 were clean.
+Three undisturbed hours of 64 motes on the cc2420 gave the same ledger and radio meters as before, byte for byte.
