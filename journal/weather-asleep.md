@@ -97,3 +97,5 @@ and it takes about 150 frames to tell them apart.
 ## Wrong guesses
 - That rounds failed for want of detours. After the first four mends most of them sealed, and it was the decision that failed.
 - That the time could look after itself for one round. A branch that misses one step is missed by the next round's calls, which looks like more fading.
+- That an adopter of seven orphans was too wary when it reckoned each as a link of 0.45. It now goes by the link to the first helper, and so took on every batch.
+  But one helper carried all seven, fell below a quarter of its frames, and then dropped their votes. Such a helper now passes on votes and the decision. No report yet speaks for a helper's frames.

@@ -23,13 +23,16 @@ from zlib import crc32
 from frostline.formats.frames import (
     DETOUR_BYTES,
     HELPERS_MAX,
+    Ack,
     Coded,
+    Decision,
     Detour,
     Fragment,
     Graft,
     Message,
     RankReport,
     Vacancy,
+    Vote,
     pack_inner,
     unpack_inner,
 )
@@ -300,7 +303,7 @@ class DetourHelper:
             self._seen.append(name)
             taken = route if isinstance(message, Graft) else behind  # one frame heard directly proves little
             return Arrival(route[0], tuple(reversed(taken[1:])), message)
-        if mote == ahead[0] and not self._radio.budget.is_nearly_spent:
+        if mote == ahead[0] and self._can_spare_frames_for(inner):
             self._seen.append(name)
             self._lay_trail(sender, ahead[1], inner)
             _forward(self._radio, ahead[1], detour)
@@ -337,6 +340,12 @@ class DetourHelper:
             self._calls += 1 if self._radio.overhears else 2 * _CALLED_MAX
             _flood_call(self._radio, longer)
         self.on_call(Call(route[0], tuple(reversed(route[1:])), call.target, vacancy))
+
+    def _can_spare_frames_for(self, inner: bytes) -> bool:
+        """Where another route is slow to find, a helper that the batches have spent still ends the round."""
+        if not self._radio.budget.is_nearly_spent:
+            return True
+        return not self._radio.overhears and isinstance(unpack_inner(inner), Vote | Ack | Decision)
 
     def _is_fit(self, neighbour: int, search: Detour) -> bool:
         neighbours = self._radio.neighbours
