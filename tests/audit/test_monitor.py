@@ -121,6 +121,7 @@ def test_the_command_exits_1_on_a_breach(tmp_path: Path, monkeypatch: pytest.Mon
     command = ["sim", write_toy(tmp_path, **SEASON | {"hours": 1}), "--monitor", "--out"]
     assert frostline(*command, tmp_path / "sound").exit_code == 0
     monkeypatch.setattr(Store, "add_codeword", lambda *arguments: True)
+    monkeypatch.setattr(Store, "read_back", lambda *arguments: -1)  # or the mote would notice, and not vote
     result = frostline(*command, tmp_path / "buggy")
     assert result.exit_code == 1
     assert "breach of M: promise 1" in result.output

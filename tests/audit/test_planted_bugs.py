@@ -134,6 +134,8 @@ def test_the_check_names_the_broken_promise(tmp_path, monkeypatch, promise, bug,
     status, output = play_and_check(tmp_path / "sound", protocol, season)
     assert status == 0, output
     plant(monkeypatch, *BUGS[bug])
+    if bug == "pledge_without_storing":  # or the mote would notice, and not vote
+        plant(monkeypatch, Store, "read_back", lambda *_: -1)
     status, output = play_and_check(tmp_path / "buggy", protocol, season)
     assert status == 1
     assert f"breach of {promise}:" in output
