@@ -1,11 +1,36 @@
 # What was run, on which commit
 
-The last change to any behaviour is 2c71b38, in the mote. Edits to tests and checkers were read by someone who did not make them
-([replaced-tests.md](replaced-tests.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too.
+Edits to tests and checkers were read by someone who did not make them
+([replaced-tests.md](replaced-tests.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too. The newest come first.
+
+## After the second hunt, and the mends for fading
+The last change to the mote is db6e3fe, and 0b67a9f has it. [The second hunt's page](second-hunt.md#the-check-after-the-last-mends) has the check from outside, which was made two changes earlier.
+
+| check | commit | result |
+| --- | --- | --- |
+| first torture, ideal radio | 0b67a9f | 157 seeds, none failed |
+| aimed torture, ideal radio | 0b67a9f | 318 seeds, none failed |
+| aimed torture, cc2420 | 0b67a9f | 122 seeds, none failed |
+| first torture, cc2420 | 0b67a9f | 38 seeds. **In seed 34 a wiped mote did not refill** |
+| aimed torture on shadowed ground, ideal radio | 76f57f8 | 49 seeds, none failed |
+| the same on the cc2420 | 2d29426, and with the first mends for fading | **Seed 32 sealed only 98% in time on both,** with links dead for 30% of the time |
+| the landslide on 300 motes, cc2420, seeds 1 to 12 | soon after 2d29426 | clean |
+| `make test` | 0b67a9f | **7 of 2,336 failed,** all by planting a false vote that the mote now notices. They plant it deeper, and pass |
+
+The tortures were stopped well short of their 1,000, 2,000 and 500 seeds. `make fuzz` and `make model` were not repeated.
+
+| the busiest 1% on rough ground, seeds 1 to 3 | 2d29426 | after |
+| --- | --- | --- |
+| cc2420, 50 hours | 120.8, 111.5, 120.5 | 116.0, 115.6, 122.9 at 46f198b |
+| ideal radio, 10 hours | 155.6, 145.1, 146.0 | 153.3, 150.7, 156.3 at 0b67a9f |
+
+So the ideal radio's figure may have risen by about 3%. Its mean did not.
+
+The change to those seven tests was read by someone who did not make it, and is as strict. So was db6e3fe, which can only take votes away.
 
 ## A check from outside, after grafts, upkeep and real daemons
 Its author wrote none of the vault. [The suite's page](../checks/README.md) lists the promises, and those that no season checks. The mote, the daemon and the drone were read, and faults were aimed at what looked weak.
-That found four breaches. Each has a test that fails without its mend. The mends themselves have not had a second reader.
+That found four breaches. Each has a test that fails without its mend. The mends have since had a second reader.
 
 | promise | breach | mend | test |
 | --- | --- | --- | --- |
@@ -33,7 +58,7 @@ Two limits were only written down. A boot from a flash that has been taking no w
 **The first form of `daemons` failed, and the test was changed.** Its air was a thread beside the sensors' threads, and heard again every frame that it passed on. The machine was overloaded too.
 On a calm bench, one frame in a hundred waited 6 survey seconds in it, and the sensors' work grows with the backlog. At such delays [seals are known to be late](../docs/promises.md#where-progress-stops). The failed run's own delays were not measured.
 The same offers and much the same faults sealed in time in the simulator, in six runs of six. The air is now a process of its own, and the season takes a third of the CPU time.
-Its speed, seed, load, faults and limits are as they were. A mutation now counts as caught if it brings a new failing case, and no longer only if it brings more. Nobody else has yet read these two changes.
+Its speed, seed, load, faults and limits are as they were. A mutation now counts as caught if it brings a new failing case, and no longer only if it brings more. Both changes have since been [read by someone else](replaced-tests.md).
 
 ## Since the rules for time and standing changed
 | check | commit | result |

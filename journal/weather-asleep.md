@@ -87,9 +87,12 @@ That counts as an overload, so readings over 40 minutes old became backlog. Spar
 | seed 1, at 2d29426 | 9.5 | 99.47% | **98.55%**: 6 late | not yet due |
 | seed 1, sparing 20 minutes more | 14 | 99.81% | 99.83%: 7 late | all |
 | seed 2, the same | 14 | **98.65%** | 99.85% | **2,811 of 2,814** |
-| harsh ground, the same | 14 | **85.51%** | **89.40%** | **553 of 2,711** |
+| seed 2, at 46f198b | 14 | **94.94%** | **95.12%** | all |
+| harsh ground, at 46f198b | 14 | **87.12%** | **94.42%** | **874 of 2,661** |
+| harsh ground, sparing 20 minutes more | 14 | **85.51%** | **89.40%** | **553 of 2,711** |
 
-On harsh ground rounds then took 3 to 12 batches each for seven hours, which is hardly more than arrived.
+46f198b has the later mends for fading and for rounds that lag. It is worse on seed 2, and on both grounds its hours stay costly for longer. Why was not traced.
+In the last run, rounds took 3 to 12 batches each for seven hours, which is hardly more than arrived.
 
 Not tried: noticing the loss and then keeping still. That would save the frames, the rates and the estimates all at once. The difficulty is that a link which delivers 0.5 is owed its rounds, and one that delivers 0.38 is not,
 and it takes about 150 frames to tell them apart.
