@@ -38,8 +38,7 @@ _FORK_MARGIN = 0.85  # since the next tree's busiest fork may be busier
 _CAUTIOUS_GROWTH = 1.1
 _FADING_PERIOD_S = 25 * 60  # a round is then slow, and half of what it costs is not for its batches
 _FADING_BATCHES_MAX = 12  # the busiest relay, by detours that no report foresees, spends 100 frames on each
-_CALLED_FADING_PERIOD_S = 20 * 60  # the same two where each neighbour must be called
-_CALLED_FADING_BATCHES_MAX = 8
+_CALLED_FADING_BATCHES_MAX = 8  # where each neighbour must be called
 _FADING_SHARE_INVITED = 0.8  # the root's last batch is short, and some sources never hear the least age
 _FADING_BATCHES_INVITED = 6.5  # at least, since the next tree may well have more frames than this one
 _OVERLOAD_HOURS = 1.5  # of traffic; a round that turns more away leaves readings that cannot all be in time
@@ -219,14 +218,13 @@ class Pacing:
         """A batch mixes readings of all ages, so only their sources can let the oldest go first."""
         if decision.outcome == Outcome.STORED_UNSEALED:
             return 0
-        batch_s = HOUR_S * self._shape.readings / self._config.readings_per_hour
         left = self.report.batches - decision.passed.bit_count()
-        left_s = left * batch_s
+        left_s = left * self._batch_s
         if decision.outcome == Outcome.ABORTED and not self._is_addressed:
             left_s = max(left_s, self.last.due_ticks * TICK_S)  # what a lost branch has, no report says
         waiting_s = self.last.age_min_s + left_s + period_s  # of traffic, by the next round
         invited = max(_FADING_SHARE_INVITED * self.batch_budget, _FADING_BATCHES_INVITED)
-        return min(max(int((waiting_s - invited * batch_s) // 60), 0), AGE_MIN_MINUTES_MAX)
+        return min(max(int((waiting_s - invited * self._batch_s) // 60), 0), AGE_MIN_MINUTES_MAX)
 
     @property
     def _is_queueing(self) -> bool:
@@ -286,8 +284,7 @@ class Pacing:
             return min(fills_s - self.last.age_min_s, _FADING_PERIOD_S / stripes)
         if assignment.is_fading:
             is_behind = has_backlog or report.batches > assignment.batches or self.last.age_min_s
-            usual_s = _CALLED_FADING_PERIOD_S if self._is_addressed else _FADING_PERIOD_S
-            return 0.0 if is_behind else usual_s / stripes
+            return 0.0 if is_behind else _FADING_PERIOD_S / stripes
         is_retry = not self.last.sealed and self.last.starved < STARVED_AT_A_NECK
         if is_retry and report.batches > assignment.batches > 0:
             return 0.0  # what it turned away has already waited for a round that failed
