@@ -24,11 +24,17 @@ def the_archive_is_never_wrong(record):
 
 
 def gaps_are_said_aloud(record):
+    """A gap fails a flight, unless it was before the window of an earlier one that showed it and heard a quorum."""
+    old = set()
     for archive in (archive for archive in record.archives if archive.at >= 0):
         hours = list(range(math.floor(archive.at) + 1))
         yield [hour for hour, _ in archive.verdicts] == hours, f"{archive.label}: not one row for each hour"
         has_gap = archive.complete != set(hours)
-        is_said = archive.says_gap == has_gap and archive.exit in (None, int(has_gap))
+        gaps = set(hours) - archive.complete
+        is_said = archive.says_gap == has_gap and archive.exit in (None, int(has_gap), int(bool(gaps - old)))
+        heard = archive.outcome and archive.outcome["motes"]["current"] + archive.outcome["motes"]["behind"]
+        if heard and heard >= record.plan.quorum:
+            old = gaps - record.window_hours(archive.at)
         yield is_said, f"{archive.label}: {has_gap=}, but exit {archive.exit} and {archive.says_gap=}"
         told = {(hour["hour"], hour["verdict"]) for hour in archive.outcome.get("hours", ())}
         yield told <= set(archive.verdicts), f"{archive.label}: the flight and the export differ"

@@ -76,6 +76,13 @@ def test_a_flight_over_a_lossy_radio_finds_the_motes_as_they_come_into_reach(sea
     assert_decoded(tmp_path, readings)
 
 
+def test_the_daemons_agree_with_the_drones_clock_and_each_tells_its_life(sealed, tmp_path: Path) -> None:
+    facts = told_in_json(*flight(sealed[0], tmp_path, "--retire", 5, "--wait", PATIENCE_S))
+    assert (facts["clock"]["agreeing"], facts["clock"]["not_set"]) == (5, [])
+    with open_archive(tmp_path / "archive.sqlite") as archive:
+        assert len(set(archive.rosters().lives.values())) == 5
+
+
 def hover(bench: Bench, out: Path) -> subprocess.Popen[str]:
     """A roll call that has visited all who answer, and is waiting for mote 5."""
 
@@ -115,7 +122,7 @@ def test_a_killed_flight_is_sure_of_nothing_and_the_next_carries_on(sealed, tmp_
 def test_a_flight_that_hears_nobody_gives_up_and_writes_nobody_off(tmp_path: Path) -> None:
     frostline("survey", "new", tmp_path, *SIX)
     result = frostline("fly", tmp_path / "survey.toml", "--radio", free_radio(), "--wait", 0.1, "--roll-call")
-    assert result.exit_code == 1 and "6 silent" in result.stdout and "wrote nobody off" in result.stdout
+    assert result.exit_code == 1 and "HEARD NOBODY" in result.stdout and "wrote nobody off" in result.stdout
 
 
 @pytest.mark.parametrize(

@@ -108,4 +108,4 @@ def test_no_id_is_given_twice_even_from_an_older_copy_of_the_surveys_file(tmp_pa
     first, last = (read_settings(bench.folder(mote) / "mote.toml").config for mote in (0, 8))
     assert last == replace(first, mote=8, own_key=survey.key_of(8))
     with pytest.raises(UserError, match="only 29,997 ids left"):
-        add_motes(bench.survey, 30_000)
+        add_motes(bench.survey, 30_000, bench.motes)

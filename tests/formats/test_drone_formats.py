@@ -173,15 +173,16 @@ def test_survey_toml_comes_back_whatever_the_name(tmp_path):
     assert tomllib.loads(path.read_text(encoding="utf-8"))["field_polynomial"] == 0x11D
 
 
-def test_a_chosen_quorum_cannot_be_edited_either_and_older_files_are_read(tmp_path):
+def test_a_chosen_quorum_cannot_be_edited_either_nor_its_check_taken_out(tmp_path):
     survey, path = replace(SURVEY, chosen_quorum=30), tmp_path / "survey.toml"
     write_survey(path, survey)
     written = path.read_text()
     path.write_text(written.replace("quorum = 30", "quorum = 23"))
     with pytest.raises(UserError, match="cannot change"):
         read_survey(path)
-    path.write_text(written.replace("quorum_check", "# quorum_check"))
-    assert read_survey(path) == survey
+    path.write_text(written.replace("mac =", "# mac ="))
+    with pytest.raises(UserError, match="cannot change"):
+        read_survey(path)
 
 
 @pytest.mark.parametrize(

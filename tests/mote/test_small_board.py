@@ -17,6 +17,7 @@ from frostline.formats.batch import BatchName
 from frostline.formats.frames import RoundName
 from frostline.formats.records import RECORDS, CodewordRecord, FlashRecord, OutcomeRecord, SyncRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey
+from frostline.formats.survey_file import write_survey
 from frostline.mote import seal_bound
 from frostline.mote.disseminate.guided import Guided
 from frostline.mote.events import Telemetry
@@ -117,7 +118,8 @@ def test_a_provisioned_mote_never_searches_for_its_shape(
 
 def test_provisioning_writes_the_shape(tmp_path: Path) -> None:
     survey = replace(SURVEY, start_unix_s=0)
-    provision_motes(survey, tmp_path, [3], tmp_path / "motes")
+    write_survey(tmp_path / "survey.toml", survey)
+    provision_motes(tmp_path / "survey.toml", [3], tmp_path / "motes")
     config = read_settings(MoteFolder(tmp_path / "motes" / "3").settings).config
     assert config.shape and Guided.shape(config) == Guided.choose_shape(survey.config_of(3))
 

@@ -110,36 +110,50 @@ def new(
 @click.argument("survey_file", metavar="SURVEY", type=Path)
 @click.option("--motes", metavar="ID,ID,...", callback=parse_ids, help="3-7 is a range; all by default.")
 @click.option("--add", type=click.IntRange(1), metavar="N", help="So many new motes, for a running survey.")
+@click.option(
+    "--first-id",
+    type=int,
+    metavar="ID",
+    help="With --add, from a backup of the survey: your word that no id from this one on has been given.",
+)
 @click.option("--out", type=Path, required=True, metavar="DIR", help="Each mote gets a folder in here.")
-def provision(survey_file: Path, motes: list[int] | None, add: int | None, out: Path) -> None:
+def provision(
+    survey_file: Path, motes: list[int] | None, add: int | None, first_id: int | None, out: Path
+) -> None:
     """Make each mote's settings and first flash image, from the survey's file.
 
-    A mote's first image is made only once. Move its folder to its device, and keep no copy.
-    With --add the survey's file changes, and the drone needs the new one.
+    A mote's first image is made only once, and only in the folder that `survey new` made. Move each mote's
+    folder to its device, and keep no copy. With --add the survey's file changes, and the drone needs the new
+    one.
 
     For example: frostline provision bench/survey.toml --out motes
     """
+    from frostline.cli.flight_report import some
     from frostline.device.provision import SURVEY_FILE, add_motes, provision_motes
     from frostline.formats.survey_file import read_survey
 
     path = survey_file / SURVEY_FILE if survey_file.is_dir() else survey_file
-    found = read_survey(path)
-    chosen = range(found.deployed) if motes is None else sorted(set(motes))
+    read_survey(path)  # before anything is written beside it
     if add and motes is not None:
         raise UserError("--add chooses the new motes' ids itself; leave --motes out")
+    if first_id is not None and not add:
+        raise UserError("--first-id means nothing without --add; leave it out")
     if add:
-        found, chosen = add_motes(path, add)
-    again = provision_motes(found, path.resolve().parent, chosen, out)
-    click.echo(f"{out}: folders for {len(chosen):,} of the survey's motes. Move each to its device.")
+        made = add_motes(path, add, out, first_id)
+    else:
+        made = provision_motes(path, motes and sorted(set(motes)), out)
+    click.echo(f"{out}: folders for {len(made.motes):,} of the survey's motes. Move each to its device.")
     if add:
         click.echo(
-            f"New motes: {', '.join(map(str, chosen))}. Give the drone the new {path.name}."
+            f"New motes: {', '.join(map(str, made.motes))}. Give the drone the new {path.name}."
             " They join the roster at the first roll call that they answer."
         )
-    if again:
+    if made.without_image:
+        why = "Perhaps provisioned before, as this is a copy" if made.is_from_a_copy else "Provisioned before"
         click.echo(
-            f"Provisioned before, and so given no first image: {', '.join(map(str, again))}."
+            f"{why}, and so given no first image: {some(made.without_image)}."
             " With its old flash such a mote carries on. With a blank one it is behind until it catches up."
+            " Never run two devices under one id."
         )
 
 

@@ -28,6 +28,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.geo.geography import Geography, Point
 
 _TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
+_RADIO_OPTIONS = {"wait_s", "new_key", "trust_clock", "newest_archive"}
 _SAME_PLACE_M = 1.0  # five decimals of a degree, as people are shown them
 
 
@@ -70,6 +71,16 @@ _SAME_PLACE_M = 1.0  # five decimals of a degree, as people are shown them
     help="With --radio: change the mesh key, which shuts the retired motes out. It calls the roll too.",
 )
 @click.option(
+    "--trust-clock",
+    is_flag=True,
+    help="With --radio: your word that this machine's clock is right, whatever the motes' clocks say.",
+)
+@click.option(
+    "--newest-archive",
+    is_flag=True,
+    help="With --radio: your word that this archive is no backup, so that a newer roster is a forgery.",
+)
+@click.option(
     "--out",
     type=Path,
     metavar="DIR",
@@ -88,13 +99,16 @@ def fly(
     roll_call: bool,
     retire: list[int] | None,
     new_key: bool,
+    trust_clock: bool,
+    newest_archive: bool,
     out: Path | None,
     as_json: bool,
 ) -> None:
     """Fly over real motes, a live mesh or a finished run, and decode on the way.
 
     Readings go into DIR/archive.sqlite, so the next flight pulls only what is new. Exits 0 if every hour
-    since the survey began is complete, 1 if the archive has a gap, and 2 on misuse.
+    since the survey began is complete, 1 if the archive has a gap or no mote was heard, and 2 on misuse.
+    A gap that an earlier flight found no way to close is shown, and does not make this one exit 1.
 
     \b
     Examples:
@@ -102,16 +116,14 @@ def fly(
       frostline sim scenarios/small.toml --out runs/small
       frostline fly runs/small --route lawnmower
     """
-    _refuse_other_options(
-        _TESTBED_OPTIONS if radio else {"wait_s", "new_key"}, "with" if radio else "without"
-    )
+    _refuse_other_options(_TESTBED_OPTIONS if radio else _RADIO_OPTIONS, "with" if radio else "without")
     if radio:
-        from frostline.cli.flying_by_radio import fly_by_radio, radio_lines
+        from frostline.cli.flying_by_radio import Orders, fly_by_radio, radio_lines
 
         if not 0 < wait_s < math.inf:
             raise UserError(f"--wait is {wait_s:g}; make it a number of seconds above 0")
-        folder = out or run.parent / "drone"
-        facts = fly_by_radio(run, radio, wait_s, roll_call or new_key, retire or (), folder, new_key)
+        orders = Orders(wait_s, roll_call or new_key, retire or (), new_key, trust_clock, newest_archive)
+        facts = fly_by_radio(run, radio, orders, out or run.parent / "drone")
         lines_of = radio_lines
     else:
         from frostline.cli.flying import testbed_lines
@@ -120,7 +132,7 @@ def fly(
         lines_of = testbed_lines
     with open_archive(Path(facts["folder"]) / ARCHIVE) as archive:
         print_result(facts, lines_of(facts, archive.geography()), as_json)
-    if not facts["complete"]:
+    if facts["flight"] is None or facts["open_gaps"]:
         sys.exit(INCOMPLETE)
 
 

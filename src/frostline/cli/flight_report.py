@@ -55,8 +55,10 @@ def facts_of(
     return {
         "flight": flight.number,
         "at": round(flight.at_s / HOUR_S, 6),
+        "is_dated": flight.clock.is_trusted,
         "complete": not outcome.gaps,
         "gaps": outcome.gaps,
+        "open_gaps": outcome.open_gaps,
         "new_readings": archive.flights()[flight.number].new_readings,
         "hours": [
             hour._asdict() | {"missing_rank": outcome.missing_rank.get(hour.hour, 0)}
@@ -73,7 +75,10 @@ def facts_of(
         "roll_call": flight.roll_call and flight.roll_call._asdict(),
         "briefed": None if flight.briefed is None else len(flight.briefed),
         "has_old_record": flight.has_met_a_newer_roster,
+        "newer_rosters": sorted(flight.newer_rosters),
+        "replaced": sorted(flight.replaced),
         "retired": len(flight.rosters.retired),
+        "retired_but_heard": sorted(flight.rosters.retired.intersection(flight.decoder.heard)),
         "folder": str(archive.path.parent),
     }
 
@@ -102,8 +107,8 @@ def lines_of(
     verdicts = Counter(hour["verdict"] for hour in facts["hours"])
     tally = ", ".join(f"{count} {verdict}" for verdict, count in sorted(verdicts.items()))
     new = facts["new_readings"]
-    hour = round(facts["at"], 2)
-    yield f"flight {facts['flight']} at hour {hour:g}: {new:,} new readings; window's hours: {tally}"
+    when = f" at hour {round(facts['at'], 2):g}" if facts["is_dated"] else ", undated"
+    yield f"flight {facts['flight']}{when}: {new:,} new readings; window's hours: {tally}"
     flown = "" if facts.get("flown_m") is None else f", in {facts['flown_m'] / 1_000:.1f} km"
     yield (
         f"motes: {motes['current']:,} current (a quorum is {facts['quorum']:,}), {motes['behind']:,} behind,"
@@ -118,13 +123,26 @@ def lines_of(
     if facts["briefed"] == 0:
         yield "no mote was in reach to be told; the next flight will tell them"
     if facts["has_old_record"]:
-        yield "motes have a newer roster than the drone's, so none counts; fly with the newest archive"
+        yield (
+            f"OLD ARCHIVE: motes {some_motes(facts['newer_rosters'], geography)} have a newer roster than the"
+            " drone's, so none counts; fly with the newest archive"
+        )
+    if facts["replaced"]:
+        yield (
+            f"motes {some_motes(facts['replaced'], geography)} have another flash than when last met, and are"
+            " behind; if they were not wiped or replaced, two devices share an id"
+        )
+    yield from retired_lines(facts, geography)
     if facts["suspects"]:
         yield f"dropped false codewords from motes {some_motes(facts['suspects'], geography)}"
     yield f"archive: {Path(facts['folder']) / ARCHIVE}"
-    yield f"next flight: {NextFlight(**facts['next_flight']).describe()}"
+    if facts["is_dated"]:
+        yield f"next flight: {NextFlight(**facts['next_flight']).describe()}"
     if facts["gaps"]:
-        yield f"GAP: {name_spans(facts['gaps'])} of the archive may lack sealed readings"
+        old = "" if facts["open_gaps"] else "; an earlier flight found that no quorum still holds them"
+        yield f"GAP: {name_spans(facts['gaps'])} of the archive may lack sealed readings{old}"
+    if not facts["is_dated"] or facts["has_old_record"]:
+        return  # no other route would help
     if short := [f"{h['hour']} lacks {h['missing_rank']}" for h in facts["hours"] if h["missing_rank"]]:
         yield f"rank missing, by hour: {some(short)}"
     if advice:
@@ -133,8 +151,16 @@ def lines_of(
         yield "fly again later, or elsewhere: no mote on this route that answered has what is missing"
     elif set(verdicts) != {"complete"}:
         yield f"all that is known of is rebuilt; to be sure, one flight must hear {facts['quorum']:,} current"
-    elif facts["gaps"]:
+    elif facts["open_gaps"]:
         yield f"no {facts['quorum']:,} motes on this route still hold all that sealed since those hours"
+
+
+def retired_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
+    if heard := facts["retired_but_heard"]:
+        yield (
+            f"RETIRED BUT SPEAKING: motes {some_motes(heard, geography)}. Seals and verdicts assume that they"
+            " are silent; switch them off"
+        )
 
 
 def traffic_line(facts: Mapping[str, Any]) -> str:

@@ -1,17 +1,19 @@
 """`frostline fly --radio`: a flight over real motes, with nothing but the survey's file and the archive."""
 
 import signal
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
-from dataclasses import astuple
+from dataclasses import astuple, replace
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from frostline.cli.flight_report import (
     add_visits,
     facts_of,
     lines_of,
+    retired_lines,
     show_progress,
+    some,
     some_motes,
     traffic_line,
 )
@@ -20,10 +22,12 @@ from frostline.device.clock import SurveyClock
 from frostline.device.drone_radio import DroneRadio
 from frostline.device.radio import DRONE, open_radio
 from frostline.drone.archive import ARCHIVE, open_for_flight
+from frostline.drone.clock_check import ClockCheck
 from frostline.drone.encounters import Encounters
-from frostline.drone.flight import Flight, FlightSetup
+from frostline.drone.flight import Flight, FlightSetup, find_a_mote
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError, writing
+from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from frostline.geo.geography import Geography
 from frostline.mote.settings import most_in_service
@@ -32,18 +36,20 @@ from frostline.testbed.scenario.layouts import MOTES_FILE, Layout, load_layout
 _LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
 
 
-def fly_by_radio(
-    survey_path: Path,
-    radio_spec: str,
-    wait_s: float,
-    roll_call: bool,
-    retire: Sequence[int],
-    out: Path,
-    new_key: bool = False,
-) -> dict[str, Any]:
-    """Fly, leave the drone's files in `out`, and return the facts of the flight. `wait_s` is real time."""
+class Orders(NamedTuple):
+    """What the operator tells a real drone."""
+
+    wait_s: float  # of real time
+    roll_call: bool
+    retire: Sequence[int]
+    new_key: bool
+    trust_clock: bool
+    newest_archive: bool
+
+
+def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path) -> dict[str, Any]:
+    """Fly, leave the drone's files in `out`, and return the facts of the flight."""
     survey = read_survey(survey_path)
-    positions_m, _, geography = _layout_beside(survey_path, survey.motes)
     clock = SurveyClock.of(survey)
     if clock.now_s() < 0:
         raise UserError("this machine's clock is before the survey's start; set it right")
@@ -54,25 +60,37 @@ def fly_by_radio(
         open_for_flight(out / ARCHIVE) as archive,
         _noting_signals() as is_cut_short,
     ):
-        link = DroneRadio(radio, clock)
+        archive.require_of(survey)
+        # The survey's file may be a backup from before motes were added.
+        survey = replace(survey, added=max(survey.motes, len(archive.motes())) - survey.deployed)
+        positions_m, _, geography = _layout_beside(survey_path, survey.motes)
         rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
-        setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography)
+        rosters.retire(survey, orders.retire, None)  # in memory, until a mote answers
+        motes = [mote for mote in range(survey.motes) if mote not in rosters.retired]
+        check = ClockCheck(orders.trust_clock, len(motes), rosters.set_s)
+        setup = FlightSetup(
+            survey, positions_m, rosters, lambda _: None, geography, check, orders.newest_archive
+        )
+        link = DroneRadio(radio, clock)
+        encounters = Encounters(link.call, link.now_s, orders.wait_s * clock.speed, is_cut_short)
+        if not find_a_mote(setup, link, encounters, motes):
+            nothing = {"flight": None, "complete": False, "folder": str(out)}
+            return nothing | _unvisited(setup, encounters, motes)
         flight = Flight(setup, link, archive)
-        if retire:
-            flight.retire(retire)
-        if new_key:
+        if orders.retire:
+            flight.retire(orders.retire)
+        if orders.new_key:
             flight.change_key()
-        encounters = Encounters(link.call, link.now_s, wait_s * clock.speed, is_cut_short)
 
         def briefings() -> Iterator[int]:
-            if roll_call and not is_cut_short():  # or those not yet met would be written off
+            if orders.roll_call and not is_cut_short():  # or those not yet met would be written off
                 yield from flight.call_roll(encounters.meet)
 
         show_progress(flight, survey.quorum, flight.fly_past(encounters), briefings())
         outcome = flight.land()
         facts = facts_of(flight, outcome, archive, survey, link.now_s())
     add_visits(out, flight, setup, lambda mote: (*astuple(link.traffic[mote]), None))
-    tried = {mote for mote, visit in flight.visits.items() if visit.state == "silent"} & encounters.answered
+    silent = {mote for mote, visit in flight.visits.items() if visit.state == "silent"}
     return facts | {
         "received_bytes": sum(traffic.received_bytes for traffic in link.traffic.values()),
         "sent_bytes": sum(traffic.sent_bytes for traffic in link.traffic.values()),
@@ -80,9 +98,27 @@ def fly_by_radio(
         "key": {"in_use": rosters.key_epoch, "next": rosters.next_key_epoch},
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_in_service(survey.deployed)},
         "cut_short": is_cut_short(),
-        "heard_but_not_visited": sorted(tried - flight.other_formats.keys()),
+        "clock": {
+            "confirmed": orders.trust_clock,
+            "motes": len(check.leads_s),
+            "agreeing": len(check.agreeing),
+            "median_lead_s": check.median_lead_s,
+            "not_set": sorted(flight.without_time),
+            "misdated_flights": flight.misdated,
+        },
+        **_unvisited(setup, encounters, silent - flight.other_formats.keys()),
         # A silent mote may be one that the route missed.
         **write_next_route(out, setup, flight, outcome, passed=encounters.answered),
+    }
+
+
+def _unvisited(setup: FlightSetup, encounters: Encounters, silent: Iterable[int]) -> dict[str, list[int]]:
+    """The motes that answered a call, and had no visit."""
+    answered = encounters.answered
+    return {
+        "heard_but_not_visited": sorted(answered.intersection(silent)),
+        "retired_but_heard": sorted(answered & setup.rosters.retired),
+        "unknown_but_heard": sorted(mote for mote in answered if mote >= setup.survey.motes),
     }
 
 
@@ -108,17 +144,54 @@ def _noting_signals() -> Iterator[Callable[[], bool]]:
 
 
 def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
+    if facts["flight"] is None:
+        yield "HEARD NOBODY: no mote of this survey answered; check the radio, its channel, and --wait"
+        yield from _unvisited_lines(facts, geography)
+        yield from retired_lines(facts, geography)
+        yield "the archive is as it was: the flight retired nobody, wrote nobody off and changed no key"
+        return
     of_the_link = [f"{traffic_line(facts)}, in {facts['flown_s']:g} s"]
     if facts["cut_short"]:
         of_the_link.append(
             "landed early, at a signal" + ("" if facts["roll_call"] else ", with no roll call")
         )
+    of_the_link += *_unvisited_lines(facts, geography), *_clock_lines(facts, geography), *_upkeep_lines(facts)
+    yield from lines_of(facts, of_the_link, advice_of(facts, geography), geography)
+
+
+def _unvisited_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
     if unvisited := facts["heard_but_not_visited"]:
-        of_the_link.append(
+        yield (
             f"heard motes {some_motes(unvisited, geography)}, but they answered no request:"
             " they left the drone's reach, or have the keys of another survey"
         )
-    return lines_of(facts, [*of_the_link, *_upkeep_lines(facts)], advice_of(facts, geography), geography)
+    if unknown := facts["unknown_but_heard"]:
+        yield f"heard motes {some(unknown)}, which this survey's file lacks; give the drone the newest file"
+
+
+def _clock_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
+    clock = facts["clock"]
+    lead_s = clock["median_lead_s"]
+    votes = (
+        f"{clock['agreeing']:,} of {clock['motes']:,} motes agree with the drone's clock, which is"
+        f" {abs(lead_s) / HOUR_S:,.2f} hours {'ahead of' if lead_s > 0 else 'behind'} their median"
+    )
+    if not facts["is_dated"]:
+        yield f"CLOCK IN DOUBT: only {votes}"
+        yield (
+            "the flight took all that the motes hold, but set no clock, dated nothing and called no roll; set"
+            " this machine's clock right and fly again, with --trust-clock if it is the motes that are wrong"
+        )
+        return
+    if 2 * clock["agreeing"] < clock["motes"]:
+        yield f"clock: set by --trust-clock, though only {votes}"
+    if clock["not_set"]:
+        yield (
+            f"clock: not set at motes {some_motes(clock['not_set'], geography)}, which were met before most"
+            " had agreed with the drone's; next time check it and give --trust-clock, or fly the other way"
+        )
+    if misdated := clock["misdated_flights"]:
+        yield f"clock: flights {some(misdated)} were dated after this one, and no longer cover any hour"
 
 
 def _upkeep_lines(facts: Mapping[str, Any]) -> Iterator[str]:

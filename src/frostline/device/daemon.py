@@ -12,7 +12,7 @@ from typing import Any, NoReturn
 from frostline.device.battery import check_battery, read_battery
 from frostline.device.fates import Fates
 from frostline.device.files import open_locked
-from frostline.device.first_image import owner_record, prepare_flash
+from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import DeviceFlash, open_flash
 from frostline.device.folder import MoteFolder
 from frostline.device.host import Host
@@ -124,9 +124,8 @@ class Daemon:
             mote.handle_timer(clock_s)
         if self._battery:
             mote.attach_to_health(pack_battery(read_battery(self._battery)))
-        if mote.store.owner is None:  # its flash was wiped or damaged
-            with suppress(OSError):
-                mote.store.write(owner_record(mote.config), sync=True)
+        with suppress(OSError):
+            begin_life(mote.store, mote.config)
 
     def _take_frame(self, sender: int, frame: bytes) -> None:
         mote = self._mote

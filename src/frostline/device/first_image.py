@@ -1,10 +1,13 @@
 """Whose a flash is, and how a mote's first image gets onto it once and only once.
 
 The first image says that the mote has never voted, and so can have lost nothing. Given to a mote that has
-been used, that is false, and the drone could call an hour complete that is not (docs/threats.md).
+been used, that is false, and the drone could call an hour complete that is not (docs/threats.md). A copy
+of the image can always be put back, so each first boot also draws a random *life*, by which the drone knows a
+flash that it has met before.
 """
 
 import logging
+import secrets
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,15 +18,22 @@ from frostline.formats.records import RECORDS, OwnerRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, MoteConfig, mac
 from frostline.formats.version import refuse_newer
 from frostline.mote.storage.log import FlashLog, newest_format
-from frostline.mote.storage.store import deploy
+from frostline.mote.storage.store import Store, deploy
 
 _FINGERPRINT_BYTES = 8
+_LIVES = 1 << 42  # six bytes of a reply
 
 _log = logging.getLogger("frostline.mote")
 
 
 def owner_record(config: MoteConfig) -> OwnerRecord:
-    return OwnerRecord(config.mote, mac(config.own_key, b"owner", b"", _FINGERPRINT_BYTES))
+    return OwnerRecord(config.mote, 0, mac(config.own_key, b"owner", b"", _FINGERPRINT_BYTES))
+
+
+def begin_life(store: Store, config: MoteConfig) -> None:
+    """Durably, if the flash is new, wiped or damaged. May raise OSError."""
+    if not (store.owner and store.owner.life):
+        store.write(owner_record(config)._replace(life=1 + secrets.randbelow(_LIVES - 1)), sync=True)
 
 
 def first_image(config: MoteConfig) -> bytes:
@@ -73,8 +83,9 @@ def _install(flash: DeviceFlash, image: bytes) -> None:
 
 
 def _owner_of(image: bytes) -> OwnerRecord | None:
+    """As `owner_record` makes it."""
     for _, raw in FlashLog(ImageFlash(image)).replay():
         with suppress(Malformed):
             if isinstance(record := RECORDS.unpack(raw), OwnerRecord):
-                return record
+                return record._replace(life=0)
     return None

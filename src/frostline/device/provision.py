@@ -1,16 +1,17 @@
 """Making a survey for real devices, and each of its motes' folders. This runs on the engineer's computer."""
 
-import os
 import secrets
-from collections.abc import Iterable
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import TextIO
+from typing import NamedTuple
 
+from frostline.atomic_write import atomic_writes
 from frostline.device.clock import SurveyClock
-from frostline.device.files import make_private_folder, open_locked, sync_folder, write_private
+from frostline.device.files import make_private_folder, sync_folder, write_private
 from frostline.device.first_image import first_image
 from frostline.device.folder import MoteFolder
+from frostline.device.ledger import Ledger, open_ledger
 from frostline.device.radio import DRONE
 from frostline.device.settings_file import MoteSettings, write_settings
 from frostline.errors import UserError, writing
@@ -21,7 +22,6 @@ from frostline.mote.seal_bound import fewest_holders
 from frostline.mote.settings import check_settings
 
 SURVEY_FILE = "survey.toml"
-PROVISIONED_FILE = "provisioned.txt"  # beside it: the id of each mote whose first image has been made
 
 _KEY_BYTES = 32
 
@@ -36,7 +36,10 @@ def create_survey(folder: Path, survey: Survey) -> Path:
     if path.exists():
         raise UserError(f"{path} exists, and its motes cannot be read without its keys; use another folder")
     _check(survey)
-    make_private_folder(folder)
+    with writing(folder):
+        make_private_folder(folder)
+    with open_ledger(folder) as ledger:
+        ledger.write(())
     write_private(path, pack_survey(survey))
     return path
 
@@ -58,54 +61,90 @@ def _check(survey: Survey) -> None:
         )
 
 
-def add_motes(path: Path, count: int) -> tuple[Survey, range]:
-    """Take so many new ids, durably, in the survey's file. Return the survey as it then is, and the ids."""
-    ledger = path.resolve().parent / PROVISIONED_FILE
-    descriptor = open_locked(ledger, os.O_RDWR | os.O_CREAT, "another `frostline provision`")
-    with writing(ledger), os.fdopen(descriptor) as file:
+class Provisioned(NamedTuple):
+    """What one `frostline provision` has made."""
+
+    motes: Sequence[int]
+    without_image: list[int]  # since they have had theirs, or may have
+    is_from_a_copy: bool
+
+
+def provision_motes(path: Path, motes: Sequence[int] | None, out: Path) -> Provisioned:
+    """Make a folder in `out` for each of these motes, or for all that are deployed."""
+    with open_ledger(path.resolve().parent) as ledger:
         survey = read_survey(path)
-        # The survey's file may be an older copy, and no id may be given twice.
-        first = max(survey.motes, max(_ids_in(file), default=0) + 1)
-        if (left := min(ids_max(survey.deployed), DRONE) - first) < count:
-            raise UserError(f"this survey has only {left:,} ids left; add fewer motes, or begin a new survey")
-        survey = replace(survey, added=first + count - survey.deployed)
-        write_private(path.resolve(), pack_survey(survey))
-    return survey, range(first, first + count)
+        motes = range(survey.deployed) if motes is None else motes
+        if unknown := [mote for mote in motes if mote >= survey.motes]:
+            raise UserError(
+                f"there is no mote {unknown[0]}; this survey's are 0 to {survey.motes - 1}, or use --add"
+            )
+        new = set(motes) - ledger.motes if ledger.is_original else set()
+        with writing(out), atomic_writes() as draft:
+            _draft_folders(survey, motes, new, out, draft)
+            if new:
+                ledger.write(ledger.motes | new)
+        _sync_folders(motes, out)
+    return Provisioned(motes, sorted(set(motes) - new), not ledger.is_original)
 
 
-def _ids_in(file: TextIO) -> set[int]:
-    return {int(word) for word in file.read().split() if word.isdecimal()}
+def add_motes(path: Path, count: int, out: Path, first: int | None = None) -> Provisioned:
+    """Take so many new ids in the survey's file, and make their folders.
+
+    `first` is the operator's word that no id from there on has been given.
+    """
+    path = path.resolve()
+    with open_ledger(path.parent) as ledger:
+        survey = read_survey(path)
+        motes = _new_ids(survey, ledger, count, first)
+        survey = replace(survey, added=motes.stop - survey.deployed)
+        with writing(out), atomic_writes() as draft:
+            write_private(draft(path), pack_survey(survey))
+            _draft_folders(survey, motes, motes, out, draft)
+            ledger.write(ledger.motes.union(motes) if ledger.is_original else range(motes.stop))
+        sync_folder(path.parent)
+        _sync_folders(motes, out)
+    return Provisioned(motes, [], not ledger.is_original)
 
 
-def provision_motes(survey: Survey, survey_folder: Path, motes: Iterable[int], out: Path) -> list[int]:
-    """Make a folder in `out` for each mote. Return those that get no first image, as they have had theirs."""
+def _new_ids(survey: Survey, ledger: Ledger, count: int, first: int | None) -> range:
+    least = max(survey.motes, max(ledger.motes, default=0) + 1)  # the survey's file may be an older copy
+    if first is None and not ledger.is_original:
+        raise UserError(
+            f"{ledger.path} is missing or is a copy, so ids from {least} on may have been given already; add"
+            " motes in the survey's own folder or, if that is lost, give a --first-id above every mote's"
+        )
+    if first is not None and first < least:
+        raise UserError(f"ids below {least} have been given; make --first-id {least} or more")
+    first = first or least
+    if (left := min(ids_max(survey.deployed), DRONE) - first) < count:
+        raise UserError(
+            f"this survey has only {max(left, 0):,} ids left; add fewer motes, or begin a new survey"
+        )
+    return range(first, first + count)
+
+
+def _draft_folders(
+    survey: Survey, motes: Sequence[int], new: Collection[int], out: Path, draft: Callable[[Path], Path]
+) -> None:
+    """All that takes room is written before the ledger, and no file has its name until after it.
+
+    So a full disk leaves the ledger as it was, and a power cut leaves no image that the ledger lacks.
+    """
     clock = SurveyClock.of(survey)
     folders = {mote: MoteFolder(out / str(mote)) for mote in motes}
     for mote, folder in folders.items():
-        if mote >= survey.motes:
-            raise UserError(
-                f"there is no mote {mote}; this survey's are 0 to {survey.motes - 1}, or use --add"
-            )
         if folder.settings.exists():
             raise UserError(f"{folder.settings} exists; use another --out, or leave mote {mote} out")
     make_private_folder(out)
-    had_image = _note_provisioned(survey_folder / PROVISIONED_FILE, folders)
     for mote, folder in folders.items():
         config = with_shape(survey.config_of(mote), survey.protocol)
         make_private_folder(folder.path)
-        if mote not in had_image:
-            write_private(folder.first_image, first_image(config))
-        write_settings(folder.settings, MoteSettings(survey.name, survey.protocol, *clock, config))
-    return sorted(had_image & folders.keys())
+        if mote in new:
+            write_private(draft(folder.first_image), first_image(config))
+        write_settings(draft(folder.settings), MoteSettings(survey.name, survey.protocol, *clock, config))
 
 
-def _note_provisioned(path: Path, motes: Iterable[int]) -> set[int]:
-    """Return those that were there before. It is durable before any image exists, so none is made twice."""
-    descriptor = open_locked(path, os.O_RDWR | os.O_CREAT | os.O_APPEND, "another `frostline provision`")
-    with writing(path), os.fdopen(descriptor, "r+") as file:
-        earlier = _ids_in(file)
-        file.writelines(f"\n{mote}" for mote in motes if mote not in earlier)
-        file.flush()
-        os.fsync(file)
-        sync_folder(path.parent)
-    return earlier
+def _sync_folders(motes: Sequence[int], out: Path) -> None:
+    for mote in motes:
+        sync_folder(out / str(mote))
+    sync_folder(out)

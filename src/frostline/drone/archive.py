@@ -13,7 +13,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import UTC, datetime
-from math import isfinite
+from math import inf, isfinite, nextafter
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
@@ -224,6 +224,11 @@ class Archive:
         """One that has had no flight yet may become any survey's."""
         return all(known == _fingerprint(survey) for (known,) in self._run("SELECT fingerprint FROM survey"))
 
+    def require_of(self, survey: Survey) -> None:
+        if not self.is_of(survey):
+            name = self.survey_name()
+            raise UserError(f"{self.path} belongs to another survey ({name}); name another archive")
+
     def start(self) -> datetime | None:
         """When hour 0 was. A testbed's survey has no such time."""
         row = self._run("SELECT unix_s FROM start").fetchone()
@@ -318,10 +323,13 @@ class Archive:
     def chain(self) -> CoverChain:
         return CoverChain(self._covers())
 
+    def given_up_s(self) -> float:
+        """A flight that called every mote has failed to close any gap before this."""
+        return float(self._run("SELECT coalesce(max(given_up_s), 0) FROM flights").fetchone()[0])
+
     def needed_s(self) -> float:
         """How far back the next flight must cover to leave no gap, but for those that were given up."""
-        (given_up_s,) = self._run("SELECT coalesce(max(given_up_s), 0) FROM flights").fetchone()
-        return self.chain().covered_until_s(given_up_s)
+        return self.chain().covered_until_s(self.given_up_s())
 
     def motes(self) -> list[MoteRow]:
         return [
@@ -361,27 +369,46 @@ class Archive:
         # So that a copy of this one file, without SQLite's log beside it, has the record too.
         self._run("PRAGMA wal_checkpoint(PASSIVE)")
 
-    def begin_flight(self, survey: Survey, places_m: Sequence[Point | None], at_s: float) -> int:
-        fingerprint = _fingerprint(survey)
-        known = self._run("SELECT name, fingerprint FROM survey").fetchone()
-        if known is None:
-            self._run("INSERT INTO survey VALUES (?, ?)", (survey.name, fingerprint))
+    def begin_flight(self, survey: Survey, places_m: Sequence[Point | None], at_s: float | None) -> int:
+        """Without a time, it is filed just after the flight before, until `date_flight`."""
+        self.require_of(survey)
+        if not self._run("SELECT 1 FROM survey").fetchone():
+            self._run("INSERT INTO survey VALUES (?, ?)", (survey.name, _fingerprint(survey)))
             if survey.start_unix_s is not None:
                 self._run("INSERT INTO start VALUES (?)", (survey.start_unix_s,))
-        elif known[1] != fingerprint:
-            raise UserError(f"{self.path} belongs to another survey ({known[0]}); name another archive")
         motes = (
             (mote, *(place or (None, None))) for mote, place in enumerate(places_m or [None] * survey.motes)
         )
         self._connection.executemany(_PLACE_MOTE, motes)
         self._flight, last_s = self._run("SELECT count(*), coalesce(max(at_s), 0) FROM flights").fetchone()
+        if at_s is None:
+            at_s = nextafter(last_s, inf)  # two flights of one instant would share their verdicts
         if at_s < last_s:
             raise UserError(
-                f"{self.path} already has a later flight, at hour {last_s / HOUR_S:g}; set this machine's"
-                " clock right, or, to fly over a finished run, name another archive"
+                f"{self.path} already has a later flight, at hour {last_s / HOUR_S:g}; name another archive"
             )
         self._run("INSERT INTO flights VALUES (?, ?, ?, ?, 0, 0)", (self._flight, *Cover(at_s)))
         return int(self._flight)
+
+    def date_flight(self, at_s: float) -> list[int]:
+        """Return the earlier flights that are dated after it. They lose their dates, and cover nothing."""
+        query = "SELECT flight FROM flights WHERE at_s > ? AND flight < ? ORDER BY 1"
+        misdated = [flight for (flight,) in self._run(query, (at_s, self._flight))]
+        for flight in misdated:
+            self.undate_flight(flight)
+        self._run("UPDATE flights SET at_s = ? WHERE flight = ?", (at_s, self._flight))
+        return misdated
+
+    def undate_flight(self, flight: int) -> float:
+        """File it, and the motes' reports to it, just after the flight before. Return that time."""
+        query = "SELECT coalesce(max(at_s), 0) FROM flights WHERE flight < ?"
+        at_s: float = nextafter(self._run(query, (flight,)).fetchone()[0], inf)
+        query = "UPDATE flights SET at_s = ?, since_s = ?, in_round_s = ?, given_up_s = 0 WHERE flight = ?"
+        self._run(query, (*Cover(at_s), flight))
+        reports = "SELECT mote, heard_s FROM health WHERE flight = ?"
+        self._run(f"UPDATE motes SET heard_s = ? WHERE (mote, heard_s) IN ({reports})", (at_s, flight))
+        self._run("UPDATE health SET heard_s = ? WHERE flight = ?", (at_s, flight))
+        return at_s
 
     def keep_geography(self, geography: Geography) -> None:
         """The table is optional, so that an archive with it is of the same format as one without."""
@@ -436,8 +463,7 @@ class Archive:
         query = "UPDATE flights SET since_s = ?, in_round_s = ?, finished = 1 WHERE flight = ?"
         self._run(query, (*cover[1:], self._flight))
         if tried_all and isfinite(cover.since_s):
-            given_up_s = min(self.chain().backs_s[self._flight], window_start_s)
-            self._run("UPDATE flights SET given_up_s = ? WHERE flight = ?", (given_up_s, self._flight))
+            self._run("UPDATE flights SET given_up_s = ? WHERE flight = ?", (window_start_s, self._flight))
         self._run("DELETE FROM missing WHERE NOT spoils")
         if cover.since_s <= window_start_s:  # it judges the window afresh, but not what has left it
             self._run("UPDATE missing SET last_hour = min(last_hour, ?)", (window_start_s // HOUR_S - 1,))

@@ -14,17 +14,26 @@ from math import floor
 from typing import NamedTuple, Protocol, TypeVar
 
 from frostline.drone.archive import Archive, Health, HealthRow, MoteState
+from frostline.drone.clock_check import ClockCheck
+from frostline.drone.coverage import Cover
 from frostline.drone.encounters import Encounters, Meet, in_turn
 from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, Fetcher, FetchPolicy
 from frostline.drone.incremental import IncrementalDecoder, VisitEnd
 from frostline.drone.index_cache import IndexCache
 from frostline.drone.partial_batch import PartialBatch
 from frostline.drone.rosters import RollCall, Rosters
-from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
-from frostline.drone.visit_client import Dialogue, VisitClient, VisitContext, run_dialogue, visit_mote
+from frostline.drone.verdicts import Verdict, hours_in_window
+from frostline.drone.visit_client import (
+    Dialogue,
+    VisitClient,
+    VisitContext,
+    VisitFailed,
+    run_dialogue,
+    visit_mote,
+)
 from frostline.errors import Malformed, UserError
 from frostline.formats.answer import FlightId
-from frostline.formats.survey import Survey
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.visit import parse_fetched, short_id_of
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.mote.protocols import PROTOCOLS
@@ -55,6 +64,8 @@ class FlightSetup(NamedTuple):
     rosters: Rosters  # which a flight changes
     keep: Callable[[Rosters], None]  # a testbed's own durable copy. The archive always gets one first
     geography: Geography = UNKNOWN
+    clock: ClockCheck | None = None  # a real drone's. A testbed's clock is true, and never goes back
+    has_newest_record: bool = False  # the operator's word, so that a newer roster is a false one
 
 
 @dataclass(slots=True)
@@ -74,6 +85,7 @@ class FlightResult(NamedTuple):
     missing_rank: dict[int, int]  # by undecodable hour
     motes_wanted: int  # the most rank that one batch of those hours lacks
     gaps: list[tuple[int, int]]  # the first and last of each run of hours, since hour 0, that is not complete
+    open_gaps: list[tuple[int, int]]  # what is left of them without the hours that an earlier flight gave up
 
 
 class Flight:
@@ -90,6 +102,10 @@ class Flight:
         self.roll_call: RollCall | None = None
         self.briefed: set[int] | None = None  # the motes that were told a roll call's news, if it had any
         self.visits: dict[int, VisitSummary] = {}  # in the order of meeting
+        self.clock = setup.clock or ClockCheck(is_trusted=True)
+        self.misdated: list[int] = []  # the earlier flights that were dated after this one
+        self.without_time: set[int] = set()  # the motes that were met only while the clock was in doubt
+        self._is_dated = setup.clock is None
         self._survey = survey
         self._link = link
         self._archive = archive
@@ -100,14 +116,23 @@ class Flight:
         self._roster_versions: dict[int, int] = {}  # by mote that answered
         self._has_reported: set[int] = set()  # their health
         unplaced = [None] * (survey.motes - len(setup.positions_m))
+        places_m = [*setup.positions_m, *unplaced]
         with archive.saving():
-            self.number = archive.begin_flight(survey, [*setup.positions_m, *unplaced], self.at_s)
+            self.number = archive.begin_flight(survey, places_m, self.at_s if self._is_dated else None)
             if setup.geography != UNKNOWN:
                 archive.keep_geography(setup.geography)
+        self._date_once_trusted()
         size = PROTOCOLS[survey.protocol].shape(survey.config_of(0)).coefficient_bytes
         self.decoder = IncrementalDecoder(survey, size, archive, FlightId(self.at_s, b""), self._rng)
         self._context = VisitContext(
-            survey, self.rosters, link.now_s, self.decoder.window_start_s, TRIES_PER_REQUEST, _OPENINGS
+            survey,
+            self.rosters,
+            link.now_s,
+            self.decoder.window_start_s,
+            TRIES_PER_REQUEST,
+            _OPENINGS,
+            clock=self.clock,
+            has_newest_record=setup.has_newest_record,
         )
 
     @property
@@ -116,13 +141,22 @@ class Flight:
         return self._context.other_formats
 
     @property
+    def newer_rosters(self) -> set[int]:
+        """The motes that showed one."""
+        return self._context.newer_rosters
+
+    @property
     def has_met_a_newer_roster(self) -> bool:
         """Then its record of rosters is an old copy, or was lost."""
-        standing = self.rosters.standing.version
-        return sum(version > standing for version in self._roster_versions.values()) >= WITNESSES_OF_A_SEAL
+        return bool(self.newer_rosters)
+
+    @property
+    def replaced(self) -> set[int]:
+        """The motes that have another flash than the drone last met."""
+        return self._context.replaced
 
     def retire(self, motes: Iterable[int]) -> None:
-        self.rosters.retire(self._survey, motes, self._link.now_s())
+        self.rosters.retire(self._survey, motes, self._context.trusted_now_s())
         self._keep(self.rosters)
 
     def change_key(self) -> None:
@@ -163,13 +197,23 @@ class Flight:
                     if mote not in self.visits:
                         self.visits[mote] = VisitSummary(mote)
                         self._archive.note_mote(mote, "silent", None)
+        self.clock.conclude()
+        self._date_once_trusted()
+        if self.clock.is_trusted:  # those that it met before it knew that are owed the time too
+            for mote in encounters.meet(sorted(self.without_time), partial(self._brief, set())):
+                yield self.visits[mote]
 
     def call_roll(self, meet: Meet = in_turn) -> Iterator[int]:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
         versions = self._roster_versions
         old, news = self.rosters.standing, self.rosters.news
         if self.has_met_a_newer_roster:
-            raise UserError("motes have a newer roster than the drone's, so it may not call the roll")
+            raise UserError(
+                f"mote {min(self.newer_rosters)} has a newer roster than the drone's, so it may neither"
+                " call the roll nor change the key; fly with the survey's newest archive"
+            )
+        if not self.clock.is_trusted:  # it could not say when the old roster closed
+            return
         self.roll_call = self.rosters.call_roll(self._survey, versions.keys(), self._link.now_s())
         if self.rosters.news == news:
             return
@@ -184,7 +228,14 @@ class Flight:
         cover = self.decoder.cover()
         missing = self.decoder.missing(cover)
         tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
+        given_up_hour = int(archive.given_up_s() // HOUR_S)
         with archive.saving():
+            if not self._is_dated:
+                self.at_s = archive.undate_flight(self.number)
+                self.hours = hours_in_window(self._survey, self.at_s)
+            if not self._is_dated or self.has_met_a_newer_roster:
+                cover, missing = Cover(self.at_s), [one for one in missing if not one.spoils]
+                self._count_nobody()
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
         self._keep(self.rosters)
         judged = archive.judged()
@@ -193,7 +244,23 @@ class Flight:
             one.rank for one in missing if any(one.first_hour <= hour <= one.last_hour for hour in ranks)
         )
         verdicts = {hour: judged[hour].verdict for hour in self.hours}
-        return FlightResult(verdicts, ranks, max(short, default=0), archive.gaps())
+        gaps = archive.gaps()
+        open_gaps = [(max(first, given_up_hour), last) for first, last in gaps if last >= given_up_hour]
+        return FlightResult(verdicts, ranks, max(short, default=0), gaps, open_gaps)
+
+    def _date_once_trusted(self) -> None:
+        if self.clock.is_trusted and not self._is_dated:
+            with self._archive.saving():
+                self.misdated = self._archive.date_flight(self.at_s)
+            self.rosters.bring_back_to(self._link.now_s())
+            self._is_dated = True
+
+    def _count_nobody(self) -> None:
+        """Who is current was judged by a clock or a record that has proved doubtful."""
+        for visit in self.visits.values():
+            if visit.state == "current":
+                visit.state = "behind"
+                self._archive.note_mote(visit.mote, visit.state, None)
 
     def _keep(self, rosters: Rosters) -> None:
         self._archive.keep_rosters(rosters)
@@ -205,6 +272,7 @@ class Flight:
         def synchronise(client: VisitClient) -> Dialogue[None]:
             yield from client.synchronise()
             briefed.add(mote)
+            self.without_time.discard(mote)
 
         self._call_on(mote, synchronise)
         return mote in briefed
@@ -215,7 +283,8 @@ class Flight:
             self.decoder.salvage()
 
     def _visit_for_good(self, mote: int) -> bool:
-        self._visit(mote, FETCH_ALL, 0, sealed_too=not self.decoder.is_sure())
+        self._visit(mote, FETCH_ALL, 0, sealed_too=not (self._is_dated and self.decoder.is_sure()))
+        self._date_once_trusted()
         return self.decoder.heard.get(mote) is not None
 
     def _go_back(self, policy: FetchPolicy, passed_over: _Whom) -> Iterator[VisitSummary]:
@@ -257,6 +326,10 @@ class Flight:
         visit = self.visits[client.mote]
         visit.state = "behind"  # until the visit's end shows better
         index = yield from self._index_cache.read_index(client)
+        if client.was_told_time:
+            self.without_time.discard(client.mote)
+        else:
+            self.without_time.add(client.mote)
         if client.freshness.roster_version < client.report.roster_version:  # it has dropped a false roster
             self._roster_versions[client.mote] = client.freshness.roster_version
         fetcher = Fetcher(self.decoder, client.mote, policy, motes_to_come, self._rng)
@@ -294,6 +367,21 @@ class Flight:
         readings = yield from client.fetch_readings(wanted)
         with self._archive.saving():
             self.decoder.take_own(client.mote, readings)
+
+
+def find_a_mote(setup: FlightSetup, link: RadioLink, encounters: Encounters, motes: Sequence[int]) -> bool:
+    """Wait until one of these answers under its own key. Until then there is no flight to record."""
+    context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST)
+    found = set[int]()
+
+    def opens(mote: int) -> bool:
+        with suppress(VisitFailed):
+            run_dialogue(VisitClient(context, mote).open(), partial(link.ask, mote))
+            found.add(mote)
+        found.update(context.other_formats)  # a refusal is an answer too
+        return mote in found
+
+    return any(mote in found for mote in encounters.meet(motes, opens))
 
 
 def _health_of(client: VisitClient, opened_s: float, codewords: int) -> Health:

@@ -52,6 +52,10 @@ class Rosters:
     key_epoch: int = 0  # of the mesh key in use
     next_key_epoch: int = 0  # if higher, of the key that the next roll call to stand will put to use
     visited_s: dict[int, int] = field(default_factory=dict)  # by mote: the last visit that dated its past
+    # By mote, of real devices only:
+    set_s: dict[int, int] = field(default_factory=dict)  # when its clock was last set
+    lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
+    replaced_s: dict[int, int] = field(default_factory=dict)  # when that was found in place of another
 
     @classmethod
     def at_deployment(cls, deployed: int) -> "Rosters":
@@ -74,7 +78,7 @@ class Rosters:
         """Whether the drone must not call on it. A change of key says that a retired mote may be captured."""
         return self.next_key_epoch > 0 and mote in self.retired
 
-    def retire(self, survey: Survey, motes: Iterable[int], now_s: float) -> None:
+    def retire(self, survey: Survey, motes: Iterable[int], now_s: float | None) -> None:
         """Take the operator's word that these will never speak again."""
         named = set(motes)
         if unknown := [mote for mote in named if not 0 <= mote < survey.motes]:
@@ -102,14 +106,32 @@ class Rosters:
             self.retire(survey, self.retired, now_s)
         return RollCall(stands, members, members_heard, len(heard))
 
-    def note_version(self, survey: Survey, mote: int, version: int, now_s: float) -> None:
-        """The mote has said that this version is on its flash."""
+    def note_version(self, survey: Survey, mote: int, version: int, now_s: float | None) -> None:
+        """The mote has said that this version is on its flash. No roster closes until the time is known."""
         for one in list(self.open):
             if one.roster.version < version and mote in one.roster and mote not in one.moved:
                 one.moved.add(mote)
                 one.wanted[survey.stripe_of(mote)] -= 1
-                if max(one.wanted) <= 0:
-                    self._close(one, survey.deployed, now_s)
+            if now_s is not None and max(one.wanted) <= 0:
+                self._close(one, survey.deployed, now_s)
+
+    def note_life(self, mote: int, life: int, now_s: float | None) -> float:
+        """Return the time before which this flash vouches for nothing, whatever it says itself.
+
+        One that replaced another lacks what that voted for, even if it began as a first image.
+        """
+        if life and mote not in self.lives:
+            self.lives[mote] = life
+        if self.lives.get(mote, 0) != life:
+            if now_s is None:
+                return inf
+            self.lives[mote], self.replaced_s[mote] = life, ceil(now_s)
+        return self.replaced_s.get(mote, 0)
+
+    def bring_back_to(self, now_s: float) -> None:
+        """All that is recorded has happened by now, whatever an earlier flight's clock said."""
+        for times_s in self.off_until_s, self.set_s, self.replaced_s:
+            times_s.update({mote: ceil(now_s) for mote, at_s in times_s.items() if at_s > now_s})
 
     def may_admit(self, mote: int) -> bool:
         """Whether the mote is on every roster that can still seal."""

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from math import ceil, floor, inf
 from typing import TypeVar
 
+from frostline.drone.clock_check import ClockCheck
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
 from frostline.formats import visit
@@ -31,6 +32,7 @@ from frostline.formats.visit import (
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.storage.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S, dates_the_past
+from frostline.mote.visit import NO_TIME_S
 
 ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old `OpenRequest` replayed
 PAGES_MAX = 128  # more than a flash can fill, so that a captured mote cannot keep the drone for ever
@@ -59,6 +61,13 @@ class VisitContext:
     tries: int  # of a request that brings nothing, before the mote is taken for silent
     openings: int = 1  # of a visit, until one is prompt. Where visits go in step, a second is no prompter
     other_formats: dict[int, int] = field(default_factory=dict)  # by mote with which no visit could open
+    clock: ClockCheck = field(default_factory=lambda: ClockCheck(is_trusted=True))  # of `now_s`
+    has_newest_record: bool = True  # so that a roster which `rosters` lacks must be false
+    newer_rosters: set[int] = field(default_factory=set)  # otherwise, the motes that showed one
+    replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
+
+    def trusted_now_s(self) -> float | None:
+        return self.now_s() if self.clock.is_trusted else None
 
 
 class VisitClient:
@@ -70,6 +79,7 @@ class VisitClient:
     def __init__(self, context: VisitContext, mote: int) -> None:
         self.mote = mote
         self.horizon_s = inf  # to be relied on only after `close`
+        self.was_told_time = False
         self._context = context
         self._own_key = context.survey.key_of(mote)
         self._challenge = b""
@@ -112,18 +122,37 @@ class VisitClient:
         """Hand over the standing roster if the mote lacks it, any change of key, and the time."""
         context = self._context
         rosters = self._context.rosters
+        self._note_report()
         yield from self._hand_roster(self.report.roster_version)
-        if self.mote not in rosters.retired:
+        # From an old record, a key would make the mote drop its true roster, and an admission may be false.
+        if self.mote not in rosters.retired and not context.newer_rosters:
             has_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
             if has_key and rosters.next_key_epoch > rosters.key_epoch:
                 yield from self._hand_key(rosters.next_key_epoch)
-        admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) else 0
-        sync = visit.TimeSync(*self._bracket_s, rosters.visited_s.get(self.mote, 0), admitted, expected)
+        may_admit = rosters.may_admit(self.mote) and not context.newer_rosters
+        admitted = rosters.standing.version + 1 if may_admit else 0
+        bracket_s = self._bracket_s if context.clock.is_trusted else NO_TIME_S
+        sync = visit.TimeSync(*bracket_s, rosters.visited_s.get(self.mote, 0), admitted, expected)
         self.freshness = yield from self._ask(sync, FreshnessReport)
-        if dates_the_past(*self._bracket_s):
+        self.was_told_time = context.clock.is_trusted
+        if dates_the_past(*bracket_s):
             rosters.visited_s[self.mote] = sync.earliest_s
-        rosters.note_version(context.survey, self.mote, self.freshness.roster_version, context.now_s())
-        self.horizon_s = rosters.horizon_s(self.mote, self.freshness)
+        if self.was_told_time and self.report.life:
+            rosters.set_s[self.mote] = sync.earliest_s
+        now_s = context.trusted_now_s()
+        rosters.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
+        replaced_s = rosters.note_life(self.mote, self.report.life, now_s)
+        self.horizon_s = max(rosters.horizon_s(self.mote, self.freshness), replaced_s)
+
+    def _note_report(self) -> None:
+        """What the opening shows of the drone's own clock and record."""
+        context, report = self._context, self.report
+        if report.has_health:
+            context.clock.hear(self.mote, report.wall_s, *self._bracket_s)
+        if report.roster_version > context.rosters.standing.version and not context.has_newest_record:
+            context.newer_rosters.add(self.mote)
+        if context.rosters.lives.get(self.mote, report.life) != report.life:
+            context.replaced.add(self.mote)
 
     def _hand_roster(self, its_version: int) -> Dialogue[None]:
         standing = self._context.rosters.standing

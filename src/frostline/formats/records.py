@@ -83,6 +83,7 @@ class OwnerRecord(NamedTuple):
     """Whose flash this is, so that a real device can refuse to run it under another key."""
 
     mote: int
+    life: int  # drawn at the first boot on this flash, and 0 until then. The drone notices when it changes
     fingerprint: bytes  # a MAC under its own key
 
 

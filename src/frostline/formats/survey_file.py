@@ -1,10 +1,10 @@
 """`survey.toml`: the keys and constants that a drone carries, and nothing about readings."""
 
+import json
 from dataclasses import replace
 from math import inf
 from pathlib import Path
 from typing import Any
-from zlib import crc32
 
 import msgspec
 
@@ -12,17 +12,18 @@ from frostline.coding.gf256 import POLYNOMIAL
 from frostline.errors import UserError
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import (
-    DEFAULT_HOLDERS,
     DIRECT,
     MOTES_MAX,
     PAYLOAD_BYTES,
     Survey,
     ids_max,
+    mac,
     quorum_of,
 )
 from frostline.formats.version import FORMAT, refuse_newer
 
 _KEY_BYTES_MAX = 32  # BLAKE2s takes no more
+_MAC_BYTES = 8
 
 
 def write_survey(path: Path, survey: Survey) -> None:
@@ -30,9 +31,9 @@ def write_survey(path: Path, survey: Survey) -> None:
 
 
 def pack_survey(survey: Survey) -> bytes:
-    heading = b"# Keep this secret: every key of the survey derives from master_key.\n"
-    values = _constants(survey) | {"quorum_check": _quorum_check(survey)}
-    values |= {"format": FORMAT, "master_key": survey.master_key.hex()}
+    heading = b"# Keep this secret: every key of the survey derives from master_key. Do not edit it.\n"
+    values = _constants(survey) | {"format": FORMAT, "master_key": survey.master_key.hex()}
+    values["mac"] = _mac_of(survey)
     return heading + msgspec.toml.encode(values)
 
 
@@ -48,7 +49,6 @@ def read_survey(path: Path) -> Survey:
 
 
 def _parse(values: dict[str, Any]) -> Survey:
-    values.setdefault("holders", DEFAULT_HOLDERS)  # older files have none
     master_key = bytes.fromhex(msgspec.convert(values.get("master_key", ""), str))
     survey = msgspec.convert(values | {"master_key": master_key}, Survey)
     if not 1 <= survey.deployed <= MOTES_MAX or survey.readings_per_hour < 1:
@@ -63,19 +63,23 @@ def _parse(values: dict[str, Any]) -> Survey:
         if not isinstance(quorum, int) or not 1 <= quorum <= survey.deployed:
             raise ValueError(f"quorum must be a whole number from 1 to {survey.deployed}")
         survey = replace(survey, chosen_quorum=quorum)
-    if values.get("quorum_check", _quorum_check(survey)) != _quorum_check(survey):
-        raise ValueError("quorum is not the one that the motes were given, and cannot change; put it back")
     if not 1 <= len(survey.master_key) <= _KEY_BYTES_MAX:
         raise ValueError(f"master_key must be at most {_KEY_BYTES_MAX} bytes in hex, and not empty")
     for key, expected in _constants(survey).items():
         if values.get(key) != expected:
             raise ValueError(f"{key} must be {expected}" if key in values else f"{key} is missing")
+    if values.get("mac") != _mac_of(survey):
+        raise ValueError(
+            "it does not match its mac, so it was edited, is damaged or is of an older release. The motes'"
+            " settings, such as quorum and window_hours, cannot change; put the file back as it was"
+        )
     return survey
 
 
-def _quorum_check(survey: Survey) -> int:
-    """Under a quorum that was lowered by hand, the drone would call hours complete on too few answers."""
-    return crc32(b"%d" % survey.quorum)
+def _mac_of(survey: Survey) -> str:
+    """With other settings than the motes were given, the drone would call hours complete that are not."""
+    settings = json.dumps(_constants(survey), sort_keys=True)
+    return mac(survey.master_key, b"survey", settings.encode(), _MAC_BYTES).hex()
 
 
 def _constants(survey: Survey) -> dict[str, float | str]:
@@ -92,7 +96,7 @@ def _constants(survey: Survey) -> dict[str, float | str]:
         "holders": survey.holders,
         **(striped if survey.stripes > 1 else {}),
         **({} if survey.start_unix_s is None else {"start_unix_s": survey.start_unix_s}),
-        **({} if survey.clock_speed == 1 else {"clock_speed": survey.clock_speed}),
+        **({} if survey.clock_speed == 1 else {"clock_speed": float(survey.clock_speed)}),
         # These are written for outside readers. A file that disagrees was made for other formats than these.
         "field_polynomial": POLYNOMIAL,
         "payload_bytes": PAYLOAD_BYTES,

@@ -185,6 +185,7 @@ class OpenReply(NamedTuple):
     wall_s: int
     room_bytes: int
     neighbours: int
+    life: int  # as in its `OwnerRecord`; 0 in the testbed
     challenge: bytes
 
 

@@ -38,6 +38,8 @@ from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S
 
+NO_TIME_S = 0, LAST_S - 1  # the `TimeSync` of a drone that doubts its own clock
+
 
 class StoreView(Protocol):
     """What a mote has to give the drone, and what it takes from it."""
@@ -203,6 +205,7 @@ class MoteView:
             wall_s=int(min(max(self._store.clock.wall_s, 0), LAST_S)),
             room_bytes=max(self._store.room_bytes(), 0),
             neighbours=len(self._neighbours.table),
+            life=self._store.owner.life if self._store.owner else 0,
             challenge=b"",
         )
 
@@ -259,8 +262,9 @@ class MoteView:
                 yield SourceReading(raw, reading.state == ReadingState.SEALED)
 
     def take_time_sync(self, sync: TimeSync) -> None:
-        with suppress(OSError):
-            self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s, sync.visited_s)
+        if (sync.earliest_s, sync.latest_s) != NO_TIME_S:
+            with suppress(OSError):
+                self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s, sync.visited_s)
         if sync.admitted:
             self._freshness.admit(sync.admitted - 1)
 

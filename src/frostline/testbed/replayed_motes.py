@@ -116,7 +116,7 @@ class AnswerView:
 
     def report(self) -> OpenReply:
         generation_size = self._answer.codewords[0].generation_size if self._answer.codewords else 0
-        return OpenReply(FORMAT, self._answer.roster_version, generation_size, False, 0, 0, 0, b"")
+        return OpenReply(FORMAT, self._answer.roster_version, generation_size, False, 0, 0, 0, 0, b"")
 
     def freshness(self) -> FreshnessReport:
         answer = self._answer

@@ -1,0 +1,45 @@
+"""Whether the drone may take its own clock for true time (docs/drone.md, "The drone's clock").
+
+It may if its operator has confirmed it, or if most of the motes that it meets agree with it. That is certain
+once more than half of those that it could meet have agreed, and otherwise only when it has met its last.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from statistics import median_low
+
+_AGREES_WITHIN_S = 60  # as a reading's time is promised to
+_DRIFT_MAX = 100e-6  # of a cheap crystal in the cold
+
+
+@dataclass(slots=True)
+class ClockCheck:
+    """The motes' votes on the drone's clock, in one flight. Once it is trusted it stays so."""
+
+    is_trusted: bool  # at the take-off: whether the operator has confirmed it
+    motes: int = 0  # that the flight could meet
+    set_s: Mapping[int, int] = field(default_factory=dict)  # by mote: when its clock was set, if after hour 0
+    leads_s: dict[int, float] = field(default_factory=dict)  # by mote: of the drone's clock on that mote's
+    agreeing: set[int] = field(default_factory=set)
+
+    def hear(self, mote: int, wall_s: float, earliest_s: float, latest_s: float) -> None:
+        """The mote's clock showed `wall_s` while the drone's was between the other two."""
+        if mote in self.leads_s:  # the drone may have set it since
+            return
+        self.leads_s[mote] = lead_s = min(max(wall_s, earliest_s), latest_s) - wall_s
+        allowed_s = _AGREES_WITHIN_S + _DRIFT_MAX * max(earliest_s - self.set_s.get(mote, 0), 0)
+        if wall_s and abs(lead_s) <= allowed_s:  # 0 stands for any time before the survey
+            self.agreeing.add(mote)
+        self.is_trusted |= 2 * len(self.agreeing) > self.motes
+
+    def conclude(self) -> None:
+        """The flight will meet no more motes."""
+        self.is_trusted |= self.do_most_agree
+
+    @property
+    def do_most_agree(self) -> bool:
+        return 2 * len(self.agreeing) > len(self.leads_s)
+
+    @property
+    def median_lead_s(self) -> float:
+        return median_low(self.leads_s.values() or [0.0])

@@ -1,0 +1,378 @@
+"""An operator's plausible mistakes. Each is refused or harmless (docs/promises.md, "What safety assumes")."""
+
+import errno
+import os
+import re
+import shutil
+from itertools import count
+from pathlib import Path
+
+import pytest
+
+from frostline.drone.archive import open_archive
+from frostline.errors import UserError
+from frostline.formats.roster import Roster
+from frostline.formats.survey import HOUR_S
+from frostline.formats.survey_file import read_survey
+from frostline.mote.storage.roster import parts_of
+from tests.support.bench import SIX
+from tests.support.desk import Desk
+from tests.support.small_mesh import contents
+
+ALL = range(6)
+MONTH_HOURS = 720
+MINUTE_S = 60
+
+
+@pytest.fixture
+def new(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
+    return Desk(tmp_path, monkeypatch)
+
+
+@pytest.fixture
+def desk(new: Desk) -> Desk:
+    new.provision()
+    new.start(*ALL)
+    return new
+
+
+def images_in(folder: Path) -> list[int]:
+    return sorted(int(path.parent.name) for path in folder.glob("*/first-flash.img"))
+
+
+def test_a_survey_that_is_deployed_at_leisure_is_complete_at_its_first_flight(new: Desk) -> None:
+    new.until(20)
+    new.provision("--motes", "0-4")
+    new.start(*range(5))
+    reading = new.seal(2)
+    new.provision("--motes", 5)
+    new.start(5)
+    facts = new.facts()
+    assert facts["complete"] and facts["motes"]["current"] == 6 and not facts["clock"]["not_set"]
+    assert reading in new.export()[0]
+
+
+# The survey's file
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "window_hours = 480",
+        "deployed = 9",
+        "added = 3",
+        "quorum = 2",
+        "holders = 2",
+        "readings_per_hour = 5",
+        "start_unix_s = 1700000000",
+        "clock_speed = 2.0",
+        'protocol = "gossip"',
+        'link_layer = "tsch"',
+        f'master_key = "{"00" * 32}"',
+        "# mac",
+    ],
+)
+def test_no_command_takes_a_surveys_file_that_was_edited(desk: Desk, line: str) -> None:
+    desk.seal(2)
+    written = desk.survey.read_text()
+    key = re.findall(r"\w+", line)[0]
+    desk.survey.write_text(re.sub(rf"(?m)^{key} = .*\n", "", written) + line + "\n")
+    for command in desk.fly, lambda: desk.provision("--motes", "6-8"), lambda: desk.provision("--add", 1):
+        with pytest.raises(UserError, match="was edited"):
+            command()
+    assert not (desk.folder / "drone").exists() and not (desk.folder / "motes" / "6").exists()
+    desk.survey.write_text(f"# Put back, with a note.\n{written}")
+    assert desk.fly().exit_code == 0
+
+
+def test_a_surveys_file_from_before_motes_were_added_loses_none_of_them(desk: Desk) -> None:
+    backup = desk.survey.read_bytes()
+    desk.provision("--add", 1)
+    desk.start(6)
+    assert desk.facts("--roll-call")["roster"]["motes"] == 7
+    desk.survey.write_bytes(backup)
+    assert desk.facts("--roll-call")["roster"] == {"version": 1, "motes": 7, "called": True}
+    assert "heard motes 6, which this survey's file lacks" in desk.fly(out="another").stdout
+
+
+# Provisioning
+
+
+def copy_the_file(desk: Desk) -> Path:
+    (desk.folder / "safe").mkdir()
+    return Path(shutil.copy2(desk.survey, desk.folder / "safe"))
+
+
+def copy_the_folder(desk: Desk) -> Path:
+    return Path(shutil.copytree(desk.survey.parent, desk.folder / "safe")) / "survey.toml"
+
+
+@pytest.mark.parametrize("back_up", [copy_the_file, copy_the_folder])
+@pytest.mark.parametrize("where", ["elsewhere", "in place"])
+def test_boards_that_are_provisioned_again_from_a_backup_vouch_for_nothing(new: Desk, back_up, where) -> None:
+    backup = back_up(new)
+    new.provision()
+    new.start(*ALL)
+    if where == "in place":
+        shutil.rmtree(new.survey.parent)
+        backup = Path(shutil.copytree(backup.parent, new.survey.parent)) / backup.name
+    told = new.provision("--motes", "3-5", survey=backup, out="again")  # while the old boards still vote
+    new.seal(2)
+    new.kill(*ALL)
+    new.start(3, 4, 5, out="again")
+    assert new.facts()["motes"] == {"current": 0, "behind": 3, "silent": 3}
+    assert "complete" not in new.verdicts() and "no first image: 3, 4, 5" in told
+
+
+@pytest.mark.parametrize("lead_hours", [0, -0.5])
+def test_the_drone_knows_a_first_image_that_was_put_back(new: Desk, lead_hours: float) -> None:
+    """Even if it first meets it with a slow clock, by which the new flash is older than the seal."""
+    new.provision()
+    shutil.copytree(new.folder / "motes", new.folder / "backup")
+    new.start(*ALL)
+    new.until(0.1)
+    assert new.fly().exit_code == 0
+    new.seal(2)
+    new.kill(*ALL)
+    new.start(3, 4, 5, out="backup")
+    assert "motes 3, 4, 5 have another flash" in new.fly(lead_hours=lead_hours).stdout
+    for _ in range(2):
+        assert new.facts()["motes"]["current"] == 0 and "complete" not in new.verdicts()
+    new.wait(50 * HOUR_S)
+    assert new.facts()["motes"]["current"] == 3
+
+
+@pytest.mark.parametrize("back_up", [copy_the_file, copy_the_folder])
+def test_a_backup_gives_no_id_a_second_time(desk: Desk, back_up) -> None:
+    backup = back_up(desk)
+    assert "New motes: 6." in desk.provision("--add", 1)
+    with pytest.raises(UserError, match="give a --first-id"):
+        desk.provision("--add", 1, survey=backup, out="again")
+    with pytest.raises(UserError, match="--first-id 6 or more"):
+        desk.provision("--add", 1, "--first-id", 5, survey=backup, out="again")
+    assert not (desk.folder / "again").exists()
+    assert "New motes: 20." in desk.provision("--add", 1, "--first-id", 20, survey=backup, out="again")
+    assert "New motes: 21." in desk.provision("--add", 1, survey=backup, out="again")
+    desk.provision("--motes", "0,6", survey=backup, out="again")
+    assert images_in(desk.folder / "again") == [20, 21]
+
+
+@pytest.mark.parametrize(("options", "motes"), [((), list(ALL)), (("--add", 2), [6, 7])])
+def test_provisioning_onto_a_full_disk_can_be_done_again(new: Desk, monkeypatch, options, motes) -> None:
+    """The disk fills at each file in turn, until there is room for all."""
+    before, sync = contents(new.folder), os.fsync
+    for room in count():
+        files = count()
+
+        def fill(file, room: int = room, files: count = files) -> None:
+            if not isinstance(file, int) and next(files) >= room:  # a number is a folder's
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            sync(file)
+
+        monkeypatch.setattr(os, "fsync", fill)
+        try:
+            new.provision(*options)
+            break
+        except UserError as error:
+            assert "make room" in str(error) and contents(new.folder) == before
+    assert room > 2 * len(motes) and images_in(new.folder / "motes") == motes
+    assert read_survey(new.survey).motes == motes[-1] + 1
+
+
+# The drone's clock
+
+
+def test_a_slow_clock_does_not_date_a_wipe(desk: Desk) -> None:
+    """The drone has no battery for its clock, and takes off at the time of its last landing."""
+    desk.until(1.1)
+    desk.fly()
+    landed_s = desk.now_s
+    desk.until(2.05)
+    desk.seal(2)
+    desk.kill(*ALL)
+    desk.wipe(3, 4, 5)
+    desk.start(3, 4, 5)
+    slow = desk.fly(lead_hours=(landed_s - desk.now_s) / HOUR_S)
+    errors_s = [abs(desk.error_s(mote)) for mote in (3, 4, 5)]
+    assert "complete" not in desk.verdicts()
+    assert desk.facts()["motes"]["current"] == 0 and "complete" not in desk.verdicts()
+    assert max(errors_s) < MINUTE_S and slow.exit_code == 1 and "CLOCK IN DOUBT: only 0 of 3" in slow.stdout
+    assert min(desk.hosts[mote].mote.freshness.lost_s() for mote in (3, 4, 5)) > 2.05 * HOUR_S
+
+
+@pytest.mark.parametrize("lead_hours", [MONTH_HOURS, 0.02, -0.02])
+def test_a_clock_that_the_motes_dispute_collects_all_and_changes_nothing(desk: Desk, lead_hours) -> None:
+    desk.seal(2)
+    desk.kill(5)
+    assert desk.facts("--roll-call")["roster"]["version"] == 1
+    sealed = desk.seal(3)
+    desk.frozen = {0, 1}
+    young = desk.awake()[2].offer()
+    doubted = desk.fly("--roll-call", lead_hours=lead_hours)
+    readings, hours = desk.export()
+    desk.wait(600)
+    assert max(abs(desk.error_s(mote)) for mote in (2, 3, 4)) < MINUTE_S
+    assert (young, "expired") not in desk.hosts[2].notices
+    assert {sealed, young} <= readings and "complete" not in hours.values()
+    assert doubted.exit_code == 1 and "CLOCK IN DOUBT" in doubted.stdout and "undated" in doubted.stdout
+    with open_archive(desk.folder / "drone" / "archive.sqlite") as archive:
+        heard_s = [row.heard_s for row in archive.health()] + [
+            row.health.heard_s for row in archive.motes()[:5]
+        ]
+        assert max(heard_s) < archive.flights()[0].at_s + MINUTE_S and archive.rosters().standing.version == 1
+    desk.frozen = set()
+    assert desk.fly().exit_code == 0 and desk.verdicts() == {"complete"}
+
+
+def test_no_clock_is_set_until_most_motes_have_agreed(new: Desk) -> None:
+    """The first three that the drone meets are nearly as wrong as it is."""
+    new.provision()
+    new.start(0, 1, 2, lead_hours=5)
+    new.start(3, 4, 5)
+    facts = new.facts(lead_hours=5 + 50 / HOUR_S, route=ALL)
+    assert not facts["is_dated"] and (facts["clock"]["agreeing"], facts["clock"]["motes"]) == (3, 6)
+    assert not any(host.mote.clock.correction_s for host in new.hosts.values())
+
+
+def test_a_few_wrong_motes_are_set_right_if_they_are_still_in_reach(new: Desk) -> None:
+    new.provision()
+    new.start(0, 1, lead_hours=5)
+    new.start(2, 3, 4, 5)
+    passed = new.fly(route=ALL)
+    assert passed.exit_code == 0 and "not set at motes 0, 1, 2, 3, 4," in passed.stdout
+    assert new.error_s(0) > HOUR_S
+    assert not new.facts()["clock"]["not_set"] and max(abs(new.error_s(mote)) for mote in ALL) < MINUTE_S
+
+
+def test_motes_may_drift_by_100_ppm_from_when_they_were_last_set(new: Desk) -> None:
+    new.provision()
+    new.until(1_000)  # 100 ppm of which is 0.1 hours
+    new.start(*ALL, lead_hours=0.11)
+    assert not new.facts(lead_hours=-0.01)["is_dated"] and new.facts()["is_dated"]
+    assert not new.facts(lead_hours=0.05)["is_dated"]
+
+
+def test_the_operators_word_sets_motes_that_are_all_wrong(new: Desk) -> None:
+    new.provision()
+    new.start(*ALL, lead_hours=-500)
+    assert new.fly().exit_code == 1
+    assert not any(host.mote.clock.correction_s for host in new.hosts.values())
+    confirmed = new.fly("--trust-clock", route=ALL)
+    assert confirmed.exit_code == 0 and "though only 0 of 6" in confirmed.stdout
+    assert max(abs(new.error_s(mote)) for mote in ALL) < MINUTE_S
+
+
+@pytest.mark.parametrize("loses_a_reading", [False, True])
+def test_a_wrong_date_that_was_confirmed_neither_locks_the_archive_nor_covers(desk, loses_a_reading) -> None:
+    desk.seal(2)
+    desk.fly()
+    desk.fly("--trust-clock", lead_hours=MONTH_HOURS)
+    assert desk.facts("--trust-clock")["clock"]["misdated_flights"] == [1]
+    desk.seal(2)
+    if loses_a_reading:
+        desk.kill(*ALL)
+        desk.wipe(3, 4, 5)
+        desk.start(3, 4, 5)
+    assert desk.facts()["complete"] != loses_a_reading
+    assert list(desk.export()[1]) == list(range(int(desk.now_s // HOUR_S) + 1))
+
+
+# The archive
+
+
+@pytest.fixture
+def restored(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
+    """The folder `backup` is from before a roll call that wrote 6, 7 and 8 off. They lack a later seal."""
+    desk = Desk(tmp_path, monkeypatch, ("--motes", 9, *SIX[2:]))
+    desk.provision()
+    desk.start(*range(9))
+    desk.seal(0)
+    desk.fly()
+    shutil.copytree(tmp_path / "drone", tmp_path / "backup")
+    desk.frozen = {6, 7, 8}
+    desk.fly("--roll-call")
+    desk.seal(2)
+    desk.frozen = set(ALL)
+    return desk
+
+
+@pytest.mark.parametrize("option", ["--roll-call", "--new-key"])
+def test_an_old_archive_makes_no_mote_drop_its_roster(restored: Desk, option: str) -> None:
+    assert restored.fly().exit_code == 1  # the true archive hands them their roster
+    with pytest.raises(UserError, match="newest archive"):
+        restored.fly(option, out="backup")
+    assert "complete" not in restored.verdicts("backup")
+    motes = [restored.hosts[mote].mote for mote in (6, 7, 8)]
+    assert {(mote.freshness.roster.version, mote.keys.next_key) for mote in motes} == {(1, b"")}
+    restored.frozen = set()
+    assert restored.fly().exit_code == 0
+
+
+def test_one_mote_that_knows_an_archive_to_be_old_is_enough(restored: Desk) -> None:
+    """The drone meets it last, after a quorum that has not heard of the roll call."""
+    restored.frozen.remove(0)
+    restored.apart = {0}
+    flown = restored.fly(out="backup", route=[6, 7, 8, 0])
+    assert "complete" not in restored.verdicts("backup")
+    assert flown.exit_code == 1 and "OLD ARCHIVE: motes 0 " in flown.stdout and "0 current" in flown.stdout
+
+
+def test_an_archive_that_is_known_to_be_old_admits_nobody_and_gives_no_key(restored: Desk) -> None:
+    restored.kill(6)
+    restored.start(6)
+    restored.frozen.remove(0)
+    restored.apart = {0}
+    with pytest.raises(UserError, match="newest archive"):
+        restored.fly("--new-key", out="backup", route=[0, 6])
+    mote = restored.hosts[6].mote
+    assert not mote.freshness.membership_in(0, 0).is_admitted and not mote.keys.next_key
+
+
+def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
+    forged = parts_of(Roster.of(9, [0, 1], 6))
+    for host in desk.hosts.values():
+        for part in forged:
+            host.hear(5, part)
+    desk.kill(5)
+    with pytest.raises(UserError, match="newest archive"):
+        desk.fly("--retire", 5, "--new-key")
+    facts = desk.facts("--retire", 5, "--new-key", "--newest-archive")
+    assert facts["key"]["in_use"] and {
+        host.mote.freshness.roster.version for host in desk.hosts.values()
+    } == {1}
+
+
+def test_a_flight_names_a_retired_mote_that_speaks(desk: Desk) -> None:
+    desk.fly("--retire", 5, "--roll-call")
+    desk.seal(5)
+    assert "RETIRED BUT SPEAKING: motes 5." in desk.fly().stdout
+    assert "RETIRED BUT SPEAKING: motes 5." in desk.fly(route=[5]).stdout
+    desk.kill(5)
+    assert "RETIRED" not in desk.fly().stdout
+
+
+def test_a_flight_that_hears_nobody_says_so_and_leaves_the_archive_as_it_was(desk: Desk) -> None:
+    desk.seal(2)
+    desk.fly()
+    before = contents(desk.folder / "drone")
+    desk.wait(2 * HOUR_S)
+    flown = desk.fly("--retire", 5, "--new-key", "--trust-clock", route=[])
+    assert contents(desk.folder / "drone") == before and desk.verdicts() == {"complete"}
+    assert flown.exit_code == 1 and "HEARD NOBODY" in flown.stdout
+
+
+def test_a_gap_fails_flights_only_until_one_has_found_that_it_cannot_be_closed(tmp_path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch, (*SIX, "--window-hours", 3))
+    desk.provision()
+    desk.start(*ALL)
+    for _ in range(2):  # a second gap is news again
+        desk.seal(2)
+        desk.kill(*ALL)
+        desk.wipe(*ALL)
+        desk.start(*ALL)
+        assert desk.fly().exit_code == 1
+        desk.wait(5 * HOUR_S)
+        assert [desk.fly(route=[0, 1]).exit_code, desk.fly().exit_code] == [1, 1]
+        later = desk.fly()
+        assert later.exit_code == 0 and re.search("GAP: hours? 0", later.stdout)
+        assert desk.verdicts() == {"unconfirmed", "complete"} and not desk.facts()["complete"]
