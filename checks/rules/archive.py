@@ -24,7 +24,7 @@ def the_archive_is_never_wrong(record):
 
 
 def gaps_are_said_aloud(record):
-    """A gap fails a flight, unless it was before the window of an earlier one that showed it and heard a quorum."""
+    """A gap fails a flight, unless an earlier one that heard a quorum had it before its window."""
     old = set()
     for archive in (archive for archive in record.archives if archive.at >= 0):
         hours = list(range(math.floor(archive.at) + 1))

@@ -8,8 +8,9 @@ from pymavlink import mavwp
 
 from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
-from tests.support.bench import PATIENCE_S, SIX, Bench, free_radio
+from tests.support.bench import PATIENCE_S, SIX, Bench
 from tests.support.commands import frostline, told_in_json
+from tests.support.desk import Desk
 from tests.support.small_mesh import MOTES, play_mesh
 
 PLACES = [(round(10.75 + 0.0004 * (n % 8), 4), round(46.8 + 0.0003 * (n // 8), 4)) for n in range(MOTES)]
@@ -50,12 +51,14 @@ def test_a_flight_that_falls_short_leaves_a_mission_that_mends_it(tmp_path: Path
     assert_exported(run, tmp_path / "out", MOTES)
 
 
-def test_a_real_survey_made_from_a_layout_gives_the_drone_its_places(tmp_path: Path) -> None:
+def test_a_real_survey_made_from_a_layout_gives_the_drone_its_places(tmp_path: Path, monkeypatch) -> None:
     survey = tmp_path / "survey"
     with pytest.raises(UserError, match="give one of --motes"):
         frostline("survey", "new", survey, "--layout", layout(tmp_path, 6), *SIX)
-    frostline("survey", "new", survey, "--layout", layout(tmp_path, 6), *SIX[2:])
-    frostline("fly", survey / "survey.toml", "--radio", free_radio(), "--wait", 0.1)
+    desk = Desk(tmp_path, monkeypatch, ["--layout", layout(tmp_path, 6), *SIX[2:]])
+    desk.provision()
+    desk.start(1)
+    desk.fly(out="survey/drone")
     assert frostline("health", survey).output.splitlines()[1].split() == [
         "0",
         "HEF-1",

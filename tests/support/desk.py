@@ -38,7 +38,7 @@ class Desk:
     def __init__(self, folder: Path, patch: pytest.MonkeyPatch, options: Iterable[object] = SIX) -> None:
         self.folder = folder
         self.survey = folder / "survey" / "survey.toml"
-        self.now_s = 0.0
+        self.now_s = 10.0
         self.hosts: dict[int, MoteHost] = {}
         self.frozen: set[int] = set()
         self.apart: set[int] = set()  # from the others, but not from the drone

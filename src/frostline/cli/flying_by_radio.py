@@ -77,6 +77,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path) 
             nothing = {"flight": None, "complete": False, "folder": str(out)}
             return nothing | _unvisited(setup, encounters, motes)
         flight = Flight(setup, link, archive)
+        take_off_s = flight.at_s  # which it loses if it lands undated
         if orders.retire:
             flight.retire(orders.retire)
         if orders.new_key:
@@ -94,7 +95,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path) 
     return facts | {
         "received_bytes": sum(traffic.received_bytes for traffic in link.traffic.values()),
         "sent_bytes": sum(traffic.sent_bytes for traffic in link.traffic.values()),
-        "flown_s": round((link.now_s() - flight.at_s) / clock.speed, 1),
+        "flown_s": round((link.now_s() - take_off_s) / clock.speed, 1),
         "key": {"in_use": rosters.key_epoch, "next": rosters.next_key_epoch},
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_in_service(survey.deployed)},
         "cut_short": is_cut_short(),

@@ -65,7 +65,7 @@ class FlightSetup(NamedTuple):
     keep: Callable[[Rosters], None]  # a testbed's own durable copy. The archive always gets one first
     geography: Geography = UNKNOWN
     clock: ClockCheck | None = None  # a real drone's. A testbed's clock is true, and never goes back
-    has_newest_record: bool = False  # the operator's word, so that a newer roster is a false one
+    has_newest_record: bool = True  # as in a testbed, which keeps it. A newer roster is then a false one
 
 
 @dataclass(slots=True)
