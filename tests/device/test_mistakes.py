@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.archive import open_archive
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
@@ -38,6 +39,11 @@ def desk(new: Desk) -> Desk:
 
 def images_in(folder: Path) -> list[int]:
     return sorted(int(path.parent.name) for path in folder.glob("*/first-flash.img"))
+
+
+def rosters_of(desk: Desk) -> Rosters:
+    with open_archive(desk.folder / "drone" / "archive.sqlite") as archive:
+        return archive.rosters()
 
 
 def test_a_survey_that_is_deployed_at_leisure_is_complete_at_its_first_flight(new: Desk) -> None:
@@ -224,6 +230,21 @@ def test_a_clock_that_the_motes_dispute_collects_all_and_changes_nothing(desk: D
     assert desk.fly().exit_code == 0 and desk.verdicts() == {"complete"}
 
 
+def test_a_roster_is_closed_only_at_a_time_that_is_trusted(desk: Desk) -> None:
+    """Dated too early, its closing would make a mote that it left out current too soon."""
+    desk.kill(5)
+    desk.fly("--roll-call", "--trust-clock")
+    desk.start(5)
+    desk.until(2)
+    desk.fly("--roll-call", "--trust-clock", route=ALL)  # and tells nobody
+    desk.until(4)
+    desk.fly(lead_hours=-1)
+    assert rosters_of(desk).open and not rosters_of(desk).off_until_s
+    desk.fly("--trust-clock", lead_hours=MONTH_HOURS)
+    desk.fly("--trust-clock")
+    assert 4 * HOUR_S < rosters_of(desk).off_until_s[5] <= desk.now_s + 1
+
+
 def test_no_clock_is_set_until_most_motes_have_agreed(new: Desk) -> None:
     """The first three that the drone meets are nearly as wrong as it is."""
     new.provision()
@@ -274,7 +295,18 @@ def test_a_wrong_date_that_was_confirmed_neither_locks_the_archive_nor_covers(de
         desk.wipe(3, 4, 5)
         desk.start(3, 4, 5)
     assert desk.facts()["complete"] != loses_a_reading
+    assert not any(desk.hosts[mote].mote.freshness.lost_s() > desk.now_s + 1 for mote in (3, 4, 5))
     assert list(desk.export()[1]) == list(range(int(desk.now_s // HOUR_S) + 1))
+
+
+def test_a_loss_that_was_dated_a_month_ahead_leaves_the_window_all_the_same(desk: Desk) -> None:
+    desk.kill(*ALL)
+    desk.wipe(*ALL)
+    desk.start(*ALL)
+    desk.fly("--trust-clock", lead_hours=MONTH_HOURS)
+    desk.fly("--trust-clock")
+    desk.wait(50 * HOUR_S)
+    assert desk.facts()["motes"]["current"] == 6
 
 
 # The archive

@@ -111,6 +111,17 @@ def test_another_survey_and_an_earlier_flight_are_refused(archive: Archive) -> N
         archive.begin_flight(SURVEY, PLACES, 7_000.0)
 
 
+def test_a_flight_covers_nothing_while_it_has_no_date_or_once_it_proves_misdated(archive: Archive) -> None:
+    fly(archive, 3, 0)
+    archive.begin_flight(SURVEY, PLACES, None)
+    assert archive.gaps() == [(0, 3)]
+    fly(archive, 700, 0, tried_all=True)
+    archive.begin_flight(SURVEY, PLACES, None)
+    assert archive.date_flight(9 * HOUR_S) == [3]
+    assert archive.judged()[0].complete_until_flight == 1 and archive.needed_s() == 3 * HOUR_S
+    assert archive.gaps() == [(0, 9)]
+
+
 def test_other_files_are_refused_and_left_alone(tmp_path: Path) -> None:
     text, other = tmp_path / "notes.txt", tmp_path / "other.sqlite"
     text.write_text("field notes\n" * 100)
