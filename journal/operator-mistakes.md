@@ -46,6 +46,9 @@ A real drone cannot go back, and knows what most motes say only late in its rout
 An undated flight could have kept the verdicts of the one before. But an hour would then be `complete` without what sealed between the two, so it covers nothing.
 Flights that were dated ahead lose their covers for good. Ignoring them only while their date lies ahead would bring a false cover back on that date.
 
+Wrong guess: that a flight should have no date until its clock is trusted. The black-box season `daemons` kills a drone early in its flight, and the export then left out the hours since the flight before.
+A flight now starts with its own clock's date and no cover, and loses that date if it lands in doubt.
+
 Wrong guess: a `TimeSync` that spans all time would change nothing by itself. It moved a clock that was before the survey's start up to hour 0, and such a mote also reports 0 and so "agreed" with a drone in the survey's first minute.
 The mote now ignores that `TimeSync`, and a report of 0 never agrees.
 

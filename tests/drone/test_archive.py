@@ -111,13 +111,15 @@ def test_another_survey_and_an_earlier_flight_are_refused(archive: Archive) -> N
         archive.begin_flight(SURVEY, PLACES, 7_000.0)
 
 
-def test_a_flight_covers_nothing_while_it_has_no_date_or_once_it_proves_misdated(archive: Archive) -> None:
+def test_a_flight_covers_nothing_while_it_is_provisional_or_once_it_proves_misdated(archive: Archive) -> None:
     fly(archive, 3, 0)
-    archive.begin_flight(SURVEY, PLACES, None)
+    archive.begin_flight(SURVEY, PLACES, 1 * HOUR_S, is_provisional=True)
     assert archive.gaps() == [(0, 3)]
+    archive.begin_flight(SURVEY, PLACES, 5 * HOUR_S, is_provisional=True)
+    assert archive.gaps() == [(0, 5)]
     fly(archive, 700, 0, tried_all=True)
-    archive.begin_flight(SURVEY, PLACES, None)
-    assert archive.date_flight(9 * HOUR_S) == [3]
+    archive.begin_flight(SURVEY, PLACES, 9 * HOUR_S, is_provisional=True)
+    assert archive.date_flight(9 * HOUR_S) == [4]
     assert archive.judged()[0].complete_until_flight == 1 and archive.needed_s() == 3 * HOUR_S
     assert archive.gaps() == [(0, 9)]
 

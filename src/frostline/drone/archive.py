@@ -369,8 +369,10 @@ class Archive:
         # So that a copy of this one file, without SQLite's log beside it, has the record too.
         self._run("PRAGMA wal_checkpoint(PASSIVE)")
 
-    def begin_flight(self, survey: Survey, places_m: Sequence[Point | None], at_s: float | None) -> int:
-        """Without a time, it is filed just after the flight before, until `date_flight`."""
+    def begin_flight(
+        self, survey: Survey, places_m: Sequence[Point | None], at_s: float, is_provisional: bool = False
+    ) -> int:
+        """A provisional time stands until `date_flight` or `undate_flight`, so a killed flight keeps it."""
         self.require_of(survey)
         if not self._run("SELECT 1 FROM survey").fetchone():
             self._run("INSERT INTO survey VALUES (?, ?)", (survey.name, _fingerprint(survey)))
@@ -381,8 +383,8 @@ class Archive:
         )
         self._connection.executemany(_PLACE_MOTE, motes)
         self._flight, last_s = self._run("SELECT count(*), coalesce(max(at_s), 0) FROM flights").fetchone()
-        if at_s is None:
-            at_s = nextafter(last_s, inf)  # two flights of one instant would share their verdicts
+        if is_provisional:
+            at_s = max(at_s, nextafter(last_s, inf))  # two flights of one instant would share their verdicts
         if at_s < last_s:
             raise UserError(
                 f"{self.path} already has a later flight, at hour {last_s / HOUR_S:g}; name another archive"

@@ -118,7 +118,7 @@ class Flight:
         unplaced = [None] * (survey.motes - len(setup.positions_m))
         places_m = [*setup.positions_m, *unplaced]
         with archive.saving():
-            self.number = archive.begin_flight(survey, places_m, self.at_s if self._is_dated else None)
+            self.number = archive.begin_flight(survey, places_m, self.at_s, is_provisional=not self._is_dated)
             if setup.geography != UNKNOWN:
                 archive.keep_geography(setup.geography)
         self._date_once_trusted()
