@@ -1,4 +1,4 @@
-"""Fifteen seasons that once broke a promise, each by two or three large faults on the same motes."""
+"""Seasons that once broke a promise, each by two or three large faults on the same motes."""
 
 import math
 from collections.abc import Callable
@@ -123,6 +123,75 @@ def wiped_clock_zero() -> Table:
     return season(5, faults, {"at": 4.5, "disc": disc}, name="wiped-clock-zero")
 
 
+# A mote dates its own past by its clock
+
+
+def _short_window(name: str, hours: float, faults: list[Table], flight: float) -> Table:
+    keys = {"hours": hours, "window_hours": 6, "fault": faults, "flight": [{"at": flight}], "name": name}
+    return scenario(90, 30, neighbours=9, loss=0.1, **keys)
+
+
+def _six_hours_of_creep(at: float, **selection: Any) -> list[Table]:
+    return [fault(at + step / 250, "skew", hours=0.03, **selection) for step in range(200)]
+
+
+def corner_wipe() -> Table:
+    faults = [fault(7, "wipe", until=7.01), fault(7, "skew", hours=-6), *_six_hours_of_creep(7.3)]
+    return _short_window("corner-wipe", 9.1, faults, 9)
+
+
+def corner_awake() -> Table:
+    faults = [fault(7, "wipe", until=7.01), fault(6.5, "skew", hours=-6), *_six_hours_of_creep(7.3)]
+    return _short_window("corner-awake", 9.1, faults, 9)
+
+
+def corner_rollback() -> Table:
+    faults = [fault(7, "rollback", to=0.9, until=7.01), fault(7, "skew", hours=-6), *_six_hours_of_creep(7.3)]
+    return _short_window("corner-rollback", 9.1, faults, 9)
+
+
+def corner_corrupt() -> Table:
+    faults = [fault(1, "freeze", until=7), fault(4, "skew", hours=-6), *_six_hours_of_creep(9)]
+    return _short_window("corner-corrupt", 10.1, [*faults, fault(8.9, "corrupt", bits=30_000)], 10)
+
+
+def slow_root() -> Table:
+    fast = list(range(0, 76, 2))
+    faults = [
+        fault(6.5, "skew", hours=-6, motes=[mote for mote in range(90) if mote not in fast]),
+        fault(6.5, "skew", hours=20, motes=fast),
+        fault(7, "wipe", until=7.01),
+        *_six_hours_of_creep(8.6, motes=fast),
+    ]
+    return _short_window("slow-root", 9.6, faults, 9.5)
+
+
+_MID_ROUND = 1.448394444
+_HAVE_VOTED = [16, 35, 39, 59, 63, 174, 175, 197, 233, 249, 262, 266, 268, 283]
+_HAVE_YET_TO = [1, 3, 5, 9, 11, 13, 15, 17, 19, 21, 25, 27, 31, 37]
+
+
+def straddle() -> Table:
+    """Clocks that are ahead are put right during a freeze in mid-round, so that they show no time in it."""
+    odd, others = list(range(1, 300, 2)), [mote for mote in range(300) if mote not in _HAVE_VOTED]
+    faults = [
+        fault(0.1, "skew", hours=0.25, motes=odd),
+        {"at": _MID_ROUND, "kind": "wipe", "until": _MID_ROUND + 0.01, "motes": _HAVE_VOTED},
+        {"at": _MID_ROUND, "kind": "freeze", "until": 1.698394444, "motes": others},
+        {"at": _MID_ROUND + 0.005, "kind": "skew", "hours": -0.25, "motes": odd},
+    ]
+    flights = [{"at": 1.698394444, "motes": _HAVE_YET_TO}, {"at": 1.738394444, "motes": _HAVE_VOTED}]
+    return scenario(
+        300, 12, neighbours=6, loss=0.1, hours=3, fault=faults, flight=flights, seed=3, name="straddle"
+    )
+
+
+def straddle_after_a_visit() -> Table:
+    """The same, but a visit dates the wipe before the flight that the round straddles."""
+    table = straddle()
+    return table | {"flight": [{"at": 1.5, "motes": _HAVE_VOTED}, *table["flight"]]}
+
+
 # The archive
 
 
@@ -166,6 +235,13 @@ CASES: list[Callable[[], Table]] = [
     wiped_clock_zero,
     stale_archive,
     crash_loop,
+    corner_wipe,
+    corner_awake,
+    corner_rollback,
+    corner_corrupt,
+    slow_root,
+    straddle,
+    straddle_after_a_visit,
 ]
 
 

@@ -15,7 +15,7 @@ from frostline.audit.promises.p6_budgets import Budgets
 from frostline.audit.record import FaultRow, FlightRow, LedgerRow, Record
 from frostline.audit.values import ValueCheck
 from frostline.drone.decode import Recovered
-from frostline.formats.survey import HOUR_S
+from frostline.formats.survey import FLASH_BYTES, HOUR_S
 from frostline.record.events import RadioRow
 from tests.audit.records import MOTES, SURVEY, fault, judge, record, roll_call
 
@@ -183,22 +183,50 @@ def test_what_earns_another_budget_of_frames(faults: list[FaultRow], frames: int
 @pytest.mark.parametrize(
     ("faults", "at", "lingers"),
     [
-        ([hit("crash", 2, 3)], 13.9, False),
-        ([hit("crash", 2, 3)], 14.1, True),
+        ([hit("crash", 2, 3)], 18.9, False),
+        ([hit("crash", 2, 3)], 19.1, True),
+        ([hit("crash", 0.2, 0.3)], 11.9, False),
+        ([hit("crash", 0.2, 0.3)], 12.1, True),
         ([hit("skew", 1.5, hours=2), hit("crash", 2, 3)], 18.9, False),
         ([hit("skew", 1.5, hours=2), hit("crash", 2, 3)], 19.1, True),
-        ([hit("skew", 1.5, hours=0.0001), hit("crash", 2, 3)], 14.1, True),
-        ([hit("skew", 0.5, hours=2), hit("crash", 2, 3)], 14.1, True),
         ([hit("skew", 1.5, hours=2), hit("freeze", 2, 3)], 14.1, True),
-        ([FaultRow("skew", 1.5, math.inf, 0, 0, [1], hours=2), hit("crash", 2, 3)], 14.1, True),
+        ([FaultRow("crash", 2, 3, 0, 0, [1]), hit("freeze", 2, 3)], 14.1, True),
     ],
 )
-def test_only_its_own_wrong_clock_keeps_a_mote_behind_until_a_window_after_the_next_visit(
+def test_only_its_own_loss_keeps_a_mote_behind_until_a_window_after_the_next_visit(
     faults: list[FaultRow], at: float, lingers: bool
 ) -> None:
     flights = [call(hour, range(MOTES)) for hour in (1, 8)] + [FlightRow(2, at, False, {0: False})]
     checker = CatchingUp(History(quiet(*faults, flights=flights)), 1)
-    evidence: Any = SimpleNamespace(flight=flights[-1], name="", drone_at=at, window_start=at - WINDOW)
-    checker._check_reasons(evidence)
+    checker._check_reasons(_evidence(flights[-1]))
     assert bool(checker.finding.breaches) == lingers
-    assert ("behind_for_a_loss_that_its_clock_cannot_date" in checker.finding.figures) == (at == 18.9)
+
+
+def _evidence(flight: FlightRow, oldest_held: float = 0) -> Any:
+    """Readings sealed from hour 0.5 on. Mote 0 holds a batch that sealed at `oldest_held`."""
+    return SimpleNamespace(
+        flight=flight,
+        name="",
+        drone_at=flight.at,
+        window_start=flight.at - WINDOW,
+        batches=[SimpleNamespace(name="1-2-0-0", holders=[0])],
+        first_seals={0: oldest_held},
+        sealed=[SimpleNamespace(sealed_at=0.5)],
+    )
+
+
+@pytest.mark.parametrize(
+    ("flash_bytes", "oldest_held", "at", "is_excused"),
+    [
+        (FLASH_BYTES, 2, 18.9, True),
+        (FLASH_BYTES, 2, 19.1, False),  # the visit of hour 8 shows that what it erased has left the window
+        (FLASH_BYTES, 0.5, 11.9, False),  # it has erased nothing
+        (FLASH_BYTES // 2, 2, 18.9, False),  # it had room
+    ],
+)
+def test_and_so_does_an_erasure_for_room(flash_bytes: int, oldest_held: float, at: float, is_excused: bool):
+    flights = [call(hour, range(MOTES)) for hour in (1, 8)] + [FlightRow(2, at, False, {0: False})]
+    radio = [RadioRow(5, 0, 0, 0, 0, 0, 0, flash_bytes, peak_frames=0)]
+    checker = CatchingUp(History(quiet(flights=flights, radio=radio)), 1)
+    checker._check_reasons(_evidence(flights[-1], oldest_held))
+    assert bool(checker.finding.breaches) != is_excused

@@ -2,12 +2,14 @@
 
 from dataclasses import replace
 from math import inf
+from pathlib import Path
 
 import pytest
 
 from frostline.drone.coverage import Cover, CoverChain
 from frostline.drone.next_flight import HoldingTime, NextFlight, next_flight
 from frostline.formats.survey import HOUR_S
+from tests.support.commands import frostline
 from tests.support.small_mesh import SURVEY
 
 FULL_SIZE = replace(SURVEY, deployed=3_000, readings_per_hour=800)
@@ -23,7 +25,7 @@ def due(now: float, *flights: tuple[float, ...]) -> NextFlight:
     [
         ([], 48),
         ([(12, 0)], 60),
-        ([(12, 0, 0.05)], 59.9),  # a round was under way, and is left to the next flight
+        ([(12, 0, 0.05)], 60),  # a round was under way, and the next flight within a window has it
         ([(12, 0), (24, inf)], 60),  # it heard no quorum
         ([(12, 0), (24, 20)], 60),  # its quorum had rebooted since the flight before
         ([(12, 0), (24, 10)], 72),  # or before that flight
@@ -45,6 +47,14 @@ def test_the_promise_is_told_apart_from_the_room_on_flash() -> None:
     assert late.startswith("OVERDUE since hour 60")
     assert all("until about hour 93, but that is no promise" in one for one in (early, late))
     assert "may have lasted only until about hour 93" in too_late
+
+
+@pytest.mark.parametrize(("window_hours", "is_told"), [(48, False), (69, False), (70, True), (81, True)])
+def test_a_survey_whose_flash_cannot_spare_twelve_hours_is_told(
+    tmp_path: Path, window_hours: int, is_told: bool
+) -> None:
+    size = "--motes", 3_000, "--readings-per-hour", 800, "--window-hours", window_hours
+    assert ("A window of 69 hours or less" in frostline("survey", "new", tmp_path, *size).stderr) == is_told
 
 
 def test_a_real_survey_gets_a_date() -> None:

@@ -158,6 +158,9 @@ def test_rounds_long_gone_do_not_crowd_out_new_ones(host: MoteHost, slept: bool)
         host.wait(10)
     else:
         host.wait(KEEP_S + HOUR_S)
+        host.tell_time(host.clock_s)  # which only dates them, since the clock may have raced
+        assert not host.mote.store.add_codeword(BatchName(0, 1, 0, 0), host.mote.clock.timestamp(), ROW)
+        host.wait(KEEP_S + HOUR_S)
     host.tell_time(host.clock_s)
     assert host.mote.store.add_codeword(BatchName(0, 1, 0, 0), host.mote.clock.timestamp(), ROW)
     host.mote.store.sync()

@@ -1,15 +1,19 @@
 """A mote's time is its own, and the past is never dated too early."""
 
 import random
+from collections.abc import Collection
 from dataclasses import replace
+from math import ceil
 
 import pytest
 
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import TreeBeacon
 from frostline.formats.reading import describe_reading, tick_of
+from frostline.formats.records import RECORDS, SyncRecord
 from frostline.formats.survey import HOUR_S, WINDOW_S
-from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, LAST_S, SYNC_INTERVALS_MAX, Clock, SyncInterval
+from frostline.mote.storage.log_entry import RECORD_BYTES_MAX
+from frostline.mote.time.clock import GAP_S, HEARTBEAT_S, LAST_S, VISITS_MAX, Clock, Visit
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
 
@@ -110,8 +114,6 @@ def test_no_neighbour_moves_the_wall_time(lie_s: float, rebooted: bool) -> None:
     host = MoteHost(clock_s=10 * HOUR_S)
     host = host.reboot() if rebooted else host
     host.hear(1, TreeBeacon(tick_of(host.clock_s + lie_s), 7, 0, 8))
-    clock = host.mote.clock
-    clock.note_root_time(host.clock_s + lie_s, clock.monotonic_s)
     assert host.clock_s - 20 < stamp_of_a_new_reading(host) <= host.clock_s
 
 
@@ -137,13 +139,32 @@ def test_a_visit_in_the_very_second_of_a_boot_dates_that_boot() -> None:
     assert HOUR_S <= clock.latest_s(booted) <= HOUR_S + 2 and clock.latest_s(woken) >= 9 * HOUR_S
 
 
-def test_a_sound_clock_dates_the_past_to_the_second_through_any_number_of_visits() -> None:
+def visit(clock: Clock, true_s: int, losses: Collection[int] = ()) -> None:
+    clock.synchronise(clock.sample(), true_s, true_s)
+    clock.thin_visits(losses, WINDOW_S)
+
+
+@pytest.mark.parametrize("every_s", [600, HOUR_S, 12 * HOUR_S])
+def test_a_loss_keeps_the_date_of_the_first_visit_after_it_through_any_number_of_visits(every_s: int) -> None:
     clock = Clock(HOUR_S, 100)
     booted = clock.timestamp()
-    for _ in range(3 * SYNC_INTERVALS_MAX):
-        creep(clock, 12 * HOUR_S)
-        clock.synchronise(clock.sample(), clock.hardware_s, clock.hardware_s)
-    assert HOUR_S <= clock.latest_s(booted) <= HOUR_S + 2
+    for _ in range(30 * VISITS_MAX):
+        creep(clock, every_s)
+        visit(clock, int(clock.hardware_s), [booted])
+        assert clock.latest_s(booted) == HOUR_S + every_s and len(clock.visits) <= VISITS_MAX
+
+
+@pytest.mark.parametrize("every_s", [600, HOUR_S, 5 * HOUR_S, 12 * HOUR_S])
+def test_however_often_the_drone_comes_what_is_twelve_hours_out_of_the_window_is_dated_out_of_it(
+    every_s: int,
+) -> None:
+    clock, timestamps = Clock(0, 100), []
+    for true_s in range(every_s, 6 * WINDOW_S, every_s):
+        timestamps.append((clock.hardware_s, clock.timestamp()))
+        creep(clock, every_s)
+        visit(clock, true_s)
+        old = [timestamp for at_s, timestamp in timestamps if at_s <= true_s - WINDOW_S - 12 * HOUR_S]
+        assert not old or clock.latest_s(old[-1]) <= true_s - WINDOW_S
 
 
 def test_a_clock_that_was_set_back_and_then_crept_dates_nothing_early() -> None:
@@ -155,14 +176,9 @@ def test_a_clock_that_was_set_back_and_then_crept_dates_nothing_early() -> None:
     assert 42 * HOUR_S <= clock.latest_s(booted) <= 42 * HOUR_S + 1
 
 
-def test_a_root_whom_the_drone_bears_out_dates_the_boot_of_a_spare() -> None:
-    clock = Clock(0, 100)
-    booted = clock.timestamp()
-    clock.note_root_time(7 * HOUR_S, 100)
-    clock.note_root_time(40 * HOUR_S - 200, 100)
-    creep(clock, 10 * HOUR_S)
-    clock.synchronise(clock.sample(), 50 * HOUR_S, 50 * HOUR_S)
-    assert 40 * HOUR_S <= clock.latest_s(booted) <= 40 * HOUR_S + 600
+def test_the_most_visits_with_the_longest_numbers_fit_one_record() -> None:
+    longest = SyncRecord((LAST_S, 2 * LAST_S, LAST_S) * VISITS_MAX)
+    assert len(RECORDS.pack(longest)) <= RECORD_BYTES_MAX
 
 
 @pytest.mark.parametrize("creeps", [False, True])
@@ -184,12 +200,8 @@ def test_no_history_of_jumps_sleeps_and_visits_makes_a_timestamp_older_than_it_i
             case 2 | 3 | 4:
                 skew_s += creeps * rng.uniform(0, HEARTBEAT_S)
         clock.advance(true_s + skew_s)
-        match rng.randrange(8):
-            case 0:
-                clock.synchronise(clock.sample(), true_s, true_s)
-            case 1:
-                wrong_s = rng.choice([0, rng.uniform(-YEAR_S, YEAR_S)])
-                clock.note_root_time(true_s - rng.uniform(0, 600) + wrong_s, clock.monotonic_s)
+        if rng.randrange(8) == 0:
+            visit(clock, ceil(true_s))
         timestamps.append((true_s, clock.timestamp()))
         assert creeps or all(clock.age_s(timestamp) <= true_s - at_s + 1e-3 for at_s, timestamp in timestamps)
         assert all(clock.latest_s(timestamp) >= at_s for at_s, timestamp in timestamps)
@@ -197,6 +209,6 @@ def test_no_history_of_jumps_sleeps_and_visits_makes_a_timestamp_older_than_it_i
 
 def test_a_visit_says_nothing_of_the_age_of_what_came_after_it():
     """Even if its record is nonsense. One that named a time beyond the end of time expired a new reading."""
-    clock = Clock(0, WINDOW_S, known=[SyncInterval(0, 4, 1 << 49)])
+    clock = Clock(0, WINDOW_S, visits=[Visit(0, 4, 1 << 49)])
     assert clock.best_age_s(clock.timestamp()) <= 0
     assert clock.age_at_last_visit_s(clock.timestamp()) < 0

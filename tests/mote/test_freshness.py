@@ -81,6 +81,7 @@ def test_lost_rounds_keep_a_mote_behind_through_reboots_until_they_leave_the_win
     go_through_round(host, 3)
     host = host.reboot()
     go_through_round(host, 4)
+    assert not host.visit().current  # the window runs from this visit
     host.wait_until(1.9 * HOUR_S + WINDOW_S)
     assert not host.visit().current
     host.wait_until(2.1 * HOUR_S + WINDOW_S)
@@ -167,12 +168,13 @@ def test_only_new_damage_puts_a_mote_behind_at_a_later_boot(host: MoteHost, rots
     host = host.reboot()
     go_through_round(host, 3)
     host.wait(HOUR_S)
-    host.tell_time(host.clock_s)
+    visited_s = host.clock_s
+    host.tell_time(visited_s)
     if rots_again:
         rot(host.flash)
     host = host.reboot()
     go_through_round(host, 4)
-    assert (lost_s(host) > HOUR_S) == rots_again
+    assert (lost_s(host) > visited_s) == rots_again
 
 
 def test_erasing_a_rotten_block_does_not_erase_the_doubt(host: MoteHost) -> None:
@@ -234,6 +236,7 @@ def test_a_mote_that_missed_a_round_while_off_the_roster_says_so(missed: int, ho
             vote_in(host, nonce)
         else:
             go_through_round(host, nonce, holds_all=False)
+        host.tell_time(host.clock_s)
     host.mote.freshness.adopt(REJOINED)
     go_through_round(host, 3)
     assert 60 * missed <= missed_s(host) <= 60 * (missed + 1) + 2

@@ -24,6 +24,7 @@ from frostline.formats.frames import (
 from frostline.formats.records import StateRecord
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FLASH_BYTES, HOUR_S
+from frostline.formats.visit import parse_request_frame
 from frostline.mote.storage.roster import parts_of
 from frostline.testbed.flash import MemoryFlash, PowerCut, deployed
 from tests.support.mote_host import MoteHost
@@ -167,7 +168,8 @@ def test_a_grant_that_is_repeated_drops_only_the_false_roster() -> None:
     meet(host, record(0, 1), frames, most=2)  # the opening and the first grant
     newer = parts_of(Roster.of(2, range(MOTES), MOTES))
     hear(host, 0, *newer)
-    assert host.ask(frames[2])
+    grant, _, _ = parse_request_frame(host.config.own_key, host.mote._visit_server._challenge, frames[2])
+    assert not host.ask(frames[2]) and host.ask(grant.request_frame(0, stamp=9))  # as the drone repeats it
     assert host.mote.freshness.roster.parts() == newer
 
 

@@ -26,7 +26,7 @@ from frostline.formats.visit import (
 )
 from frostline.mote.storage.index import READINGS_MAX
 from frostline.mote.storage.retention import ROUNDS_MAX
-from frostline.mote.time.clock import GAP_S
+from frostline.mote.visit import LATE_S_MAX
 from frostline.testbed.drone_link import DroneLink
 from tests.drone.flights import kind_of_request
 from tests.support.mote_host import PAYLOAD, MoteHost, call_on
@@ -98,7 +98,7 @@ def test_a_reply_is_read_from_flash_as_its_frames_leave() -> None:
     store.row_of = lambda *which: reads.append(which) or row_of(*which)
     request = Exchange(
         host.config.own_key, host.mote._visit_server._challenge, DumpRequest(0, 0, 0)
-    ).request_frame(0)
+    ).request_frame(0, stamp=100)
     read_by_frame = [len(reads) for _ in host.mote.handle_request(request, host.clock_s)]
     assert len(read_by_frame) > 50 and all(read <= sent + 3 for sent, read in enumerate(read_by_frame))
 
@@ -136,7 +136,7 @@ def test_a_visit_ends_with_the_next_opening() -> None:
     host, trace = MoteHost(), []
     call_on(traced(host.ask, trace), host.config, 0)
     opening, *others = trace
-    assert host.ask(opening) and all(map(host.ask, others))
+    assert not any(map(host.ask, trace))
     host.visit()
     assert not any(map(host.ask, others))
     assert host.ask(opening) and not any(map(host.ask, others))
@@ -153,30 +153,37 @@ def test_a_replayed_visit_cannot_turn_the_clock_back() -> None:
         assert host.mote.clock.wall_s == pytest.approx(hours * HOUR_S, abs=1)
 
 
+@pytest.mark.parametrize("held_s", [20 * 60, 10 * HOUR_S])
 @pytest.mark.parametrize("is_asleep", [False, True])
-def test_a_time_that_was_held_back_cannot_turn_the_clock_back_or_date_anything_early(is_asleep: bool) -> None:
+def test_a_time_that_was_held_back_cannot_turn_the_clock_back_or_date_anything_early(
+    is_asleep: bool, held_s: int
+) -> None:
     host = MoteHost(clock_s=9 * HOUR_S)
     clock, timestamps = host.mote.clock, []
 
     def ask(frame: bytes) -> list[bytes]:
         if kind_of_request(frame) is TimeSync:
-            (host.jump if is_asleep else host.wait)(10 * HOUR_S)
+            (host.jump if is_asleep else host.wait)(held_s)
             host.call("handle_timer")
             timestamps.append(clock.timestamp())
         return host.ask(frame)
 
-    call_on(ask, host.config, HOUR_S)
-    assert clock.wall_s == pytest.approx(11 * HOUR_S, abs=1)
+    is_answered = bool(call_on(ask, host.config, HOUR_S))
+    assert is_answered == (held_s < LATE_S_MAX)
+    assert clock.wall_s == pytest.approx(HOUR_S + held_s if is_answered else host.clock_s, abs=1)
     host.wait(60)
-    host.visit(11 * HOUR_S + 60)
-    assert clock.latest_s(timestamps[0]) >= 11 * HOUR_S
+    host.visit(host.clock_s - 8 * HOUR_S)
+    assert clock.latest_s(timestamps[0]) >= HOUR_S + held_s
 
 
 @pytest.mark.parametrize("lost_hours", [0, 4, 8, 9])
 def test_a_sleep_counts_as_time_in_a_round_though_the_clock_lost_some_of_it(lost_hours: int) -> None:
     host = MoteHost()
+    host.wait(60)
+    host.visit()
     while not host.mote.election.running:
         host.wait(1)
     true_s = host.clock_s + 8 * HOUR_S
     host.jump((8 - lost_hours) * HOUR_S)
-    assert host.visit(true_s).body.in_round_s == pytest.approx(8 * HOUR_S, abs=GAP_S)
+    assert host.visit(true_s).body.in_round_s == true_s - 60  # from the last visit before it joined
+    assert host.visit(true_s + 9).body.in_round_s == true_s + 9 - 60

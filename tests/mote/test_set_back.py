@@ -122,14 +122,13 @@ def test_a_wipe_is_never_dated_before_the_last_visit(host: MoteHost, is_sound: b
     host.visit(rosters=rosters)
     host = MoteHost(MemoryFlash(), 40 * HOUR_S * is_sound)
     host.wait_until(42 * HOUR_S)
-    assert host.visit(rosters=rosters).horizon_s == pytest.approx((40 if is_sound else 42) * HOUR_S, abs=5)
+    assert host.visit(rosters=rosters).horizon_s == pytest.approx(42 * HOUR_S, abs=5)
 
 
-def test_a_slow_root_does_not_bear_out_a_clock_that_crept() -> None:
-    """It boots at hour 40 with a sound clock, which then gains the 3 hours that a root's has lost."""
+def test_a_sound_clock_that_then_crept_dates_nothing_early() -> None:
+    """It boots at hour 40 with a sound clock, which then gains 3 hours."""
     clock = Clock(40 * HOUR_S, 100)
     booted = clock.timestamp()
-    clock.note_root_time(37 * HOUR_S, 100)
     for _ in range(5 * 36):
         clock.advance(clock.hardware_s + 100)
     clock.synchronise(clock.sample(), 42 * HOUR_S, 42 * HOUR_S)

@@ -72,10 +72,11 @@ def test_a_request_under_another_key_gets_no_answer(host: MoteHost) -> None:
     for key in SURVEY.key_of(1), SURVEY.mesh_key, replace(SURVEY, master_key=b"other").key_of(0):
         for request in (
             OpenRequest(FORMAT, bytes(8)),
-            TimeSync(9_000, 9_000, 0, 0, b""),
+            TimeSync(9_000, 9_000, 0, b""),
             *parts_of(WITHOUT_MOTE_0),
         ):
-            assert not host.ask(Exchange(key, host.mote._visit_server._challenge, request).request_frame(0))
+            exchange = Exchange(key, host.mote._visit_server._challenge, request)
+            assert not host.ask(exchange.request_frame(0, stamp=100))
     assert host.mote.clock.correction_s == 0
     assert host.pull().roster_version == 0
 

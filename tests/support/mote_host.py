@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any, NamedTuple
 
+from frostline.drone.coverage import date_of
 from frostline.drone.dump import take_all
 from frostline.drone.index_cache import IndexCache
 from frostline.drone.rosters import Rosters
@@ -147,7 +148,7 @@ class MoteHost:
     def tell_time(self, now_s: float) -> None:
         """What a visit does to the clock, without the visit."""
         self.call("handle_timer")
-        self.mote.freshness.synchronise(self.mote.clock.sample(), now_s, now_s)
+        self.mote.freshness.synchronise(self.mote.clock.sample(), date_of(now_s), date_of(now_s))
 
     @property
     def round_name(self) -> bytes:

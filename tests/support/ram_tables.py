@@ -186,16 +186,15 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     peers = children + 1
     newcomers = election._CALLED_NEWCOMERS_MAX if is_addressed else election._NEWCOMERS_MAX
     candidates = parent_selection._CANDIDATES_MAX
-    interval = SmallTable(clock.SYNC_INTERVALS_MAX, 3 * 30)
+    visits = SmallTable(clock.VISITS_MAX, 3 * 30)
     listed = {
         # The entries follow one another in the newest block, so a bit for each place where one can begin.
         "FlashLog._uncommitted": SmallTable(BLOCK_BYTES // OVERHEAD_BYTES, 1),
         "FlashLog._orphan_blocks": SmallTable(BLOCKS, 1),
         "Store._block_sums": SmallTable(BLOCKS, 32),
         "Store.frames": SmallTable(budget._SLOTS // budget._SLOTS_SAVED_AS_ONE + 4, 24),
-        "Clock.sync_intervals": interval,
-        "Store._sync_record": interval,  # as they were last saved
-        "Clock._estimates": SmallTable(clock._ESTIMATES_MAX, 30 + 40 + 1),
+        "Clock.visits": visits,
+        "Store._sync_record": visits,  # as they were last saved
         "Freshness._last_of_stripe": SmallTable(config.stripes, 32),
         "TxBudget._slots": SmallTable(budget._SLOTS + 1, 11),  # a ring, by the minute
         # The mote's and its round's. Each is for one method, for a batch to launch, or for a search.

@@ -9,6 +9,7 @@ from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import cached_property
 from itertools import chain
 from typing import NamedTuple
 
@@ -128,6 +129,12 @@ class FlightEvidence:
         for row in self.owed:
             groups[tuple(sorted(self.symbols[row.reading]))].append(row)
         self.groups = [DueReadings(*group) for group in groups.items()]
+
+    @cached_property
+    def first_seals(self) -> dict[int, float]:
+        """By batch that decoded: when the first of its readings sealed."""
+        latest_first = sorted(self.sealed, key=lambda row: -row.sealed_at)
+        return {number: row.sealed_at for row in latest_first for number in self.symbols.get(row.reading, ())}
 
     def decode(self, label: str, motes: Iterable[int], also: Iterable[bytes] = ()) -> DecodeAttempt:
         """Every attempt is kept, so that each can be held to promise 4."""

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from frostline.cli.options import all_of, given_or_shipped, json_option, print_json
+from frostline.cli.options import all_of, caution_about, given_or_shipped, json_option, print_json
 from frostline.cli.progress import progress_bar
 from frostline.cli.run import check_pace, hours_option, print_summary, protocol_option, verbose_option
 from frostline.errors import UserError
@@ -96,6 +96,7 @@ def _load_cluster(
         raise UserError(
             f"{hosts_file} has more hosts than there are motes; list {len(scenario.basin)} at most"
         )
+    caution_about(scenario.survey(protocol, b""))
     end_s = scenario.last_hour(hours) * HOUR_S
     config = ClusterConfig(digest_of(scenario), protocol, hosts, start, hour_seconds, end_s)
     return Cluster(config, scenario, read_secret(key_file)), directory

@@ -10,7 +10,14 @@ from pathlib import Path
 
 import click
 
-from frostline.cli.options import TakesNegativeNumbers, all_of, json_option, parse_ids, print_result
+from frostline.cli.options import (
+    TakesNegativeNumbers,
+    all_of,
+    caution_about,
+    json_option,
+    parse_ids,
+    print_result,
+)
 from frostline.device.radio import RADIO_HELP
 from frostline.device.sensor import NoReply, NotAccepted, Sensor
 from frostline.errors import UserError
@@ -104,6 +111,7 @@ def new(
         write_layout(folder / MOTES_FILE, places)
     click.echo(f"{path}: {motes:,} motes, of which any {made.quorum:,} decode the last {window_hours} hours.")
     click.echo("Keep it secret, and keep a copy: no reading can be recovered without it.")
+    caution_about(made)
 
 
 @click.command()

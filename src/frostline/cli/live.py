@@ -12,11 +12,19 @@ from typing import TYPE_CHECKING, Any, get_args
 import click
 from msgspec.structs import asdict
 
-from frostline.cli.options import TakesNegativeNumbers, given_or_shipped, json_option, parse_ids, print_result
+from frostline.cli.options import (
+    TakesNegativeNumbers,
+    caution_about,
+    given_or_shipped,
+    json_option,
+    parse_ids,
+    print_result,
+)
 from frostline.cli.progress import status_line
 from frostline.cli.run import verbose_option
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
+from frostline.formats.survey_file import read_survey
 from frostline.testbed import faults
 from frostline.testbed.live import Injected, LiveMesh, NotAccepted, Status
 
@@ -120,6 +128,7 @@ def up(
     with status_line() as say:
         say("booting the motes")
         status = mesh.up(scenario, hour_seconds=hour_seconds, protocol=protocol, radio=radio)
+    caution_about(read_survey(mesh.run / "survey.toml"))
     print_status(mesh, status, as_json)
 
 

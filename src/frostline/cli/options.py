@@ -11,10 +11,19 @@ import click
 
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
+from frostline.formats.survey import Survey
 
 _Decorator = Callable[[Callable[..., None]], Callable[..., None]]
 _PACKAGE = Path(__file__).parent.parent
 _SHIPPED = Path("scenarios")  # in the package, and in a clone of the repository
+
+
+def caution_about(survey: Survey) -> None:
+    """Say what the operator must know before the survey starts."""
+    from frostline.drone.next_flight import HoldingTime
+
+    if caution := HoldingTime.of(survey).caution():
+        click.echo(f"frostline: {caution}", err=True)
 
 
 def given_or_shipped(text: str | Path) -> Path:

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 import click
 
 from frostline.cli.findings import print_findings
-from frostline.cli.options import all_of, given_or_shipped, json_option, print_result
+from frostline.cli.options import all_of, caution_about, given_or_shipped, json_option, print_result
 from frostline.cli.progress import progress_bar
 from frostline.cli.run_claim import claimed, overwrite_option
 from frostline.errors import UserError
@@ -151,6 +151,7 @@ def sim(
     from frostline.testbed.sim.simulator import Simulator
 
     resolved = load_scenario(scenario).on_radio(radio, link_layer)
+    caution_about(resolved.survey(protocol, b""))
     with (
         claimed(out, overwrite),
         capture(pcap) as sniff,
@@ -240,6 +241,7 @@ def run(
     from frostline.testbed.scenario.resolve import load_scenario
 
     resolved = load_scenario(scenario).on_radio(radio, link_layer)
+    caution_about(resolved.survey(protocol, b""))
     with claimed(out, overwrite):
         _play_on_processes(resolved, out, protocol, hours, hour_seconds, port, pcap)
     print_summary(out, as_json)

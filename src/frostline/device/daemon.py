@@ -22,7 +22,6 @@ from frostline.device.radio_port import RadioPort
 from frostline.device.sensor_server import SensorServer, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
 from frostline.errors import UserError
-from frostline.formats.call import ANSWER, is_call, is_excused
 from frostline.formats.health import pack_battery
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.version import NewerFormat
@@ -130,10 +129,7 @@ class Daemon:
 
     def _take_frame(self, sender: int, frame: bytes) -> None:
         mote = self._mote
-        if sender == DRONE and is_call(frame):
-            if not is_excused(frame, mote.config.mote):
-                self._radio.send([ANSWER], DRONE)
-        elif sender == DRONE:
+        if sender == DRONE:
             reply = list(mote.handle_request(frame, self._clock.now_s()))
             self._keys.note_request(frame, mote.config.own_key)
             self._radio.send(reply, DRONE)

@@ -14,17 +14,23 @@ from typing import NamedTuple
 from frostline.formats.survey import HOUR_S, Survey
 
 
+def date_of(at_s: float) -> int:
+    """True time as a mote is told it: in whole seconds, rounded up. Two visits in one second count as one
+    instant, since in so short a time no round is joined, assigned, voted in, and lost again."""
+    return ceil(round(at_s, 3))
+
+
 class Cover(NamedTuple):
     """What one flight made sure of. One that was cut off made sure of nothing."""
 
     at_s: float  # when it began
     since_s: float = inf  # X
-    in_round_s: int = 0  # the longest that a mote had by then been in a round in which it had yet to vote
+    in_round_s: int = 0  # at most how long a mote of its quorum had by then been in a round, and not voted
 
     @property
     def until_s(self) -> float:
         """A round that straddled the flight is left to the next. It was planned after its motes joined it."""
-        return self.at_s - self.in_round_s
+        return date_of(self.at_s) - self.in_round_s
 
 
 def quorum_horizon_s(survey: Survey, horizons_s: Mapping[int, float]) -> float:
@@ -36,6 +42,23 @@ def quorum_horizon_s(survey: Survey, horizons_s: Mapping[int, float]) -> float:
             stripes[survey.stripe_of(mote)].append(horizon_s)
         groups += [(stripe, survey.stripe_quorum) for stripe in stripes]
     return max(sorted(group)[count - 1] if len(group) >= count else inf for group, count in groups)
+
+
+def best_cover(
+    survey: Survey,
+    at_s: float,
+    horizons_s: Mapping[int, float],
+    in_round_s: Mapping[int, int],
+    needed_s: float,
+) -> Cover:
+    """Of the quorums that reach back as far as is needed, or as any does, the one whose cover ends last."""
+    since_s = quorum_horizon_s(survey, horizons_s)
+    if since_s == inf:
+        return Cover(at_s)
+    motes = [mote for mote, horizon_s in horizons_s.items() if horizon_s <= max(since_s, needed_s)]
+    longest_s = quorum_horizon_s(survey, {mote: in_round_s[mote] for mote in motes})
+    chosen = {mote: horizons_s[mote] for mote in motes if in_round_s[mote] <= longest_s}
+    return Cover(at_s, quorum_horizon_s(survey, chosen), int(longest_s))
 
 
 class CoverChain:

@@ -252,7 +252,7 @@ class Flight:
         sealed_too: bool,
         client: VisitClient,
     ) -> Dialogue[Health]:
-        opened_s = self._link.now_s()
+        opened_s = client.opened_s
         self._roster_versions[client.mote] = client.report.roster_version
         visit = self.visits[client.mote]
         visit.state = "behind"  # until the visit's end shows better

@@ -10,11 +10,11 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
-from math import ceil, inf
+from math import inf
 from typing import NamedTuple
 
 from frostline.drone.archive import Archive, MissingBatch
-from frostline.drone.coverage import Cover, quorum_horizon_s
+from frostline.drone.coverage import Cover, best_cover, date_of, quorum_horizon_s
 from frostline.drone.decode import Recovered
 from frostline.drone.partial_batch import PartialBatch, Solved
 from frostline.drone.rebuild import MoteReport
@@ -31,11 +31,11 @@ from frostline.formats.answer import BatchState, FlightId, SourceReading
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import batches_in
 from frostline.formats.reading import describe_reading, is_authentic, source_of
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import Survey
 from frostline.formats.visit import IndexEntry
 
 _FAILED_SEARCHES_PER_VISIT = 2  # one success names the polluter, and so mends the other batches for nothing
-_STRAGGLER_S = HOUR_S  # in a round by the take-off. Such a mote has mostly been asleep, or has a wrong clock
+_STRAGGLERS_SHARE = 1 / 8  # of the motes met: how many more a flight will visit to do without stragglers
 
 
 @dataclass(slots=True)
@@ -64,10 +64,9 @@ class VisitEnd(NamedTuple):
     horizon_s: float
     in_round_s: int
 
-    @property
-    def joined_s(self) -> float:
-        """It has cast any vote that it ever will for a round that was planned before this."""
-        return self.opened_s - self.in_round_s
+    def in_round_at_s(self, take_off_s: float) -> int:
+        """It has cast any vote that it ever will for a round that was planned longer ago than this."""
+        return max(date_of(take_off_s) - date_of(self.opened_s) + self.in_round_s, 0)
 
 
 class IncrementalDecoder:
@@ -82,7 +81,7 @@ class IncrementalDecoder:
         self.heard: dict[int, VisitEnd | None] = {}  # by mote that gave its index; None if it then broke off
         self.window_start_s = window_start_s(survey, flight.at_s)
         self.needed_s = min(self.window_start_s, archive.needed_s())  # how far back it should cover
-        self.reaching: set[int] = set()  # the motes whose horizons are that early, but for stragglers
+        self.reaching: dict[int, int] = {}  # the motes whose horizons are that early, and `in_round_at_s`
         self.generation_size = generation_size
         self._survey = survey
         self._archive = archive
@@ -104,7 +103,7 @@ class IncrementalDecoder:
         if mote in self.heard:
             self._forget_what_is_gone(mote, index)
         self.heard[mote] = None
-        self.reaching.discard(mote)
+        self.reaching.pop(mote, None)
         rounds = []
         for entry in index:
             if held := entry.held & ~self._done[entry[:3]]:
@@ -117,8 +116,8 @@ class IncrementalDecoder:
 
     def end_visit(self, mote: int, end: VisitEnd) -> None:
         self.heard[mote] = end
-        if end.horizon_s <= self.needed_s and not self._is_straggler(end):
-            self.reaching.add(mote)
+        if end.horizon_s <= self.needed_s:
+            self.reaching[mote] = end.in_round_at_s(self._flight.at_s)
 
     def take_codeword(self, batch: PartialBatch, mote: int, row: bytes) -> bool:
         """Whether it added rank."""
@@ -161,7 +160,7 @@ class IncrementalDecoder:
             return False
         if any(self.reports[batch.name].has_outcome for batch in self.wanted()):
             return False
-        return self._survey.is_quorum(self.reaching - self._unfetched())
+        return self._survey.is_quorum(self.reaching.keys() - self._unfetched() - self._stragglers())
 
     def has_heard_a_quorum(self) -> bool:
         """Of any horizon. With nothing left to fetch, the flight would cover some time."""
@@ -176,18 +175,9 @@ class IncrementalDecoder:
         return self.reports[batch.name].unfetched if batch.missing_rank <= most_missing else set()
 
     def cover(self) -> Cover:
-        """A straggler would end it long before the flight, so it is left out if the others will do."""
-        unfetched = self._unfetched()
-        since_s = quorum_horizon_s(self._survey, self._horizons_s(unfetched))
-        left_out = {mote for mote, end in self.heard.items() if end and self._is_straggler(end)}
-        without_s = quorum_horizon_s(self._survey, self._horizons_s(unfetched | left_out))
-        if without_s <= max(since_s, self.needed_s):
-            since_s = without_s
-        else:
-            left_out.clear()
         at_s = self._flight.at_s
-        joined_s = (end.joined_s for mote, end in self.heard.items() if end and mote not in left_out)
-        return Cover(at_s, since_s, max(ceil(round(at_s - min(joined_s, default=at_s), 3)), 0))
+        in_round_s = {mote: end.in_round_at_s(at_s) for mote, end in self.heard.items() if end}
+        return best_cover(self._survey, at_s, self._horizons_s(self._unfetched()), in_round_s, self.needed_s)
 
     def missing(self, cover: Cover) -> list[MissingBatch]:
         """The batches that failed, with the hours that they may have held."""
@@ -220,8 +210,11 @@ class IncrementalDecoder:
             for hour, count in known.items()
         }
 
-    def _is_straggler(self, end: VisitEnd) -> bool:
-        return end.joined_s < self._flight.at_s - _STRAGGLER_S
+    def _stragglers(self) -> set[int]:
+        """The few that may have been in a round for longer than the rest. They end the cover early."""
+        longest_first = sorted(self.reaching.values(), reverse=True)
+        usual_s = longest_first[int(_STRAGGLERS_SHARE * len(longest_first))]
+        return {mote for mote, in_round_s in self.reaching.items() if in_round_s > usual_s}
 
     def _should_decode(self, name: BatchName) -> bool:
         """Whether a quorum that has lost nothing was met after the seal. Those met before prove nothing."""

@@ -14,6 +14,7 @@ from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.protocols import PROTOCOLS
 
 _DAY_HOURS = 24
+_SPARE_HOURS = 12  # between twice-daily flights, and so from a round to the visit that dates it
 
 
 class HoldingTime(NamedTuple):
@@ -29,10 +30,22 @@ class HoldingTime(NamedTuple):
         fitting_hours = shape.longest_window_hours(config.stripe_readings_per_hour)
         return cls(survey.window_hours, max(fitting_hours, survey.window_hours))
 
+    def caution(self) -> str | None:
+        """What a survey must be told before it starts, if the flash has too little to spare."""
+        spare_hours = self.flash_hours - self.promised_hours
+        if spare_hours >= _SPARE_HOURS:
+            return None
+        room = f"only {spare_hours} hours" if spare_hours else "no room"
+        return (
+            f"The motes' flash has {room} to spare beyond the window, and two flights a day need"
+            f" {_SPARE_HOURS} hours. Once it is full, hours may come home `unconfirmed`, though no sealed"
+            f" reading is lost. A window of {self.flash_hours - _SPARE_HOURS} hours or less avoids that."
+        )
+
     def describe(self) -> str:
         promise = f"The motes are promised to hold {_days(self.promised_hours)}, so fly at least that often."
-        if self.flash_hours == self.promised_hours:
-            return f"{promise} Their flash has no room to spare."
+        if caution := self.caution():
+            return f"{promise} {caution}"
         return (
             f"{promise} Their flash has room for about {_days(self.flash_hours)}, which is not promised."
             " For longer spells of bad weather, lengthen the window before the survey begins."
@@ -76,7 +89,7 @@ def _unfetched_since_s(survey: Survey, flights: CoverChain) -> float:
     """A flight that does not reach back to its window's start, for want of a quorum, puts nothing off."""
     pairs = zip(flights.covers, flights.backs_s, strict=True)
     sure = (cover for cover, back_s in pairs if back_s <= window_start_s(survey, cover.at_s))
-    return max((cover.until_s for cover in sure), default=0.0)
+    return max((cover.at_s for cover in sure), default=0.0)
 
 
 def _tenths_of_hours(seconds: float) -> float:

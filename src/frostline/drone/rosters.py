@@ -5,8 +5,7 @@ Such a seal takes no account of motes that are not on it. So the record keeps ea
 mote the time at which the last roster without it was known to be closed.
 
 It is plain data. Whoever keeps it must make a new roster or key durable before any mote hears of it. The rest
-may be saved late, since to forget that a roster closed only makes the drone more careful. To forget a
-visit only loses one guard against a wrong clock (docs/time.md).
+may be saved late, since to forget that a roster closed only makes the drone more careful.
 """
 
 from collections.abc import Collection, Iterable
@@ -51,7 +50,6 @@ class Rosters:
     added: set[int] = field(default_factory=set)  # later motes that have answered a roll call which stood
     key_epoch: int = 0  # of the mesh key in use
     next_key_epoch: int = 0  # if higher, of the key that the next roll call to stand will put to use
-    visited_s: dict[int, int] = field(default_factory=dict)  # by mote: the last visit that dated its past
 
     @classmethod
     def at_deployment(cls, deployed: int) -> "Rosters":

@@ -5,9 +5,10 @@ import secrets
 from collections.abc import Callable, Generator, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from math import ceil, floor, inf
+from math import inf
 from typing import TypeVar
 
+from frostline.drone.coverage import date_of
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
 from frostline.formats import visit
@@ -18,6 +19,8 @@ from frostline.formats.version import FORMAT, NewerFormat
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
     SHORT_ID_BYTES,
+    STAMP_MAX,
+    STAMP_S,
     TAIL_BYTES,
     Data,
     Exchange,
@@ -30,7 +33,7 @@ from frostline.formats.visit import (
 )
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.storage.roster import digest_of, parts_of
-from frostline.mote.time.clock import LAST_S, dates_the_past
+from frostline.mote.time.clock import LAST_S
 
 ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old `OpenRequest` replayed
 PAGES_MAX = 128  # more than a flash can fill, so that a captured mote cannot keep the drone for ever
@@ -70,11 +73,14 @@ class VisitClient:
     def __init__(self, context: VisitContext, mote: int) -> None:
         self.mote = mote
         self.horizon_s = inf  # to be relied on only after `close`
+        self.opened_s = 0.0  # when the mote's reply to the opening came
         self._context = context
         self._own_key = context.survey.key_of(mote)
         self._challenge = b""
         self._bracket_s = 0, 0
         self._has_data = False
+        self._began_s = 0.0
+        self._stamp = 0
 
     @property
     def is_current(self) -> bool:
@@ -95,7 +101,7 @@ class VisitClient:
     def _open_once(self) -> Dialogue[None]:
         context = self._context
         self._challenge = b""
-        earliest_s = floor(context.now_s())
+        self._began_s = context.now_s()
         request = visit.OpenRequest(FORMAT, secrets.token_bytes(CHALLENGE_BYTES))
         try:
             self.report = yield from self._ask(request, OpenReply)
@@ -105,7 +111,8 @@ class VisitClient:
         if self.report.format < FORMAT:  # which has refused this drone
             context.other_formats[self.mote] = self.report.format
             raise VisitFailed
-        self._bracket_s = earliest_s, max(ceil(context.now_s()), earliest_s)
+        self.opened_s = max(context.now_s(), self._began_s)
+        self._bracket_s = date_of(self._began_s), date_of(self.opened_s)
         self._challenge = self.report.challenge
 
     def synchronise(self, expected: bytes = b"") -> Dialogue[None]:
@@ -118,10 +125,8 @@ class VisitClient:
             if has_key and rosters.next_key_epoch > rosters.key_epoch:
                 yield from self._hand_key(rosters.next_key_epoch)
         admitted = rosters.standing.version + 1 if rosters.may_admit(self.mote) else 0
-        sync = visit.TimeSync(*self._bracket_s, rosters.visited_s.get(self.mote, 0), admitted, expected)
+        sync = visit.TimeSync(*self._bracket_s, admitted, expected)
         self.freshness = yield from self._ask(sync, FreshnessReport)
-        if dates_the_past(*self._bracket_s):
-            rosters.visited_s[self.mote] = sync.earliest_s
         rosters.note_version(context.survey, self.mote, self.freshness.roster_version, context.now_s())
         self.horizon_s = rosters.horizon_s(self.mote, self.freshness)
 
@@ -186,6 +191,12 @@ class VisitClient:
                     return reply
         raise VisitFailed
 
+    def _next_stamp(self) -> int:
+        self._stamp = max(self._stamp + 1, int((self._context.now_s() - self._began_s) / STAMP_S))
+        if self._stamp > STAMP_MAX:
+            raise VisitFailed
+        return self._stamp
+
     def _gather(self, exchange: Exchange) -> Dialogue[object]:
         """Repeat a request until every fragment of its reply is in."""
         parts: dict[int, bytes] = {}
@@ -194,7 +205,8 @@ class VisitClient:
             fruitless += 1
             if fruitless > self._context.tries:
                 raise VisitFailed
-            for frame in (yield exchange.request_frame(sum(1 << place for place in parts))):
+            had = sum(1 << place for place in parts)
+            for frame in (yield exchange.request_frame(had, self._next_stamp())):
                 try:
                     place, part = exchange.open_frame(frame)
                 except Malformed:

@@ -65,7 +65,7 @@ class Answer(NamedTuple):
     roster_version: int
     codewords: list[StoredCodeword]
     readings: list[SourceReading]
-    in_round_s: int = 0  # how long it had been in a round in which it had yet to vote
+    in_round_s: int = 0  # at most how long it had been in a round in which it had yet to vote
 
 
 class CodewordShape(NamedTuple):

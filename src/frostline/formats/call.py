@@ -1,7 +1,7 @@
 """How the drone finds out who is in reach: it broadcasts a *call*, and each mote that hears it answers.
 
 Neither frame has a MAC. An answer is only a reason to try a visit, in which every frame has one. So a mote
-can answer whichever mesh key it holds.
+can answer whichever mesh key it holds. Since anybody can call, its answers count against its budget.
 """
 
 from collections.abc import Iterable
@@ -10,7 +10,7 @@ from frostline.formats.survey import FRAME_BYTES
 
 ANSWER = b"\xff"  # the sender's address says the rest
 
-_CALL = b"\xff"  # a request begins with the length of its bitmap, which is never this
+_CALL = b"\xff"  # a request begins with the length of its head, which is never this
 _ID_BYTES = 3
 EXCUSED_MAX = (FRAME_BYTES - len(_CALL)) // _ID_BYTES
 

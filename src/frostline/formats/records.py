@@ -62,7 +62,7 @@ class StateRecord(NamedTuple):
 
 
 class SyncRecord(NamedTuple):
-    """The clock's `SyncInterval`s, flattened, and any `set_back_from_s`. Only the newest counts."""
+    """The clock's `Visit`s, flattened. Only the newest counts."""
 
     fields: tuple[int, ...]
 

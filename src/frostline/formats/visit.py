@@ -3,7 +3,8 @@
 The drone sends a request in one frame, and the mote's reply is one message, cut into numbered *fragments*. To
 mend a loss the drone repeats the request with a bitmap of the fragments that it has, so the mote keeps
 nothing between requests. A visit begins with an `OpenRequest`, whose reply carries a challenge that every
-later MAC binds.
+later MAC binds. Each later frame also has a *stamp*: the time since the drone began the visit. A mote answers
+only a stamp that is higher than the last, and recent, so a recording of the drone gets no answer.
 
 What may be too long for one reply comes in *pages*. A page ends with the item that brings it to `PAGE_BYTES`,
 and the drone then asks for what follows that item.
@@ -33,18 +34,22 @@ CHALLENGE_BYTES = 8
 DIGEST_BYTES = 8
 BUCKETS = 8
 SHORT_ID_BYTES = MAC_BYTES  # a reading's short id is its MAC
+STAMP_S = 0.1  # the unit of a stamp. A drone whose clock is too slow to tell two frames apart counts on
 FETCHED_MAX = 24  # batches in one request, so that their codewords fit a reply
 PAGE_BYTES = 6_400  # with the longest item after it, this still fits a reply
 
 _BUCKET_TICKS = 7 * HOUR_S // TICK_S  # so that few buckets change between two flights
 _FRAGMENTS_MAX = 64
 _BITMAP_BYTES_MAX = _FRAGMENTS_MAX // 8
+_STAMP_BYTES = 3
+STAMP_MAX = (1 << 8 * _STAMP_BYTES) - 1
+_HEAD_BYTES_MAX = _STAMP_BYTES + _BITMAP_BYTES_MAX
 _REQUEST_MAC_BYTES = 8
 _REPLY_MAC_BYTES = 4  # on each frame, and again on the whole message
 _PART_BYTES = FRAME_BYTES - 1 - _REPLY_MAC_BYTES
 _LAST = 0x80
 _PLACE = struct.Struct(">QB")  # a codeword's place in a dump, and the length of its row
-TAIL_BYTES = FRAME_BYTES - 1 - _BITMAP_BYTES_MAX - _REQUEST_MAC_BYTES - 16  # room after a request's numbers
+TAIL_BYTES = FRAME_BYTES - 1 - _HEAD_BYTES_MAX - _REQUEST_MAC_BYTES - 16  # room after a request's numbers
 
 
 # Requests
@@ -65,7 +70,6 @@ class TimeSync(NamedTuple):
 
     earliest_s: int
     latest_s: int
-    visited_s: int  # no later than the drone's last visit that dated this mote's past; 0 if there was none
     admitted: int  # 0, or 1 more than the roster version for which the drone admits the mote
     expected: bytes  # the `root_digest` that the drone expects, if any
 
@@ -194,7 +198,7 @@ class FreshnessReport(NamedTuple):
     roster_version: int
     lost_s: int  # it may lack what it voted for in rounds assigned by then
     missed_s: int  # and what sealed by then without its vote
-    in_round_s: int  # how long it has been in a round in which it has yet to vote; 0 if in none
+    in_round_s: int  # at most how long it had been in a round in which it has yet to vote, at the opening
     pending: int  # its own readings that await a seal
     digests: bytes
 
@@ -335,17 +339,22 @@ def short_id_of(reading_id: str) -> bytes:
 # Frames
 
 
-def parse_request_frame(own_key: bytes, challenge: bytes, frame: bytes) -> tuple["Exchange", int]:
-    """The exchange, and a bitmap of the fragments that the drone has. Only an opening needs no challenge."""
-    if not 0 < len(frame) <= FRAME_BYTES or frame[0] > _BITMAP_BYTES_MAX:
+def parse_request_frame(own_key: bytes, challenge: bytes, frame: bytes) -> tuple["Exchange", int, int]:
+    """The exchange, a bitmap of the fragments that the drone has, and the stamp.
+
+    Only an opening needs no challenge, and has no stamp.
+    """
+    if not 0 < len(frame) <= FRAME_BYTES or frame[0] > _HEAD_BYTES_MAX:
         raise Malformed("it is no frame of a visit")
-    had = int.from_bytes(frame[1 : 1 + frame[0]])
+    head = frame[1 : 1 + frame[0]]
     request = REQUESTS.unpack(frame[1 + frame[0] : -_REQUEST_MAC_BYTES])
+    is_opening = isinstance(request, OpenRequest)
+    stamp_bytes = 0 if is_opening else _STAMP_BYTES
+    stamp, had = int.from_bytes(head[:stamp_bytes]), int.from_bytes(head[stamp_bytes:])
     exchange = Exchange(own_key, challenge, request)
-    is_in_a_visit = bool(challenge) or isinstance(request, OpenRequest)
-    if not is_in_a_visit or not compare_digest(frame, exchange.request_frame(had)):
+    if not (challenge or is_opening) or not compare_digest(frame, exchange.request_frame(had, stamp)):
         raise Malformed("a request is forged, damaged or of another visit")
-    return exchange, had
+    return exchange, had, stamp
 
 
 class Exchange:
@@ -359,9 +368,10 @@ class Exchange:
         self._frame_digest = blake2s(key=self._key, person=b"frame", digest_size=_REPLY_MAC_BYTES)
         self._message_digest = blake2s(key=self._key, person=b"message", digest_size=_REPLY_MAC_BYTES)
 
-    def request_frame(self, had: int) -> bytes:
-        bitmap = had.to_bytes(-(-had.bit_length() // 8))
-        signed = bytes((len(bitmap),)) + bitmap + self._packed
+    def request_frame(self, had: int, stamp: int = 1) -> bytes:
+        head = b"" if type(self.request) is OpenRequest else stamp.to_bytes(_STAMP_BYTES)
+        head += had.to_bytes(-(-had.bit_length() // 8))
+        signed = bytes((len(head),)) + head + self._packed
         return signed + mac(self._key, b"request", signed, _REQUEST_MAC_BYTES)
 
     def fragments(self, message: Iterable[bytes], had: int) -> Iterator[bytes]:

@@ -13,13 +13,12 @@ visit.py       answering the drone
 """
 
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from functools import partial
 from random import Random
 from typing import Any
 
 from frostline.errors import Malformed
-from frostline.formats import frames
+from frostline.formats import call, frames
 from frostline.formats.frames import BATCH_BITS, CODED, REPEATED
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.events import ClockGap, Telemetry
@@ -104,7 +103,7 @@ class Mote:
         )
         self._hints = Hints(store, radio, election)
         self._view = MoteView(
-            shape, store, freshness, keys, radio.neighbours, gossip.take_part, election.in_round_s, telemetry
+            shape, store, freshness, keys, radio, gossip.take_part, election.unvoted_since_s, telemetry
         )
         self._visit_server = VisitServer(config.own_key, self._view, rng)
         self.outbox = layer.outbox
@@ -209,7 +208,12 @@ class Mote:
     def handle_request(self, request: bytes, clock_s: float) -> Iterator[bytes]:
         self._read_clock(clock_s)
         try:
-            yield from self._visit_server.serve(request)
+            if not call.is_call(request):
+                yield from self._visit_server.serve(request)
+            elif call.is_excused(request, self.config.mote):
+                return
+            elif self.radio.budget.take_unproven(is_call=True):
+                yield call.ANSWER
         except (Malformed, OSError):
             pass  # the drone takes a reply that has no last frame for none
         finally:
@@ -244,9 +248,6 @@ class Mote:
             return
         self.clock.set_back_s = 0.0
         self._unsteady_until_s = self.clock.monotonic_s + _UNSTEADY_S
-        with suppress(OSError):
-            self.store.save_sync_intervals()
-            self.store.sync()
         if may_be_repeated or seconds <= SHORT_OUTAGE_S:
             self.radio.budget.note_set_back(min(seconds, SHORT_OUTAGE_S))
             self.source.note_set_back(min(seconds, SHORT_OUTAGE_S))

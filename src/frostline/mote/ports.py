@@ -54,7 +54,7 @@ class MoteProtocol(Protocol):
         """Take a reading from the sensor and return its id once it is on flash, or raise `Refused`."""
 
     def handle_request(self, request: bytes, clock_s: float) -> Iterable[bytes]:
-        """The frames that answer one from the drone (formats/visit.py), and none if it is not authentic.
+        """The frames that answer one from the drone (formats/call.py and visit.py), if it deserves any.
         Each is made as it is taken, and the host takes them all before it calls anything else."""
 
 

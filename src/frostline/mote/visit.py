@@ -1,8 +1,12 @@
 """The mote's side of a visit (formats/visit.py).
 
-Every reply is worked out afresh from a `StoreView`, and is read from flash as its frames
-leave. All that a mote remembers of a visit is its nonce, its challenge and the instant of its opening,
-so the drone can vanish at any frame and a replay finds nothing new to do.
+Every reply is worked out afresh from a `StoreView`, and is read from flash as its frames leave. All that a
+mote remembers of a visit is its nonce, its challenge, its last stamp and the instant of its opening, so the
+drone can vanish at any frame.
+
+Frames to the drone are outside the transmit budget only if the real drone is known to be asking. A request
+shows that by the challenge and by a new and recent stamp, so a visit is over when the drone stops sending. A
+call or an opening cannot show it, and so the reply to one is *unproven* and comes out of the budget.
 """
 
 from collections.abc import Callable, Iterator
@@ -22,6 +26,7 @@ from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
     SHORT_ID_BYTES,
+    STAMP_S,
     FreshnessReport,
     IndexEntry,
     KeyGrant,
@@ -33,10 +38,15 @@ from frostline.mote import events
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import Telemetry
 from frostline.mote.keys import MeshKeys
-from frostline.mote.link.neighbours import NeighbourTable, percent
+from frostline.mote.link.neighbours import percent
+from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S
+
+# A request that is later than this was held back. A testbed's time runs hundreds of times too fast, so that
+# an honest one can be minutes late.
+LATE_S_MAX = 30 * 60
 
 
 class StoreView(Protocol):
@@ -44,6 +54,15 @@ class StoreView(Protocol):
 
     def begin_visit(self) -> None:
         """Note the instant, and look for damage."""
+
+    def open_for_s(self) -> float:
+        """How long ago the visit began."""
+
+    def take_unproven(self) -> bool:
+        """Whether the reply to an opening may go. If so, it is counted."""
+
+    def refund_unproven(self, frames: int) -> None:
+        """So many of those went to the real drone after all."""
 
     def report(self) -> OpenReply:
         """The server fills in the challenge."""
@@ -75,10 +94,21 @@ class VisitServer:
         self._rng = rng
         self._nonce = b""
         self._challenge = b""
+        self._stamp = 0  # of the last request of this visit
+        self._unproven = 0  # replies to its opening
 
     def serve(self, frame: bytes) -> Iterator[bytes]:
         """The frames that answer this one. Raises `Malformed` if it deserves none."""
-        exchange, had = visit.parse_request_frame(self._own_key, self._challenge, frame)
+        exchange, had, stamp = visit.parse_request_frame(self._own_key, self._challenge, frame)
+        if isinstance(exchange.request, visit.OpenRequest):
+            is_spent = exchange.request.nonce == self._nonce and self._stamp > 0
+            if is_spent or not self._view.take_unproven():
+                raise Malformed("an opening is a replay, or one too many")
+        elif stamp <= self._stamp or self._view.open_for_s() > stamp * STAMP_S + LATE_S_MAX:
+            raise Malformed("a request is a replay, or was held back")
+        else:
+            self._view.refund_unproven(self._unproven)
+            self._stamp, self._unproven = stamp, 0
         return exchange.fragments(self._reply(exchange.request), had)
 
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
@@ -121,9 +151,11 @@ class VisitServer:
         nonce = request.nonce
         if nonce != self._nonce or not self._challenge:  # a repeat must not undo the reply that got through
             self._challenge = b""  # a challenge stands for one instant, even if the flash now fails
+            self._stamp = self._unproven = 0
             self._view.begin_visit()
             self._nonce = nonce
             self._challenge = self._rng.randbytes(CHALLENGE_BYTES)
+        self._unproven += 1
         return self._view.report()._replace(challenge=self._challenge)
 
     def _take_time_sync(self, sync: TimeSync) -> FreshnessReport:
@@ -172,9 +204,9 @@ class MoteView:
         store: Store,
         freshness: Freshness,
         keys: MeshKeys,
-        neighbours: NeighbourTable,
+        radio: Transceiver,
         take_roster_part: Callable[[RosterPart], None],
-        in_round_s: Callable[[], int],
+        unvoted_since_s: Callable[[], int | None],
         telemetry: Telemetry,
     ) -> None:
         self.attachment = b""  # the host's, which goes into the health report unread
@@ -184,15 +216,28 @@ class MoteView:
         self._store = store
         self._freshness = freshness
         self._keys = keys
-        self._neighbours = neighbours
+        self._neighbours = radio.neighbours
         self._take_roster_part = take_roster_part
-        self._in_round_s = in_round_s
+        self._budget = radio.budget
+        self._unvoted_since_s = unvoted_since_s
         self._opened = store.clock.sample()
+        self._opened_by_s = LAST_S  # in true time
 
     def begin_visit(self) -> None:
         self._opened = self._store.clock.sample()
+        self._opened_by_s = LAST_S
         self._freshness.roster.is_as_visit_found_it = True
         self._store.scrub()
+
+    def open_for_s(self) -> float:
+        clock = self._store.clock
+        return max(clock.monotonic_s - self._opened.monotonic_s, clock.hardware_s - self._opened.hardware_s)
+
+    def take_unproven(self) -> bool:
+        return self._budget.take_unproven(is_call=False)
+
+    def refund_unproven(self, frames: int) -> None:
+        self._budget.refund_unproven(frames)
 
     def report(self) -> OpenReply:
         return OpenReply(
@@ -232,11 +277,12 @@ class MoteView:
         return [Link(mote, percent(link.prr_in), percent(link.prr_out)) for mote, link in table.items()]
 
     def freshness(self) -> FreshnessReport:
+        since_s = self._unvoted_since_s()
         return FreshnessReport(
             roster_version=self._freshness.roster.version,
             lost_s=self._freshness.lost_s(),
             missed_s=self._freshness.missed_s(),
-            in_round_s=self._in_round_s(),
+            in_round_s=0 if since_s is None else max(self._opened_by_s - since_s, 0),
             pending=len(self._store.pending),
             digests=b"",
         )
@@ -259,8 +305,9 @@ class MoteView:
                 yield SourceReading(raw, reading.state == ReadingState.SEALED)
 
     def take_time_sync(self, sync: TimeSync) -> None:
+        self._opened_by_s = sync.latest_s
         with suppress(OSError):
-            self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s, sync.visited_s)
+            self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s)
         if sync.admitted:
             self._freshness.admit(sync.admitted - 1)
 

@@ -6,7 +6,8 @@ from math import inf
 from frostline.audit.record import FlightRow, Record
 from frostline.csv_files import read_table
 from frostline.drone.archive import open_archive
-from frostline.drone.coverage import Cover, CoverChain, name_spans, quorum_horizon_s, spans_of
+from frostline.drone.coverage import Cover, CoverChain, best_cover, name_spans, spans_of
+from frostline.drone.verdicts import window_start_s
 from frostline.formats.survey import HOUR_S
 
 
@@ -26,15 +27,20 @@ def gaps_of_flights(record: Record) -> list[tuple[int, int]]:
 
 
 def chain_of(record: Record) -> CoverChain:
-    return CoverChain([_cover_of(record, flight) for flight in record.flights])
+    covers: list[Cover] = []
+    for flight in record.flights:
+        covers.append(_cover_of(record, flight, covers[-1].until_s if covers else 0))
+    return CoverChain(covers)
 
 
-def _cover_of(record: Record, flight: FlightRow) -> Cover:
+def _cover_of(record: Record, flight: FlightRow, covered_until_s: float) -> Cover:
     """A run's flight takes all that each mote has, so the motes' horizons are enough to tell."""
     path = record.path / "flights" / str(flight.number) / "answers.csv"
     horizons_s = dict(read_table(path, lambda row: (int(row["mote"]), _seconds(row["horizon"]))))
-    in_round_s = max(read_table(path, lambda row: int(row["in_round_s"])), default=0)
-    return Cover(round(flight.at * HOUR_S, 5), quorum_horizon_s(record.survey, horizons_s), in_round_s)
+    in_round_s = dict(read_table(path, lambda row: (int(row["mote"]), int(row["in_round_s"]))))
+    at_s = round(flight.at * HOUR_S, 5)
+    needed_s = min(covered_until_s, window_start_s(record.survey, at_s))
+    return best_cover(record.survey, at_s, horizons_s, in_round_s, needed_s)
 
 
 def _seconds(hours: str) -> float:

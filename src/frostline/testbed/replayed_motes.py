@@ -144,6 +144,15 @@ class AnswerView:
     def begin_visit(self) -> None:
         pass
 
+    def open_for_s(self) -> float:
+        return 0
+
+    def take_unproven(self) -> bool:
+        return True
+
+    def refund_unproven(self, frames: int) -> None:
+        pass
+
     def take_time_sync(self, sync: TimeSync) -> None:
         pass
 

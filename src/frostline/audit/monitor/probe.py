@@ -26,14 +26,13 @@ def is_full(simulator: Simulator, mote: int) -> bool:
 
 
 def would_be_current(simulator: Simulator, mote: int) -> bool:
-    """As the drone would judge it if it came now."""
+    """As the drone would judge it if it came now. What only that visit could date is in the window."""
     mesh = simulator.mesh
     core = mesh.cores.get(mote)
     if not isinstance(core, Mote) or not mesh.is_running(mote):
         return False
     rosters = simulator.drone.rosters
     now_s = mesh.now_s()
-    visited_s = rosters.visited_s.get(mote, 0)
-    lost_s, missed_s = core.freshness.preview(mesh.clock_s(mote), now_s, visited_s, rosters.standing)
+    lost_s, missed_s = core.freshness.preview(rosters.standing)
     told = FreshnessReport(rosters.standing.version, lost_s, missed_s, in_round_s=0, pending=0, digests=b"")
     return rosters.horizon_s(mote, told) <= window_start_s(simulator.survey, now_s)

@@ -1,11 +1,11 @@
 """Who is a surviving mote: `behind` has to have a reason and an end, and `current` has to be earned.
 
 A *disruption* is any time outside the largest part, any boot, a corruption or a skew. Without one a mote is
-current. After one it refills within 3 hours if it is alone in that, and is current again once the lost hours
-have left the window. A mote that booted is not current while it lacks what was sealed in those hours.
+current. After one it refills within 3 hours if it is alone in that. A mote that booted is not current while
+it lacks what was sealed in the lost hours.
 
-One limit is allowed for. A mote whose own clock jumped cannot date a boot or a loss, since a set-back while
-it was down, followed by creep, looks the same as a set-back alone. It must date it at the drone's next visit.
+No mote's clock dates a loss. So a mote is current again once the drone's first visit after the loss has left
+the window. A round that it has erased for room is dated in the same way, by the first visit after that round.
 """
 
 import math
@@ -18,10 +18,12 @@ from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import BOOTS, DATA_LOSSES, Mask
 from frostline.formats.answer import BatchState
+from frostline.formats.survey import FLASH_BYTES
+from frostline.mote.storage.retention import ROUNDS_MAX
 
 _LOSSES = {*BOOTS, *DATA_LOSSES}
 _REFILL_HOURS = 3
-_SOUND_CLOCK_HOURS = 0.5 / 60  # a clock that is out by no more still dates the past
+_FULL = 0.85  # of the flash, or of the index of rounds
 
 
 class _Disruption(NamedTuple):
@@ -82,25 +84,43 @@ class CatchingUp(Checker):
         for mote in behind:
             written_off = [float(off_until[mote])] if off_until[mote] > -math.inf else []
             disruptions = self._disruptions_by(mote, evidence.drone_at + self.record.lag_hours)
-            ends = written_off + [disruption.until for disruption in disruptions]
-            if not ends:
-                groundless.append(f"mote {mote}")
-            elif (end := max(ends)) < at:
+            end = max(written_off + [disruption.until for disruption in disruptions], default=-math.inf)
+            if -math.inf < end < at:
                 self.finding.most("longest_behind_hours", at - end)
-                if first_hour <= end:
-                    continue
-                losses = [one.until for one in disruptions if one.kind in _LOSSES]
-                if any(self._is_undated(mote, loss, first_hour, at) for loss in written_off + losses):
-                    self.finding.count("behind_for_a_loss_that_its_clock_cannot_date")
-                else:
-                    lingering.append(f"mote {mote}, set back until hour {end:.3f}")
+            losses = written_off + [one.until for one in disruptions if one.kind in _LOSSES]
+            if first_hour <= max([end, *(self._date_of(mote, loss, at) for loss in losses)]):
+                continue
+            if first_hour <= self._date_of(mote, self._erased_until(evidence, mote), at):
+                self.finding.count("behind_for_an_erasure")
+            elif end == -math.inf:
+                groundless.append(f"mote {mote}")
+            else:
+                lingering.append(f"mote {mote}, set back until hour {end:.3f}")
         self.finding.breach(f"{evidence.name}: behind though nothing befell it", groundless)
         self.finding.breach(f"{evidence.name}: behind after the lost hours left the window", lingering)
 
-    def _is_undated(self, mote: int, loss: float, first_hour: int, at: float) -> bool:
-        """Whether the mote's clock was wrong at the first visit after the loss, and that is in the window."""
-        visit = min(self.history.clocks.next_setting(mote, loss), at)
-        return first_hour <= visit and sum(self.history.clocks.error(mote, visit)) > _SOUND_CLOCK_HOURS
+    def _date_of(self, mote: int, loss: float, at: float) -> float:
+        """The drone's first visit after that, which may be the one at `at`."""
+        if loss == -math.inf:
+            return loss
+        return min(self.history.clocks.next_setting(mote, loss), at) + self.record.lag_hours
+
+    def _erased_until(self, evidence: FlightEvidence, mote: int) -> float:
+        """If the mote is full, and something sealed before all that it holds: when its oldest did."""
+        held = [number for number, batch in enumerate(evidence.batches) if mote in batch.holders]
+        rounds = {evidence.batches[number].name.rsplit("-", 2)[0] for number in held}
+        is_full = self._full_from.get(mote, math.inf) <= evidence.flight.at
+        if not is_full and len(rounds) <= _FULL * ROUNDS_MAX:
+            return -math.inf
+        seals = evidence.first_seals
+        oldest = min((seals[number] for number in held if number in seals), default=-math.inf)
+        return oldest if any(row.sealed_at < oldest for row in evidence.sealed) else -math.inf
+
+    @cached_property
+    def _full_from(self) -> dict[int, int]:
+        """By mote: the first hour in which its flash was full."""
+        latest_first = sorted(self.record.radio, key=lambda row: -row.hour)
+        return {row.mote: row.hour for row in latest_first if row.flash_bytes > _FULL * FLASH_BYTES}
 
     def _check_refills(self, evidence: FlightEvidence) -> None:
         history = self.history

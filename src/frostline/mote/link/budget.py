@@ -1,7 +1,8 @@
 """The transmit budget (promise 6): how many frames a mote may send in any hour.
 
 Frames are *reserved* on flash before they go, a few at a time, so no crash can forget one that was sent.
-*Bulk* frames carry readings or codewords, and may not take the last of the budget.
+*Bulk* frames carry readings or codewords, and may not take the last of the budget. *Unproven* frames
+answer what may be the drone or a recording of it (mote/visit.py), and have a few kept for them.
 """
 
 from collections import deque
@@ -10,11 +11,12 @@ from math import ceil
 
 from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote.events import BudgetExhausted, Telemetry
+from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.storage.store import Store
 
 _SLOT_S = 60
 _SLOTS = 65  # an hour, a part slot, and a clock jump too small to notice
-_BUDGET = FRAMES_PER_HOUR - 20
+_BUDGET = FRAMES_PER_HOUR - 20  # for the mesh, so that the drone can always open a visit
 _CONTROL_RESERVE = 80  # lets a round that ran out of frames still count its votes and end
 BULK_BUDGET = _BUDGET - _CONTROL_RESERVE
 _CALLS_RESERVE = 40  # more, where each control message takes a call too
@@ -25,6 +27,10 @@ _FLASH_TRIES = 10  # at a boot, so that a flaky chip is not taken for a dead one
 # Under heavy loss unanswered Joins alone would take the whole budget.
 _JOINS_AT_ONCE = 120
 _JOIN_EVERY_S = 15
+# A drone that flies past hears a mote at least this often, and a replay takes at most a fifth of the budget.
+_UNPROVEN_EVERY_S = 15
+_UNPROVEN_AT_ONCE = 60
+_KEPT_FOR_OPENINGS = 10  # of either limit, or the answers to the drone's calls would keep it from visiting
 
 
 class TxBudget:
@@ -41,6 +47,7 @@ class TxBudget:
         self._slots: deque[list[int]] = deque()  # [slot, frames]
         self._spent = 0
         self._joins_repaid_s = 0.0  # in monotonic time
+        self._unproven = TokenBucket(_UNPROVEN_AT_ONCE, 1 / _UNPROVEN_EVERY_S)
         self._reported_slot = -1
         self._overpaid_s = 0.0  # by which set-backs have been rounded up to whole slots
 
@@ -123,6 +130,27 @@ class TxBudget:
         self._joins_repaid_s = self._clock.monotonic_s + owed_s
         return True
 
+    def take_unproven(self, is_call: bool) -> bool:
+        """Whether the answer to a call, or to the opening of a visit, may go. If so, it is charged."""
+        now_s = int(self._clock.monotonic_s)
+        left = min(self._unproven.tokens(now_s), FRAMES_PER_HOUR - self.spent())
+        if left < 1 + is_call * _KEPT_FOR_OPENINGS:
+            return False
+        self._unproven.spend(now_s, 1)
+        self.charge()
+        self.reserve()
+        return True
+
+    def refund_unproven(self, frames: int) -> None:
+        """The real drone is here, and so many of the frames lately charged were for it."""
+        self._unproven.fill()
+        self._sent -= frames
+        for slot in reversed(self._slots):
+            refunded = min(slot[1], frames)
+            slot[1] -= refunded
+            self._spent -= refunded
+            frames -= refunded
+
     def charge(self) -> None:
         self._add(self._slot, 1)
         self._sent += 1
@@ -134,7 +162,7 @@ class TxBudget:
 
     def _save(self) -> None:
         """A mote whose flash fails sends all the same, since its neighbours may need it as a relay."""
-        ahead = min(max(self._sent, _RESERVED_MIN), _RESERVED_MAX)
+        ahead = min(max(self._sent, _RESERVED_MIN), _RESERVED_MAX, self.frames_left())
         self._reserved = self._sent + ahead
         newest = self._slot // _SLOTS_SAVED_AS_ONE
         counts = [0] * (_SLOTS // _SLOTS_SAVED_AS_ONE + 2)

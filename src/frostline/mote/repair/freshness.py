@@ -18,7 +18,7 @@ from frostline.formats.survey import MoteConfig
 from frostline.mote.events import ClockSet, RosterAdopted, Telemetry
 from frostline.mote.storage.roster import RosterStore
 from frostline.mote.storage.store import Store
-from frostline.mote.time.clock import LAST_S, NEVER, Clock, ClockSample, Timestamp
+from frostline.mote.time.clock import LAST_S, NEVER, ClockSample, Timestamp
 
 _FLASH_TRIES = 10  # a vote takes many operations, so a flaky chip would otherwise never be counted
 
@@ -59,17 +59,18 @@ class Freshness:
 
     # With the drone
 
-    def synchronise(
-        self, sample: ClockSample, earliest_s: float, latest_s: float, visited_s: int = 0
-    ) -> None:
+    def synchronise(self, sample: ClockSample, earliest_s: int, latest_s: int) -> None:
         """Take the drone's time, durably."""
+        store = self._store
         correction_s = self._clock.correction_s
-        self._clock.synchronise(sample, earliest_s, latest_s, visited_s)
-        self._store.save_sync_intervals()
+        self._clock.synchronise(sample, earliest_s, latest_s)
+        losses = store.lost_until, store.suspect_until, store.cleared_boot, self._booted
+        self._clock.thin_visits(losses, store.retention.period_s)
+        store.save_visits()
         if step_s := self._clock.correction_s - correction_s:
             self._telemetry.report(ClockSet(step_s))
-            self._store.save_state()  # twice, so that one damaged record cannot undo the setting
-        self._store.save_state()
+            store.save_state()  # twice, so that one damaged record cannot undo the setting
+        store.save_state()
 
     def admit(self, roster_version: int) -> None:
         """The drone says that this roster is the newest, and that none without this mote can still seal."""
@@ -79,11 +80,11 @@ class Freshness:
 
     def lost_s(self) -> int:
         """The mote holds all that it voted for in rounds assigned after this true time."""
-        return self._lost_s(self._clock, self._store.lost_until)
+        return self._lost_s(self._store.lost_until)
 
     def missed_s(self) -> int:
         """The mote holds all that was assigned after this true time, and sealed under a roster without it."""
-        return self._missed_s(self._clock, self.is_on_every_roster)
+        return self._missed_s(self.is_on_every_roster)
 
     def adopt(self, roster: Roster) -> None:
         """Move to a newer roster, durably."""
@@ -116,21 +117,18 @@ class Freshness:
             self._store.lost_until = self._lost_under_newer_roster()
             self._store.save_state()
 
-    def preview(self, hardware_s: float, now_s: float, visited_s: int, roster: Roster) -> tuple[int, int]:
-        """`lost_s` and `missed_s` if the drone came now with this roster. It changes nothing."""
-        clock = self._clock.copy()
-        clock.advance(hardware_s)
-        clock.synchronise(clock.sample(), now_s, now_s, visited_s)
+    def preview(self, roster: Roster) -> tuple[int, int]:
+        """`lost_s` and `missed_s` under this roster. It changes nothing."""
         is_newer = roster.version > self.roster.version
         lost_until = self._lost_under_newer_roster() if is_newer else self._store.lost_until
         is_on_every_roster = self.is_on_every_roster and (not is_newer or self._stays_on(roster))
-        return self._lost_s(clock, lost_until), self._missed_s(clock, is_on_every_roster)
+        return self._lost_s(lost_until), self._missed_s(is_on_every_roster)
 
-    def _lost_s(self, clock: Clock, lost_until: Timestamp) -> int:
-        return clock.latest_s(max(lost_until, self._store.suspect_until, self._booted))
+    def _lost_s(self, lost_until: Timestamp) -> int:
+        return self._clock.latest_s(max(lost_until, self._store.suspect_until, self._booted))
 
-    def _missed_s(self, clock: Clock, is_on_every_roster: bool) -> int:
-        return clock.latest_s(self._missed_until) if is_on_every_roster else LAST_S
+    def _missed_s(self, is_on_every_roster: bool) -> int:
+        return self._clock.latest_s(self._missed_until) if is_on_every_roster else LAST_S
 
     def _lost_under_newer_roster(self) -> Timestamp:
         """That roster may be older than a boot, and the round that cleared it knew nothing of its seals."""

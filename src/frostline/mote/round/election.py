@@ -129,10 +129,11 @@ class RootElection:
         scale = max(running.limit_scale, 1.0) if self._gave_up_last else running.limit_scale
         return running.participant.elapsed_s < _BUSY_S * scale
 
-    def in_round_s(self) -> int:
-        """For the drone: how long the mote can have been in a round in which it has yet to vote, or 0."""
+    def unvoted_since_s(self) -> int | None:
+        """For the drone: the earliest true time of joining a round in which the mote has yet to vote."""
         running = self.running
-        return running.participant.elapsed_max_s() if running and running.state is not RoundState.VOTED else 0
+        is_unvoted = running is not None and running.state is not RoundState.VOTED
+        return running.participant.joined_after_s if running and is_unvoted else None
 
     def await_first_round(self) -> None:
         opening_s = self._radio.layer.opening_round_s()

@@ -9,7 +9,6 @@ from enum import Enum, auto
 
 from frostline.formats.batch import BatchName, pack_batch
 from frostline.formats.frames import FULL_SHARE, Assignment, Decision, Outcome, RoundName, TreeBeacon, Vote
-from frostline.formats.reading import TICK_S
 from frostline.formats.records import ReadingState
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
@@ -18,7 +17,7 @@ from frostline.mote.repair.freshness import Freshness
 from frostline.mote.source import Source
 from frostline.mote.storage.index import OwnReading
 from frostline.mote.storage.store import Store
-from frostline.mote.time.clock import LAST_S, NEVER
+from frostline.mote.time.clock import NEVER
 
 
 class Role(Enum):
@@ -49,9 +48,8 @@ class Participant:
         self.stripe = beacon.nonce % config.stripes
         self.role = Role.RELAY_ONLY  # until it reports
         self.joined_s = self.clock.monotonic_s
+        self.joined_after_s = self.clock.visited_s  # by true time
         self.missed_something = False  # so that it should ask its neighbours for codewords
-        self._joined_gap_s = self.clock.gap_s
-        self._joined_correction_s = self.clock.correction_s
         self._shape = shape
         self._store = store
         self._freshness = freshness
@@ -69,13 +67,6 @@ class Participant:
     @property
     def elapsed_s(self) -> float:
         return self.clock.monotonic_s - self.joined_s
-
-    def elapsed_max_s(self) -> int:
-        """How long ago it can have entered the round in true time, allowing for gaps in its clock."""
-        slept_s = self.clock.gap_s - self._joined_gap_s
-        # Its clock may have lost time, or stood still, by as much as the drone has since put it forward.
-        slept_s += max(self.clock.correction_s - self._joined_correction_s, 0)
-        return int(min(self.elapsed_s + max(slept_s, 0), LAST_S)) + 1
 
     # Reporting
 
@@ -105,7 +96,6 @@ class Participant:
 
     def take_assignment(self, assignment: Assignment) -> None:
         self._assignment = assignment
-        self.clock.note_root_time(self.name.start_tick * TICK_S, self.joined_s)
         self._assigned = self.clock.timestamp()
         if self.role is not Role.RELAY_ONLY:
             self._room = self._store.room_bytes() // self._shape.footprint

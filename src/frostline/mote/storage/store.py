@@ -8,7 +8,6 @@ eviction has gone before the erase is made.
 """
 
 from contextlib import suppress
-from math import inf
 from zlib import crc32
 
 from frostline.errors import Malformed
@@ -41,7 +40,7 @@ from frostline.mote.storage.retention import (
     SPARE_BLOCKS,
     Retention,
 )
-from frostline.mote.time.clock import LAST_S, NEVER, SYNC_INTERVALS_MAX, Clock, SyncInterval, Timestamp
+from frostline.mote.time.clock import LAST_S, NEVER, VISITS_MAX, Clock, Timestamp, Visit
 
 SAVE_EVERY_S = 6 * 60  # while it matters that a crash should lose little monotonic time
 SHORT_OUTAGE_S = 2 * SAVE_EVERY_S  # a boot so soon after the last save counts the time between
@@ -88,26 +87,23 @@ class Store(LogIndex):
         self._finish_boot()
 
     def _resume_clock(self, state: StateRecord, hardware_s: float) -> Clock:
-        synced = self._sync_record.fields
-        groups = in_groups(synced, len(SyncInterval._fields))
-        intervals = [SyncInterval(*fields) for fields in groups][-SYNC_INTERVALS_MAX:]
+        groups = in_groups(self._sync_record.fields, len(Visit._fields))
+        visits = [Visit(*fields) for fields in groups][-VISITS_MAX:]
         elapsed_s = hardware_s - to_signed(state.hardware_s)
         start_s = float(self.retention.period_s)  # so that a copy from a neighbour can be given its age
         monotonic_s = max(
             start_s,
             state.monotonic_s + (max(elapsed_s - 1, 0) if elapsed_s < SHORT_OUTAGE_S else 0),
-            max((interval.last for interval in intervals), default=0),
+            max((visit.timestamp for visit in visits), default=0),
             self._newest_replayed - 1,
             max((reading.created - 1 for reading in self.readings.values()), default=0),
         )
         if monotonic_s > _MONOTONIC_S_MAX:
             self.is_damaged = True
             return Clock(hardware_s, start_s, to_signed(state.correction_s))
-        clock = Clock(hardware_s, monotonic_s, to_signed(state.correction_s), intervals)
-        if len(synced) % len(SyncInterval._fields):
-            clock.set_back_from_s = float(to_signed(synced[-1]))
+        clock = Clock(hardware_s, monotonic_s, to_signed(state.correction_s), visits)
         if self.state and elapsed_s <= -1:
-            clock.note_set_back(-elapsed_s)
+            clock.set_back_s = -elapsed_s
         return clock
 
     def _finish_boot(self) -> None:
@@ -145,13 +141,9 @@ class Store(LogIndex):
             frames=self.frames,
         )
 
-    def save_sync_intervals(self) -> None:
-        """With them goes any set-back of the clock since the last, which a boot must not forget."""
-        clock = self.clock
-        fields = [max(field, 0) for interval in clock.sync_intervals for field in interval]
-        if clock.set_back_from_s > -inf:
-            fields.append(to_unsigned(round(clock.set_back_from_s)))
-        if (record := SyncRecord(tuple(fields))) != self._sync_record:
+    def save_visits(self) -> None:
+        record = SyncRecord(tuple([field for visit in self.clock.visits for field in visit]))
+        if record != self._sync_record:
             self.write(record)
 
     def sync(self) -> None:

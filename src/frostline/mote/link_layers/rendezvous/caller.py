@@ -18,6 +18,7 @@ from frostline.mote.link.orders import (
     Listen,
     ticks,
 )
+from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.link_layers.rendezvous import schedule
 from frostline.mote.link_layers.rendezvous.contact import (
     RELAYED_FRAMES_MAX,
@@ -33,7 +34,6 @@ from frostline.mote.link_layers.rendezvous.mesh_time import (
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY, STANDBY_PERIOD, period_of
 from frostline.mote.link_layers.rendezvous.shared_train import parts_of
 from frostline.mote.link_layers.rendezvous.timekeeper import OTHER_TIME, WIDE_GUARD, WIDER, Timekeeper
-from frostline.mote.link_layers.rendezvous.token_bucket import TokenBucket
 
 # Frames that wait, for all neighbours together. These are what the mote's RAM has room for.
 SHORT_FRAMES_MAX: Final = 28

@@ -19,8 +19,8 @@ from typing import Final
 
 from frostline.formats.link_header import SHARE_STEPS
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, ticks
+from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.link_layers.rendezvous.schedule import STANDBY_PERIOD
-from frostline.mote.link_layers.rendezvous.token_bucket import TokenBucket
 
 BOOT_PERIOD: Final = STANDBY_PERIOD // 240  # between samples, just after a boot
 ANNOUNCEMENT_COPIES: Final = 8  # of the header, which is enough for a first estimate of a link

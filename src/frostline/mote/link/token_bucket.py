@@ -1,4 +1,4 @@
-"""A token bucket, to bound what a mote spends on calls that may go unanswered."""
+"""A token bucket, to bound what a mote spends on frames that may be in vain."""
 
 
 class TokenBucket:
@@ -13,6 +13,9 @@ class TokenBucket:
         self._tokens = min(self._tokens + max(tick - self._tick, 0) * self.rate, self._capacity)
         self._tick = tick
         return self._tokens
+
+    def fill(self) -> None:
+        self._tokens = self._capacity
 
     def spend(self, tick: int, tokens: float) -> None:
         self._tokens = max(self.tokens(tick), 0) - tokens
