@@ -9,12 +9,10 @@ import pytest
 
 from frostline.formats.frames import (
     Ack,
-    Assignment,
     Decision,
     Detour,
     Graft,
     Hello,
-    Join,
     Outcome,
     Phase,
     Probe,
@@ -32,9 +30,9 @@ from frostline.mote.round.commit import passed_for
 from frostline.mote.round.graft import graft_nonce
 from frostline.mote.round.round import Round
 from frostline.mote.round.states import RoundState
-from frostline.mote.round.tree import child_key
 from frostline.record.mote_events import read_mote_events
 from tests.support.mote_host import MoteHost, blank
+from tests.support.scripted_round import CHILD, PARENT, ask_to_join, assign, joined, wait_for
 from tests.support.small_mesh import breaches, play_mesh, small_mesh
 
 # In a whole mesh
@@ -101,19 +99,8 @@ def test_a_round_outlives_a_relay(tmp_path: Path, link_layer: str, is_ripe: Call
 
 # One mote, which is 0. Its parent is 1, and its child 2 has a branch of 20 motes with indices from 11.
 
-PARENT, LOST, ORPHAN, OTHER = 1, 2, 3, 4
+LOST, ORPHAN, OTHER = CHILD, 3, 4
 LOST_NONCE = 77
-ASSIGNMENT = blank(Assignment, can_seal=1, indexed=64, motes_per_row=1, slot_steps=5)
-
-
-def _wait_for(host: MoteHost, is_met: Callable[[], object]) -> None:
-    """The parent answers all the while."""
-    for _ in range(2_000):
-        if is_met():
-            return
-        host.hear(PARENT, RankReport(0, 0, ()))
-        host.wait(1)
-    raise AssertionError("it never came to that")
 
 
 def _calls(host: MoteHost) -> list[Vacancy]:
@@ -121,38 +108,24 @@ def _calls(host: MoteHost) -> list[Vacancy]:
     return [message for message in inner if isinstance(message, Vacancy)]
 
 
-def _joined() -> MoteHost:
-    host = MoteHost()
-    host.hear(LOST, Hello(0, 0, ()))
-    host.hear(PARENT, TreeBeacon(0, 7, 0, 8))
-    _wait_for(host, lambda: host.said(Join))
-    host.hear(PARENT, Ack(Phase.JOIN, 0, (host.said(Join)[-1].join_nonce,)))
-    return host
-
-
 def _reported_with_a_child() -> MoteHost:
-    host = _joined()
-    _wait_for(host, lambda: host.said(TreeBeacon))
-    host.hear(LOST, blank(Join, join_nonce=LOST_NONCE, prr_in=90, prr_out=1))
+    host = joined()
+    wait_for(host, lambda: host.said(TreeBeacon))
+    ask_to_join(host, LOST, LOST_NONCE)
     report = blank(SubtreeReport, join_nonce=LOST_NONCE, motes=20, members=20, readings_crc=crc32(b""))
     host.hear(LOST, report)
-    _wait_for(host, lambda: host.said(SubtreeReport))
+    wait_for(host, lambda: host.said(SubtreeReport))
     return host
-
-
-def _assign(host: MoteHost, **fields: int) -> None:
-    key = child_key(0, host.said(SubtreeReport)[-1].join_nonce)
-    host.hear(PARENT, ASSIGNMENT._replace(children=(key, 10, 0), **fields))
 
 
 def _calling_for_orphans(has_voted: bool = False) -> MoteHost:
     host = _reported_with_a_child()
-    _assign(host)
+    assign(host)
     host.hear(LOST, Ack(Phase.ASSIGNMENT))
     if has_voted:
         host.hear(LOST, Vote(LOST_NONCE, backed=20))
         _decide(host)
-    _wait_for(host, lambda: _calls(host))
+    wait_for(host, lambda: _calls(host))
     assert _calls(host) == [Vacancy(first_index=11, indexed=20, motes=20)]
     return host
 
@@ -168,7 +141,7 @@ def _graft(host: MoteHost, mote: int, first_index: int, motes: int, is_carried: 
 
 def _witnesses(host: MoteHost) -> int:
     """With no batches, the witnesses are what a vote counts. The mote itself is one."""
-    _wait_for(host, lambda: host.said(Vote))
+    wait_for(host, lambda: host.said(Vote))
     return host.said(Vote)[-1].witnesses - 1
 
 
@@ -182,6 +155,23 @@ def test_no_index_is_counted_twice(first_index: int, motes: int, counted: int) -
     for mote, first, size in (ORPHAN, 12, 8), (OTHER, first_index, motes):
         _graft(host, mote, first, size)
         host.hear(mote, Vote(graft_nonce(mote), witnesses=size))
+    assert _witnesses(host) == counted
+
+
+@pytest.mark.parametrize(
+    ("first_index", "motes", "counted"),
+    [(20, 11, 19), (19, 11, 8), (12, 8, 8), (13, 2, 8)],
+    ids=["beside", "overlapping", "the same", "inside"],
+)
+def test_no_index_is_counted_twice_if_both_orphans_ask_before_either_votes(
+    first_index: int, motes: int, counted: int
+) -> None:
+    """As when a mote has lost its link to the first orphan, which has already counted it."""
+    host = _calling_for_orphans()
+    _graft(host, ORPHAN, 12, 8)
+    _graft(host, OTHER, first_index, motes)
+    host.hear(ORPHAN, Vote(graft_nonce(ORPHAN), witnesses=8))
+    host.hear(OTHER, Vote(graft_nonce(OTHER), witnesses=motes))
     assert _witnesses(host) == counted
 
 
@@ -209,16 +199,16 @@ def test_where_helpers_sleep_a_lost_relay_is_taken_back_until_there_is_a_graft(
 
 def test_an_orphan_whose_lost_parent_had_voted_is_not_counted_again() -> None:
     """A second child keeps the mote from voting meanwhile."""
-    host = _joined()
-    _wait_for(host, lambda: host.said(TreeBeacon))
+    host = joined()
+    wait_for(host, lambda: host.said(TreeBeacon))
     for child, nonce, motes in (LOST, LOST_NONCE, 20), (OTHER, 78, 1):
-        host.hear(child, blank(Join, join_nonce=nonce, prr_in=90, prr_out=1))
+        ask_to_join(host, child, nonce)
         host.hear(child, blank(SubtreeReport, join_nonce=nonce, motes=motes, members=motes))
-    _wait_for(host, lambda: host.said(SubtreeReport))
-    _assign(host)
+    wait_for(host, lambda: host.said(SubtreeReport))
+    assign(host)
     host.hear(LOST, Vote(LOST_NONCE, witnesses=20))
     host.hear(ORPHAN, Detour.along(1, LOST, 1, (ORPHAN,), pack_inner(Probe((LOST,)))))
-    _wait_for(host, lambda: host.hear(OTHER, RankReport(1, 0, ())) or _calls(host))
+    wait_for(host, lambda: host.hear(OTHER, RankReport(1, 0, ())) or _calls(host))
     _graft(host, ORPHAN, 12, 19)
     assert host.mote.election.round.tree.is_living_child(ORPHAN)
     host.hear(ORPHAN, Vote(graft_nonce(ORPHAN), witnesses=19))
@@ -235,21 +225,21 @@ def test_an_orphan_s_readings_pass_only_if_the_lost_relay_forwarded_them(is_carr
 
 def test_a_relay_that_is_lost_between_its_report_and_its_assignment_is_not_replaced() -> None:
     host = _reported_with_a_child()
-    _assign(host)
+    assign(host)
     assert _witnesses(host) == 0
     assert not _calls(host)
 
 
 def test_a_child_whose_readings_were_collected_is_not_adopted_again_as_an_orphan() -> None:
     """After a reboot it has other readings, and could be told that those passed when the first ones did."""
-    host = _joined()
-    _wait_for(host, lambda: host.said(TreeBeacon))
+    host = joined()
+    wait_for(host, lambda: host.said(TreeBeacon))
     for child, nonce in (LOST, LOST_NONCE), (OTHER, 78):
-        host.hear(child, blank(Join, join_nonce=nonce, prr_in=90, prr_out=1))
+        ask_to_join(host, child, nonce)
     host.hear(LOST, blank(SubtreeReport, join_nonce=LOST_NONCE, motes=20, members=20))
     tree, adopter = host.mote.election.round.tree, host.mote.election.round._adopter
     tree.drop(LOST, DropReason.SILENT)
-    _wait_for(host, lambda: host.hear(OTHER, RankReport(0, 0, ())) or not adopter.is_calling)
+    wait_for(host, lambda: host.hear(OTHER, RankReport(0, 0, ())) or not adopter.is_calling)
     tree.drop(OTHER, DropReason.SILENT)
     for mote in LOST, ORPHAN:
         host.hear(mote, Graft(OTHER, join_nonce=100 * mote))
@@ -269,9 +259,9 @@ def _hear_call(host: MoteHost, lost: int, vacancy: Vacancy) -> list[Graft]:
 
 @pytest.mark.parametrize("forwards_all", [0, 1])
 def test_an_orphan_keeps_its_indices_and_votes_under_a_nonce_that_is_its_alone(forwards_all: int) -> None:
-    host = _joined()
-    _wait_for(host, lambda: host.said(SubtreeReport))
-    _assign(host, forwards_all=forwards_all)
+    host = joined()
+    wait_for(host, lambda: host.said(SubtreeReport))
+    assign(host, forwards_all=forwards_all)
     assert not _hear_call(host, PARENT, Vacancy(11, 20, 20))
     graft = _hear_call(host, PARENT, Vacancy(9, 20, 20))[-1]
     assert (graft.first_index, graft.is_carried) == (10, forwards_all)
@@ -280,8 +270,8 @@ def test_an_orphan_keeps_its_indices_and_votes_under_a_nonce_that_is_its_alone(f
 
 
 def test_an_orphan_without_indices_asks_only_if_its_parent_is_silent_and_under_a_fresh_nonce() -> None:
-    host = _joined()
-    _wait_for(host, lambda: host.said(SubtreeReport))
+    host = joined()
+    wait_for(host, lambda: host.said(SubtreeReport))
     first = host.said(SubtreeReport)[-1]
     host.hear(PARENT, Ack(Phase.REPORT, 0, (first.join_nonce,)))
     assert not _hear_call(host, PARENT, Vacancy())
