@@ -21,7 +21,7 @@ Seeds 9, 24 and 91 were shrunk. Seed 24 came down to a crash, a zeroed clock and
 and up to the next, and the other 73 then rolled back to just before the first. In the other rows the kind was read from the seed's faults.
 The present draw has since gained longer creeps and jumps that are undone, and was not played on the old code again.
 
-No draw has any of the fifteen seasons in it, but **the draw was changed three times because the rejoin breach had not appeared**, by someone who had read them.
+No draw has any of the fifteen seasons in it, but **the draw was changed three times because the rejoin breach had not appeared**, and the seasons had been read by then.
 So the last column shows that the ingredients suffice, and not that they would have been chosen blind. What was lacking was general. Independent blows, even on the same motes,
 seldom line up with two roll calls in a row; going from roll call to roll call does that by construction. And a side that is just short of a quorum cannot vouch for anything, so sizes
 have to be drawn against the protocol's thresholds and not as shares of the basin.

@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 There were two black-box checks, which are now [one](one-black-box-suite.md). [The list of promises](../checks/README.md) says how it holds the vault to each.
-This page has two rounds of checking, the later one first. Neither was made by anyone who wrote the vault.
+This page has two rounds of checking, the later one first. Both were made apart from the work on the vault, and judged it from outside.
 
 ## After the promises changed
 

@@ -3,7 +3,7 @@
 ## The problem
 Every figure on the cc2420 radio rests on our own model of collisions, `testbed/air.py`. A mistake there would flatter or wrong every
 link layer alike, and no comparison between them would show it. So the same motes were run, always on, on our radio and on
-ns-3's `lr-wpan`, whose PHY, MAC and CSMA-CA other people wrote.
+ns-3's `lr-wpan`, whose PHY, MAC and CSMA-CA share no code with this project.
 
     .venv/bin/pip install -e '.[ns3]'    # 520 MB, for Python 3.11
     make ns3                             # about 4 minutes; `python -m benchmarks.ns3 --help` has the options

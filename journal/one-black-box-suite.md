@@ -1,9 +1,9 @@
 # One black-box suite
 
 ## The problem
-There were two suites, `checks/independent` and `checks/outsider`, written apart by two people. Each had its own reader of a run, its own scenario writer, its own
+There were two suites, `checks/independent` and `checks/outsider`, each written without sight of the other. Each had its own reader of a run, its own scenario writer, its own
 GF(256), its own account of who is silent, and its own version of most rules. A change to a promise had to be made twice, and each suite's rules saw only its own
-eleven seasons. They are now [one](../checks/README.md), merged by someone who wrote none of the vault and read none of its protocol code.
+eleven seasons. They are now [one](../checks/README.md), merged without reading the vault's protocol code.
 
 | option | verdict |
 | --- | --- |

@@ -1,4 +1,4 @@
-# An outsider's audit
+# An audit from the documents alone
 
 Written from the requirements, the README, `docs/` and `--help`, without sight of the source, the tests or the other checks. It uses
 the `frostline` command and the `frostline.live` client, and never `frostline check`.

@@ -1,7 +1,7 @@
 # Tests and rules that were replaced
 
 A fault test's limits, timing, workload and seed may not be changed. One that is itself wrong is replaced by one as strict, and someone who did not
-write the change checks it. This page is that check, for everything since commit d994524. The promises changed then, so a test of the old wording was wrong.
+write the change checks it. This page records the reviews of such edits, each made afterwards and apart from the edit, for everything since commit d994524. The promises changed then, so a test of the old wording was wrong.
 Later sections check [the restructuring](#the-restructuring) that followed, and then [the work on grafts, hints and daemons](#grafts-hints-and-daemons).
 
 ## What did not change
@@ -72,7 +72,7 @@ Later sections check [the restructuring](#the-restructuring) that followed, and 
   `complete` rests on promise 2 alone. That follows from trusting no clock in a batch's name.
 
 ## The restructuring
-Someone who wrote none of it compared `tests/`, `checks/` and `src/frostline/audit` between commits 64b938e and d03d523. The syntax trees were compared without
+This review compared `tests/`, `checks/` and `src/frostline/audit` between commits 64b938e and d03d523. The syntax trees were compared without
 docstrings or imports, and every difference was read. The two old black-box suites' rules were read beside the new one's.
 
 No fault test's limits, timing, workload or seed was loosened, but for the three tests marked **Restored** below. Some guarantees of the testbed went on purpose, and are listed.
@@ -124,7 +124,7 @@ Seven bugs were planted by hand, and each failed its test. The first two passed 
 - The observer hands out a roster before it has stored the answers.
 
 ### What went with the keepers
-[The observer's page](observer.md#what-went-with-the-keepers) has the authors' list, which this check confirms. None of it is one of the vault's promises, and the tests still hold the motes to those while hosts die.
+[The observer's page](observer.md#what-went-with-the-keepers) has the list that was made with the change, which this check confirms. None of it is one of the vault's promises, and the tests still hold the motes to those while hosts die.
 
 | test that went | what is left of it |
 | --- | --- |
@@ -153,7 +153,7 @@ The small tables of a mote have an allowance of 3,072 bytes. Tests cap the entri
 and 4 trails) came out of that allowance, which did not grow.
 
 ## Grafts, hints and daemons
-Someone who wrote none of them read the edits to existing tests in the 150 commits up to 2d29426, and those that merges made to the mote's tests.
+This review read the edits to existing tests in the 150 commits up to 2d29426, and those that merges made to the mote's tests.
 Four tests had been weakened, besides the two that 07e788c restored. Each is restored and passes, but for two cases that were wrong.
 
 | test | verdict |
@@ -190,7 +190,7 @@ Four tests had been weakened, besides the two that 07e788c restored. Each is res
 | A seal takes a third of a stripe (6f65716) | Sound for stripes of 650 motes, which the default quorum ensures at deployment. A chosen quorum allowed smaller ones, which are now refused ([scale.md](../docs/scale.md#stripes)). |
 
 ## Clocks, fading and the radio that sleeps
-Someone who wrote none of them read every edit to an existing test or checker after 2d29426. No limit was loosened and no seed was changed.
+This review read every edit to an existing test or checker after 2d29426. No limit was loosened and no seed was changed.
 
 | test | verdict |
 | --- | --- |
@@ -207,7 +207,7 @@ Someone who wrote none of them read every edit to an existing test or checker af
 | `mote/test_stripe_spread` | It is as it was. Its cases of 40 and 250 motes came and went with a mend (below). A survey can still get such stripes by retiring motes, and the promises now say so. |
 | `mote/test_graft`, `test_hints`, `test_vain_calls`, `drone/test_moving_mesh` | The restorations of the last section have survived the merges. |
 | `mote/test_graft`: the search for a relay runs to hour 2.2, not 1.2 (8e1f9f1) | As strict. The old test was wrong to count on the first trees having such a relay. Only one case of five looks further: `rendezvous` while collecting, which strikes at hour 1.92 and flies an hour later than it did. Its earlier rounds hide no failure, since both seal every batch on 200 votes. |
-| `mote/relay_storm` | The reader added `--fade` and `--impatient`. Without them it draws as before. |
+| `mote/relay_storm` | The review added `--fade` and `--impatient`. Without them it draws as before. |
 
 ### The safety mends, read as code
 | mend | verdict |

@@ -1,7 +1,7 @@
 # A second hunt for breaches of safety
 
-Its author wrote none of the vault, and began from commit 2d29426. [The first](verification.md) found four breaches. This one found eight, most of them through clocks.
-The mends and the stricter checker have since had [a second reader](replaced-tests.md#clocks-fading-and-the-radio-that-sleeps).
+It was made apart from the work on the vault, and began from commit 2d29426. [The first](verification.md) found four breaches. This one found eight, most of them through clocks.
+The mends and the stricter checker have since been [reviewed](replaced-tests.md#clocks-fading-and-the-radio-that-sleeps).
 
 ## What is promised
 [The suite's list](../checks/README.md) is the longer one. These are the claims that were held against the code here.
@@ -76,7 +76,7 @@ Grafts with replays and reboots, hints, the change of key, the closing of roster
 - Two devices that run under one id are still both counted.
 
 ## The check after the last mends
-Someone who wrote none of the vault ran these on 8cafd44, on an overloaded machine. [The suite's page](../checks/README.md#not-checked) gained the new promises that no season checks.
+These were run, apart from the work on the mends, on 8cafd44, on an overloaded machine. [The suite's page](../checks/README.md#not-checked) gained the new promises that no season checks.
 
 | check | result |
 | --- | --- |

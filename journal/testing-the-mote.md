@@ -1,6 +1,6 @@
 # Testing the mote
 
-The mote was read, and its tests written, by someone who had not written it. No way to a false seal or a double count was
+Once the mote was written, it was reviewed for faults, and its tests were written from that review. No way to a false seal or a double count was
 found. What was found is below; each has a test in `tests/mote/`, or is held by the fuzzers.
 
 ## Defects, all mended

@@ -63,7 +63,7 @@ Readings count from when they were taken, by their round's reach, or a backlog w
 
 Witnesses were first to be counted in the census. A branch that stalls can hold such a count while another round seals and a mote is rolled back, so they are counted in the pledge.
 
-The model's author found that one mote rolled back to before a roll call could be vouched for by a round of the old roster, while the new one sealed elsewhere. That is within what safety assumes, but promise 7
+Work on the model showed that one mote rolled back to before a roll call could be vouched for by a round of the old roster, while the new one sealed elsewhere. That is within what safety assumes, but promise 7
 does not ask for it, so it was closed: adopting a newer roster brings the doubt back. That memory was first kept in RAM alone, on an argument that the next vouching would cover a crash. Spin broke
 the argument with a pledge made as a guest, and it is now on flash.
 

@@ -1,6 +1,6 @@
 # What was run, on which commit
 
-Edits to tests and checkers were read by someone who did not make them
+Edits to tests and checkers were reviewed afterwards, apart from the work that made them
 ([replaced-tests.md](replaced-tests.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too. The newest come first.
 
 ## After the second hunt, and the mends for fading
@@ -26,11 +26,11 @@ The tortures were stopped well short of their 1,000, 2,000 and 500 seeds. `make 
 
 So the ideal radio's figure may have risen by about 3%. Its mean did not.
 
-The change to those seven tests was read by someone who did not make it, and is as strict. So was db6e3fe, which can only take votes away.
+The change to those seven tests was reviewed afterwards, and is as strict. db6e3fe was reviewed too, and can only take votes away.
 
 ## A check from outside, after grafts, upkeep and real daemons
-Its author wrote none of the vault. [The suite's page](../checks/README.md) lists the promises, and those that no season checks. The mote, the daemon and the drone were read, and faults were aimed at what looked weak.
-That found four breaches. Each has a test that fails without its mend. The mends have since had a second reader.
+It was made apart from the work on the vault. [The suite's page](../checks/README.md) lists the promises, and those that no season checks. The mote, the daemon and the drone were read, and faults were aimed at what looked weak.
+That found four breaches. Each has a test that fails without its mend. The mends have since been reviewed.
 
 | promise | breach | mend | test |
 | --- | --- | --- | --- |
@@ -58,7 +58,7 @@ Two limits were only written down. A boot from a flash that has been taking no w
 **The first form of `daemons` failed, and the test was changed.** Its air was a thread beside the sensors' threads, and heard again every frame that it passed on. The machine was overloaded too.
 On a calm bench, one frame in a hundred waited 6 survey seconds in it, and the sensors' work grows with the backlog. At such delays [seals are known to be late](../docs/promises.md#where-progress-stops). The failed run's own delays were not measured.
 The same offers and much the same faults sealed in time in the simulator, in six runs of six. The air is now a process of its own, and the season takes a third of the CPU time.
-Its speed, seed, load, faults and limits are as they were. A mutation now counts as caught if it brings a new failing case, and no longer only if it brings more. Both changes have since been [read by someone else](replaced-tests.md).
+Its speed, seed, load, faults and limits are as they were. A mutation now counts as caught if it brings a new failing case, and no longer only if it brings more. Both changes have since been [reviewed](replaced-tests.md).
 
 ## Since the rules for time and standing changed
 | check | commit | result |
@@ -75,7 +75,7 @@ Its speed, seed, load, faults and limits are as they were. A mutation now counts
 | the mote's branches, over 12 aimed seeds | 2c71b38 | about 98 were not taken both ways, mostly guards against damage and bad frames |
 
 Not repeated: `make fuzz`, `make demo`, the tests on 2 cores, the torture at 3,000 motes, and anything on many machines. One rule of the checker changed after the
-second reader had finished: a backlog is owed no seal after its source has reported it expired. The test of a clock that was set back and crept, which is new, allows a second of rounding.
+review had finished: a backlog is owed no seal after its source has reported it expired. The test of a clock that was set back and crept, which is new, allows a second of rounding.
 
 | season, 3,000 motes; `frostline check` is clean on each | commit | hours | frames | mean | busiest 1% | p99 to seal, min | random | worst shape |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -139,7 +139,7 @@ difference is chance. The landslide was run on one seed only; it now also pays f
 
 ## A test whose expectation was changed
 `test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume` first expected `complete` after a kill of the whole mesh and a resume. It now
-expects that before the kill, and `unconfirmed` after. Someone who wrote neither form checked the change. The first form was never
+expects that before the kill, and `unconfirmed` after. The change was reviewed afterwards. The first form was never
 committed, so it was judged from [its description](live.md).
 
 - **The first form was wrong.** `complete` is owed only when a quorum of `current` motes answers. After any boot a mote is `behind` until fresh
@@ -154,7 +154,7 @@ committed, so it was judged from [its description](live.md).
 The cost stays: after a resume, hours are `unconfirmed` for 48 survey hours. A live mesh has not been watched to the end of those.
 
 ## Changes made after a test failed
-Each was judged by someone who did not write it, against the rule that a failing fault test is met by fixing the system.
+Each was reviewed afterwards, apart from the change, against the rule that a failing fault test is met by fixing the system.
 
 **The default pace was made to wait for starved processes** (2a76c3b, b0d9cb2). *Right for the runner, but it loosened the tests' timing.*
 
@@ -171,7 +171,7 @@ Each was judged by someone who did not write it, against the rule that a failing
 them, what must survive a cut could be checked on a chip that had pledged nothing. **Restored** word for word in 4c3cb93, and it passes. The season
 was also lengthened after a failure (e74eca4). That stands: it cuts the power at all the same operations, and at more.
 
-**The outsider's check, after its first run** ([outside-audit.md](outside-audit.md)). Only the later form was committed, so the first was judged from its logs.
+**The audit from the documents, after its first run** ([outside-audit.md](outside-audit.md)). Only the later form was committed, so the first was judged from its logs.
 
 - *Ports: the check was wrong.* Host 2 found its UDP port busy and never started. No demand changed.
 - *The reboot deadline: stricter.* It adds a way to fail, and the breach still showed in run 2.
@@ -218,12 +218,12 @@ is later and no mote stops counting.
 
 - Each of the nine holds every sealed batch of its stripe, 123 or 129. They lack only batches that no holder calls sealed, whose readings sealed in
   others. No promise rests on those, and with one stripe a mote that held the sealed batch was never asked for them.
-- *The replacement had a gap:* the holders' word that a batch failed was enough, if another stripe had any trace of its readings. **Tightened** by the reader:
+- *The replacement had a gap:* the holders' word that a batch failed was enough, if another stripe had any trace of its readings. **Tightened** in the review:
   that other batch must be called sealed, and be on some mote of every quorum of its stripe. Seed 3 passes this check, with the same 43 refills at its last flight.
 - With one stripe it demands just what it did. With three, `tests/audit/test_catching_up.py` has it catch motes that do not refill.
 
 ## A second reading of tests changed for the settings, the sleeping radio and the small board
-The reader wrote none of these changes. A bug was planted wherever reading did not settle the matter. Four changes had weakened a test, and each is mended.
+It was made after these changes, and apart from them. A bug was planted wherever reading did not settle the matter. Four changes had weakened a test, and each is mended.
 
 **The sum of 64 KB** (`tests/support/ram_tables.py`). *Each recount is honest, but the sum now describes a port that is tighter than the Python.* The limit never moved.
 
@@ -259,7 +259,7 @@ The reader wrote none of these changes. A bug was planted wherever reading did n
 | 159f5c6: the torture's frail batteries on cc2420 | It changes that workload, but does not ease it. In seeds 3, 4 and 10 the same seven motes die, now within 0.02 hours of the drawn time, and before up to 0.13 early. The ideal radio's seeds are untouched. |
 
 ### Those mends, read in their turn
-This reader wrote none of them either. Two tests had lost demands, and one cap was claimed and not checked. Each is mended.
+They had a review of their own. Two tests had lost demands, and one cap was claimed and not checked. Each is mended.
 
 | change | verdict |
 | --- | --- |
