@@ -30,6 +30,30 @@ give 3,000 motes with 600 silent a share of 8 in place of full rank.
 A stripe's quorum has to be less than its share, 797 and not 920, or most random quorums would fall short of it. That makes a row go to 20
 motes in place of 23.
 
+### Stripes that retirements shrink
+A seal takes over a third of a stripe, since a quarter of the basin may hold more than a quarter of one. That was said to be within 2⁻²⁰ for stripes of 650 motes,
+and retirements could leave fewer. The 650 was itself a wrong guess once motes are retired: those left no longer fill whole runs of ids, so a quarter's share varies more.
+By the hypergeometric distribution, with 3,000 motes deployed in each stripe:
+
+| stripes | motes left in each | a third | the chance that a quarter holds more | what keeps to 2⁻²⁰ |
+| --: | --: | --: | --: | --: |
+| 4 | 212 | 70 | 2⁻⁸ | 85 |
+| 4 | 250 | 83 | 2⁻¹⁰ | 97 |
+| 10 | 650 | 216 | 2⁻¹⁸ | 223 |
+| 10 | 920 | 306 | 2⁻²⁴ | 301 |
+
+A roll call needs a quorum, so with the default quorum at least 1.15 k motes stay in service. For every number of stripes that a million motes allow,
+the binomial bound is then below 2⁻²⁰. So only a chosen quorum was exposed.
+
+| option | why not, or why |
+| --- | --- |
+| the drone refuses such a retirement | a survey whose motes are really gone would be stuck for good |
+| never count a stripe as smaller than 650 | a seal would take 237 holders, and a stripe may be left with 212 |
+| always take the binomial's quantile | it was tried (88b205d). The tests cut surveys into stripes of 100 motes, which could then not seal after losing 40% |
+| **take the quantile once fewer than 1.15 k motes are in service** | no seal changes while more are. In the stripe of 212, the spread asks for 106 holders, and a majority is 107 anyway |
+
+The tests' small stripes are made by lowering `READINGS_PER_STRIPE`, and do not keep to 2⁻²⁰. No survey can set that.
+
 ## Each bottleneck, and where it moved
 | seen in | what bound | mend | then |
 | --- | --- | --- | --- |

@@ -1,12 +1,18 @@
 """Promise 1 with stripes: a quarter of the basin may hold more than a quarter of one stripe."""
 
+from dataclasses import replace
 from math import comb
 from pathlib import Path
 
 import pytest
 
-from frostline.formats.stripes import stripe_in_service
-from tests.support.small_mesh import breaches, play_mesh, small_mesh
+from frostline.formats.roster import Roster
+from frostline.formats.stripes import most_in_a_quarter, stripe_in_service
+from frostline.formats.survey import MOTES_MAX, Survey
+from frostline.mote.seal_bound import fewest_holders
+from frostline.mote.settings import check_settings
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import SURVEY, breaches, play_mesh, small_mesh
 
 MESH = {"motes": 240, "k": 40, "holders": 10, "hours": 3}
 
@@ -37,3 +43,44 @@ def test_a_quarter_all_but_never_holds_more_of_a_stripe_than_a_seal_allows_for(s
         for n in range(allowed + 1, min(size, motes // 4) + 1)
     )
     assert ways << 20 < comb(motes, motes // 4)
+
+
+def _is_within_the_risk(allowed: int, in_service: int, survey: Survey) -> bool:
+    """Whoever is retired, a quarter of the rest is so many motes, drawn without the key from the deployed."""
+    quarter, size = in_service // 4, survey.deployed // survey.stripes
+    ways = sum(
+        comb(size, n) * comb(survey.deployed - size, quarter - n) for n in range(allowed + 1, quarter + 1)
+    )
+    return ways << 20 < comb(survey.deployed, quarter)
+
+
+@pytest.mark.parametrize(
+    ("deployed", "k", "quorum", "in_service"),
+    [
+        (12_000, 3_200, 847, 847),
+        (12_000, 3_200, 847, 2_000),
+        (30_000, 8_000, 3_000, 3_000),
+        (30_000, 8_000, 3_000, 6_500),
+        (30_000, 8_000, None, 9_200),
+    ],
+)
+def test_a_seal_keeps_its_spread_and_stays_within_reach_as_motes_are_retired(
+    deployed: int, k: int, quorum: int | None, in_service: int
+) -> None:
+    """No fewer than a quorum can be left in service, and 847 is the lowest that its survey may choose."""
+    survey = replace(SURVEY, deployed=deployed, readings_per_hour=k, chosen_quorum=quorum)
+    check_settings(survey)
+    mote = MoteHost(config=survey.config_of(0)).mote
+    mote.freshness.roster.commit(replace(Roster.of(1, range(in_service), deployed), in_service=in_service))
+    members, spread_against = mote.freshness.roster.electorate(0)
+    assert _is_within_the_risk(spread_against // 4, in_service, survey)
+    spare = mote.rounds.shape.spare_holders(survey.holders)
+    assert fewest_holders(spread_against, members, survey.holders, spare) <= 0.6 * members
+
+
+@pytest.mark.parametrize("k", [1_001, 1_200, 2_000, 2_800, 7_600, 15_600])
+def test_a_third_is_enough_while_a_default_quorum_is_in_service(k: int) -> None:
+    """Each k is the least that takes its number of stripes, and so has the smallest."""
+    survey = replace(SURVEY, deployed=MOTES_MAX, readings_per_hour=k)
+    allowed = stripe_in_service(survey.quorum, survey.stripes) // 4
+    assert allowed >= most_in_a_quarter(survey.quorum, survey.stripes)

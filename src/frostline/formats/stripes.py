@@ -9,10 +9,10 @@ from hashlib import blake2s
 from math import exp, lgamma, log
 
 READINGS_PER_STRIPE = 800  # an hour; half as many again still fit
-STRIPE_MOTES_MIN = 650  # or a quarter of the basin might hold over a third of one
+STRIPE_MOTES_MIN = 650  # at deployment, so that a seal's spread takes only about a third of a stripe
 _WIDE_MOTES = 6_000  # more may need GF(65,536), whose coefficients take twice the flash,
 _WIDE_STRIPE_READINGS_MAX = 1_000  # so that only this many readings an hour fit
-_RISK = 2**-20  # that a quorum picked without the key has too few of some one stripe
+_RISK = 2**-20  # that motes picked without the key have too few of some one stripe, or too many
 
 
 def stripes_for(readings_per_hour: int, deployed: int = 0) -> int:
@@ -38,9 +38,15 @@ def stripe_in_service(in_service: int, stripes: int) -> int:
     """The number whose quarter a seal must exceed, to be spread beyond any quarter of the basin (promise 1).
 
     Stripes are dealt by chance, so such a quarter may hold more than a quarter of one. That it holds more
-    than a third is within `_RISK`, for a stripe of STRIPE_MOTES_MIN or more.
+    than a third is within `_RISK` while 1.15 k motes or more are in service (`MoteConfig.spread_against`).
     """
     return in_service if stripes == 1 else -(-4 * in_service // (3 * stripes))
+
+
+def most_in_a_quarter(in_service: int, stripes: int) -> int:
+    """The motes of one stripe that a quarter of those in service all but surely does not exceed."""
+    quarter = in_service // 4
+    return quarter if stripes == 1 else quarter - _fewest_in(quarter, stripes - 1, stripes)
 
 
 @lru_cache(maxsize=4)  # simulated motes share a process, and so the work
@@ -54,15 +60,18 @@ def stripe_sizes(mesh_key: bytes, stripes: int, members: bytes) -> tuple[int, ..
     return tuple(sizes)
 
 
-@lru_cache(maxsize=4)
 def stripe_quorum(quorum: int, stripes: int) -> int:
-    """The motes of one stripe that a quorum all but surely has. Dealing varies less than this binomial."""
-    if stripes == 1:
-        return quorum
+    """The motes of one stripe that a quorum all but surely has."""
+    return quorum if stripes == 1 else max(_fewest_in(quorum, 1, stripes), 1)
+
+
+@lru_cache(maxsize=8)
+def _fewest_in(motes: int, some: int, stripes: int) -> int:
+    """How many of these motes `some` stripes all but surely have. Dealing varies less than this binomial."""
     count = -1
     tail = 0.0
     while tail <= _RISK:
         count += 1
-        ways = lgamma(quorum + 1) - lgamma(count + 1) - lgamma(quorum - count + 1)
-        tail += exp(ways + (quorum - count) * log(stripes - 1) - quorum * log(stripes))
-    return max(count, 1)
+        ways = lgamma(motes + 1) - lgamma(count + 1) - lgamma(motes - count + 1)
+        tail += exp(ways + count * log(some) + (motes - count) * log(stripes - some) - motes * log(stripes))
+    return count

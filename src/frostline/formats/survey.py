@@ -6,7 +6,13 @@ from dataclasses import dataclass
 from functools import lru_cache
 from hashlib import blake2s
 
-from frostline.formats.stripes import stripe_of, stripe_quorum, stripes_for
+from frostline.formats.stripes import (
+    most_in_a_quarter,
+    stripe_in_service,
+    stripe_of,
+    stripe_quorum,
+    stripes_for,
+)
 
 PAYLOAD_BYTES = 64
 FRAME_BYTES = 116
@@ -82,6 +88,17 @@ class MoteConfig:
 
     def stripe_of(self, mote: int) -> int:
         return stripe_of(self.mesh_key, self.stripes, mote)
+
+    def spread_against(self, in_service: int) -> int:
+        """The number whose quarter a seal must exceed, with so many motes in service in all stripes.
+
+        A roll call retires no motes unless a quorum is left. A chosen quorum can leave smaller stripes than
+        the default does, and a quarter's share of those varies too much for `stripe_in_service`.
+        """
+        usual = stripe_in_service(in_service, self.stripes)
+        if in_service >= quorum_of(self.readings_per_hour):
+            return usual
+        return max(usual, 4 * most_in_a_quarter(in_service, self.stripes))
 
 
 @dataclass(frozen=True, slots=True)

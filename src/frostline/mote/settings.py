@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from frostline.errors import UserError
-from frostline.formats.stripes import STRIPE_MOTES_MIN, stripe_in_service
+from frostline.formats.stripes import STRIPE_MOTES_MIN
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote.disseminate.guided import Guided, has_room_for_silent
 from frostline.mote.seal_bound import fewest_holders, most_silent
@@ -89,7 +89,7 @@ def _too_many_holders(survey: Survey) -> str | None:
     config = survey.config_of(0)
     shape = Guided.shape(config)
     motes = survey.deployed // survey.stripes
-    in_service = stripe_in_service(survey.deployed, survey.stripes)
+    in_service = config.spread_against(survey.deployed)
 
     def can_be_found(holders: int) -> bool:
         """Too few motes for promise 1 excuse a wait, but too few for the spare holders do not."""

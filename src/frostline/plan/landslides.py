@@ -18,7 +18,6 @@ from frostline.audit.record import Mask, read_record
 from frostline.audit.subsets import distances_m
 from frostline.drone.routes import far_apart
 from frostline.errors import UserError
-from frostline.formats.stripes import stripe_in_service
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import Point
 from frostline.mote.disseminate.guided import FULL_RANK, Guided
@@ -76,7 +75,7 @@ def can_seal(survey: Survey, joined: int) -> bool:
     shape = Guided.shape(config)
     voters = joined // survey.stripes
     needed = backed_needed(
-        stripe_in_service(survey.deployed, survey.stripes),
+        config.spread_against(survey.deployed),
         survivors // survey.stripes,
         config.quorum,
         Guided.blind_max(voters, shape, FULL_RANK),

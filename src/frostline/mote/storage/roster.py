@@ -12,7 +12,7 @@ from typing import NamedTuple
 from frostline.formats.frames import RosterPart
 from frostline.formats.packing import pack_integers
 from frostline.formats.roster import Roster
-from frostline.formats.stripes import stripe_in_service, stripe_sizes
+from frostline.formats.stripes import stripe_sizes
 from frostline.formats.survey import MoteConfig, ids_max
 from frostline.formats.visit import DIGEST_BYTES
 from frostline.mote.storage.retention import ROSTER_PART_BYTES
@@ -49,7 +49,7 @@ class Electorate(NamedTuple):
     """What a seal in one stripe is counted against."""
 
     members: int
-    in_service: int  # deployed or added, and not retired; with stripes, as `stripe_in_service` has it
+    in_service: int  # deployed or added, and not retired; with stripes, as `spread_against` has it
 
 
 class RosterStore:
@@ -140,7 +140,7 @@ class RosterStore:
         self.version = roster.version
         self.is_member = config.mote in roster
         self.stripe_sizes = stripe_sizes(config.mesh_key, config.stripes, roster.members)
-        self._in_service = stripe_in_service(roster.in_service, config.stripes)
+        self._in_service = config.spread_against(roster.in_service)
         self._ids = 8 * len(roster.members)
         self._end = len(parts_of(roster))  # the number of the empty part
         self._keep_only(roster.version)
