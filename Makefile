@@ -3,7 +3,7 @@ BIN := .venv/bin
 PIP := $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt
 PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 # The pages of the site, and the other files that they link to.
-PAGES := *.md benchmarks/README.md checks/README.md docs journal examples LICENSE src/frostline/mote/events.py
+PAGES := *.md benchmarks/README.md checks/README.md rivals/README.md docs journal examples LICENSE src/frostline/mote/events.py
 
 .PHONY: install setup compiled demo lint quick test docs blackbox devices torture torture-aimed model watch-check fuzz peers ns3 scale clean
 
@@ -34,7 +34,7 @@ ifneq ($(FROSTLINE_PLAIN),1)
 	@$(BIN)/python -m frostline.compiled || { \
 		echo "Compiling the simulator, which takes a few minutes."; \
 		rm -rf .venv/compiled .venv/compiling; \
-		FROSTLINE_COMPILE=1 $(PIP) --no-build-isolation --no-deps --target .venv/compiling . \
+		FROSTLINE_COMPILE=1 FROSTLINE_RIVALS=1 $(PIP) --no-build-isolation --no-deps --target .venv/compiling . \
 			&& mv .venv/compiling .venv/compiled \
 			|| echo "It did not compile, so simulations will be slower."; }
 endif

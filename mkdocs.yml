@@ -74,6 +74,7 @@ nav:
       - docs/model.md
       - docs/sweeps.md
       - docs/peers.md
+      - rivals/README.md
       - docs/scale.md
       - benchmarks/README.md
       - journal/README.md

@@ -1,4 +1,4 @@
-"""Builds the optional native code. Two switches in the environment choose what is built.
+"""Builds the optional native code. Switches in the environment choose what is built.
 
 By default only the row kernels are, from C, and a failure to compile them is no error.
 
@@ -7,6 +7,9 @@ FROSTLINE_COMPILE=1 also compiles the mote and the simulator's loop with mypyc, 
     FROSTLINE_COMPILE=1 pip install --no-build-isolation .
 
 FROSTLINE_PLAIN=1 builds nothing, so that only Python runs.
+
+FROSTLINE_RIVALS=1 takes in the rival designs of `rivals/`, which every other build leaves out. It is for
+`make compiled`: a rival subclasses the mote's classes, and a compiled class admits only compiled subclasses.
 """
 
 import os
@@ -14,7 +17,7 @@ import sys
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from setuptools import Extension, setup
+from setuptools import Extension, find_namespace_packages, setup
 
 PACKAGE = Path("src/frostline")
 HOT_MODULES = (
@@ -22,6 +25,7 @@ HOT_MODULES = (
     "formats/link_header.py",
     "formats/packing.py",
     "mote/**/*.py",
+    "rivals/**/*.py",
     "testbed/air.py",
     "testbed/channel.py",
     "testbed/crystal.py",
@@ -33,12 +37,15 @@ HOT_MODULES = (
     "testbed/sim/mesh.py",
 )
 LEFT_PLAIN = "__init__.py", "ports.py"  # compiled, a protocol would admit only its own subclasses
+LEFT_OUT = "frostline.rivals.tests*" if os.environ.get("FROSTLINE_RIVALS") == "1" else "frostline.rivals*"
+PACKAGES = find_namespace_packages("src", exclude=[LEFT_OUT, "*.__pycache__"])
 
 
 def hot_modules(scratch: str) -> list[Extension]:
     from mypyc.build import mypycify
 
     paths = [path for pattern in HOT_MODULES for path in PACKAGE.glob(pattern)]
+    paths = [path for path in paths if ".".join(path.parent.parts[1:]) in PACKAGES]
     names = sorted(str(path) for path in paths if path.name not in LEFT_PLAIN)
     options = ["--config-file=", "--ignore-missing-imports", f"--cache-dir={scratch}/cache"]
     return mypycify([*options, *names], opt_level="1", debug_level="0", target_dir=f"{scratch}/c")
@@ -62,4 +69,9 @@ def extensions(scratch: str) -> list[Extension]:
 
 # Each build has a folder of its own, or it would pick up the compiled modules of the one before.
 with TemporaryDirectory() as folder:
-    setup(ext_modules=extensions(folder), options={"build": {"build_base": folder}})
+    setup(
+        package_dir={"": "src"},
+        packages=PACKAGES,
+        ext_modules=extensions(folder),
+        options={"build": {"build_base": folder}},
+    )

@@ -1,7 +1,7 @@
 # Two link layers that poll the channel
 
 The default link layer needs something honest to be measured against. `--link-layer lpl` is low-power listening after ContikiMAC, which a user would pick instead.
-`--link-layer scp` is scheduled channel polling after SCP-MAC, built as a rival that could win. Both are in `mote/link_layers/polling/`.
+`--link-layer scp` is scheduled channel polling after SCP-MAC, built as a rival that could win. Both are in `rivals/polling/`.
 
 **Neither is fit to be the default.** `scp` is cheap while it may send more frames than promise 6 allows, and within that budget it fails at 3,000 motes.
 
@@ -69,7 +69,7 @@ Each is one run of 4 or 5 hours, so a failed round moves a figure more than most
 
 ### What it survives
 At 200 motes it took back five rebooted motes and one whose clock had jumped by 2.5 hours, with `frostline check` clean. Each paid about 550 mJ once, mostly for its sweep.
-`tests/mote/test_polling_layers.py` holds both layers to reboots and to the drone's call.
+`rivals/tests/test_polling_layers.py` holds both layers to reboots and to the drone's call.
 
 ### What it does not
 - **A round that nobody expects** wakes one hop in 7.5 s. At 3,000 motes the sources of overdue readings started five at once, and none sealed. They now wait for the round that is due, but a dead root still brings such a round.

@@ -3,7 +3,7 @@
 ## The problem
 A user who wants a mesh that sleeps would most likely pick IEEE 802.15.4 TSCH, with Orchestra's autonomous schedule as in Contiki-NG.
 To say that our own link layer is worth having, that one has to be built well and measured under the same rounds. It is `--link-layer tsch`,
-in `mote/link_layers/tsch/`.
+in `rivals/tsch/`.
 
 ## What was built
 Slots are 10 ms. Each mote's cells follow from its id. Idle cells are declared as samples, and metered by arithmetic.

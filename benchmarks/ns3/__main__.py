@@ -23,9 +23,9 @@ from unittest.mock import patch
 from benchmarks.ns3.mesh import Ns3Mesh
 from benchmarks.ns3.receptions import Receptions
 from frostline.mote.events import RoundDecided, RoundStarted
-from frostline.mote.link_layers.csma import ACCESSES_MAX
 from frostline.record.figures import figures_of
 from frostline.record.mote_events import read_mote_events
+from frostline.rivals.csma import ACCESSES_MAX
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.scenario.resolved import ResolvedScenario
 from frostline.testbed.sim import simulator

@@ -18,7 +18,7 @@ using namespace ns3::lrwpan;
 // Every link is this strong, far above the noise, so that ns-3 loses frames only to other frames.
 // The caller then draws for the link's own losses.
 constexpr double LINK_GAIN = 1e-6;
-constexpr size_t QUEUE_MAX = 256;  // as in mote/link_layers/csma.py
+constexpr size_t QUEUE_MAX = 256;  // as in rivals/csma.py
 
 // Takes a signal to just those motes that the sender has a link to.
 class ListedLinks : public SpectrumChannel {

@@ -1,9 +1,6 @@
 """Shipped examples, `--overwrite`, a run's folder in place of its archive, and negative payloads."""
 
 import re
-import shutil
-import subprocess
-import sys
 import zipfile
 from pathlib import Path
 
@@ -16,8 +13,7 @@ from frostline.errors import UserError
 from tests.support.commands import frostline, told_in_json
 from tests.support.small_mesh import contents
 from tests.support.stub_motes import write_toy
-
-REPOSITORY = Path(__file__).parents[2]
+from tests.support.wheel import build_wheel
 
 
 def test_an_example_runs_where_there_is_no_clone(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -33,17 +29,9 @@ def test_an_example_runs_where_there_is_no_clone(tmp_path: Path, monkeypatch: py
 
 
 def test_a_wheel_has_every_file_that_the_help_names(tmp_path: Path) -> None:
-    source = tmp_path / "source"
-    for folder in "src", "scenarios":
-        ignored = shutil.ignore_patterns("*.egg-info", "__pycache__", "*.so")
-        shutil.copytree(REPOSITORY / folder, source / folder, symlinks=True, ignore=ignored)
-    for name in "pyproject.toml", "README.md", "LICENSE":
-        shutil.copy(REPOSITORY / name, source)
-    build = "from setuptools.build_meta import build_wheel; build_wheel('..')"
-    subprocess.run([sys.executable, "-c", build], cwd=source, check=True, capture_output=True)
     names = main.frostline.list_commands(click.Context(main.frostline))
     named = {path for name in names for path in re.findall(r"scenarios/\S+", frostline(name, "-h").stdout)}
-    with zipfile.ZipFile(next(tmp_path.glob("*.whl"))) as wheel:
+    with zipfile.ZipFile(build_wheel(tmp_path)) as wheel:
         assert set() < {f"frostline/{path}" for path in named} <= set(wheel.namelist())
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-FOLDERS = ".", "benchmarks", "checks", "docs", "journal"
+FOLDERS = ".", "benchmarks", "checks", "docs", "journal", "rivals"
 PAGES = sorted(page for folder in FOLDERS for page in (ROOT / folder).glob("*.md"))
 
 

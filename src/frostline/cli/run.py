@@ -55,7 +55,7 @@ def radio_options(command: Callable[..., None]) -> Callable[..., None]:
         "--link-layer",
         metavar="NAME",
         callback=_check_link_layer,
-        help="Another link layer for the cc2420 radio than the default, such as csma or preamble.",
+        help="Another link layer for the cc2420 radio than the default, such as lpl. Needs a checkout.",
     )
     return radio_option(link_layer_option(command))
 
@@ -67,7 +67,7 @@ protocol_option = click.option(
     "--protocol",
     metavar="NAME",
     callback=_pick_protocol,
-    help="The way of disseminating codewords, such as guided or gossip.",
+    help="The way of disseminating codewords: guided, or in a checkout a rival such as gossip.",
 )
 pcap_option = click.option(
     "--pcap",

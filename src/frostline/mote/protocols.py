@@ -2,20 +2,22 @@
 
 from dataclasses import astuple, replace
 
+from frostline.designs import Designs
 from frostline.formats.survey import MoteConfig
-from frostline.mote.disseminate.ablations import BeaconsOnly, Unmixed, Unpriced, Whole
 from frostline.mote.disseminate.base import Disseminator
-from frostline.mote.disseminate.gossip import Gossip
 from frostline.mote.disseminate.guided import Guided
 
-PROTOCOLS: dict[str, type[Disseminator]] = {
-    "guided": Guided,
-    "gossip": Gossip,
-    "whole": Whole,
-    "unmixed": Unmixed,
-    "unpriced": Unpriced,
-    "beacons": BeaconsOnly,
-}
+PROTOCOLS: Designs[type[Disseminator]] = Designs(
+    "protocol",
+    {"guided": Guided},
+    rivals={
+        "gossip": "gossip:Gossip",
+        "whole": "ablations:Whole",
+        "unmixed": "ablations:Unmixed",
+        "unpriced": "ablations:Unpriced",
+        "beacons": "ablations:BeaconsOnly",
+    },
+)
 DEFAULT_PROTOCOL = "guided"
 
 

@@ -1,7 +1,8 @@
 """The interface of a link layer, which gets frames to neighbours and decides when the radio is on.
 
 The rest of the mote hands it frames, says whom each is for, and tells it how the round is going. It assumes
-only that a frame may be lost, delayed or repeated. The implementations are in mote/link_layers/.
+only that a frame may be lost, delayed or repeated. The implementations are in mote/link_layers/
+and rivals/.
 """
 
 from collections.abc import Callable, Collection, Generator, Sequence

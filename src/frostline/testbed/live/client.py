@@ -214,7 +214,7 @@ class LiveMesh:
         from frostline.testbed.script import new_run_folder
 
         run = self.run
-        if protocol not in (None, *PROTOCOLS):
+        if protocol is not None and protocol not in PROTOCOLS:
             raise UserError(f"unknown --protocol {protocol!r}; use one of {', '.join(PROTOCOLS)}")
         scenario = load_scenario(scenario_path).on_radio(radio)
         scenario.require_ideal_radio("a live mesh", "add --radio ideal")

@@ -21,7 +21,7 @@ from frostline.formats.survey import (
     quorum_of,
 )
 from frostline.geo.geography import UNKNOWN, Geography
-from frostline.mote.link_layers.table import DEFAULT_SLEEPING
+from frostline.mote.link_layers.table import DEFAULT_SLEEPING, LINK_LAYERS
 from frostline.record.ledger import Offer
 from frostline.testbed.faults import Fault
 from frostline.testbed.random_streams import stream
@@ -34,6 +34,8 @@ Links = list[list[tuple[int, float]]]  # by sender: (receiver, chance of deliver
 
 def choose_link_layer(radio: str | None, link_layer: str | None, usual: str = DIRECT) -> str:
     """The one named; or else `usual`, if it runs on that radio; or else that radio's default."""
+    if link_layer and link_layer not in LINK_LAYERS:
+        raise UserError(f"unknown link layer {link_layer!r}; use one of {', '.join(LINK_LAYERS)}")
     if link_layer and radio and (radio == "ideal") != (link_layer == DIRECT):
         raise UserError(f"the {radio} radio has no link layer {link_layer!r}; name only the link layer")
     if radio and not link_layer and (radio == "ideal") != (usual == DIRECT):

@@ -4,7 +4,7 @@ from random import Random
 from typing import Final
 
 from frostline.formats.frames import Join, Probe, RankReport, RoundQuery
-from frostline.mote.link_layers.tsch.schedule import STANDBY_SLOTS, Cells
+from frostline.rivals.tsch.schedule import STANDBY_SLOTS, Cells
 
 _SUPERSEDED: Final[frozenset[type]] = frozenset((Join, Probe, RankReport, RoundQuery))  # by a newer one
 _TRIES: Final = 8  # the most that the standard allows

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from frostline.csv_files import rows_of
-from frostline.formats.tsch_frames import LinkAck, open_ack
+from frostline.rivals.tsch.frames import LinkAck, open_ack
 from tests.support.small_mesh import MOTES, breaches, play_mesh
 
 RADIO = {"neighbours": 8, "loss": 0.1, "link_layer": "tsch"}

@@ -14,12 +14,12 @@ from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
 from frostline.formats.frames import is_of_a_round
-from frostline.formats.tsch_frames import BROADCAST, Beacon, goes_bare, open_beacon, open_data, short_address
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, percent
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, WAKE_TICKS, Listen, Sampling, Send, Sleep, ticks
-from frostline.mote.link_layers.tsch.peer import Peer
-from frostline.mote.link_layers.tsch.schedule import (
+from frostline.rivals.tsch.frames import BROADCAST, Beacon, goes_bare, open_beacon, open_data, short_address
+from frostline.rivals.tsch.peer import Peer
+from frostline.rivals.tsch.schedule import (
     FORMED,
     GUARD_S,
     STANDBY_GUARD_S,
@@ -28,8 +28,8 @@ from frostline.mote.link_layers.tsch.schedule import (
     Cell,
     shared_cell,
 )
-from frostline.mote.link_layers.tsch.slot_clock import SLOT_S, SlotClock
-from frostline.mote.link_layers.tsch.slots import DRONE_DUE, FRAME_TICKS, WAKING, SlotEngine
+from frostline.rivals.tsch.slot_clock import SLOT_S, SlotClock
+from frostline.rivals.tsch.slots import DRONE_DUE, FRAME_TICKS, WAKING, SlotEngine
 
 _FRAMES_MAX: Final = 192  # in all queues; the last quarter is kept for short frames
 _BROADCASTS_MAX: Final = 8

@@ -14,15 +14,6 @@ from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CALL_S, SAMPLE_S, TICKS_PER_S, WAKE_S, air_s
 from frostline.formats.survey import FRAME_BYTES
-from frostline.formats.tsch_frames import (
-    ACK_BYTES,
-    Data,
-    LinkAck,
-    goes_bare,
-    open_ack,
-    open_data,
-    short_address,
-)
 from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
 from frostline.mote.link.neighbours import percent
 from frostline.mote.link.orders import (
@@ -36,9 +27,18 @@ from frostline.mote.link.orders import (
     air_ticks,
     ticks,
 )
-from frostline.mote.link_layers.tsch.peer import Peer
-from frostline.mote.link_layers.tsch.schedule import GUARD_S, STANDBY_SLOTS, Cells
-from frostline.mote.link_layers.tsch.slot_clock import SLOT_S, SLOT_TICKS, SlotClock
+from frostline.rivals.tsch.frames import (
+    ACK_BYTES,
+    Data,
+    LinkAck,
+    goes_bare,
+    open_ack,
+    open_data,
+    short_address,
+)
+from frostline.rivals.tsch.peer import Peer
+from frostline.rivals.tsch.schedule import GUARD_S, STANDBY_SLOTS, Cells
+from frostline.rivals.tsch.slot_clock import SLOT_S, SLOT_TICKS, SlotClock
 
 Answered = Generator[Order, Result, LinkAck | None]
 Outcome = Generator[Order, Result, int]

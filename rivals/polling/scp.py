@@ -15,7 +15,6 @@ from typing import Final
 
 from frostline.formats import frames
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
-from frostline.formats.poll_frame import NOBODY, PollFrame, open_poll_frame
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.orders import (
     FOREVER,
@@ -27,10 +26,11 @@ from frostline.mote.link.orders import (
     Sleep,
     ticks,
 )
-from frostline.mote.link_layers.polling.backlog import Entry
-from frostline.mote.link_layers.polling.schedule_time import CYCLE
-from frostline.mote.link_layers.polling.sharing import CLEAR, Sharer
-from frostline.mote.link_layers.polling.turns import (
+from frostline.rivals.polling.backlog import Entry
+from frostline.rivals.polling.frame import NOBODY, PollFrame, open_poll_frame
+from frostline.rivals.polling.schedule_time import CYCLE
+from frostline.rivals.polling.sharing import CLEAR, Sharer
+from frostline.rivals.polling.turns import (
     ANSWER_QUIET,
     CONTENTION,
     COPIES,

@@ -13,13 +13,13 @@ from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL, TICKS_PER_S
 from frostline.formats.frames import TreeBeacon
-from frostline.formats.poll_frame import NOBODY, PollFrame
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.link.orders import FOREVER, SAMPLE_TICKS, Listen, Order, Sampling, Send, Sleep, ticks
-from frostline.mote.link_layers.polling.backlog import Entry
-from frostline.mote.link_layers.polling.schedule_time import CYCLE, ScheduleTime
-from frostline.mote.link_layers.polling.turns import ANSWER_QUIET, CONTENTION, HELLOS, LEAD, TurnTaker
+from frostline.rivals.polling.backlog import Entry
+from frostline.rivals.polling.frame import NOBODY, PollFrame
+from frostline.rivals.polling.schedule_time import CYCLE, ScheduleTime
+from frostline.rivals.polling.turns import ANSWER_QUIET, CONTENTION, HELLOS, LEAD, TurnTaker
 
 PERIOD = CYCLE // 128  # it divides the cycle of the stamps
 _OPENING_PERIOD: Final = CYCLE // 1024  # while a survey begins, or all its Hellos would fill the channel

@@ -7,9 +7,9 @@ import pytest
 
 from frostline.audit.check import check_run
 from frostline.formats.cc2420 import TICKS_PER_S
-from frostline.mote.link_layers.polling.schedule_time import ScheduleTime
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import rows_of
+from frostline.rivals.polling.schedule_time import ScheduleTime
 from frostline.testbed.scenario.resolve import resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
 

@@ -3,7 +3,7 @@
 from typing import Final
 
 from frostline.formats.frames import Coded, Fragment, Join, Probe, RankReport, is_of_a_round
-from frostline.formats.poll_frame import INNER_BYTES
+from frostline.rivals.polling.frame import INNER_BYTES
 
 _ENTRIES_MAX: Final = 200
 TRAIN_FRAMES: Final = 56  # so that a turn is over within a quarter of a second

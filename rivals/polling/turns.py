@@ -10,7 +10,6 @@ from typing import Final
 
 from frostline.formats.cc2420 import CHANNELS, TICKS_PER_S, TURN_S, air_s
 from frostline.formats.frames import Ack, RankReport
-from frostline.formats.poll_frame import NOBODY, PollFrame, is_of_no_use, is_poll_frame, open_poll_frame
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.link.layer import DutyCycled, LinkContext, Steps
 from frostline.mote.link.orders import (
@@ -26,8 +25,9 @@ from frostline.mote.link.orders import (
     air_ticks,
     ticks,
 )
-from frostline.mote.link_layers.polling.backlog import Backlog, Entry
-from frostline.mote.link_layers.polling.schedule_time import CYCLE, ScheduleTime
+from frostline.rivals.polling.backlog import Backlog, Entry
+from frostline.rivals.polling.frame import NOBODY, PollFrame, is_of_no_use, is_poll_frame, open_poll_frame
+from frostline.rivals.polling.schedule_time import CYCLE, ScheduleTime
 
 Heard = Generator[Order, Result, PollFrame | None]
 

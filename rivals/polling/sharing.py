@@ -9,12 +9,12 @@ from typing import Final, NamedTuple
 
 from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.formats.frames import Coded
-from frostline.formats.poll_frame import Invitation, is_poll_frame
 from frostline.mote.link.layer import LinkContext, Steps
 from frostline.mote.link.orders import FOREVER, WAKE_TICKS, Listen, Send, Sleep, ticks
-from frostline.mote.link_layers.polling.backlog import TRAIN_FRAMES, Entry
-from frostline.mote.link_layers.polling.schedule_time import CYCLE
-from frostline.mote.link_layers.polling.turns import TurnTaker, exact_air_ticks
+from frostline.rivals.polling.backlog import TRAIN_FRAMES, Entry
+from frostline.rivals.polling.frame import Invitation, is_poll_frame
+from frostline.rivals.polling.schedule_time import CYCLE
+from frostline.rivals.polling.turns import TurnTaker, exact_air_ticks
 
 CLEAR: Final = ticks(0.05)  # before an appointment, in which no call begins
 _APPOINTMENTS_MAX: Final = 4

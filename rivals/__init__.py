@@ -1,0 +1,1 @@
+"""The designs that the defaults are measured against. The wheel leaves them out (README.md, here)."""

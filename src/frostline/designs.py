@@ -1,0 +1,44 @@
+"""A table of designs by name, in which a rival is imported only when it is asked for.
+
+A rival is a design that a default is measured against. The rivals are in `rivals/` at the top of the
+repository. A checkout has that folder as `frostline.rivals`, through a link, and the wheel leaves it out.
+"""
+
+from collections.abc import Iterator, Mapping
+from importlib import import_module
+from importlib.util import find_spec
+from typing import TypeVar
+
+from frostline.errors import UserError
+
+_RIVALS = "frostline.rivals"
+
+Design = TypeVar("Design")
+
+
+class Designs(Mapping[str, Design]):
+    """Where the rivals are not installed, asking for one raises `UserError`, even with `in`."""
+
+    def __init__(self, kind: str, own: Mapping[str, Design], rivals: Mapping[str, str]) -> None:
+        """`rivals` gives each one's place in `rivals/`, as "module:Class"."""
+        self.rivals = rivals
+        self._kind = kind
+        self._names = (*own, *rivals)
+        self._loaded = dict(own)
+
+    def __getitem__(self, name: str) -> Design:
+        if name not in self._loaded:
+            module, _, design = self.rivals[name].partition(":")
+            if find_spec(_RIVALS) is None:
+                raise UserError(
+                    f"the {self._kind} {name!r} is kept only for comparison, and this installation leaves "
+                    "it out; run it from a checkout of the repository, after `make install`"
+                )
+            self._loaded[name] = getattr(import_module(f"{_RIVALS}.{module}"), design)
+        return self._loaded[name]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._names)
+
+    def __len__(self) -> int:
+        return len(self._names)
