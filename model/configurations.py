@@ -32,6 +32,10 @@ def _of_keys(configuration: Configuration) -> Configuration:
     return configuration._replace(source="keys.pml")
 
 
+def _of_dating(configuration: Configuration) -> Configuration:
+    return configuration._replace(source="dating.pml")
+
+
 _REPLACEMENT = "ADDED=2 ROLL_CALLS=2 RETIREMENTS=1"
 _ROSTERS = "ROLL_CALLS=3"
 _LOSSES = "CRASHING=4 LOSING=2"
@@ -64,6 +68,7 @@ CONFIGURATIONS = (
     _holds("an-added-mote-loses", "OBSERVED=2 MOTES=3 ADDED=1 ROLL_CALLS=2 CRASHING=3 LOSING=3"),
     _holds("addition-in-a-round", "OBSERVED=2 MOTES=3 ADDED=1 OVERLAP=1 ROLL_CALLS=2"),
     _of_keys(_holds("keys", "")),
+    _of_dating(_holds("dating", "")),
     Configuration(
         "addition-without-assumption-4",
         "ADDED=2 ROLL_CALLS=1 TELLS_ALL CRASHING=2 LOSING=2 WITHOUT_ASSUMPTION_4",
@@ -106,6 +111,11 @@ CONFIGURATIONS = (
     _of_keys(_mutant("grants-to-the-retired", "")),
     _of_keys(_mutant("stays-in-its-round", "")),
     _of_keys(_goal("false-roster-is-mended", "")),
+    _of_dating(_mutant("clock-dates-a-loss", "")),
+    _of_dating(_mutant("clock-times-a-round", "")),
+    _of_dating(_mutant("open-round-ignored", "")),
+    _of_dating(_mutant("forgotten-visit-dates-earlier", "")),
+    _of_dating(_goal("complete-after-a-loss", "")),
     _goal("added-mote-is-current", "ADDED=1 ROLL_CALLS=1"),
     _goal("seals-under-newest-roster", "ROLL_CALLS=2"),
     _goal("rejoiner-is-current", "ROLL_CALLS=2"),
