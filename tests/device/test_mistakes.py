@@ -265,6 +265,18 @@ def test_a_few_wrong_motes_are_set_right_if_they_are_still_in_reach(new: Desk) -
     assert not new.facts()["clock"]["not_set"] and max(abs(new.error_s(mote)) for mote in ALL) < MINUTE_S
 
 
+def test_motes_that_were_told_no_time_in_mid_round_end_the_cover_at_their_last_visit(desk: Desk) -> None:
+    desk.until(2)
+    visited_at = desk.facts()["at"]
+    desk.awake()[0].offer()
+    while any(desk.hosts[mote].mote.election.unvoted_since_s() is None for mote in ALL):
+        desk.wait(0.05)
+    desk.frozen = {3, 4, 5}  # so that the round stands still
+    facts = desk.facts(route=sorted(desk.awake()))
+    assert len(facts["clock"]["not_set"]) >= 2 and facts["complete"]
+    assert facts["next_flight"]["due_at"] == pytest.approx(visited_at + 48, abs=0.11) and facts["at"] > 2.3
+
+
 def test_motes_may_drift_by_100_ppm_from_when_they_were_last_set(new: Desk) -> None:
     new.provision()
     new.until(1_000)  # 100 ppm of which is 0.1 hours

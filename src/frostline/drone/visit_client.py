@@ -5,10 +5,11 @@ import secrets
 from collections.abc import Callable, Generator, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from math import ceil, floor, inf
+from math import inf
 from typing import TypeVar
 
 from frostline.drone.clock_check import ClockCheck
+from frostline.drone.coverage import date_of
 from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
 from frostline.formats import visit
@@ -19,6 +20,8 @@ from frostline.formats.version import FORMAT, NewerFormat
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
     SHORT_ID_BYTES,
+    STAMP_MAX,
+    STAMP_S,
     TAIL_BYTES,
     Data,
     Exchange,
@@ -31,7 +34,7 @@ from frostline.formats.visit import (
 )
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.storage.roster import digest_of, parts_of
-from frostline.mote.time.clock import LAST_S, dates_the_past
+from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import NO_TIME_S
 
 ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old `OpenRequest` replayed
@@ -80,11 +83,14 @@ class VisitClient:
         self.mote = mote
         self.horizon_s = inf  # to be relied on only after `close`
         self.was_told_time = False
+        self.opened_s = 0.0  # when the mote's reply to the opening came
         self._context = context
         self._own_key = context.survey.key_of(mote)
         self._challenge = b""
         self._bracket_s = 0, 0
         self._has_data = False
+        self._began_s = 0.0
+        self._stamp = 0
 
     @property
     def is_current(self) -> bool:
@@ -92,7 +98,9 @@ class VisitClient:
 
     @property
     def in_round_s(self) -> int:
-        return min(self.freshness.in_round_s, LAST_S)
+        # The mote counts up to the latest time that it was told.
+        excess_s = 0 if self.was_told_time else NO_TIME_S[1] - self._bracket_s[1]
+        return min(max(self.freshness.in_round_s - excess_s, 0), LAST_S) if self.freshness.in_round_s else 0
 
     def open(self) -> Dialogue[None]:
         """All that the mote will learn of the time is that it lay within the last opening."""
@@ -105,7 +113,7 @@ class VisitClient:
     def _open_once(self) -> Dialogue[None]:
         context = self._context
         self._challenge = b""
-        earliest_s = floor(context.now_s())
+        self._began_s = context.now_s()
         request = visit.OpenRequest(FORMAT, secrets.token_bytes(CHALLENGE_BYTES))
         try:
             self.report = yield from self._ask(request, OpenReply)
@@ -115,7 +123,8 @@ class VisitClient:
         if self.report.format < FORMAT:  # which has refused this drone
             context.other_formats[self.mote] = self.report.format
             raise VisitFailed
-        self._bracket_s = earliest_s, max(ceil(context.now_s()), earliest_s)
+        self.opened_s = max(context.now_s(), self._began_s)
+        self._bracket_s = date_of(self._began_s), date_of(self.opened_s)
         self._challenge = self.report.challenge
 
     def synchronise(self, expected: bytes = b"") -> Dialogue[None]:
@@ -132,11 +141,9 @@ class VisitClient:
         may_admit = rosters.may_admit(self.mote) and not context.newer_rosters
         admitted = rosters.standing.version + 1 if may_admit else 0
         bracket_s = self._bracket_s if context.clock.is_trusted else NO_TIME_S
-        sync = visit.TimeSync(*bracket_s, rosters.visited_s.get(self.mote, 0), admitted, expected)
+        sync = visit.TimeSync(*bracket_s, admitted, expected)
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = context.clock.is_trusted
-        if dates_the_past(*bracket_s):
-            rosters.visited_s[self.mote] = sync.earliest_s
         if self.was_told_time and self.report.life:
             rosters.set_s[self.mote] = sync.earliest_s
         now_s = context.trusted_now_s()
@@ -215,6 +222,12 @@ class VisitClient:
                     return reply
         raise VisitFailed
 
+    def _next_stamp(self) -> int:
+        self._stamp = max(self._stamp + 1, int((self._context.now_s() - self._began_s) / STAMP_S))
+        if self._stamp > STAMP_MAX:
+            raise VisitFailed
+        return self._stamp
+
     def _gather(self, exchange: Exchange) -> Dialogue[object]:
         """Repeat a request until every fragment of its reply is in."""
         parts: dict[int, bytes] = {}
@@ -223,7 +236,8 @@ class VisitClient:
             fruitless += 1
             if fruitless > self._context.tries:
                 raise VisitFailed
-            for frame in (yield exchange.request_frame(sum(1 << place for place in parts))):
+            had = sum(1 << place for place in parts)
+            for frame in (yield exchange.request_frame(had, self._next_stamp())):
                 try:
                     place, part = exchange.open_frame(frame)
                 except Malformed:
