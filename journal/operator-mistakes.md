@@ -46,6 +46,8 @@ A real drone cannot go back, and knows what most motes say only late in its rout
 An undated flight could have kept the verdicts of the one before. But an hour would then be `complete` without what sealed between the two, so it covers nothing.
 Flights that were dated ahead lose their covers for good. Ignoring them only while their date lies ahead would bring a false cover back on that date.
 
+A mote drops a visit that is dated after a later one, but never its last visit, since the new one may be the wrong one. So one wrong date, either way, moves no loss that was rightly dated to an earlier time.
+
 Wrong guess: that a flight should have no date until its clock is trusted. The black-box season `daemons` kills a drone early in its flight, and the export then left out the hours since the flight before.
 A flight now starts with its own clock's date and no cover, and loses that date if it lands in doubt.
 
@@ -60,4 +62,4 @@ Wrong guess: that this could hold for every flight. The fuzzer of visits failed,
 A real flight still can be spoilt so, by a captured mote, until the operator gives that flag.
 
 ## Tests
-`tests/device/test_mistakes.py` runs the real commands over real motes in one process, with no daemons and no waiting (`tests/support/desk.py`). Its cases take about five seconds on four cores, where the seven scripts take about four minutes.
+`tests/device/test_mistakes.py` runs the real commands over real motes in one process, with no daemons and no waiting (`tests/support/desk.py`). Its 45 cases take under ten seconds on four cores, where the seven scripts take some three minutes.

@@ -273,8 +273,9 @@ def test_motes_that_were_told_no_time_in_mid_round_end_the_cover_at_their_last_v
         desk.wait(0.05)
     desk.frozen = {3, 4, 5}  # so that the round stands still
     facts = desk.facts(route=sorted(desk.awake()))
-    assert len(facts["clock"]["not_set"]) >= 2 and facts["complete"]
-    assert facts["next_flight"]["due_at"] == pytest.approx(visited_at + 48, abs=0.11) and facts["at"] > 2.3
+    assert facts["clock"]["not_set"] == [0, 1, 2] and facts["complete"] and facts["at"] > 2.3
+    with open_archive(desk.folder / "drone" / "archive.sqlite") as archive:
+        assert archive.chain().covers[-1].until_s == pytest.approx(visited_at * HOUR_S, abs=5)
 
 
 def test_motes_may_drift_by_100_ppm_from_when_they_were_last_set(new: Desk) -> None:
@@ -311,6 +312,17 @@ def test_a_wrong_date_that_was_confirmed_neither_locks_the_archive_nor_covers(de
     assert list(desk.export()[1]) == list(range(int(desk.now_s // HOUR_S) + 1))
 
 
+def test_one_slow_date_that_was_confirmed_moves_no_loss_that_was_dated_before(desk: Desk) -> None:
+    desk.until(2)
+    desk.kill(0)
+    desk.wipe(0)
+    desk.start(0)
+    for lead_hours in 0, -1.5, 0:
+        desk.wait(MINUTE_S)
+        desk.fly("--trust-clock", lead_hours=lead_hours)
+        assert desk.hosts[0].mote.freshness.lost_s() > 2 * HOUR_S
+
+
 def test_a_loss_that_was_dated_a_month_ahead_leaves_the_window_all_the_same(desk: Desk) -> None:
     desk.kill(*ALL)
     desk.wipe(*ALL)
@@ -318,7 +330,7 @@ def test_a_loss_that_was_dated_a_month_ahead_leaves_the_window_all_the_same(desk
     desk.fly("--trust-clock", lead_hours=MONTH_HOURS)
     desk.fly("--trust-clock")
     desk.wait(50 * HOUR_S)
-    assert desk.facts()["motes"]["current"] == 6
+    assert desk.facts("--trust-clock")["motes"]["current"] == 6
 
 
 # The archive

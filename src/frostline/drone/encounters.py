@@ -40,6 +40,8 @@ class Encounters:
         while waiting and self.now_s() < deadline_s and not self.is_cut_short():
             heard = self.call(done)
             self.answered.update(heard)
+            # Those that are not wanted are excused too, since each answer comes out of a mote's budget.
+            done.extend(mote for mote in sorted(heard) if mote not in waiting and mote not in done)
             # A mote that answers calls but fails its visits must not keep the drone from the others.
             for mote in sorted(waiting.keys() & heard, key=lambda mote: (failures[mote], waiting[mote])):
                 has_ended = visit(mote)

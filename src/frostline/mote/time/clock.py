@@ -103,6 +103,8 @@ class Clock:
             nearest_s = min(max(wall_s, earliest_s + inset_s), latest_s - inset_s)
             self.correction_s = round(nearest_s - sample.hardware_s)
         if not self.visits or sample.timestamp > self.visits[-1].timestamp:
+            # A visit dated after this one was misdated. The last is kept, in case it is this one that is.
+            self.visits[:-1] = [old for old in self.visits[:-1] if old.latest_s - old.uncertain_s <= latest_s]
             self.visits.append(Visit(latest_s - earliest_s, sample.timestamp, latest_s))
 
     def thin_visits(self, losses: Collection[Timestamp], window_s: int) -> None:
