@@ -58,8 +58,8 @@ The mote now ignores that `TimeSync`, and a report of 0 never agrees.
 A drone cannot tell a roster that a thief forged from one that its archive is too old to know. A MAC on each roster would tell, but costs bytes in every roster that motes pass on. So the safe reading is the default, and `--newest-archive` is the other.
 
 The old rule took two motes' word, and only refused the roll call. Written-off motes that had not heard of their roll call still made a quorum, and a test showed a false `complete` with one mote in reach that knew better. One mote is now enough.
-Wrong guess: that this could hold for every flight. The fuzzer of visits failed, since one lying mote then spoils a flight. A testbed's record is the newest by construction, so its flights do not doubt it.
+Wrong guess: that this could hold for every flight. The fuzzer of visits failed, since one lying mote then spoils a flight. A testbed keeps the record itself, so its flights still take two motes' word.
 A real flight still can be spoilt so, by a captured mote, until the operator gives that flag.
 
 ## Tests
-`tests/device/test_mistakes.py` runs the real commands over real motes in one process, with no daemons and no waiting (`tests/support/desk.py`). Its 45 cases take under ten seconds on four cores, where the seven scripts take some three minutes.
+`tests/device/test_mistakes.py` runs the real commands over real motes in one process, with no daemons and no waiting (`tests/support/desk.py`). Its 46 cases take under ten seconds on four cores, where the seven scripts take some three minutes.

@@ -61,8 +61,7 @@ class Overflight:
         survey = self._simulator.survey
         with open_for_flight(folder / "archive.sqlite") as archive:
             rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
-            setup = FlightSetup(survey, (), rosters, lambda _: None, has_newest_record=False)
-            flight = Flight(setup, self, archive)
+            flight = Flight(FlightSetup(survey, (), rosters, lambda _: None), self, archive)
             flight.retire(retire)
             if new_key:
                 flight.change_key()

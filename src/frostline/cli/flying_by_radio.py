@@ -4,6 +4,7 @@ import signal
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import astuple, replace
+from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -68,9 +69,9 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path) 
         rosters.retire(survey, orders.retire, None)  # in memory, until a mote answers
         motes = [mote for mote in range(survey.motes) if mote not in rosters.retired]
         check = ClockCheck(orders.trust_clock, len(motes), rosters.set_s)
-        setup = FlightSetup(
-            survey, positions_m, rosters, lambda _: None, geography, check, orders.newest_archive
-        )
+        # Only a real archive can be a backup, and one mote may be all that is in reach to say so.
+        witnesses = inf if orders.newest_archive else 1
+        setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography, check, witnesses)
         link = DroneRadio(radio, clock)
         encounters = Encounters(link.call, link.now_s, orders.wait_s * clock.speed, is_cut_short)
         if not find_a_mote(setup, link, encounters, motes):

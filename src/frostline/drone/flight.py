@@ -22,7 +22,7 @@ from frostline.drone.incremental import IncrementalDecoder, VisitEnd
 from frostline.drone.index_cache import IndexCache
 from frostline.drone.partial_batch import PartialBatch
 from frostline.drone.rosters import RollCall, Rosters
-from frostline.drone.verdicts import Verdict, hours_in_window
+from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
 from frostline.drone.visit_client import (
     Dialogue,
     VisitClient,
@@ -65,7 +65,7 @@ class FlightSetup(NamedTuple):
     keep: Callable[[Rosters], None]  # a testbed's own durable copy. The archive always gets one first
     geography: Geography = UNKNOWN
     clock: ClockCheck | None = None  # a real drone's. A testbed's clock is true, and never goes back
-    has_newest_record: bool = True  # as in a testbed, which keeps it. A newer roster is then a false one
+    roster_witnesses: float = WITNESSES_OF_A_SEAL  # so many motes with a newer roster prove `rosters` old
 
 
 @dataclass(slots=True)
@@ -132,7 +132,7 @@ class Flight:
             TRIES_PER_REQUEST,
             _OPENINGS,
             clock=self.clock,
-            has_newest_record=setup.has_newest_record,
+            roster_witnesses=setup.roster_witnesses,
         )
 
     @property
@@ -148,7 +148,7 @@ class Flight:
     @property
     def has_met_a_newer_roster(self) -> bool:
         """Then its record of rosters is an old copy, or was lost."""
-        return bool(self.newer_rosters)
+        return self._context.has_old_record
 
     @property
     def replaced(self) -> set[int]:

@@ -65,9 +65,13 @@ class VisitContext:
     openings: int = 1  # of a visit, until one is prompt. Where visits go in step, a second is no prompter
     other_formats: dict[int, int] = field(default_factory=dict)  # by mote with which no visit could open
     clock: ClockCheck = field(default_factory=lambda: ClockCheck(is_trusted=True))  # of `now_s`
-    has_newest_record: bool = True  # so that a roster which `rosters` lacks must be false
-    newer_rosters: set[int] = field(default_factory=set)  # otherwise, the motes that showed one
+    roster_witnesses: float = inf  # so many motes with a newer roster prove `rosters` old. Fewer may lie
+    newer_rosters: set[int] = field(default_factory=set)  # the motes that showed one
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
+
+    @property
+    def has_old_record(self) -> bool:
+        return len(self.newer_rosters) >= self.roster_witnesses
 
     def trusted_now_s(self) -> float | None:
         return self.now_s() if self.clock.is_trusted else None
@@ -134,11 +138,11 @@ class VisitClient:
         self._note_report()
         yield from self._hand_roster(self.report.roster_version)
         # From an old record, a key would make the mote drop its true roster, and an admission may be false.
-        if self.mote not in rosters.retired and not context.newer_rosters:
+        if self.mote not in rosters.retired and not context.has_old_record:
             has_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
             if has_key and rosters.next_key_epoch > rosters.key_epoch:
                 yield from self._hand_key(rosters.next_key_epoch)
-        may_admit = rosters.may_admit(self.mote) and not context.newer_rosters
+        may_admit = rosters.may_admit(self.mote) and not context.has_old_record
         admitted = rosters.standing.version + 1 if may_admit else 0
         bracket_s = self._bracket_s if context.clock.is_trusted else NO_TIME_S
         sync = visit.TimeSync(*bracket_s, admitted, expected)
@@ -156,7 +160,7 @@ class VisitClient:
         context, report = self._context, self.report
         if report.has_health:
             context.clock.hear(self.mote, report.wall_s, *self._bracket_s)
-        if report.roster_version > context.rosters.standing.version and not context.has_newest_record:
+        if report.roster_version > context.rosters.standing.version:
             context.newer_rosters.add(self.mote)
         if context.rosters.lives.get(self.mote, report.life) != report.life:
             context.replaced.add(self.mote)
