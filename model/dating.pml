@@ -10,7 +10,7 @@
 #ifndef FLIGHTS
 #define FLIGHTS 3
 #endif
-#define LOSING 2        /* the first so many motes may be wiped, rolled back or short of room */
+#define LOSING 1        /* mote 0 may lose the batch. With one that did not vote, it is a quorum */
 #define END_OF_TIME 3
 #define UNDATED 7       /* later than any time */
 #define NEVER 0
@@ -90,7 +90,7 @@ inline meet(m, guess) {
     :: else
     fi;
 #endif
-    M.present++;
+    M.present = M.present + (m < LOSING);  /* the others need only their last visit */
     date_loss(m);
     since = (date > since -> date : since);
 #if defined(MUTANT_CLOCK_TIMES_A_ROUND)
@@ -110,7 +110,7 @@ inline forget_visit(m, which) {
 }
 
 #define ROLL_BACK(to) d_step { m < LOSING && to <= M.present -> roll_back(m, to) }
-#define FORGET(which) d_step { m < LOSING && which + 1 < M.present -> forget_visit(m, which) }
+#define FORGET(which) d_step { m < LOSING && which < M.present -> forget_visit(m, which) }
 #define VISIT(guess) d_step { is_flying && !M.is_met && met < QUORUM && guess <= now -> meet(m, guess) }
 
 proctype AtMote(byte m) {
@@ -144,6 +144,9 @@ proctype AtMote(byte m) {
 /* `CoverChain`. The reading's hour begins as late as it can, which makes it complete most easily. */
 #define IS_COMPLETE (is_taken && (since <= taken_at || (covered_until != UNDATED && since <= covered_until)))
 
+/* The goal: the hour stays complete by the chain of flights alone, after a loss that came later than it. */
+#define COMPLETE_AFTER_A_LOSS (was_sealed && since > taken_at)
+
 inline land() {
     if
     :: IS_COMPLETE ->
@@ -163,9 +166,6 @@ inline land() {
     for (t : 0 .. MOTES - 1) { mote[t].is_met = false }
     flights++; met = 0; since = 0; until = 0; is_flying = false; was_sealed = false
 }
-
-/* The goal: the hour stays complete by the chain of flights alone, after a loss that came later than it. */
-#define COMPLETE_AFTER_A_LOSS (was_sealed && since > taken_at)
 
 init {
     byte m;
