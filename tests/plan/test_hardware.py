@@ -2,7 +2,6 @@
 
 import json
 import math
-import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -60,7 +59,7 @@ def made(tmp_path_factory: pytest.TempPathFactory) -> tuple[Path, dict]:
 
 def test_a_link_budget_gives_the_range() -> None:
     """40.2 dB go in the first metre, and 33 dB in each decade after it."""
-    options = Options(readings_per_hour=50, power_dbm=10, sensitivity_dbm=-96.2)
+    options = Options(readings_per_hour=50, power_dbm=-1, sensitivity_dbm=-94.2, antenna_dbi=6.5)
     assert read_proposal(OUTLINE, options).range_m == pytest.approx(100)
 
 
@@ -191,14 +190,3 @@ def test_a_site_in_metres_is_put_on_the_earth_by_its_origin(tmp_path: Path) -> N
     told = json.loads(frostline(*site, "--origin", "-145.5,65", "--json").stdout)
     assert {flight["height_m"] for flight in told["flights"]} == {25}
     assert gdal.read_features(tmp_path / "plan/plan.gpkg", gdal.POINTS, "")[0].shape.coords[0] == (-145.5, 65)
-
-
-def test_the_settings_that_it_names_seal_though_a_landslide_splits_the_survivors(tmp_path: Path) -> None:
-    """The landslide cuts the end off a strip of ground."""
-    write_rows(tmp_path / "strip.csv", "id,x,y", [(n, 30 * (n // 5), 30 * (n % 5)) for n in range(150)])
-    site = "plan", tmp_path / "strip.csv", "-k", 10, "--range-m", 70, "--loss", 0.1, "--landslide", "200,60"
-    split = told_in_json(*site, *QUICKLY, "--out", tmp_path / "split")["landslide"]
-    assert split["holds"] is False and split["stopping"]
-    settings = re.search(r"give (--quorum \d+ --holders \d+)", split["mend"])[1].split()
-    mended = told_in_json(*site, *QUICKLY, *settings, "--out", tmp_path / "mended")["landslide"]
-    assert mended["holds"] and mended["cut_off"] == split["cut_off"] > 0

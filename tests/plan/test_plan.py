@@ -48,7 +48,8 @@ def plan(
 
 @pytest.fixture(scope="module")
 def made(tmp_path_factory: pytest.TempPathFactory) -> dict:
-    result = plan(tmp_path_factory.mktemp("neck"), LOBES + NECK, "-k", 85, "--extra", 6, "--json")
+    options = "-k", 85, "--extra", 6, "--tries", 0, "--json"
+    result = plan(tmp_path_factory.mktemp("neck"), LOBES + NECK, *options)
     assert result.exit_code == 1  # since a landslide can bury the neck
     return json.loads(result.output)
 
@@ -130,7 +131,21 @@ def test_the_map_in_a_browser(made: dict) -> None:
 
 
 def test_by_default_the_radio_sleeps_and_batteries_pay_a_sleep_current(tmp_path: Path) -> None:
-    options = "-k", 30, "--hours", 3, "--extra", 0, "--battery-j", 100, "--sleep-ua", 20, "--json"
+    options = (
+        "-k",
+        30,
+        "--hours",
+        3,
+        "--extra",
+        0,
+        "--battery-j",
+        100,
+        "--sleep-ua",
+        20,
+        "--tries",
+        0,
+        "--json",
+    )
     told = json.loads(plan(tmp_path, LOBE, *options, radio=None).output)
     assert told["link_layer"] == load_scenario(tmp_path / "plan/scenario.toml").link_layer == DEFAULT_SLEEPING
     later_mj = np.zeros(len(LOBE))
@@ -231,6 +246,9 @@ def test_an_outline_gets_its_origin_and_the_links_that_its_options_ask_for() -> 
         (OUTLINE, Options(9, 9), "range is missing"),
         (OUTLINE, Options(9, 9, power_dbm=0), "range is missing"),
         (OUTLINE, Options(9, 9, range_m=5, power_dbm=0), "--power-dbm is given"),
+        (OUTLINE, Options(9, 9, range_m=5, antenna_dbi=3), "--antenna-dbi is given"),
+        (OUTLINE, Options(9, 9, power_dbm=15, sensitivity_dbm=-95), "sends at 0 dBm at most"),
+        (OUTLINE, Options(9, 9, power_dbm=0, sensitivity_dbm=-100), "hears down to -95 dBm"),
         (OUTLINE, Options(9, 9, range_m=0.1), "no link delivers half"),
         (OUTLINE, Options(1, 9, range_m=200), "no link delivers half"),
         (OUTLINE, Options(None, 9, range_m=5), "a survey has 65,533 at most"),

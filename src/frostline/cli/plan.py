@@ -2,6 +2,7 @@
 
 import math
 import sys
+from functools import partial
 from itertools import count, zip_longest
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, get_args
@@ -26,6 +27,7 @@ from frostline.geo.geography import Point
 from frostline.testbed.scenario.resolved import GradeName
 
 if TYPE_CHECKING:
+    from frostline.plan.remedies import Remedies
     from frostline.plan.site import Site
     from frostline.plan.survey_plan import SurveyPlan
 
@@ -57,8 +59,11 @@ _POSITIVE = _Number(0, 1e9, min_open=True)
 @click.option(
     "--range-m", type=_POSITIVE, metavar="M", help="The radio's: half of all frames arrive this far."
 )
-@click.option("--power-dbm", type=_Number(-50, 50), metavar="DBM", help="Or its power, with antenna gain,")
-@click.option("--sensitivity-dbm", type=_Number(-150, -50), metavar="DBM", help="and its sensitivity.")
+@click.option("--power-dbm", type=_Number(-50, 50), metavar="DBM", help="Or its power, 0 at most,")
+@click.option("--sensitivity-dbm", type=_Number(-150, -50), metavar="DBM", help="its sensitivity,")
+@click.option(
+    "--antenna-dbi", type=_Number(-20, 20), metavar="DBI", help="and each antenna's gain; 0 by default."
+)
 @click.option("--links", type=Path, metavar="CSV", help="Or a layout's measured links: src,dst,delivery.")
 @click.option(
     "--shadowing", type=click.Choice(get_args(GradeName)), help="How uneven links are; rough by default."
@@ -90,6 +95,13 @@ _POSITIVE = _Number(0, 1e9, min_open=True)
 @click.option(
     "--hours", type=click.IntRange(min=2), default=8, metavar="H", help="To simulate; 8 by default."
 )
+@click.option(
+    "--tries",
+    type=click.IntRange(min=0),
+    default=2,
+    metavar="N",
+    help="If it fails, simulate up to N ranges, numbers of motes and quorums each; 2 by default.",
+)
 @click.option("--out", type=Path, metavar="DIR", help="A new folder. By default, runs/plan-N.")
 @json_option
 @jobs_option
@@ -97,6 +109,7 @@ def plan(
     site: Path,
     extra: int | None,
     hours: int,
+    tries: int,
     out: Path | None,
     as_json: bool,
     jobs: int | None,
@@ -113,34 +126,37 @@ def plan(
 
     SITE is an outline or a layout (GeoJSON, GeoPackage, shapefile or CSV), or a scenario (.toml). It is
     simulated as given, with the advised motes, and after losing 40% of them, by default on the cc2420 radio.
-    Exits 1 unless every budget holds as given.
+    Exits 1 unless every budget holds as given, and then looks for a range or a number of motes that passes.
 
-    For example: frostline plan scenarios/long-tongue.geojson -k 160 --range-m 200
+    For example: frostline plan scenarios/cirque.geojson -k 40 --range-m 140
     """
     from frostline.audit.workers import cores
     from frostline.plan.flights import Drone
     from frostline.plan.outputs import summary, write_outputs
     from frostline.plan.proposal import Options, read_proposal
+    from frostline.plan.remedies import find_remedies
     from frostline.plan.survey_plan import SurveyPlan
     from frostline.report.standing_cost import SLEEP_UA
 
     out = out or next(path for number in count(1) if not (path := Path(f"runs/plan-{number}")).exists())
-    proposal = read_proposal(site, Options(**given), radio, link_layer, origin)
+    options = Options(**given)
+    read = partial(read_proposal, site, radio=radio, link_layer=link_layer, origin=origin)
+    proposal = read(options)
     places_m = [_landslide_at(text, proposal.site) for text in landslides]
     if sleep_ua and proposal.scenario.link_layer == DIRECT:
         raise UserError("--sleep-ua is given, but the ideal radio never sleeps; leave it out")
     if extra is None:
         extra = min(math.ceil(_EXTRA_SHARE * len(proposal.site.basin)), _EXTRA_BY_DEFAULT_MAX)
     drone = Drone(height_m, speed_m_s)
+    jobs = jobs or cores()
     with status_line() as say:
-        made = SurveyPlan(
-            proposal, out, extra, hours, jobs or cores(), say, sleep_ua or SLEEP_UA, drone, places_m
-        )
-    files = write_outputs(made)
+        made = SurveyPlan(proposal, out, extra, hours, jobs, say, sleep_ua or SLEEP_UA, drone, places_m)
+        remedies = find_remedies(made, options, read, tries, jobs, say)
+    files = write_outputs(made, remedies)
     if as_json:
-        print_json(summary(made, files))
+        print_json(summary(made, remedies, files))
     else:
-        _print_plan(made, files)
+        _print_plan(made, remedies, files)
     if not made.holds:
         sys.exit(OVER_BUDGET)
 
@@ -155,7 +171,7 @@ def _landslide_at(text: str, site: "Site") -> Point:
     return place_m
 
 
-def _print_plan(made: "SurveyPlan", files: list[Path]) -> None:
+def _print_plan(made: "SurveyPlan", remedies: "Remedies", files: list[Path]) -> None:
     from rich import box
     from rich.console import Console
     from rich.table import Table
@@ -172,7 +188,7 @@ def _print_plan(made: "SurveyPlan", files: list[Path]) -> None:
         f" quorum {scenario.quorum:,},"
         f" {made.hours} calm hours simulated on the {radio}"
     )
-    click.echo(f"radio: {made.proposal.describe_radio()}")
+    click.echo(f"radio: {made.proposal.describe_radio()}. {made.proposal.describe_power()}")
     if needed := made.proposal.describe_motes_needed():
         click.echo(needed)
     heads = ["as given", f"with {len(made.extra_m)} more"][: len(runs)]
@@ -192,11 +208,13 @@ def _print_plan(made: "SurveyPlan", files: list[Path]) -> None:
     if duties := [duty for run in runs if (duty := run.energy.duty())]:
         table.add_row("Radio on", *(f"mean {one.mean:.3%}, busiest 1% {one.busiest:.3%}" for one in duties))
     table.add_row(
-        "Batteries", *(f"first {span(one.first_hours)}, half {span(one.half_hours)}" for one in lives)
+        "Batteries",
+        *(f"simulated: first {span(one.first_hours)}, half {span(one.half_hours)}" for one in lives),
     )
     Console(width=None if sys.stdout.isatty() else 160).print(table)
     standing = runs[0].energy.standing
     click.echo(f"batteries also pay {standing.mj_per_hour:,.0f} mJ an hour for {standing.name}")
+    click.echo(runs[0].energy.describe_deployed())
     click.echo(made.holding_time.describe())
     click.echo(made.landslide.describe())
     for budget in made.budgets:
@@ -218,3 +236,7 @@ def _print_plan(made: "SurveyPlan", files: list[Path]) -> None:
     if missing := why_some_are_missing(made):
         click.echo(missing)
     click.echo(f"map: {made.out / 'plan.html'}")
+    click.echo()
+    click.secho(made.verdict, fg="green" if made.holds else "red", bold=True)
+    for line in remedies.describe():
+        click.echo(line)

@@ -14,6 +14,8 @@ BYTE_S: Final = 32e-6
 OVERHEAD_BYTES: Final = 17  # of the MAC and PHY layers, on every frame
 PEEK_BYTES: Final = 8  # of a payload, that a listener may read before the rest has come
 
+POWER_DBM: Final = 0  # its highest, at which it always sends
+SENSITIVITY_DBM: Final = -95
 SEND_MW: Final = 52.2
 LISTEN_MW: Final = 56.4
 WAKE_MJ: Final = 0.012

@@ -4,8 +4,7 @@ Landslides are tried all over the site by the arithmetic of a seal, and the wors
 """
 
 import math
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from itertools import cycle, islice
 from pathlib import Path
@@ -14,20 +13,17 @@ from typing import NamedTuple
 import numpy as np
 
 from frostline.audit.promises.p7_liveness import PERCENT_IN_TIME, SLOW_TIER
-from frostline.audit.record import Mask, read_record
+from frostline.audit.record import Mask, Record, read_record
 from frostline.audit.subsets import distances_m
 from frostline.drone.routes import far_apart
-from frostline.errors import UserError
 from frostline.formats.stripes import stripe_in_service
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import Point
 from frostline.mote.disseminate.guided import FULL_RANK, Guided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.seal_bound import backed_needed, usual_slack
-from frostline.mote.settings import check_settings
 from frostline.plan.calm_run import Budget, survivors_of
 from frostline.plan.site import Site
-from frostline.report.page import counted
 from frostline.testbed.faults import Destroy
 from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario.resolved import FlightPlan, ResolvedScenario
@@ -38,7 +34,9 @@ _LOSS_HOUR = 1.4  # after the first rounds
 _ROLL_CALL_HOUR = 1.5
 _BURIED_SHARE = 0.25  # promise 2. The rest of the loss is scattered
 _TRIES = 32  # each with its own scatter. They cost far less than one simulated hour
-_SEARCH_STEP = 1.05  # between the quorums that are tried for a mend
+# Of the survivors. A mote that is cut off seals nothing more. The scattered loss strands a few on any site,
+# and more than this means that a lobe has been severed (journal/planning.md).
+_CUT_OFF_PERCENT_MAX = 10
 
 
 class Landslide(NamedTuple):
@@ -51,6 +49,13 @@ class Landslide(NamedTuple):
     @property
     def cut_off(self) -> int:
         return int((~self.lost & ~self.joined).sum())
+
+    def is_withstood(self, survey: Survey) -> bool:
+        """By arithmetic: nearly all survivors stay joined, and they are enough for a seal."""
+        joined = int(self.joined.sum())
+        return 100 * self.cut_off <= _CUT_OFF_PERCENT_MAX * (joined + self.cut_off) and can_seal(
+            survey, joined
+        )
 
 
 def landslides(site: Site, seed: int, places_m: Sequence[Point] = ()) -> list[Landslide]:
@@ -114,7 +119,11 @@ def play_landslide(
 
 
 class LandslideRun:
-    """Reads what `play_landslide` left of the worst of `slides`. `stopping` would stop sealing."""
+    """Reads what `play_landslide` left of the worst of `slides`.
+
+    `failing` are not withstood, and `stopping` are those of them that leave too few joined for any seal.
+    `percent` is of all the survivors' readings, cut off or not.
+    """
 
     def __init__(self, slides: Sequence[Landslide], run: Path) -> None:
         record = read_record(run)
@@ -122,58 +131,54 @@ class LandslideRun:
         self.worst = slides[0]
         self._survey = record.survey
         self._geography = record.geography
+        self.failing = [one for one in slides if not one.is_withstood(record.survey)]
         self.stopping = [one for one in slides if not can_seal(record.survey, int(one.joined.sum()))]
-        due = [
-            row
-            for row in record.ledger
-            if _ROLL_CALL_HOUR <= row.at <= TRIAL_HOURS - SLOW_TIER.hours and self.worst.joined[row.mote]
-        ]
-        in_time = sum(row.sealed_at <= row.at + SLOW_TIER.hours for row in due)
-        self.percent = 100 * in_time / len(due) if due else None
+        self.percent = _percent_in_time(record, ~self.worst.lost)
+        self._joined_percent = _percent_in_time(record, self.worst.joined)
 
     def budget(self) -> Budget:
+        """It holds only if the arithmetic and the simulator both say so."""
         name = "40% loss"
-        if self.percent is None:
-            mend = self._mend() if self.stopping else "try another --seed"
-            return Budget(name, False if self.stopping else None, "no reading came to judge by", mend)
-        holds = self.percent >= PERCENT_IN_TIME
-        detail = f"{math.floor(10 * self.percent) / 10:g}% sealed within 3 hours"
-        if self.worst.cut_off:
-            detail += f", {counted(self.worst.cut_off, 'survivor')} cut off"
-        return Budget(name, holds, detail, "" if holds else self._mend())
+        cut_off = f"{self.worst.cut_off:,} of {survivors_of(self._survey.deployed):,} survivors cut off"
+        if self.failing:
+            return Budget(name, False, f"{self._sealed()}, {cut_off}", self._cause())
+        if self._joined_percent is None:
+            return Budget(name, None, self._sealed(), "try another --seed")
+        cause = "the joined survivors are enough, but their links carry too little; lower k"
+        holds = self._joined_percent >= PERCENT_IN_TIME
+        return Budget(name, holds, f"{self._sealed()}, {cut_off}", "" if holds else cause)
 
     def describe(self) -> str:
         where = self._geography.place_text(*self.worst.place_m)
         return (
-            f"Of {len(self.slides)} landslides tried, {len(self.stopping) or 'none'} would leave"
-            f" too few motes in one piece to seal. The worst, at {where}, was simulated with a roll call."
+            f"Of {len(self.slides)} landslides tried, {len(self.failing) or 'none'} would cut off over"
+            f" {_CUT_OFF_PERCENT_MAX}% of the survivors or leave too few joined to be sure of a seal."
+            f" The worst, at {where}, was simulated with a roll call."
         )
 
-    def _mend(self) -> str:
+    def _sealed(self) -> str:
+        if self.percent is None:
+            return "no reading came to judge by"
+        return f"{math.floor(10 * self.percent) / 10:g}% sealed within 3 hours"
+
+    def _cause(self) -> str:
         survey = self._survey
         survivors = survivors_of(survey.deployed)
-        if not self.stopping:
-            return "the survivors are enough, but their links carry too little; add motes, or lower k"
         if not can_seal(survey, survivors):
             return (
                 f"{survivors:,} survivors are too few for a quorum of {survey.quorum:,} and {survey.holders}"
-                f" holders; deploy {fewest_motes(survey, survey.deployed + 1):,} or more, or lower those two"
+                f" holders, which call for about {fewest_motes(survey, survey.deployed + 1):,} motes"
             )
-        settings = next(self._settings_that_seal(), None)
-        mends = [f"give {settings}"] if settings else []
-        mends += ["bridge the gap with a longer range", "name the slopes that can slide with --landslide"]
-        return "it splits the survivors; " + ", or ".join(mends)
+        cause = "a landslide splits the survivors"
+        if (self.percent or 0) >= PERCENT_IN_TIME:
+            cause += ", and they sealed only over links too poor to count on"
+        return (
+            f"{cause}. If only some slopes can slide, name them with --landslide; or plan each lobe by itself"
+        )
 
-    def _settings_that_seal(self) -> Iterator[str]:
-        """As options, the most holders and the lowest quorum first. A higher one allows more silent motes."""
-        given = self._survey
-        joined = int(self.worst.joined.sum())
-        for holders in range(given.holders, given.holders // 2, -1):
-            quorum = given.quorum
-            while quorum <= survivors_of(given.deployed):
-                survey = replace(given, chosen_quorum=quorum, holders=holders)
-                if can_seal(survey, joined - usual_slack(quorum)):
-                    with suppress(UserError):
-                        check_settings(survey)
-                        yield f"--quorum {quorum} --holders {holders}"
-                quorum = math.ceil(quorum * _SEARCH_STEP)
+
+def _percent_in_time(record: Record, motes: Mask) -> float | None:
+    """Of their readings after the roll call."""
+    last_hour = TRIAL_HOURS - SLOW_TIER.hours
+    due = [row for row in record.ledger if _ROLL_CALL_HOUR <= row.at <= last_hour and motes[row.mote]]
+    return 100 * sum(row.sealed_at <= row.at + SLOW_TIER.hours for row in due) / len(due) if due else None

@@ -8,6 +8,7 @@ from frostline.csv_files import write_rows
 from frostline.errors import writing
 from frostline.plan.calm_run import CalmRun
 from frostline.plan.field_files import why_some_are_missing, write_field_files
+from frostline.plan.remedies import Remedies
 from frostline.plan.survey_plan import RUNS, SurveyPlan
 from frostline.report.basin_map import BasinMap, Layer, Pin, Style
 from frostline.report.charts import BLUE, GREY, PALE, PURPLE, TEAL
@@ -24,7 +25,7 @@ _FATES = Style("joined", BLUE), _ROLES[1], Style("lost", GREY, "cross"), _ROLES[
 _HOURS_PAST_THE_WINDOW = 2
 
 
-def write_outputs(plan: SurveyPlan) -> list[Path]:
+def write_outputs(plan: SurveyPlan, remedies: Remedies) -> list[Path]:
     """Returns the files that are for the field."""
     scenario = plan.proposal.scenario
     run = RUNS[len(plan.runs) - 1]
@@ -48,7 +49,13 @@ def write_outputs(plan: SurveyPlan) -> list[Path]:
     files = write_field_files(plan)
     missing = why_some_are_missing(plan)
     write_page(
-        plan.out / "plan.html", "plan.html", plan=plan, basin_map=_map(plan), files=files, missing=missing
+        plan.out / "plan.html",
+        "plan.html",
+        plan=plan,
+        remedies=remedies,
+        basin_map=_map(plan),
+        files=files,
+        missing=missing,
     )
     return files
 
@@ -64,7 +71,7 @@ def extra_motes(plan: SurveyPlan) -> list[dict[str, float]]:
     return motes
 
 
-def summary(plan: SurveyPlan, files: list[Path]) -> dict[str, object]:
+def summary(plan: SurveyPlan, remedies: Remedies, files: list[Path]) -> dict[str, object]:
     geography = plan.proposal.site.basin.geography
     landslide = plan.landslide
     runs = [_run_summary(run) for run in plan.runs]
@@ -82,6 +89,10 @@ def summary(plan: SurveyPlan, files: list[Path]) -> dict[str, object]:
         "map": str(plan.out / "plan.html"),
         "files": list(map(str, files)),
         "holds": plan.holds,
+        "verdict": plan.verdict,
+        "remedies": [one.arguments for one in remedies.passed],
+        "tried_in_vain": [one.arguments for one in remedies.failed],
+        "deployed_battery_hours": plan.runs[0].energy.deployed_hours,
         "motes_needed": plan.proposal.motes_needed,
         "hours": plan.hours,
         "holding_time": plan.holding_time._asdict(),
@@ -93,6 +104,7 @@ def summary(plan: SurveyPlan, files: list[Path]) -> dict[str, object]:
         "landslide": {
             **landslide.budget()._asdict(),
             "tried": len(landslide.slides),
+            "failing": len(landslide.failing),
             "stopping": len(landslide.stopping),
             "place_m": landslide.worst.place_m,
             "place": geography.locate(*landslide.worst.place_m),

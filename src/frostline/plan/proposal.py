@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from frostline.errors import UserError
+from frostline.formats.cc2420 import POWER_DBM
 from frostline.formats.origin import Origin
 from frostline.formats.survey import DEFAULT_HOLDERS, DEFAULT_WINDOW_HOURS
 from frostline.geo.geography import Geography
@@ -15,7 +16,7 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import check_settings
 from frostline.plan.grid import IDS_MAX, motes_needed, spread
 from frostline.plan.load_model import LinkGraph
-from frostline.plan.radio import Radio, range_of
+from frostline.plan.radio import Radio, gain_needed_db, range_of
 from frostline.plan.site import Site
 from frostline.testbed.scenario.csv_inputs import read_links
 from frostline.testbed.scenario.layouts import DEFAULT_BATTERY_J, load_layout
@@ -25,7 +26,7 @@ from frostline.testbed.scenario.resolved import Basin, GradeName, ResolvedScenar
 from frostline.testbed.scenario.schema import read_scenario
 
 _USUAL_GRADE: GradeName = "rough"
-_OF_A_LINK_BUDGET = "power_dbm", "sensitivity_dbm"
+OF_A_LINK_BUDGET = "power_dbm", "sensitivity_dbm", "antenna_dbi"
 
 
 class Options(NamedTuple):
@@ -44,6 +45,7 @@ class Options(NamedTuple):
     quorum: int | None = None
     window_hours: int | None = None
     holders: int | None = None
+    antenna_dbi: float | None = None
 
 
 @dataclass(frozen=True)
@@ -54,6 +56,7 @@ class Proposal:
     site: Site
     radio: Radio | None = None
     motes_needed: int | None = None  # by an outline
+    is_outline: bool = False
 
     @property
     def range_m(self) -> float:
@@ -63,14 +66,24 @@ class Proposal:
         if self.motes_needed is None:
             return None
         return (
-            f"The outline needs {self.motes_needed:,} motes, to be covered in one piece with this radio"
-            " and to keep a quorum after losing 40%."
+            f"The outline needs at least {self.motes_needed:,} motes, to be covered in one piece"
+            " with this radio and to keep a quorum after losing 40%."
         )
 
     def describe_radio(self) -> str:
         if self.radio:
             return self.radio.describe()
         return f"no radio was named; one must reach about {self.range_m:,.0f} m to give these links"
+
+    def describe_power(self) -> str:
+        """A range is taken on trust, so this says what it asks of the radio whose energy is quoted."""
+        priced = f"Energy is priced for a CC2420 at {POWER_DBM} dBm."
+        if (lacking_db := round(gain_needed_db(self.range_m))) <= 0:
+            return priced
+        return (
+            f"{priced} This range takes about {lacking_db} dB more, from antennas or clear ground;"
+            " an amplifier's energy is not counted."
+        )
 
 
 def read_proposal(
@@ -134,7 +147,7 @@ def _of_outline(path: Path, options: Options) -> Proposal:
             f"{need}, and with {motes:,} no link delivers half both ways; give more, or more range"
         )
     basin = Basin([(x, y) for x, y in points.tolist()], [DEFAULT_BATTERY_J] * motes, links, Geography(origin))
-    return Proposal(scenario, Site.of(basin, ground, radio.sure_range_m), radio, needed)
+    return Proposal(scenario, Site.of(basin, ground, radio.sure_range_m), radio, needed, is_outline=True)
 
 
 def _of_layout(path: Path, options: Options) -> Proposal:
@@ -142,7 +155,7 @@ def _of_layout(path: Path, options: Options) -> Proposal:
     positions_m, batteries_j, geography = load_layout(path)
     scenario = _scenario(path, options)
     if options.links:
-        _refuse(options, ("range_m", *_OF_A_LINK_BUDGET, "loss", "shadowing"), "--links settles that")
+        _refuse(options, ("range_m", *OF_A_LINK_BUDGET, "loss", "shadowing"), "--links settles that")
         radio = None
         links = read_links(options.links, "--links: ", len(positions_m))
     else:
@@ -173,10 +186,10 @@ def _radio(options: Options) -> Radio:
     if options.shadowing:
         _refuse(options, ("loss",), "--shadowing settles that")
     if options.range_m:
-        _refuse(options, _OF_A_LINK_BUDGET, "--range-m settles that")
+        _refuse(options, OF_A_LINK_BUDGET, "--range-m settles that")
         range_m, source = options.range_m, "as given"
     elif options.power_dbm is not None and options.sensitivity_dbm is not None:
-        range_m, source = range_of(options.power_dbm, options.sensitivity_dbm)
+        range_m, source = range_of(options.power_dbm, options.sensitivity_dbm, options.antenna_dbi or 0)
     else:
         raise UserError(
             "the radio's range is missing; give --range-m as measured on such ground, or --power-dbm and"

@@ -57,6 +57,7 @@ class SurveyPlan:
         self.proposal = proposal
         self.out = out
         self.hours = hours
+        self.landslides_m = landslides_m
         scenario = proposal.scenario
         site = proposal.site
         self.quorum = scenario.quorum
@@ -92,7 +93,17 @@ class SurveyPlan:
 
     @property
     def holds(self) -> bool:
+        """The one verdict, which the terminal, the page and the exit code all give."""
         return all(budget.holds for budget in self.budgets)
+
+    @property
+    def verdict(self) -> str:
+        if self.holds:
+            return "The plan passes: every budget holds."
+        unmet = (
+            one.name + (" (unknown)" if one.holds is None else "") for one in self.budgets if not one.holds
+        )
+        return f"The plan does not pass. Budgets not met: {', '.join(unmet)}."
 
     def loads(self, motes: Mask) -> list[PeakLoad]:
         """For each run, among these motes of the site as given."""

@@ -11,13 +11,13 @@ from numpy.typing import NDArray
 
 from frostline.audit.record import DEATHS, Mask, Record
 from frostline.csv_files import parse_as, read_table
-from frostline.formats.cc2420 import ON_S_PER_HOUR
+from frostline.formats.cc2420 import LISTEN_MW, ON_S_PER_HOUR
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.record.events import KindRow
 from frostline.report.basin_map import Layer, Ramp, Style
 from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Curve, Limit, hours_axis
-from frostline.report.page import unit_for
+from frostline.report.page import span, unit_for
 from frostline.report.standing_cost import SLEEP_UA, StandingCost
 from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout
 
@@ -93,6 +93,19 @@ class Energy:
         """Of the motes that were not destroyed."""
         known = self.life_hours[self._is_projected]
         return Lives(*np.quantile(known, (0, 0.01, 0.5), method="lower").tolist()) if len(known) else None
+
+    @property
+    def deployed_hours(self) -> float:
+        """How long the smallest battery would feed a CC2420 that always listens, as a device's radio does."""
+        return float(self._batteries_mj.min()) / (LISTEN_MW * HOUR_S)
+
+    def describe_deployed(self) -> str:
+        """Goes with every simulated battery life, so that nobody buys batteries by that."""
+        return (
+            "The only mote that can be deployed today never sleeps. Its radio alone empties a battery of"
+            f" {self._batteries_mj.min() / 1_000:,.0f} J in {span(self.deployed_hours)},"
+            " and its Linux board draws more. The simulated lives are not a device's."
+        )
 
     def duty(self) -> Duty | None:
         if not self._record.on_times:
@@ -172,7 +185,8 @@ class Energy:
         unit, length = unit_for(high)
         return Layer(
             "Battery",
-            f"How long each battery lasts at its mote's mean rate, with {self.standing.name}.",
+            f"How long each battery lasts at its mote's simulated rate, with {self.standing.name}."
+            f" A deployed mote never sleeps, and lasts {span(self.deployed_hours)} at most.",
             Ramp(unit, low / length, high / length, step=0.02, is_high_dark=False),
             self.life_hours / length,
             [0] * moments,

@@ -114,6 +114,7 @@ class RunReport:
             "duty": duty and duty._asdict(),
             "standing_cost": self.energy.standing._asdict(),
             "batteries": lives and lives._asdict(),
+            "deployed_battery_hours": self.energy.deployed_hours,
         }
 
 
