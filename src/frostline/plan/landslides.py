@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from frostline.audit.promises.p7_liveness import PERCENT_IN_TIME, SLOW_TIER
-from frostline.audit.record import Mask, Record, read_record
+from frostline.audit.record import Mask, read_record
 from frostline.audit.subsets import distances_m
 from frostline.drone.routes import far_apart
 from frostline.formats.stripes import stripe_in_service
@@ -50,12 +50,13 @@ class Landslide(NamedTuple):
     def cut_off(self) -> int:
         return int((~self.lost & ~self.joined).sum())
 
+    @property
+    def severs(self) -> bool:
+        return 100 * self.cut_off > _CUT_OFF_PERCENT_MAX * int((~self.lost).sum())
+
     def is_withstood(self, survey: Survey) -> bool:
         """By arithmetic: nearly all survivors stay joined, and they are enough for a seal."""
-        joined = int(self.joined.sum())
-        return 100 * self.cut_off <= _CUT_OFF_PERCENT_MAX * (joined + self.cut_off) and can_seal(
-            survey, joined
-        )
+        return not self.severs and can_seal(survey, int(self.joined.sum()))
 
 
 def landslides(site: Site, seed: int, places_m: Sequence[Point] = ()) -> list[Landslide]:
@@ -122,7 +123,7 @@ class LandslideRun:
     """Reads what `play_landslide` left of the worst of `slides`.
 
     `failing` are not withstood, and `stopping` are those of them that leave too few joined for any seal.
-    `percent` is of all the survivors' readings, cut off or not.
+    `percent` is of the readings of the survivors that stay joined.
     """
 
     def __init__(self, slides: Sequence[Landslide], run: Path) -> None:
@@ -133,20 +134,31 @@ class LandslideRun:
         self._geography = record.geography
         self.failing = [one for one in slides if not one.is_withstood(record.survey)]
         self.stopping = [one for one in slides if not can_seal(record.survey, int(one.joined.sum()))]
-        self.percent = _percent_in_time(record, ~self.worst.lost)
-        self._joined_percent = _percent_in_time(record, self.worst.joined)
+        due = [
+            row
+            for row in record.ledger
+            if _ROLL_CALL_HOUR <= row.at <= TRIAL_HOURS - SLOW_TIER.hours and self.worst.joined[row.mote]
+        ]
+        in_time = sum(row.sealed_at <= row.at + SLOW_TIER.hours for row in due)
+        self.percent = 100 * in_time / len(due) if due else None
 
     def budget(self) -> Budget:
         """It holds only if the arithmetic and the simulator both say so."""
         name = "40% loss"
-        cut_off = f"{self.worst.cut_off:,} of {survivors_of(self._survey.deployed):,} survivors cut off"
-        if self.failing:
-            return Budget(name, False, f"{self._sealed()}, {cut_off}", self._cause())
-        if self._joined_percent is None:
-            return Budget(name, None, self._sealed(), "try another --seed")
-        cause = "the joined survivors are enough, but their links carry too little; lower k"
-        holds = self._joined_percent >= PERCENT_IN_TIME
-        return Budget(name, holds, f"{self._sealed()}, {cut_off}", "" if holds else cause)
+        worst = self.worst
+        cut_off = f"{worst.cut_off:,} of {survivors_of(self._survey.deployed):,} survivors cut off"
+        if worst.severs:
+            return Budget(name, False, f"{cut_off}, over the {_CUT_OFF_PERCENT_MAX}% allowed", self._cause())
+        if self.failing and (self.percent is None or self.percent >= PERCENT_IN_TIME):
+            detail = f"{worst.joined.sum():,} survivors stay joined, too few to be sure of a seal"
+            return Budget(name, False, detail, self._cause())
+        if self.percent is None:
+            return Budget(name, None, "no reading came to judge by", "try another --seed")
+        holds = self.percent >= PERCENT_IN_TIME
+        detail = f"{math.floor(10 * self.percent) / 10:g}% sealed within 3 hours"
+        if worst.cut_off:
+            detail += f", apart from {cut_off}"
+        return Budget(name, holds, detail, "" if holds else self._cause())
 
     def describe(self) -> str:
         where = self._geography.place_text(*self.worst.place_m)
@@ -156,29 +168,17 @@ class LandslideRun:
             f" The worst, at {where}, was simulated with a roll call."
         )
 
-    def _sealed(self) -> str:
-        if self.percent is None:
-            return "no reading came to judge by"
-        return f"{math.floor(10 * self.percent) / 10:g}% sealed within 3 hours"
-
     def _cause(self) -> str:
         survey = self._survey
         survivors = survivors_of(survey.deployed)
+        if not self.failing:
+            return "the survivors are enough, but their links carry too little; add motes, or lower k"
         if not can_seal(survey, survivors):
             return (
                 f"{survivors:,} survivors are too few for a quorum of {survey.quorum:,} and {survey.holders}"
                 f" holders, which call for about {fewest_motes(survey, survey.deployed + 1):,} motes"
             )
-        cause = "a landslide splits the survivors"
-        if (self.percent or 0) >= PERCENT_IN_TIME:
-            cause += ", and they sealed only over links too poor to count on"
         return (
-            f"{cause}. If only some slopes can slide, name them with --landslide; or plan each lobe by itself"
+            "a landslide splits the survivors. If only some slopes can slide, name them with --landslide;"
+            " or plan each lobe as a survey of its own"
         )
-
-
-def _percent_in_time(record: Record, motes: Mask) -> float | None:
-    """Of their readings after the roll call."""
-    last_hour = TRIAL_HOURS - SLOW_TIER.hours
-    due = [row for row in record.ledger if _ROLL_CALL_HOUR <= row.at <= last_hour and motes[row.mote]]
-    return 100 * sum(row.sealed_at <= row.at + SLOW_TIER.hours for row in due) / len(due) if due else None

@@ -22,7 +22,9 @@ _STEP = 1.1  # from one value to the next. A range is seldom known better than t
 _RETRY_STEP = 1.3  # past a value that failed in the simulator, since each such try takes minutes
 _RANGE_TIMES_MAX = 4  # which takes 20 dB more: about all that antennas could add
 _MOTES_TIMES_MAX = 3  # beyond which it is another survey, at another price
-_SEEDS = 3  # whose links and landslides a value must withstand, so that it does not pass by one draw's luck
+# A value must withstand the links and landslides of so many seeds. What one seed allowed often failed on
+# nine others in ten (journal/planning.md).
+_SEEDS = 8
 
 Reader = Callable[[Options], Proposal]
 
@@ -138,7 +140,7 @@ def _steps(low: float, high: float) -> list[int]:
 
 
 def _may_pass(plan: SurveyPlan, options: Options, read: Reader) -> bool:
-    """By arithmetic alone, which takes a fraction of a second."""
+    """By arithmetic alone, which takes seconds at most."""
     first = plan.proposal.scenario.seed
     for seed in range(first, first + _SEEDS):
         try:
