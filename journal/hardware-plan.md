@@ -34,7 +34,7 @@ The cost is that a plan of an outline no longer has the layout of that outline's
 
 ## The 40% loss
 Counting survivors catches the 60 motes, but not a landslide that cuts a tongue in two. Simulating many landslides takes too long.
-So 32 are judged by the arithmetic of a seal on the largest joined part, and the worst is simulated. The simulator's verdict is the plan's.
+So 32 are judged by the arithmetic of a seal on the largest joined part, and the worst is simulated. The simulator's verdict was the plan's, until [that proved too kind](planning.md#one-verdict-and-what-would-pass).
 
 | site, range and k | settings | survivors cut off | arithmetic | sealed within 3 hours |
 | --- | --- | --: | --- | --: |

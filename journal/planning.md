@@ -1,4 +1,4 @@
-# Where extra motes help
+# Planning: where extra motes help, and one verdict
 
 ## The problem
 On Baltoro the busiest 1% spent 322 mJ an hour, against 99 on a square. A planner should say where a few more motes would lower that. But a
@@ -77,3 +77,47 @@ Every change is within the noise. About 30 mJ of each mote's hour does not depen
   left no room for a second way. Six motes gained 4%, and the plan rightly called that noise. The test now has k = 85 and a gap that can be bridged.
 - That "all motes are joined" says much about an outline. The scatter moves strays until it is true, and leaves whole arms of Baltoro empty. The
   plan now also gives the share of the ground that is in range.
+
+## One verdict, and what would pass
+At commit 5b7ad6f a plan of Kesselwandferner (k = 60, 15 and −100 dBm, 317 motes) showed three faults at once.
+- It printed "holds: 100% sealed within 3 hours, 88 survivors cut off". There were 191 survivors, and only the joined ones' readings were counted.
+- It said that one landslide "would leave too few motes in one piece to seal", and exited 0. The simulated one had sealed, and the simulator alone gave the verdict.
+- It gave the first battery 16.1 years. The only mote that can be deployed never sleeps, and 20,000 J feed its radio for 4.1 days. That is now the figure on the page's tile, and on the report's.
+
+### The power
+On the cirque, 0 dBm and 15 dBm with the same link budget both cost the busiest 1% 84 mJ. To price 15 dBm takes a model of an amplifier, of which nothing here has been measured,
+and the plan's energies would no longer be those of its own runs' reports. So what a CC2420 cannot do is refused. Antennas give range for no energy, so their gain has an option of its own.
+`--range-m` cannot be refused, since ground may be clearer than the model's. The plan says how many dB it asks instead.
+
+### How many may be cut off
+Both the arithmetic and the simulator must now pass the loss, and few survivors may be cut off. These are of 32 landslides, with the motes that the outline needs:
+
+| site, range and k | the worst cuts off | over 1% cut off | over 10% | too few joined to seal |
+| --- | --: | --: | --: | --: |
+| the cirque, 140 m, 40 | 7% | 14 | 0 | 0 |
+| Kesselwandferner, 200 m, 60 | 49% | 19 | 4 | 2 |
+| Hintereisferner, 200 m, 100 | 49% | 28 | 19 | 9 |
+| the long tongue, 200 m, 160 | 38% | 15 | 9 | 0 |
+| Baltoro, 1,000 m, 200 | 67% | 32 | 31 | 29 |
+
+A limit of 1%, as for sealing, would fail even the round cirque, for a few motes stranded at its rim. No limit passes the long tongue with 38% cut off.
+The limit is 10%. That is a judgement, and no promise sets it, so the plan always prints the number.
+
+### The search
+A full plan takes minutes, and the arithmetic a fraction of a second. So the arithmetic finds a value, and a full plan confirms it. But [a search can find a lucky draw](hardware-plan.md#the-40-loss).
+To measure that, a landslide was put at every mote, with three other seeds. Here is the first value that each rule allows, and the share of those landslides that still fail:
+
+| site and k | as given | the plan's own seed | **eight seeds** | eight seeds, each at 32 new places |
+| --- | --- | --- | --- | --- |
+| Kesselwandferner, 60 | 185 m: 12.8% | 224 m: 6.3% | **246 m: 4.2%** | 479 m: 0.2% |
+| | 317 motes | 422: 5.9% | **618: 2.2%** | none |
+| Kesselwandferner, 40 | 250 m: 20.8% | 443 m: 1.2% | **536 m: 0.4%** | 713 m: 0% |
+| | 173 motes | 449: 1.6% | **519: 1.0%** | none |
+| Hintereisferner, 50 | 400 m: 72.3% | 1,600 m: 0% | **1,600 m: 0%** | none |
+| | 137 motes | none | **none** | none |
+
+New places give the safest values, but say that nothing passes where 1,600 m does. Eight seeds were chosen. What they leave is a limit of any pass, which rests on 32 places.
+
+The plan above now fails, and names `--range-m 246 --motes 317` and `--motes 618`. Each passed when it was planned again. With the search it took 328 s on two cores, where it had taken 154 s on one.
+Hintereisferner (200 m, k = 100) loses 170 of 346 survivors, and no range up to 800 m, no number up to 1,728 and no quorum was found to pass.
+The plan used to name a higher quorum and fewer holders, by arithmetic alone. The quorum is now tried like the rest. Fewer holders are no longer proposed, since they weaken promise 1.

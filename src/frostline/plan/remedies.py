@@ -22,8 +22,8 @@ _STEP = 1.1  # from one value to the next. A range is seldom known better than t
 _RETRY_STEP = 1.3  # past a value that failed in the simulator, since each such try takes minutes
 _RANGE_TIMES_MAX = 4  # which takes 20 dB more: about all that antennas could add
 _MOTES_TIMES_MAX = 3  # beyond which it is another survey, at another price
-# A value must withstand the links and landslides of so many seeds. What one seed allowed often failed on
-# nine others in ten (journal/planning.md).
+# A value must withstand the links and landslides of so many seeds. With one, a search finds the value at
+# which that draw happens to miss (journal/planning.md).
 _SEEDS = 8
 
 Reader = Callable[[Options], Proposal]
