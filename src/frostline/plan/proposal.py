@@ -66,8 +66,8 @@ class Proposal:
         if self.motes_needed is None:
             return None
         return (
-            f"The outline needs at least {self.motes_needed:,} motes, to be covered in one piece"
-            " with this radio and to keep a quorum after losing 40%."
+            f"The outline needs {self.motes_needed:,} motes, to be covered in one piece with this radio"
+            " and to keep a quorum after losing 40%."
         )
 
     def describe_radio(self) -> str:
