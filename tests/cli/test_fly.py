@@ -94,21 +94,24 @@ def test_a_roll_call_that_falls_short_says_so_and_stands_once_the_dead_are_retir
         assert told["complete"] and (told["roster"]["version"], told["retired"]) == (version, 50)
 
 
-def test_a_gap_is_said_aloud_by_the_flight_the_export_and_the_report(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_dated", [False, True], ids=["wipe undated", "wipe dated by a visit"])
+def test_a_gap_is_said_aloud_by_the_flight_the_export_and_the_report(tmp_path: Path, is_dated: bool) -> None:
     """Every mote is wiped between two flights that are more than a window apart."""
     run, archive = tmp_path / "run", tmp_path / "archive.sqlite"
     faults = [{"at": 3.5, "kind": "wipe", "until": 3.6}]
-    flights = [{"at": 1.5}, {"at": 7.5}]
+    flights = [{"at": 1.5}, *is_dated * [{"at": 3.8}], {"at": 7.5}]
     play_mesh(run, hours=7.5, window_hours=3, fault=faults, flight=flights)
     assert fly(run, tmp_path, "--flight", "0").returncode == 0
-    late, said = fly(run, tmp_path), "hours 0 to 3 "
-    assert late.returncode == 1 and "window's hours: 4 complete" in late.stdout and said in late.stdout
+    last, window = (3, ("complete", "1")) if is_dated else (7, ("unconfirmed", ""))
+    late, said = fly(run, tmp_path), f"hours 0 to {last} "
+    assert late.returncode == 1 and f"window's hours: 4 {window[0]}" in late.stdout and said in late.stdout
     assert said in program("export", archive, "--out", tmp_path, check=True).stdout
     hours = [(row["verdict"], row["complete_until_flight"]) for row in rows_of(tmp_path / "hours.csv")]
-    assert hours == 2 * [("unconfirmed", "0")] + 2 * [("unconfirmed", "")] + 4 * [("complete", "1")]
+    assert hours == 2 * [("unconfirmed", "0")] + 2 * [("unconfirmed", "")] + 4 * [window]
     assert said in program("report", run, "--quick", check=True).stdout
     assert "hours are incomplete" in (run / "report.html").read_text()
-    assert [outcome.gaps for outcome in fly_all_again(run, tmp_path / "again.sqlite")] == [[], [(0, 3)]]
+    gaps = [outcome.gaps for outcome in fly_all_again(run, tmp_path / "again.sqlite")]
+    assert gaps == [[], *is_dated * [[(0, 3)]], [(0, last)]]
 
 
 def test_a_late_flight_takes_what_the_motes_hold_from_before_the_window(tmp_path: Path) -> None:

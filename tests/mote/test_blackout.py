@@ -7,7 +7,8 @@ from frostline.formats.survey import HOUR_S, WINDOW_S
 from tests.support.small_mesh import play_mesh
 
 BLACKOUT = {"at": 1.5, "kind": "crash", "fraction": 1, "until": 1.52}
-VERDICTS = {1.4: "complete", 3: "unconfirmed", 50.1: "complete"}  # by the hour of the flight
+# By the hour of the flight. That of hour 3 dates the blackout.
+VERDICTS = {1.4: "complete", 3: "unconfirmed", 50.1: "unconfirmed", 51.1: "complete"}
 
 
 def test_a_quorum_always_decodes_and_is_sure_again_once_the_blackout_leaves_the_window(
@@ -15,7 +16,7 @@ def test_a_quorum_always_decodes_and_is_sure_again_once_the_blackout_leaves_the_
 ) -> None:
     flights = [{"at": at} for at in VERDICTS]
     simulator = play_mesh(
-        tmp_path, motes=100, k=30, neighbours=12, hours=50.1, fault=[BLACKOUT], flight=flights
+        tmp_path, motes=100, k=30, neighbours=12, hours=51.1, fault=[BLACKOUT], flight=flights
     )
     for number, (at, verdict) in enumerate(VERDICTS.items()):
         files = sorted((tmp_path / "flights" / str(number)).glob("*.bin"))[: simulator.survey.quorum]

@@ -63,8 +63,11 @@ class TxBudget:
                 last_slot = (newest - age + 1) * _SLOTS_SAVED_AS_ONE - 1
                 self._add(min(last_slot, self._slot), min(frames, _BUDGET))
             self._add(self._slot, min(ahead, _RESERVED_MAX))
+        is_impossible = self.spent() > FRAMES_PER_HOUR  # and would keep the mote from answering the drone
+        if is_impossible:
+            self._slots, self._spent = deque(), 0
         # The newest count may be gone, or may never have been written.
-        if store.has_stale_state or not (store.is_first_boot or self._can_save()):
+        if is_impossible or store.has_stale_state or not (store.is_first_boot or self._can_save()):
             self._add(self._slot, max(_BUDGET - self.spent(), 0))
             self._save()
 
