@@ -15,7 +15,7 @@ and each got a rule. There were three signs that a clock had run fast, eight est
 No further rule could help, since the first of these gives every mote the same inputs as a sound history. The promise was changed, so that `current` is owed only a window after the next visit.
 
 ## What was chosen
-A timestamp is dated by the first visit after it, and by nothing else. `clock.py` went from 221 lines to 155, and the estimates, the signs and both records went.
+A timestamp is dated by the first visit after it, and by nothing else. `clock.py` went from 221 lines to 147, and the estimates, the signs and both records went.
 
 The old rule for a loose visit went too. One that was uncertain by over four minutes used to date nothing. Each visit now keeps both its ends, and each use takes the safe one.
 
