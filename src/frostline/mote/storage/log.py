@@ -4,6 +4,10 @@ Blocks are opened in ring order and numbered for ever, so the log is the blocks 
 its lap in a header at either end, and entries between. `sync` makes entries durable and *then* programs
 their *commit markers*, which tells the two kinds of unreadable bytes apart: behind a marker they are damage,
 and otherwise a torn write. After a torn write the log goes on with a *resync record*, which is empty.
+
+The log states where it ends, so that a block that has vanished is never taken for one that was dropped or
+never opened. A block's *first mark* says that all before it were dropped, and its *next mark* that the one
+after it is in use. A block of the log that has no header is *lost*, which is damage.
 """
 
 from collections.abc import Iterator
@@ -20,6 +24,7 @@ _LAP_BYTES = 4
 _HEADER_BYTES = _LAP_BYTES + OVERHEAD_BYTES
 _ROOM_END = BLOCK_BYTES - _HEADER_BYTES
 _HEADER_OFFSETS = (0, _ROOM_END)
+_FIRST_MARK, _NEXT_MARK = _HEADER_OFFSETS  # each is the commit marker of a header, which has no other use
 BLOCK_ROOM_BYTES = _ROOM_END - _HEADER_BYTES
 _RESYNC_GAP_BYTES = 4  # so that a resync record cannot supply the last bytes of a torn entry's checksum
 _BLANK = b"\xff" * BLOCK_BYTES
@@ -76,10 +81,15 @@ def _scan(block: bytes, number: int, start: int = _HEADER_BYTES) -> _Contents:
     return contents
 
 
-def _number_in_header(block: bytes, index: int) -> int | None:
+def _lap_in(header: bytes, address: int) -> bytes:
+    """It is empty if the header cannot be read."""
+    lap = log_entry.unpack(header, 0, address)
+    return lap if lap is not None and len(lap) == _LAP_BYTES else b""
+
+
+def number_in_header(block: bytes, index: int) -> int | None:
     for offset in _HEADER_OFFSETS:
-        lap = log_entry.unpack(block, offset, index * BLOCK_BYTES + offset)
-        if lap is not None and len(lap) == _LAP_BYTES:
+        if lap := _lap_in(block[offset : offset + _HEADER_BYTES], index * BLOCK_BYTES + offset):
             return int.from_bytes(lap) * BLOCKS + index
     return None
 
@@ -90,15 +100,14 @@ def newest_format(flash: Flash) -> int:
     for index in range(BLOCKS):
         for offset in _HEADER_OFFSETS:
             address = index * BLOCK_BYTES + offset
-            lap = log_entry.unpack(flash.read(address, _HEADER_BYTES), 0, address)
-            if lap is not None and len(lap) == _LAP_BYTES:
+            if lap := _lap_in(flash.read(address, _HEADER_BYTES), address):
                 newest = max(newest, lap[0] + 1)
     return newest
 
 
 def records_in(block: bytes, index: int, start: int = 0) -> tuple[list[bytes], int]:
     """For the audit: the records of a block from an offset on, and the offset at which they end."""
-    number = _number_in_header(block, index)
+    number = number_in_header(block, index)
     if number is None:
         return [], 0
     contents = _scan(block, number, max(start, _HEADER_BYTES))
@@ -123,21 +132,24 @@ class FlashLog:
         written, numbers = self._survey_blocks()
         self._newest = max(numbers, default=-1)
         self._oldest = min((number for number in numbers if number > self._newest - BLOCKS), default=0)
-        while self.free_blocks and self._follows_without_header():
+        # One lost block at either end stays in the log, as evidence, until it is dropped like any other.
+        if numbers and self.free_blocks and self._is_marked(self._newest, _NEXT_MARK):
             self._newest += 1
+        if self._oldest and self.free_blocks and not self._is_marked(self._oldest, _FIRST_MARK):
+            self._oldest -= 1
         in_use = {number % BLOCKS for number in self._numbers()}
         self._orphan_blocks = set(written) - in_use
-        # A power cut leaves one orphan at most, half erased or half opened, and never takes a block in use.
-        self._is_broken = len(self._orphan_blocks) > 1 or not in_use.issubset(written)
-        self.damage_sum = 0  # a checksum of the damaged entries, by which a later boot can know them again
-        self._damaged_until = 0  # a position
+        self._is_broken = False  # there are entries, and no header to place them
+        self._has_lost_blocks = False
+        self.damage_sum = 0  # a checksum of the damage, by which a later boot can know it again
+        self._damaged_until = 0  # the position of the last damaged entry
         self.replayed_sums = [0] * BLOCKS  # a checksum of each block, as `replay` read it
         if in_use:
             contents = _scan(self._block(self._newest), self._newest)
             self._head = contents.end
             self._uncommitted = [_address_of(self._newest) + offset for offset in contents.uncommitted]
         else:
-            self._is_broken |= any(
+            self._is_broken = any(
                 self._block(index)[_HEADER_BYTES:_ROOM_END].strip(b"\xff") for index in written
             )
 
@@ -148,7 +160,7 @@ class FlashLog:
         for index in range(BLOCKS):
             if (block := self._block(index)) != _BLANK:
                 written.append(index)
-                if (number := _number_in_header(block, index)) is not None:
+                if (number := number_in_header(block, index)) is not None:
                     numbers.append(number)
         return written, numbers
 
@@ -163,6 +175,9 @@ class FlashLog:
                 self._damaged_until = number * BLOCK_BYTES + first
                 stretch = self._damaged_until.to_bytes(8) + block[first:end].rstrip(b"\xff")
                 self.damage_sum = crc32(stretch, self.damage_sum)
+            if not self._has_header(number):
+                self._has_lost_blocks = True
+                self.damage_sum = crc32(number.to_bytes(8), self.damage_sum)
             start = _address_of(number)
             for offset, record in contents.records:
                 yield start + offset, record
@@ -175,13 +190,13 @@ class FlashLog:
 
     @property
     def damaged(self) -> bool:
-        return self._is_broken or self._damaged_until > 0
+        return self._is_broken or self._has_lost_blocks or self._damaged_until > 0
 
     def has_new_damage(self, known_sum: int) -> bool:
         return self._is_broken or (self.damaged and self.damage_sum != known_sum)
 
     def is_damaged_after(self, address: int) -> bool:
-        """Whether a record written later than this one may be lost."""
+        """Whether an entry written later than this one is damaged. A lost block counts as a rollback."""
         index, offset = divmod(address, BLOCK_BYTES)
         return self._is_broken or self._damaged_until > self._number_of(index) * BLOCK_BYTES + offset
 
@@ -234,7 +249,8 @@ class FlashLog:
         self.sync()
         self._erase_orphans()
         if self._oldest == self._newest:
-            self._head = _ROOM_END
+            self._open_block()
+        self._mark(self._oldest + 1, _FIRST_MARK)
         # The headers go first: under a sound header, a half-erased block would look like damage.
         for offset in _HEADER_OFFSETS:
             self._flash.program(_address_of(self._oldest) + offset, bytes(_HEADER_BYTES))
@@ -252,14 +268,26 @@ class FlashLog:
     def _block(self, number: int) -> bytes:
         return self._flash.read(_address_of(number), BLOCK_BYTES)
 
-    def _follows_without_header(self) -> bool:
-        """Whether the next block was in use although both its headers are lost. Its entries tell."""
-        number = self._newest + 1
-        return bool(_scan(self._block(number), number).records)
+    def _has_header(self, number: int) -> bool:
+        for offset in _HEADER_OFFSETS:
+            address = _address_of(number) + offset
+            if _lap_in(self._flash.read(address, _HEADER_BYTES), address):
+                return True
+        return False
+
+    def _is_marked(self, number: int, mark: int) -> bool:
+        return log_entry.is_committed(self._flash.read(_address_of(number) + mark, 1)[0])
+
+    def _mark(self, number: int, mark: int) -> None:
+        self._flash.program(_address_of(number) + mark, COMMIT_MARKER)
+        self._flash.sync()
 
     def _make_room(self, size: int) -> bool:
-        """Whether the newest block can take `size` more bytes, after a resync record if one is needed."""
-        if self._head + size > _ROOM_END:
+        """Whether the newest block can take `size` more bytes, after a resync record if one is needed.
+
+        A lost block takes nothing, since a boot might not find it.
+        """
+        if self._head + size > _ROOM_END or not self._has_header(self._newest):
             return False
         rest = self._flash.read(_address_of(self._newest) + self._head, _ROOM_END - self._head)
         if _BLANK.startswith(rest):
@@ -271,6 +299,9 @@ class FlashLog:
         return True
 
     def _write(self, record: bytes, offset: int) -> int:
+        # Here and not as the block is opened, so that a power cut between the two cannot leave it undone.
+        if self._head == _HEADER_BYTES and self._oldest < self._newest:
+            self._mark(self._newest - 1, _NEXT_MARK)
         address = _address_of(self._newest) + offset
         self._flash.program(
             address + len(COMMIT_MARKER), log_entry.pack(record, self._newest * BLOCK_BYTES + offset)
@@ -292,7 +323,8 @@ class FlashLog:
         self._orphan_blocks.add(index)
         for offset in _HEADER_OFFSETS:
             address = _address_of(number) + offset
-            self._flash.program(address, COMMIT_MARKER + log_entry.pack(lap.to_bytes(_LAP_BYTES), address))
+            header = log_entry.pack(lap.to_bytes(_LAP_BYTES), address)
+            self._flash.program(address + len(COMMIT_MARKER), header)
         self._flash.sync()
         self._orphan_blocks.clear()
         self._newest = number

@@ -159,10 +159,13 @@ class Store(LogIndex):
 
     def _append(self, record: FlashRecord) -> int:
         try:
-            return self._log.append(RECORDS.pack(record))
+            address = self._log.append(RECORDS.pack(record))
         except LogFull as error:
             self._telemetry.report(FlashFailed("append"))
             raise OSError("the flash is full") from error
+        # Or a block that was blank at the last scrub, and was then written and lost, would seem unchanged.
+        self._block_sums[address // BLOCK_BYTES] = 0
+        return address
 
     def add_codeword(self, name: BatchName, created: Timestamp, row: bytes) -> bool:
         """Return whether it was written. The caller has seen to it that there is room."""
