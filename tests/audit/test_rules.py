@@ -58,6 +58,19 @@ def test_a_rollback_even_to_its_own_instant_keeps_the_roster_known_then(to: floa
     assert history.knowledge.known[history.interval_at(5)][0] == roster
 
 
+@pytest.mark.parametrize(
+    ("blocks", "at", "boot", "roster"),
+    [(1, 4, 5, 0), (1, 5.5, 5, 0), (1, 5.5, 2, 1), (1, 0.5, 5, 1), (0, 4, 5, 1)],
+    ids=["then a boot", "while down", "no boot since", "before the roll call", "bits"],
+)
+def test_lost_blocks_take_the_roster_at_the_next_boot(
+    blocks: int, at: float, boot: float, roster: int
+) -> None:
+    faults = hit("corrupt", at)._replace(blocks=blocks), hit("crash", boot, boot + 1)
+    history = History(quiet(*faults, flights=[call(1, range(50))]))
+    assert history.knowledge.known[history.interval_at(5.6)][0] == roster
+
+
 def test_a_mote_that_rejoins_is_excused_until_a_window_after_the_old_roster_closes() -> None:
     flights = [call(1, range(50)), call(2, range(MOTES), briefs=(59,)), call(8, range(MOTES))]
     history = History(quiet(flights=flights))
@@ -170,6 +183,10 @@ def test_when_a_reading_of_hour_1_may_expire(faults: list[FaultRow], expired_at:
         ([hit("wipe", 5.2, 5.3)], 3_000, "kept"),
         ([hit("wipe", 5.2, 5.3)], 3_001, "BREACHED"),
         ([hit("rollback", 3.2, 3.3)], 1_501, "BREACHED"),
+        ([hit("corrupt", 5.2)], 1_501, "BREACHED"),
+        ([hit("corrupt", 5.2)._replace(blocks=1)], 3_000, "kept"),
+        ([hit("corrupt", 5.2)._replace(blocks=1)], 3_001, "BREACHED"),
+        ([hit("corrupt", 3.2)._replace(blocks=1)], 1_501, "BREACHED"),
         ([hit("skew", 5.2, hours=1)], 3_000, "kept"),
         ([hit("skew", 5.2, hours=0.0001)], 1_501, "BREACHED"),
         ([hit("skew", 5.2, hours=-1)], 1_501, "BREACHED"),

@@ -9,7 +9,13 @@ import click
 from frostline.audit.workers import cores, share_out
 from tests.fuzz import answers, flash, frames, visits
 
-_FUZZERS = {"frames": frames.run, "flash": flash.run, "answers": answers.run, "visits": visits.run}
+_FUZZERS = {
+    "frames": frames.run,
+    "flash": flash.run,
+    "lost-blocks": flash.run_with_lost_blocks,
+    "answers": answers.run,
+    "visits": visits.run,
+}
 _CASES_PER_SEED = 5_000
 
 

@@ -6,16 +6,19 @@ real neighbours, and boot again to show that they kept what they accepted.
 
 import random
 from collections import Counter
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import get_args
 
 from frostline.formats.reading import reading_id
-from frostline.formats.records import RECORDS, FlashRecord
+from frostline.formats.records import RECORDS, FlashRecord, SyncRecord
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.storage.log_entry import RECORD_BYTES_MAX
+from frostline.mote.storage.retention import SPARE_BLOCKS
 from frostline.testbed.flash import BLANK, BLOCKS, MemoryFlash, Snapshot
 from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording, run_cases
 from tests.support.mote_host import MoteHost
@@ -23,6 +26,9 @@ from tests.support.ram_tables import assert_within_caps
 
 _LIVES_ON = 0.03
 _FILLS_THE_CHIP = 0.002  # rare, because such a case costs a hundred others
+_PADDING = RECORDS.pack(SyncRecord((0,) * 180))
+
+_Way = Callable[[random.Random, Snapshot], Snapshot]
 
 
 def run(seed: int, cases: int) -> Counter[str]:
@@ -31,16 +37,23 @@ def run(seed: int, cases: int) -> Counter[str]:
     return run_cases(_try_image, seed, range(cases))
 
 
-def _try_image(rng: random.Random, reached: Counter[str]) -> None:
+def run_with_lost_blocks(seed: int, cases: int) -> Counter[str]:
+    """As `run`, on real images that have lost blocks. Raise too if the boot does not notice."""
+    return run_cases(partial(_try_image, ways=[_lost_blocks]), seed, range(cases))
+
+
+def _try_image(rng: random.Random, reached: Counter[str], ways: Sequence[_Way] = ()) -> None:
     protocol = rng.choice(list(PROTOCOLS))
     recorded = recording(protocol)
     mote = rng.randrange(len(recorded.images))
-    way = rng.choice([_random, _truncated, _mutated, _nonsense, _nonsense])
+    way = rng.choice(ways or [_random, _truncated, _mutated, _nonsense, _nonsense])
     flash = MemoryFlash(way(rng, recorded.images[mote]))
+    is_blank = not flash.used_bytes()
     host = MoteHost(
         flash, rng.choice([0.0, 2.6 * HOUR_S, 1e9]), recorded.survey.config_of(mote), protocol, rng
     )
     assert_within_caps(host.mote)
+    assert way is not _lost_blocks or is_blank or host.mote.store.is_damaged
     reached[way.__name__.strip("_")] += 1
     accepted = None
     payload = min((payload for source, payload in recorded.offered if source == mote), default=None)
@@ -86,6 +99,23 @@ def _mutated(rng: random.Random, real: Snapshot) -> Snapshot:
         case _:
             other = rng.choice([block + 1, block - 1, rng.randrange(BLOCKS)])
             blocks[other], blocks[block] = real[block], rng.choice([real[block], real[other]])
+    return tuple(blocks)
+
+
+def _lost_blocks(rng: random.Random, real: Snapshot) -> Snapshot:
+    """The same records, spread over more blocks than a short run fills."""
+    flash = MemoryFlash()
+    log = FlashLog(flash)
+    for _, raw in FlashLog(MemoryFlash(real)).replay():
+        for record in raw, *[_PADDING] * rng.choice([0, 0, 0, 10]):
+            if log.free_blocks > SPARE_BLOCKS:
+                log.append(record)
+    log.sync()
+    blocks = list(flash.snapshot())
+    written = [block for block, held in enumerate(blocks) if held]
+    count = rng.choice([1, 1, rng.randint(1, len(written))])
+    for block in rng.choice([written[:count], written[-count:], rng.sample(written, count)]):
+        blocks[block] = rng.choice([b"", b"", b"", bytes(BLOCK_BYTES)])
     return tuple(blocks)
 
 

@@ -17,6 +17,10 @@ def test_a_mote_boots_from_hostile_images():
     assert flash.run(seed=1, cases=3_000).keys() == {"random", "truncated", "mutated", "nonsense", "lived on"}
 
 
+def test_a_mote_notices_lost_blocks_and_lives_on():
+    assert flash.run_with_lost_blocks(seed=1, cases=300).keys() == {"lost_blocks", "lived on"}
+
+
 def test_hostile_frames_at_every_state_do_no_harm():
     reached = frames.run(seed=1, cases=60_000)
     assert reached.keys() >= {"random", "mutated", "replayed", "between rounds", "Coded"}

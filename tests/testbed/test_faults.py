@@ -104,6 +104,16 @@ def test_corrupt_flips_that_many_bits_of_the_written_part(tmp_path: Path) -> Non
     assert run.mesh.cores[0].booted_at_s == 0
 
 
+def test_corrupt_with_blocks_erases_under_a_running_mote_and_is_on_record(tmp_path: Path) -> None:
+    run = play_toys(tmp_path, traffic=traffic(tmp_path, (0.2, 0, ONES)), fault=[fault("corrupt", blocks=2)])
+    assert run.mesh.flashes[0].read(0, RECORD_BYTES) == BLANK
+    assert run.mesh.cores[0].booted_at_s == 0
+    assert [(row["bits"], row["blocks"], row["place"]) for row in rows(tmp_path, "faults.csv")] == [
+        ("", "2", "")
+    ]
+    assert read_record(tmp_path / "run").faults[0].blocks == 2
+
+
 def test_no_frame_crosses_a_partition(tmp_path: Path) -> None:
     run = play_toys(tmp_path, fault=[fault("partition", motes=[0, 1], until=2)])
     for receiver, core in run.mesh.cores.items():
@@ -170,8 +180,8 @@ def test_faults_csv_has_a_row_for_each_mote_hit_with_the_faults_own_keys(tmp_pat
     faults = [fault("loss", 2.4, motes=[0, 1, 2], until=9, loss=0.3), fault("destroy"), fault("destroy", 2.9)]
     simulator(tmp_path, fault=faults).run(hours=2.5)
     assert (tmp_path / "run/faults.csv").read_text().splitlines() == [
-        "at,until,kind,mote,fault,to,bits,loss,chance,delay,hours,minutes,seed",
-        "1.0,,destroy,0,1,,,,,,,,",
-        "2.4,9.0,loss,1,0,,,0.3,,,,,",
-        "2.4,9.0,loss,2,0,,,0.3,,,,,",
+        "at,until,kind,mote,fault,to,bits,blocks,place,loss,chance,delay,hours,minutes,seed",
+        "1.0,,destroy,0,1,,,,,,,,,,",
+        "2.4,9.0,loss,1,0,,,,,0.3,,,,,",
+        "2.4,9.0,loss,2,0,,,,,0.3,,,,,",
     ]

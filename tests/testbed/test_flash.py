@@ -3,6 +3,7 @@ import random
 import pytest
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
+from frostline.mote.storage.log import FlashLog
 from frostline.testbed.flash import MemoryFlash, PowerCut, snapshot_of
 
 
@@ -86,3 +87,30 @@ def test_more_flips_than_written_bits_flip_them_all() -> None:
     flash.program(BLOCK_BYTES, b"\x0f\x00")
     flash.flip_bits(100, random.Random(1))
     assert flash.read(BLOCK_BYTES - 1, 4) == b"\xff\xf0\xff\xff"
+
+
+@pytest.mark.parametrize(("place", "lost"), [(0, {62, 63}), (0.5, {0, 1}), (1, {2, 3})])
+def test_blocks_are_lost_by_their_place_in_a_log_that_has_wrapped(place: float, lost: set[int]) -> None:
+    flash = MemoryFlash()
+    log = FlashLog(flash)
+    while log.blocks_opened < 68:
+        log.append(bytes(200))
+        if log.free_blocks < 58:
+            log.drop_oldest()
+    flash.lose_blocks(2, place, random.Random(1))
+    assert {block for block, held in enumerate(flash.snapshot()) if held} == {62, 63, 0, 1, 2, 3} - lost
+
+
+def test_only_written_blocks_are_lost_and_a_power_cut_brings_none_back() -> None:
+    survivors = set()
+    for seed in range(20):
+        flash, rng = MemoryFlash(), random.Random(seed)
+        for block in 3, 9, 40:
+            flash.program(block * BLOCK_BYTES, b"old")
+            flash.sync()
+        flash.program(9 * BLOCK_BYTES + 3, b"unsynced")
+        flash.lose_blocks(2, None, rng)
+        flash.cut_power(rng)
+        [left] = [block for block, held in enumerate(flash.snapshot()) if held]
+        survivors.add(left)
+    assert survivors == {3, 9, 40}

@@ -125,6 +125,16 @@ def test_corruption_reaches_a_running_mote_and_outlasts_its_next_write(rig: Rig)
     assert (int.from_bytes(image[:1000]).bit_count(), image[1000:1008]) == (7, b"unsynced")
 
 
+def test_a_running_mote_finds_its_lost_block_erased_and_its_next_write_does_not_bring_it_back(
+    rig: Rig,
+) -> None:
+    rig.ask(1, "write", 0, bytes(1000))
+    rig.begin("corrupt", 1, blocks=1)
+    assert rig.ask(1, "flash", "read", 0, 1000) == b"\xff" * 1000
+    rig.ask(1, "write", 1000, b"later")
+    assert rig.pool.flash_of(1).read_bytes()[:1005] == b"\xff" * 1000 + b"later"
+
+
 def test_skew_moves_one_clock_for_good_and_rings_its_alarm(rig: Rig) -> None:
     rig.ask(1, "set_alarm", 1e8)
     rig.begin("skew", 1, hours=2e8 / HOUR_S)

@@ -1,7 +1,8 @@
 """The newest roster that each part of the basin is sure to know of, and when safety's last assumption fails.
 
 A mote learns of a roster from the drone, or by a while among motes that know it. A wipe takes it back to the
-first roster, and a rollback to the one that it knew then.
+first roster, and a rollback to the one that it knew then. Lost blocks may hold its roster, which it has in
+RAM until its next boot.
 """
 
 from bisect import bisect_left
@@ -10,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from frostline.audit.record import FaultRow, LedgerRow, Mask, Motes
+from frostline.audit.record import BOOTS, FaultRow, LedgerRow, Mask, Motes
 from frostline.audit.timeline import Timeline
 
 _LEARNING_HOURS = 0.5
@@ -36,6 +37,8 @@ class RosterKnowledge:
         for fault in timeline.record.faults:
             if fault.kind in ("wipe", "rollback"):
                 self._losses[timeline.interval_at(fault.at)].append(fault)
+            elif fault.blocks:
+                self._note_lost_blocks(fault)
         self._handed: dict[int, list[Motes]] = defaultdict(list)
         for flight, handed in zip(timeline.rosters.flights, timeline.rosters.handed, strict=True):
             self._handed[timeline.interval_at(flight.at)].append(handed)
@@ -46,6 +49,15 @@ class RosterKnowledge:
             best_ever = np.maximum(best_ever, known)
             if (known[timeline.up[interval]] < timeline.rosters.number_at(start)).any():
                 known = self._after_talking(interval, known, best_ever > known)
+
+    def _note_lost_blocks(self, fault: FaultRow) -> None:
+        timeline = self._timeline
+        by_interval: dict[int, list[int]] = defaultdict(list)
+        for mote in fault.motes:
+            if boots := [boot.at for boot in timeline.faults_of(mote, BOOTS) if boot.until >= fault.at]:
+                by_interval[timeline.interval_at(max(min(boots), fault.at))].append(mote)
+        for interval, motes in by_interval.items():
+            self._losses[interval].append(fault._replace(motes=motes))
 
     def roster_of(self, interval: int, part: Mask) -> int:
         return int(self.known[interval][part].max(initial=0))
@@ -59,6 +71,9 @@ class RosterKnowledge:
 
     def _after_events(self, interval: int, known: Motes) -> Motes:
         for fault in self._losses.get(interval, ()):
+            if fault.blocks:
+                known = self._after_lost_blocks(fault, known)
+                continue
             to = min(fault.to, fault.at)  # equal times may differ in the last bit, once turned into seconds
             then = bisect_left(self._timeline.starts, to) - 1
             known = known.copy()
@@ -67,6 +82,14 @@ class RosterKnowledge:
         for handed in self._handed.get(interval, ()):
             known = np.maximum(known, handed)
         return known
+
+    def _after_lost_blocks(self, fault: FaultRow, known: Motes) -> Motes:
+        """A roster that came after the loss is on flash."""
+        then = self._timeline.interval_at(fault.at)
+        known_then = self.known[then] if then < len(self.known) else known
+        forgets = self._timeline.record.mask(fault.motes) & (known <= known_then)
+        self._listened_hours[forgets] = 0
+        return np.where(forgets, 0, known)
 
     def _after_talking(self, interval: int, known: Motes, forgot: Mask) -> Motes:
         timeline = self._timeline

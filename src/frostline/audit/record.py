@@ -57,6 +57,7 @@ class FaultRow(NamedTuple):
     motes: list[int]
     fading: Fading | None = None
     hours: float = 0.0  # of a skew
+    blocks: int = 0  # that a corruption took whole
 
     @property
     def end(self) -> float:
@@ -241,7 +242,8 @@ def _fault(row: dict[str, str]) -> FaultRow:
     fading = None
     if row["kind"] == "fade":
         fading = Fading(float(row["chance"]), 60 * float(row["minutes"]), int(row["seed"]))
-    return FaultRow(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], fading, hours)
+    blocks = int(row.get("blocks") or 0)
+    return FaultRow(row["kind"], float(row["at"]), _time(row["until"]), to, loss, [], fading, hours, blocks)
 
 
 def _time(cell: str) -> float:

@@ -100,6 +100,11 @@ def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
     help="Links within a fixed range, or by the shadowing model and fading too.",
 )
 @click.option("--settings", is_flag=True, help="Draw `quorum`, `holders` and `window_hours` too.")
+@click.option(
+    "--lost-blocks/--no-lost-blocks",
+    default=True,
+    help="Motes lose whole blocks of flash too. Without, a seed has the scenario that it had in 0.1.",
+)
 @jobs_option
 @scheduler_option
 @click.option("--processes", is_flag=True, help="Use one process a mote, and by default one seed at a time.")
@@ -121,6 +126,7 @@ def torture(
     motes: int,
     ground: str,
     settings: bool,
+    lost_blocks: bool,
     jobs: int | None,
     scheduler: str | None,
     processes: bool,
@@ -165,13 +171,14 @@ def torture(
     is_monitored = aimed and not processes
     method = campaign.Method(
         playing,
-        partial(drawing, draws_settings=settings),
+        partial(drawing, draws_settings=settings, loses_blocks=lost_blocks),
         is_monitored and shrink,
         branches,
         needs_a_decode=not is_monitored,
     )
     options += f" --ground {ground} --protocol {protocol}"
     options += " --settings" if settings else ""
+    options += "" if lost_blocks else " --no-lost-blocks"
     options += " --processes" if processes else ""
     options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""
     jobs = jobs or (1 if processes else None)

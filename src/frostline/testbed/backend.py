@@ -6,6 +6,7 @@ from typing import NamedTuple, Protocol
 
 from frostline.record.events import OfferOutcome
 from frostline.testbed.channel import Channel
+from frostline.testbed.flash import MemoryFlash
 
 
 class Receipt(NamedTuple):
@@ -69,7 +70,8 @@ class Backend(Protocol):
     def restore_flash(self, motes: Collection[int], label: str | None) -> None:
         """Put back what was saved under this label. With no such copy, the flash is blank."""
 
-    def flip_bits(self, motes: Collection[int], bits: int, rng: random.Random) -> None: ...
+    def corrupt_flash(self, motes: Collection[int], damage: Callable[[MemoryFlash], None]) -> None:
+        """Do that to each mote's flash in turn, whether the mote runs or not."""
 
     def skew(self, motes: Collection[int], jump_s: float) -> None: ...
 

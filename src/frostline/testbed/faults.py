@@ -3,9 +3,11 @@
 To add a kind, write its class and list it in `KINDS`. Its name is the class's, in lower case. Each of its
 fields is a column of faults.csv. A field with a `Meta(title=...)` is also a key of a scenario's [[fault]] and
 an option of `frostline fault`, with that title as its help. Such fields are in the scenario's units.
+One with a default may be left out, and its cell is then empty.
 """
 
 import random
+from collections.abc import Collection
 from typing import Annotated, Any, ClassVar, get_args
 
 import msgspec
@@ -44,16 +46,21 @@ class Fault(Struct, frozen=True, kw_only=True):
 
     @classmethod
     def keys(cls) -> dict[str, Any]:
-        """The type of each key that this kind needs in a scenario, besides its times and motes."""
+        """The type of each key that this kind takes in a scenario, besides its times and motes."""
         fields = msgspec.structs.fields(cls)
         return {
             field.name: field.type for field in fields if field.name in cls.columns() and get_args(field.type)
         }
 
     @classmethod
-    def needs(cls) -> list[str]:
-        """All that a scenario must give for this kind, besides `at`."""
+    def takes(cls) -> list[str]:
+        """All that a scenario may give for this kind, besides `at` and the motes."""
         return ["until", *cls.keys()] if cls.lasts else list(cls.keys())
+
+    @classmethod
+    def lacks(cls, given: Collection[str]) -> str:
+        """What is missing or at odds among those that were given, and the mend. It is empty if nothing is."""
+        return next((f"needs `{key}`; add it" for key in sorted(cls.takes()) if key not in given), "")
 
     @classmethod
     def columns(cls) -> list[str]:
@@ -66,7 +73,8 @@ class Fault(Struct, frozen=True, kw_only=True):
         )
 
     def began(self, at_s: float) -> FaultBegan:
-        keys = {name: getattr(self, name) for name in self.columns()}
+        defaults = {field.name: field.default for field in msgspec.structs.fields(self)}
+        keys = {name: getattr(self, name) for name in self.columns() if getattr(self, name) != defaults[name]}
         return FaultBegan(at_s, self.number, self.kind, self.motes, self.until_s, keys)
 
     def preparation(self, quiet_since_s: float) -> tuple[float, Priority] | None:
@@ -149,15 +157,27 @@ class Rollback(Wipe, frozen=True):
 
 
 class Corrupt(Fault, frozen=True):
-    """Bits flip in the written part of each mote's flash, while it runs."""
+    """Bits flip in the written part of each mote's flash, or whole blocks of it are lost. It runs on."""
 
-    bits: Annotated[Count, Meta(title="how many bits flip")]
+    bits: Annotated[Count, Meta(title="how many bits flip")] = 0
+    blocks: Annotated[Count, Meta(title="or how many written blocks read as erased")] = 0
+    place: Annotated[Share, Meta(title="which blocks, from 0 (oldest) to 1 (newest); by default, any")] = -1
 
     lasts = False
     loses_data = True
 
+    @classmethod
+    def lacks(cls, given: Collection[str]) -> str:
+        if ("bits" in given) == ("blocks" in given):
+            return "needs `bits` or `blocks`; give one of the two"
+        return "takes `place` only with `blocks`; remove it" if "bits" in given and "place" in given else ""
+
     def damage_flash(self, backend: Backend, rng: random.Random) -> None:
-        backend.flip_bits(self.motes, self.bits, rng)
+        if self.blocks:
+            place = self.place if self.place >= 0 else None
+            backend.corrupt_flash(self.motes, lambda flash: flash.lose_blocks(self.blocks, place, rng))
+        else:
+            backend.corrupt_flash(self.motes, lambda flash: flash.flip_bits(self.bits, rng))
 
 
 class Skew(Fault, frozen=True):

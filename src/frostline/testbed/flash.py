@@ -1,4 +1,4 @@
-"""A NOR flash chip in memory, which can lose power, be put back to an earlier state, and rot.
+"""A NOR flash chip in memory, which can lose power, be put back to an earlier state, rot, and lose blocks.
 
 Each block is an immutable `bytes` without its erased tail. So a blank chip costs next to nothing, and a
 snapshot shares its blocks with the chip. Reads see every write at once, but it is only safe after `sync`.
@@ -11,6 +11,7 @@ from itertools import accumulate
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL, PROTOCOLS
+from frostline.mote.storage.log import number_in_header
 from frostline.mote.storage.store import deploy
 
 Snapshot = tuple[bytes, ...]
@@ -131,6 +132,23 @@ class MemoryFlash:
             self._blocks[block] = _flipped(self._blocks[block], bit - starts[block])
             if block in self._safe and bit - starts[block] < 8 * len(self._safe[block]):
                 self._safe[block] = _flipped(self._safe[block], bit - starts[block])
+
+    def lose_blocks(self, blocks: int, place: float | None, rng: random.Random) -> None:
+        """That many written blocks read as erased, or all if there are fewer. They are drawn at random, or
+        follow each other at a `place` in the log, from 0 for its oldest end to 1 for its newest."""
+        written = [block for block, held in enumerate(self._blocks) if held]
+        blocks = min(blocks, len(written))
+        if place is None:
+            lost = rng.sample(written, blocks)
+        else:
+            numbers = {block: number_in_header(self._blocks[block], block) for block in written}
+            in_log = sorted((number, block) for block, number in numbers.items() if number is not None)
+            first = round(place * max(len(in_log) - blocks, 0))
+            lost = [block for _, block in in_log[first : first + blocks]]
+        for block in lost:
+            self._blocks[block] = b""
+            self._safe.pop(block, None)
+        self._unsynced = [write for write in self._unsynced if write[0] not in lost]
 
     def _note(self, block: int, start: int, data: bytes | None) -> None:
         self._safe.setdefault(block, self._blocks[block])

@@ -73,10 +73,11 @@ class Budgets(Checker):
     def _budgets_in(self, row: RadioRow) -> int:
         """One for each hour of the mote's own clock, and another after a wipe or rollback, but no reboot.
 
-        The busiest 60 minutes of a row may have begun in the hour before it.
+        Lost blocks count as a rollback. The busiest 60 minutes of a row may have begun in the hour before it.
         """
         start, end = row.hour - 1, row.hour + 1
         losses = self.history.faults_of(row.mote, ["wipe", "rollback"], end)
+        losses += [fault for fault in self.history.faults_of(row.mote, ["corrupt"], end) if fault.blocks]
         jumped_hours = self.history.clocks.gained(row.mote, start, end)
         own_hours = math.ceil(1 + max(jumped_hours - TIME_GOOD_TO_HOURS, 0))
-        return own_hours + sum(start <= fault.until <= end for fault in losses)
+        return own_hours + sum(start <= fault.end <= end for fault in losses)

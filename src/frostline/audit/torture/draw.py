@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from frostline.audit.promises.p7_liveness import PACED_MOTES
 from frostline.audit.torture.fault_schedule import FaultSchedule, Table
+from frostline.audit.torture.lost_blocks import with_lost_blocks
 from frostline.audit.torture.radio import as_lasting, radio_table
 from frostline.audit.torture.settings import draw_settings
 from frostline.audit.torture.terrain import GROUNDS, Terrain, draw_shadowed_terrain, draw_terrain
@@ -47,6 +48,7 @@ def draw(
     shadowed: bool = False,
     draws_settings: bool = False,
     link_layer: str = DIRECT,
+    loses_blocks: bool = False,
 ) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links also fade."""
     rng = stream(seed, "torture")
@@ -95,6 +97,8 @@ def draw(
         "flight": sorted(schedule.flights, key=lambda flight: flight["at"]),
     }
     write_terrain(folder, terrain, as_lasting(batteries_j, resolve_scenario(table, folder / "scenario.toml")))
+    if loses_blocks:
+        table = with_lost_blocks(table, schedule, stream(seed, "lost blocks"))
     return DrawnScenario(
         table, sorted(round(rng.uniform(0.5, healed_at), 5) for _ in range(_SEAL_FLIGHTS)), healed_at
     )

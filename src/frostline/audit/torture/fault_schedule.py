@@ -5,6 +5,7 @@ file. Every fault that ends does so within the period for which it was drawn.
 """
 
 import random
+from copy import copy
 from typing import Any
 
 import numpy as np
@@ -71,6 +72,12 @@ class FaultSchedule:
     def fly(self, at: float, **selection: object) -> None:
         self.flights.append({"at": round(at, 6), **selection})
 
+    def when_and_whom(self, rng: random.Random) -> tuple[float, list[int]]:
+        """For one more fault. It draws from another stream, and so changes nothing here."""
+        other = copy(self)
+        other._rng = rng
+        return other._instant(), other._some(rng.choice(_SHARES))
+
     def _instant(self) -> float:
         return round(self._rng.uniform(self._start, self._end - 0.3), 5)
 
@@ -101,7 +108,7 @@ class FaultSchedule:
             {
                 "at": at,
                 "kind": kind,
-                **{key: drawn[key] for key in KINDS[kind].needs() if key in drawn},
+                **{key: drawn[key] for key in KINDS[kind].takes() if key in drawn},
                 **given,
                 "motes": motes,
             }

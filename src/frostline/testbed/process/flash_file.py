@@ -108,15 +108,19 @@ def put_image(path: Path, image: bytes) -> None:
         os.fdatasync(file)
 
 
-def flip_bits(path: Path, bits: int, rng: random.Random) -> None:
-    """Only the bytes that change are written, because the mote may be writing too."""
+def corrupt(path: Path, damage: _Operation) -> None:
+    """Only the bytes that change are written, since the mote may be writing too. A lost block goes whole."""
     with path.open("r+b", buffering=0) as file:
         before = file.readall()
         chip = MemoryFlash(snapshot_of(before))
-        chip.flip_bits(bits, rng)
+        damage(chip)
         for start in range(0, FLASH_BYTES, BLOCK_BYTES):
             block = chip.read(start, BLOCK_BYTES)
-            if not before.startswith(block, start):
-                for offset, byte in enumerate(block, start):
-                    if byte != before[offset]:
-                        os.pwrite(file.fileno(), bytes([byte]), offset)
+            if before.startswith(block, start):
+                continue
+            if not block.strip(ERASED):
+                os.pwrite(file.fileno(), block, start)
+                continue
+            for offset, byte in enumerate(block, start):
+                if byte != before[offset]:
+                    os.pwrite(file.fileno(), bytes([byte]), offset)

@@ -2,12 +2,13 @@
 
 import random
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any
 
 from frostline.record.events import BrownedOut, Finalised
 from frostline.record.state import Recorder
+from frostline.testbed.flash import MemoryFlash
 from frostline.testbed.process import flash_file, wire
 from frostline.testbed.process.lag import Lag
 from frostline.testbed.process.mote_pool import MotePool
@@ -86,9 +87,9 @@ class PoolBackend:
             )
             flash_file.put_image(self._pool.flash_of(mote), image)
 
-    def flip_bits(self, motes: Collection[int], bits: int, rng: random.Random) -> None:
+    def corrupt_flash(self, motes: Collection[int], damage: Callable[[MemoryFlash], None]) -> None:
         for mote in self._living(motes):
-            flash_file.flip_bits(self._pool.flash_of(mote), bits, rng)
+            flash_file.corrupt(self._pool.flash_of(mote), damage)
             self._shared.flash_edits[mote] += 1
 
     def _living(self, motes: Collection[int]) -> list[int]:

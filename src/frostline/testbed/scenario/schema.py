@@ -223,13 +223,12 @@ def _check_event(event: Selection, hours: float, where: str) -> None:
 
 
 def _check_fault(fault: FaultTable, where: str) -> None:
-    needed = KINDS[fault.kind].needs()
+    kind = KINDS[fault.kind]
     given = _given(fault, ["until", *KEYS])
-    for key in sorted(["until", *KEYS]):
-        if key in needed and key not in given:
-            raise UserError(f"{where}kind {fault.kind} needs `{key}`; add it")
-        if key in given and key not in needed:
-            raise UserError(f"{where}kind {fault.kind} takes no `{key}`; remove it")
+    if foreign := sorted(set(given).difference(kind.takes())):
+        raise UserError(f"{where}kind {fault.kind} takes no `{foreign[0]}`; remove it")
+    if lack := kind.lacks(given):
+        raise UserError(f"{where}kind {fault.kind} {lack}")
     if fault.until is not None and fault.until < fault.at:
         raise UserError(f"{where}`until` is before `at`; make it {fault.at:g} or more")
     if fault.keys.get("to", 0) > fault.at:

@@ -159,9 +159,9 @@ class Mesh:
         for mote in motes:
             self.flashes[mote].restore(self._snapshots.get((mote, label), BLANK))
 
-    def flip_bits(self, motes: Collection[int], bits: int, rng: random.Random) -> None:
+    def corrupt_flash(self, motes: Collection[int], damage: Callable[[MemoryFlash], None]) -> None:
         for mote in motes:
-            self.flashes[mote].flip_bits(bits, rng)
+            damage(self.flashes[mote])
 
     def skew(self, motes: Collection[int], jump_s: float) -> None:
         for mote in motes:

@@ -13,6 +13,7 @@ from frostline.audit.torture.aimed.steps import hour_of_a_step
 from frostline.audit.torture.aimed.upkeep import draw_upkeep
 from frostline.audit.torture.draw import DrawnScenario, write_terrain
 from frostline.audit.torture.fault_schedule import Table
+from frostline.audit.torture.lost_blocks import with_aimed_lost_blocks
 from frostline.audit.torture.radio import radio_table
 from frostline.audit.torture.settings import draw_settings
 from frostline.audit.torture.terrain import Terrain, draw_shadowed_terrain, draw_terrain
@@ -48,6 +49,7 @@ def draw(
     link_layer: str = DIRECT,
     with_upkeep: bool = False,
     with_clocks: bool = False,
+    loses_blocks: bool = False,
 ) -> DrawnScenario:
     """Writes the scenario's layout, links and readings in `folder`. Shadowed links may also fade."""
     rng = stream(seed, "aimed")
@@ -92,6 +94,8 @@ def draw(
         table = aimed if keeps_the_assumptions(aimed, folder) else table
     if with_clocks:
         table = draw_clocks(table, schedule, folder, stream(seed, "clocks"))
+    if loses_blocks:
+        table = with_aimed_lost_blocks(table, schedule, folder, stream(seed, "lost blocks"))
     return DrawnScenario(table, [], 0)
 
 

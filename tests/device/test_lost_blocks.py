@@ -1,0 +1,51 @@
+"""Real daemons whose flash loses its oldest block while they are down."""
+
+import time
+from pathlib import Path
+
+import pytest
+
+from frostline.drone.archive import open_archive
+from frostline.formats.survey import BLOCK_BYTES, HOUR_S
+from frostline.formats.survey_file import read_survey
+from tests.support.bench import PATIENCE_S, SIX, SPEED, Bench, wait_until
+from tests.support.commands import frostline
+
+SOUND, STRUCK = (0, 1, 2), (3, 4, 5)  # each is a quorum
+_NO_COPY_HOURS = 3.7  # with a window of 2 hours, no neighbour then offers the first round
+
+
+def seal(bench: Bench, mote: int) -> str:
+    reading = bench.sensor(mote).submit(b"frost")
+    assert bench.sensor(mote).wait(reading, PATIENCE_S) == "sealed"
+    return reading
+
+
+@pytest.mark.parametrize("fill", [b"\xff", b"\0"], ids=["erased", "zeroed"])
+def test_the_hour_of_a_reading_that_went_with_it_is_not_complete(fill: bytes, tmp_path: Path) -> None:
+    with Bench(tmp_path, [*SIX, "--window-hours", 2]) as bench:
+        start_unix_s = read_survey(bench.survey).start_unix_s
+        bench.start(*SOUND, *STRUCK)
+        first_hour = int((time.time() - start_unix_s) * SPEED / HOUR_S)
+        first = seal(bench, SOUND[-1])
+        for mote in STRUCK:
+            while not (bench.folder(mote) / "flash").read_bytes()[BLOCK_BYTES:].strip(b"\xff"):
+                bench.sensor(mote).submit(b"filler")
+        wait_until(
+            lambda: (time.time() - start_unix_s) * SPEED > _NO_COPY_HOURS * HOUR_S, "the window passes"
+        )
+        last = seal(bench, SOUND[0])
+        for mote in STRUCK:
+            seal(bench, mote)  # so that its vote in the last round is on flash
+        bench.kill(*STRUCK)
+        for mote in STRUCK:
+            with (bench.folder(mote) / "flash").open("r+b") as flash:
+                flash.write(fill * BLOCK_BYTES)
+        bench.start(*STRUCK)
+        seal(bench, STRUCK[0])  # that round proves continuity
+        bench.kill(*SOUND)
+        frostline("fly", bench.survey, "--radio", bench.radio, "--out", tmp_path / "drone", "--wait", 2)
+    with open_archive(tmp_path / "drone" / "archive.sqlite") as archive:
+        returned = {one.reading for one in archive.readings()}
+        assert last in returned and first not in returned
+        assert any(since <= first_hour <= until for since, until in archive.gaps())
