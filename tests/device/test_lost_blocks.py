@@ -3,8 +3,6 @@
 import time
 from pathlib import Path
 
-import pytest
-
 from frostline.drone.archive import open_archive
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.formats.survey_file import read_survey
@@ -12,17 +10,17 @@ from tests.support.bench import PATIENCE_S, SIX, SPEED, Bench, wait_until
 from tests.support.commands import frostline
 
 SOUND, STRUCK = (0, 1, 2), (3, 4, 5)  # each is a quorum
+FILLS = b"\xff", b"\0", b"\xff"  # what the lost block of each struck mote reads as
 _NO_COPY_HOURS = 3.7  # with a window of 2 hours, no neighbour then offers the first round
 
 
-def seal(bench: Bench, mote: int) -> str:
-    reading = bench.sensor(mote).submit(b"frost")
-    assert bench.sensor(mote).wait(reading, PATIENCE_S) == "sealed"
-    return reading
+def seal(bench: Bench, *motes: int) -> set[str]:
+    readings = {bench.sensor(mote).submit(b"frost"): mote for mote in motes}
+    assert all(bench.sensor(mote).wait(reading, PATIENCE_S) == "sealed" for reading, mote in readings.items())
+    return set(readings)
 
 
-@pytest.mark.parametrize("fill", [b"\xff", b"\0"], ids=["erased", "zeroed"])
-def test_the_hour_of_a_reading_that_went_with_it_is_not_complete(fill: bytes, tmp_path: Path) -> None:
+def test_the_hour_of_a_reading_that_went_with_it_is_not_complete(tmp_path: Path) -> None:
     with Bench(tmp_path, [*SIX, "--window-hours", 2]) as bench:
         start_unix_s = read_survey(bench.survey).start_unix_s
         bench.start(*SOUND, *STRUCK)
@@ -34,18 +32,17 @@ def test_the_hour_of_a_reading_that_went_with_it_is_not_complete(fill: bytes, tm
         wait_until(
             lambda: (time.time() - start_unix_s) * SPEED > _NO_COPY_HOURS * HOUR_S, "the window passes"
         )
-        last = seal(bench, SOUND[0])
-        for mote in STRUCK:
-            seal(bench, mote)  # so that its vote in the last round is on flash
+        last = seal(bench, *STRUCK)  # so each has its vote in the last round on flash
         bench.kill(*STRUCK)
-        for mote in STRUCK:
+        for mote, fill in zip(STRUCK, FILLS, strict=True):
             with (bench.folder(mote) / "flash").open("r+b") as flash:
                 flash.write(fill * BLOCK_BYTES)
         bench.start(*STRUCK)
-        seal(bench, STRUCK[0])  # that round proves continuity
+        seal(bench, *STRUCK)  # that round proves continuity
         bench.kill(*SOUND)
-        frostline("fly", bench.survey, "--radio", bench.radio, "--out", tmp_path / "drone", "--wait", 2)
+        options = "--radio", bench.radio, "--out", tmp_path / "drone", "--wait", 2
+        assert "0 current (a quorum is 3), 3 behind" in frostline("fly", bench.survey, *options).output
     with open_archive(tmp_path / "drone" / "archive.sqlite") as archive:
         returned = {one.reading for one in archive.readings()}
-        assert last in returned and first not in returned
+        assert last <= returned and not first & returned
         assert any(since <= first_hour <= until for since, until in archive.gaps())

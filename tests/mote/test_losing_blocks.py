@@ -16,7 +16,7 @@ from frostline.formats.records import HintRecord
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.disseminate.guided import Guided
 from frostline.mote.events import Telemetry
-from frostline.mote.storage.log import BLOCKS, FlashLog, number_in_header
+from frostline.mote.storage.log import BLOCK_ROOM_BYTES, BLOCKS, FlashLog, footprint, number_in_header
 from frostline.mote.storage.store import Store
 from frostline.testbed.flash import MemoryFlash, PowerCut, Snapshot, deployed
 from tests.mote.test_freshness import ROW, WITHOUT_ANOTHER, go_through_round
@@ -107,6 +107,27 @@ def test_a_power_cut_at_any_write_of_the_next_boot_does_not_hide_the_loss(host: 
                 MoteHost(flash, host.clock_s + 1)
             flash.cut_power(random.Random(seed))
             assert not is_current_after_the_next_round(MoteHost(flash, host.clock_s + 2), 3)
+
+
+def test_a_block_that_was_opened_as_the_power_went_is_missed_like_any_other() -> None:
+    full = MemoryFlash()
+    log = FlashLog(full)
+    for _ in range(BLOCK_ROOM_BYTES // footprint(200)):
+        log.append(bytes(200))
+    log.sync()
+    for operations in range(1, 10):
+        for seed in range(8):
+            flash = MemoryFlash(full.snapshot())
+            flash.arm(operations, random.Random(seed))
+            with suppress(PowerCut):
+                FlashLog(flash).append(bytes(200))
+            flash.cut_power(random.Random(seed))
+            log = FlashLog(flash)
+            log.append(bytes(200))
+            log.sync()
+            lose(flash, [1])
+            log = FlashLog(flash)
+            assert list(log.replay()) and log.damaged
 
 
 @FILLS

@@ -72,11 +72,11 @@ class FaultSchedule:
     def fly(self, at: float, **selection: object) -> None:
         self.flights.append({"at": round(at, 6), **selection})
 
-    def when_and_whom(self, rng: random.Random) -> tuple[float, list[int]]:
+    def when_and_whom(self, rng: random.Random, patch_share: float = 0) -> tuple[float, list[int]]:
         """For one more fault. It draws from another stream, and so changes nothing here."""
         other = copy(self)
         other._rng = rng
-        return other._instant(), other._some(rng.choice(_SHARES))
+        return other._instant(), other._some(patch_share or rng.choice(_SHARES), together=patch_share > 0)
 
     def _instant(self) -> float:
         return round(self._rng.uniform(self._start, self._end - 0.3), 5)

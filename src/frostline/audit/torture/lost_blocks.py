@@ -16,6 +16,7 @@ _PLACES: tuple[Table, ...] = ({"place": 0}, {"place": 0}, {"place": 1}, {})  # t
 _DOWN_CHANCE = 0.6  # that the motes boot next, and so have only their flash to go by
 _DOWN_HOURS = 0.01
 _ROUND_HOURS = 1.5  # within which the next round may clear that boot
+_PATCH_SHARE = 1 / 3  # of the motes, where a quorum is 0.31
 _TRIES = 10  # to stay within what safety assumes
 
 
@@ -27,8 +28,9 @@ def _loss(at: float, motes: list[int], rng: random.Random) -> list[Table]:
 
 
 def with_lost_blocks(table: Table, schedule: FaultSchedule, rng: random.Random) -> Table:
-    """Twice in the schedule's last period of faults, on as few or as many motes as its other faults hit."""
-    losses = [fault for _ in range(2) for fault in _loss(*schedule.when_and_whom(rng), rng)]
+    """Twice in the schedule's last period of faults, on a few motes, and on a patch of about a quorum."""
+    hits = schedule.when_and_whom(rng), schedule.when_and_whom(rng, _PATCH_SHARE)
+    losses = [fault for at, motes in hits for fault in _loss(at, motes, rng)]
     return table | {"fault": [*table["fault"], *losses]}
 
 
@@ -39,7 +41,9 @@ def with_aimed_lost_blocks(table: Table, schedule: AimedFaults, folder: Path, rn
     """
     for _ in range(_TRIES):
         motes = rng.choice((schedule.target, schedule.target, schedule.rest))
-        at = rng.uniform(1, table["hours"] - _ROUND_HOURS)
+        # Towards the end of the first window the log has a second block, and its first still matters.
+        early = table["window_hours"] * rng.uniform(0.5, 0.9)
+        at = min(rng.choice((early, rng.uniform(1, table["hours"]))), table["hours"] - _ROUND_HOURS)
         visit = at + rng.choice((2 * _DOWN_HOURS, _ROUND_HOURS - _DOWN_HOURS))
         aimed = table | {
             "fault": [*table["fault"], *_loss(at, motes, rng)],
