@@ -114,8 +114,9 @@ class Clock:
         visits = self.visits
         if len(visits) <= VISITS_MAX:
             return
-        kept = [self._visit_after(loss) for loss in losses]
-        gone, *others = [place for place, visit in enumerate(visits[:-1]) if visit not in kept]
+        # By place, since a damaged record may give one visit many times.
+        kept = [visits.index(visit) for loss in losses if (visit := self._visit_after(loss))]
+        gone, *others = [place for place in range(len(visits) - 1) if place not in kept]
         if visits[gone + 1].latest_s >= self.visited_s - window_s:
             gone = min(others, key=lambda place: visits[place + 1].latest_s - visits[place - 1].latest_s)
         del visits[gone]
