@@ -27,7 +27,7 @@ from frostline.errors import UserError
 from frostline.formats.batch import BatchName
 from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey, mac
-from frostline.formats.version import refuse_newer
+from frostline.formats.version import FORMAT, refuse_newer
 from frostline.geo.geography import UNKNOWN, Geography, Point
 
 GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
@@ -68,7 +68,7 @@ CREATE TABLE IF NOT EXISTS health (
 CREATE TABLE IF NOT EXISTS links (
     mote INTEGER NOT NULL, neighbour INTEGER NOT NULL, percent_in INTEGER NOT NULL,
     percent_out INTEGER NOT NULL, PRIMARY KEY (mote, neighbour)) WITHOUT ROWID;
-PRAGMA user_version = 1;
+PRAGMA user_version = {FORMAT};
 """
 _READING = ", ".join(Recovered._fields)
 # A flight that is not told a mote's place leaves the one that an earlier flight was told.
@@ -175,7 +175,7 @@ def open_archive(path: Path, create: bool = False, scratch: bool = False) -> Ite
                 raise UserError(f"{path} is not a drone's archive; name another file")
             (found,) = connection.execute("PRAGMA user_version").fetchone()
             refuse_newer(str(path), found)
-            if not found:
+            if found < FORMAT:
                 connection.executescript(f"BEGIN IMMEDIATE; {_SCHEMA_1} END")
             yield Archive(path, connection)
         finally:

@@ -15,12 +15,13 @@ from dataclasses import dataclass, field
 from zlib import crc32
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
+from frostline.formats.version import FORMAT
 from frostline.mote.ports import Flash
 from frostline.mote.storage import log_entry
 from frostline.mote.storage.log_entry import COMMIT_MARKER, OVERHEAD_BYTES, RECORD_BYTES_MAX
 
 BLOCKS = FLASH_BYTES // BLOCK_BYTES
-_LAP_BYTES = 4
+_LAP_BYTES = 4  # of which the first is the format, less one
 _HEADER_BYTES = _LAP_BYTES + OVERHEAD_BYTES
 _ROOM_END = BLOCK_BYTES - _HEADER_BYTES
 _HEADER_OFFSETS = (0, _ROOM_END)
@@ -90,7 +91,7 @@ def _lap_in(header: bytes, address: int) -> bytes:
 def number_in_header(block: bytes, index: int) -> int | None:
     for offset in _HEADER_OFFSETS:
         if lap := _lap_in(block[offset : offset + _HEADER_BYTES], index * BLOCK_BYTES + offset):
-            return int.from_bytes(lap) * BLOCKS + index
+            return int.from_bytes(lap[1:]) * BLOCKS + index
     return None
 
 
@@ -323,7 +324,7 @@ class FlashLog:
         self._orphan_blocks.add(index)
         for offset in _HEADER_OFFSETS:
             address = _address_of(number) + offset
-            header = log_entry.pack(lap.to_bytes(_LAP_BYTES), address)
+            header = log_entry.pack(bytes([FORMAT - 1]) + lap.to_bytes(_LAP_BYTES - 1), address)
             self._flash.program(address + len(COMMIT_MARKER), header)
         self._flash.sync()
         self._orphan_blocks.clear()
