@@ -123,7 +123,8 @@ def test_the_survey_file_carries_the_settings(tmp_path: Path) -> None:
     write_survey(path, survey)
     assert read_survey(path) == survey
     path.write_text(path.read_text().replace("holders = 7\n", ""))
-    assert read_survey(path).holders == DEFAULT_HOLDERS
+    with pytest.raises(UserError, match="holders is missing"):
+        read_survey(path)
 
 
 def test_a_bench_of_six_seals_and_any_three_decode(tmp_path: Path) -> None:
