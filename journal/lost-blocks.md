@@ -47,5 +47,5 @@ The running mote needed two small changes: a write marks its block for the next 
 | with it, and losses dated by visits alone | aimed | 71 | none |
 | the same | aimed, on the cc2420 | 14 | none |
 
-The 28 and the 29 aimed seeds were of a first draw, which did not yet favour the end of the first window. Seeds 1 to 9 of a first plain draw, with no patch of a third, found nothing without the mend.
+The 28 and the 29 aimed seeds were of a first draw, which did not yet favour the end of the first window. Seeds 1 to 10 of a first plain draw, with no patch of a third, found nothing without the mend.
 The plain torture has not found the lost oldest block. The likely reason is that its motes refill from their neighbours before a flight comes.
