@@ -84,7 +84,7 @@ inline meet(m, guess) {
     is_archived = is_archived || M.holds;
     M.visit[M.present] = now;
 #ifdef MUTANT_CLOCK_DATES_A_LOSS
-    /* The rule of 0.1.0 at its best: by the clock, but never before the visit before. */
+    /* The old rule at its best: by the clock, but never before the visit before. */
     if
     :: M.lost_until == M.present && M.present > 1 && guess >= M.visit[M.present - 1] -> M.visit[M.present] = guess
     :: else
