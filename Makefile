@@ -5,7 +5,7 @@ PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 # The pages of the site, and the other files that they link to.
 PAGES := *.md benchmarks/README.md checks/README.md rivals/README.md docs journal examples LICENSE src/frostline/mote/events.py
 
-.PHONY: install setup compiled demo lint quick test docs blackbox devices torture torture-aimed model watch-check fuzz peers ns3 scale clean
+.PHONY: install setup compiled demo lint quick test test-long docs blackbox devices torture torture-aimed model watch-check fuzz peers ns3 scale clean
 
 # All that a survey team uses, without the developers' tools, and without the minutes of compiling.
 install: .venv/program
@@ -49,10 +49,14 @@ lint: .venv/ready
 	$(BIN)/lint-imports
 
 quick: .venv/ready
-	$(PYTEST) -m "not slow"
+	$(PYTEST) -m "not slow and not long"
 
-test: lint quick compiled
-	$(PYTEST) -m slow
+test: lint
+	$(PYTEST) -m "not long" --outcomes=build/test.json
+
+# The long seasons, the rivals and the compiled build. With `make test` that is every test (tests/targets.py).
+test-long: setup
+	$(PYTEST) -m long --outcomes=build/test-long.json
 
 # The site is left in build/site. Its pages are gathered first, since MkDocs takes them from one folder.
 docs: .venv/docs
@@ -77,7 +81,7 @@ torture-aimed: setup
 model:
 	$(PYTHON) -m model $(addprefix --jobs=,$(JOBS)) $(ONLY)
 
-# `make test` skips these tests where the programs are missing. This refuses to.
+# `make test` and `make test-long` skip these tests where the programs are missing. This refuses to.
 watch-check: .venv/ready
 	@for program in chromium chromedriver prometheus promtool; do command -v $$program >/dev/null \
 		|| { echo "$$program is missing. On Debian: apt install chromium chromium-driver prometheus"; exit 1; }; done

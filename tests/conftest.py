@@ -1,7 +1,6 @@
-"""Fixtures that many tests use, and the mark on the slow tests that `make quick` leaves out."""
+"""Fixtures that many tests use."""
 
 import random
-from pathlib import Path
 
 import pytest
 
@@ -17,11 +16,3 @@ def rng() -> random.Random:
 def host() -> MoteHost:
     """A mote that has just been deployed."""
     return MoteHost()
-
-
-def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    lines = Path(__file__).with_name("slow.txt").read_text().splitlines()
-    prefixes = tuple(f"tests/{line}" for line in lines if line and not line.startswith("#"))
-    for item in items:
-        if item.nodeid.startswith(prefixes):
-            item.add_marker(pytest.mark.slow)
