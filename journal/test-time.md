@@ -1,0 +1,43 @@
+# The time that tests take
+
+`make test` took nearly an hour on 2 cores, so a newcomer would not run it. It must take under 15 minutes there, with the set-up, and no test may be dropped or made easier.
+
+## Where the time went
+Each test was timed at 5b7ad6f, on a machine that had other work.
+
+| | minutes of one core |
+| --- | --- |
+| installing | 1.2 |
+| compiling the simulator | 4.6 |
+| all 2,336 tests | 86 |
+| of them the 1,509 quick ones | 2.5 |
+| of them the 185 on a rival's protocol or link layer | 18 |
+| the longest, a season of `audit/test_cases.py` | 3.9 |
+
+## Options
+| | |
+| --- | --- |
+| move only the rivals | leaves 68 minutes |
+| move every test of `slow.txt` | leaves 2.5, but no real process, no flight and no season |
+| shorten the seasons, or take fewer seeds | changes what the tests show |
+| **move the rivals, and each test of over ten seconds but a few** | chosen |
+
+The few that stay keep each part in `make test`: a torture's seed, a landslide, a partition, power cuts, a bench of daemons, a flight over them, a live mesh, and two
+fuzzers. So does the planting of bugs that the checker must name, on the default protocol. `make test` no longer compiles, since a test in its own process runs the
+source anyway. `.ci/run` compiles while `make test` runs, and `make test-long` starts its longest tests first.
+
+A test's target follows from one mark, so none can be in both or in neither. `.ci/run` still compares what the two runs report with all that pytest collects
+(`tests/tally.py`). That also catches a skip, and a target whose selection was edited.
+
+## Measured
+Each run is from a fresh clone, pinned to cores that other work also used. The load is that of all 32 cores.
+
+| | commit | cores | load | minutes |
+| --- | --- | --- | --- | --- |
+| `make test`, with the first list | f1fea48 | 2 | 14 to 44 | 12.0 |
+| `make test`, with six more tests moved, and without Chromium, tshark, GDAL and Prometheus (21 skipped) | ad338c5 | 2 | 11 to 32 | 10.2 |
+| `.ci/run` | f1fea48 | 4 | 11 to 44 | 24.8, of which 17.0 in `make test-long` |
+
+Two, three and four tests failed in those runs, on rules and pages that were being changed then. They ran to their ends or failed early, so the times may be a little short.
+
+The first list was made from times on 32 cores, and was too hopeful for tests of many processes. The README's walk-through took 43 s there, and 79 s on 2.
