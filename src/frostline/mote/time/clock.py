@@ -103,6 +103,8 @@ class Clock:
             nearest_s = min(max(wall_s, earliest_s + inset_s), latest_s - inset_s)
             self.correction_s = round(nearest_s - sample.hardware_s)
         if not self.visits or sample.timestamp > self.visits[-1].timestamp:
+            # A visit dated after this one was misdated. The last is kept, in case it is this one that is.
+            self.visits[:-1] = [old for old in self.visits[:-1] if old.latest_s - old.uncertain_s <= latest_s]
             self.visits.append(Visit(latest_s - earliest_s, sample.timestamp, latest_s))
 
     def thin_visits(self, losses: Collection[Timestamp], window_s: int) -> None:
@@ -114,8 +116,9 @@ class Clock:
         visits = self.visits
         if len(visits) <= VISITS_MAX:
             return
-        kept = [self._visit_after(loss) for loss in losses]
-        gone, *others = [place for place, visit in enumerate(visits[:-1]) if visit not in kept]
+        # By place, since a damaged record may give one visit many times.
+        kept = [visits.index(visit) for loss in losses if (visit := self._visit_after(loss))]
+        gone, *others = [place for place in range(len(visits) - 1) if place not in kept]
         if visits[gone + 1].latest_s >= self.visited_s - window_s:
             gone = min(others, key=lambda place: visits[place + 1].latest_s - visits[place - 1].latest_s)
         del visits[gone]
