@@ -195,6 +195,19 @@ def straddle_after_a_visit() -> Table:
 # The archive
 
 
+def narrow_flights_in_mid_round() -> Table:
+    """Each hears a current quorum within a window of the one before, so `complete` must stay."""
+    wiped = list(range(20))
+    flights = [
+        {"at": 1.405, "motes": list(range(40))},
+        {"at": 2.8, "motes": list(range(40, 60))},
+        {"at": 6.1, "motes": wiped},
+    ]
+    faults = [fault(0.5, "wipe", until=0.51, motes=wiped)]
+    keys = {"hours": 9, "fault": faults, "flight": flights, "window_hours": 4, "holders": 8, "name": "lapse"}
+    return scenario(60, 16, neighbours=9, loss=0.1, **keys)
+
+
 def stale_archive() -> Table:
     return season(56, [], 5.1, 55.9, motes=120, name="stale-archive")
 
@@ -242,6 +255,7 @@ CASES: list[Callable[[], Table]] = [
     slow_root,
     straddle,
     straddle_after_a_visit,
+    narrow_flights_in_mid_round,
 ]
 
 

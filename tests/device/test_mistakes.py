@@ -269,7 +269,7 @@ def test_motes_that_were_told_no_time_in_mid_round_end_the_cover_at_their_last_v
     desk.until(2)
     visited_at = desk.facts()["at"]
     desk.awake()[0].offer()
-    while any(desk.hosts[mote].mote.election.unvoted_since_s() is None for mote in ALL):
+    while any(desk.hosts[mote].mote.election.open_round() is None for mote in ALL):
         desk.wait(0.05)
     desk.frozen = {3, 4, 5}  # so that the round stands still
     facts = desk.facts(route=sorted(desk.awake()))

@@ -1,18 +1,22 @@
 """Promises 4 and 5 for a flight in frames, on made-up motes that hold exactly what would trip it."""
 
 import random
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
 from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL
-from frostline.formats.answer import BatchState, StoredCodeword
-from frostline.formats.frames import BATCHES_MAX
+from frostline.drone.rosters import Rosters
+from frostline.formats.answer import Answer, BatchState, StoredCodeword
+from frostline.formats.frames import BATCHES_MAX, RoundName
 from frostline.formats.reading import reading_id
 from frostline.formats.visit import FetchRequest
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.disseminate.guided import Guided
-from tests.drone.flights import SURVEY, WIDTH, Flown, fly, kind_of_request, made_up
+from frostline.mote.visit import VisitServer
+from frostline.testbed.replayed_motes import AnswerView
+from tests.drone.flights import SURVEY, WIDTH, Basin, Flown, fly, kind_of_request, made_up, served_by
 from tests.drone.synthetic import Batch, close_batch, draw_batch, scramble, take_reading
 
 QUORUM = range(SURVEY.quorum)
@@ -132,6 +136,30 @@ def test_one_mote_that_slept_in_a_round_leaves_no_gap_if_a_quorum_can_do_without
     mixed = others._replace(serve=lambda mote, frame: (others if mote else sleeper).serve(mote, frame))
     assert fly(mixed, tmp_path, route).verdicts == {"complete"}
     assert fly(made_up(holdings, 57, 9), tmp_path, MORE).outcome.gaps == gaps
+
+
+@pytest.mark.parametrize("is_all_there", [False, True])
+@pytest.mark.parametrize("witnesses", [1, 2])
+def test_a_round_that_was_left_open_is_settled_once_all_that_it_sealed_is_archived(
+    rng: random.Random, tmp_path: Path, witnesses: int, is_all_there: bool
+) -> None:
+    """The second flight's motes have lost what came before hour 10, perhaps a batch of the round too."""
+    batch = draw_batch(rng, 9.9, WIDTH)
+    name = RoundName(*batch.name[:2])
+
+    def basin(hour: float, horizon_hour: float, answer_of: Callable[[int], Answer]) -> Basin:
+        views = {mote: AnswerView(answer_of(mote), horizon_hour * 3_600) for mote in QUORUM}
+        servers = {mote: VisitServer(SURVEY.key_of(mote), view, rng) for mote, view in views.items()}
+        return served_by(servers, SURVEY, Rosters.at_deployment(SURVEY.deployed), hour * 3_600)
+
+    def afterwards(mote: int) -> Answer:
+        state = BatchState.SEALED if mote < witnesses else BatchState.OPEN
+        lacking = () if is_all_there or mote else ((*name, 2 << batch.name.number),)
+        return Answer(mote, 0, [batch.mix(rng)._replace(state=state)], [], outcomes=lacking)
+
+    fly(basin(10, 0, lambda mote: Answer(mote, 0, [], [], 5 * 3_600, name)), tmp_path, QUORUM)
+    gaps = fly(basin(58, 10, afterwards), tmp_path, QUORUM).outcome.gaps
+    assert gaps == ([] if is_all_there and witnesses == 2 else [(0, 9)])
 
 
 def test_every_check_of_a_round_of_many_narrow_batches_is_heeded(

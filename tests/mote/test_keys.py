@@ -169,7 +169,9 @@ def test_a_grant_that_is_repeated_drops_only_the_false_roster() -> None:
     newer = parts_of(Roster.of(2, range(MOTES), MOTES))
     hear(host, 0, *newer)
     grant, _, _ = parse_request_frame(host.config.own_key, host.mote._visit_server._challenge, frames[2])
-    assert not host.ask(frames[2]) and host.ask(grant.request_frame(0, stamp=9))  # as the drone repeats it
+    assert not host.ask(frames[2]) and host.ask(
+        grant.request_frame(0, stamp=20_000)
+    )  # as the drone repeats it
     assert host.mote.freshness.roster.parts() == newer
 
 

@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 
 from frostline.drone.rosters import Rosters
+from frostline.drone.visit_client import TESTBED_VALID_S
 from frostline.errors import Malformed
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import BATCHES_MAX, RoundName
@@ -26,7 +27,6 @@ from frostline.formats.visit import (
 )
 from frostline.mote.storage.index import READINGS_MAX
 from frostline.mote.storage.retention import ROUNDS_MAX
-from frostline.mote.visit import LATE_S_MAX
 from frostline.testbed.drone_link import DroneLink
 from tests.drone.flights import kind_of_request
 from tests.support.mote_host import PAYLOAD, MoteHost, call_on
@@ -98,7 +98,7 @@ def test_a_reply_is_read_from_flash_as_its_frames_leave() -> None:
     store.row_of = lambda *which: reads.append(which) or row_of(*which)
     request = Exchange(
         host.config.own_key, host.mote._visit_server._challenge, DumpRequest(0, 0, 0)
-    ).request_frame(0, stamp=100)
+    ).request_frame(0, stamp=20_000)
     read_by_frame = [len(reads) for _ in host.mote.handle_request(request, host.clock_s)]
     assert len(read_by_frame) > 50 and all(read <= sent + 3 for sent, read in enumerate(read_by_frame))
 
@@ -169,7 +169,7 @@ def test_a_time_that_was_held_back_cannot_turn_the_clock_back_or_date_anything_e
         return host.ask(frame)
 
     is_answered = bool(call_on(ask, host.config, HOUR_S))
-    assert is_answered == (held_s < LATE_S_MAX)
+    assert is_answered == (held_s < TESTBED_VALID_S)
     assert clock.wall_s == pytest.approx(HOUR_S + held_s if is_answered else host.clock_s, abs=1)
     host.wait(60)
     host.visit(host.clock_s - 8 * HOUR_S)

@@ -76,7 +76,7 @@ def test_a_request_under_another_key_gets_no_answer(host: MoteHost) -> None:
             *parts_of(WITHOUT_MOTE_0),
         ):
             exchange = Exchange(key, host.mote._visit_server._challenge, request)
-            assert not host.ask(exchange.request_frame(0, stamp=100))
+            assert not host.ask(exchange.request_frame(0, stamp=20_000))
     assert host.mote.clock.correction_s == 0
     assert host.pull().roster_version == 0
 

@@ -38,6 +38,8 @@ class _OneKey(NamedTuple):
     """As much of a survey as a visit needs."""
 
     config: MoteConfig
+    start_unix_s: float | None = None
+    clock_speed: float = 1
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self.config, name)
@@ -52,9 +54,10 @@ def call_on(
     now_s: float,
     rosters: Rosters | None = None,
     tries: int = 1,
+    is_real: bool = False,
 ) -> Any:
     """A visit at that true time. It takes all, and returns the `AnswerFile` if the mote answers."""
-    survey: Any = _OneKey(config)
+    survey: Any = _OneKey(config, 0 if is_real else None)
     rosters = rosters or Rosters.at_deployment(config.deployed)
     context = VisitContext(survey, rosters, lambda: now_s, window_start_s(survey, now_s), tries)
     business = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), IndexCache())

@@ -25,6 +25,7 @@ from frostline.drone.rosters import Rosters
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
+from frostline.formats.frames import RoundName
 from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey, mac
 from frostline.formats.version import FORMAT, refuse_newer
@@ -68,6 +69,8 @@ CREATE TABLE IF NOT EXISTS health (
 CREATE TABLE IF NOT EXISTS links (
     mote INTEGER NOT NULL, neighbour INTEGER NOT NULL, percent_in INTEGER NOT NULL,
     percent_out INTEGER NOT NULL, PRIMARY KEY (mote, neighbour)) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS open_rounds (
+    flight INTEGER NOT NULL, start_tick INTEGER NOT NULL, nonce INTEGER NOT NULL);
 PRAGMA user_version = {FORMAT};
 """
 _READING = ", ".join(Recovered._fields)
@@ -471,6 +474,20 @@ class Archive:
             self._run("UPDATE missing SET last_hour = min(last_hour, ?)", (window_start_s // HOUR_S - 1,))
         rows = ((one.name.pack(), *one[1:]) for one in missing)
         self._connection.executemany("INSERT INTO missing VALUES (?, ?, ?, ?, ?)", rows)
+
+    def open_rounds(self) -> set[RoundName]:
+        """The rounds that were under way at earlier flights, and that no flight has settled since."""
+        return set(map(RoundName._make, self._run("SELECT start_tick, nonce FROM open_rounds")))
+
+    def note_rounds(self, left_open: Iterable[RoundName], settled: Iterable[RoundName]) -> None:
+        """Once all the rounds that a flight left open are settled, its cover reaches to its take-off."""
+        rows = ((self._flight, *name) for name in left_open)
+        self._connection.executemany("INSERT INTO open_rounds VALUES (?, ?, ?)", rows)
+        query = "SELECT flight FROM open_rounds"
+        waiting = set(self._run(query))
+        self._connection.executemany("DELETE FROM open_rounds WHERE start_tick = ? AND nonce = ?", settled)
+        done = waiting - set(self._run(query))
+        self._connection.executemany("UPDATE flights SET in_round_s = 0 WHERE flight = ?", done)
 
     def _covers(self) -> list[Cover]:
         query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"

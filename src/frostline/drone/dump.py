@@ -131,9 +131,10 @@ def take_all(flight: FlightId, index_cache: IndexCache, client: VisitClient) -> 
     readings = yield from client.fetch_readings((yield from client.fetch_short_ids(sealed_too=True)))
     yield from client.close()
     version = client.freshness.roster_version
-    if max(version, len(codewords), len(readings)) > _COUNT_MAX:
+    outcomes = tuple((*entry[:2], entry.sealed) for entry in index if entry.sealed & ~entry.held)
+    if max(version, len(codewords), len(readings), len(outcomes)) > _COUNT_MAX:
         raise VisitFailed
-    answer = Answer(client.mote, version, codewords, readings, client.in_round_s)
+    answer = Answer(client.mote, version, codewords, readings, client.in_round_s, client.open_round, outcomes)
     return AnswerFile(flight, client.is_current, AnswerBody(pack_body(answer)), client.horizon_s)
 
 

@@ -237,6 +237,7 @@ class Flight:
                 cover, missing = Cover(self.at_s), [one for one in missing if not one.spoils]
                 self._count_nobody()
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
+            archive.note_rounds(self.decoder.open_rounds(cover), self.decoder.settled_rounds())
         self._keep(self.rosters)
         judged = archive.judged()
         ranks = {hour: one.missing_rank for hour, one in enumerate(judged) if one.missing_rank}
@@ -347,7 +348,8 @@ class Flight:
             with suppress(Malformed):  # which says nothing of its codewords
                 yield from self._pull_health(client, opened_s)
         yield from client.close()
-        self.decoder.end_visit(client.mote, VisitEnd(opened_s, client.horizon_s, client.in_round_s))
+        end = VisitEnd(opened_s, client.horizon_s, client.in_round_s, client.open_round)
+        self.decoder.end_visit(client.mote, end)
         if client.is_current:
             visit.state = "current"
         return _health_of(client, opened_s, sum(entry.held.bit_count() for entry in index))

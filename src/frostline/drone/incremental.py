@@ -29,7 +29,7 @@ from frostline.drone.verdicts import (
 from frostline.drone.visit_client import VisitClient
 from frostline.formats.answer import BatchState, FlightId, SourceReading
 from frostline.formats.batch import BatchName
-from frostline.formats.frames import batches_in
+from frostline.formats.frames import RoundName, batches_in
 from frostline.formats.reading import describe_reading, is_authentic, source_of
 from frostline.formats.survey import Survey
 from frostline.formats.visit import IndexEntry
@@ -63,6 +63,7 @@ class VisitEnd(NamedTuple):
     opened_s: float  # its index was read after this
     horizon_s: float
     in_round_s: int
+    open_round: RoundName  # in which it had yet to vote, if `in_round_s`
 
     def in_round_at_s(self, take_off_s: float) -> int:
         """It has cast any vote that it ever will for a round that was planned longer ago than this."""
@@ -89,6 +90,9 @@ class IncrementalDecoder:
         self._rng = rng
         self._rebuilt = archive.batches()
         self._awaiting_seal: set[BatchName] = set()  # rebuilt, or spoken of, since the last `after_visit`
+        self._outcomes: dict[RoundName, int] = defaultdict(int)  # the batches that any mote calls sealed
+        self._outcome_witnesses: dict[RoundName, set[int]] = defaultdict(set)
+        self._awaited = archive.open_rounds()
         self._done: Counter[tuple[int, ...]] = Counter()  # by round: the batches rebuilt and sealed
         self._rebuilt_in: Counter[int] = Counter()  # by hour
         for name, sealed in self._rebuilt.items():
@@ -106,6 +110,9 @@ class IncrementalDecoder:
         self.reaching.pop(mote, None)
         rounds = []
         for entry in index:
+            if entry.outcome and (awaited := RoundName(entry.start_tick, entry.nonce)) in self._awaited:
+                self._outcomes[awaited] |= entry.sealed
+                self._outcome_witnesses[awaited].add(mote)
             if held := entry.held & ~self._done[entry[:3]]:
                 names = [entry.name_of(number) for number in batches_in(held)]
                 for name in names:
@@ -178,6 +185,21 @@ class IncrementalDecoder:
         at_s = self._flight.at_s
         in_round_s = {mote: end.in_round_at_s(at_s) for mote, end in self.heard.items() if end}
         return best_cover(self._survey, at_s, self._horizons_s(self._unfetched()), in_round_s, self.needed_s)
+
+    def open_rounds(self, cover: Cover) -> set[RoundName]:
+        """Those for which the cover ends early."""
+        ends = (end for end in self.heard.values() if end and end.horizon_s <= cover.since_s)
+        return {end.open_round for end in ends if 0 < end.in_round_at_s(cover.at_s) <= cover.in_round_s}
+
+    def settled_rounds(self) -> list[RoundName]:
+        """Of those that earlier flights left open: the rounds of which all that sealed is now archived."""
+        rebuilt = {name[:3] for name in self._rebuilt}
+        return [
+            name
+            for name, witnesses in self._outcome_witnesses.items()
+            if len(witnesses) >= WITNESSES_OF_A_SEAL
+            and all((*name, number) in rebuilt for number in batches_in(self._outcomes[name]))
+        ]
 
     def missing(self, cover: Cover) -> list[MissingBatch]:
         """The batches that failed, with the hours that they may have held."""

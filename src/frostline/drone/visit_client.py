@@ -14,6 +14,7 @@ from frostline.drone.rosters import Rosters
 from frostline.errors import Malformed
 from frostline.formats import visit
 from frostline.formats.answer import SourceReading
+from frostline.formats.frames import RoundName
 from frostline.formats.health import LINKS_PER_REPLY, Battery, Link, Vitals, parse_health, parse_links
 from frostline.formats.survey import Survey
 from frostline.formats.version import FORMAT, NewerFormat
@@ -39,6 +40,10 @@ from frostline.mote.visit import NO_TIME_S
 
 ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old `OpenRequest` replayed
 PAGES_MAX = 128  # more than a flash can fill, so that a captured mote cannot keep the drone for ever
+_VALID_REAL_S = 5  # more than twice the longest that the drone waits for a reply
+TESTBED_VALID_S = (
+    30 * 60
+)  # a testbed's time runs hundreds of times too fast, so a request can be minutes late
 _BAD_REPLIES_MAX = 3
 _PROMPT_S = 20  # an opening that takes longer may leave the mote's readings more than a minute out
 
@@ -68,6 +73,12 @@ class VisitContext:
     roster_witnesses: float = inf  # so many motes with a newer roster prove `rosters` old. Fewer may lie
     newer_rosters: set[int] = field(default_factory=set)  # the motes that showed one
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
+
+    @property
+    def valid_s(self) -> float:
+        """For how long a request is valid. After that, a recording of it gets no answer."""
+        survey = self.survey
+        return TESTBED_VALID_S if survey.start_unix_s is None else _VALID_REAL_S * survey.clock_speed
 
     @property
     def has_old_record(self) -> bool:
@@ -105,6 +116,11 @@ class VisitClient:
         # The mote counts up to the latest time that it was told.
         excess_s = 0 if self.was_told_time else NO_TIME_S[1] - self._bracket_s[1]
         return min(max(self.freshness.in_round_s - excess_s, 0), LAST_S) if self.freshness.in_round_s else 0
+
+    @property
+    def open_round(self) -> RoundName:
+        name = RoundName(self.freshness.open_tick, self.freshness.open_nonce)
+        return name if name.is_valid() else RoundName(0, 0)
 
     def open(self) -> Dialogue[None]:
         """All that the mote will learn of the time is that it lay within the last opening."""
@@ -227,7 +243,8 @@ class VisitClient:
         raise VisitFailed
 
     def _next_stamp(self) -> int:
-        self._stamp = max(self._stamp + 1, int((self._context.now_s() - self._began_s) / STAMP_S))
+        until_s = self._context.now_s() + self._context.valid_s - self._began_s
+        self._stamp = max(self._stamp + 1, int(until_s / STAMP_S))
         if self._stamp > STAMP_MAX:
             raise VisitFailed
         return self._stamp

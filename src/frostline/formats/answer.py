@@ -1,9 +1,9 @@
 """All that a mote has to give the drone, and the file in which the drone keeps it.
 
-An answer's body is a head, a table with an entry of fixed size for each codeword, the codewords' rows, and
-the mote's own readings. The table lets a reader check and walk a thousand codewords without making an object
-for each. The drone puts the body together from a visit, and files it with its own time and judgement under a
-key that no mote has.
+An answer's body is a head, a table with an entry of fixed size for each codeword, the codewords' rows, the
+mote's own readings, and the outcomes that its codewords do not tell. The table lets a reader check and walk a
+thousand codewords without making an object for each. The drone puts the body together from a visit, and files
+it with its own time and judgement under a key that no mote has.
 """
 
 import struct
@@ -16,16 +16,18 @@ from typing import NamedTuple
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.envelope import add_mac, strip_mac
+from frostline.formats.frames import RoundName
 from frostline.formats.reading import MAC_BYTES, READING_BYTES
 from frostline.formats.survey import Survey
 
 NONCE_BYTES = 16
 GENERATION_SIZE_MAX = 80
 
-_HEAD = struct.Struct(">IHIHH")
+_HEAD = struct.Struct(">IHIIIHHH")
 _ENTRY = struct.Struct(f"{NAME_BYTES + 2}sB")  # a shape, then a state
 _OWN = struct.Struct(f"{READING_BYTES}s?")
-_MAGIC = b"FROST\x00A2"
+_OUTCOME = struct.Struct(">IIQ")
+_MAGIC = b"FROST\x00A3"
 _FILE_HEAD = struct.Struct(f">{len(_MAGIC)}sd{NONCE_BYTES}s?d")
 
 
@@ -66,6 +68,9 @@ class Answer(NamedTuple):
     codewords: list[StoredCodeword]
     readings: list[SourceReading]
     in_round_s: int = 0  # at most how long it had been in a round in which it had yet to vote
+    open_round: RoundName = RoundName(0, 0)  # that round
+    # Each is a round's name and its sealed batches, if the mote lacks a codeword of some of those.
+    outcomes: tuple[tuple[int, int, int], ...] = ()
 
 
 class CodewordShape(NamedTuple):
@@ -91,12 +96,14 @@ class AnswerBody:
         if len(raw) < _HEAD.size:
             raise Malformed("the answer has no head")
         self.raw = raw
-        self.mote, self.roster_version, self.in_round_s, held, own = _HEAD.unpack_from(raw)
+        self.mote, self.roster_version, self.in_round_s, *name, held, own, outcomes = _HEAD.unpack_from(raw)
+        self._open_round = RoundName(*name)
         self._rows_start = _HEAD.size + held * _ENTRY.size
         self._table = raw[_HEAD.size : self._rows_start]
         sizes, self._lengths, states = (self._table[NAME_BYTES + n :: _ENTRY.size] for n in range(3))
         self._own_start = self._rows_start + sum(self._lengths)
-        if len(raw) != self._own_start + own * _OWN.size:
+        self._own_end = self._own_start + own * _OWN.size
+        if len(raw) != self._own_end + outcomes * _OUTCOME.size:
             raise Malformed("the answer's size is not what its table says")
         # A table has a thousand entries and only a few values in each column.
         largest = max(set(sizes), default=0)
@@ -116,14 +123,20 @@ class AnswerBody:
             start += length
 
     def readings(self) -> list[SourceReading]:
-        return [SourceReading(*fields) for fields in _OWN.iter_unpack(self.raw[self._own_start :])]
+        return [
+            SourceReading(*fields) for fields in _OWN.iter_unpack(self.raw[self._own_start : self._own_end])
+        ]
 
     def unpack(self) -> Answer:
         held = [
             StoredCodeword(*CodewordShape.unpack(shape)[:2], row, BatchState(state))
             for shape, state, row in self.codewords()
         ]
-        return Answer(self.mote, self.roster_version, held, self.readings(), self.in_round_s)
+        outcomes = tuple(_OUTCOME.iter_unpack(self.raw[self._own_end :]))
+        readings = self.readings()
+        return Answer(
+            self.mote, self.roster_version, held, readings, self.in_round_s, self._open_round, outcomes
+        )
 
 
 class FlightId(NamedTuple):
@@ -143,14 +156,16 @@ class AnswerFile(NamedTuple):
 
 
 def pack_body(answer: Answer) -> bytes:
-    mote, roster_version, codewords, readings, in_round_s = answer
-    parts = [_HEAD.pack(mote, roster_version, in_round_s, len(codewords), len(readings))]
+    mote, roster_version, codewords, readings, in_round_s, open_round, outcomes = answer
+    counts = len(codewords), len(readings), len(outcomes)
+    parts = [_HEAD.pack(mote, roster_version, in_round_s, *open_round, *counts)]
     parts += [
         name.pack() + bytes((generation_size, len(row), state))
         for name, generation_size, row, state in codewords
     ]
     parts += [held.row for held in codewords]
     parts += [_OWN.pack(*own) for own in readings]
+    parts += [_OUTCOME.pack(*outcome) for outcome in outcomes]
     return b"".join(parts)
 
 

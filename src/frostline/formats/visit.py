@@ -3,8 +3,9 @@
 The drone sends a request in one frame, and the mote's reply is one message, cut into numbered *fragments*. To
 mend a loss the drone repeats the request with a bitmap of the fragments that it has, so the mote keeps
 nothing between requests. A visit begins with an `OpenRequest`, whose reply carries a challenge that every
-later MAC binds. Each later frame also has a *stamp*: the time since the drone began the visit. A mote answers
-only a stamp that is higher than the last, and recent, so a recording of the drone gets no answer.
+later MAC binds. Each later frame also has a *stamp*: the time until which it is valid, counted from the
+opening. A mote answers only a stamp that is higher than the last and has not passed, so a recording of the
+drone gets no answer.
 
 What may be too long for one reply comes in *pages*. A page ends with the item that brings it to `PAGE_BYTES`,
 and the drone then asks for what follows that item.
@@ -200,6 +201,8 @@ class FreshnessReport(NamedTuple):
     lost_s: int  # it may lack what it voted for in rounds assigned by then
     missed_s: int  # and what sealed by then without its vote
     in_round_s: int  # at most how long it had been in a round in which it has yet to vote, at the opening
+    open_tick: int  # with the nonce, that round's name
+    open_nonce: int
     pending: int  # its own readings that await a seal
     digests: bytes
 
@@ -255,11 +258,16 @@ class IndexEntry(NamedTuple):
     nonce: int
     max_age_hours: int
     held: int  # a bitmap of batches
-    outcome: int  # 0 while unknown, then 1 more than the bitmap of those that sealed
+    outcome: int  # 0 while unknown, then 1 more than the bitmap of those that sealed, held or not
 
     @property
     def bucket(self) -> int:
         return self.start_tick // _BUCKET_TICKS % BUCKETS
+
+    @property
+    def sealed(self) -> int:
+        """A bitmap of the batches that are known to have sealed."""
+        return max(self.outcome - 1, 0)
 
     def name_of(self, number: int) -> BatchName:
         return BatchName(self.start_tick, self.nonce, number, self.max_age_hours)

@@ -103,7 +103,7 @@ class Mote:
         )
         self._hints = Hints(store, radio, election)
         self._view = MoteView(
-            shape, store, freshness, keys, radio, gossip.take_part, election.unvoted_since_s, telemetry
+            shape, store, freshness, keys, radio, gossip.take_part, election.open_round, telemetry
         )
         self._visit_server = VisitServer(config.own_key, self._view, rng)
         self.outbox = layer.outbox

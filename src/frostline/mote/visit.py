@@ -5,8 +5,8 @@ mote remembers of a visit is its nonce, its challenge, its last stamp and the in
 drone can vanish at any frame.
 
 Frames to the drone are outside the transmit budget only if the real drone is known to be asking. A request
-shows that by the challenge and by a new and recent stamp, so a visit is over when the drone stops sending. A
-call or an opening cannot show it, and so the reply to one is *unproven* and comes out of the budget.
+shows that by the challenge and by a new stamp that has not passed, so a visit is over when the drone stops
+sending. A call or an opening cannot show it, so the reply to one is *unproven* and comes out of the budget.
 """
 
 from collections.abc import Callable, Iterator
@@ -18,7 +18,7 @@ from frostline.coding.basis import combine
 from frostline.errors import Malformed
 from frostline.formats import visit
 from frostline.formats.answer import SourceReading
-from frostline.formats.frames import RosterPart, RoundName, batches_in
+from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName, batches_in
 from frostline.formats.health import LINKS_PER_REPLY, Link, Vitals, pack_health
 from frostline.formats.packing import pack_integers
 from frostline.formats.records import ReadingState
@@ -44,9 +44,6 @@ from frostline.mote.repair.freshness import Freshness
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S
 
-# A request that is later than this was held back. A testbed's time runs hundreds of times too fast, so that
-# an honest one can be minutes late.
-LATE_S_MAX = 30 * 60
 NO_TIME_S = 0, LAST_S - 1  # the `TimeSync` of a drone that doubts its own clock
 
 
@@ -105,7 +102,7 @@ class VisitServer:
             is_spent = exchange.request.nonce == self._nonce and self._stamp > 0
             if is_spent or not self._view.take_unproven():
                 raise Malformed("an opening is a replay, or one too many")
-        elif stamp <= self._stamp or self._view.open_for_s() > stamp * STAMP_S + LATE_S_MAX:
+        elif stamp <= self._stamp or self._view.open_for_s() > stamp * STAMP_S:
             raise Malformed("a request is a replay, or was held back")
         else:
             self._view.refund_unproven(self._unproven)
@@ -207,7 +204,7 @@ class MoteView:
         keys: MeshKeys,
         radio: Transceiver,
         take_roster_part: Callable[[RosterPart], None],
-        unvoted_since_s: Callable[[], int | None],
+        open_round: Callable[[], tuple[RoundName, int] | None],
         telemetry: Telemetry,
     ) -> None:
         self.attachment = b""  # the host's, which goes into the health report unread
@@ -220,7 +217,7 @@ class MoteView:
         self._neighbours = radio.neighbours
         self._take_roster_part = take_roster_part
         self._budget = radio.budget
-        self._unvoted_since_s = unvoted_since_s
+        self._open_round = open_round
         self._opened = store.clock.sample()
         self._opened_by_s = LAST_S  # in true time
 
@@ -279,12 +276,14 @@ class MoteView:
         return [Link(mote, percent(link.prr_in), percent(link.prr_out)) for mote, link in table.items()]
 
     def freshness(self) -> FreshnessReport:
-        since_s = self._unvoted_since_s()
+        name, since_s = self._open_round() or (RoundName(0, 0), LAST_S)
         return FreshnessReport(
             roster_version=self._freshness.roster.version,
             lost_s=self._freshness.lost_s(),
             missed_s=self._freshness.missed_s(),
-            in_round_s=0 if since_s is None else max(self._opened_by_s - since_s, 0),
+            in_round_s=max(self._opened_by_s - since_s, 0),
+            open_tick=name.start_tick,
+            open_nonce=name.nonce,
             pending=len(self._store.pending),
             digests=b"",
         )
@@ -293,7 +292,7 @@ class MoteView:
         rounds = self._store.rounds
         for name in sorted(rounds):
             if (index := rounds.get(name)) and index.held:
-                outcome = 0 if index.sealed is None else 1 + (index.sealed & index.held)
+                outcome = 0 if index.sealed is None else 1 + index.sealed % (1 << BATCHES_MAX)
                 yield IndexEntry(*name, index.max_age_hours, index.held, outcome)
 
     def rows(self, name: RoundName, number: int) -> tuple[bytes, ...]:

@@ -112,6 +112,8 @@ class AnswerView:
             held[key] |= 1 << number
             if state != BatchState.OPEN:
                 sealed[key] = sealed.get(key, 0) | (state == BatchState.SEALED) << number
+        lacking = {(start_tick, nonce): batches for start_tick, nonce, batches in answer.outcomes}
+        sealed = {key: batches | lacking.get(key[:2], 0) for key, batches in sealed.items()}
         self._entries = [IndexEntry(*key, held[key], sealed.get(key, -1) + 1) for key in sorted(held)]
 
     def report(self) -> OpenReply:
@@ -121,7 +123,8 @@ class AnswerView:
     def freshness(self) -> FreshnessReport:
         answer = self._answer
         pending = sum(not own.sealed for own in answer.readings)
-        return FreshnessReport(answer.roster_version, self._lost_s, 0, answer.in_round_s, pending, b"")
+        version = answer.roster_version
+        return FreshnessReport(version, self._lost_s, 0, answer.in_round_s, *answer.open_round, pending, b"")
 
     def index(self) -> Iterator[IndexEntry]:
         return iter(self._entries)

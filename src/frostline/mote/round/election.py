@@ -129,11 +129,12 @@ class RootElection:
         scale = max(running.limit_scale, 1.0) if self._gave_up_last else running.limit_scale
         return running.participant.elapsed_s < _BUSY_S * scale
 
-    def unvoted_since_s(self) -> int | None:
-        """For the drone: the earliest true time of joining a round in which the mote has yet to vote."""
+    def open_round(self) -> tuple[RoundName, int] | None:
+        """For the drone: any round in which the mote has yet to vote, and the earliest that it joined it."""
         running = self.running
-        is_unvoted = running is not None and running.state is not RoundState.VOTED
-        return running.participant.joined_after_s if running and is_unvoted else None
+        if running is None or running.state is RoundState.VOTED:
+            return None
+        return running.name, running.participant.joined_after_s
 
     def await_first_round(self) -> None:
         opening_s = self._radio.layer.opening_round_s()
