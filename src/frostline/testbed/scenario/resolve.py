@@ -22,6 +22,7 @@ from frostline.testbed.random_streams import stream
 from frostline.testbed.scenario import csv_inputs, placement
 from frostline.testbed.scenario.layouts import DEFAULT_BATTERY_J, load_layout
 from frostline.testbed.scenario.outlines import load_outline
+from frostline.testbed.scenario.reference import reference_basin
 from frostline.testbed.scenario.resolved import Basin, FlightPlan, ResolvedScenario
 from frostline.testbed.scenario.schema import (
     BasinTable,
@@ -99,7 +100,11 @@ def _basin(basin: BasinTable, radio: RadioTable, seed: int, path: Path) -> Basin
             ground, origin = load_outline(*file_of("basin", "outline", basin.outline))
             geography = Geography(origin)
         if radio.shadowing:
-            points, links = shadowed_basin(ground, basin.motes, radio.shadowing, rng)
+            points, links = (
+                reference_basin(basin.motes, radio.shadowing, seed)
+                if basin.shape
+                else shadowed_basin(ground, basin.motes, radio.shadowing, rng)
+            )
             return Basin([(x, y) for x, y in points.tolist()], batteries_j, links, geography)
         points = placement.scatter(ground, basin.motes, rng)
         if radio.neighbours:

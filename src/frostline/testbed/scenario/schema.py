@@ -33,6 +33,7 @@ from frostline.testbed.scenario.values import (
 
 Kind = Annotated[str, Meta(pattern=rf"\A({'|'.join(KINDS)})\Z", description="one of " + ", ".join(KINDS))]
 GradeKey = Annotated[GradeName, Meta(description="one of " + ", ".join(get_args(GradeName)))]
+Shape = Annotated[Literal["reference"], Meta(description="reference")]
 RadioModel = Annotated[Literal["ideal", "cc2420"], Meta(description="ideal or cc2420")]
 LinkLayerName = Annotated[
     str, Meta(pattern=rf"\A({'|'.join(LINK_LAYERS)})\Z", description="one of " + ", ".join(LINK_LAYERS))
@@ -45,6 +46,7 @@ class BasinTable(Struct):
     layout: Text | None = None
     motes: Count | None = None
     outline: Text | None = None
+    shape: Shape | None = None
 
 
 class RadioTable(Struct):
@@ -177,7 +179,10 @@ def write_scenario(path: Path, table: Mapping[str, Any]) -> None:
 def scenario_from(table: Mapping[str, Any], path: Path) -> Scenario:
     """Check a scenario's tables. `path` is the name that errors give it."""
     scenario = _convert(table, Scenario, f"{path}: ")
-    if _given(scenario.basin) not in (["layout"], ["motes"], ["motes", "outline"]):
+    if scenario.basin.shape:
+        if _given(scenario.basin) != ["motes", "shape"] or not scenario.radio.shadowing:
+            raise UserError(f"{path}: basin: `shape` goes with `motes` and `shadowing` alone; remove it")
+    elif _given(scenario.basin) not in (["layout"], ["motes"], ["motes", "outline"]):
         raise UserError(f"{path}: basin: give either `layout`, or `motes` with or without `outline`")
     of_links = _given(scenario.radio, ("links", "shadowing", "neighbours", "loss"))
     if of_links not in (["links"], ["shadowing"], ["neighbours", "loss"]):

@@ -23,7 +23,7 @@ _EDGE_DB = 1.3  # the scale of the logistic curve
 _FAINTEST = 0.05  # a fainter link is left out
 _CANDIDATES_PER_USABLE = 12  # so many nearest neighbours reach about 3.5 ranges, or 18 dB
 _CANDIDATE_RANGES = 3.5
-_SPARE_SHARE = 0.06  # of the motes: so many more are scattered, since some will be cut off
+SPARE_SHARE = 0.06  # of the motes: so many more are scattered, since some will be cut off
 _POWER_STEP_DB = 0.1
 
 
@@ -72,16 +72,23 @@ class _LinkBudget:
         return graph_of(self._ends.T[self._needs_db <= self.power_db], self._motes)
 
     def links(self, kept: list[int]) -> Links:
-        """Among these motes, each under its place in the list."""
-        ids = {mote: place for place, mote in enumerate(kept)}
-        deliveries = (self._best / (1 + np.exp(-(self._gain_db + self.power_db) / _EDGE_DB))).round(3)
-        heard = deliveries >= _FAINTEST
-        rows = self._ends[heard].tolist(), self._ends[::-1][heard].tolist(), deliveries[heard].tolist()
-        links: Links = [[] for _ in kept]
-        for sender, receiver, delivery in zip(*rows, strict=True):
-            if sender in ids and receiver in ids:
-                links[ids[sender]].append((ids[receiver], delivery))
-        return [sorted(out) for out in links]
+        return links_among(kept, self._ends, deliveries_at(self._gain_db + self.power_db, self._best))
+
+
+def deliveries_at(margins_db: NDArray[np.float64], best: float) -> NDArray[np.float64]:
+    return (best / (1 + np.exp(-margins_db / _EDGE_DB))).round(3)
+
+
+def links_among(kept: list[int], ends: NDArray[np.intp], deliveries: NDArray[np.float64]) -> Links:
+    """Each mote goes by its place in `kept`. The two rows of `deliveries` are there, and back."""
+    ids = {mote: place for place, mote in enumerate(kept)}
+    heard = deliveries >= _FAINTEST
+    rows = ends[heard].tolist(), ends[::-1][heard].tolist(), deliveries[heard].tolist()
+    links: Links = [[] for _ in kept]
+    for sender, receiver, delivery in zip(*rows, strict=True):
+        if sender in ids and receiver in ids:
+            links[ids[sender]].append((ids[receiver], delivery))
+    return [sorted(out) for out in links]
 
 
 def shadowed_links(points: Points, grade: GradeName, rng: np.random.Generator, range_m: float = 0) -> Links:
@@ -93,9 +100,9 @@ def shadowed_basin(
     ground: shapely.Geometry, motes: int, grade: GradeName, rng: np.random.Generator
 ) -> tuple[Points, Links]:
     """Motes on that ground, all joined by usable links. Where too few would be, radios get more power."""
-    points = scatter(ground, motes + int(_SPARE_SHARE * motes), rng)
+    points = scatter(ground, motes + int(SPARE_SHARE * motes), rng)
     budget = _LinkBudget(points, GRADES[grade], rng)
-    while len(joined := _joined_motes(budget.usable())) < motes and budget.power_db < budget.most_power_db:
+    while len(joined := joined_motes(budget.usable())) < motes and budget.power_db < budget.most_power_db:
         budget.power_db += _POWER_STEP_DB
     # Any start of a breadth-first order is joined. Only ground in distant pieces needs more than that.
     cut_off = np.setdiff1d(np.arange(len(points)), joined)
@@ -103,7 +110,7 @@ def shadowed_basin(
     return points[kept], budget.links(kept)
 
 
-def _joined_motes(graph: csr_array) -> NDArray[np.int32]:
+def joined_motes(graph: csr_array) -> NDArray[np.int32]:
     """Those of the largest part, in breadth-first order."""
     start = int(largest_part(graph).argmax())
     order: NDArray[np.int32] = breadth_first_order(graph, start, directed=False, return_predecessors=False)
