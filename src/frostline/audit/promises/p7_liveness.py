@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from frostline.audit.history import History
 from frostline.audit.necks import Neck, binding_necks, lasting_split
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import LedgerRow
@@ -39,6 +40,10 @@ class Liveness(Checker):
 
     promise = "7"
     title = "Sealing goes on"
+
+    def __init__(self, history: History, jobs: int) -> None:
+        super().__init__(history, jobs)
+        self.judged: set[LedgerRow] = set()  # the readings that `conclude` held to a deadline
 
     def conclude(self) -> None:
         survey = self.record.survey
@@ -95,6 +100,7 @@ class Liveness(Checker):
             if is_late and self._is_excused_by_a_neck(row, deadline):
                 self.finding.count("delays_excused_by_a_neck")
                 continue
+            self.judged.add(row)
             offered[int(row.at)] += 1
             if is_late:
                 late[int(row.at)].append(row)

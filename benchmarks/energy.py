@@ -1,0 +1,134 @@
+"""The energy that the project quotes: each link layer on the same reference basins, for the same hours.
+
+    .venv/bin/python -m benchmarks.energy FOLDER [--hours 50] [--link-layer NAME]... [--ground harsh]
+
+It prints a row for each run, and then each link layer's median over the seeds. Energy is in mJ a mote-hour,
+start-up included. The season has 3,000 motes, no faults, and a flight every 12 hours and at the end.
+
+A survey hour takes about a minute of one core with the default link layer, and up to three with the others.
+Runs are kept in FOLDER and used again, so empty it after a change of the code. Of a run that is longer than
+--hours the figures are those of its first hours, and the promises are judged on all of it.
+"""
+
+from functools import partial
+from itertools import groupby, product
+from pathlib import Path
+from statistics import fmean, median
+from typing import NamedTuple
+
+import click
+import numpy as np
+
+from frostline.audit.check import check_run
+from frostline.audit.record import read_record
+from frostline.audit.sweep import sweep
+from frostline.cli.main import main
+from frostline.cli.options import jobs_option, seeds_option
+from frostline.compiled import restart_compiled
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.testbed.scenario.resolved import ResolvedScenario
+from frostline.testbed.sim.simulator import Simulator
+
+HOURS = 50
+FLIGHT_HOURS = 11.9, 23.9, 35.9, 47.9, 49.9
+LATE_HOURS = 1.5  # promise 7's deadline while all motes are up
+LINK_LAYERS = "rendezvous", "lpl", "scp", "tsch"
+
+
+class Case(NamedTuple):
+    """One run."""
+
+    link_layer: str
+    ground: str
+    seed: int
+
+
+class Row(NamedTuple):
+    """What one run showed."""
+
+    case: Case
+    mean_mj: float
+    busiest_mj: float
+    in_time: float  # the share of accepted readings
+    peak_frames: int
+    verdict: str
+
+
+def season_of(case: Case, motes: int) -> ResolvedScenario:
+    table = {
+        "name": f"{case.ground}-{case.seed}",
+        "seed": case.seed,
+        "hours": HOURS,
+        "readings_per_hour": round(4 * motes / 15),
+        "basin": {"motes": motes, "shape": "reference"},
+        "radio": {"shadowing": case.ground},
+        "flight": [{"at": at} for at in FLIGHT_HOURS],
+    }
+    return resolve_scenario(table).on_radio(None, case.link_layer)
+
+
+def measure(folder: Path, motes: int, hours: int, case: Case) -> Row:
+    run = folder / "-".join(map(str, case))
+    if not run.exists():
+        Simulator(season_of(case, motes), run, DEFAULT_PROTOCOL).run(hours)
+    record = read_record(run)
+    if record.hours < hours or record.survey.motes != motes:
+        raise click.ClickException(f"{run} is shorter, or of another size; remove it")
+    radio = [row for row in record.radio if row.hour < hours]
+    by_mote_mj = np.sort(np.bincount([row.mote for row in radio], [row.energy_mj for row in radio])) / hours
+    due = [row for row in record.ledger if row.outcome == "accepted" and row.at + LATE_HOURS <= hours]
+    breached = [promise for promise, finding in check_run(run).items() if finding.breaches]
+    verdict = f"breaks {', '.join(breached)}" if breached else "all kept"
+    return Row(
+        case,
+        float(by_mote_mj.mean()),
+        float(by_mote_mj[-motes // 100 :].mean()),
+        fmean(row.sealed_at <= row.at + LATE_HOURS for row in due),
+        max(row.peak_frames for row in radio),
+        f"{verdict} in {record.hours:.0f} hours",
+    )
+
+
+def lines_of(rows: list[Row]) -> list[str]:
+    lines = [
+        "| link layer | seed | mean mote | busiest 1% | sealed in 90 minutes | most frames in an hour"
+        " | promises |",
+        "| --- | --: | --: | --: | --: | --: | --- |",
+    ]
+    for link_layer, group in groupby(sorted(rows), lambda row: row.case.link_layer):
+        own = list(group)
+        lines += [
+            f"| {link_layer} | {row.case.seed} | {row.mean_mj:.1f} | {row.busiest_mj:.1f}"
+            f" | {row.in_time:.2%} | {row.peak_frames:,} | {row.verdict} |"
+            for row in own
+        ]
+        mean_mj, busiest_mj = median(row.mean_mj for row in own), median(row.busiest_mj for row in own)
+        lines.append(f"| **{link_layer}** | median | {mean_mj:.1f} | **{busiest_mj:.1f}** | | | |")
+    return lines
+
+
+@click.command(help=__doc__)
+@click.argument("folder", type=click.Path(path_type=Path))
+@click.option("--hours", type=click.IntRange(2, HOURS), default=HOURS)
+@click.option("--link-layer", "link_layers", multiple=True, default=LINK_LAYERS)
+@click.option("--ground", type=click.Choice(["rough", "harsh"]), default="rough")
+@click.option("--motes", default=3_000)
+@seeds_option("1..3")
+@jobs_option
+def energy(
+    folder: Path,
+    hours: int,
+    link_layers: tuple[str, ...],
+    ground: str,
+    motes: int,
+    seeds: range,
+    jobs: int | None,
+) -> None:
+    cases = [Case(link_layer, ground, seed) for link_layer, seed in product(link_layers, seeds)]
+    click.echo("\n".join(lines_of(list(sweep(partial(measure, folder, motes, hours), cases, jobs)))))
+
+
+if __name__ == "__main__":
+    restart_compiled()
+    main(energy)
