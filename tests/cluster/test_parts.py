@@ -1,5 +1,6 @@
 """The parts of a host, one at a time."""
 
+from collections import Counter
 from contextlib import closing
 from pathlib import Path
 from typing import Any
@@ -11,11 +12,14 @@ from frostline.record.events import Drained
 from frostline.testbed.cluster import gateway, rpc
 from frostline.testbed.cluster.config import Cluster, ClusterConfig, digest_of, make_secret, read_secret
 from frostline.testbed.cluster.directory import INDEX_VARIABLES, own_index, read_directory
+from frostline.testbed.cluster.events import AnswersStored, Landed
+from frostline.testbed.cluster.flights import FlightOperator
 from frostline.testbed.cluster.outbox import Outbox
 from frostline.testbed.process import machine, wire
 from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.worker import Worker
 from frostline.testbed.scenario.resolve import resolve_scenario
+from frostline.testbed.scenario.resolved import FlightPlan
 from tests.support.process_rig import GIVE_UP_S
 from tests.support.stub_motes import scenario
 
@@ -130,3 +134,29 @@ def test_a_gateway_lets_in_only_authentic_frames() -> None:
             assert child.ask(gateway.Gateway.hand_over)[0].refused == len(forged)
         finally:
             child.stop()
+
+
+def test_a_flight_waits_for_a_dead_host_once_and_visits_the_others_in_turn(tmp_path: Path) -> None:
+    """The drone visits 3,000 motes in six groups, and each used to wait for every host."""
+    made, calls = cluster(100, motes=3_000, neighbours=10, loss=0.1), Counter[int]()
+    dead, asked = range(0, 100, 3), list[int]()
+
+    class Channel(rpc.RpcChannel):
+        def connect(self) -> None:
+            calls[self._host] += 1
+            if self._host in dead:
+                raise rpc.Unreachable(self._host)
+
+        def ask(self, request: rpc.HostRequest, reply: Any) -> Any:
+            assert isinstance(request, rpc.VisitMotes)
+            asked.extend(request.requests)
+            return {}
+
+    stored: list[AnswersStored | Landed] = []
+    operator = FlightOperator(
+        made, tmp_path, lambda host: Channel(KEY, host, ("", 0), 1), stored.append, None
+    )
+    operator.fly(FlightPlan(0, 0.0, tuple(range(3_000)), roll_call=False))
+    assert {calls[host] for host in dead} == {1}
+    assert max(calls.values()) <= 3  # that first call, and a group or two
+    assert sorted(asked) == [mote for mote in range(3_000) if made.host_of[mote] not in dead]

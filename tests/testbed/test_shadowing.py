@@ -1,8 +1,11 @@
 """Shadowed links are as uneven as docs/scenarios.md says, and join every mote that is placed for them."""
 
+from hashlib import sha256
+
 import numpy as np
 import pytest
 
+from frostline.errors import UserError
 from frostline.plan.load_model import LinkGraph
 from frostline.testbed.scenario.resolve import resolve_scenario
 from tests.support.stub_motes import scenario
@@ -20,3 +23,27 @@ def test_a_grade_has_its_degree_and_many_grey_links(grade: str, usable: float, b
     assert shares.max() == best
     assert 0.38 < ((shares > 0.1) & (shares < 0.8)).mean() < 0.52
     assert np.mean([abs(share - links.get(link[::-1], 0)) > 0.2 for link, share in links.items()]) > 0.2
+
+
+@pytest.mark.parametrize(
+    ("grade", "seed", "digest"),
+    [
+        ("rough", 1, "2934163baa30"),
+        ("rough", 2, "e84a9459794f"),
+        ("rough", 3, "94edcf1a96ea"),
+        ("harsh", 1, "2f78cd0b0751"),
+    ],
+)
+def test_a_seed_names_a_reference_basin_for_good(grade: str, seed: int, digest: str) -> None:
+    """The quoted figures are of these basins. The digests are of files made by a second implementation."""
+    table = scenario(name=grade, seed=seed, hours=1, motes=3_000, k=800, radio={"shadowing": grade})
+    basin = resolve_scenario(table | {"basin": {"motes": 3_000, "shape": "reference"}}).basin
+    length_m, width_m = np.ptp(basin.positions_m, axis=0)
+    assert length_m / width_m == pytest.approx(2, rel=0.02)
+    assert sha256(repr((basin.positions_m, basin.links)).encode()).hexdigest()[:12] == digest
+
+
+def test_a_reference_basin_has_shadowed_links() -> None:
+    table = scenario(motes=30, neighbours=10, loss=0.1) | {"basin": {"motes": 30, "shape": "reference"}}
+    with pytest.raises(UserError, match="`shape` goes with"):
+        resolve_scenario(table)

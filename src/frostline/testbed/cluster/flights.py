@@ -62,10 +62,21 @@ class ClusterTransport:
             time.sleep(_CLOCKS_AGREE_WALL_S)
         return now_s
 
+    def route(self, motes: Sequence[int]) -> list[int]:
+        """Those whose hosts take a call, host by host.
+
+        A flight has hundreds of exchanges, and each waits for the slowest of its hosts. So the dead are
+        found first, all in one time-out, and the motes that are visited together are those of a few hosts.
+        """
+        with ThreadPoolExecutor(len(self._channels)) as pool:
+            is_up = list(pool.map(_takes_a_call, self._channels))
+        host_of = self._cluster.host_of
+        return sorted((mote for mote in motes if is_up[host_of[mote]]), key=host_of.__getitem__)
+
     def exchange(
         self, motes: Sequence[int], request_for: Callable[[int], bytes]
     ) -> Iterator[tuple[int, bytes]]:
-        """All hosts are called at once, so dead ones cost one time-out however many they are."""
+        """All their hosts are called at once."""
         motes_of = defaultdict(list)
         for mote in motes:
             motes_of[self._cluster.host_of[mote]].append(mote)
@@ -87,6 +98,13 @@ class ClusterTransport:
                     requests = {mote: request_for(mote) for mote in motes[first : first + _MOTES_A_REQUEST]}
                     answers |= self._channels[host].ask(VisitMotes(requests), dict[int, bytes])
         return answers
+
+
+def _takes_a_call(channel: RpcChannel) -> bool:
+    with closing(channel), suppress(Unreachable):  # the host would hang up on an idle connection anyway
+        channel.connect()
+        return True
+    return False
 
 
 class FlightOperator:
@@ -122,7 +140,8 @@ class FlightOperator:
         survey = self._cluster.survey
         drone.rosters.retire(survey, flight.retire, self._cluster.config.now_s())
         at_take_off = deepcopy(drone.rosters)
-        files = {pulled.mote: pulled.file for pulled in drone.pull_moving(flight.motes, transport)}
+        pulled = drone.pull_moving(transport.route(flight.motes), transport)
+        files = {dump.mote: dump.file for dump in pulled}
         versions = (parse_answer_file(survey, file).body.roster_version for file in files.values())
         if max(versions, default=0) > drone.rosters.standing.version:
             _logger.warning("flight %d is given up: motes know a newer roster than the log", flight.number)
