@@ -76,7 +76,8 @@ class _LinkBudget:
 
 
 def deliveries_at(margins_db: NDArray[np.float64], best: float) -> NDArray[np.float64]:
-    return (best / (1 + np.exp(-margins_db / _EDGE_DB))).round(3)
+    deliveries: NDArray[np.float64] = best / (1 + np.exp(-margins_db / _EDGE_DB))
+    return deliveries.round(3)
 
 
 def links_among(kept: list[int], ends: NDArray[np.intp], deliveries: NDArray[np.float64]) -> Links:
