@@ -47,6 +47,7 @@ from frostline.mote.time.clock import LAST_S
 # A request that is later than this was held back. A testbed's time runs hundreds of times too fast, so that
 # an honest one can be minutes late.
 LATE_S_MAX = 30 * 60
+NO_TIME_S = 0, LAST_S - 1  # the `TimeSync` of a drone that doubts its own clock
 
 
 class StoreView(Protocol):
@@ -248,6 +249,7 @@ class MoteView:
             wall_s=int(min(max(self._store.clock.wall_s, 0), LAST_S)),
             room_bytes=max(self._store.room_bytes(), 0),
             neighbours=len(self._neighbours.table),
+            life=self._store.owner.life if self._store.owner else 0,
             challenge=b"",
         )
 
@@ -306,8 +308,9 @@ class MoteView:
 
     def take_time_sync(self, sync: TimeSync) -> None:
         self._opened_by_s = sync.latest_s
-        with suppress(OSError):
-            self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s)
+        if (sync.earliest_s, sync.latest_s) != NO_TIME_S:
+            with suppress(OSError):
+                self._freshness.synchronise(self._opened, sync.earliest_s, sync.latest_s)
         if sync.admitted:
             self._freshness.admit(sync.admitted - 1)
 
