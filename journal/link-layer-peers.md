@@ -6,6 +6,8 @@ The default link layer needs something honest to be measured against. `--link-la
 **Neither is fit to be the default.** `scp` is cheap while it may send more frames than promise 6 allows, and within that budget it fails at 3,000 motes.
 
 ## At 3,000 motes on rough ground
+These are the runs made while they were built. [Later ones](reference-basins.md) share their basins, commit and hours with the default, and only those can be compared with it.
+
 Seed 1, no faults, no flights, start-up included, compiled. Each is one run, ended after as many hours as there was time for. Energy is in mJ a mote-hour.
 
 | | commit | hours | mean | busiest 1% | dearest mote | sealed within 90 minutes | most frames in an hour |

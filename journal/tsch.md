@@ -25,6 +25,8 @@ Every unicast is acknowledged, with up to 8 tries and exponential back-off. The 
 The radio's model gives a link layer no MAC header to write in. So a short frame pays 4 bytes for one, and a full frame goes without, inside a burst.
 
 ## The figure
+[Later runs](reference-basins.md) share their basins, commit and hours with the default, and only those can be compared with it. One of the three stormed.
+
 Rough ground (`ground.py`, seed 1), 3,000 motes, compiled, at commit 927638f, with start-up. Energies are mJ a mote-hour. Each row is one run.
 
 | unicast slotframe | mean, first 6 hours | busiest 1% | a longer run: mean / busiest 1% | rounds short of votes |

@@ -24,7 +24,8 @@ The tortures were stopped well short of their 1,000, 2,000 and 500 seeds. `make 
 | cc2420, 50 hours | 120.8, 111.5, 120.5 | 116.0, 115.6, 122.9 at 46f198b |
 | ideal radio, 10 hours | 155.6, 145.1, 146.0 | 153.3, 150.7, 156.3 at 0b67a9f |
 
-So the ideal radio's figure may have risen by about 3%. Its mean did not.
+Those basins were square. The project now quotes [longer ones](reference-basins.md), which cost more.
+The ideal radio's figure may have risen by about 3%. Its mean did not.
 
 The change to those seven tests was reviewed afterwards, and is as strict. db6e3fe was reviewed too, and can only take votes away.
 
