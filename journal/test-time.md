@@ -36,8 +36,9 @@ Each run is from a fresh clone, pinned to cores that other work also used. The l
 | --- | --- | --- | --- | --- |
 | `make test`, with the first list | f1fea48 | 2 | 14 to 44 | 12.0 |
 | `make test`, with six more tests moved, and without Chromium, tshark, GDAL and Prometheus (21 skipped) | ad338c5 | 2 | 11 to 32 | 10.2 |
+| `make test`, with all those programs, and about 100 newer tests | 967ce87 | 2 | 14 to 35 | 12.0 |
 | `.ci/run` | f1fea48 | 4 | 11 to 44 | 24.8, of which 17.0 in `make test-long` |
 
-Two, three and four tests failed in those runs, on rules and pages that were being changed then. They ran to their ends or failed early, so the times may be a little short.
+In that order 2, 3, 1 and 4 tests failed in those runs, on rules and pages that were being changed then. They ran to their ends or failed early, so the times may be a little short.
 
 The first list was made from times on 32 cores, and was too hopeful for tests of many processes. The README's walk-through took 43 s there, and 79 s on 2.
