@@ -90,6 +90,18 @@ def test_the_drone_is_answered_however_many_calls_came_before(host: MoteHost) ->
     assert not host.ask(pack_call([host.config.mote]))
 
 
+@pytest.mark.parametrize("recordings", [1, 2, 30])
+def test_and_however_many_old_openings(host: MoteHost, recordings: int) -> None:
+    recorded = []
+    for _ in range(recordings + 1):
+        recorded.append(record_a_visit(host)[0])
+        host.wait(60)
+    for second in range(HOUR_S):
+        host.ask(recorded[second % recordings])
+        host.wait(1)
+        assert second % 400 or host.visit().current
+
+
 @pytest.mark.parametrize("reboots", [False, True])
 def test_and_by_a_mote_that_has_spent_its_budget_at_no_cost_to_it(host: MoteHost, reboots: bool) -> None:
     while host.mote.radio.budget.frames_left():

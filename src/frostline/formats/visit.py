@@ -60,7 +60,7 @@ class OpenRequest(NamedTuple):
     """Opens a visit in that format. The reply is an `OpenReply`. No later format may change this layout."""
 
     format: int
-    nonce: bytes
+    nonce: bytes  # it begins with the drone's time, so that a later opening has a greater one
 
 
 class TimeSync(NamedTuple):

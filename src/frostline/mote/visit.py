@@ -56,7 +56,7 @@ class StoreView(Protocol):
     def open_for_s(self) -> float:
         """How long ago the visit began."""
 
-    def take_unproven(self) -> bool:
+    def take_unproven(self, is_new: bool) -> bool:
         """Whether the reply to an opening may go. If so, it is counted."""
 
     def refund_unproven(self, frames: int) -> None:
@@ -91,6 +91,7 @@ class VisitServer:
         self._view = view
         self._rng = rng
         self._nonce = b""
+        self._greatest_nonce = b""
         self._challenge = b""
         self._stamp = 0  # of the last request of this visit
         self._unproven = 0  # replies to its opening
@@ -99,8 +100,10 @@ class VisitServer:
         """The frames that answer this one. Raises `Malformed` if it deserves none."""
         exchange, had, stamp = visit.parse_request_frame(self._own_key, self._challenge, frame)
         if isinstance(exchange.request, visit.OpenRequest):
-            is_spent = exchange.request.nonce == self._nonce and self._stamp > 0
-            if is_spent or not self._view.take_unproven():
+            nonce = exchange.request.nonce
+            is_new = nonce > self._greatest_nonce  # which a recording can be only once
+            self._greatest_nonce = max(nonce, self._greatest_nonce)
+            if (nonce == self._nonce and self._stamp) or not self._view.take_unproven(is_new):
                 raise Malformed("an opening is a replay, or one too many")
         elif stamp <= self._stamp or self._view.open_for_s() > stamp * STAMP_S:
             raise Malformed("a request is a replay, or was held back")
@@ -231,8 +234,8 @@ class MoteView:
         clock = self._store.clock
         return max(clock.monotonic_s - self._opened.monotonic_s, clock.hardware_s - self._opened.hardware_s)
 
-    def take_unproven(self) -> bool:
-        return self._budget.take_unproven(is_call=False)
+    def take_unproven(self, is_new: bool) -> bool:
+        return self._budget.take_unproven(is_new)
 
     def refund_unproven(self, frames: int) -> None:
         self._budget.refund_unproven(frames)

@@ -150,7 +150,7 @@ class AnswerView:
     def open_for_s(self) -> float:
         return 0
 
-    def take_unproven(self) -> bool:
+    def take_unproven(self, is_new: bool) -> bool:
         return True
 
     def refund_unproven(self, frames: int) -> None:

@@ -30,7 +30,7 @@ _JOIN_EVERY_S = 15
 # A drone that flies past hears a mote at least this often, and a replay takes at most a fifth of the budget.
 _UNPROVEN_EVERY_S = 15
 _UNPROVEN_AT_ONCE = 60
-_KEPT_FOR_OPENINGS = 10  # of either limit, or the answers to the drone's calls would keep it from visiting
+_KEPT_FOR_NEW = 10  # of either limit, or calls and replays would keep the drone from opening a visit
 
 
 class TxBudget:
@@ -133,11 +133,14 @@ class TxBudget:
         self._joins_repaid_s = self._clock.monotonic_s + owed_s
         return True
 
-    def take_unproven(self, is_call: bool) -> bool:
-        """Whether the answer to a call, or to the opening of a visit, may go. If so, it is charged."""
+    def take_unproven(self, is_new: bool) -> bool:
+        """Whether the answer to a call, or to the opening of a visit, may go. If so, it is charged.
+
+        An opening `is_new` if it is later than any that the mote has heard.
+        """
         now_s = int(self._clock.monotonic_s)
         left = min(self._unproven.tokens(now_s), FRAMES_PER_HOUR - self.spent())
-        if left < 1 + is_call * _KEPT_FOR_OPENINGS:
+        if left < (1 if is_new else 1 + _KEPT_FOR_NEW):
             return False
         self._unproven.spend(now_s, 1)
         self.charge()
