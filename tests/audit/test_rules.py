@@ -206,7 +206,10 @@ def test_what_earns_another_budget_of_frames(faults: list[FaultRow], frames: int
         ([hit("crash", 0.2, 0.3)], 12.1, True),
         ([hit("skew", 1.5, hours=2), hit("crash", 2, 3)], 18.9, False),
         ([hit("skew", 1.5, hours=2), hit("crash", 2, 3)], 19.1, True),
+        ([hit("skew", 1.5, hours=0.0001), hit("crash", 2, 3)], 19.1, True),
+        ([hit("skew", 0.5, hours=2), hit("crash", 2, 3)], 19.1, True),
         ([hit("skew", 1.5, hours=2), hit("freeze", 2, 3)], 14.1, True),
+        ([FaultRow("skew", 1.5, math.inf, 0, 0, [1], hours=2), hit("crash", 2, 3)], 19.1, True),
         ([FaultRow("crash", 2, 3, 0, 0, [1]), hit("freeze", 2, 3)], 14.1, True),
     ],
 )

@@ -200,8 +200,13 @@ def test_no_history_of_jumps_sleeps_and_visits_makes_a_timestamp_older_than_it_i
             case 2 | 3 | 4:
                 skew_s += creeps * rng.uniform(0, HEARTBEAT_S)
         clock.advance(true_s + skew_s)
-        if rng.randrange(8) == 0:
-            visit(clock, ceil(true_s))
+        match rng.randrange(8):
+            case 0:
+                visit(clock, ceil(true_s))
+            case 1:  # by a drone that may have been paused
+                paused_s = abs(rng.choice([0, rng.uniform(-YEAR_S, YEAR_S)]))
+                clock.synchronise(clock.sample(), int(true_s - rng.uniform(0, 600)), ceil(true_s + paused_s))
+                clock.thin_visits((), WINDOW_S)
         timestamps.append((true_s, clock.timestamp()))
         assert creeps or all(clock.age_s(timestamp) <= true_s - at_s + 1e-3 for at_s, timestamp in timestamps)
         assert all(clock.latest_s(timestamp) >= at_s for at_s, timestamp in timestamps)

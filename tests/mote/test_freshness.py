@@ -71,8 +71,12 @@ def test_a_rollback_to_the_first_instant_is_no_deployment() -> None:
     assert not MoteHost(MemoryFlash(MoteHost().flash.snapshot()), clock_s=0).visit().current
 
 
+@pytest.mark.parametrize("is_visited", [False, True])
 @pytest.mark.parametrize("rounds_kept", [None, 0, 1], ids=["wiped", "to its birth", "rolled back"])
-def test_lost_rounds_keep_a_mote_behind_through_reboots_until_they_leave_the_window(rounds_kept) -> None:
+def test_lost_rounds_keep_a_mote_behind_through_reboots_until_they_leave_the_window(
+    rounds_kept: int | None, is_visited: bool
+) -> None:
+    """The window runs from the first visit after the loss."""
     host, snapshots = MoteHost(), {None: MemoryFlash().snapshot()}
     for nonce in 1, 2:
         snapshots[nonce - 1] = host.flash.snapshot()
@@ -81,10 +85,13 @@ def test_lost_rounds_keep_a_mote_behind_through_reboots_until_they_leave_the_win
     go_through_round(host, 3)
     host = host.reboot()
     go_through_round(host, 4)
-    assert not host.visit().current  # the window runs from this visit
+    if is_visited:
+        assert not host.visit().current
     host.wait_until(1.9 * HOUR_S + WINDOW_S)
     assert not host.visit().current
     host.wait_until(2.1 * HOUR_S + WINDOW_S)
+    assert host.visit().current == is_visited
+    host.wait_until(2.1 * HOUR_S + 2 * WINDOW_S)
     assert host.visit().current
 
 
@@ -221,9 +228,10 @@ def test_a_mote_that_rejoins_has_missed_nothing_once_a_round_shows_it(host: Mote
     assert missed_s(host) == 0
 
 
+@pytest.mark.parametrize("is_visited", [False, True], ids=["visited at the end", "after each round"])
 @pytest.mark.parametrize("how", ["absent", "no decision", "a batch short"])
 @pytest.mark.parametrize("missed", [1, 2], ids=["an earlier round", "the last round"])
-def test_a_mote_that_missed_a_round_while_off_the_roster_says_so(missed: int, how: str) -> None:
+def test_a_mote_that_missed_a_round_while_off_the_roster_says_so(missed: int, how: str, is_visited: bool):
     """That round's seal took no account of it."""
     host = MoteHost()
     host.mote.freshness.adopt(WRITTEN_OFF)
@@ -236,10 +244,11 @@ def test_a_mote_that_missed_a_round_while_off_the_roster_says_so(missed: int, ho
             vote_in(host, nonce)
         else:
             go_through_round(host, nonce, holds_all=False)
-        host.tell_time(host.clock_s)
+        if is_visited:
+            host.tell_time(host.clock_s)
     host.mote.freshness.adopt(REJOINED)
     go_through_round(host, 3)
-    assert 60 * missed <= missed_s(host) <= 60 * (missed + 1) + 2
+    assert 60 * missed <= missed_s(host) <= (60 * (missed + 1) + 2 if is_visited else host.clock_s)
 
 
 def test_a_mote_that_skipped_a_roster_may_have_been_off_it(host: MoteHost) -> None:

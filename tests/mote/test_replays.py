@@ -5,7 +5,9 @@ import pytest
 from frostline.formats.call import ANSWER, pack_call
 from frostline.formats.frames import RosterRequest
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
-from frostline.formats.visit import DumpRequest, OpenRequest
+from frostline.formats.version import FORMAT
+from frostline.formats.visit import STAMP_S, DumpRequest, Exchange, FreshnessRequest, OpenRequest
+from frostline.mote.time.clock import GAP_S
 from frostline.mote.visit import LATE_S_MAX
 from tests.drone.flights import kind_of_request
 from tests.mote.test_serving import stocked, traced
@@ -18,6 +20,13 @@ def record_a_visit(host: MoteHost) -> list[bytes]:
     trace: list[bytes] = []
     assert call_on(traced(host.ask, trace), host.config, host.clock_s)
     return trace
+
+
+def open_a_visit(host: MoteHost, nonce: bytes = bytes(8)) -> Exchange:
+    """A request that the drone could send next."""
+    key = host.config.own_key
+    assert host.ask(Exchange(key, b"", OpenRequest(FORMAT, nonce)).request_frame(0))
+    return Exchange(key, host.mote._visit_server._challenge, FreshnessRequest())
 
 
 @pytest.mark.parametrize("later_s", [0, 60, HOUR_S])
@@ -57,6 +66,22 @@ def test_frames_that_were_held_back_do_not_prolong_a_visit() -> None:
         host.wait(600)
         answered_s += [host.clock_s - left_s] * bool(host.ask(frame))
     assert answered_s and max(answered_s) <= LATE_S_MAX
+
+
+@pytest.mark.parametrize("clock", ["sound", "asleep", "set back"])
+def test_nor_does_any_clock_let_a_late_request_pass(clock: str) -> None:
+    host = MoteHost(clock_s=9 * HOUR_S)
+    request = open_a_visit(host)
+    (host.jump if clock == "asleep" else host.wait)(LATE_S_MAX + GAP_S)
+    host.jump(-HOUR_S if clock == "set back" else 0)
+    assert not host.ask(request.request_frame(0, stamp=1))
+
+
+def test_a_visit_lasts_for_as_long_as_the_drone_is_asking(host: MoteHost) -> None:
+    request = open_a_visit(host)
+    for since_s in range(600, 3 * LATE_S_MAX, 600):
+        host.wait(600)
+        assert host.ask(request.request_frame(0, stamp=round(since_s / STAMP_S)))
 
 
 def test_a_replayed_opening_reopens_nothing() -> None:
@@ -102,3 +127,46 @@ def test_and_by_a_mote_that_has_spent_its_budget_at_no_cost_to_it(host: MoteHost
         assert host.ask(CALL) or host.mote.radio.budget.spent() > spent
         host.visit()
     assert host.mote.radio.budget.spent() <= spent + 10
+
+
+def test_a_visit_refunds_only_the_replies_to_its_own_opening_and_only_once(host: MoteHost) -> None:
+    budget = host.mote.radio.budget
+    spent = budget.spent()
+    for nonce in range(20):
+        open_a_visit(host, nonce.to_bytes(8))
+    host.visit()
+    assert budget.spent() == spent + 20
+
+
+def test_each_unproven_reply_is_on_flash_before_it_leaves() -> None:
+    """The power fails with the frame on the air, before the mote's call has returned."""
+    for replies in range(1, 12):
+        host = MoteHost()
+        spent = host.mote.radio.budget.spent()
+        for _ in range(replies - 1):
+            assert host.ask(CALL)
+        leaving = host.mote.handle_request(CALL, host.clock_s)
+        assert next(leaving) == ANSWER
+        assert host.reboot().mote.radio.budget.spent() >= spent + replies
+
+
+def test_a_count_of_frames_that_cannot_be_true_frees_no_budget_and_shuts_out_no_drone(host: MoteHost) -> None:
+    budget = host.mote.radio.budget
+    for _ in range(2):
+        host.wait(600)
+        for _ in range(FRAMES_PER_HOUR):
+            budget.charge()
+        budget.reserve()
+    host = host.reboot()
+    assert not host.mote.radio.budget.frames_left() and host.visit()
+
+
+def test_a_reboot_just_short_of_the_budget_does_not_shut_out_the_drone() -> None:
+    """What was reserved counts as sent. No more may be reserved than the mesh has left."""
+    for short_by in range(0, 64, 4):
+        host = MoteHost()
+        budget = host.mote.radio.budget
+        while budget.frames_left() > short_by:
+            budget.charge()
+        budget.reserve()
+        assert host.reboot().visit()

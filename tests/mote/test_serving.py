@@ -176,14 +176,19 @@ def test_a_time_that_was_held_back_cannot_turn_the_clock_back_or_date_anything_e
     assert clock.latest_s(timestamps[0]) >= HOUR_S + held_s
 
 
+@pytest.mark.parametrize("visited_s", [0, 60], ids=["never visited", "visited"])
 @pytest.mark.parametrize("lost_hours", [0, 4, 8, 9])
-def test_a_sleep_counts_as_time_in_a_round_though_the_clock_lost_some_of_it(lost_hours: int) -> None:
+def test_a_sleep_counts_as_time_in_a_round_though_the_clock_lost_some_of_it(
+    lost_hours: int, visited_s: int
+) -> None:
+    """It counts from the last visit before the mote joined."""
     host = MoteHost()
-    host.wait(60)
-    host.visit()
+    if visited_s:
+        host.wait(visited_s)
+        host.visit()
     while not host.mote.election.running:
         host.wait(1)
     true_s = host.clock_s + 8 * HOUR_S
     host.jump((8 - lost_hours) * HOUR_S)
-    assert host.visit(true_s).body.in_round_s == true_s - 60  # from the last visit before it joined
-    assert host.visit(true_s + 9).body.in_round_s == true_s + 9 - 60
+    assert host.visit(true_s).body.in_round_s == true_s - visited_s
+    assert host.visit(true_s + 9).body.in_round_s == true_s + 9 - visited_s

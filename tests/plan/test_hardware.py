@@ -190,3 +190,13 @@ def test_a_site_in_metres_is_put_on_the_earth_by_its_origin(tmp_path: Path) -> N
     told = json.loads(frostline(*site, "--origin", "-145.5,65", "--json").stdout)
     assert {flight["height_m"] for flight in told["flights"]} == {25}
     assert gdal.read_features(tmp_path / "plan/plan.gpkg", gdal.POINTS, "")[0].shape.coords[0] == (-145.5, 65)
+
+
+def test_what_it_proposes_holds_where_a_landslide_splits_the_survivors(tmp_path: Path) -> None:
+    """The landslide cuts the end off a strip of ground: too many motes for another quorum to mend it."""
+    write_rows(tmp_path / "strip.csv", "id,x,y", [(n, 30 * (n // 5), 30 * (n % 5)) for n in range(150)])
+    site = "plan", tmp_path / "strip.csv", "-k", 10, "--range-m", 70, "--loss", 0.1, "--landslide", "200,60"
+    told = told_in_json(*site, *QUICKLY, "--out", tmp_path / "split")
+    assert told["landslide"]["holds"] is False and told["landslide"]["stopping"]
+    (remedy,) = told["remedies"]
+    assert told_in_json(*site, *QUICKLY, *remedy, "--out", tmp_path / "mended")["landslide"]["holds"]
