@@ -147,7 +147,8 @@ def test_each_unproven_reply_is_on_flash_before_it_leaves() -> None:
             assert host.ask(CALL)
         leaving = host.mote.handle_request(CALL, host.clock_s)
         assert next(leaving) == ANSWER
-        assert host.reboot().mote.radio.budget.spent() >= spent + replies
+        host = host.reboot()
+        assert host.mote.radio.budget.spent() >= spent + replies + len(host.sent)
 
 
 def test_a_count_of_frames_that_cannot_be_true_frees_no_budget_and_shuts_out_no_drone(host: MoteHost) -> None:
