@@ -2,7 +2,7 @@
 
 A fault test's limits, timing, workload and seed may not be changed. One that is itself wrong is replaced by one as strict, and someone who did not
 write the change checks it. This page records the reviews of such edits, each made afterwards and apart from the edit, for everything since commit d994524. The promises changed then, so a test of the old wording was wrong.
-Later sections check [the restructuring](#the-restructuring) that followed, and then [the work on grafts, hints and daemons](#grafts-hints-and-daemons).
+Later sections check [the restructuring](#the-restructuring) that followed, [the work on grafts, hints and daemons](#grafts-hints-and-daemons), and last [release 0.2.0](#release-020).
 
 ## What did not change
 - The fifteen seasons of `tests/audit/cases.py` were compared, key by key, with the files in which the breaches were first reported. Faults, seeds, sizes, hours, flights
@@ -219,3 +219,68 @@ This review read every edit to an existing test or checker after 2d29426. No lim
 | `is_polluted` asks whether most holders uphold a content | Sound. It can only spoil more verdicts. |
 | A seal's share of a small stripe | Sound, but it was taken out again: five tests then failed, since a stripe of 100 motes could not seal after losing 40%. Such stripes are refused instead. |
 | `take_back` | Sound, as [seal.md](../docs/seal.md#grafts-keep-b-honest) argues. A mote neither reports nor votes while it calls, so the report that it restores belongs to the phase that it is still in. Any adoption voids every saved report. The child's readings keep their places meanwhile, and a child that has rebooted has another nonce. The timer of the old calls is not cancelled, so a child that is lost again at once may be called for twice over and given up sooner. That costs only time. |
+
+## Release 0.2.0
+This review read every edit to an existing test, helper, fuzzer, draw or checker rule after 5b7ad6f, apart from the work that made them. Three changes of the promises account for most:
+*dating* (only the drone's visits date a loss), *replays* (a visit ends by itself) and *blocks* (a lost block counts as a rollback).
+Five tests had lost their old workload or random draws, and one had lost three rows. All are restored, and pass.
+
+### What did not change
+- Seeds 1 to 8 of both tortures, under four sets of options each, draw the same scenarios and files as at 5b7ad6f. Tests that pin a seed draw no lost blocks, so they play what they played.
+  `frostline torture` draws them unless it is given `--no-lost-blocks`.
+- The tables of protocols and link layers list the same names in the same order. So the tests and fuzzers that run over them still take in the rivals.
+- The names of the collected tests were compared. Each that is gone is below, or has only a new name or parameter.
+- The fuzzer of visits is not blunted by the stamps. In 5,000 cases it got 3,058 answers where it had got 3,093, and to the same twelve kinds of request.
+
+### The checker's rules
+| rule | verdict |
+| --- | --- |
+| `catching_up`: a mote may be behind until a window after the first visit that followed a loss | Looser, by just what dating says. It was so only for a wrong clock. A freeze, or another mote's loss, still earns nothing. |
+| `catching_up`: so may one that erased a round for room | Dating. The mote must be full and must lack something older than all that it holds, and the excuse ends a window after the next visit. |
+| `monitor/probe` | Sound. It no longer plays a visit on a copy of the clock, since what a visit would date now is in the window anyway. `test_monitor` still compares it with real flights. |
+| `p6_budgets`, `knowledge`: lost blocks earn a budget, and may take the roster | Blocks. Flipped bits earn neither, and the roster goes only at the next boot. |
+| `checks/rules/archive`: a gap fails a flight | **Looser than it need be.** An old gap no longer fails every flight, but the rule takes either exit code when all gaps are old. The gap must still be said. Only `device/test_mistakes` demands the exact codes. |
+
+### Tests
+| test | verdict |
+| --- | --- |
+| `mote/test_clock`: no history dates a timestamp early | **Other draws.** Two went with the root's time, so each of the 20 seeds played another history. **Restored**: the same draws now make a visit by a paused drone. |
+| `mote/test_clock`: a sound clock, or a root, dates the past; `test_set_back`: a slow root | Dating took the mechanism. The first is replaced by an exact date through ten times as many visits, and the last by the season `slow_root`. A root's beacon is still shown to move no clock. |
+| `mote/test_freshness`: lost rounds; a missed round | **Other workloads.** Both gained visits. **Restored** beside the new ones: with no visit, the next one gives the date. |
+| `mote/test_freshness`: only new damage; `test_set_back`: a wipe under a sound clock | Dating. The date is the visit's. |
+| `mote/test_serving`: a sleep counts as time in a round | **Another workload**, with an earlier visit. **Restored** beside it. Both are exact, where there was a tolerance. |
+| `mote/test_serving`: a visit ends; a time that was held back | Replays. Stricter: a replay gets no answer, nor does a time that is ten hours late. A case of 20 minutes keeps the old demand. |
+| `mote/test_keys`, `test_strangers`, `test_serving`: a new stamp on a request | Needed, or the stamp would hide the guard that they test. The first two still fail without theirs. |
+| `mote/test_blackout` | Dating. Hour 50.1 is `unconfirmed`, and a new flight at 51.1, a window after the visit of hour 3, must be `complete`. |
+| `mote/test_budgets`: rounds long gone | Dating, **at a cost to promise 7** (below). The old instant is kept, and now demands a refusal. |
+| `audit/test_rules`: whose clock keeps a mote behind | The deadlines follow dating. **Three rows were dropped, and are restored** at the new deadline. |
+| `cli/test_fly`: a gap is said aloud | Dating. The old season is kept, with `unconfirmed`. A twin with one more flight keeps the old verdicts. |
+| `drone/test_next_flight`: due at hour 60, not 59.9 | It follows from dating, since a mote can no longer say how long it has been in a round. No wording asks for it. |
+| `plan/test_hardware`: settings that mend a split | **Another workload**: 80 motes for 150. The old landslide cuts off 16 of 90 survivors, which now fails a plan under any quorum. **Restored**: what the plan proposes for it must hold. |
+| `plan/test_hardware`: a link budget; `test_plan`: `--tries 0` | The same 106.2 dB, from a power that the radio has. The option only skips the new search for a plan that passes. |
+| `formats/test_drone_formats`, `mote/test_settings`: a survey's file that lacks a line | It is refused where it was read, since the file is authenticated whole. |
+| `device/test_flying`, `geo/test_places_in_flight`: a flight that hears nobody | It says so and writes no archive. So the second now starts a mote, and demands the same places. |
+| `support/ram_tables` | The limit is the same. One table is gone, and one has an entry more. |
+| `support/mote_host`, `drone/test_health`, `test_incremental`, `testbed/test_faults`, `device/test_provision`, `mote/test_small_board` | They follow a format or a signature. |
+| `mote/test_graft`, `cli/test_conveniences`, the tests of TSCH and polling, `mote/test_set_order` | Code moved, and no value changed. The check of sets follows the rivals. |
+| `fuzz/flash`, and all other edits | They only add. No draw moved. |
+
+Each restored test of the mote or the checker failed when its guard was broken by hand. The restored plan was only seen to pass.
+
+### Can the new tests fail?
+The seven new seasons of `tests/audit/cases.py` all fail on 5b7ad6f, each by a breach of promise 4. Six were compared, key by key, with the files in which they were reported, and the seventh adds a flight to one.
+The other reported breaches are in `test_lost_blocks` (in `audit/` and `device/`), `mote/test_replays` and `device/test_mistakes`. The last plays them on simulated time, and not on daemons.
+
+25 changes were made by hand, one at a time, to the guards of `mote/visit.py` and `mote/link/budget.py`. `mote/test_replays` missed nine, and has gained tests that catch eight:
+
+- A visit ends after half an hour though the drone is still asking.
+- Lateness is judged by monotonic time alone, or by the hardware clock alone.
+- A visit refunds its opening at every request, or refunds other openings too.
+- An unproven reply leaves before the flash counts it.
+- An impossible count of frames is believed, or is taken as none.
+
+The ninth leaves refunded frames in the count since the boot. That only makes the mote reserve frames on flash sooner.
+
+### What dating costs after a long grounding
+Ten motes with sound clocks took two readings an hour, with no flight until hour 360 and then one every 12 hours. Their index of 320 rounds was full at hour 296, on both commits.
+At 5b7ad6f the first flight restarted sealing, and 844 of 880 readings sealed. Under dating by visits it took two flights more than a window apart: sealing resumed at hour 420, and 724 sealed.
