@@ -8,12 +8,12 @@ from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import STAMP_S, DumpRequest, Exchange, FreshnessRequest, OpenRequest
 from frostline.mote.time.clock import GAP_S
-from frostline.mote.visit import LATE_S_MAX
 from tests.drone.flights import kind_of_request
 from tests.mote.test_serving import stocked, traced
 from tests.support.mote_host import MoteHost, call_on
 
 CALL = pack_call([])
+VALID_S = 5  # of a real drone's request
 
 
 def record_a_visit(host: MoteHost) -> list[bytes]:
@@ -52,36 +52,37 @@ def test_nor_is_it_while_the_visit_goes_on() -> None:
     assert len(call_on(ask, host.config, host.clock_s).body.unpack().codewords) == 20
 
 
-def test_frames_that_were_held_back_do_not_prolong_a_visit() -> None:
-    """The drone's sixteen tries of one request are jammed and recorded, and then played ten minutes apart."""
+@pytest.mark.parametrize("apart_s", [2, 600])
+def test_frames_that_were_held_back_do_not_prolong_a_visit(apart_s: int) -> None:
+    """The drone's sixteen tries of one request are jammed and recorded, and then played one by one."""
     host, held = stocked(20), []
 
     def ask(frame: bytes) -> list[bytes]:
         is_jammed = held or kind_of_request(frame) is DumpRequest
         return (held.append(frame) or []) if is_jammed else host.ask(frame)
 
-    assert not call_on(ask, host.config, host.clock_s, tries=16)
+    assert not call_on(ask, host.config, host.clock_s, tries=16, is_real=True)
     left_s, answered_s = host.clock_s, []
     for frame in held[:16]:
-        host.wait(600)
+        host.wait(apart_s)
         answered_s += [host.clock_s - left_s] * bool(host.ask(frame))
-    assert answered_s and max(answered_s) <= LATE_S_MAX
+    assert bool(answered_s) == (apart_s < VALID_S) and max(answered_s, default=0) <= VALID_S
 
 
 @pytest.mark.parametrize("clock", ["sound", "asleep", "set back"])
 def test_nor_does_any_clock_let_a_late_request_pass(clock: str) -> None:
     host = MoteHost(clock_s=9 * HOUR_S)
     request = open_a_visit(host)
-    (host.jump if clock == "asleep" else host.wait)(LATE_S_MAX + GAP_S)
+    (host.jump if clock == "asleep" else host.wait)(VALID_S + GAP_S)
     host.jump(-HOUR_S if clock == "set back" else 0)
-    assert not host.ask(request.request_frame(0, stamp=1))
+    assert not host.ask(request.request_frame(0, stamp=round(VALID_S / STAMP_S)))
 
 
 def test_a_visit_lasts_for_as_long_as_the_drone_is_asking(host: MoteHost) -> None:
     request = open_a_visit(host)
-    for since_s in range(600, 3 * LATE_S_MAX, 600):
+    for since_s in range(600, 2 * HOUR_S, 600):
         host.wait(600)
-        assert host.ask(request.request_frame(0, stamp=round(since_s / STAMP_S)))
+        assert host.ask(request.request_frame(0, stamp=round((since_s + VALID_S) / STAMP_S)))
 
 
 def test_a_replayed_opening_reopens_nothing() -> None:
