@@ -223,14 +223,14 @@ This review read every edit to an existing test or checker after 2d29426. No lim
 ## Release 0.2.0
 This review read every edit to an existing test, helper, fuzzer, draw or checker rule after 5b7ad6f, apart from the work that made them. Three changes of the promises account for most:
 *dating* (only the drone's visits date a loss), *replays* (a visit ends by itself) and *blocks* (a lost block counts as a rollback).
-Five tests had lost their old workload or random draws, and one had lost three rows. All are restored, and pass.
+Six tests had lost their old workload or random draws, and one had lost three rows. All are restored, and pass.
 
 ### What did not change
 - Seeds 1 to 8 of both tortures, under four sets of options each, draw the same scenarios and files as at 5b7ad6f. Tests that pin a seed draw no lost blocks, so they play what they played.
   `frostline torture` draws them unless it is given `--no-lost-blocks`.
 - The tables of protocols and link layers list the same names in the same order. So the tests and fuzzers that run over them still take in the rivals.
 - The names of the collected tests were compared. Each that is gone is below, or has only a new name or parameter.
-- The fuzzer of visits is not blunted by the stamps. In 5,000 cases it got 3,058 answers where it had got 3,093, and to the same twelve kinds of request.
+- The fuzzer of visits is not blunted by the stamps. In 5,000 cases it got 3,095 answers where it had got 3,093, and to the same twelve kinds of request.
 
 ### The checker's rules
 | rule | verdict |
@@ -250,6 +250,7 @@ Five tests had lost their old workload or random draws, and one had lost three r
 | `mote/test_freshness`: only new damage; `test_set_back`: a wipe under a sound clock | Dating. The date is the visit's. |
 | `mote/test_serving`: a sleep counts as time in a round | **Another workload**, with an earlier visit. **Restored** beside it. Both are exact, where there was a tolerance. |
 | `mote/test_serving`: a visit ends; a time that was held back | Replays. Stricter: a replay gets no answer, nor does a time that is ten hours late. A case of 20 minutes keeps the old demand. |
+| `mote/test_replays`: frames that were held back (a5b7004) | Stricter: 5 s for 30 minutes. But it had **another timing**, 2 s apart for 600. **Restored** beside it. |
 | `mote/test_keys`, `test_strangers`, `test_serving`: a new stamp on a request | Needed, or the stamp would hide the guard that they test. The first two still fail without theirs. |
 | `mote/test_blackout` | Dating. Hour 50.1 is `unconfirmed`, and a new flight at 51.1, a window after the visit of hour 3, must be `complete`. |
 | `mote/test_budgets`: rounds long gone | Dating, **at a cost to promise 7** (below). The old instant is kept, and now demands a refusal. |
@@ -261,14 +262,17 @@ Five tests had lost their old workload or random draws, and one had lost three r
 | `formats/test_drone_formats`, `mote/test_settings`: a survey's file that lacks a line | It is refused where it was read, since the file is authenticated whole. |
 | `device/test_flying`, `geo/test_places_in_flight`: a flight that hears nobody | It says so and writes no archive. So the second now starts a mote, and demands the same places. |
 | `support/ram_tables` | The limit is the same. One table is gone, and one has an entry more. |
-| `support/mote_host`, `drone/test_health`, `test_incremental`, `testbed/test_faults`, `device/test_provision`, `mote/test_small_board` | They follow a format or a signature. |
+| `support/mote_host`, `drone/test_health`, `test_incremental`, `test_rosters`, `testbed/test_faults`, `device/test_provision`, `mote/test_small_board` | They follow a format or a signature. |
 | `mote/test_graft`, `cli/test_conveniences`, the tests of TSCH and polling, `mote/test_set_order` | Code moved, and no value changed. The check of sets follows the rivals. |
+| `conftest.py`, `long.txt` | No test is dropped: `tests/tally.py` fails CI unless each ran once and passed. The seasons of `cases.py` are now in `make test-long`. |
+| `scenarios/rough.toml`, `benchmarks/outages.py`, `p7_liveness` | The first has a new basin, but no test plays it. The second is a report. The third only lists the readings that it judged. |
 | `fuzz/flash`, and all other edits | They only add. No draw moved. |
 
 Each restored test of the mote or the checker failed when its guard was broken by hand. The restored plan was only seen to pass.
 
 ### Can the new tests fail?
-The seven new seasons of `tests/audit/cases.py` all fail on 5b7ad6f, each by a breach of promise 4. Six were compared, key by key, with the files in which they were reported, and the seventh adds a flight to one.
+Seven new seasons of `tests/audit/cases.py` all fail on 5b7ad6f, each by a breach of promise 4. Six were compared, key by key, with the files in which they were reported, and the seventh adds a flight to one.
+The eighth, `narrow_flights_in_mid_round`, fails on abe774c, before its mend.
 The other reported breaches are in `test_lost_blocks` (in `audit/` and `device/`), `mote/test_replays` and `device/test_mistakes`. The last plays them on simulated time, and not on daemons.
 
 25 changes were made by hand, one at a time, to the guards of `mote/visit.py` and `mote/link/budget.py`. `mote/test_replays` missed nine, and has gained tests that catch eight:
