@@ -204,6 +204,29 @@ def hush_a_gap(record):
     record.archives[-1].exit = 0
 
 
+def repeat_an_old_gap(record, silent, exit_code):
+    """Two flights hear a current quorum, and call `silent` more. Both lack hour 0, long out of the window."""
+    export, _ = sure_archive(record)
+    export.at += record.plan.window + 2
+    export.verdicts = [(0, "unconfirmed")] + [(hour + 1, "complete") for hour in range(math.floor(export.at))]
+    export.outcome = {"motes": {"current": record.plan.quorum, "behind": 0, "silent": silent}}
+    export.says_gap, export.exit = True, 1
+    record.archives = [export, copy.deepcopy(export)]
+    record.archives[1].exit = exit_code
+    for flight in record.flights:
+        flight.retire.clear()
+
+
+@caught_by(archive.gaps_are_said_aloud)
+def give_up_without_calling_all(record):
+    repeat_an_old_gap(record, silent=0, exit_code=0)
+
+
+@caught_by(archive.gaps_are_said_aloud)
+def fail_for_ever(record):
+    repeat_an_old_gap(record, silent=len(record.plan.motes) - record.plan.quorum, exit_code=1)
+
+
 @caught_by(archive.complete_stays_complete)
 def take_back_complete(record):
     export, _ = sure_archive(record)

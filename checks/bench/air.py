@@ -23,6 +23,9 @@ _DRONE_LOSS = 0.02  # each costs a tenth of a real second
 _REPLAY_CHANCE = 0.05
 _FORGERY_CHANCE = 0.02
 _REPLAY_DELAYS_S = 0.1, 2, 60  # real: within a phase, a round, and two hours
+_CALL = _HEADER.pack(DRONE, _EVERYONE) + b"\xff"  # which excuses nobody
+_PLAY_EVERY_S = 0.002  # real
+_CALL_EVERY = 8  # frames that are played
 _SO_ATTACH_FILTER = 26
 _SIOCGSTAMP = 0x8906  # when the last datagram arrived
 _LAG_QUANTILE = 0.99
@@ -36,6 +39,8 @@ class Metered(NamedTuple):
     sent: dict  # by mote: the real time of each frame to its neighbours
     longest: int  # payload
     lag_s: float  # real. 99% of frames waited no longer for the air's process
+    replies: dict  # by mote: the real time of each frame to the drone
+    replayed: int  # frames played in the drone's name
 
 
 class Air:
@@ -49,6 +54,7 @@ class Air:
         self._is_in_reach = _FORK.RawArray("b", [1] * (max(links) + 1))
         self._requests = _FORK.RawValue("l")
         self._frames = _FORK.RawValue("l")
+        self._is_replaying = _FORK.RawValue("b")
         self._pipe, far_end = _FORK.Pipe()
         self._process = _FORK.Process(target=self._carry, args=(far_end,), daemon=True)
         self._process.start()
@@ -75,6 +81,10 @@ class Air:
         for mote in self._links:
             self._is_in_reach[mote] = mote in motes
 
+    def replay_the_drone(self, is_replaying):
+        """Without a key: all that the drone has sent, over and over, with forged calls between."""
+        self._is_replaying.value = is_replaying
+
     def stop(self):
         self._pipe.send(None)
         return self._pipe.recv()
@@ -90,14 +100,16 @@ class Air:
     def _carry(self, pipe):
         self._pipe.close()  # so that this process ends with its parent
         self._sent, self._replays = {mote: [] for mote in self._links}, []
-        longest, lags_s = 0, [0.0]
+        self._replies, self._recording = {mote: [] for mote in self._links}, []
+        longest, lags_s, replayed, due_s = 0, [0.0], 0, 0.0
         selector = selectors.DefaultSelector()
         for source in (pipe, *self._sockets.values()):
             selector.register(source, selectors.EVENT_READ)
         while True:
-            for key, _ in selector.select(0.05):
+            for key, _ in selector.select(_PLAY_EVERY_S if self._is_replaying.value else 0.05):
                 if key.fileobj is pipe:
-                    pipe.send(Metered(self._sent, longest, sorted(lags_s)[int(_LAG_QUANTILE * len(lags_s))]))
+                    lag_s = sorted(lags_s)[int(_LAG_QUANTILE * len(lags_s))]
+                    pipe.send(Metered(self._sent, longest, lag_s, self._replies, replayed))
                     return
                 datagram = key.fileobj.recv(2048)
                 seconds, microseconds = struct.unpack("ll", fcntl.ioctl(key.fd, _SIOCGSTAMP, bytes(16)))
@@ -106,13 +118,22 @@ class Air:
                 self._take(datagram, at_s)
             while self._replays and self._replays[0][0] <= time.time():
                 self._deliver(heapq.heappop(self._replays)[1])
+            if self._is_replaying.value and time.time() >= due_s:
+                self._deliver(self._recording[replayed % len(self._recording)])
+                if replayed % _CALL_EVERY == 0:
+                    self._deliver(_CALL)
+                replayed, due_s = replayed + 1, time.time() + _PLAY_EVERY_S
 
     def _take(self, datagram, at_s):
         rng = self._rng
         sender, to = _HEADER.unpack_from(datagram)
         self._requests.value += sender == DRONE and to != _EVERYONE
         self._deliver(datagram)
-        if DRONE in (sender, to):
+        if sender == DRONE:
+            self._recording.append(datagram)
+            return
+        if to == DRONE:
+            self._replies[sender].append(at_s)
             return
         self._frames.value += 1
         self._sent[sender].append(at_s)

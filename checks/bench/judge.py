@@ -2,7 +2,7 @@
 
 import copy
 
-from checks.bench import rules
+from checks.bench import mishaps, rules
 from checks.bench.rules import RULES
 
 
@@ -47,6 +47,7 @@ _MUTATIONS = {
     rules.budgets_hold: lambda record: record.sent.update({23: [1.0] * 1_501}),
     rules.sealing_goes_on: _never_seal,
 }
+assert _MUTATIONS.keys() == set(RULES.values()), "each rule needs a mutation"
 
 
 def judge_bench(record, must_break):
@@ -54,13 +55,14 @@ def judge_bench(record, must_break):
     if must_break:
         broken = {name: not all(holds for holds, _ in RULES[name](record)) for name in must_break}
         return {f"{name} sees the planted fault": [(seen, "it did not")] for name, seen in broken.items()}
-    cases = {name: list(rule(record)) or [(False, "it met no case")] for name, rule in RULES.items()}
-    cases["mutations_are_caught"] = [_is_caught(record, rule) for rule in RULES.values()]
+    applied, mutations = (mishaps.RULES, mishaps.MUTATIONS) if record.mistakes else (RULES, _MUTATIONS)
+    cases = {name: list(rule(record)) or [(False, "it met no case")] for name, rule in applied.items()}
+    cases["mutations_are_caught"] = [_is_caught(record, *mutation) for mutation in mutations.items()]
     return cases
 
 
-def _is_caught(record, rule):
+def _is_caught(record, rule, mutate):
     mutant = copy.deepcopy(record)
-    _MUTATIONS[rule](mutant)
+    mutate(mutant)
     known, found = ({case for holds, case in rule(one) if not holds} for one in (record, mutant))
     return bool(found - known), f"{rule.__name__} missed its mutation"

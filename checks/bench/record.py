@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from checks.record import NEVER
 
-SPOILS_FLASH = {"wipe", "rollback"}
+SPOILS_FLASH = {"wipe", "rollback", "blocks"}
 
 
 @dataclass
@@ -30,7 +30,7 @@ class Fault:
 
     at: float
     mote: int
-    kind: str  # "kill", "pause", "cut", "wipe", "rollback" or "added"
+    kind: str  # "kill", "pause", "cut", "wipe", "rollback", "blocks" or "added"
     until: float = NEVER
     to: float = 0  # the hour of the flash that a rollback brings back
 
@@ -46,6 +46,8 @@ class Flight:
     states: dict  # by mote that it visited
     readings: dict  # by id: a row of the export
     verdicts: dict  # by hour
+    exit: int = 0
+    clock_off: float = 0  # the drone's clock was so many hours ahead, and nobody had confirmed it
 
     @property
     def current(self):
@@ -62,6 +64,15 @@ class Probe:
 
 
 @dataclass
+class Mistake:
+    """What came of one of the operator's."""
+
+    name: str
+    is_refused_or_harmless: bool
+    said: str
+
+
+@dataclass
 class BenchRecord:
     """All that the rules see."""
 
@@ -73,6 +84,9 @@ class BenchRecord:
     flights: list = field(default_factory=list)
     probes: list = field(default_factory=list)
     sent: dict = field(default_factory=dict)  # by mote: the hour of each frame to its neighbours
+    replies: dict = field(default_factory=dict)  # by mote: the hour of each frame to the drone
+    replayed: int = 0  # frames that were played in the drone's name
+    mistakes: list = field(default_factory=list)
     longest_frame: int = 0
     lag_s: float = 0  # survey seconds, within which the air passed on 99% of frames
     flash_bytes: dict = field(default_factory=dict)  # by mote

@@ -6,13 +6,14 @@ import random
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 import tomllib
 from contextlib import ExitStack, closing, suppress
 
 from checks.bench.air import DRONE, Air
-from checks.bench.record import BenchRecord, Fault, Flight, Offer, Probe
+from checks.bench.record import SPOILS_FLASH, BenchRecord, Fault, Flight, Offer, Probe
 from checks.devices.daemons import answers, wait_until
 from checks.program import PATIENCE_S, PROGRAM, call, read_table, read_verdicts, start
 from checks.record import NEVER
@@ -25,6 +26,13 @@ HOLDERS = 12
 HOURLY = 60  # k, all of which is offered
 WINDOW = 4
 SPEED = 120
+_BLOCK_BYTES = 4096
+_WITH_A_WRONG_CLOCK = """
+import runpy, sys, time
+true_time, lead_s = time.time, float(sys.argv.pop(1))
+time.time = lambda: true_time() + lead_s
+runpy.run_module("frostline", run_name="__main__")
+"""
 _REPLY_WITHIN_S = 2  # real, like all times in seconds here
 _ASK_EVERY_S = 1
 _DRONE_WAIT_S = 3
@@ -76,16 +84,16 @@ class Rig(ExitStack):
         self.record = BenchRecord(QUORUM, WINDOW)
         self.rng = random.Random(seed)
         self.folder = folder
-        self._survey = folder / "survey" / "survey.toml"
+        self.survey = folder / "survey" / "survey.toml"
         self._places = {mote: divmod(mote, COLUMNS) for mote in range(MOTES)}
         self._places |= {spare: self._places[beside] for spare, beside in (spares or {}).items()}
         self._paused = set()
         self._copies = []  # (hour, the motes that count, their flash)
         self._is_over = threading.Event()
         settings = "--quorum", QUORUM, "--holders", HOLDERS, "--window-hours", WINDOW, "--speed", SPEED
-        call("survey", "new", self._survey.parent, "--motes", MOTES, "--readings-per-hour", HOURLY, *settings)
-        call("provision", self._survey, "--out", folder / "motes")
-        self._start_s = tomllib.loads(self._survey.read_text())["start_unix_s"]
+        call("survey", "new", self.survey.parent, "--motes", MOTES, "--readings-per-hour", HOURLY, *settings)
+        call("provision", self.survey, "--out", folder / "motes")
+        self._start_s = tomllib.loads(self.survey.read_text())["start_unix_s"]
         links = {mote: self._neighbours(mote) for mote in self._places}
         self.air = self.enter_context(closing(Air(links, seed)))
         self.daemons = self.enter_context(closing(Daemons(folder / "motes", self.air)))
@@ -172,7 +180,7 @@ class Rig(ExitStack):
 
     def start(self, *motes):
         self.daemons.start(motes)
-        self._note_end({"kill", "wipe", "rollback", "added"}, motes)
+        self._note_end({"kill", "added", *SPOILS_FLASH}, motes)
 
     def pause(self, *motes):
         self._note("pause", motes)
@@ -216,24 +224,37 @@ class Rig(ExitStack):
         for mote, image in images.items():
             self.flash(mote).write_bytes(image)
 
+    def lose_block(self, mote, place):
+        """One of its written blocks reads as erased. No log has wrapped here, so 0 is the oldest."""
+        self._note("blocks", [mote])
+        image = bytearray(self.flash(mote).read_bytes())
+        start = range(0, len(image.rstrip(b"\xff")), _BLOCK_BYTES)[place]
+        image[start : start + _BLOCK_BYTES] = b"\xff" * _BLOCK_BYTES
+        self.flash(mote).write_bytes(image)
+
     def add(self, *motes):
         self._note("added", motes)
-        call("provision", self._survey, "--add", len(motes), "--out", self.daemons.folder)
+        call("provision", self.survey, "--add", len(motes), "--out", self.daemons.folder)
         self.start(*motes)
 
     # The drone
 
-    def fly(self, *options, upset=None):
+    def fly(self, *options, upset=None, clock_off=0):
         """`upset` is given the drone's process, some way into the flight."""
         name = f"flight-{len(self.record.flights)}"
-        flight = self._fly(name, self.air, self.folder / "drone", options, upset)
+        flight = self._fly(name, self.air, self.folder / "drone", options, upset, clock_off)
         self.record.flights.append(flight)
         return flight
 
-    def _fly(self, name, air, out, options=(), upset=None):
+    def fly_aside(self, name, out, *options):
+        """With another archive than the survey's own."""
+        return self._fly(name, self.air, out, options)
+
+    def _fly(self, name, air, out, options=(), upset=None, clock_off=0):
         at, due = self.hour, air.requests + self.rng.randint(10, 120)
-        words = "fly", self._survey, "--radio", air.radio(DRONE), "--out", out, "--wait", _DRONE_WAIT_S
-        command = [PROGRAM, *map(str, (*words, "--json", *options))]
+        words = "fly", self.survey, "--radio", air.radio(DRONE), "--out", out, "--wait", _DRONE_WAIT_S
+        wrongly = sys.executable, "-c", _WITH_A_WRONG_CLOCK, clock_off * 3600 / SPEED
+        command = list(map(str, (*(wrongly if clock_off else [PROGRAM]), *words, "--json", *options)))
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as drone:
             while upset and air.requests < due and drone.poll() is None:
                 time.sleep(0.002)
@@ -248,7 +269,8 @@ class Rig(ExitStack):
         until, exports = self.hour, self.folder / "exports" / name
         call("export", out / "archive.sqlite", "--out", exports)
         readings = {row["reading"]: row for row in read_table(exports / "readings.csv")}
-        return Flight(name, at, until, facts, states, readings, dict(read_verdicts(exports)))
+        verdicts = dict(read_verdicts(exports))
+        return Flight(name, at, until, facts, states, readings, verdicts, drone.returncode, clock_off)
 
     def keep_for_probes(self, counting):
         """Quorums of these motes will be decoded from their flashes as they are now."""
@@ -265,10 +287,12 @@ class Rig(ExitStack):
         metered = self.air.stop()
         for mote in self._places:
             record.sent[mote] = list(map(self._hour_of, metered.sent[mote]))
+            record.replies[mote] = list(map(self._hour_of, metered.replies[mote]))
             record.flash_bytes[mote] = self.flash(mote).stat().st_size
             if "Traceback" in self.daemons.log(mote):
                 record.troubles.append(f"mote {mote} logged a traceback")
         record.longest_frame, record.lag_s = metered.longest, metered.lag_s * SPEED
+        record.replayed = metered.replayed
         for number, (hour, images) in enumerate(self._copies):
             self._probe(self.folder / f"copies-{number}", hour, images)
         return record

@@ -95,7 +95,11 @@ def exports_are_never_wrong(record):
 def exports_hide_nothing(record):
     """Promise 4. Every hour is shown, and a complete one lacks nothing that sealed before the take-off."""
     for flight in record.flights:
-        yield set(range(int(flight.at) + 1)) <= flight.verdicts.keys(), f"{flight.name} leaves out an hour"
+        if not flight.clock_off:  # such a flight dates nothing
+            yield (
+                set(range(int(flight.at) + 1)) <= flight.verdicts.keys(),
+                f"{flight.name} leaves out an hour",
+            )
         for offer in record.sealed(flight.at):
             if {flight.verdicts.get(int(at)) for at in (offer.at, offer.answered_at)} == {"complete"}:
                 yield offer.reading in flight.readings, f"{flight.name} is complete without {offer.reading}"
@@ -120,7 +124,7 @@ def an_old_or_empty_flash_does_not_count(record):
     """A mote is behind while the window has a reading that was taken and sealed in the time that it lost."""
     for fault in record.faults:
         lost = [offer.at for offer in record.sealed(fault.at) if offer.at > fault.to]
-        for flight in record.flights if fault.kind in (*SPOILS_FLASH, "added") and lost else ():
+        for flight in record.flights if fault.kind in ("wipe", "rollback", "added") and lost else ():
             if flight.at > fault.at and fault.mote in flight.states:
                 holds = fault.mote not in flight.current or _window_start(record, flight) > max(lost)
                 yield holds, f"{flight.name} counts mote {fault.mote}, after its {fault.kind}"
@@ -129,10 +133,10 @@ def an_old_or_empty_flash_does_not_count(record):
 def every_mote_counts_again(record):
     """One that has only been cut off or paused counts at once, and any other a window after it is back.
 
-    It is back once a roll call has heard it.
+    It is back once a roll call has heard it. A drone that doubts its clock cannot tell who counts.
     """
     calls = [flight for flight in record.flights if (flight.facts.get("roll_call") or {}).get("stands")]
-    for flight in record.flights:
+    for flight in (flight for flight in record.flights if not flight.clock_off):
         for mote in (mote for mote, state in flight.states.items() if state != "silent"):
             missed = [call.until for call in calls if call.states.get(mote, "silent") == "silent"]
             boots = [fault.until for fault in record.hit(mote, 0, flight.until, {"kill", "added"})]

@@ -3,6 +3,7 @@
 import signal
 import time
 
+from checks.bench.mishaps import mishaps
 from checks.bench.rig import MOTES, QUORUM, WINDOW, Rig
 
 _LONER = 29  # a corner, which is cut off for longer than the window
@@ -122,5 +123,6 @@ def planted(folder):
 # By season: how to play it, and the rules that it must break.
 BENCHES = {
     "daemons": (daemons, ()),
+    "daemons-mishaps": (mishaps, ()),
     "daemons-planted": (planted, ("a_quorum_of_flashes_decodes", "exports_hide_nothing", "fates_stand")),
 }

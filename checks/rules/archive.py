@@ -23,19 +23,34 @@ def the_archive_is_never_wrong(record):
             yield offer.reading in archive.readings, f"{archive.label}: complete without {offer.reading}"
 
 
+def _gaps(archive):
+    return set(range(math.floor(archive.at) + 1)) - archive.complete
+
+
+def _gaps_left(record, archive, states):
+    """The gaps before its window, if the flight called every mote and found a quorum in these states."""
+    motes = archive.outcome.get("motes", {})
+    called_all = sum(motes.values()) >= len(record.serving(archive.at))
+    if called_all and sum(motes.get(state, 0) for state in states) >= record.plan.quorum:
+        return _gaps(archive) - record.window_hours(archive.at)
+    return set()
+
+
 def gaps_are_said_aloud(record):
-    """A gap fails a flight, unless an earlier one that heard a quorum had it before its window."""
-    old = set()
+    """A gap fails a flight, until one that called every mote and heard a quorum has left it behind.
+
+    If that quorum was current, the gap must fail no later flight. Once closed, it is no excuse again.
+    """
+    may_pass, must_pass = set(), set()
     for archive in (archive for archive in record.archives if archive.at >= 0):
         hours = list(range(math.floor(archive.at) + 1))
         yield [hour for hour, _ in archive.verdicts] == hours, f"{archive.label}: not one row for each hour"
-        has_gap = archive.complete != set(hours)
-        gaps = set(hours) - archive.complete
-        is_said = archive.says_gap == has_gap and archive.exit in (None, int(has_gap), int(bool(gaps - old)))
-        heard = archive.outcome and archive.outcome["motes"]["current"] + archive.outcome["motes"]["behind"]
-        if heard and heard >= record.plan.quorum:
-            old = gaps - record.window_hours(archive.at)
-        yield is_said, f"{archive.label}: {has_gap=}, but exit {archive.exit} and {archive.says_gap=}"
+        gaps = _gaps(archive)
+        exits = None, int(bool(gaps - may_pass)), int(bool(gaps - must_pass))
+        is_said = archive.says_gap == bool(gaps) and archive.exit in exits
+        yield is_said, f"{archive.label}: {gaps=}, but exit {archive.exit} and {archive.says_gap=}"
+        may_pass = may_pass & gaps | _gaps_left(record, archive, ("current", "behind"))
+        must_pass = must_pass & gaps | _gaps_left(record, archive, ("current",))
         told = {(hour["hour"], hour["verdict"]) for hour in archive.outcome.get("hours", ())}
         yield told <= set(archive.verdicts), f"{archive.label}: the flight and the export differ"
 

@@ -6,8 +6,6 @@ from checks.decodes import each_decode, largest_blind_set, shapes
 from checks.field import has_full_rank
 from checks.record import MINUTE, SPOILS_FLASH
 
-ROOMY_BYTES = 200_000  # A mote that never used more has had no need to make room.
-
 
 def a_quorum_decodes(record):
     demanded = 0
@@ -38,8 +36,7 @@ def no_blind_set_is_a_quorum(record):
 
 def _intact(record, flight):
     """Those that answered, and have never lost their flash nor lacked room. A wrong clock is no excuse."""
-    full = {int(row["mote"]) for row in record.radio if int(row["flash_bytes"]) > ROOMY_BYTES}
-    return set(flight.states) - full - record.struck(SPOILS_FLASH, until=flight.at)
+    return set(flight.states) - record.short_of_room() - record.struck(SPOILS_FLASH, until=flight.at)
 
 
 def erases_only_for_room(record):

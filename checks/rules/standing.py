@@ -44,12 +44,27 @@ def a_lone_mote_refills_in_3_hours(record):
             yield not lacks, f"{flight}: mote {mote} lacks {lacks} after {fault}"
 
 
+def _undated(record, flight, since):
+    """Those with a loss or a boot before this flight, that no visit before `since` has followed."""
+    visits = [visit for visit in record.flights if visit.at <= since]
+    return {
+        mote
+        for mote in flight.states
+        for fault in record.hit(mote, SPOILS_FLASH | {"crash"}, until=flight.at)
+        if not any(mote in visit.states and visit.at >= fault.until for visit in visits)
+    }
+
+
 def counts_again(record):
-    """Two hours after the window has passed its last setback, a mote has no reason left to be behind."""
+    """Two hours after the window has passed its last setback, a mote has no reason left to be behind.
+
+    The window runs from the first visit after a loss or a boot. One that may have erased for room is excused.
+    """
     for flight in record.flights:
         since = flight.at - record.plan.window - GRACE_HOURS
         ever = record.struck(SETBACKS, until=flight.at) | record.written_off(0, flight.at)
         lately = record.struck(SETBACKS, since, flight.at) | record.written_off(since, flight.at)
+        lately |= _undated(record, flight, since) | record.short_of_room()
         for mote in (ever - lately).intersection(flight.states):
             yield mote in flight.current, f"{flight}: mote {mote} is still behind"
 
@@ -57,6 +72,6 @@ def counts_again(record):
 def sound_motes_count(record):
     """Being frozen or cut off is no reason to be behind, and nor is a roll call that was cut short."""
     for flight in record.flights:
-        excused = record.struck(SPOILS_FLASH | {"skew", "crash"}, until=flight.at)
+        excused = record.struck(SPOILS_FLASH | {"skew", "crash"}, until=flight.at) | record.short_of_room()
         for mote in set(flight.states) - excused - record.written_off(0, flight.at):
             yield mote in flight.current, f"{flight}: mote {mote} is behind"

@@ -14,6 +14,7 @@ SEASONS = {
     "loop": small.loop,
     "heavy-churn-processes": lambda folder: large.heavy_churn().play(folder, "run"),
     "clocks": small.clocks,
+    "blocks": small.blocks,
     "rejoin": small.rejoin,
     "silence": lambda folder: large.silence().play(folder, "run"),
     "hosts": hosts.hosts,

@@ -173,6 +173,25 @@ def grounded(folder):
     return play_stacked(plan, folder, aimed=[(1.5, 60), (4.9, 61), (5.3, 61)])
 
 
+def blocks(folder):
+    """More than a quorum lose their oldest, their newest or random blocks, some while down, some twice."""
+    plan = small_plan("tarn", 40, 14)
+    west = plan.motes[:48]
+    plan.lone = plan.motes[-1:]
+    plan.fault(8.2, "corrupt", plan.lone, blocks=1, place=0)
+    plan.fault(9.3, "partition", west, until=10.6)
+    plan.fault(9.4, "crash", west[::2], until=9.6)
+    plan.fault(9.5, "corrupt", west[:16], blocks=1, place=0)
+    plan.fault(9.5, "corrupt", west[16:32], blocks=1, place=1)
+    plan.fault(9.5, "corrupt", west[32:], blocks=2)
+    plan.fault(11.5, "corrupt", west[::3], blocks=1, place=1)
+    plan.fault(11.51, "crash", west[::3], until=11.6)
+    plan.look(9.7, motes=west)
+    plan.look(8.1, 10.4, 11.65)
+    plan.roll_call(13.9)
+    return play_stacked(plan, folder)
+
+
 def loop(folder):
     """One mote reboots every two seconds for an hour, among others that do so every three minutes.
 
