@@ -135,7 +135,10 @@ def count_an_empty_mote(record):
 
 @caught_by(standing.counts_again)
 def stay_behind(record):
-    flight = record.flights[-1]
+    """The real last flight is the visit that dates every loss."""
+    flight = copy.copy(record.flights[-1])
+    flight.roll_call = False
+    record.flights.append(flight)
     flight.at = record.summary["hours"] + record.plan.window + 12
     flight.states = dict.fromkeys(flight.states, "behind")
 

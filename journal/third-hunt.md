@@ -15,6 +15,10 @@ No season changed its workload or its seed.
 
 An old gap that no flight can close must not fail every later flight. The rule had been loosened for that by more than it needed. Any flight that heard a quorum made a gap old, even one that left
 the motes which could close it uncalled. Now that flight must have called every mote. The rule also took either exit status, so it could not see the fault that it was changed for. Now, if that quorum was current, later flights must pass.
+No season has a flight that passes with an old gap, so only the mutations and one trial on daemons have reached that case.
+
+Under its old wording `counts_again` failed 67 cases of `grounded`. Each was a mote that no visit had dated a window before. The mutation `stay_behind` now adds a flight, where it moved the last one, which may be the only visit after a loss.
+With these rules 25 of the 26 seasons pass. `daemons-mishaps` fails on the first three findings below.
 
 The seasons `blocks` and `daemons-mishaps` are new. In the second, 16,399 replayed frames, with forged calls between, drew at most 289 frames from a mote in an hour, and 1,262 with the mesh's own.
 
