@@ -32,7 +32,7 @@ Six or nine daemons, and a quorum of three. None of these gave a wrong value.
 | An archive from before a change of key that kept the roster changes the key | it hands out the key in use as a new one, and the stolen mote still seals | an old archive is neither refused nor harmless |
 | A mote is provisioned twice, and both boards run, with two motes between them | a seal on three ids where it takes four, and `complete` lacks it. With one board nothing seals | breach of 1, 2 and 4, [admitted](../docs/threats.md#whoever-installs-a-mote) |
 | Three boards are set up again from copies of their folders, before any flight | `complete` lacks a sealed reading | breach of 4, admitted there too |
-| The drone leaves in mid-visit. Its 16 unheard retries are played 20 minutes after it has landed | 240 frames outside the count | breach of 6's letter, and bounded |
+| The drone leaves in mid-visit. Its 16 unheard retries are played 20 minutes after it has landed | 240 frames outside the count | breach of 6's letter, and bounded. At a5b7004 they draw none |
 | `--trust-clock` with a clock 1.3 hours slow, that no mote agrees with | `complete` lacks a sealed reading | no breach: safety assumes that word |
 | One recorded opening a second, at each mote | the real drone finishes no visit, and says that it is not sure | no breach of safety |
 
