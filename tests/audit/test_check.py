@@ -22,7 +22,7 @@ from frostline.formats.survey_file import read_survey
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from tests.support.commands import frostline
-from tests.support.small_mesh import FailingFlash, breaches_of, hasty, play_mesh, rewrite_rows
+from tests.support.small_mesh import FailingFlash, breaches, breaches_of, hasty, play_mesh, rewrite_rows
 from tests.support.stub_motes import scenario
 
 MOTES, QUORUM, WIPED = 200, 63, 7
@@ -220,3 +220,10 @@ def test_a_wiped_mote_that_stays_empty(run: Path, state: str, flaw: str) -> None
     rewrite_answers(run, [WIPED], emptied)
     rewrite_rows(run / "flights" / "0" / "answers.csv", WIPED, state=state)
     assert flaw in breaches_of(run, "+")
+
+
+def test_a_fault_at_the_instant_of_a_flight_comes_before_it_whatever_the_rounding(tmp_path: Path) -> None:
+    at = 0.304
+    assert at * 3_600 / 3_600 < at
+    play_mesh(tmp_path, hours=0.5, fault=[{"at": at, "kind": "corrupt", "blocks": 9}], flight=[{"at": at}])
+    assert not breaches(tmp_path)

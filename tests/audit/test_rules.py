@@ -250,3 +250,10 @@ def test_and_so_does_an_erasure_for_room(flash_bytes: int, oldest_held: float, a
     checker = CatchingUp(History(quiet(flights=flights, radio=radio)), 1)
     checker._check_reasons(_evidence(flights[-1], oldest_held))
     assert bool(checker.finding.breaches) != is_excused
+
+
+@pytest.mark.parametrize(("damaged_at", "has_key"), [(2.5, False), (3.5, False), (4.5, True)])
+def test_damage_before_a_boot_may_take_the_key_even_while_the_mote_is_down(damaged_at: float, has_key: bool):
+    flights = [call(1, range(MOTES))._replace(new_key=True), call(2, range(MOTES))]
+    used = History(quiet(hit("crash", 3, 4), hit("corrupt", damaged_at), flights=flights)).keys.used_at(5)
+    assert (used[0] == used[1]) == has_key

@@ -160,7 +160,7 @@ class FlightEvidence:
                 file = parse_answer_file(self.record.survey, self.record.answer(self.flight, mote))
             except Malformed:
                 continue  # the mote then holds nothing, as the decoder will find too
-            self.drone_at = file.flight.at_s / HOUR_S
+            self.drone_at = max(file.flight.at_s / HOUR_S, self.flight.at)  # not even by a rounding
             self.own_sealed.update((reading_id(raw), sealed) for raw, sealed in file.body.readings())
             for shape, state, row in file.body.codewords():
                 rows = by_shape.get(shape) or by_shape.setdefault(

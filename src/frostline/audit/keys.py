@@ -75,8 +75,10 @@ class KeyHistory:
         motes = self._record.mask(fault.motes)
         if fault.kind == "corrupt":
             held.is_damaged[motes & (held.newest != 0)] = True
-            return
-        if fault.kind != "crash":
+            boots = (one for one in self._record.faults if one.kind in BOOTS)
+            down = [mote for one in boots if one.at <= fault.at <= one.until for mote in one.motes]
+            motes &= self._record.mask(down)  # the others keep the key in RAM until they boot
+        elif fault.kind != "crash":
             then = self._held[bisect_left(self.changes, fault.to) if fault.kind == "rollback" else 0]
             for now, before in zip(held, then, strict=True):
                 now[motes] = before[motes]

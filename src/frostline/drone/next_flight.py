@@ -12,6 +12,7 @@ from frostline.drone.coverage import CoverChain
 from frostline.drone.verdicts import window_start_s
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.protocols import PROTOCOLS
+from frostline.mote.time.clock import VISITS_MAX
 
 _DAY_HOURS = 24
 _SPARE_HOURS = 12  # between twice-daily flights, and so from a round to the visit that dates it
@@ -33,13 +34,19 @@ class HoldingTime(NamedTuple):
     def caution(self) -> str | None:
         """What a survey must be told before it starts, if the flash has too little to spare."""
         spare_hours = self.flash_hours - self.promised_hours
-        if spare_hours >= _SPARE_HOURS:
+        needed_hours = _spare_needed_hours(self.promised_hours)
+        if spare_hours >= needed_hours:
             return None
+        fitting = (
+            hours
+            for hours in range(self.flash_hours)
+            if hours + _spare_needed_hours(hours) <= self.flash_hours
+        )
         room = f"only {spare_hours} hours" if spare_hours else "no room"
         return (
             f"The motes' flash has {room} to spare beyond the window, and two flights a day need"
-            f" {_SPARE_HOURS} hours. Once it is full, hours may come home `unconfirmed`, though no sealed"
-            f" reading is lost. A window of {self.flash_hours - _SPARE_HOURS} hours or less avoids that."
+            f" {needed_hours} hours. Once it is full, hours may come home `unconfirmed`, though no sealed"
+            f" reading is lost. A window of {max(fitting, default=1)} hours or less avoids that."
         )
 
     def describe(self) -> str:
@@ -71,6 +78,11 @@ class NextFlight(NamedTuple):
         if self.flash_until < self.due_at - self.hours_left:
             return f"{promise}; the flash may have lasted only until about hour {self.flash_until:g}"
         return f"{promise}; the flash may last until about hour {self.flash_until:g}, but that is no promise"
+
+
+def _spare_needed_hours(window_hours: int) -> int:
+    """In a long window a mote cannot keep every visit, and those that it keeps lie further apart."""
+    return max(_SPARE_HOURS, 2 * window_hours // (VISITS_MAX - 1))
 
 
 def next_flight(survey: Survey, flights: CoverChain, now_s: float) -> NextFlight:

@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Callable, Generator, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import count
 from math import inf
 from typing import TypeVar
 
@@ -46,6 +47,8 @@ TESTBED_VALID_S = (
 )  # a testbed's time runs hundreds of times too fast, so a request can be minutes late
 _BAD_REPLIES_MAX = 3
 _PROMPT_S = 20  # an opening that takes longer may leave the mote's readings more than a minute out
+
+_OPENINGS = count()  # which orders those of one second
 
 _Result = TypeVar("_Result")
 _Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data, KeyReport)
@@ -134,7 +137,7 @@ class VisitClient:
         context = self._context
         self._challenge = b""
         self._began_s = context.now_s()
-        began = min(max(date_of(self._began_s), 0), LAST_S).to_bytes(4)
+        began = min(max(date_of(self._began_s), 0), LAST_S).to_bytes(4) + next(_OPENINGS).to_bytes(4)
         request = visit.OpenRequest(FORMAT, began + secrets.token_bytes(CHALLENGE_BYTES))
         try:
             self.report = yield from self._ask(request, OpenReply)
