@@ -25,7 +25,7 @@ The old rule for a loose visit went too. One that was uncertain by over four min
 | --- | --- |
 | the newest 13 | With hourly flights the oldest is 13 hours old, so a mote that had ever erased a round would never be `current` again |
 | a date for every round | Exact, but 1.3 KB more of RAM, and records that compaction must trace |
-| **those that date a loss, and the rest spread over the window** | A loss keeps its exact date. An erased round is dated within twelve hours, which a test checks for flights from ten minutes to twelve hours apart |
+| **those that date a loss, and the rest spread over the window** | A loss keeps its exact date. At a window of 48 hours an erased round is dated within twelve, which a test checks for flights from ten minutes to twelve hours apart. At 168 hours it can take 24 |
 
 ## A round that straddles a flight
 Dating losses by visits does not mend `straddle`. Its given form then passes, but only because no visit dates the wipe. With one more flight the wipe is dated, and the same clock hides the same round.
@@ -35,11 +35,16 @@ That season is now a test, `straddle_after_a_visit`, and the model's `mutant-clo
 | --- | --- |
 | count every gap and correction as time in the round | A clock that crept ahead before the round, and stood still in it, shows neither |
 | a visit makes the mote abstain from its round | Exact, and it needs no time at all. But a flight in mid-round would then fail that round for the whole basin |
-| the archive keeps the open round's name, until a later flight decodes it | It settles rounds that seal. One that aborts leaves nothing to decode, so it needs the next option as well |
 | **the round may have begun at any time since the mote's last visit** | Chosen. It is the same rule as for losses, read the other way |
+| **and the archive keeps the open round's name, until a later flight has all that it sealed** | Chosen too, after the hunt below |
+| motes pass on the time of the latest visit, as a lower bound | It costs bytes in every round, and does not reach a part that is cut off |
 
-A mid-round flight's cover now ends twelve hours back, and not three minutes. That does no harm while the next flight's quorum has lost nothing since then, and a current quorum's losses are older than the window.
-It does harm if the motes in the round have not been visited for about a window, or if flights are exactly a window apart. Nobody can tell that from a round that really did stand still for so long, so those hours become `unconfirmed`.
+A mid-round flight's cover now ends twelve hours back, and not three minutes. That does no harm while the next flight's quorum has lost nothing since then.
+
+**What failed.** The first version had the bound alone, on the guess that only contrived flights would lose by it. A hunt then found three seasons in which `complete` hours lapsed against promise 4, one of them in 210 drawn blindly.
+One had no fault at all: two whole flights exactly a window apart, the first in mid-round, and the flash full by the second. It lost the verdict of 124 hours. With open rounds settled by name, all three keep every promise.
+
+**What is left.** A round that is given up before it stores anything leaves nothing to settle it by, so such a season can still lapse. Only abstention would close that. It is a new rule in the round, and it trades a rare `unconfirmed` for late seals, so it was not built.
 
 **A wrong guess.** The flight's rule for stragglers was "in a round for over an hour". Every mote in a round now looks so, and a mid-round flight would have visited the whole basin.
 It now leaves out the longest eighth, and its cover is that of its best quorum.
@@ -59,4 +64,5 @@ The larger cost comes after a long grounding. A season of 100 motes and 100 read
 It was then grounded for 148 hours, which is longer than the flash holds. Every mote was `behind` until a window after the next flight, though none lacked anything of the window.
 
 Erasure is dated in the same way, so a full index of rounds is freed later than before: by two visits a window apart, where one used to do. With light traffic that takes flights less than about four days apart at a window of 168 hours.
-That figure is arithmetic. It does not bind at the default window.
+That figure is arithmetic. At the default window it binds only after twelve days without a flight. In a season of ten motes whose drone first came at hour 360, sealing resumed at hour 420, where it used to resume at 360.
+A mote cannot tell those twelve days from twelve hours on a racing clock, so the mend is an index that does not fill.

@@ -13,9 +13,10 @@ The options were weighed on paper, except where a test is named.
 | a fixed life from the opening | Replays are answered until it ends. A slow link, or a paused drone, must begin again |
 | a rising serial number | No replay is answered. But whoever jams the drone's sixteen tries can play them at any later time |
 | a serial number and an idle time | Those sixteen frames then prolong the visit sixteen times. The tests of a paused drone, which pause for an hour, would also fail |
-| **a rising stamp of the drone's time since the opening** | Chosen. One field of three bytes makes a request both new and recent, and the mote needs no timer |
+| **a rising stamp of the time until which the request is valid** | Chosen. One field of three bytes makes a request both new and recent, and the mote needs no timer |
 
-A request may be half an hour late, since testbeds run time hundreds of times too fast. So a jammer can still spend the drone's last sixteen tries within half an hour of its leaving, once each.
+**A wrong guess.** The mote at first let any request be half an hour late, since testbeds run time hundreds of times too fast. A hunt played sixteen recorded tries 29 minutes after the drone had left, and drew 944 uncounted frames.
+The drone now says how long each request is valid, which is five seconds on a real flight, and the mote has no constant for it.
 
 ## Calls and openings
 Neither can prove that it is fresh, and the real drone must always get an answer.
@@ -32,4 +33,7 @@ A token bucket keeps such replies to a fifth of the budget, and calls may not ta
 **What failed.** A boot counted up to 64 reserved frames as sent, which could put a busy relay over 1,500 and so keep it from answering. A mote now reserves no more than it has left.
 The flash fuzzer then found a nonsense count with the same effect. A count over 1,500 is now taken as unknown, like a damaged one.
 
-**What is left.** Whoever keeps replaying the openings of two earlier flights can keep the drone from opening a visit, as a jammer could. The drone gets in within seconds of that stopping, unless the mote's whole budget is spent.
+A hunt then hid a mote from the drone altogether, by replaying one old opening every five seconds: none of 720 visits succeeded. An opening's nonce now begins with the drone's time, and the last ten frames are kept
+for a nonce that is greater than any before. A drone with a wrong clock loses only that preference.
+
+**What is left.** A replayed opening that is answered, one in 15 seconds at most, breaks off a visit in progress. A mote whose budget is spent answers only ten calls, until some of it comes back.
