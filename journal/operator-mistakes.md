@@ -8,10 +8,10 @@ They have one cause: a file or a clock was believed although nothing showed that
 | believed | now checked against | code |
 | --- | --- | --- |
 | the survey's file | a MAC over all its settings | `formats/survey_file.py` |
-| the list of provisioned ids | the inode and change time of a file beside it | `device/ledger.py` |
+| the list of provisioned ids | the inode and change time of a file beside it, which is new with each version | `device/ledger.py` |
 | a first image | the random *life* of the flash that the drone met before | `Rosters.note_life` |
 | the drone's clock | the motes' clocks, or the operator's word | `drone/clock_check.py` |
-| the archive's record of rosters | any mote's roster, or the operator's word | `drone/visit_client.py` |
+| the archive's record of rosters | any mote's roster and key, or the operator's word | `drone/visit_client.py` |
 
 The options below were weighed on paper, unless a result is given.
 
@@ -29,8 +29,22 @@ A file with no MAC is refused, or deleting a line would undo the check.
 | **a ledger that knows a copy of itself** | Chosen. A copy gives no image at all, so it does not matter when the board is swapped in. A false alarm, as after `chown`, costs a window of standing or a `--first-id` |
 | **a life drawn at the first boot** | Chosen too, since no ledger sees a copy of the mote's own folder. A number in the image would be copied with it |
 
-Left: an image that is put back before any flight has met its mote. To the drone that is a mote switched on late. The black-box season `daemons-planted` is that case.
-Also left: two devices that run under one id at once.
+Wrong guess: that one stamp would do for all versions of the ledger. `rsync -a` restores only the files that differ, so it left the stamp alone, and an id was given twice. Each version now has its own.
+To touch one file before each write would have been shorter, but a full disk would then have turned the original into a copy.
+
+Wrong guess: that a warning was enough for settings that are given twice. Two boards under one id made a seal on three motes that needed four. That now takes `--again`.
+
+Left: an image that is put back before any flight has met its mote, when that flight meets too few other motes to decode. The black-box season `daemons-planted` is that case. Four rules on the drone's side were weighed:
+
+| count a flash that is met for the first time from hour 0 only if | why not |
+| --- | --- |
+| it holds the first sealed round that any index shows | In the failing case no index shows one. Boards that were all set up again seal a first round of their own. And a mote that was merely cut off would be `behind` |
+| it first booted soon after its image was made | A round seals within an hour, and a deployment takes days |
+| the archive has met most of the roster | A first flight over just a quorum would not be `complete`, and most boards can be set up again as easily as a quorum |
+| the operator gives their word at the first flight | Safe, but no first flight would be `complete` without a flag that everyone would then give |
+
+The first three must fail. Boards that are set up from copies on Tuesday hold just what they would if Monday's had never run, and for that survey `complete` is owed.
+Also left: two devices that run under one id from a copied folder, and a ledger whose whole file system is rolled back.
 
 Provisioning used to note the ids first and write the images afterwards, so a full disk cost those motes their images. It now writes all files aside, then the ledger, and then renames them.
 
@@ -61,5 +75,17 @@ The old rule took two motes' word, and only refused the roll call. Written-off m
 Wrong guess: that this could hold for every flight. The fuzzer of visits failed, since one lying mote then spoils a flight. A testbed keeps the record itself, so its flights still take two motes' word.
 A real flight still can be spoilt so, by a captured mote, until the operator gives that flag.
 
+Wrong guess: that a flight need not remember this. The same backup was flown again over the written-off motes alone, and called an hour `complete` without a sealed reading. The record now keeps who showed it to be old.
+
+Wrong guess: that the roster's version shows every old archive. A change of key may keep the roster. A backup then made key 1 a second time, and said that a thief who had it was shut out.
+
+| option | why not, or why |
+| --- | --- |
+| raise the roster's version with each key | It misses a key that was handed out and not yet put to use. And each new roster takes back the motes' proofs of continuity |
+| **ask each mote for its newest epoch** | Chosen. A grant of epoch 0 does that with no new message, for one more exchange a visit |
+| **take the time for the epoch** | Chosen too, for a backup that meets no mote which knows better. A random epoch would need no clock, but four bytes are too few for one that must also rise |
+
+Left: a key that is made with a clock far ahead turns the epochs back into a count until that date, and then only the asking protects. Two archives that have both handed out keys each look old, and one needs `--newest-archive --new-key`.
+
 ## Tests
-`tests/device/test_mistakes.py` runs the real commands over real motes in one process, with no daemons and no waiting (`tests/support/desk.py`). Its 46 cases take under ten seconds on four cores, where the seven scripts take some three minutes.
+`tests/device/test_mistakes.py` runs the real commands over real motes in one process, with no daemons and no waiting (`tests/support/desk.py`). Its 63 cases take under ten seconds on four cores, where the seven scripts take some three minutes.

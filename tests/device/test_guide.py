@@ -41,7 +41,7 @@ def test_the_guide_works_as_it_is_written(tmp_path: Path) -> None:
         rosters = archive.rosters()
         last_flight = archive.flights()[-1].flight
     assert {mote for mote in range(7) if mote in rosters.standing} == LEFT
-    assert (rosters.retired, rosters.key_epoch) == ({4, 5}, 1)
+    assert (rosters.retired, rosters.key_epochs.index(rosters.key_epoch)) == ({4, 5}, 1)
     changed = {mote for mote in range(7) if "KeyChanged" in (tmp_path / f"motes/{mote}.log").read_text()}
     assert changed == LEFT
     reports = rows_of(exports / "health.csv")

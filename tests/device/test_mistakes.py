@@ -4,13 +4,16 @@ import errno
 import os
 import re
 import shutil
+from contextlib import suppress
 from itertools import count
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from frostline.drone.archive import open_archive
 from frostline.drone.rosters import Rosters
+from frostline.drone.visit_client import VisitClient
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
@@ -122,12 +125,41 @@ def test_boards_that_are_provisioned_again_from_a_backup_vouch_for_nothing(new: 
     if where == "in place":
         shutil.rmtree(new.survey.parent)
         backup = Path(shutil.copytree(backup.parent, new.survey.parent)) / backup.name
-    told = new.provision("--motes", "3-5", survey=backup, out="again")  # while the old boards still vote
+    told = new.provision("--motes", "3-5", "--again", survey=backup, out="again")  # the old boards still vote
     new.seal(2)
     new.kill(*ALL)
     new.start(3, 4, 5, out="again")
     assert new.facts()["motes"] == {"current": 0, "behind": 3, "silent": 3}
     assert "complete" not in new.verdicts() and "no first image: 3, 4, 5" in told
+
+
+@pytest.mark.parametrize("restored", ["survey.toml provisioned.txt", "all that differs"])
+def test_a_restore_that_leaves_the_other_files_alone_is_a_copy_too(new: Desk, restored: str) -> None:
+    """As by `rsync -a`, or `git checkout`."""
+    backup = copy_the_folder(new).parent
+    new.provision()
+    new.provision("--add", 1)
+    for file in backup.iterdir():
+        here = new.survey.with_name(file.name)
+        differs = not here.exists() or here.read_bytes() != file.read_bytes()
+        if differs and (restored == "all that differs" or file.name in restored):
+            shutil.copy2(file, here)
+    with pytest.raises(UserError, match="give a --first-id"):
+        new.provision("--add", 1, out="again")
+    new.provision("--motes", "3-5", "--again", out="again")
+    assert not images_in(new.folder / "again")
+
+
+@pytest.mark.parametrize("back_up", [lambda desk: desk.survey, copy_the_folder])
+def test_an_id_is_given_to_a_second_board_only_on_the_operators_word(new: Desk, back_up) -> None:
+    """Two boards under one id would both be counted in a seal."""
+    survey = back_up(new)
+    new.provision("--motes", "0-2")
+    with pytest.raises(UserError, match=r"mote 2 .* --again"):
+        new.provision("--motes", "2-3", survey=survey, out="again")
+    assert not (new.folder / "again").exists()
+    new.provision("--motes", 2, "--again", survey=survey, out="again")
+    assert [path.name for path in (new.folder / "again" / "2").iterdir()] == ["mote.toml"]
 
 
 @pytest.mark.parametrize("lead_hours", [0, -0.5])
@@ -148,6 +180,19 @@ def test_the_drone_knows_a_first_image_that_was_put_back(new: Desk, lead_hours: 
     assert new.facts()["motes"]["current"] == 3
 
 
+def test_images_that_were_put_back_before_any_flight_hide_nothing_that_others_hold(new: Desk) -> None:
+    """The drone meets those motes first, and they are a quorum. Met alone, they would (docs/threats.md)."""
+    new.provision()
+    shutil.copytree(new.folder / "motes", new.folder / "backup")
+    new.start(*ALL)
+    reading = new.seal(2)
+    new.kill(3, 4, 5)
+    new.start(3, 4, 5, out="backup")
+    new.apart = {3, 4, 5}
+    new.fly(route=[3, 4, 5, 0, 1, 2])
+    assert reading in new.export()[0]
+
+
 @pytest.mark.parametrize("back_up", [copy_the_file, copy_the_folder])
 def test_a_backup_gives_no_id_a_second_time(desk: Desk, back_up) -> None:
     backup = back_up(desk)
@@ -159,7 +204,7 @@ def test_a_backup_gives_no_id_a_second_time(desk: Desk, back_up) -> None:
     assert not (desk.folder / "again").exists()
     assert "New motes: 20." in desk.provision("--add", 1, "--first-id", 20, survey=backup, out="again")
     assert "New motes: 21." in desk.provision("--add", 1, survey=backup, out="again")
-    desk.provision("--motes", "0,6", survey=backup, out="again")
+    desk.provision("--motes", "0,6", "--again", survey=backup, out="again")
     assert images_in(desk.folder / "again") == [20, 21]
 
 
@@ -296,6 +341,14 @@ def test_the_operators_word_sets_motes_that_are_all_wrong(new: Desk) -> None:
     assert max(abs(new.error_s(mote)) for mote in ALL) < MINUTE_S
 
 
+@pytest.mark.parametrize("wrong", [2, 3, 6])
+def test_a_confirmed_clock_that_most_motes_do_not_share_is_said_aloud(new: Desk, wrong: int) -> None:
+    new.provision()
+    new.start(*range(wrong), lead_hours=5)
+    new.start(*range(wrong, 6))
+    assert ("CLOCKS OVERRULED" in new.fly("--trust-clock").stdout) == (wrong >= 3)
+
+
 @pytest.mark.parametrize("loses_a_reading", [False, True])
 def test_a_wrong_date_that_was_confirmed_neither_locks_the_archive_nor_covers(desk, loses_a_reading) -> None:
     desk.seal(2)
@@ -384,6 +437,52 @@ def test_an_archive_that_is_known_to_be_old_admits_nobody_and_gives_no_key(resto
     assert not mote.freshness.membership_in(0, 0).is_admitted and not mote.keys.next_key
 
 
+@pytest.mark.parametrize("falls", [False, True])
+def test_an_archive_that_was_told_that_it_is_old_does_not_forget(restored: Desk, monkeypatch, falls) -> None:
+    """Not even if the drone falls in that very visit."""
+    restored.frozen.remove(0)
+    restored.apart = {0}
+    with monkeypatch.context() as patch, suppress(KeyboardInterrupt):
+        if falls:
+            patch.setattr(VisitClient, "_hand_roster", Mock(side_effect=KeyboardInterrupt))
+        restored.fly(out="backup", route=[0])
+    restored.frozen.add(0)
+    flown = restored.fly(out="backup")
+    assert "complete" not in restored.verdicts("backup")
+    assert flown.exit_code == 1 and "OLD ARCHIVE: motes 0 " in flown.stdout
+
+
+def keys_of(desk: Desk, *motes: int) -> set[bytes]:
+    keys = [desk.hosts[mote].mote.keys for mote in motes]
+    return {key for one in keys for key in (one.key, one.next_key) if key}
+
+
+@pytest.mark.parametrize("route", [None, [4, 0]], ids=["in use", "only handed out"])
+@pytest.mark.parametrize("lead_hours", [0, MONTH_HOURS])
+def test_a_backup_from_before_a_change_of_key_is_refused(desk: Desk, route, lead_hours) -> None:
+    """The roster is the same in both. After a key with a wrong date, both would make the same key next."""
+    desk.fly("--new-key", lead_hours=lead_hours)
+    shutil.copytree(desk.folder / "drone", desk.folder / "backup")
+    desk.fly("--new-key", route=route)
+    before = keys_of(desk, *ALL)
+    with pytest.raises(UserError, match="newest archive"):
+        desk.fly("--retire", 4, "--new-key", out="backup")
+    assert keys_of(desk, *ALL) == before and "OLD ARCHIVE" in desk.fly(out="backup").stdout
+    assert desk.fly().exit_code == 0 and rosters_of(desk).standing.version == 0
+
+
+@pytest.mark.parametrize("word", [(), ("--newest-archive",)])
+def test_a_backup_never_makes_a_key_that_a_thief_has(desk: Desk, word) -> None:
+    """Only the stolen mote has the key that the backup missed. With the word, all motes have."""
+    desk.fly()
+    shutil.copytree(desk.folder / "drone", desk.folder / "backup")
+    desk.fly("--new-key", route=None if word else [4])
+    stolen = keys_of(desk, 4)
+    desk.kill(4)
+    assert "key: number 1 is in use" in desk.fly("--retire", 4, "--new-key", *word, out="backup").stdout
+    assert len(kept := keys_of(desk, *desk.hosts)) == 1 and not kept & stolen
+
+
 def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
     forged = parts_of(Roster.of(9, [0, 1], 6))
     for host in desk.hosts.values():
@@ -396,6 +495,7 @@ def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
     assert facts["key"]["in_use"] and {
         host.mote.freshness.roster.version for host in desk.hosts.values()
     } == {1}
+    assert "OLD ARCHIVE" not in desk.fly().stdout
 
 
 def test_a_flight_names_a_retired_mote_that_speaks(desk: Desk) -> None:
@@ -405,6 +505,12 @@ def test_a_flight_names_a_retired_mote_that_speaks(desk: Desk) -> None:
     assert "RETIRED BUT SPEAKING: motes 5." in desk.fly(route=[5]).stdout
     desk.kill(5)
     assert "RETIRED" not in desk.fly().stdout
+
+
+def test_a_mote_that_answers_only_calls_is_not_just_blamed_on_its_keys(desk: Desk, monkeypatch) -> None:
+    monkeypatch.setattr(desk.hosts[5], "ask", lambda _: [])
+    (line,) = (line for line in desk.fly().stdout.splitlines() if "heard motes 5" in line)
+    assert all(cause in line for cause in ("reach", "replayed", "another survey"))
 
 
 def test_a_flight_that_hears_nobody_says_so_and_leaves_the_archive_as_it_was(desk: Desk) -> None:

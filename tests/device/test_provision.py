@@ -47,7 +47,7 @@ def test_the_first_image_is_a_new_motes_and_is_made_only_once(tmp_path: Path, rn
     flash = ImageFlash((bench.folder(2) / "first-flash.img").read_bytes())
     config = read_survey(bench.survey).config_of(2)
     assert [Mote(config, flash, rng, 0.0).store.is_first_boot for _ in range(2)] == [True, False]
-    told = frostline("provision", bench.survey, "--motes", "2", "--out", tmp_path / "again").stdout
+    told = frostline("provision", bench.survey, "--motes", 2, "--again", "--out", tmp_path / "again").stdout
     assert "given no first image: 2." in told
     assert [path.name for path in (tmp_path / "again" / "2").iterdir()] == ["mote.toml"]
 

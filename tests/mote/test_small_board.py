@@ -119,7 +119,7 @@ def test_a_provisioned_mote_never_searches_for_its_shape(
 def test_provisioning_writes_the_shape(tmp_path: Path) -> None:
     survey = replace(SURVEY, start_unix_s=0)
     write_survey(tmp_path / "survey.toml", survey)
-    provision_motes(tmp_path / "survey.toml", [3], tmp_path / "motes")
+    provision_motes(tmp_path / "survey.toml", [3], tmp_path / "motes", again=True)
     config = read_settings(MoteFolder(tmp_path / "motes" / "3").settings).config
     assert config.shape and Guided.shape(config) == Guided.choose_shape(survey.config_of(3))
 

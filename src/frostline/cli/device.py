@@ -124,9 +124,14 @@ def new(
     metavar="ID",
     help="With --add, from a backup of the survey: your word that no id from this one on has been given.",
 )
+@click.option(
+    "--again",
+    is_flag=True,
+    help="For ids that were given before: your word that no other device will ever run under them.",
+)
 @click.option("--out", type=Path, required=True, metavar="DIR", help="Each mote gets a folder in here.")
 def provision(
-    survey_file: Path, motes: list[int] | None, add: int | None, first_id: int | None, out: Path
+    survey_file: Path, motes: list[int] | None, add: int | None, first_id: int | None, again: bool, out: Path
 ) -> None:
     """Make each mote's settings and first flash image, from the survey's file.
 
@@ -144,13 +149,17 @@ def provision(
     read_survey(path)  # before anything is written beside it
     if add and motes is not None:
         raise UserError("--add chooses the new motes' ids itself; leave --motes out")
+    if add and again:
+        raise UserError("--add gives only new ids; leave --again out")
     if first_id is not None and not add:
         raise UserError("--first-id means nothing without --add; leave it out")
     if add:
         made = add_motes(path, add, out, first_id)
     else:
-        made = provision_motes(path, motes and sorted(set(motes)), out)
+        made = provision_motes(path, motes and sorted(set(motes)), out, again)
     click.echo(f"{out}: folders for {len(made.motes):,} of the survey's motes. Move each to its device.")
+    if len(made.without_image) < len(made.motes):
+        click.echo("Keep no copy: a second board that is set up from one can hide sealed readings.")
     if add:
         click.echo(
             f"New motes: {', '.join(map(str, made.motes))}. Give the drone the new {path.name}."
@@ -161,7 +170,6 @@ def provision(
         click.echo(
             f"{why}, and so given no first image: {some(made.without_image)}."
             " With its old flash such a mote carries on. With a blank one it is behind until it catches up."
-            " Never run two devices under one id."
         )
 
 

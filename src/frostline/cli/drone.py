@@ -78,7 +78,7 @@ _SAME_PLACE_M = 1.0  # five decimals of a degree, as people are shown them
 @click.option(
     "--newest-archive",
     is_flag=True,
-    help="With --radio: your word that this archive is no backup, so that a newer roster is a forgery.",
+    help="With --radio: your word that this archive is no backup, so that a newer roster or key is false.",
 )
 @click.option(
     "--out",

@@ -124,8 +124,8 @@ def lines_of(
         yield "no mote was in reach to be told; the next flight will tell them"
     if facts["has_old_record"]:
         yield (
-            f"OLD ARCHIVE: motes {some_motes(facts['newer_rosters'], geography)} have a newer roster than the"
-            " drone's, so none counts; fly with the newest archive"
+            f"OLD ARCHIVE: motes {some_motes(facts['newer_rosters'], geography)} have shown a newer roster or"
+            " key than the drone's, so none counts; fly with the newest archive"
         )
     if facts["replaced"]:
         yield (

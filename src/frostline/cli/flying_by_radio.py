@@ -69,9 +69,11 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path) 
         rosters.retire(survey, orders.retire, None)  # in memory, until a mote answers
         motes = [mote for mote in range(survey.motes) if mote not in rosters.retired]
         check = ClockCheck(orders.trust_clock, len(motes), rosters.set_s)
-        # Only a real archive can be a backup, and one mote may be all that is in reach to say so.
-        witnesses = inf if orders.newest_archive else 1
-        setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography, check, witnesses)
+        if orders.newest_archive:
+            rosters.outdated_by.clear()
+        setup = FlightSetup(
+            survey, positions_m, rosters, lambda _: None, geography, check, inf, not orders.newest_archive
+        )
         link = DroneRadio(radio, clock)
         encounters = Encounters(link.call, link.now_s, orders.wait_s * clock.speed, is_cut_short)
         if not find_a_mote(setup, link, encounters, motes):
@@ -82,7 +84,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path) 
         if orders.retire:
             flight.retire(orders.retire)
         if orders.new_key:
-            flight.change_key()
+            flight.change_key(take_off_s)
 
         def briefings() -> Iterator[int]:
             if orders.roll_call and not is_cut_short():  # or those not yet met would be written off
@@ -97,7 +99,10 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path) 
         "received_bytes": sum(traffic.received_bytes for traffic in link.traffic.values()),
         "sent_bytes": sum(traffic.sent_bytes for traffic in link.traffic.values()),
         "flown_s": round((link.now_s() - take_off_s) / clock.speed, 1),
-        "key": {"in_use": rosters.key_epoch, "next": rosters.next_key_epoch},
+        "key": {
+            "in_use": rosters.key_epochs.index(rosters.key_epoch),
+            "next": rosters.key_epochs.index(rosters.next_key_epoch),
+        },
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_in_service(survey.deployed)},
         "cut_short": is_cut_short(),
         "clock": {
@@ -164,8 +169,8 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
 def _unvisited_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
     if unvisited := facts["heard_but_not_visited"]:
         yield (
-            f"heard motes {some_motes(unvisited, geography)}, but they answered no request:"
-            " they left the drone's reach, or have the keys of another survey"
+            f"heard motes {some_motes(unvisited, geography)}, but they answered no request: they left the"
+            " drone's reach, or replayed openings have used up their replies, or they are of another survey"
         )
     if unknown := facts["unknown_but_heard"]:
         yield f"heard motes {some(unknown)}, which this survey's file lacks; give the drone the newest file"
@@ -185,12 +190,16 @@ def _clock_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str
             " this machine's clock right and fly again, with --trust-clock if it is the motes that are wrong"
         )
         return
-    if 2 * clock["agreeing"] < clock["motes"]:
-        yield f"clock: set by --trust-clock, though only {votes}"
+    if clock["motes"] and 2 * clock["agreeing"] <= clock["motes"]:
+        yield f"CLOCKS OVERRULED: set by --trust-clock, though only {votes}"
+        yield (
+            "check this machine's clock now. If it is wrong, readings will be misdated and an hour may be"
+            " called complete that is not; set it right, and fly again at once with --trust-clock"
+        )
     if clock["not_set"]:
         yield (
             f"clock: not set at motes {some_motes(clock['not_set'], geography)}, which were met before most"
-            " had agreed with the drone's; next time check it and give --trust-clock, or fly the other way"
+            " had agreed with the drone's; next time fly the other way, or check it and give --trust-clock"
         )
     if misdated := clock["misdated_flights"]:
         yield f"clock: flights {some(misdated)} were dated after this one, and no longer cover any hour"

@@ -1,11 +1,13 @@
 """`provisioned.txt`: the ids that a survey has given out, in a file that can tell whether it is a copy.
 
-A backup cannot know what was provisioned after it was made. So the ledger's first line is the inode and the
-change time of an empty file beside it, which is never written. No program can give a copy of that file the
-same two, even by restoring it to the same place.
+A backup cannot know what was provisioned after it was made. So each version of the ledger has a *stamp*: an
+empty file beside it, which the next version deletes. The ledger's first line has the stamp's name, inode and
+change time. No program can give a copy of that file the same three, even by restoring it to the same place.
+Only a snapshot of the whole file system can.
 """
 
 import os
+import secrets
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -15,21 +17,41 @@ from frostline.errors import writing
 
 LEDGER_FILE = "provisioned.txt"
 _LOCK_FILE = "provisioned.lock"
+_STAMP_FILES = "provisioned-*.stamp"
+_STAMP_NAME_BYTES = 8  # so that no two versions share a name
 
 
 class Ledger:
     """`motes` is complete only if it `is_original`. A ledger that is missing is not."""
 
-    def __init__(self, path: Path, lock: os.stat_result) -> None:
+    def __init__(self, path: Path) -> None:
         self.path = path
-        self._stamp = f"# valid beside {_LOCK_FILE} {lock.st_ino}-{lock.st_ctime_ns}"
-        lines = path.read_text(errors="replace").splitlines() if path.exists() else []
-        self.is_original = self._stamp in lines[:1]
+        lines = self._lines()
+        self.is_original = any(_line_of(stamp) in lines[:1] for stamp in self._stamps())
         self.motes = {int(line) for line in lines if line.isdecimal()}
 
     def write(self, motes: Iterable[int]) -> None:
-        """Durably, and as the original."""
-        write_private(self.path, "\n".join([self._stamp, *map(str, sorted(motes)), ""]).encode())
+        """Durably, and as the original. If that fails, the version before still has its stamp."""
+        stamp = self.path.with_name(_STAMP_FILES.replace("*", secrets.token_hex(_STAMP_NAME_BYTES)))
+        try:
+            write_private(stamp, b"")
+            write_private(self.path, "\n".join([_line_of(stamp), *map(str, sorted(motes)), ""]).encode())
+        finally:
+            first = self._lines()[:1]
+            for other in self._stamps():
+                if _line_of(other) not in first:
+                    other.unlink()
+
+    def _lines(self) -> list[str]:
+        return self.path.read_text(errors="replace").splitlines() if self.path.exists() else []
+
+    def _stamps(self) -> list[Path]:
+        return list(self.path.parent.glob(_STAMP_FILES))
+
+
+def _line_of(stamp: Path) -> str:
+    status = stamp.stat()
+    return f"# valid beside {stamp.name} {status.st_ino}-{status.st_ctime_ns}"
 
 
 @contextmanager
@@ -38,6 +60,6 @@ def open_ledger(survey_folder: Path) -> Iterator[Ledger]:
     with writing(path):
         lock = open_locked(path, os.O_RDONLY | os.O_CREAT, "another `frostline provision`")
     try:
-        yield Ledger(survey_folder / LEDGER_FILE, os.fstat(lock))
+        yield Ledger(survey_folder / LEDGER_FILE)
     finally:
         os.close(lock)

@@ -69,8 +69,11 @@ class Provisioned(NamedTuple):
     is_from_a_copy: bool
 
 
-def provision_motes(path: Path, motes: Sequence[int] | None, out: Path) -> Provisioned:
-    """Make a folder in `out` for each of these motes, or for all that are deployed."""
+def provision_motes(path: Path, motes: Sequence[int] | None, out: Path, again: bool = False) -> Provisioned:
+    """Make a folder in `out` for each of these motes, or for all that are deployed.
+
+    `again` is the operator's word that no other device will ever run under one of these ids.
+    """
     with open_ledger(path.resolve().parent) as ledger:
         survey = read_survey(path)
         motes = range(survey.deployed) if motes is None else motes
@@ -79,12 +82,20 @@ def provision_motes(path: Path, motes: Sequence[int] | None, out: Path) -> Provi
                 f"there is no mote {unknown[0]}; this survey's are 0 to {survey.motes - 1}, or use --add"
             )
         new = set(motes) - ledger.motes if ledger.is_original else set()
+        given = sorted(set(motes) - new)
+        _check_folders(survey, motes, out)
+        if given and not again:
+            why = "was" if ledger.is_original else f"may have been, as {ledger.path} is missing or is a copy,"
+            raise UserError(
+                f"mote {given[0]} {why} provisioned before, and two devices under one id make false seals;"
+                " give a new board a new id with --add, or give --again if no other will ever run under it"
+            )
         with writing(out), atomic_writes() as draft:
             _draft_folders(survey, motes, new, out, draft)
             if new:
                 ledger.write(ledger.motes | new)
         _sync_folders(motes, out)
-    return Provisioned(motes, sorted(set(motes) - new), not ledger.is_original)
+    return Provisioned(motes, given, not ledger.is_original)
 
 
 def add_motes(path: Path, count: int, out: Path, first: int | None = None) -> Provisioned:
@@ -97,6 +108,7 @@ def add_motes(path: Path, count: int, out: Path, first: int | None = None) -> Pr
         survey = read_survey(path)
         motes = _new_ids(survey, ledger, count, first)
         survey = replace(survey, added=motes.stop - survey.deployed)
+        _check_folders(survey, motes, out)
         with writing(out), atomic_writes() as draft:
             write_private(draft(path), pack_survey(survey))
             _draft_folders(survey, motes, motes, out, draft)
@@ -123,6 +135,14 @@ def _new_ids(survey: Survey, ledger: Ledger, count: int, first: int | None) -> r
     return range(first, first + count)
 
 
+def _check_folders(survey: Survey, motes: Sequence[int], out: Path) -> None:
+    """Refuse what no word of the operator's would mend."""
+    SurveyClock.of(survey)
+    for mote in motes:
+        if (settings := MoteFolder(out / str(mote)).settings).exists():
+            raise UserError(f"{settings} exists; use another --out, or leave mote {mote} out")
+
+
 def _draft_folders(
     survey: Survey, motes: Sequence[int], new: Collection[int], out: Path, draft: Callable[[Path], Path]
 ) -> None:
@@ -131,12 +151,9 @@ def _draft_folders(
     So a full disk leaves the ledger as it was, and a power cut leaves no image that the ledger lacks.
     """
     clock = SurveyClock.of(survey)
-    folders = {mote: MoteFolder(out / str(mote)) for mote in motes}
-    for mote, folder in folders.items():
-        if folder.settings.exists():
-            raise UserError(f"{folder.settings} exists; use another --out, or leave mote {mote} out")
     make_private_folder(out)
-    for mote, folder in folders.items():
+    for mote in motes:
+        folder = MoteFolder(out / str(mote))
         config = with_shape(survey.config_of(mote), survey.protocol)
         make_private_folder(folder.path)
         if mote in new:

@@ -51,7 +51,7 @@ def read_settings(path: Path) -> MoteSettings:
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}; give a folder that `frostline provision` made") from error
     except (ValueError, msgspec.DecodeError) as error:
-        raise UserError(f"{path} is damaged or was edited: {error}; provision this mote again") from error
+        raise UserError(f"{path} is damaged or was edited: {error}; provision this mote --again") from error
 
 
 def _checksum(values: dict[str, Any]) -> str:

@@ -24,6 +24,7 @@ from frostline.drone.partial_batch import PartialBatch
 from frostline.drone.rosters import RollCall, Rosters
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
 from frostline.drone.visit_client import (
+    BackupCheck,
     Dialogue,
     VisitClient,
     VisitContext,
@@ -66,6 +67,7 @@ class FlightSetup(NamedTuple):
     geography: Geography = UNKNOWN
     clock: ClockCheck | None = None  # a real drone's. A testbed's clock is true, and never goes back
     roster_witnesses: float = WITNESSES_OF_A_SEAL  # so many motes with a newer roster prove `rosters` old
+    may_be_a_backup: bool = False  # as a real archive may. Then one mote proves it, by a roster or a key
 
 
 @dataclass(slots=True)
@@ -133,6 +135,7 @@ class Flight:
             _OPENINGS,
             clock=self.clock,
             roster_witnesses=setup.roster_witnesses,
+            backup_check=BackupCheck(self.rosters, self._keep) if setup.may_be_a_backup else None,
         )
 
     @property
@@ -142,8 +145,8 @@ class Flight:
 
     @property
     def newer_rosters(self) -> set[int]:
-        """The motes that showed one."""
-        return self._context.newer_rosters
+        """The motes that showed one, or a key that the record lacks, to this flight or an earlier."""
+        return self._context.newer_rosters | self.rosters.outdated_by
 
     @property
     def has_met_a_newer_roster(self) -> bool:
@@ -159,9 +162,9 @@ class Flight:
         self.rosters.retire(self._survey, motes, self._context.trusted_now_s())
         self._keep(self.rosters)
 
-    def change_key(self) -> None:
+    def change_key(self, now_s: float = 0) -> None:
         """Each visit hands out a new mesh key, which the next roll call that stands puts to use."""
-        self.rosters.change_key()
+        self.rosters.change_key(now_s)
         self._keep(self.rosters)
 
     def fly(
@@ -209,8 +212,8 @@ class Flight:
         old, news = self.rosters.standing, self.rosters.news
         if self.has_met_a_newer_roster:
             raise UserError(
-                f"mote {min(self.newer_rosters)} has a newer roster than the drone's, so it may neither"
-                " call the roll nor change the key; fly with the survey's newest archive"
+                f"mote {min(self.newer_rosters)} has a newer roster or key than the drone's, so it may"
+                " neither call the roll nor change the key; fly with the survey's newest archive"
             )
         if not self.clock.is_trusted:  # it could not say when the old roster closed
             return

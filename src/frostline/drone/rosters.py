@@ -20,6 +20,8 @@ from frostline.formats.survey import Survey
 from frostline.formats.visit import FreshnessReport
 from frostline.mote.time.clock import LAST_S
 
+_DATED_EPOCH_MAX = 1 << 31  # an epoch has four bytes, and a wrong date must leave room for later ones
+
 
 class RollCall(NamedTuple):
     """How one went. It stands if more than half of the roster answered, and a quorum in all."""
@@ -50,7 +52,9 @@ class Rosters:
     added: set[int] = field(default_factory=set)  # later motes that have answered a roll call which stood
     key_epoch: int = 0  # of the mesh key in use
     next_key_epoch: int = 0  # if higher, of the key that the next roll call to stand will put to use
-    # By mote, of real devices only:
+    key_epochs: list[int] = field(default_factory=lambda: [0])  # all that were ever made, in order
+    # Of real devices only, by mote:
+    outdated_by: set[int] = field(default_factory=set)  # it showed a roster or a key that this record lacks
     set_s: dict[int, int] = field(default_factory=dict)  # when its clock was last set
     lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
     replaced_s: dict[int, int] = field(default_factory=dict)  # when that was found in place of another
@@ -68,9 +72,13 @@ class Rosters:
         """The motes that are thought to be in the basin. A spare is not, until a roll call has heard it."""
         return self.added.union(range(survey.deployed)) - self.retired
 
-    def change_key(self) -> None:
-        """Make a mesh key that no mote which is retired by now will ever be given (docs/upkeep.md)."""
-        self.next_key_epoch += 1
+    def change_key(self, now_s: float = 0) -> None:
+        """Make a mesh key that no mote which is retired by now will ever be given (docs/upkeep.md).
+
+        A record that may be a backup takes the time for its epoch, since a count would repeat.
+        """
+        self.next_key_epoch = max(self.next_key_epoch + 1, min(int(now_s), _DATED_EPOCH_MAX))
+        self.key_epochs.append(self.next_key_epoch)
 
     def is_shut_out(self, mote: int) -> bool:
         """Whether the drone must not call on it. A change of key says that a retired mote may be captured."""

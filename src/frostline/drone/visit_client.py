@@ -41,6 +41,7 @@ ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old `OpenRe
 PAGES_MAX = 128  # more than a flash can fill, so that a captured mote cannot keep the drone for ever
 _BAD_REPLIES_MAX = 3
 _PROMPT_S = 20  # an opening that takes longer may leave the mote's readings more than a minute out
+_WHICH_KEY = KeyGrant(0, 0, 0, b"")  # epoch 0 is new to no mote, so it only tells its newest
 
 _Result = TypeVar("_Result")
 _Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data, KeyReport)
@@ -51,6 +52,22 @@ Dialogue = Generator[bytes, Iterable[bytes], _Result]
 
 class VisitFailed(Exception):
     """The mote does not answer, or answers nonsense."""
+
+
+class BackupCheck:
+    """Whether a real drone's record is an old copy. One mote may be all that is in reach to say so, and the
+    next flight may meet none. So one mote's word is enough, and is kept at once."""
+
+    def __init__(self, rosters: Rosters, keep: Callable[[Rosters], None]) -> None:
+        self.asked: set[int] = set()  # for their newest key, before this flight gave them any
+        self.key_epochs = frozenset(rosters.key_epochs)  # without any that this flight makes
+        self._rosters = rosters
+        self._keep = keep
+
+    def note_outdated_by(self, mote: int) -> None:
+        if mote not in self._rosters.outdated_by:
+            self._rosters.outdated_by.add(mote)
+            self._keep(self._rosters)
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,11 +84,12 @@ class VisitContext:
     clock: ClockCheck = field(default_factory=lambda: ClockCheck(is_trusted=True))  # of `now_s`
     roster_witnesses: float = inf  # so many motes with a newer roster prove `rosters` old. Fewer may lie
     newer_rosters: set[int] = field(default_factory=set)  # the motes that showed one
+    backup_check: BackupCheck | None = None
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
 
     @property
     def has_old_record(self) -> bool:
-        return len(self.newer_rosters) >= self.roster_witnesses
+        return bool(self.rosters.outdated_by) or len(self.newer_rosters) >= self.roster_witnesses
 
     def trusted_now_s(self) -> float | None:
         return self.now_s() if self.clock.is_trusted else None
@@ -136,6 +154,8 @@ class VisitClient:
         context = self._context
         rosters = self._context.rosters
         self._note_report()
+        if context.backup_check:
+            yield from self._check_record(context.backup_check)
         yield from self._hand_roster(self.report.roster_version)
         # From an old record, a key would make the mote drop its true roster, and an admission may be false.
         if self.mote not in rosters.retired and not context.has_old_record:
@@ -164,6 +184,15 @@ class VisitClient:
             context.newer_rosters.add(self.mote)
         if context.rosters.lives.get(self.mote, report.life) != report.life:
             context.replaced.add(self.mote)
+
+    def _check_record(self, check: BackupCheck) -> Dialogue[None]:
+        if self.mote in self._context.newer_rosters:
+            check.note_outdated_by(self.mote)
+        elif self.mote not in check.asked:
+            told = yield from self._ask(_WHICH_KEY, KeyReport)
+            check.asked.add(self.mote)
+            if told.epoch not in check.key_epochs:
+                check.note_outdated_by(self.mote)
 
     def _hand_roster(self, its_version: int) -> Dialogue[None]:
         standing = self._context.rosters.standing
