@@ -30,7 +30,7 @@ A file with no MAC is refused, or deleting a line would undo the check.
 | **a life drawn at the first boot** | Chosen too, since no ledger sees a copy of the mote's own folder. A number in the image would be copied with it |
 
 Wrong guess: that one stamp would do for all versions of the ledger. `rsync -a` restores only the files that differ, so it left the stamp alone, and an id was given twice. Each version now has its own.
-To touch one file before each write would have been shorter, but a full disk would then have turned the original into a copy.
+Two files take turns at it. With one, a full disk would have turned the original into a copy.
 
 Wrong guess: that a warning was enough for settings that are given twice. Two boards under one id made a seal on three motes that needed four. That now takes `--again`.
 
@@ -88,4 +88,4 @@ Wrong guess: that the roster's version shows every old archive. A change of key 
 Left: a key that is made with a clock far ahead turns the epochs back into a count until that date, and then only the asking protects. Two archives that have both handed out keys each look old, and one needs `--newest-archive --new-key`.
 
 ## Tests
-`tests/device/test_mistakes.py` runs the real commands over real motes in one process, with no daemons and no waiting (`tests/support/desk.py`). Its 63 cases take under ten seconds on four cores, where the seven scripts take some three minutes.
+`tests/device/test_mistakes.py` runs the real commands over real motes in one process, with no daemons and no waiting (`tests/support/desk.py`). Its 64 cases take under ten seconds on four cores, where the seven scripts take some three minutes.

@@ -133,17 +133,16 @@ def test_boards_that_are_provisioned_again_from_a_backup_vouch_for_nothing(new: 
     assert "complete" not in new.verdicts() and "no first image: 3, 4, 5" in told
 
 
-@pytest.mark.parametrize("restored", ["survey.toml provisioned.txt", "all that differs"])
-def test_a_restore_that_leaves_the_other_files_alone_is_a_copy_too(new: Desk, restored: str) -> None:
+@pytest.mark.parametrize("changes", [1, 2, 3])
+def test_a_restore_that_leaves_the_other_files_alone_is_a_copy_too(new: Desk, changes: int) -> None:
     """As by `rsync -a`, or `git checkout`."""
     backup = copy_the_folder(new).parent
     new.provision()
-    new.provision("--add", 1)
+    for _ in range(1, changes):
+        new.provision("--add", 1)
     for file in backup.iterdir():
-        here = new.survey.with_name(file.name)
-        differs = not here.exists() or here.read_bytes() != file.read_bytes()
-        if differs and (restored == "all that differs" or file.name in restored):
-            shutil.copy2(file, here)
+        if file.read_bytes() != new.survey.with_name(file.name).read_bytes():
+            shutil.copy2(file, new.survey.parent)
     with pytest.raises(UserError, match="give a --first-id"):
         new.provision("--add", 1, out="again")
     new.provision("--motes", "3-5", "--again", out="again")

@@ -1,24 +1,22 @@
 """`provisioned.txt`: the ids that a survey has given out, in a file that can tell whether it is a copy.
 
-A backup cannot know what was provisioned after it was made. So each version of the ledger has a *stamp*: an
-empty file beside it, which the next version deletes. The ledger's first line has the stamp's name, inode and
-change time. No program can give a copy of that file the same three, even by restoring it to the same place.
-Only a snapshot of the whole file system can.
+A backup cannot know what was provisioned after it was made. So the ledger's first line is the inode and the
+change time of a *stamp*: an empty file beside it, which is made anew when the ledger changes. No program can
+give a copy of that file the same two, even by restoring it to the same place. Only a snapshot of the whole
+file system can.
 """
 
 import os
-import secrets
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from frostline.device.files import open_locked, write_private
+from frostline.device.files import OWNER_ONLY, open_locked, sync_folder, write_private
 from frostline.errors import writing
 
 LEDGER_FILE = "provisioned.txt"
 _LOCK_FILE = "provisioned.lock"
-_STAMP_FILES = "provisioned-*.stamp"
-_STAMP_NAME_BYTES = 8  # so that no two versions share a name
+_STAMP_FILES = "provisioned.stamp0", "provisioned.stamp1"  # in turn, so a write that fails spoils nothing
 
 
 class Ledger:
@@ -26,32 +24,36 @@ class Ledger:
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        lines = self._lines()
-        self.is_original = any(_line_of(stamp) in lines[:1] for stamp in self._stamps())
+        lines = path.read_text(errors="replace").splitlines() if path.exists() else []
+        self._stamps = [path.with_name(name) for name in _STAMP_FILES]  # the one in use is first
+        if _line_of(self._stamps[1]) in lines[:1]:
+            self._stamps.reverse()
+        self.is_original = _line_of(self._stamps[0]) in lines[:1]
         self.motes = {int(line) for line in lines if line.isdecimal()}
 
     def write(self, motes: Iterable[int]) -> None:
-        """Durably, and as the original. If that fails, the version before still has its stamp."""
-        stamp = self.path.with_name(_STAMP_FILES.replace("*", secrets.token_hex(_STAMP_NAME_BYTES)))
-        try:
-            write_private(stamp, b"")
-            write_private(self.path, "\n".join([_line_of(stamp), *map(str, sorted(motes)), ""]).encode())
-        finally:
-            first = self._lines()[:1]
-            for other in self._stamps():
-                if _line_of(other) not in first:
-                    other.unlink()
-
-    def _lines(self) -> list[str]:
-        return self.path.read_text(errors="replace").splitlines() if self.path.exists() else []
-
-    def _stamps(self) -> list[Path]:
-        return list(self.path.parent.glob(_STAMP_FILES))
+        """Durably, and as the original. Every earlier version is then a copy."""
+        old, new = self._stamps
+        _renew(new)
+        write_private(self.path, "\n".join([str(_line_of(new)), *map(str, sorted(motes)), ""]).encode())
+        self._stamps.reverse()
+        _renew(old)
 
 
-def _line_of(stamp: Path) -> str:
+def _line_of(stamp: Path) -> str | None:
+    if not stamp.exists():
+        return None
     status = stamp.stat()
     return f"# valid beside {stamp.name} {status.st_ino}-{status.st_ctime_ns}"
+
+
+def _renew(stamp: Path) -> None:
+    """It gets another inode, since change times may be coarse."""
+    draft = stamp.with_name(f"{stamp.name}.part")
+    with writing(stamp):
+        draft.touch(OWNER_ONLY)
+        draft.replace(stamp)
+        sync_folder(stamp.parent)
 
 
 @contextmanager
