@@ -85,9 +85,10 @@ def provision_motes(path: Path, motes: Sequence[int] | None, out: Path, again: b
         given = sorted(set(motes) - new)
         _check_folders(survey, motes, out)
         if given and not again:
-            why = "was" if ledger.is_original else f"may have been, as {ledger.path} is missing or is a copy,"
+            why = "was" if ledger.is_original else "may have been"
+            doubt = "" if ledger.is_original else f"{ledger.path} is missing or is a copy, so "
             raise UserError(
-                f"mote {given[0]} {why} provisioned before, and two devices under one id make false seals;"
+                f"{doubt}mote {given[0]} {why} provisioned before. Two devices under one id make false seals;"
                 " give a new board a new id with --add, or give --again if no other will ever run under it"
             )
         with writing(out), atomic_writes() as draft:
