@@ -36,7 +36,7 @@ Six or nine daemons, and a quorum of three. None of these gave a wrong value.
 | `--trust-clock` with a clock 1.3 hours slow, that no mote agrees with | `complete` lacks a sealed reading | no breach: safety assumes that word |
 | One recorded opening a second, at each mote | the real drone finishes no visit, and says that it is not sure | no breach of safety |
 
-The first three are cases of `daemons-mishaps`.
+The first three are cases of `daemons-mishaps`. They and the fourth have [since been mended](operator-mistakes.md), and that season passes. The fifth is left.
 
 These held: every loss of one or two blocks of four while down; the oldest, the newest or all blocks under a running daemon; clocks 1 to 200,000 hours wrong without `--trust-clock`, and right flights after those that were ahead with it.
 
