@@ -117,6 +117,14 @@ def test_the_drone_is_answered_however_many_calls_came_before(host: MoteHost) ->
     assert not host.ask(pack_call([host.config.mote]))
 
 
+def test_and_by_a_mote_whose_link_layer_has_overdrawn_the_budget(host: MoteHost) -> None:
+    """A sleeping radio ends the exchange that it has begun. Aimed torture seed 278 went 33 over."""
+    host.wait(60)
+    for _ in range(FRAMES_PER_HOUR + 13):
+        host.mote.radio.budget.charge()
+    assert host.visit().current
+
+
 @pytest.mark.parametrize("recordings", [1, 2, 30])
 def test_and_however_many_old_openings(host: MoteHost, recordings: int) -> None:
     recorded = []

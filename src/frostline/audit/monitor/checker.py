@@ -16,7 +16,7 @@ from frostline.audit.history import History
 from frostline.audit.monitor.blind_search import BlindSetSearch, WatchedReadings
 from frostline.audit.monitor.erasures import Erasures
 from frostline.audit.monitor.holdings import Holdings, StoredBatch
-from frostline.audit.monitor.probe import is_full, rounds_listed, would_be_current
+from frostline.audit.monitor.probe import is_full, last_vote, rounds_listed, would_be_current
 from frostline.audit.promises.p1_durability import Quarters, bits_of
 from frostline.audit.record import (
     BOOTS,
@@ -33,6 +33,7 @@ from frostline.testbed.sim.simulator import Simulator
 
 _LOOKS_PER_HOUR = 50
 _JUST_AFTER_HOURS = 1e-9
+_JUST_BEFORE_HOURS = 4 * _JUST_AFTER_HOURS
 _STRUCK = (-1, 0)  # what was last seen of a flash that a fault has just hit
 _FEW = "promise 1: sealed on fewer than {holders} other motes"
 _CONCENTRATED = "promise 1: holders concentrated in one quarter of the basin"
@@ -53,7 +54,9 @@ class Monitor:
         self._blind_sets = BlindSetSearch(self._survey, self._record.positions_m, self._holdings)
         self._erasures = Erasures(self._holdings)
         times = {at for fault in self._record.faults for at in (fault.at, fault.until)}
-        self._stops = sorted(at + _JUST_AFTER_HOURS for at in {math.inf, *times})
+        self._losses = [fault for fault in self._record.faults if fault.kind in (*DATA_LOSSES, "destroy")]
+        just_before = (fault.at - _JUST_BEFORE_HOURS for fault in self._losses)
+        self._stops = sorted([*(at + _JUST_AFTER_HOURS for at in {math.inf, *times}), *just_before])
         self._faults = self._record.faults[::-1]  # those to come, the next one last
         self._seen = [_STRUCK] * self._survey.motes  # by mote: its flash's operations, and rounds listed
         self._corrupted: set[int] = set()
@@ -107,7 +110,7 @@ class Monitor:
         self._read_flash()
         group = self._blind_sets.add(row)
         self._erasures.note_seal(row)
-        holders = self._holdings.mixers(row.reading) & ~(1 << row.mote)
+        holders = self._holdings.mixers(row.reading, last_vote(self._simulator, row.mote)) & ~(1 << row.mote)
         outside, quarter = self._quarters.fewest_outside(holders)
         self._finding.count("seals")
         self._finding.least("fewest_holders", holders.bit_count())
@@ -120,6 +123,9 @@ class Monitor:
 
     def look(self) -> None:
         self._read_flash()
+        for fault in self._losses:
+            for mote in fault.motes if 0 < fault.at - self._hour < 2 * _JUST_BEFORE_HOURS else ():
+                self._holdings.note_struck(mote, last_vote(self._simulator, mote))
         if self._first_hour < (first_hour := math.floor(self._hour - self._survey.window_hours)):
             self._first_hour = first_hour
             self._blind_sets.forget_before(first_hour)

@@ -33,6 +33,7 @@ class StoredBatch:
     basis: Basis
     vectors: dict[int, Counter[bytes]] = field(default_factory=lambda: defaultdict(Counter))  # by mote
     holders: int = 0
+    struck: dict[int, list[bytes]] = field(default_factory=dict)  # by voter: its vectors as a fault hit it
     weakened: int = 0  # the motes that have given up a codeword of it, until an onlooker clears this
 
 
@@ -93,14 +94,28 @@ class Holdings:
         for stored in (stored for key in changed for stored in flash.rounds[key]):
             self._settle(mote, stored)
 
-    def mixers(self, reading: str) -> int:
-        """The motes with a codeword in which one of the reading's symbols has some weight."""
+    def note_struck(self, mote: int, last_vote: int) -> None:
+        """A fault is about to take the flash of this mote, which has voted in the round of that nonce."""
+        for (_, nonce), batches in self._flashes[mote].rounds.items():
+            for stored in batches if nonce == last_vote else ():
+                if stored.holders >> mote & 1:
+                    stored.struck[mote] = list(stored.vectors[mote])
+
+    def mixers(self, reading: str, sealing_round: int) -> int:
+        """The motes with a codeword in which one of the reading's symbols has some weight.
+
+        In the round that seals it, so are those that had one and had voted when a fault took it. No seal
+        can know of that, any more than of a fault just after it.
+        """
         motes = 0
         for stored, symbols in self.symbols[reading].items():
-            for mote, vectors in stored.vectors.items():
-                for vector in vectors:
-                    if any(vector[symbols.start : symbols.stop]):
-                        motes |= stored.holders & 1 << mote
+            held = [(mote, some) for mote, some in stored.vectors.items() if stored.holders >> mote & 1]
+            for mote, vectors in (
+                *held,
+                *(stored.struck.items() if stored.name.nonce == sealing_round else ()),
+            ):
+                if any(any(vector[symbols.start : symbols.stop]) for vector in vectors):
+                    motes |= 1 << mote
         return motes
 
     def batch(self, stored: StoredBatch) -> BatchMatrix:

@@ -19,6 +19,12 @@ def rounds_listed(core: MoteProtocol | None) -> Collection[RoundKey] | None:
     return core.store.rounds.keys() if isinstance(core, Mote) else None
 
 
+def last_vote(simulator: Simulator, mote: int) -> int:
+    """The nonce of the last round in which the mote has voted, or -1 if it is off."""
+    core = simulator.mesh.cores.get(mote)
+    return core.store.last_vote if isinstance(core, Mote) else -1
+
+
 def is_full(simulator: Simulator, mote: int) -> bool:
     """Whether the mote's flash or its table of rounds has no room to speak of."""
     listed = rounds_listed(simulator.mesh.cores.get(mote)) or ()

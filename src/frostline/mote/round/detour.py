@@ -23,6 +23,7 @@ from zlib import crc32
 from frostline.formats.frames import (
     DETOUR_BYTES,
     HELPERS_MAX,
+    MAC_BYTES,
     Ack,
     Coded,
     Decision,
@@ -36,6 +37,7 @@ from frostline.formats.frames import (
     pack_inner,
     unpack_inner,
 )
+from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.link.budget import BULK_BUDGET
 from frostline.mote.link.layer import EVERYONE
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
@@ -492,6 +494,6 @@ def _answering(radio: Transceiver, flood: Detour, failures: int) -> list[int]:
 
 
 def _send_if_it_fits(radio: Transceiver, detour: Detour, to: Sequence[int]) -> None:
-    """The longest messages do not, on the longest routes among the largest ids."""
-    if len(detour.body) <= DETOUR_BYTES:
+    """The longest messages do not, on the longest routes among the largest ids. Nor may a malformed head."""
+    if len(detour.body) <= DETOUR_BYTES and len(pack_inner(detour)) < FRAME_BYTES - MAC_BYTES:
         radio.send(detour, to)
