@@ -61,8 +61,8 @@ class TxBudget:
             ahead, newest, *counts = store.frames
             for age, frames in reversed(list(enumerate(counts))):
                 last_slot = (newest - age + 1) * _SLOTS_SAVED_AS_ONE - 1
-                self._add(min(last_slot, self._slot), min(frames, _BUDGET))
-            self._add(self._slot, min(ahead, _RESERVED_MAX))
+                self._add(min(last_slot, self._slot), frames)
+            self._add(self._slot, min(ahead, _RESERVED_MAX, self.frames_left()))
         is_impossible = self.spent() > FRAMES_PER_HOUR  # and would keep the mote from answering the drone
         if is_impossible:
             self._slots, self._spent = deque(), 0
