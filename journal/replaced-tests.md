@@ -288,3 +288,34 @@ The ninth leaves refunded frames in the count since the boot. That only makes th
 ### What dating costs after a long grounding
 Ten motes with sound clocks took two readings an hour, with no flight until hour 360 and then one every 12 hours. Their index of 320 rounds was full at hour 296, on both commits.
 At 5b7ad6f the first flight restarted sealing, and 844 of 880 readings sealed. Under dating by visits it took two flights more than a window apart: sealing resumed at hour 420, and 724 sealed.
+
+### A loss between the votes and the seal
+This checks commit 761fa4b, apart from the work that made it. Aimed torture seed 90 on the cc2420 had failed the monitor's count of promise 1. The monitor now counts a mote that had voted in the
+sealing round, and held its codeword, when a fault took it.
+
+**The old rule was wrong.** The seed was played again. All 90 motes had voted, and the root decided at hour 4.8567. Then, 2.2 s later, 57 motes lost their newest block. Seven readings sealed
+in the next 2.3 s, each on 34 to 38 other motes, where 89 had held it. Promise 1 asks for *evidence* of 40 holders, and no evidence can be as new as the seal.
+The count for promise 2 is unchanged, and takes only what is on flash. The whole seed now passes the monitor, with at least 43 holders at each of 2,831 seals.
+
+| case in `audit/test_monitor` | verdict |
+| --- | --- |
+| A lost block, a wipe or destruction, after the votes | No breach. All three tests fail under the old rule. |
+| A vote for a codeword that was already lost | Still a breach, also if a second loss follows the vote. The test fails if every voter is counted. |
+| A loss after a vote in another round | Still a breach for a lost block or a wipe. But a destroyed mote had always counted, since the simulator keeps its flash. **Tightened.** |
+
+The planted bugs are all still caught. Two limits were found by reading, and no test holds them. The excuse has no time limit: it lasts until the source votes again.
+And a voter that is already off when its flash is lost is not excused, which errs on the strict side.
+
+**The same commit broke promise 6.** It answers a *new* opening outside the budget. But a recording is new again after each boot, if no visit that set the clock has followed it.
+One mote was given recordings for an hour. These are all its frames, where 1,500 are allowed:
+
+| recording | reboots | with the old test of the budget | at 9ac07c5 |
+| --- | --- | --- | --- |
+| the opening of a finished visit, and calls | every 2 s | 1,415 | 1,415 |
+| one opening that was jammed, and calls | every 2 s | 1,427 | **3,843** |
+| the opening of a visit from before a wipe | every 2 s | not run | **3,012** |
+| ten jammed openings, to a mote that has spent its budget | every 10 minutes | 1,493 | **1,509** |
+| 300 jammed openings, to such a mote | none | 1,500 | **1,612** |
+
+`mote/test_replays` missed this because it replays only finished visits. This review did not change the mote.
+The guard against a detour that overfills a frame is sound, and `mote/test_detour_costs` now fails without it.

@@ -1,18 +1,23 @@
 """The monitor changes nothing, and sees holes that open and close between two flights."""
 
+from collections import defaultdict
 from collections.abc import Callable
+from operator import itemgetter
 from pathlib import Path
+from random import Random
 from typing import Any
 
 import pytest
 
 from frostline.audit.check import check_run
 from frostline.audit.monitor.checker import Monitor
+from frostline.audit.monitor.holdings import Holdings
 from frostline.audit.monitor.probe import would_be_current
 from frostline.audit.record import read_record
 from frostline.formats.survey import HOUR_S
 from frostline.mote.mote import Mote
 from frostline.mote.repair.freshness import Freshness
+from frostline.mote.round.participant import Participant
 from frostline.mote.storage.store import Store
 from tests.support.commands import frostline
 from tests.support.small_mesh import contents, hasty, play_mesh, small_mesh
@@ -21,6 +26,9 @@ from tests.support.stub_motes import scenario, write_toy
 SEASON = scenario(name="monitored", hours=3, window_hours=4, motes=90, k=32, neighbours=9, loss=0.1)
 HALF = {"disc": {"x": 0, "y": 0, "fraction": 0.5}}
 WIPE = {"fault": [{"at": 2, "kind": "wipe", "until": 2.01, **HALF}]}
+ONE_ROUND_HOURS = 0.5
+NEWEST_BLOCK = {"kind": "corrupt", "blocks": 1, "place": 1}
+LOSSES = [NEWEST_BLOCK, {"kind": "wipe", "until": ONE_ROUND_HOURS}, {"kind": "destroy"}]
 
 
 def monitored(out: Path, mote: Any = None, **changes: Any) -> str:
@@ -74,6 +82,71 @@ def test_a_seal_before_its_time_that_the_next_round_makes_good(tmp_path: Path) -
 def test_a_pledge_before_the_sync(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(Freshness, "make_durable", lambda freshness: True)
     assert "fewer than 40" in monitored(tmp_path, hours=1)
+
+
+def last_seal(out: Path) -> tuple[float, list[int]]:
+    """The hour of the first round's last seal, and the motes that its source does not hear."""
+    seals, near = [], defaultdict(set)
+
+    def tap(_at_s: float, sender: int, _frame: bytes, heard: list[int]) -> None:
+        for mote in heard:
+            near[mote] |= {mote, sender}
+
+    simulator = small_mesh(out, tap=tap, **SEASON | {"hours": ONE_ROUND_HOURS})
+    simulator.ledger.on_seal = lambda entry: seals.append((simulator.hour, entry.offer.mote))
+    simulator.run()
+    hour, source = seals[-1]
+    return hour, [mote for mote in range(90) if mote not in near[source]]
+
+
+def struck_as_it_seals(out: Path, loss: dict[str, Any]) -> str:
+    """The breaches at the last seal, if most motes are struck while the decision is on the air to it."""
+    hour, far = last_seal(out / "trial")
+    faults = [{"at": hour - 1e-7, "motes": far, **loss}]
+    assert len(far) > 90 - 40
+    simulator = small_mesh(out / "watched", **SEASON | {"hours": ONE_ROUND_HOURS, "fault": faults})
+    monitor = Monitor.attached_to(simulator)
+    see_seal = simulator.ledger.on_seal
+    simulator.ledger.on_seal = lambda entry: see_seal(entry) if simulator.hour >= hour else None
+    simulator.run()
+    assert monitor.finding().figures["seals"]
+    return "\n".join(monitor.finding().breaches)
+
+
+@pytest.mark.parametrize("loss", LOSSES, ids=itemgetter("kind"))
+def test_a_loss_between_the_votes_and_the_seal_is_no_breach(tmp_path: Path, loss: dict[str, Any]) -> None:
+    assert not struck_as_it_seals(tmp_path, loss)
+
+
+@pytest.mark.parametrize("loss", LOSSES, ids=itemgetter("kind"))
+def test_unless_the_votes_were_in_another_round(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, loss: dict[str, Any]
+) -> None:
+    note_struck = Holdings.note_struck
+    monkeypatch.setattr(Holdings, "note_struck", lambda self, mote, nonce: note_struck(self, mote, nonce + 1))
+    assert "fewer than 40" in struck_as_it_seals(tmp_path, loss)
+
+
+def test_a_vote_for_a_codeword_already_lost(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Each mote loses its newest block just before it votes. A second loss, after the votes, is no excuse."""
+    boot, vote, flashes = Mote.__init__, Participant.vote, {}
+
+    def noting(mote: Mote, config: Any, flash: Any, *rest: Any) -> None:
+        flashes[config.mote] = flash
+        boot(mote, config, flash, *rest)
+
+    def late(participant: Participant) -> Any:
+        flash = flashes[participant.config.mote]
+        flash.sync()
+        if participant.config.mote % 3:
+            flash.lose_blocks(1, 1, Random(0))
+        return vote(participant)
+
+    monkeypatch.setattr(Mote, "__init__", noting)
+    monkeypatch.setattr(Participant, "vote", late)
+    monkeypatch.setattr(Store, "read_back", lambda *arguments: -1)  # or the mote would notice, and say so
+    assert "fewer than 40" in monitored(tmp_path / "once", hours=ONE_ROUND_HOURS)
+    assert "fewer than 40" in struck_as_it_seals(tmp_path, NEWEST_BLOCK)
 
 
 def test_wiped_motes_that_would_pass_for_current(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

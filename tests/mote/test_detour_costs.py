@@ -8,6 +8,7 @@ import pytest
 from frostline.coding import outer
 from frostline.coding.basis import combine
 from frostline.formats.frames import (
+    DETOUR_BYTES,
     Ack,
     Assignment,
     Coded,
@@ -60,6 +61,19 @@ def test_where_links_fade_the_estimate_is_of_the_link_while_it_is_alive(
     prr: float, dead_share: float
 ) -> None:
     assert _estimate(prr, dead_share) == pytest.approx(prr, abs=0.07)
+
+
+@pytest.mark.parametrize(("ring", "fits"), [(0, True), (256, False)])
+def test_a_helper_forwards_no_detour_that_would_overfill_a_frame(
+    host: MoteHost, ring: int, fits: bool
+) -> None:
+    """The frames fuzzer found it: a full body, behind a head that is a byte longer than any sound one."""
+    detour = Detour.along(1, 195_140, ring, (1, host.config.mote), b"")
+    detour = detour._replace(body=detour.body.ljust(DETOUR_BYTES, b"\xff"))
+    known(host.mote.radio.neighbours, detour.target, 0.9, 0.9)
+    DetourHelper(host.mote.radio, Timers(host.mote.clock)).on_detour(1, detour)
+    host.call("handle_timer")
+    assert host.said(Detour) == [detour] * fits
 
 
 def test_a_helper_leaves_alone_the_codewords_that_are_for_other_peers(host: MoteHost) -> None:

@@ -161,6 +161,8 @@ class Monitor:
         self._erasures.note_loss(mote, given_up)
 
     def _note_fault(self, fault: FaultRow) -> None:
+        if fault.kind == "destroy":
+            self._holdings.destroyed |= bits_of(self._record.mask(fault.motes))
         if fault.kind == "corrupt":
             self._corrupted.update(fault.motes)
             self._unscrubbed.update(fault.motes)

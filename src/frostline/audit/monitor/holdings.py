@@ -54,6 +54,7 @@ class Holdings:
     def __init__(self, survey: Survey) -> None:
         self.symbols: dict[str, dict[StoredBatch, range]] = defaultdict(dict)
         self.weakened: set[StoredBatch] = set()
+        self.destroyed = 0  # the simulator keeps their flash, but it holds nothing for a seal
         self._survey = survey
         self._shape = PROTOCOLS[survey.protocol].shape(survey.config_of(0))
         self._batches: dict[tuple[bytes, int], StoredBatch] = {}  # by name and length of a row
@@ -109,7 +110,8 @@ class Holdings:
         """
         motes = 0
         for stored, symbols in self.symbols[reading].items():
-            held = [(mote, some) for mote, some in stored.vectors.items() if stored.holders >> mote & 1]
+            holders = stored.holders & ~self.destroyed
+            held = [(mote, some) for mote, some in stored.vectors.items() if holders >> mote & 1]
             for mote, vectors in (
                 *held,
                 *(stored.struck.items() if stored.name.nonce == sealing_round else ()),
