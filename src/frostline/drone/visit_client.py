@@ -241,9 +241,10 @@ class VisitClient:
     def fetch_readings(self, short_ids: list[bytes]) -> Dialogue[list[SourceReading]]:
         """Raises `Malformed` at nonsense."""
         readings = []
-        for some in in_pieces(b"".join(short_ids), TAIL_BYTES - TAIL_BYTES % SHORT_ID_BYTES):
+        for some in in_pieces(b"".join(dict.fromkeys(short_ids)), TAIL_BYTES - TAIL_BYTES % SHORT_ID_BYTES):
             given = visit.parse_readings((yield from self.fetch(visit.ReadingsRequest(some))))
-            readings += given[: len(some) // SHORT_ID_BYTES]
+            wanted = in_pieces(some, SHORT_ID_BYTES)  # on a damaged flash, several readings may share one
+            readings += [reading for reading in given if reading.short_id in wanted]
         return readings
 
     def fetch_health(self) -> Dialogue[tuple[Vitals, Battery]]:
