@@ -1,5 +1,7 @@
 """Whoever records the drone, or calls as it does, gets no frame outside the budget (promise 6)."""
 
+from dataclasses import replace
+
 import pytest
 
 from frostline.formats.call import ANSWER, pack_call
@@ -11,6 +13,7 @@ from frostline.mote.time.clock import GAP_S
 from tests.drone.flights import kind_of_request
 from tests.mote.test_serving import stocked, traced
 from tests.support.mote_host import MoteHost, call_on
+from tests.support.small_mesh import SURVEY
 
 CALL = pack_call([])
 VALID_S = 5  # of a real drone's request
@@ -117,12 +120,20 @@ def test_the_drone_is_answered_however_many_calls_came_before(host: MoteHost) ->
     assert not host.ask(pack_call([host.config.mote]))
 
 
-def test_and_by_a_mote_whose_link_layer_has_overdrawn_the_budget(host: MoteHost) -> None:
-    """A sleeping radio ends the exchange that it has begun. Aimed torture seed 278 went 33 over."""
-    host.wait(60)
-    for _ in range(FRAMES_PER_HOUR + 13):
-        host.mote.radio.budget.charge()
-    assert host.visit().current
+def test_and_by_a_mote_whose_radio_has_been_on_for_longer_than_its_budget_pays_for() -> None:
+    """That time is charged as frames. In aimed torture seed 278 it took those that are kept for the drone."""
+    host = MoteHost(config=replace(SURVEY, link_layer="rendezvous").config_of(0))
+    host.mote.radio.layer.note_on_time(100)
+    assert not host.mote.radio.budget.frames_left() and host.visit().current
+
+
+def test_an_opening_that_was_jammed_stays_within_the_budget_though_each_boot_takes_it_for_new() -> None:
+    host, jammed, frames = MoteHost(clock_s=60), [], 0
+    assert not call_on(traced(lambda _: [], jammed), host.config, host.clock_s)
+    for _ in range(HOUR_S // 2):
+        frames += len(host.ask(jammed[0]) + host.ask(CALL) + host.sent)
+        host = host.reboot(down_s=2)
+    assert FRAMES_PER_HOUR // 3 < frames <= FRAMES_PER_HOUR
 
 
 @pytest.mark.parametrize("recordings", [1, 2, 30])

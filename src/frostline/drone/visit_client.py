@@ -155,7 +155,7 @@ class VisitClient:
         context = self._context
         self._challenge = b""
         self._began_s = context.now_s()
-        began = visit.nonce_prefix(date_of(self._began_s)) + next(_OPENINGS).to_bytes(4)
+        began = min(max(date_of(self._began_s), 0), LAST_S).to_bytes(4) + next(_OPENINGS).to_bytes(4)
         request = visit.OpenRequest(FORMAT, began + secrets.token_bytes(CHALLENGE_BYTES))
         try:
             self.report = yield from self._ask(request, OpenReply)

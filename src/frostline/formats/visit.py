@@ -63,10 +63,6 @@ class OpenRequest(NamedTuple):
     nonce: bytes  # it begins with the drone's time, so that a later opening has a greater one
 
 
-def nonce_prefix(at_s: int) -> bytes:
-    return min(max(at_s, 0), (1 << 32) - 1).to_bytes(4)
-
-
 class TimeSync(NamedTuple):
     """The true time at which the visit opened lay between the first two. The reply is a `FreshnessReport`.
 

@@ -105,8 +105,7 @@ class Mote:
         self._view = MoteView(
             shape, store, freshness, keys, radio, gossip.take_part, election.open_round, telemetry
         )
-        visited_s = store.clock.visited_s if store.clock.visits else -1
-        self._visit_server = VisitServer(config.own_key, self._view, rng, visited_s)
+        self._visit_server = VisitServer(config.own_key, self._view, rng)
         self.outbox = layer.outbox
         self.notices = source.notices
         self.events = telemetry.events

@@ -86,12 +86,12 @@ class StoreView(Protocol):
 class VisitServer:
     """Answers the drone's frames from a `StoreView`."""
 
-    def __init__(self, own_key: bytes, view: StoreView, rng: Random, visited_s: int = -1) -> None:
+    def __init__(self, own_key: bytes, view: StoreView, rng: Random) -> None:
         self._own_key = own_key
         self._view = view
         self._rng = rng
         self._nonce = b""
-        self._greatest_nonce = visit.nonce_prefix(visited_s + 1)
+        self._greatest_nonce = b""
         self._challenge = b""
         self._stamp = 0  # of the last request of this visit
         self._unproven = 0  # replies to its opening

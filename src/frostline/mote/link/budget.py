@@ -136,12 +136,11 @@ class TxBudget:
     def take_unproven(self, is_new: bool) -> bool:
         """Whether the answer to a call, or to the opening of a visit, may go. If so, it is charged.
 
-        An opening `is_new` if it is later than any that the mote has heard or had a visit from. No recording
-        of a visit is, so it is answered even if the link layer has overdrawn the budget to end an exchange.
+        An opening `is_new` if it is later than any that the mote has heard.
         """
         now_s = int(self._clock.monotonic_s)
-        tokens = self._unproven.tokens(now_s)
-        if (tokens if is_new else min(tokens, FRAMES_PER_HOUR - self.spent()) - _KEPT_FOR_NEW) < 1:
+        left = min(self._unproven.tokens(now_s), FRAMES_PER_HOUR - self.spent())
+        if left < (1 if is_new else 1 + _KEPT_FOR_NEW):
             return False
         self._unproven.spend(now_s, 1)
         self.charge()

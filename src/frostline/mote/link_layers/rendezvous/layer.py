@@ -325,6 +325,7 @@ class Rendezvous(Resumer):
 
     def note_on_time(self, seconds: float) -> None:
         self._credit_s -= seconds
-        while self._credit_s < 0:
+        # A debt waits until the budget has room, or it would take the frames that are kept for the drone.
+        while self._credit_s < 0 and self._budget.frames_left():
             self._credit_s += _ON_S_PER_FRAME
             self._budget.charge()
