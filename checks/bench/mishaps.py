@@ -35,8 +35,9 @@ def mishaps(folder):
 
 
 def _note(rig, name, done, is_harmless=False):
-    is_refused = done.returncode == _MISUSE and "Traceback" not in done.stderr
-    rig.record.mistakes.append(Mistake(name, is_refused or is_harmless, done.stdout + done.stderr))
+    """A command that crashes is neither refused nor harmless."""
+    holds = (done.returncode == _MISUSE or is_harmless) and "Traceback" not in done.stderr
+    rig.record.mistakes.append(Mistake(name, holds, done.stdout + done.stderr))
 
 
 def _mistakes_at_the_desk(rig):
@@ -48,8 +49,10 @@ def _mistakes_at_the_desk(rig):
             rig, f"{setting} is edited", attempt("fly", edited, "--radio", "udp:1", "--out", desk / "drone")
         )
     for name, survey in ("again", rig.survey), ("from a copy", _copy_of(rig.survey, desk / "copy")):
-        done = attempt("provision", survey, "--motes", "0-3", "--out", desk / name)
-        _note(rig, f"provisioning {name}", done, not any((desk / name).glob("*/first-flash.img")))
+        for word in (), ("--again",):
+            done = attempt("provision", survey, "--motes", "0-3", *word, "--out", desk / name)
+            is_harmless = bool(word) and not any((desk / name).glob("*/first-flash.img"))
+            _note(rig, " ".join(("provisioning", name, *word)), done, is_harmless)
     _note(rig, "adding from a copy", attempt("provision", survey, "--add", 1, "--out", desk / "added"))
     _restore_in_place(rig, desk)
 
@@ -150,6 +153,7 @@ MUTATIONS = {
     mistakes_are_refused_or_harmless: lambda record: record.mistakes.append(Mistake("planted", False, "")),
     a_doubted_clock_dates_nothing: lambda record: _doubted(record).verdicts.update({0: "complete"}),
     replies_to_a_recording_are_counted: lambda record: record.replies[0].extend([0.01] * _FRAMES * 2),
+    rules.exports_hide_nothing: lambda record: _doubted(record).verdicts.pop(0),
 }
 # No reading waits for a window here, and no mote stays for one after its loss.
 _UNMET = rules.expiry_is_on_time, rules.an_old_or_empty_flash_does_not_count, rules.sealing_goes_on

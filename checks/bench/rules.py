@@ -93,13 +93,15 @@ def exports_are_never_wrong(record):
 
 
 def exports_hide_nothing(record):
-    """Promise 4. Every hour is shown, and a complete one lacks nothing that sealed before the take-off."""
+    """Promise 4. Every hour is shown, and a complete one lacks nothing that sealed before the take-off.
+
+    A flight whose clock is doubted dates nothing, so it owes the hours up to the last flight that did.
+    """
+    hours = set()
     for flight in record.flights:
-        if not flight.clock_off:  # such a flight dates nothing
-            yield (
-                set(range(int(flight.at) + 1)) <= flight.verdicts.keys(),
-                f"{flight.name} leaves out an hour",
-            )
+        if not flight.clock_off:
+            hours = set(range(int(flight.at) + 1))
+        yield hours <= flight.verdicts.keys(), f"{flight.name} leaves out an hour"
         for offer in record.sealed(flight.at):
             if {flight.verdicts.get(int(at)) for at in (offer.at, offer.answered_at)} == {"complete"}:
                 yield offer.reading in flight.readings, f"{flight.name} is complete without {offer.reading}"
