@@ -288,3 +288,26 @@ The ninth leaves refunded frames in the count since the boot. That only makes th
 ### What dating costs after a long grounding
 Ten motes with sound clocks took two readings an hour, with no flight until hour 360 and then one every 12 hours. Their index of 320 rounds was full at hour 296, on both commits.
 At 5b7ad6f the first flight restarted sealing, and 844 of 880 readings sealed. Under dating by visits it took two flights more than a window apart: sealing resumed at hour 420, and 724 sealed.
+
+### The last edits, and the black-box suite
+A further review, again apart from the work, read every edit to `tests/`, `checks/` and `src/frostline/audit` from 673e730 to 3b54345, and all edits to `checks/` since 5b7ad6f.
+No limit, timing, workload or seed of an old test or season was loosened. Three cases of the suite were weaker than they had to be, and are **tightened**. Those three edits have had no second reader.
+
+| rule or test | verdict |
+| --- | --- |
+| `audit/evidence`: the drone is never earlier than its flight | Sound. It was a rounding that put the drone before a fault of the same instant. Promise 4 sets the window by true time, so an earlier time in an answer should never have moved it. Its test fails on the old code. |
+| `audit/keys`: damage while a mote is down may take its key | Justified, by *blocks* and by the rule that [checking.md](../docs/checking.md) already gave: a corruption and then a boot. A frozen or running mote earns nothing. Its test fails on the old code. **Wider than it need be** for a few flipped bits, like the old rule for damage before a crash: see below. |
+| `checks`: `counts_again` waits for a visit | Dating, and no more. A freeze, a partition or a wrong clock alone earns nothing. `stay_behind` still draws a breach. |
+| `checks`: a mote that used over 200,000 bytes may be `behind` | Wider than dating, since the excuse has no start and no end. It excuses no mote in any season: the fullest flash held @FLASH@ bytes. A season that fills a flash must narrow it first. |
+| `checks`: `gaps_are_said_aloud` | The looseness noted above is gone. Exit 0 with a gap needs an earlier flight that called every mote and heard a quorum, and exit 1 is a breach if that quorum was current. |
+| `checks/bench`: `every_mote_counts_again` skips a flight with a doubted clock | The fifth assumption: such a flight dates nothing. No old season has one. |
+| `checks/bench`: `exports_hide_nothing` asked no hours of such a flight | Too wide, since its export could have dropped them all. **Tightened** to the hours up to the last dated flight, with a mutation. |
+| `checks/bench`: a second provisioning is refused or makes no first image | It passed before `--again` was needed, so it could not see two boards under one id. **Tightened**: it must be refused, and with `--again` it must make no first image. |
+| `checks/bench`: a mistake is harmless if it leaves no trace | A crash passed too. **Tightened**: a traceback is a breach. |
+| `checks/bench`: `an_old_or_empty_flash_does_not_count`, the air, the judge | The same kinds of fault, the same draws and the same mutations. |
+| `device/test_mistakes`, `test_provision`, `mote/test_small_board`: `--again` | Provisioning twice is now refused. With the flag they demand what they did, and a new test demands the refusal. |
+| `device/test_guide`: the key's number | As strict. A key's epoch is no longer its number in order, so the test looks that number up. |
+| `audit/test_rules`, `mote/test_clock`, `test_freshness`, `test_serving`, `test_replays`, `plan/test_hardware` | These are the restorations above. Each keeps the case that it stands beside, with the same limits. |
+
+A key is written twice, so few bits seldom take it. On a log of one block, 1 or 8 flipped bits took it in none of 500 tries each, 60 bits in 7, and 500 bits in 469.
+So the excuse is needed for bits too, but not for few. The checker does not read how many flipped, and was left so. It matters only after a change of key, and until the next visit.
