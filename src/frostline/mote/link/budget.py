@@ -61,8 +61,8 @@ class TxBudget:
             ahead, newest, *counts = store.frames
             for age, frames in reversed(list(enumerate(counts))):
                 last_slot = (newest - age + 1) * _SLOTS_SAVED_AS_ONE - 1
-                self._add(min(last_slot, self._slot), min(frames, _BUDGET))
-            self._add(self._slot, min(ahead, _RESERVED_MAX))
+                self._add(min(last_slot, self._slot), frames)
+            self._add(self._slot, min(ahead, _RESERVED_MAX, self.frames_left()))
         is_impossible = self.spent() > FRAMES_PER_HOUR  # and would keep the mote from answering the drone
         if is_impossible:
             self._slots, self._spent = deque(), 0
@@ -136,11 +136,12 @@ class TxBudget:
     def take_unproven(self, is_new: bool) -> bool:
         """Whether the answer to a call, or to the opening of a visit, may go. If so, it is charged.
 
-        An opening `is_new` if it is later than any that the mote has heard.
+        An opening `is_new` if it is later than any that the mote has heard or had a visit from. No recording
+        of a visit is, so it is answered even if the link layer has overdrawn the budget to end an exchange.
         """
         now_s = int(self._clock.monotonic_s)
-        left = min(self._unproven.tokens(now_s), FRAMES_PER_HOUR - self.spent())
-        if left < (1 if is_new else 1 + _KEPT_FOR_NEW):
+        tokens = self._unproven.tokens(now_s)
+        if (tokens if is_new else min(tokens, FRAMES_PER_HOUR - self.spent()) - _KEPT_FOR_NEW) < 1:
             return False
         self._unproven.spend(now_s, 1)
         self.charge()
