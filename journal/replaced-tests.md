@@ -290,15 +290,16 @@ Ten motes with sound clocks took two readings an hour, with no flight until hour
 At 5b7ad6f the first flight restarted sealing, and 844 of 880 readings sealed. Under dating by visits it took two flights more than a window apart: sealing resumed at hour 420, and 724 sealed.
 
 ### The last edits, and the black-box suite
-A further review, again apart from the work, read every edit to `tests/`, `checks/` and `src/frostline/audit` from 673e730 to 3b54345, and all edits to `checks/` since 5b7ad6f.
+A further review, again apart from the work, read every edit to `tests/`, `checks/` and `src/frostline/audit` from 673e730 to 9ac07c5, and all edits to `checks/` since 5b7ad6f.
 No limit, timing, workload or seed of an old test or season was loosened. Three cases of the suite were weaker than they had to be, and are **tightened**. Those three edits have had no second reader.
 
 | rule or test | verdict |
 | --- | --- |
 | `audit/evidence`: the drone is never earlier than its flight | Sound. It was a rounding that put the drone before a fault of the same instant. Promise 4 sets the window by true time, so an earlier time in an answer should never have moved it. Its test fails on the old code. |
 | `audit/keys`: damage while a mote is down may take its key | Justified, by *blocks* and by the rule that [checking.md](../docs/checking.md) already gave: a corruption and then a boot. A frozen or running mote earns nothing. Its test fails on the old code. **Wider than it need be** for a few flipped bits, like the old rule for damage before a crash: see below. |
+| `audit/monitor`: a seal's holders include voters of its round whose flash a fault has since taken (761fa4b) | Looser, and no new wording asks for it. But it is forced: promise 1 asks for evidence, and a source cannot know of a loss after the vote. The mote must have voted in that round, and have held the codeword just before the fault. Promise 2 is judged as before, and the monitor still sees its planted bugs. **No test holds these limits.** |
 | `checks`: `counts_again` waits for a visit | Dating, and no more. A freeze, a partition or a wrong clock alone earns nothing. `stay_behind` still draws a breach. |
-| `checks`: a mote that used over 200,000 bytes may be `behind` | Wider than dating, since the excuse has no start and no end. It excuses no mote in any season: the fullest flash held @FLASH@ bytes. A season that fills a flash must narrow it first. |
+| `checks`: a mote that used over 200,000 bytes may be `behind` | Wider than dating, since the excuse has no start and no end. It excuses no mote in any season: the fullest flash held 77,823 bytes. A season that fills a flash must narrow it first. |
 | `checks`: `gaps_are_said_aloud` | The looseness noted above is gone. Exit 0 with a gap needs an earlier flight that called every mote and heard a quorum, and exit 1 is a breach if that quorum was current. |
 | `checks/bench`: `every_mote_counts_again` skips a flight with a doubted clock | The fifth assumption: such a flight dates nothing. No old season has one. |
 | `checks/bench`: `exports_hide_nothing` asked no hours of such a flight | Too wide, since its export could have dropped them all. **Tightened** to the hours up to the last dated flight, with a mutation. |
