@@ -289,6 +289,37 @@ The ninth leaves refunded frames in the count since the boot. That only makes th
 Ten motes with sound clocks took two readings an hour, with no flight until hour 360 and then one every 12 hours. Their index of 320 rounds was full at hour 296, on both commits.
 At 5b7ad6f the first flight restarted sealing, and 844 of 880 readings sealed. Under dating by visits it took two flights more than a window apart: sealing resumed at hour 420, and 724 sealed.
 
+### A loss between the votes and the seal
+This checks commit 761fa4b, apart from the work that made it. Aimed torture seed 90 on the cc2420 had failed the monitor's count of promise 1. The monitor now counts a mote that had voted in the
+sealing round, and held its codeword, when a fault took it.
+
+**The old rule was wrong.** The seed was played again. All 90 motes had voted, and the root decided at hour 4.8567. Then, 2.2 s later, 57 motes lost their newest block. Seven readings sealed
+in the next 2.3 s, each on 34 to 38 other motes, where 89 had held it. Promise 1 asks for *evidence* of 40 holders, and no evidence can be as new as the seal.
+The count for promise 2 is unchanged, and takes only what is on flash. The whole seed now passes the monitor, with at least 43 holders at each of 2,831 seals.
+
+| case in `audit/test_monitor` | verdict |
+| --- | --- |
+| A lost block, a wipe or destruction, after the votes | No breach. All three tests fail under the old rule. |
+| A vote for a codeword that was already lost | Still a breach, also if a second loss follows the vote. The test fails if every voter is counted. |
+| A loss after a vote in another round | Still a breach for a lost block or a wipe. But a destroyed mote had always counted, since the simulator keeps its flash. **Tightened.** |
+
+The planted bugs are all still caught. Two limits were found by reading, and no test holds them. The excuse has no time limit: it lasts until the source votes again.
+And a voter that is already off when its flash is lost is not excused, which errs on the strict side.
+
+**The same commit broke promise 6.** It answers a *new* opening outside the budget. But a recording is new again after each boot, if no visit that set the clock has followed it.
+One mote was given recordings for an hour. These are all its frames, where 1,500 are allowed:
+
+| recording | reboots | with the old test of the budget | at 9ac07c5 |
+| --- | --- | --- | --- |
+| the opening of a finished visit, and calls | every 2 s | 1,415 | 1,415 |
+| one opening that was jammed, and calls | every 2 s | 1,427 | **3,843** |
+| the opening of a visit from before a wipe | every 2 s | not run | **3,012** |
+| ten jammed openings, to a mote that has spent its budget | every 10 minutes | 1,493 | **1,509** |
+| 300 jammed openings, to such a mote | none | 1,500 | **1,612** |
+
+`mote/test_replays` missed this because it replays only finished visits. This review did not change the mote.
+The guard against a detour that overfills a frame is sound, and `mote/test_detour_costs` now fails without it.
+
 ### The last edits, and the black-box suite
 A further review, again apart from the work, read every edit to `tests/`, `checks/` and `src/frostline/audit` from 673e730 to 9ac07c5, and all edits to `checks/` since 5b7ad6f.
 No limit, timing, workload or seed of an old test or season was loosened. Three cases of the suite were weaker than they had to be, and are **tightened**. Those three edits have had no second reader.
@@ -297,7 +328,7 @@ No limit, timing, workload or seed of an old test or season was loosened. Three 
 | --- | --- |
 | `audit/evidence`: the drone is never earlier than its flight | Sound. It was a rounding that put the drone before a fault of the same instant. Promise 4 sets the window by true time, so an earlier time in an answer should never have moved it. Its test fails on the old code. |
 | `audit/keys`: damage while a mote is down may take its key | Justified, by *blocks* and by the rule that [checking.md](../docs/checking.md) already gave: a corruption and then a boot. A frozen or running mote earns nothing. Its test fails on the old code. **Wider than it need be** for a few flipped bits, like the old rule for damage before a crash: see below. |
-| `audit/monitor`: a seal's holders include voters of its round whose flash a fault has since taken (761fa4b) | Looser, and no new wording asks for it. But it is forced: promise 1 asks for evidence, and a source cannot know of a loss after the vote. The mote must have voted in that round, and have held the codeword just before the fault. Promise 2 is judged as before, and the monitor still sees its planted bugs. **No test holds these limits.** |
+| `audit/monitor`: a seal's holders include voters whose flash a fault has since taken | Looser, but forced, as [the last section](#a-loss-between-the-votes-and-the-seal) found too. |
 | `checks`: `counts_again` waits for a visit | Dating, and no more. A freeze, a partition or a wrong clock alone earns nothing. `stay_behind` still draws a breach. |
 | `checks`: a mote that used over 200,000 bytes may be `behind` | Wider than dating, since the excuse has no start and no end. It excuses no mote in any season: the fullest flash held 77,823 bytes. A season that fills a flash must narrow it first. |
 | `checks`: `gaps_are_said_aloud` | The looseness noted above is gone. Exit 0 with a gap needs an earlier flight that called every mote and heard a quorum, and exit 1 is a breach if that quorum was current. |
