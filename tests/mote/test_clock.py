@@ -217,3 +217,8 @@ def test_a_visit_says_nothing_of_the_age_of_what_came_after_it():
     clock = Clock(0, WINDOW_S, visits=[Visit(0, 4, 1 << 49)])
     assert clock.best_age_s(clock.timestamp()) <= 0
     assert clock.age_at_last_visit_s(clock.timestamp()) < 0
+
+
+def test_nor_does_one_that_a_nonsense_record_has_put_twenty_years_back() -> None:
+    clock = Clock(0, 2 * LAST_S - 9, visits=[Visit(0, 4, 60)])
+    assert clock.best_age_s(clock.timestamp()) <= 0

@@ -203,3 +203,7 @@ def test_a_reboot_just_short_of_the_budget_does_not_shut_out_the_drone() -> None
             budget.charge()
         budget.reserve()
         assert host.reboot().visit()
+
+
+def test_a_call_that_is_longer_than_a_frame_is_none(host: MoteHost) -> None:
+    assert host.ask(CALL) and not host.ask(pack_call(range(1, 40)))

@@ -21,7 +21,7 @@ def pack_call(excused: Iterable[int]) -> bytes:
 
 
 def is_call(frame: bytes) -> bool:
-    return frame.startswith(_CALL)
+    return frame.startswith(_CALL) and len(frame) <= FRAME_BYTES
 
 
 def is_excused(call: bytes, mote: int) -> bool:

@@ -12,6 +12,7 @@ things apart (docs/time.md):
 """
 
 from collections.abc import Collection, Sequence
+from math import inf
 from typing import NamedTuple, TypeAlias
 
 from frostline.formats.reading import LAST_TICK, TICK_S
@@ -137,7 +138,7 @@ class Clock:
 
     def age_at_last_visit_s(self, timestamp: Timestamp) -> float:
         """At least this long had passed by then, whatever this mote's clock did. Negative if unknown."""
-        return self.visited_s - self.latest_s(timestamp) if self._visit_after(timestamp) else -LAST_S
+        return self.visited_s - self.latest_s(timestamp) if self._visit_after(timestamp) else -inf
 
     def best_age_s(self, timestamp: Timestamp) -> float:
         """As `age_s`, with whatever time asleep the drone's visits have shown."""
