@@ -317,7 +317,7 @@ One mote was given recordings for an hour. These are all its frames, where 1,500
 | ten jammed openings, to a mote that has spent its budget | every 10 minutes | 1,493 | **1,509** |
 | 300 jammed openings, to such a mote | none | 1,500 | **1,612** |
 
-`mote/test_replays` missed this because it replays only finished visits. This review did not change the mote.
+`mote/test_replays` missed this because it replays only finished visits. This review did not change the mote. Commit 02daf2c [restored the cap](replayed-visits.md#calls-and-openings), and that test file now replays a jammed opening across reboots.
 The guard against a detour that overfills a frame is sound, and `mote/test_detour_costs` now fails without it.
 
 ### The last edits, and the black-box suite

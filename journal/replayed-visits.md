@@ -36,4 +36,8 @@ The flash fuzzer then found a nonsense count with the same effect. A count over 
 A hunt then hid a mote from the drone altogether, by replaying one old opening every five seconds: none of 720 visits succeeded. An opening's nonce now begins with the drone's time, and the last ten frames are kept
 for a nonce that is greater than any before. A drone with a wrong clock loses only that preference.
 
+**A wrong mend.** In aimed torture seed 278, sixteen motes whose clocks stood still did not answer the drone, since their budgets showed about 1,510 frames. That was taken for an overdraft by the link layer, and a new opening was
+let past the cap. Two reviews then drew up to 3,843 frames in an hour, since each boot takes a jammed opening for new. A trace showed that the excess was no frames at all, but listening time, which is charged as frames.
+The cap is back, and that time now waits as a debt until the budget has room.
+
 **What is left.** A replayed opening that is answered, one in 15 seconds at most, breaks off a visit in progress. A mote whose budget is spent answers only ten calls, until some of it comes back.

@@ -42,3 +42,5 @@ Each run is from a fresh clone, pinned to cores that other work also used. The l
 In that order 2, 3, 1 and 4 tests failed in those runs, on rules and pages that were being changed then. They ran to their ends or failed early, so the times may be a little short.
 
 The first list was made from times on 32 cores, and was too hopeful for tests of many processes. The README's walk-through took 43 s there, and 79 s on 2.
+
+From a fresh clone on 2 cores of a busy machine, `make test` took 12 minutes 32 seconds with its set-up, for 2,266 tests. `.ci/run` took 9 minutes 27 seconds on 32 cores, for all 2,609. Both were shortly before 0.2.0.

@@ -81,11 +81,10 @@ Reading those commits found **a new breach of promise 6**, in 761fa4b. An openin
 A mote that had sent 1,480 frames answered 99 of 100 such recordings, and one recording in each of 100 boots. At 3b54345 it stopped at 1,500 both times. No season of the suite spends a budget, so none can see this.
 
 ## What is left
-This is as of commit 3608ab8. [The promises](../docs/promises.md) admit all but the first.
+[The promises](../docs/promises.md) admit each of these. The repeat also found that missed openings drew up to 1,580 frames in an hour at 761fa4b, which 02daf2c [mended](replayed-visits.md#calls-and-openings).
 
 | history | breaks | seen in the repeat |
 | --- | --- | --- |
-| Openings that a mote missed are played to it while its budget is spent | 6 | 1,579 and 1,580 frames in an hour. [A boot every 2 s gives 3,843](replaced-tests.md#a-loss-between-the-votes-and-the-seal) |
 | A quorum of boards is set up again from copies of their folders, before any flight has met them | 4 | `complete` lacks a sealed reading, and `fly` exits 0 |
 | Two boards run under one id, by a copied folder or a false `--again` | 1, 2 and 4 | not played, but for the refusal without the flag |
 | Lost blocks undo the setting of a clock | 4, a reading's time | 10 readings are 5 hours wrong |
