@@ -125,6 +125,9 @@ def test_and_by_a_mote_whose_radio_has_been_on_for_longer_than_its_budget_pays_f
     host = MoteHost(config=replace(SURVEY, link_layer="rendezvous").config_of(0))
     host.mote.radio.layer.note_on_time(100)
     assert not host.mote.radio.budget.frames_left() and host.visit().current
+    host.wait(2 * HOUR_S)
+    host.mote.radio.layer.note_on_time(0)
+    assert host.mote.radio.budget.spent() > 1_000  # 100 s is 2,500 frames, and the rest was not forgiven
 
 
 def test_an_opening_that_was_jammed_stays_within_the_budget_though_each_boot_takes_it_for_new() -> None:
