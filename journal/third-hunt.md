@@ -75,10 +75,12 @@ The reported breaches of 5b7ad6f, and the histories above, were played again on 
 | the three seasons that lapsed; the two false alarms | `frostline check` finds no breach |
 | copied folders; a wrong clock that was confirmed; the lost setting; the early expiry | **they fail as before** |
 
-Two commits then changed the mote's budget, its openings and its detours. Five seasons were played once more on 9ac07c5, and passed: the three of daemons, `blocks` and `rejoin`. The air then lagged by under 2 s. **The other 21 were not, and none was played on a later commit.**
+Two commits then changed the mote's budget, its openings and its detours. Five seasons were played once more on 9ac07c5, and passed: the three of daemons, `blocks` and `rejoin`. The air then lagged by under 2 s.
 
-Reading those commits found **a new breach of promise 6**, in 761fa4b. An opening that is later than any that the mote has heard is now answered even when the budget is spent. But an opening that the mote missed is such a one, and is so again after each boot.
+Reading those commits found **a new breach of promise 6**, in 761fa4b. An opening that is later than any that the mote has heard was then answered even when the budget is spent. But an opening that the mote missed is such a one, and is so again after each boot.
 A mote that had sent 1,480 frames answered 99 of 100 such recordings, and one recording in each of 100 boots. At 3b54345 it stopped at 1,500 both times. No season of the suite spends a budget, so none can see this.
+
+Commit 02daf2c restored the cap, and both recordings stop at 1,500 again. The whole suite then passed at 404a2e2, with 498,346 cases, and [once more](verification.md#release-020) after the last change.
 
 ## What is left
 [The promises](../docs/promises.md) admit each of these. The repeat also found that missed openings drew up to 1,580 frames in an hour at 761fa4b, which 02daf2c [mended](replayed-visits.md#calls-and-openings).

@@ -3,6 +3,34 @@
 Edits to tests and checkers were reviewed afterwards, apart from the work that made them
 ([replaced-tests.md](replaced-tests.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too. The newest come first.
 
+## Release 0.2.0
+**0.2.0 is commit 8ac6b16,** which is the baseline for all that follows. The commits after it, up to this page, change only documents and one test.
+
+| check | commit | result |
+| --- | --- | --- |
+| both tortures on the ideal radio, seeds 1 to 500 of each | 8ac6b16 | none failed |
+| aimed torture on the cc2420, seeds 1 to 500 | 8ac6b16 | promises 1 to 6 held. **Seeds 243 and 425 sealed late,** as they do at 5b7ad6f |
+| first torture on the cc2420, seeds 1 to 500 | 8ac6b16 | promises 1 to 7 held. **In seeds 34 and 407 a wiped mote did not refill.** Seed 34 fails at 5b7ad6f too. Seed 407 passes there, where it has no lost blocks; its cause was not traced |
+| `make fuzz`: a million each of frames, flash images, images with lost blocks, answers and visits | 8ac6b16 | clean |
+| `make blackbox`, [run apart from the work](third-hunt.md) | 8ac6b16 | all 26 seasons held: 496,966 cases, and all 346 mutations caught |
+| `make model` | shortly before 9903f45; `model/` has not changed since | all 55 searches ended as they should |
+| [the survey on 100 machines](full-window.md#the-run), 55 hours | 9903f45 | every promise kept; 99.30% in 90 minutes |
+| the busiest 1% on rough ground, cc2420, 50 hours, seeds 1 to 3 | 9903f45 | 122.1, 137.6 and **123.9** mJ, as at 5b7ad6f; every promise kept |
+
+Not run on these commits: `make devices`, the tortures with `--upkeep`, `--clocks` or `--settings` beyond a few dozen seeds, and the peers.
+
+The first passes of these checks failed, and the mote changed four times after 9903f45:
+
+| found by | what | mend |
+| --- | --- | --- |
+| aimed seed 278, cc2420 | motes with a spent budget did not answer the drone | 761fa4b, which broke promise 6, and then 02daf2c ([the story](replayed-visits.md#calls-and-openings)) |
+| aimed seed 90, cc2420 | the monitor counted too few holders, since blocks were lost after every mote had voted | the monitor was wrong, and its new rule [was checked](replaced-tests.md#a-loss-between-the-votes-and-the-seal) |
+| the fuzzer of frames | a forwarded detour of 117 bytes | 761fa4b |
+| the fuzzer of flash | a nonsense count of frames kept a mote from answering; readings that share a short id were dropped by the drone; a nonsense leap of ten years expired a reading | 9ac07c5, 055f4db and 8ac6b16 |
+| the fuzzer of visits | a call that was longer than a frame was answered | 8ac6b16 |
+
+[What still breaks a promise](third-hunt.md#what-is-left) is listed with the hunt that found it. `mote/` has 13,235 lines, where it had 15,375. The rivals' 2,406 account for that, and the rest has grown a little.
+
 ## After the second hunt, and the mends for fading
 The last change to the mote is db6e3fe, and 0b67a9f has it. [The second hunt's page](second-hunt.md#the-check-after-the-last-mends) has the check from outside, which was made two changes earlier.
 
