@@ -22,7 +22,7 @@ from frostline.mote.source import Source
 from frostline.mote.storage.log import FlashLog
 from frostline.mote.storage.store import Store
 from tests.support.commands import frostline
-from tests.support.small_mesh import SURVEY, play_mesh, with_dead_flash
+from tests.support.small_mesh import SURVEY, play_mesh, storing_nothing
 
 
 class Rotten(Mote):
@@ -52,9 +52,9 @@ class Babbler(Mote):
 ROTTEN = [3, 4, 5]
 LARGER = {"motes": 120}  # more than twice the quorum of 46
 LAST_FLIGHT = {"flight": [{"at": 2}]}
-# Too short for promise 7 to be owed anything. The motes without flash attend, so the round sets out to seal.
-HALF_HOLD = LARGER | {"factory": with_dead_flash(range(60)), "hours": 1, "flight": [{"at": 1}]}
-FIFTY_EMPTY = HALF_HOLD | {"factory": with_dead_flash(range(50))}
+# Too short for promise 7 to be owed anything. The empty motes attend, so the round sets out to seal.
+HALF_HOLD = LARGER | {"factory": storing_nothing(range(60)), "hours": 1, "flight": [{"at": 1}]}
+FIFTY_EMPTY = HALF_HOLD | {"factory": storing_nothing(range(50))}
 CRASH = {"fault": [{"at": 1.8, "kind": "crash", "until": 1.81}], "flight": [{"at": 1.82}]}
 WIPE = LARGER | LAST_FLIGHT | {"fault": [{"at": 1.98, "kind": "wipe", "fraction": 0.5, "until": 1.99}]}
 ROT = LAST_FLIGHT | {"factory": Rotten, "fault": [{"at": 1.9, "kind": "corrupt", "motes": ROTTEN, "bits": 1}]}

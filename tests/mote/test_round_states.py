@@ -15,7 +15,7 @@ from frostline.mote.repair import states as repair
 from frostline.mote.round.states import TRANSITIONS, RoundState
 from frostline.mote.state_machine import IllegalTransition, mermaid
 from tests.support.mote_host import MoteHost
-from tests.support.small_mesh import play_mesh, with_dead_flash
+from tests.support.small_mesh import play_mesh, storing_nothing
 
 
 @pytest.mark.parametrize(("table", "page"), [(TRANSITIONS, "design.md"), (repair.TRANSITIONS, "repair.md")])
@@ -76,7 +76,7 @@ def test_a_mote_says_once_that_its_budget_binds() -> None:
     [
         ({}, Obstacle.NONE),
         ({"fault": [{"at": 0, "kind": "destroy", "motes": list(range(30))}]}, Obstacle.TOO_FEW_MOTES),
-        ({"motes": 120, "factory": with_dead_flash(range(60))}, Obstacle.TOO_FEW_VOTES),
+        ({"motes": 120, "factory": storing_nothing(range(60))}, Obstacle.TOO_FEW_VOTES),
     ],
 )
 def test_the_root_says_why_a_round_sealed_nothing(

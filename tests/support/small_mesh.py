@@ -89,6 +89,18 @@ def hasty(until_s: float) -> type[Mote]:
     return Hasty
 
 
+def storing_nothing(motes: Container[int]) -> type[Mote]:
+    """Motes that attend rounds as members, and then fail to store any codeword."""
+
+    class Empty(Mote):
+        def __init__(self, *arguments: Any) -> None:
+            super().__init__(*arguments)
+            if self.config.mote in motes:
+                self.store.add_codeword = lambda *_: False
+
+    return Empty
+
+
 def with_dead_flash(motes: Container[int], operation: str = "program") -> MoteFactory:
     return lambda config, flash, *rest: Mote(
         config, FailingFlash(flash, operation) if config.mote in motes else flash, *rest

@@ -70,14 +70,14 @@ class MeshKeys:
             if is_new:
                 self._doubt_the_past()
             self.use_next(is_late=is_new)
-        self._save()
+        self.save()
         return KeyReport(self._next_epoch, roster.version)
 
     def use_next(self, is_late: bool = False) -> None:
         self._epoch = self._next_epoch
         self._layer.mesh_key = self.next_key
         self._layer.next_key = b""
-        self._save()
+        self.save()
         self._telemetry.report(KeyChanged(self._epoch, is_late))
         self._on_change(is_late)
 
@@ -89,8 +89,8 @@ class MeshKeys:
         with suppress(OSError):
             self._freshness.doubt_continuity()
 
-    def _save(self) -> None:
-        """If the flash fails the keys stay in RAM, and a boot is then like a rollback."""
+    def save(self) -> None:
+        """If the flash fails the keys stay in RAM until it works, and a boot before that is like a rollback."""
         store = self._store
         record = KeyRecord(self._epoch, self._next_epoch, store.doubted_until, self.key + self.next_key)
         if self._next_epoch and record != store.keys:

@@ -55,7 +55,11 @@ _LOAD_KEPT = 0.985  # from hour to hour, so that load is a matter of the last th
 
 
 class Mote:
-    """Implements `ports.SleepingMote`. A failing flash costs it its part in a seal, never more."""
+    """Implements `ports.SleepingMote`.
+
+    While its flash is failing it only relays: it is no member of a round and no root, sends no readings, and
+    asks for no copies. Once it has booted, no `OSError` leaves any of its calls.
+    """
 
     def __init__(
         self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = DEFAULT_PROTOCOL
@@ -113,6 +117,7 @@ class Mote:
         self.wake_at_s = 0.0
         layer.read_clock(clock_s)
         self._maintenances = 0
+        self._failures_made_good = 0
         self._unsteady_until_s = 0.0  # in monotonic time
         self._handlers = self._handlers_between_rounds()
         self._boot(rng)
@@ -222,6 +227,10 @@ class Mote:
         finally:
             self._finish_call()
 
+    @property
+    def is_flash_failing(self) -> bool:
+        return self.store.is_failing
+
     def attach_to_health(self, attachment: bytes) -> None:
         """The host's own figures for the drone, such as the battery's. They are passed on, and never read."""
         self._view.attachment = attachment
@@ -310,10 +319,22 @@ class Mote:
         self._timers.after(HEARTBEAT_S, self._heartbeat)
         if self.radio.neighbours.have_improved():  # until the neighbours know, they shun every link to it
             self._discovery.say_hello(2)
+        if not self.store.works():
+            return
         self._hints.save()
         if self.store.pending:
             self.election.mind_deadlines()
             self.source.expire()
+        if self.store.failures > self._failures_made_good:
+            self._make_good()
+
+    def _make_good(self) -> None:
+        """Write what a failure of the flash may have left in RAM alone."""
+        self._failures_made_good = self.store.failures
+        self.source.seal()
+        self.keys.save()
+        self.store.save_visits()
+        self.store.save_setting()
 
     def _maintain(self) -> None:
         self._timers.after(_MAINTENANCE_S, self._maintain)

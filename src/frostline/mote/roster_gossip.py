@@ -32,10 +32,14 @@ class RosterGossip:
         own_version = self._freshness.roster.version
         if version < own_version:
             self._discovery.tell_version(sender)
-        elif version > max(own_version, self._wanted_version) and not self._keys.next_key:
+        elif version > max(own_version, self._wanted_version) and self._can_take_roster:
             self._wanted_version = version
             ask = partial(self._radio.send, RosterRequest(sender), (sender,))
             self._retransmitter.start(ask, self._radio.paced(_RETRIES, sender), self._stop)
+
+    @property
+    def _can_take_roster(self) -> bool:
+        return not self._keys.next_key and not self._freshness.roster.is_read_only
 
     def _stop(self) -> None:
         self._wanted_version = 0

@@ -1,6 +1,7 @@
 """A mote's own readings, from their submission to their seal or expiry (promises 1 and 3)."""
 
-from contextlib import suppress
+from collections.abc import Sequence
+from functools import partial
 from math import inf
 from random import Random
 
@@ -9,6 +10,7 @@ from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingSt
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
 from frostline.mote.ports import ReadingEvent, Refused
+from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.index import READINGS_MAX, OwnReading
 from frostline.mote.storage.retention import CAPACITY_BYTES, READING_FOOTPRINT
 from frostline.mote.storage.store import SAVE_EVERY_S, Store
@@ -81,13 +83,14 @@ class Source:
         urgent_s = min(max(self._clock.monotonic_s - self._stalled_s, _URGENT_S_MIN), _URGENT_S_MAX)
         urgent_s = min(urgent_s, self._clock.monotonic_s - self._backlog_before_s)
         for reading in self._store.pending.values():
-            if self.age_min_s and self._clock.age_s(reading.created) < self.age_min_s:
+            is_too_young = self.age_min_s and self._clock.age_s(reading.created) < self.age_min_s
+            if is_too_young or reading.has_passed:
                 continue
             if reading.was_sent and not (can_seal and self._clock.age_s(reading.created) < urgent_s):
                 backlog += 1
                 if not can_seal or self._rng.random() >= backlog_share:
                     continue
-            if self._store.raw_of(reading):
+            if self._store.readable(reading):
                 chosen.append(reading)
         return chosen, backlog
 
@@ -114,8 +117,8 @@ class Source:
         """Pending readings are so much younger, or a clock that went to and fro would expire them early."""
         if self._store.pending:
             record = SetBackRecord(self._clock.timestamp(), round(seconds))
-            with suppress(OSError):
-                self._store.write(record, sync=True)
+            if not succeeds(partial(self._store.write, record, sync=True)):
+                self._store.make_younger(*record)
 
     def expire(self) -> None:
         """Expire the readings that are a window old, and keep the others' ages safe from a crash."""
@@ -127,6 +130,13 @@ class Source:
         is_stale = not store.state or self._clock.monotonic_s - store.state.monotonic_s >= SAVE_EVERY_S
         if is_stale and store.pending:
             store.save_state()
+
+    def seal(self, passed: Sequence[OwnReading] = ()) -> None:
+        """Seal these readings, and any whose seal the flash would not take. None of them is sent again."""
+        for reading in passed:
+            reading.has_passed = True
+        owed = [reading for reading in self._store.pending.values() if reading.has_passed]
+        succeeds(partial(self.finalise, owed, ReadingState.SEALED))
 
     def finalise(self, readings: list[OwnReading], state: ReadingState) -> None:
         """Write the readings' final state durably, then tell the sensor."""

@@ -12,6 +12,7 @@ from math import ceil
 from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.mote.events import BudgetExhausted, Telemetry
 from frostline.mote.link.token_bucket import TokenBucket
+from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.store import Store
 
 _SLOT_S = 60
@@ -23,7 +24,6 @@ _CALLS_RESERVE = 40  # more, where each control message takes a call too
 _RESERVED_MIN = 2  # a boot takes what was reserved as sent, so a mote that has just booted asks for little
 _RESERVED_MAX = 64
 _SLOTS_SAVED_AS_ONE = 5
-_FLASH_TRIES = 10  # at a boot, so that a flaky chip is not taken for a dead one
 # Under heavy loss unanswered Joins alone would take the whole budget.
 _JOINS_AT_ONCE = 120
 _JOIN_EVERY_S = 15
@@ -68,16 +68,9 @@ class TxBudget:
         if is_impossible:
             self._slots, self._spent = deque(), 0
         # The newest count may be gone, or may never have been written.
-        if is_impossible or store.has_stale_state or not (store.is_first_boot or self._can_save()):
+        if is_impossible or store.has_stale_state or not (store.is_first_boot or succeeds(store.save_state)):
             self._add(self._slot, max(_BUDGET - self.spent(), 0))
             self._save()
-
-    def _can_save(self) -> bool:
-        for _ in range(_FLASH_TRIES):
-            with suppress(OSError):
-                self._store.save_state()
-                return True
-        return False
 
     def note_set_back(self, seconds: float) -> None:
         """Frames count for so much longer, or a clock that went to and fro would renew the budget."""

@@ -130,6 +130,9 @@ class AntiEntropy:
         if self._machine.state is not RepairState.IDLE:
             self._timers.after(_POSTPONE_S, self._begin)
             return
+        if not self._store.works():  # copies would cost the neighbours frames, and be lost
+            self._timers.after(_POSTPONE_S, self._begin)
+            return
         self._machine.fire(RepairTrigger.REPAIR_DUE)
         plan = self._plan
         self._plan = _Plan()
@@ -260,7 +263,11 @@ class AntiEntropy:
         if copy.nonce != entry.nonce or copy.number not in batches_in(self._requested):
             return
         row = self._reassemble(copy)
-        if row is None or not self._store_copy(entry, copy.number, row):
+        if row is None:
+            return
+        if not self._store_copy(entry, copy.number, row):
+            if not self._store.works():
+                self._stop_for_flash()
             return
         self._requested ^= 1 << copy.number
         if self._is_known_sealed(entry):
@@ -269,6 +276,11 @@ class AntiEntropy:
             self._machine.fire(RepairTrigger.COPIES_STORED)
             self._retransmitter.stop()
             self._timers.after(_REQUEST_GAP_S, self._compare)
+
+    def _stop_for_flash(self) -> None:
+        self._standbys = []
+        self._cursors = {self._peer: _BEFORE_ALL_ROUNDS}
+        self._defer_peer()
 
     def _reassemble(self, copy: Copy) -> bytes | None:
         """The codeword, once both its halves have come."""

@@ -11,18 +11,17 @@ vote from some mote of any quorum. docs/freshness.md has the whole argument.
 """
 
 from collections import deque
-from contextlib import suppress
 from typing import NamedTuple
 
 from frostline.formats.frames import RoundName
 from frostline.formats.roster import Roster
 from frostline.formats.survey import MoteConfig
 from frostline.mote.events import ClockSet, RosterAdopted, Telemetry
+from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.roster import RosterStore
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import LAST_S, NEVER, ClockSample, Timestamp
 
-_FLASH_TRIES = 10  # a vote takes many operations, so a flaky chip would otherwise never be counted
 EMPTY_ROUNDS_MAX = 8  # that are remembered. Aborts are rare, and the 64 KB has no room for more
 
 
@@ -181,15 +180,10 @@ class Freshness:
 
     def make_durable(self) -> bool:
         """First the round's codewords, and then the vote that stands for them. False if the flash fails."""
-        for _ in range(_FLASH_TRIES):
-            with suppress(OSError):
-                self._store.sync()
-                self._store.save_state()
-                return True
-        return False
+        return succeeds(self._store.sync) and succeeds(self._store.save_state)
 
     def confirm_continuity(self, nonce: int, holds_all: bool) -> None:
-        """That round's decision says that nothing sealed since the one before. May raise OSError."""
+        """That round's decision says that nothing sealed since the one before."""
         vote = self._vote
         self._vote = None
         if not vote or vote.membership.nonce != nonce or vote.membership.roster_version < self.roster.version:
@@ -200,4 +194,4 @@ class Freshness:
         if vote.follows_previous and self._store.suspect_until != NEVER:
             self._store.cleared_boot = self._store.suspect_until
             self._store.suspect_until = NEVER
-            self._store.save_state()
+            succeeds(self._store.save_state)

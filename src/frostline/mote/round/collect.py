@@ -110,7 +110,7 @@ class Collector:
         for place in range(first, min(first + self.batch_readings, len(own) + len(self._collected))):
             if place >= len(own):
                 readings.append(self._collected[place - len(own)])
-            elif raw := self._store.raw_of(own[place]):
+            elif raw := self._store.readable(own[place]):
                 readings.append(raw)
             else:
                 self._unreadable.add(place)

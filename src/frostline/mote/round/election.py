@@ -475,6 +475,9 @@ class RootElection:
         self._timers.after(delay_s + _BACKOFF_S * max(1 - early, 0), self._ask_first)
 
     def _ask_first(self) -> None:
+        if self._store.is_failing:
+            self._back_off(_GRACE_S)
+            return
         if wait_s := self._rate_limit.wait_s():
             self._telemetry.report(RoundDeferred(DeferReason.RATE_LIMIT, int(wait_s)))
             self._back_off(wait_s)
@@ -532,7 +535,8 @@ class RootElection:
         return reason is StartReason.ELECTED
 
     def _start_round(self, reason: StartReason) -> None:
-        if self._is_fading and self._radio.budget.is_nearly_spent:  # no tree leads round its own root
+        """No tree leads round its own root, whose flash says how much fits and which round came before."""
+        if (self._is_fading and self._radio.budget.is_nearly_spent) or not self._store.works():
             self._back_off(_GRACE_S)
             return
         stripes = self._config.stripes

@@ -6,15 +6,16 @@ which codewords were stored, so the next boot cannot vote for them.
 """
 
 from enum import Enum, auto
+from functools import partial
 
 from frostline.formats.batch import BatchName, pack_batch
 from frostline.formats.frames import FULL_SHARE, Assignment, Decision, Outcome, RoundName, TreeBeacon, Vote
-from frostline.formats.records import ReadingState
 from frostline.formats.survey import MoteConfig
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import RoundEnded, Telemetry
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.source import Source
+from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.index import OwnReading
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import NEVER
@@ -23,7 +24,7 @@ from frostline.mote.time.clock import NEVER
 class Role(Enum):
     """What a mote does for one round."""
 
-    RELAY_ONLY = auto()  # it is of another stripe, and stores nothing
+    RELAY_ONLY = auto()  # it is of another stripe, or its flash is failing, and it stores nothing
     NON_VOTING = auto()  # it stores codewords, but is not on the round's roster
     MEMBER = auto()
 
@@ -50,6 +51,7 @@ class Participant:
         self.joined_s = self.clock.monotonic_s
         self.joined_after_s = self.clock.visited_s  # by true time
         self.missed_something = False  # so that it should ask its neighbours for codewords
+        self.has_flash = True  # that worked when it reported
         self._shape = shape
         self._store = store
         self._freshness = freshness
@@ -71,8 +73,10 @@ class Participant:
     # Reporting
 
     def take_role(self) -> None:
+        """A mote whose flash is failing says so now, so that the root reckons without it."""
+        self.has_flash = self._store.works()
         self._membership = self._freshness.membership_in(self.name.nonce, self._membership.roster_version)
-        if self.stripe == self.config.stripe:
+        if self.stripe == self.config.stripe and self.has_flash:
             self.role = Role.MEMBER if self._membership.is_member else Role.NON_VOTING
 
     @property
@@ -82,6 +86,8 @@ class Participant:
 
     def choose_readings(self) -> tuple[list[OwnReading], int]:
         """Its own readings for this round, and the size of its backlog."""
+        if not self.has_flash:  # it could not note their seal
+            return [], 0
         last = self._last
         # Where rounds lag, an abort means only that a branch was lost, and the oldest readings cannot wait.
         is_retry = last and last.outcome == Outcome.ABORTED and (last.is_fading or last.age_min_s)
@@ -142,7 +148,7 @@ class Participant:
     # Committing
 
     def take_decision(self, decision: Decision, passed: list[OwnReading]) -> None:
-        """Put the outcome on flash, and seal the own readings that `passed`. May raise OSError."""
+        """Put the outcome on flash, and seal the own readings that `passed`."""
         assignment = self._assignment
         holds_all = decision.follows_votes and not decision.sealed & ~self._stored
         if assignment and assignment.can_seal and self.role is not Role.RELAY_ONLY:
@@ -152,8 +158,8 @@ class Participant:
             for reading in self._sent if decision.outcome == Outcome.SEALED else passed:
                 reading.was_sent = True
             sealed = passed if decision.sealed else []
-            self._store.set_outcome(self.name, decision.sealed)
-            self._source.finalise(sealed, ReadingState.SEALED)
+            succeeds(partial(self._store.set_outcome, self.name, decision.sealed))
+            self._source.seal(sealed)
             if decision.proves_continuity:
                 self._freshness.confirm_continuity(self.name.nonce, holds_all)
         if decision.outcome != Outcome.PARENT_LOST:

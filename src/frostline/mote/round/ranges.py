@@ -31,6 +31,7 @@ class IndexRanges:
         self._tree = tree
         self._carried = collector.carried()
         self._has_index = participant.role is not Role.RELAY_ONLY
+        self._has_flash = participant.has_flash
         self._takes_turn = False  # as the next root, in place of the mote that was named
         indexed = int(self._has_index)
         batches = own_batches
@@ -97,6 +98,8 @@ class IndexRanges:
 
         Nor must it hang on a root that is low on budget, which leaves its turn to its smallest subtree.
         """
+        if not self._has_flash:
+            return decision
         neighbours = self._tree.radio.neighbours
         is_low_on_budget = self._tree.radio.budget.is_low
         is_sound = neighbours.is_usable if is_low_on_budget else neighbours.is_good

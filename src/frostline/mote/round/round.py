@@ -219,10 +219,8 @@ class Round:
         ended = Ended(self.tree, decision, passed.children)
         self._enter(trigger, ended)
         ended.tell_children(self._broadcast, self.ranges)
-        try:
-            self.participant.take_decision(decision, passed.own)
-        finally:
-            self._on_end(self, ended.decision)
+        self.participant.take_decision(decision, passed.own)
+        self._on_end(self, ended.decision)
 
     def _leave_link(self, decision: Decision) -> Decision:
         """Tell the link layer. A root fits the next round to the times that suit that layer."""

@@ -1,15 +1,29 @@
 """The one path to the flash chip, on which every error is counted before anyone can swallow it."""
 
+from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from frostline.mote.events import FlashFailed, Telemetry
 from frostline.mote.ports import Flash
+
+_TRIES = 10  # most work takes many operations, so a flaky chip would otherwise be taken for a dead one
+
+
+def succeeds(work: Callable[[], object], tries: int = _TRIES) -> bool:
+    """Do something to the flash, and again while that fails. Return whether it was done."""
+    for _ in range(tries):
+        with suppress(OSError):
+            work()
+            return True
+    return False
 
 
 class MonitoredFlash:
     """A `Flash` that reports each `OSError` of the chip, and then raises it."""
 
     def __init__(self, chip: Flash, telemetry: Telemetry) -> None:
+        self.failures = 0  # since the boot
         self._chip = chip
         self._telemetry = telemetry
 
@@ -29,5 +43,6 @@ class MonitoredFlash:
         try:
             return getattr(self._chip, operation)(*arguments)
         except OSError:
+            self.failures += 1
             self._telemetry.report(FlashFailed(operation))
             raise

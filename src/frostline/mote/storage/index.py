@@ -75,6 +75,7 @@ class OwnReading:
     address: int
     state: ReadingState = ReadingState.PENDING
     was_sent: bool = False  # in some round; a reboot forgets this
+    has_passed: bool = False  # in a round that sealed, though the flash has yet to take that; likewise
 
 
 class LogIndex:
@@ -129,9 +130,9 @@ class LogIndex:
         if log.gaps_passed > self._gaps_discounted:
             self._gaps_discounted = log.gaps_passed
             span_s = monotonic_s - (self.state.monotonic_s if self.state else 0)
-            self._make_younger(monotonic_s + 1, max(span_s, 0) + GAP_S)
+            self.make_younger(monotonic_s + 1, max(span_s, 0) + GAP_S)
 
-    def _make_younger(self, now: Timestamp, seconds: int) -> None:
+    def make_younger(self, now: Timestamp, seconds: int) -> None:
         for reading in self.pending.values():
             reading.created = max(reading.created, min(reading.created + seconds, now))
 
@@ -175,7 +176,7 @@ class LogIndex:
                     if reading := self.readings.get(keys[at : at + KEY_BYTES]):
                         self._set_state(reading, ReadingState(state))
             case SetBackRecord(timestamp, seconds):
-                self._make_younger(timestamp, seconds)
+                self.make_younger(timestamp, seconds)
             case StateRecord():
                 if address // BLOCK_BYTES != self._state_address // BLOCK_BYTES:
                     self._spare_state_address = self._state_address

@@ -63,6 +63,11 @@ class RosterStore:
         stored = next(filter(None, map(self._read_committed, versions)), None)
         self._install(stored or Roster.everyone(config.deployed))
 
+    @property
+    def is_read_only(self) -> bool:
+        """Whether the flash is failing, so that it is no use to ask for a newer roster."""
+        return self._store.is_failing
+
     def parts(self) -> list[RosterPart]:
         """The parts of the standing roster that can be read."""
         if not self.version:
@@ -76,7 +81,10 @@ class RosterStore:
         if mote >= self._ids:
             return False
         number, byte = divmod(mote >> 3, ROSTER_PART_BYTES)
-        part = self._store.roster_part(self.version, number) if self.version else None
+        try:
+            part = self._store.roster_part(self.version, number) if self.version else None
+        except OSError:
+            return True
         return part is None or byte >= len(part.members) or part.members[byte] >> (mote & 7) & 1 == 1
 
     def take(self, part: RosterPart) -> Roster | None:

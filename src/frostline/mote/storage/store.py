@@ -8,6 +8,7 @@ eviction has gone before the erase is made.
 """
 
 from contextlib import suppress
+from functools import partial
 from zlib import crc32
 
 from frostline.errors import Malformed
@@ -29,7 +30,7 @@ from frostline.formats.records import (
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.events import DamageFound, FlashFailed, Telemetry
 from frostline.mote.ports import Flash
-from frostline.mote.storage.flash import MonitoredFlash
+from frostline.mote.storage.flash import MonitoredFlash, succeeds
 from frostline.mote.storage.index import LogIndex, OwnReading, RoundIndex
 from frostline.mote.storage.log import BLOCKS, FlashLog, LogFull
 from frostline.mote.storage.retention import (
@@ -68,6 +69,8 @@ class Store(LogIndex):
         self.retention = retention
         self._telemetry = telemetry
         self._flash = MonitoredFlash(flash, telemetry)
+        self.is_failing = False  # when it was last put to the test
+        self._failures_tested = 0
         self._log = FlashLog(self._flash)
         super().__init__(self._log, ROUNDS_MAX)
         self._block_sums = self._log.replayed_sums  # the boot has served as a scrub
@@ -114,6 +117,26 @@ class Store(LogIndex):
         if self.is_first_boot:
             with suppress(OSError):
                 self.save_state()  # or a rollback to now would pass for the deployment
+
+    # A chip that fails
+
+    @property
+    def failures(self) -> int:
+        return self._flash.failures
+
+    def works(self) -> bool:
+        """Whether the flash can be written and read. It is put to the test only after a failure."""
+        if self.is_failing:
+            self.is_failing = not succeeds(self._write_and_read, tries=1)
+        elif self.failures > self._failures_tested:
+            self.is_failing = not succeeds(self._write_and_read)
+        self._failures_tested = self.failures
+        return not self.is_failing
+
+    def _write_and_read(self) -> None:
+        self.save_state()
+        if self._read(self._state_address) != self.state:
+            raise OSError("the flash does not keep what is written")
 
     # Writing. Each may raise OSError, and nothing is durable before `sync`.
 
@@ -261,10 +284,11 @@ class Store(LogIndex):
         return None
 
     def read_back(self, name: RoundName) -> int:
-        """The batches of that round whose codewords are sound, as a bitmap."""
+        """The batches of that round whose codewords are sound, and can be read, as a bitmap."""
         if (index := self.rounds.get(name)) is None:
             return 0
-        return sum(1 << number for number in list(index.addresses) if self.row_of(index, number))
+        read = [number for number in list(index.addresses) if succeeds(partial(self.row_of, index, number))]
+        return index.held & sum(1 << number for number in read)
 
     def _lose(self, index: RoundIndex, number: int) -> None:
         del index.addresses[number]
@@ -276,6 +300,13 @@ class Store(LogIndex):
     def raw_of(self, reading: OwnReading) -> bytes | None:
         record = self._read(reading.address)
         return record.raw if isinstance(record, ReadingRecord) else None
+
+    def readable(self, reading: OwnReading) -> bytes | None:
+        """As `raw_of`, for work that must go on without a reading that the chip will not give."""
+        try:
+            return self.raw_of(reading)
+        except OSError:
+            return None
 
     def roster_part(self, version: int, number: int) -> RosterPart | None:
         address = self.roster_parts.get((version, number))
