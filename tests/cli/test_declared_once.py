@@ -11,6 +11,7 @@ from frostline.device.sensor import NoReply, NotAccepted, Sensor
 from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey_file import pack_survey, read_survey
+from frostline.formats.version import FORMAT
 from frostline.testbed.scenario.layouts import load_layout
 from frostline.testbed.scenario.resolve import load_scenario
 from tests.support.bench import SIX, Bench
@@ -101,7 +102,9 @@ def test_the_depths_cannot_be_edited_and_an_older_surveys_file_is_as_it_was(tmp_
     path = tmp_path / "survey.toml"
     new = path.read_text()
     path.write_text(OF_RELEASE_0_2_0)
-    assert pack_survey(read_survey(path)).decode() == OF_RELEASE_0_2_0
+    assert pack_survey(read_survey(path)).decode() == OF_RELEASE_0_2_0.replace(
+        "format = 2", f"format = {FORMAT}"
+    )
     for edited in (
         new.replace(" 0.5,", " 0.6,"),
         re.sub(r"(?s)depths_m = .*?\]", "", new),

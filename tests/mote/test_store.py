@@ -68,7 +68,7 @@ def test_sealed_rounds_go_only_for_room_oldest_first_and_the_mote_says_how_far(h
         created.append(store.clock.timestamp())
         for number in range(16):
             assert store.add_codeword(BatchName(tick, 0, number, 0), created[-1], bytes(ROW_BYTES))
-        store.set_outcome(RoundName(tick, 0), (1 << 16) - 1)
+        store.set_outcome(RoundName(tick, 0), (1 << 16) - 1, tick, accepted=800)
         if tick % 10 == 9:
             store.sync()
             rebooted = Store(MemoryFlash(host.flash.snapshot()), 0, store.retention, Telemetry())
@@ -101,16 +101,20 @@ def test_a_fast_clock_and_light_rounds_evict_nothing_until_the_drone_has_dated_i
     assert takes(ROUNDS_MAX) and store.has_index_room()
 
 
-@pytest.mark.parametrize("max_age_hours", [0, 255])
-def test_a_backlog_is_no_evidence_that_the_rounds_before_it_are_old(max_age_hours: int) -> None:
+@pytest.mark.parametrize("are_new", [True, False])
+def test_a_backlog_is_no_evidence_that_the_rounds_before_it_are_old(are_new: bool) -> None:
     host = MoteHost()
     store = host.mote.store
-    store_round(store, 1, 1)
+    store_round(store, 1, None)
+    store.set_outcome(RoundName(1, 0), 1, 1, accepted=0)
     host.wait(store.retention.period_s + 600)
     for tick in range(2, 12):
-        assert store.add_codeword(BatchName(tick, 0, 0, max_age_hours), store.clock.timestamp(), bytes(50))
-        store.set_outcome(RoundName(tick, 0), (1 << BATCHES_MAX) - 1)
-    assert (store.rounds[RoundName(1, 0)] in store.protected()) == bool(max_age_hours)
+        assert store.add_codeword(BatchName(tick, 0, 0, 0), store.clock.timestamp(), bytes(50))
+        readings = BATCHES_MAX * host.mote.shape.readings
+        store.set_outcome(RoundName(tick, 0), (1 << BATCHES_MAX) - 1, tick, accepted=are_new * readings)
+    store.sync()
+    for life in store, host.reboot().mote.store:
+        assert (life.rounds[RoundName(1, 0)] in life.protected()) != are_new
 
 
 def test_a_full_index_of_the_window_takes_no_more_and_gives_up_nothing() -> None:

@@ -50,6 +50,6 @@ def test_a_state_too_old_for_timers_counts_as_damage() -> None:
     log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0, 0, 0, ())))
     log.sync()
     telemetry = Telemetry()
-    store = Store(flash, 0.0, Retention(3_600, 0, 0, 1), telemetry)
+    store = Store(flash, 0.0, Retention(3_600, 0, 0), telemetry)
     assert store.clock.monotonic_s == store.retention.period_s
     assert store.is_damaged and DamageFound(is_at_boot=True) in telemetry.events

@@ -96,11 +96,13 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
         # size and age of its last one.
         "open batches": Table(BATCHES_MAX, 16 + peers * (2 + 6 + 4), lambda mote: len(_open_batches(mote))),
         "bytes of others' readings": Table(COLLECTED_MAX * READING_BYTES, 8, _collected_bytes),
-        # Its age in seconds, as none is kept for longer than a window; its address and fate; and whether it
+        # Its age in seconds, as none is kept for longer than a window; its address and fate, which may
+        # be that it has passed; and whether it
         # was ever sent, is in this round, and could not be read. Its key is a digest of its record.
         "own readings": Table(READINGS_MAX, age_bits + 18 + 2 + 3, lambda mote: len(mote.store.readings)),
-        # Name, moment, reach, footprint, the batches held and sealed, and the outcome's block, if any.
-        "shelves": Table(ROUNDS_MAX, 56 + 30 + 8 + 8 + 42 + 43 + 7, lambda mote: len(mote.store.rounds)),
+        # Name, moment, reach, footprint, the batches held and sealed, the outcome's block, if any, and
+        # whether it is a copy.
+        "shelves": Table(ROUNDS_MAX, 56 + 30 + 8 + 8 + 42 + 43 + 7 + 1, lambda mote: len(mote.store.rounds)),
         # Readings that share most of their bytes make short codewords, and thrice as many. So an entry is
         # only the block, in which its name finds it. The flash is the cap, and own readings share that.
         "codeword addresses": Table(
@@ -113,10 +115,10 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
             20 + 16 + 2 + 4 + 4 * 8 + 2 * 7 + 12 + 16,
             lambda mote: len(mote.radio.neighbours.table),
         ),
-        # Id, join nonce, report, vote with 29 shortfalls, ranges, and when it was last heard and probed.
+        # Id, join nonce, report, vote with 27 shortfalls, ranges, and when it was last heard and probed.
         # Then whether it has answered, why it was dropped, whether it is grafted, and its carrier.
         # The rest of the report shares its room with the vote, which `assert_within_caps` holds the mote to.
-        "children": Table(children, 55 + _KEPT_OF_A_REPORT * 16 + (90 + 29 * 12) + 48 + 32 + 10, _children),
+        "children": Table(children, 55 + _KEPT_OF_A_REPORT * 16 + (106 + 27 * 12) + 48 + 32 + 10, _children),
         # The type, and the fields of the largest: a nonce, two words and five counts.
         "events": Table(QUEUED_MAX, 5 + 32 + 2 * 3 + 5 * 16, lambda mote: len(mote.events)),
         "counters": Table(len(get_args(MoteEvent)), 32, lambda mote: len(mote.telemetry.counters)),
@@ -233,6 +235,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Clock.visits": visits,
         "Store._sync_record": visits,  # as they were last saved
         "Freshness._last_of_stripe": SmallTable(config.stripes, 32),
+        "Source._uncounted": SmallTable(config.stripes, 16),
         "Freshness.empty_rounds": SmallTable(freshness.EMPTY_ROUNDS_MAX, 56),
         "TxBudget._slots": SmallTable(budget._SLOTS + 1, 11),  # a ring, by the minute
         # The mote's and its round's. Each is for one method, for a batch to launch, or for a search.

@@ -2,6 +2,7 @@
 
 Every frame ends in a MAC under the mesh key that also binds its sender. The MAC of a frame that belongs to a
 round binds that round's name too, which therefore costs no bytes and cannot be replayed into another round.
+It binds the format as well, so motes of formats whose messages differ cannot misread one another.
 Sets of batches are bitmaps by batch number. A docstring's "I" is the sender.
 """
 
@@ -23,6 +24,8 @@ DETOUR_BYTES = FRAME_BYTES - MAC_BYTES - 8  # the room in a Detour, for its rout
 FRAGMENT_BYTES = DETOUR_BYTES - 2 * (HELPERS_MAX + 1) - 2  # the room in a Fragment, which must fit there
 _FADED_MIN = 4  # motes that have needed a detour; fewer may just have poor links
 BATCHES_MAX = 42  # in one round; a bitmap of them takes six bytes
+SERIAL_MAX = (1 << 21) - 1  # of a round; three bytes last a century
+ACCEPTED_MAX = (1 << 16) - 1  # readings that one round counts
 
 
 class RoundName(NamedTuple):
@@ -110,7 +113,10 @@ class Summary(NamedTuple):
 
 
 class SummaryEntry(NamedTuple):
-    """One round that I hold. `sealed` is 0 if I missed its decision."""
+    """One round that I hold. `sealed` is 0 if I missed its decision.
+
+    `serial` is then the least that it can be. `age_ticks` leaves out any time for which I was down.
+    """
 
     start_tick: int
     nonce: int
@@ -118,6 +124,7 @@ class SummaryEntry(NamedTuple):
     age_ticks: int
     sealed: int
     held: int
+    serial: int = 0
 
 
 class CopyRequest(NamedTuple):
@@ -224,6 +231,7 @@ class SubtreeReport(NamedTuple):
     faded: int  # motes that have lately needed a detour
     readings: int
     readings_crc: int
+    serial: int = 0  # the highest that any of its motes has heard
 
     @property
     def is_fading(self) -> bool:
@@ -299,6 +307,7 @@ class Vote(NamedTuple):
     backed: int = 0
     witnesses: int = 0  # whose vote before this one was in the `previous` round (mote/repair/freshness.py)
     non_voting: int = 0  # motes off the roster that have a codeword of every batch on flash
+    accepted: int = 0  # readings that its motes have accepted since the `previous` round
     short: int = 0
     shortfalls: tuple[int, ...] = ()
 
@@ -338,6 +347,8 @@ class Decision(NamedTuple):
     absent: int = 0  # members that were not in the tree
     # The step that the sender's link layer took, zigzag coded, for a child that it cannot reach directly.
     time_step: int = 0
+    serial: int = 0  # higher than that of any round before it, whatever the clocks say
+    accepted: int = 0  # as the votes counted them
     children: tuple[int, ...] = ()  # twice each join nonce, plus one if all that child's readings passed
 
     @property
@@ -463,7 +474,7 @@ def pack_frame(mesh_key: bytes, round_name: bytes, sender: int, sequence: int, m
 def sign_frame(mesh_key: bytes, round_name: bytes, sender: int, body: bytes) -> bytes:
     within = body[0] >= len(_BETWEEN)
     signed = sender.to_bytes(4) + (round_name if within else b"") + body
-    return body + mac(mesh_key, b"within" if within else b"between", signed, MAC_BYTES)
+    return body + mac(mesh_key, b"within3" if within else b"between3", signed, MAC_BYTES)
 
 
 @lru_cache(maxsize=64)  # simulated neighbours share a process, and so the work

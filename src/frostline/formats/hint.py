@@ -3,12 +3,14 @@
 docs/formats.md has the bytes, and mote/hints.py says what a mote may conclude from them.
 """
 
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from frostline.errors import Malformed
 from frostline.formats.frames import Decision, in_groups
 from frostline.formats.records import HintRecord, to_signed, to_unsigned
 from frostline.formats.survey import MOTES_MAX
+
+_DECISION_FIELDS = Decision._fields.index("serial")  # the rest have no bearing on the next round
 
 
 class RoundHint(NamedTuple):
@@ -42,13 +44,15 @@ class Hint(NamedTuple):
 
     def pack(self) -> HintRecord:
         signed = map(to_unsigned, (*self.time, *self.round))
-        return HintRecord((*signed, *self.decision[:-1], *(field for link in self.links for field in link)))
+        decision = cast(tuple[int, ...], self.decision[:_DECISION_FIELDS])
+        links = (field for link in self.links for field in link)
+        return HintRecord((*signed, *decision, *links))
 
     @classmethod
     def unpack(cls, record: HintRecord, time_fields: int) -> "Hint":
         fields = record.fields
         decision_at = time_fields + len(RoundHint._fields)
-        links_at = decision_at + len(Decision._fields) - 1  # its last field names the children
+        links_at = decision_at + _DECISION_FIELDS
         if len(fields) < links_at:
             raise Malformed("a hint that ends early")
         links = [LinkHint._make(link) for link in in_groups(fields[links_at:], len(LinkHint._fields))]
@@ -57,6 +61,6 @@ class Hint(NamedTuple):
         return cls(
             tuple(map(to_signed, fields[:time_fields])),
             RoundHint._make(map(to_signed, fields[time_fields:decision_at])),
-            Decision._make((*fields[decision_at:links_at], ())),
+            Decision._make((*fields[decision_at:links_at], 0, 0, ())),
             links,
         )

@@ -25,12 +25,29 @@ class CodewordRecord(NamedTuple):
     name_and_row: bytes
 
 
+class CopyRecord(NamedTuple):
+    """The same for a copy of a neighbour's codeword, which no vote stands for."""
+
+    created: int
+    name_and_row: bytes
+
+
 class OutcomeRecord(NamedTuple):
-    """Which batches of a round sealed."""
+    """Which batches of a round sealed, and where that round stands among the others."""
 
     start_tick: int
     nonce: int
     sealed: int
+    place: tuple[int, ...] = ()  # its `serial` and then, if the mote voted in it, the `tally`
+
+    @property
+    def serial(self) -> int:
+        return self.place[0] if self.place else 0
+
+    @property
+    def tally(self) -> int | None:
+        """The readings that the mote's rounds had counted by then (mote/storage/retention.py)."""
+        return self.place[1] if len(self.place) > 1 else None
 
 
 class ReadingRecord(NamedTuple):
@@ -116,6 +133,7 @@ FlashRecord = (
     | OwnerRecord
     | KeyRecord
     | SetBackRecord
+    | CopyRecord
 )
 RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 

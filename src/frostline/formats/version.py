@@ -6,7 +6,7 @@ a place that no later format may move, so that an older program can refuse what 
 
 from frostline.errors import UserError
 
-FORMAT = 2  # raise it with any change of a layout that an older program would misread
+FORMAT = 3  # raise it with any change of a layout that an older program would misread
 
 
 class NewerFormat(UserError):

@@ -82,6 +82,6 @@ class BatchShape:
 
     def retention(self, config: MoteConfig) -> Retention:
         period_s = retention_s(config.window_s)
-        readings = config.stripe_readings_per_hour * period_s // HOUR_S
+        readings = config.readings_per_hour * period_s // HOUR_S
         flash_bytes = int(self.hour_bytes(config.stripe_readings_per_hour) * period_s / HOUR_S)
-        return Retention(period_s, flash_bytes, readings, self.readings)
+        return Retention(period_s, flash_bytes, readings)

@@ -73,4 +73,5 @@ class Hints:
 
 def _gist(hint: Hint) -> Hint:
     """Without what changes at every exchange."""
-    return Hint(hint.time, hint.round._replace(air_bytes=0), hint.decision._replace(children=()), [])
+    decision = hint.decision._replace(serial=0, accepted=0, children=())
+    return Hint(hint.time, hint.round._replace(air_bytes=0), decision, [])

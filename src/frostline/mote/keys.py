@@ -90,7 +90,7 @@ class MeshKeys:
             self._freshness.doubt_continuity()
 
     def save(self) -> None:
-        """If the flash fails the keys stay in RAM until it works, and a boot before that is like a rollback."""
+        """If the flash fails the keys stay in RAM until it works, and a boot is then like a rollback."""
         store = self._store
         record = KeyRecord(self._epoch, self._next_epoch, store.doubted_until, self.key + self.next_key)
         if self._next_epoch and record != store.keys:

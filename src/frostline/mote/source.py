@@ -5,7 +5,8 @@ from functools import partial
 from math import inf
 from random import Random
 
-from frostline.formats.reading import SALT_BITS, reading_id, sign_reading
+from frostline.formats.frames import ACCEPTED_MAX
+from frostline.formats.reading import SALT_BITS, describe_reading, reading_id, sign_reading
 from frostline.formats.records import FinalStateRecord, ReadingRecord, ReadingState, SetBackRecord
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, MoteConfig
 from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
@@ -36,6 +37,7 @@ class Source:
         self._store = store
         self._rng = rng
         self._telemetry = telemetry
+        self._uncounted = [0] * config.stripes  # readings accepted since each stripe's last round
         self._asked_s = store.clock.monotonic_s
         self._stalled_s = store.clock.monotonic_s
         self._backlog_before_s = -inf  # in monotonic time
@@ -62,7 +64,13 @@ class Source:
             store.write(ReadingRecord(self._clock.timestamp(), ReadingState.PENDING, raw), sync=True)
         except OSError as error:
             raise self._refusal(f"the flash failed: {error}") from error
+        self._uncounted = [min(count + 1, ACCEPTED_MAX) for count in self._uncounted]
         return reading_id(raw)
+
+    def take_count(self, stripe: int) -> int:
+        """How many readings it has accepted since it was last asked for that stripe, or since its boot."""
+        count, self._uncounted[stripe] = self._uncounted[stripe], 0
+        return count
 
     def _refusal(self, reason: str) -> Refused:
         self._telemetry.report(ReadingRefused(reason))
@@ -93,6 +101,13 @@ class Source:
             if self._store.readable(reading):
                 chosen.append(reading)
         return chosen, backlog
+
+    def age_max_s(self, reading: OwnReading) -> float:
+        """Its own time shows what monotonic time leaves out, for as long as the mote was down."""
+        raw = self._store.readable(reading)
+        return max(
+            self._clock.age_s(reading.created), self._clock.wall_s - describe_reading(raw)[2] if raw else 0
+        )
 
     def note_stall(self) -> None:
         """A round was too small to seal."""

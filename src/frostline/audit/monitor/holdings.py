@@ -14,7 +14,7 @@ from frostline.audit.evidence import BatchMatrix, symbols_of
 from frostline.coding.basis import Basis
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
-from frostline.formats.records import RECORDS, CodewordRecord
+from frostline.formats.records import RECORDS, CodewordRecord, CopyRecord
 from frostline.formats.survey import BLOCK_BYTES, Survey
 from frostline.mote.protocols import PROTOCOLS
 from frostline.mote.storage.log import records_in
@@ -22,7 +22,7 @@ from frostline.testbed.flash import BLANK, ERASED, Snapshot
 
 RoundKey = tuple[int, int]  # as a round's name
 
-_CODEWORD_KIND = RECORDS.pack(CodewordRecord(0, b""))[0]
+_CODEWORD_KINDS = RECORDS.pack(CodewordRecord(0, b""))[0], RECORDS.pack(CopyRecord(0, b""))[0]
 
 
 @dataclass(eq=False)
@@ -170,5 +170,5 @@ class Holdings:
 
 
 def _codewords_in(records: list[bytes]) -> list[bytes]:
-    unpacked = (RECORDS.unpack(raw) for raw in records if raw[0] == _CODEWORD_KIND)
-    return [record.name_and_row for record in unpacked if isinstance(record, CodewordRecord)]
+    unpacked = (RECORDS.unpack(raw) for raw in records if raw[0] in _CODEWORD_KINDS)
+    return [record.name_and_row for record in unpacked if isinstance(record, CodewordRecord | CopyRecord)]

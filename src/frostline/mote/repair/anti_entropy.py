@@ -37,6 +37,7 @@ from frostline.mote.repair.server import COPIES_PER_REQUEST, RepairServer, has_f
 from frostline.mote.repair.states import TRANSITIONS, RepairState, RepairTrigger
 from frostline.mote.state_machine import StateMachine
 from frostline.mote.storage.store import Store
+from frostline.mote.time.clock import NEVER
 from frostline.mote.time.timers import STEP_S, Timers
 
 _REQUEST_GAP_S = 24  # so that a whole window is copied in about an hour
@@ -97,6 +98,7 @@ class AntiEntropy:
         self._peer = 0
         self._page: list[SummaryEntry] = []  # what is left of it to compare
         self._requested = 0  # a bitmap of the batches of the page's first round
+        self._created = NEVER  # the timestamp of their copies
         self._halves: dict[int, Copy] = {}  # by batch number
 
     def start(self, delay_s: float) -> None:
@@ -223,17 +225,26 @@ class AntiEntropy:
         while self._page:
             entry = self._page[0]
             lacking = self._lacking(entry)
-            if lacking and self._store.room_bytes() >= _RESERVE_BATCHES * self._shape.footprint:
+            if lacking and self._finds_place_for(entry):
                 self._request_copies(entry, lacking)
                 return
             del self._page[0]
             if entry.sealed:
                 with suppress(OSError):  # nothing else would resume the repair
-                    self._store.set_outcome(_name(entry), entry.sealed)
+                    self._store.set_outcome(_name(entry), entry.sealed, entry.serial)
         self._machine.fire(RepairTrigger.PAGE_DONE)
         if self._cursors[self._peer] == _BEFORE_ALL_ROUNDS:
             del self._cursors[self._peer]
         self._request_page()
+
+    def _finds_place_for(self, entry: SummaryEntry) -> bool:
+        store = self._store
+        if store.room_for_copies_bytes() < _RESERVE_BATCHES * self._shape.footprint:
+            return False
+        index = store.rounds.get(_name(entry))
+        place = index.created if index else store.place_for_copy(entry.serial, entry.age_ticks * TICK_S)
+        self._created = place or NEVER
+        return place is not None
 
     def _lacking(self, entry: SummaryEntry) -> list[int]:
         """The batches of that round which this mote lacks and the peer holds."""
@@ -297,9 +308,8 @@ class AntiEntropy:
         if number not in self._lacking(entry):
             return True  # a copy must never replace a backed codeword that has arrived meanwhile
         name = BatchName(*_name(entry), number, entry.max_age_hours)
-        created = self._store.clock.timestamp(entry.age_ticks * TICK_S)
         fits = self._shape.coefficient_bytes < len(row) <= self._shape.row_bytes
-        return fits and self._store.add_codeword(name, created, row)
+        return fits and self._store.add_copy(name, self._created, row)
 
     def _is_known_sealed(self, entry: SummaryEntry) -> bool:
         """Only such a gain is news. If a root dies all lack part of its round, and would wake one another."""

@@ -53,11 +53,13 @@ class RepairServer:
             self._proxy.forward_summary_request(sender, request)
             return
         page: tuple[int, ...] = ()
-        for entry in self._entries(before):
+        for listed in self._entries(before):
+            name = RoundName(listed.start_tick, listed.nonce)
+            entry = listed._replace(serial=self._store.serial_of(self._store.rounds[name]))
             if len(pack_integers(page + entry)) > _PAGE_BYTES:
                 break
             page += entry
-            before = RoundName(entry.start_tick, entry.nonce)
+            before = name
         summary = Summary(sender, request.stripe, 0, request.before_tick, self.digest(before), page)
         self._radio.send(summary, (sender,))
 

@@ -3,9 +3,9 @@
 from typing import NamedTuple
 
 from frostline.formats.batch import AGE_HOURS_MAX
-from frostline.formats.frames import SubtreeReport, Vote, batches_in
+from frostline.formats.frames import ACCEPTED_MAX, SERIAL_MAX, SubtreeReport, Vote, batches_in
 
-_SHORTFALLS_MAX = 29  # what fits a frame; further batches are counted as held by nobody
+_SHORTFALLS_MAX = 27  # what fits a frame; further batches are counted as held by nobody
 _SUM_MAX = 1 << 34  # larger ones would overfill the parent's frame
 
 
@@ -22,13 +22,21 @@ def add_reports(own: SubtreeReport, below: list[SubtreeReport]) -> SubtreeReport
         log_load_sum=sum(report.log_load_sum for report in reports),
         log_load_max=max(report.log_load_max for report in reports),
         faded=sum(report.faded for report in reports),
+        serial=min(max(report.serial for report in reports), SERIAL_MAX),
     )
 
 
 def without_sums(report: SubtreeReport) -> SubtreeReport:
     """What a parent keeps of a report once it has added it up. The rest of its room goes to the vote."""
     return report._replace(
-        batch_budget=0, max_age_hours=0, backlog=0, log_load_sum=0, log_load_max=0, faded=0, readings_crc=0
+        batch_budget=0,
+        max_age_hours=0,
+        backlog=0,
+        log_load_sum=0,
+        log_load_max=0,
+        faded=0,
+        readings_crc=0,
+        serial=0,
     )
 
 
@@ -54,6 +62,7 @@ class VoteCount(NamedTuple):
     backed: list[int]
     witnesses: int
     non_voting: int
+    accepted: int = 0
 
     def as_vote(self, join_nonce: int) -> Vote:
         best = max(self.backed, default=0)
@@ -63,6 +72,7 @@ class VoteCount(NamedTuple):
             backed=best,
             witnesses=self.witnesses,
             non_voting=self.non_voting,
+            accepted=self.accepted,
             short=sum(1 << number for number in short),
             shortfalls=tuple(best - self.backed[number] for number in short[:_SHORTFALLS_MAX]),
         )
@@ -75,4 +85,9 @@ def add_votes(batches: int, votes: list[Vote]) -> VoteCount:
         for number in range(batches):
             shortfall = shortfalls.get(number, vote.backed) if vote.short >> number & 1 else 0
             backed[number] += max(vote.backed - shortfall, 0)
-    return VoteCount(backed, sum(vote.witnesses for vote in votes), sum(vote.non_voting for vote in votes))
+    return VoteCount(
+        backed=backed,
+        witnesses=sum(vote.witnesses for vote in votes),
+        non_voting=sum(vote.non_voting for vote in votes),
+        accepted=min(sum(vote.accepted for vote in votes), ACCEPTED_MAX),
+    )

@@ -159,7 +159,7 @@ class Adopter:
         child.is_grafted = True
         if graft.is_carried and branch.indexed:  # only an index shows that it descends from this very child
             child.carrier = lost.carrier if lost.is_grafted else graft.lost
-        if any(tree.children[mote].vote for mote in overlapped):
+        if not branch.indexed or any(tree.children[mote].vote for mote in overlapped):
             child.vote = Vote(graft.join_nonce)  # it may be in that vote, so it only awaits the decision
         assigned.disseminator.graft(orphan, branch, graft.lost)
         self._missing[graft.lost] -= graft.motes

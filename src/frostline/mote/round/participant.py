@@ -63,6 +63,8 @@ class Participant:
         self._held_back = 0
         self._assignment: Assignment | None = None
         self._assigned = NEVER  # the timestamp of this round's codewords
+        self._accepted = 0  # readings, since the assignment's `previous` round
+        self._follows_previous: bool | None = None  # whether its last vote was in that; None until it votes
         self._room = 0  # for codewords
         self._stored = 0  # the batches of which a codeword has been written
 
@@ -98,6 +100,13 @@ class Participant:
         self._held_back = max(len(self._store.pending) - len(self._sent), 0)
         return self._sent, backlog
 
+    def oldest_sent_s(self) -> float:
+        return max(map(self._source.age_max_s, self._sent), default=0)
+
+    @property
+    def serial(self) -> int:
+        return self._store.serial
+
     # Preparing
 
     def take_assignment(self, assignment: Assignment) -> None:
@@ -109,6 +118,8 @@ class Participant:
             self._note_previous(assignment.previous)
 
     def _note_previous(self, previous: int) -> None:
+        accepted = self._source.take_count(self.stripe)
+        self._accepted = accepted if self._freshness.last_round_of(self.stripe) == previous else 0
         if self.role is Role.RELAY_ONLY:
             self._freshness.note_relayed(self.name.nonce)
             return
@@ -133,9 +144,13 @@ class Participant:
 
     def vote(self) -> Vote:
         """What this mote alone may be counted for. That is nothing until its flash is synced."""
+        return self._vote_for_codewords()._replace(accepted=self._accepted)
+
+    def _vote_for_codewords(self) -> Vote:
         assert self._assignment
         if not self._assignment.can_seal or self.role is Role.RELAY_ONLY:
             return Vote()
+        self._follows_previous = self._store.last_vote == self._assignment.previous
         is_witness = self._freshness.note_vote(self._membership, self._assignment.previous)
         if not self._freshness.make_durable():
             return Vote()
@@ -158,7 +173,9 @@ class Participant:
             for reading in self._sent if decision.outcome == Outcome.SEALED else passed:
                 reading.was_sent = True
             sealed = passed if decision.sealed else []
-            succeeds(partial(self._store.set_outcome, self.name, decision.sealed))
+            # To a mote that did not vote in `previous`, those readings may be older than its own last round.
+            accepted = None if self._follows_previous is None else decision.accepted * self._follows_previous
+            succeeds(partial(self._store.set_outcome, self.name, decision.sealed, decision.serial, accepted))
             self._source.seal(sealed)
             if decision.proves_continuity:
                 self._freshness.confirm_continuity(self.name.nonce, holds_all)

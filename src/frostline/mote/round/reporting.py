@@ -97,7 +97,6 @@ class Collecting(RoundPhase):
         participant.take_role()
         own, backlog = participant.choose_readings()
         self.collector.close_batches(own, is_root=self._tree.parent is None)
-        oldest_s = max((participant.clock.age_s(reading.created) for reading in own), default=0)
         log_load = self._cost.log_load()
         return SubtreeReport(
             join_nonce=self._tree.join_nonce,
@@ -107,13 +106,14 @@ class Collecting(RoundPhase):
             unproven=int(participant.is_unproven),
             batches=self.collector.batches,
             batch_budget=0,
-            max_age_hours=min(max(ceil(oldest_s / HOUR_S), 0), AGE_HOURS_MAX),
+            max_age_hours=min(max(ceil(participant.oldest_sent_s() / HOUR_S), 0), AGE_HOURS_MAX),
             backlog=backlog,
             log_load_sum=log_load,
             log_load_max=log_load,
             faded=int(self._tree.radio.neighbours.faded_hours > 0),
             readings=len(self.collector.forwarded) // READING_BYTES,
             readings_crc=crc32(self.collector.forwarded),
+            serial=participant.serial,
         )
 
 

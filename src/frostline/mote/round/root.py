@@ -135,6 +135,8 @@ class Root:
             motes_per_row=assignment.motes_per_row,
             is_fading=assignment.is_fading,
             absent=self._absent,
+            serial=self._report.serial + 1,
+            accepted=count.accepted,
         )
         if assignment.can_seal:
             needed = self._rule.votes_needed(assignment, self._rule.spare_holders, count.non_voting)

@@ -10,12 +10,13 @@ from hashlib import blake2s
 
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
-from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName
+from frostline.formats.frames import BATCHES_MAX, SERIAL_MAX, RosterPart, RoundName
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.records import (
     KEY_BYTES,
     RECORDS,
     CodewordRecord,
+    CopyRecord,
     DeploymentRecord,
     FinalStateRecord,
     FlashRecord,
@@ -37,7 +38,7 @@ from frostline.mote.time.clock import GAP_S, NEVER, Timestamp
 EXTRA_ROUNDS_AT_BOOT = 320
 READINGS_MAX = 960  # its own; a finalised one makes way for a new one
 _CODEWORD_HEAD_BYTES = 5  # its record's kind and timestamp
-_OUTCOME_FOOTPRINT = 24
+_OUTCOME_FOOTPRINT = 30
 
 
 def codeword_footprint(row_bytes: int) -> int:
@@ -55,6 +56,7 @@ class RoundIndex:
     held: int = 0  # the same numbers, as a bitmap
     sealed: int | None = None  # a bitmap too, which is unknown until the decision
     outcome_address: int = -1
+    is_copy: bool = True  # all that the mote has of it came from neighbours
 
     def is_pinned(self, number: int) -> bool:
         """A codeword is pinned unless its batch is known not to have sealed."""
@@ -92,6 +94,8 @@ class LogIndex:
         self.owner: OwnerRecord | None = None  # only a real device has one
         self.is_damaged = False  # at this boot, beyond what earlier ones found
         self.lost_until = NEVER  # repair/freshness.py
+        self.serial = 0  # the highest of any round
+        self.tally = 0  # retention.py
         self._newest_replayed = NEVER  # of any round on flash, evicted or not
         self._owner_address = -1
         self._state_address = -1
@@ -151,21 +155,23 @@ class LogIndex:
         for name in sorted(self.rounds, key=self._worth)[: -self._rounds_max]:
             self._evict(name)
 
-    def _worth(self, name: RoundName) -> tuple[bool, Timestamp]:
-        """Rounds of which nothing sealed are evicted first, and then the oldest."""
+    def _worth(self, name: RoundName) -> tuple[bool, bool, Timestamp]:
+        """At a boot, rounds of which nothing sealed are evicted first, then copies, and then the oldest."""
         index = self.rounds[name]
-        return index.sealed != 0, index.created
+        return index.sealed != 0, not index.is_copy, index.created
 
     def _evict(self, name: RoundName) -> None:
         index = self.rounds.pop(name)
-        if any(map(index.is_pinned, index.addresses)):
+        if not index.is_copy and any(map(index.is_pinned, index.addresses)):
             self.lost_until = max(self.lost_until, index.created)
 
     def _enter(self, address: int, record: FlashRecord) -> None:
         match record:
-            case CodewordRecord():
+            case CodewordRecord() | CopyRecord():
                 self._enter_codeword(address, record)
             case OutcomeRecord():
+                self.serial = min(max(self.serial, record.serial), SERIAL_MAX)
+                self.tally = max(self.tally, record.tally or 0)
                 if index := self.rounds.get(RoundName(record.start_tick, record.nonce)):  # unless evicted
                     index.sealed = record.sealed
                     index.outcome_address = address
@@ -198,14 +204,15 @@ class LogIndex:
             case RosterPart():
                 self.roster_parts[record.version, record.part] = address
 
-    def _enter_codeword(self, address: int, record: CodewordRecord) -> None:
+    def _enter_codeword(self, address: int, record: CodewordRecord | CopyRecord) -> None:
         name = BatchName.unpack(record.name_and_row[:NAME_BYTES])
         if name.number >= BATCHES_MAX:
             raise Malformed("no round has so many batches")
         round_name = RoundName(name.start_tick, name.nonce)
         if (index := self.rounds.get(round_name)) is None:
             index = self.rounds[round_name] = RoundIndex(record.created, name.max_age_hours)
-        index.created = max(index.created, record.created)  # a copy's age is only a neighbour's word
+        index.created = max(index.created, record.created)
+        index.is_copy &= isinstance(record, CopyRecord)
         index.addresses[name.number] = address
         index.held |= 1 << name.number
         index.footprint = max(index.footprint, codeword_footprint(len(record.name_and_row) - NAME_BYTES))

@@ -3,6 +3,10 @@
 No codeword is erased for its age, so a wrong clock costs nothing while there is room. When there is none,
 whole rounds are *evicted*, oldest first. A round that may be of the window is *protected* and never evicted:
 if that leaves no room, readings wait. docs/time.md explains why no clock can defeat this rule.
+
+The *tally* is a clock that no crystal drives. Each vote counts the readings that its mote has accepted since
+the round before, and a mote adds up the counts of the rounds that follow its own votes. So no reading counts
+twice, or counts late. A round is *outnumbered* once the tally has grown by a window's readings.
 """
 
 from collections.abc import Collection
@@ -36,31 +40,18 @@ class Retention(NamedTuple):
 
     period_s: int
     flash_bytes: int
-    readings: int
-    batch_readings: int  # in a full batch
+    readings: int  # of all stripes
 
-    def protected_from(self, rounds: Collection[RoundIndex], clock: Clock) -> Timestamp:
-        """The time from which rounds may be of the window.
+    def protected_from(
+        self, rounds: Collection[RoundIndex], clock: Clock, outnumbered: Timestamp
+    ) -> Timestamp:
+        """The time from which rounds may be of the window. Those up to `outnumbered` are so by the tally.
 
         A round is surely older if the drone has dated it so. Its age by monotonic time is not enough, since
-        the clock may be fast: as many readings as a window holds at most must also have been taken since.
+        the clock may be fast: it must be outnumbered too.
         """
-        superseded = min(self._a_window_of_readings_ago(rounds), clock.monotonic_s - self.period_s)
+        superseded = min(outnumbered, clock.monotonic_s - self.period_s)
         for created in sorted((index.created for index in rounds), reverse=True):
-            if created < superseded or clock.age_at_last_visit_s(created) > self.period_s:
+            if created <= superseded or clock.age_at_last_visit_s(created) > self.period_s:
                 return created + 1
-        return NEVER
-
-    def _a_window_of_readings_ago(self, rounds: Collection[RoundIndex]) -> Timestamp:
-        """This goes by the sealed rounds. The readings of a backlog were taken long before their round."""
-        sealed = [
-            (index.created - index.max_age_hours * HOUR_S, index.sealed.bit_count())
-            for index in rounds
-            if index.sealed
-        ]
-        readings = 0
-        for taken_since, batches in sorted(sealed, reverse=True):
-            readings += (batches - 1) * self.batch_readings + 1  # all are full but the last
-            if readings >= self.readings:
-                return taken_since
         return NEVER

@@ -4,19 +4,22 @@ The log is a ring. When its oldest block must be erased, compaction writes whate
 again at the head. Pending readings, the roster, the mote's state and *pinned* codewords are always copied.
 Codewords known not to have sealed, and finalised readings, are copied only while the flash has slack. Pinned
 codewords go only when their whole round is evicted (retention.py), and the state on flash says how far
-eviction has gone before the erase is made.
+eviction has gone before the erase is made. Copies from neighbours take their place in that order by their
+rounds' serials, and give way to the mote's own codewords whatever their age.
 """
 
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 from zlib import crc32
 
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
-from frostline.formats.frames import RosterPart, RoundName, in_groups
+from frostline.formats.frames import ACCEPTED_MAX, SERIAL_MAX, RosterPart, RoundName, in_groups
 from frostline.formats.records import (
     RECORDS,
     CodewordRecord,
+    CopyRecord,
     DeploymentRecord,
     FlashRecord,
     OutcomeRecord,
@@ -88,6 +91,7 @@ class Store(LogIndex):
         self.found_damage = self.is_damaged  # since the mote last began a repair
         may_have_newer_state = not self.state or self._log.is_damaged_after(self._state_address)
         self.has_stale_state = self.is_damaged and may_have_newer_state
+        self._outnumbered = NEVER  # the newest round that is (retention.py)
         self._finish_boot()
 
     def _resume_clock(self, state: StateRecord, hardware_s: float) -> Clock:
@@ -114,6 +118,7 @@ class Store(LogIndex):
         if self.is_damaged:
             self._telemetry.report(DamageFound(is_at_boot=True))
         self.forget_finalised()
+        self._find_outnumbered()
         if self.is_first_boot:
             with suppress(OSError):
                 self.save_state()  # or a rollback to now would pass for the deployment
@@ -193,21 +198,35 @@ class Store(LogIndex):
 
     def add_codeword(self, name: BatchName, created: Timestamp, row: bytes) -> bool:
         """Return whether it was written. The caller has seen to it that there is room."""
-        if len(self.rounds) >= ROUNDS_MAX and (name.start_tick, name.nonce) not in self.rounds:
-            least = min(self.rounds, key=self._worth)
-            if self.rounds[least].sealed != 0 and self.rounds[least].created >= self._protected_from():
-                return False
-            self._evict(least)
+        return self._add(name, CodewordRecord(created, name.pack() + row))
+
+    def add_copy(self, name: BatchName, created: Timestamp, row: bytes) -> bool:
+        """As `add_codeword`, with the timestamp of `place_for_copy`. It moves no round that is held."""
+        index = self.rounds.get(RoundName(name.start_tick, name.nonce))
+        return self._add(name, CopyRecord(index.created if index else created, name.pack() + row))
+
+    def _add(self, name: BatchName, record: CodewordRecord | CopyRecord) -> bool:
+        is_new = (name.start_tick, name.nonce) not in self.rounds
+        if is_new and len(self.rounds) >= ROUNDS_MAX and not self._evict_from_index(record):
+            return False
         try:
-            self.write(CodewordRecord(created, name.pack() + row))
+            self.write(record)
         except OSError:
             return False
         return True
 
-    def set_outcome(self, name: RoundName, sealed: int) -> None:
+    def set_outcome(self, name: RoundName, sealed: int, serial: int = 0, accepted: int | None = None) -> None:
+        """`accepted` is what that round adds to the tally, and None unless the mote has just voted in it."""
+        serial = min(serial, SERIAL_MAX)
+        place = (serial,) if accepted is None else (serial, self.tally + min(accepted, ACCEPTED_MAX))
+        record = OutcomeRecord(*name, sealed, place)
         index = self.rounds.get(name)
         if index and index.sealed is None:
-            self.write(OutcomeRecord(*name, sealed))
+            self.write(record)
+        elif not index:
+            self._enter(-1, record)  # the next outcome takes the serial and the tally to flash
+        if accepted:
+            self._find_outnumbered()
 
     # Compaction
 
@@ -220,6 +239,10 @@ class Store(LogIndex):
     def _compact(self, block: range) -> None:
         self.forget_finalised()
         self._evict_for(block)
+        for name in self._copies():
+            if self.room_for_copies_bytes() >= 0:
+                break
+            self._evict(name)
         has_slack = self._live_bytes() < _SLACK_BELOW * CAPACITY_BYTES
         self._move_rounds(block, has_slack)
         self._move_readings(block, has_slack)
@@ -249,7 +272,9 @@ class Store(LogIndex):
                         self._lose(index, number)
         for name, index in self.rounds.items():
             if index.outcome_address in block and index.sealed is not None:
-                index.outcome_address = self._append(OutcomeRecord(*name, index.sealed))
+                index.outcome_address = self._append(
+                    self._outcome(index) or OutcomeRecord(*name, index.sealed)
+                )
 
     def _move_readings(self, block: range, has_slack: bool) -> None:
         for reading in [reading for reading in self.readings.values() if reading.address in block]:
@@ -278,7 +303,7 @@ class Store(LogIndex):
 
     def row_of(self, index: RoundIndex, number: int) -> bytes | None:
         record = self._read(index.addresses[number])
-        if isinstance(record, CodewordRecord):
+        if isinstance(record, CodewordRecord | CopyRecord):
             return record.name_and_row[NAME_BYTES:]
         self._lose(index, number)
         return None
@@ -296,6 +321,15 @@ class Store(LogIndex):
         if index.is_pinned(number):
             self.lost_until = max(self.lost_until, index.created)
             self.found_damage = True
+
+    def _outcome(self, index: RoundIndex) -> OutcomeRecord | None:
+        """A round's place stays on flash, for want of RAM. If it cannot be read, the round has none."""
+        with suppress(OSError):
+            if index.sealed is not None and isinstance(
+                record := self._read(index.outcome_address), OutcomeRecord
+            ):
+                return record
+        return None
 
     def raw_of(self, reading: OwnReading) -> bytes | None:
         record = self._read(reading.address)
@@ -324,22 +358,86 @@ class Store(LogIndex):
                 self.row_of(index, number)
         self._block_sums[:] = sums  # only now, so that a read that fails is made again
 
+    # The order of rounds
+
+    def _sealed_serials(self) -> Iterator[tuple[int, RoundIndex]]:
+        for index in self.rounds.values():
+            if index.sealed and (outcome := self._outcome(index)):
+                yield outcome.serial, index
+
+    def serial_of(self, index: RoundIndex) -> int:
+        """If the mote has missed that round's decision, this is the least that it can be."""
+        if outcome := self._outcome(index):
+            return outcome.serial
+        earlier = [serial + 1 for serial, other in self._sealed_serials() if other.created < index.created]
+        return min(max(earlier, default=0), SERIAL_MAX)
+
+    def place_for_copy(self, serial: int, age_s: float) -> Timestamp | None:
+        """The timestamp for a neighbour's round, or None if it came before one that has left the window.
+
+        The neighbour's word for its age leaves out any time for which that was down. So it only places the
+        round between those that the serials show to be earlier and later.
+        """
+        protected_from = self._protected_from()
+        earliest, latest = NEVER + 1, self.clock.timestamp()
+        for other_serial, other in self._sealed_serials():
+            if other_serial < serial:
+                earliest = max(earliest, other.created)
+            elif other.is_copy or other.created >= protected_from:
+                latest = min(latest, other.created - 1)
+            else:
+                return None
+        return max(min(max(self.clock.timestamp(age_s), earliest), latest), NEVER + 1)
+
+    def _find_outnumbered(self) -> None:
+        later = [index for index in self.rounds.values() if index.created > self._outnumbered]
+        for index in sorted(later, key=lambda index: index.created):
+            if (outcome := self._outcome(index)) and outcome.tally is not None:
+                if self.tally - outcome.tally < self.retention.readings:
+                    return
+                self._outnumbered = index.created
+
     # Eviction
 
     def _protected_from(self) -> Timestamp:
-        return self.retention.protected_from(self.rounds.values(), self.clock)
+        return self.retention.protected_from(self.rounds.values(), self.clock, self._outnumbered)
 
     def protected(self) -> list[RoundIndex]:
         """The rounds that may not be evicted."""
+        return [index for index in self._of_the_window() if not index.is_copy]
+
+    def _of_the_window(self) -> list[RoundIndex]:
         since = self._protected_from()
         return [index for index in self.rounds.values() if index.created >= since and index.sealed != 0]
+
+    def _copies(self) -> list[RoundName]:
+        """The rounds of which the mote has only copies, oldest first."""
+        copies = [name for name, index in self.rounds.items() if index.is_copy]
+        return sorted(copies, key=lambda name: self.rounds[name].created)
+
+    def _evict_from_index(self, record: CodewordRecord | CopyRecord) -> bool:
+        """Make room for this record's round, if another must give way to it."""
+        name = min(self.rounds, key=lambda name: (self.rounds[name].sealed != 0, self.rounds[name].created))
+        if self.rounds[name].sealed != 0 and self.rounds[name].created >= self._protected_from():
+            if isinstance(record, CopyRecord) or not (copies := self._copies()):
+                return False
+            name = copies[0]
+        self._evict(name)
+        return True
 
     def has_index_room(self) -> bool:
         return len(self.protected()) < ROUNDS_MAX - _SPARE_ROUNDS
 
     def room_bytes(self) -> int:
         """How much more can be pinned, with no protected round evicted."""
-        return CAPACITY_BYTES - sum(index.pinned_bytes for index in self.protected()) - self._own_bytes()
+        return self._room_beside(self.protected())
+
+    def room_for_copies_bytes(self) -> int:
+        """The same, if the copies of the window stay too."""
+        return self._room_beside(self._of_the_window())
+
+    def _room_beside(self, rounds: list[RoundIndex]) -> int:
+        return CAPACITY_BYTES - sum(index.pinned_bytes for index in rounds) - self._own_bytes()
 
     @property
     def blocks_written(self) -> int:
