@@ -108,7 +108,7 @@ def test_the_key_outlasts_laps_of_the_log_and_one_damaged_record() -> None:
     host = MoteHost()
     meet(host, record(1, 1))
     for _ in range(2 * FLASH_BYTES // 150):
-        host.mote.store.write(StateRecord(0, 0, 0, 0, 0, 0, 0, (1,) * 140))
+        host.mote.store.write(StateRecord(0, 0, 0, 0, 0, 0, 0, 0, (1,) * 140))
     host.mote.store.save_state()
     host.flash.program(host.flash.read(0, FLASH_BYTES).rindex(KEYS[1]), bytes(8))
     assert epochs_understood(host.reboot()) == [1]

@@ -47,7 +47,7 @@ def test_a_state_too_old_for_timers_counts_as_damage() -> None:
     flash = MemoryFlash()
     log = FlashLog(flash)
     list(log.replay())
-    log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0, 0, 0, ())))
+    log.append(RECORDS.pack(StateRecord(1 << 48, 0, 0, 0, 0, 0, 0, 0, ())))
     log.sync()
     telemetry = Telemetry()
     store = Store(flash, 0.0, Retention(3_600, 0, 0), telemetry)

@@ -232,6 +232,7 @@ class SubtreeReport(NamedTuple):
     readings: int
     readings_crc: int
     serial: int = 0  # the highest that any of its motes has heard
+    in_doubt: int = 0  # members that may have lost a later roster (mote/storage/roster.py)
 
     @property
     def is_fading(self) -> bool:

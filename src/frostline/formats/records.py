@@ -3,10 +3,12 @@
 from enum import IntEnum
 from typing import NamedTuple, get_args
 
+from frostline.errors import Malformed
 from frostline.formats.frames import RosterPart
 from frostline.formats.packing import Codec
 
 KEY_BYTES = 6  # enough of a reading's digest to tell it from its mote's others
+LOST_ROSTER = 1 << 16  # as a version: the mote may have held any, so it is above them all
 _SIGNED_MAX = 1 << 47
 
 
@@ -75,7 +77,20 @@ class StateRecord(NamedTuple):
     cleared_boot: int
     last_vote: int
     known_damage: int  # the log's `damage_sum`, of which `lost_until` takes account
+    roster_version: int  # that it holds, or `LOST_ROSTER`
     frames: tuple[int, ...]  # mote/link/budget.py
+
+
+class FormerStateRecord(NamedTuple):
+    """A `StateRecord` of format 2, which is only ever read."""
+
+    fields: tuple[int, ...]
+
+    def updated(self) -> StateRecord:
+        at = StateRecord._fields.index("roster_version")
+        if len(self.fields) < at:
+            raise Malformed("a state that ends early")
+        return StateRecord._make((*self.fields[:at], 0, self.fields[at:]))
 
 
 class SyncRecord(NamedTuple):
@@ -125,7 +140,7 @@ FlashRecord = (
     | OutcomeRecord
     | ReadingRecord
     | FinalStateRecord
-    | StateRecord
+    | FormerStateRecord
     | RosterPart
     | SyncRecord
     | DeploymentRecord
@@ -134,6 +149,7 @@ FlashRecord = (
     | KeyRecord
     | SetBackRecord
     | CopyRecord
+    | StateRecord
 )
 RECORDS: Codec[FlashRecord] = Codec(get_args(FlashRecord))
 

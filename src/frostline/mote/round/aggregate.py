@@ -16,6 +16,7 @@ def add_reports(own: SubtreeReport, below: list[SubtreeReport]) -> SubtreeReport
         relay_only=sum(report.relay_only for report in reports),
         members=sum(report.members for report in reports),
         unproven=sum(report.unproven for report in reports),
+        in_doubt=sum(report.in_doubt for report in reports),
         batches=sum(report.batches for report in reports),
         max_age_hours=min(max(report.max_age_hours for report in reports), AGE_HOURS_MAX),
         backlog=sum(report.backlog for report in reports),
@@ -37,13 +38,14 @@ def without_sums(report: SubtreeReport) -> SubtreeReport:
         faded=0,
         readings_crc=0,
         serial=0,
+        in_doubt=0,
     )
 
 
 def is_plausible(report: SubtreeReport, deployed: int, batch_readings: int) -> bool:
     """A mote that rebooted and rejoined can be in two reports, which wastes an index and no more."""
     return (
-        report.unproven <= report.members <= report.indexed
+        max(report.unproven, report.in_doubt) <= report.members <= report.indexed
         and report.faded <= report.motes
         and 0 < report.motes <= 2 * deployed
         and report.readings < batch_readings

@@ -86,6 +86,11 @@ class Participant:
         """Whether it is a member that has just booted or rejoined, and so must hear the decision."""
         return self.role is Role.MEMBER and self._freshness.awaits_continuity
 
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether it is a member that may have lost a later roster than the round's."""
+        return self.role is Role.MEMBER and self._freshness.roster.is_in_doubt
+
     def choose_readings(self) -> tuple[list[OwnReading], int]:
         """Its own readings for this round, and the size of its backlog."""
         if not self.has_flash:  # it could not note their seal

@@ -114,6 +114,7 @@ class Collecting(RoundPhase):
             readings=len(self.collector.forwarded) // READING_BYTES,
             readings_crc=crc32(self.collector.forwarded),
             serial=participant.serial,
+            in_doubt=int(participant.is_in_doubt),
         )
 
 

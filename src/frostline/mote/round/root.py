@@ -95,9 +95,13 @@ class Root:
         members, in_service = self._rule.electorate
         non_voting = self._report.indexed - self._report.members
         spare = self._rule.spare_holders
-        return self._report.members >= fewest_holders(
-            in_service, members, self._rule.holders, spare, non_voting
-        )
+        holders = fewest_holders(in_service, members, self._rule.holders, spare, non_voting)
+        return self._report.members >= max(holders, self._sure_majority)
+
+    @property
+    def _sure_majority(self) -> int:
+        """So many members include most of the roster without those in doubt, so it cannot have closed."""
+        return self._rule.electorate.members // 2 + 1 + self._report.in_doubt
 
     def _motes_per_row(self, indexed: int, blind_allowed: int) -> int:
         """In trouble more motes may fail unnoticed, but not so many as would double the rank to send."""
@@ -140,6 +144,7 @@ class Root:
         )
         if assignment.can_seal:
             needed = self._rule.votes_needed(assignment, self._rule.spare_holders, count.non_voting)
+            needed = max(needed, self._sure_majority)
             passed = sum(1 << number for number, votes in enumerate(count.backed) if votes >= needed)
             decision = decision._replace(outcome=Outcome.SEALED, passed=passed)
             self._explain(decision, self._obstacle(assignment, passed), min(count.backed, default=0), needed)

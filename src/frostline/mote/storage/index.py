@@ -20,6 +20,7 @@ from frostline.formats.records import (
     DeploymentRecord,
     FinalStateRecord,
     FlashRecord,
+    FormerStateRecord,
     HintRecord,
     KeyRecord,
     OutcomeRecord,
@@ -113,6 +114,8 @@ class LogIndex:
         for address, raw in log.replay():
             try:
                 record = RECORDS.unpack(raw)
+                if isinstance(record, FormerStateRecord):
+                    record = record.updated()
                 kinds.add(type(record))
                 if isinstance(record, StateRecord):
                     self._discount_gaps(log, record.monotonic_s)
@@ -126,12 +129,15 @@ class LogIndex:
         self.is_damaged |= log.has_new_damage(self.state.known_damage if self.state else -1)
         return kinds - {OwnerRecord} == {DeploymentRecord} and not self.is_damaged
 
+    def _has_gap_since_state(self, log: FlashLog) -> bool:
+        return log.gaps_passed > self._gaps_discounted
+
     def _discount_gaps(self, log: FlashLog, monotonic_s: int) -> None:
         """A gap in the log may have held `SetBackRecord`s, so pending readings do not age across it.
 
         It lies between the last state and this time. A set-back in it may undo one step from before it.
         """
-        if log.gaps_passed > self._gaps_discounted:
+        if self._has_gap_since_state(log):
             self._gaps_discounted = log.gaps_passed
             span_s = monotonic_s - (self.state.monotonic_s if self.state else 0)
             self.make_younger(monotonic_s + 1, max(span_s, 0) + GAP_S)

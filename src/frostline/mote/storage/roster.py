@@ -3,6 +3,10 @@
 RAM holds only what follows from it. The parts of a newer roster go to flash as they come, and that roster
 stands once an empty part has been written after the last. Rosters grow as motes are added, so the last part
 is known by being shorter than the others.
+
+The drone takes a roster to be closed once most of its members have told it of a later one. So a mote that
+finds that it may have lost its roster is *in doubt*, and is no part of the majority that a seal needs. Every
+state on flash says so until the drone admits the mote, since a neighbour's roster may be a closed one.
 """
 
 from collections.abc import Iterable
@@ -11,10 +15,12 @@ from typing import NamedTuple
 
 from frostline.formats.frames import RosterPart
 from frostline.formats.packing import pack_integers
+from frostline.formats.records import LOST_ROSTER
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
 from frostline.formats.survey import MoteConfig, ids_max
 from frostline.formats.visit import DIGEST_BYTES
+from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.retention import ROSTER_PART_BYTES
 from frostline.mote.storage.store import Store
 
@@ -61,7 +67,20 @@ class RosterStore:
         self.is_as_visit_found_it = False  # a visit sets this as it opens
         versions = sorted({version for version, _ in store.roster_parts if version < _VERSIONS}, reverse=True)
         stored = next(filter(None, map(self._read_committed, versions)), None)
-        self._install(stored or Roster.everyone(config.deployed))
+        stored = stored or Roster.everyone(config.deployed)
+        if stored.version < store.roster_version:
+            store.roster_version = LOST_ROSTER
+        self._install(stored)
+
+    @property
+    def is_in_doubt(self) -> bool:
+        return self._store.roster_version == LOST_ROSTER
+
+    def end_doubt(self) -> None:
+        """The drone says that the standing roster is the newest."""
+        if self.is_in_doubt:
+            self._store.roster_version = self.version
+            succeeds(self._store.save_state)
 
     @property
     def is_read_only(self) -> bool:
@@ -113,6 +132,7 @@ class RosterStore:
     def discard(self) -> None:
         """Go back to the roster of the deployment, durably, since the drone does not know this one."""
         self._store.write(RosterPart(0, 0, b""), sync=True)
+        self._store.roster_version = LOST_ROSTER
         self._install(Roster.everyone(self._config.deployed))
 
     def forget_arriving(self) -> None:
@@ -146,6 +166,7 @@ class RosterStore:
         config = self._config
         self.is_as_visit_found_it = False
         self.version = roster.version
+        self._store.roster_version = max(self._store.roster_version, roster.version)
         self.is_member = config.mote in roster
         self.stripe_sizes = stripe_sizes(config.mesh_key, config.stripes, roster.members)
         self._in_service = config.spread_against(roster.in_service)

@@ -17,6 +17,7 @@ from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.frames import ACCEPTED_MAX, SERIAL_MAX, RosterPart, RoundName, in_groups
 from frostline.formats.records import (
+    LOST_ROSTER,
     RECORDS,
     CodewordRecord,
     CopyRecord,
@@ -51,7 +52,7 @@ SHORT_OUTAGE_S = 2 * SAVE_EVERY_S  # a boot so soon after the last save counts t
 _SLACK_BELOW = 0.8  # of the capacity
 _SPARE_ROUNDS = 8  # a root takes on nothing once its index is this near to full, as others' may be fuller
 _MONOTONIC_S_MAX = 2 * LAST_S  # a float much larger is too coarse for a timer to move on
-_NO_STATE = StateRecord(0, 0, 0, NEVER, NEVER, 0, 0, ())
+_NO_STATE = StateRecord(0, 0, 0, NEVER, NEVER, 0, 0, 0, ())
 
 
 def deploy(flash: Flash) -> None:
@@ -65,7 +66,7 @@ class Store(LogIndex):
     """A mote's flash, and its clock, which resumes from what is there.
 
     `save_state` writes the clock, `lost_until`, `suspect_until`, `cleared_boot` and `last_vote`, which
-    repair/freshness.py explains, and `frames`, which is the transmit budget's.
+    repair/freshness.py explains, `roster_version` (roster.py), and `frames`, which is the transmit budget's.
     """
 
     def __init__(self, flash: Flash, hardware_s: float, retention: Retention, telemetry: Telemetry) -> None:
@@ -79,6 +80,8 @@ class Store(LogIndex):
         self._block_sums = self._log.replayed_sums  # the boot has served as a scrub
         state = self.state or _NO_STATE
         self.clock = self._resume_clock(state, hardware_s)
+        has_last_state = self.state is not None and not self._has_gap_since_state(self._log)
+        self.roster_version = state.roster_version if has_last_state or self.is_first_boot else LOST_ROSTER
         self._discount_gaps(self._log, int(self.clock.monotonic_s))
         self.lost_until = max(
             self.lost_until, self.clock.timestamp() if self.is_damaged else state.lost_until
@@ -175,6 +178,7 @@ class Store(LogIndex):
             cleared_boot=self.cleared_boot,
             last_vote=self.last_vote,
             known_damage=self._log.damage_sum,
+            roster_version=self.roster_version,
             frames=self.frames,
         )
 
