@@ -385,10 +385,11 @@ class Store(LogIndex):
         protected_from = self._protected_from()
         earliest, latest = NEVER + 1, self.clock.timestamp()
         for other_serial, other in self._sealed_serials():
+            apart = 0 if other.is_copy else 1  # or a run of copies would creep past the mote's own rounds
             if other_serial < serial:
-                earliest = max(earliest, other.created)
+                earliest = max(earliest, other.created + apart)
             elif other.is_copy or other.created >= protected_from:
-                latest = min(latest, other.created - 1)
+                latest = min(latest, other.created - apart)
             else:
                 return None
         return max(min(max(self.clock.timestamp(age_s), earliest), latest), NEVER + 1)

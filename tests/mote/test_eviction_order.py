@@ -1,0 +1,112 @@
+"""A mote's time stands still while it is down. Neither eviction nor the window may rest on it."""
+
+from pathlib import Path
+
+import pytest
+
+from frostline.formats.batch import BatchName
+from frostline.formats.frames import Decision, Outcome, RoundName, SubtreeReport, Vote
+from frostline.formats.survey import HOUR_S
+from frostline.mote.storage.retention import ROUNDS_MAX
+from frostline.mote.time.clock import NEVER
+from frostline.testbed.sim.simulator import Simulator
+from tests.support.mote_host import MoteHost
+from tests.support.scripted_round import PARENT, assign, joined, wait_for
+from tests.support.small_mesh import FULL_SIZE, small_mesh
+from tests.support.stub_motes import traffic
+
+K = 28
+SIX = {"motes": 6, "k": K, "neighbours": 5, "loss": 0, "quorum": 3, "holders": 3}
+ROW = bytes(140)
+
+
+def six_motes(folder: Path, sources: list[int], **changes: object) -> Simulator:
+    """They are offered k readings an hour, each at the next of `sources`."""
+    offers = [(n / K, mote, n.to_bytes(2) * 32) for n, mote in enumerate(sources)]
+    readings = {"readings": str(folder / traffic(folder, *offers)["readings"])}
+    return small_mesh(folder / "run", traffic=readings, **SIX | changes)
+
+
+def sealed_rounds(simulator: Simulator, mote: int) -> set[RoundName]:
+    return {name for name, index in simulator.mesh.cores[mote].store.rounds.items() if index.sealed}
+
+
+def test_a_mote_that_was_down_for_days_makes_no_other_give_up_newer_rounds_for_its_old_ones(
+    tmp_path: Path,
+) -> None:
+    down = {"at": 25, "kind": "crash", "until": 102, "motes": [5]}
+    simulator = six_motes(tmp_path, [n % 5 for n in range(110 * K)], hours=110, window_hours=24, fault=[down])
+    simulator.run_until(24.9)
+    old = sealed_rounds(simulator, 0)
+    simulator.run_until(102)
+    assert not old & sealed_rounds(simulator, 0)
+    recent = sorted(sealed_rounds(simulator, 0))[-20:]
+    simulator.run()
+    assert not any(old & sealed_rounds(simulator, mote) for mote in range(5))
+    # The one that came back has copied what it missed, and will give up its own old rounds before those.
+    rounds = simulator.mesh.cores[5].store.rounds
+    own = old & sealed_rounds(simulator, 5)
+    assert min(rounds[name].created for name in recent) > max(rounds[name].created for name in own)
+
+
+def test_fast_clocks_evict_nothing_of_the_window_for_a_backlog_of_motes_that_were_down(
+    tmp_path: Path,
+) -> None:
+    sources = [4] * 20 * K + [5] * 20 * K + [n % 4 for n in range(40 * K)]
+    faults = [
+        {"at": 0, "kind": "partition", "until": 58, "motes": [4]},
+        {"at": 0, "kind": "partition", "until": 58, "motes": [5]},
+        {"at": 20, "kind": "crash", "until": 58, "motes": [4]},
+        {"at": 40, "kind": "crash", "until": 58, "motes": [5]},
+        *({"at": 40 + n / 30, "kind": "skew", "hours": 1 / 60} for n in range(40 * 30)),
+    ]
+    simulator = six_motes(tmp_path, sources, hours=80, window_hours=46, fault=faults)
+    simulator.run_until(45)
+    first = sealed_rounds(simulator, 0)
+    simulator.run()
+    assert first and first <= sealed_rounds(simulator, 0)
+
+
+def test_a_batchs_name_reaches_back_over_the_hours_for_which_its_source_was_down(host: MoteHost) -> None:
+    host.offer()
+    host = joined(host.reboot(down_s=5 * HOUR_S))
+    wait_for(host, lambda: host.said(SubtreeReport))
+    assert host.said(SubtreeReport)[-1].max_age_hours == 6
+
+
+@pytest.mark.parametrize(("is_rebooted", "previous", "count"), [(False, 0, 1), (True, 0, 0), (False, 9, 0)])
+def test_a_round_counts_only_readings_that_are_known_to_have_come_after_the_last(
+    host: MoteHost, is_rebooted: bool, previous: int, count: int
+) -> None:
+    host.offer()
+    host = joined(host.reboot() if is_rebooted else host)
+    wait_for(host, lambda: host.said(SubtreeReport))
+    assign(host, previous=previous)
+    wait_for(host, lambda: host.said(Vote))
+    assert host.said(Vote)[-1].accepted == count
+    host.hear(PARENT, Decision(Outcome.SEALED, accepted=5, children=(2 * host.said(Vote)[-1].join_nonce,)))
+    assert host.mote.store.tally == (0 if previous else 5)
+
+
+@pytest.mark.parametrize("batches", [1, 16], ids=["in the index", "on the flash"])
+def test_copies_give_way_to_the_rounds_that_a_mote_votes_for(batches: int) -> None:
+    host = MoteHost(config=FULL_SIZE)
+    store = host.mote.store
+    room_bytes, tick = store.room_bytes(), 0
+    while (
+        len(store.rounds) < ROUNDS_MAX
+        and store.room_for_copies_bytes() > 2 * batches * host.mote.shape.footprint
+    ):
+        tick += 1
+        assert all(
+            store.add_copy(BatchName(tick, 0, n, 0), store.clock.timestamp(), ROW) for n in range(batches)
+        )
+    assert store.room_bytes() == room_bytes and store.has_index_room()
+    own = [RoundName(tick, 1) for tick in range(tick - 10)]
+    for name in own:
+        assert all(
+            store.add_codeword(BatchName(*name, n, 0), store.clock.timestamp(), ROW) for n in range(batches)
+        )
+    store.sync()
+    for life in store, host.reboot().mote.store:
+        assert all(len(life.rounds[name].addresses) == batches for name in own) and life.lost_until == NEVER

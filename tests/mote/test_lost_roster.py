@@ -1,0 +1,96 @@
+"""A mote that can tell that it has lost its roster helps no closed roster to seal."""
+
+from pathlib import Path
+
+import pytest
+
+from frostline.drone.rosters import Rosters
+from frostline.formats.frames import SubtreeReport
+from frostline.formats.packing import pack_integers
+from frostline.formats.roster import Roster
+from frostline.formats.survey import HOUR_S
+from frostline.mote.storage.log import FlashLog
+from frostline.mote.storage.roster import parts_of
+from frostline.testbed.flash import MemoryFlash, deployed
+from tests.support.mote_host import MoteHost
+from tests.support.scripted_round import PARENT, joined, wait_for
+from tests.support.small_mesh import MOTES, breaches, small_mesh
+
+FIVE = {"motes": 5, "k": 6, "neighbours": 4, "loss": 0, "quorum": 3, "holders": 2, "window_hours": 4}
+ROSTER = Roster.of(1, range(MOTES - 1), MOTES)
+
+
+def is_in_doubt(host: MoteHost) -> bool:
+    return host.mote.freshness.roster.is_in_doubt
+
+
+def test_a_wiped_mote_does_not_make_up_the_majority_of_a_closed_roster(tmp_path: Path) -> None:
+    """Motes 0 and 1 miss the roll call that takes in mote 5. Mote 2 is then wiped, and meets only them."""
+    faults = [
+        {"at": 1, "kind": "partition", "until": 3.05, "motes": [0, 1]},
+        {"at": 3, "kind": "partition", "until": 9, "motes": [3, 4, 5]},
+        {"at": 3, "kind": "wipe", "until": 3.1, "motes": [2]},
+        {"at": 1.9, "kind": "freeze", "until": 2.3, "motes": [0, 1]},
+    ]
+    added, flights = [{"at": 1.5, "motes": [4]}], [{"at": 2}]
+    simulator = small_mesh(tmp_path, hours=8, add=added, fault=faults, flight=flights, **FIVE)
+    simulator.run_until(2.9)
+    versions = [simulator.mesh.cores[mote].freshness.roster.version for mote in range(6)]
+    assert versions == [0, 0, 1, 1, 1, 1]
+    simulator.run()
+    later = [entry for entry in simulator.ledger if entry.offer.mote < 3 and entry.offer.at_s > 3.1 * HOUR_S]
+    assert later and not any(entry.sealed_at_s for entry in later)
+
+
+@pytest.mark.parametrize(("wiped", "seals_before_the_flight"), [(2, True), (3, False)])
+def test_readings_wait_for_the_drone_only_if_most_motes_were_wiped(
+    tmp_path: Path, wiped: int, seals_before_the_flight: bool
+) -> None:
+    fault = {"at": 1, "kind": "wipe", "until": 1.1, "motes": list(range(wiped))}
+    settings = FIVE | {"quorum": 2, "window_hours": 12}
+    simulator = small_mesh(tmp_path, hours=9, fault=[fault], flight=[{"at": 5}], **settings)
+    simulator.run()
+    owed = [entry for entry in simulator.ledger if 1.1 < entry.offer.at_s / HOUR_S < 3]
+    assert {entry.sealed_at_s < 5 * HOUR_S for entry in owed} == {seals_before_the_flight}
+    assert breaches(tmp_path).keys() <= {"7"}
+
+
+def test_no_neighbours_roster_and_no_reboot_ends_the_doubt_and_the_drone_does() -> None:
+    host = MoteHost(MemoryFlash())
+    for part in parts_of(ROSTER):
+        host.hear(PARENT, part)
+    host = host.reboot()
+    assert host.mote.freshness.roster.version == 1 and is_in_doubt(host)
+    host.visit(rosters=Rosters(ROSTER))
+    assert not is_in_doubt(host) and not is_in_doubt(host.reboot())
+
+
+def test_a_mote_in_doubt_says_so_and_is_a_member_all_the_same() -> None:
+    host = joined(MoteHost(MemoryFlash()))
+    wait_for(host, lambda: host.said(SubtreeReport))
+    report = host.said(SubtreeReport)[-1]
+    assert report.members == report.in_doubt == 1
+
+
+@pytest.mark.parametrize("takes_the_roster", [True, False])
+def test_damage_brings_doubt_only_if_it_may_have_taken_the_roster(
+    host: MoteHost, takes_the_roster: bool
+) -> None:
+    reading = host.offer()
+    host.visit(0, Rosters(ROSTER))
+    store = host.mote.store
+    address = store.roster_parts[1, 0] if takes_the_roster else next(iter(store.pending.values())).address
+    host.flash.program(address + 3, bytes(8))
+    host = host.reboot()
+    assert reading and host.mote.store.is_damaged and is_in_doubt(host) == takes_the_roster
+
+
+def test_a_flash_of_format_2_keeps_its_state() -> None:
+    flash = MemoryFlash(deployed())
+    log = FlashLog(flash)
+    log.append(pack_integers((4, 500_000, 0, 14, 400_000, 0, 77, 0, 1, 2, 3)))
+    log.sync()
+    host = MoteHost(flash)
+    store = host.mote.store
+    assert not store.is_damaged and not is_in_doubt(host)
+    assert (store.clock.correction_s, store.lost_until, store.last_vote) == (7, 400_000, 77)
