@@ -15,12 +15,12 @@ import numpy as np
 from frostline.drone.archive import Archive, archive_at, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.decode import HourSummary, Recovered
-from frostline.drone.exports.boreholes import LeftOut, measurements_of, name_left_out
+from frostline.drone.exports.boreholes import LeftOut, Measurement, measurements_of, name_left_out
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError, how_to_install
 from frostline.formats.dates import checked_start
-from frostline.formats.probe import probe_at
+from frostline.formats.probe import ProbeLayout, probe_at
 from frostline.formats.survey import HOUR_S
 
 try:
@@ -34,6 +34,7 @@ if TYPE_CHECKING:
 _VERDICTS = pd.CategoricalDtype(get_args(Verdict))
 _TIME = "datetime64[s, UTC]"
 _OF_A_MOTE = ["name", "longitude", "latitude", "x", "y"]
+_PROMPT_HOURS = 1  # a sensor that takes longer to hand a profile to its mote keeps a backlog
 _CELLS_MAX = 1 << 27  # of a dataset, so 1 GB. Motes that measure at different times multiply its size
 
 
@@ -135,11 +136,14 @@ class SurveyData:
         cells = pd.MultiIndex.from_product([motes, steps])
         means_c = pd.DataFrame(values_c).groupby(keys).mean().reindex(cells).to_numpy(float)
         complete = (profiles["verdict"] == "complete").groupby(keys).all().reindex(cells, fill_value=False)
+        complete = complete.to_numpy(bool).reshape(shape[:2])
+        if every and len(steps):
+            complete = complete & self._lacks_nothing(pd.DatetimeIndex(steps, tz="UTC"), every)
         places = self.motes.loc[motes]
         return xarray.Dataset(
             {
                 "temperature_c": (("mote", "time", "depth_m"), means_c.reshape(shape), {"units": "°C"}),
-                "complete": (("mote", "time"), complete.to_numpy(bool).reshape(shape[:2])),
+                "complete": (("mote", "time"), complete),
                 "verdict": ("hour", self.hours["verdict"].to_numpy(str)),
             },
             {
@@ -154,22 +158,58 @@ class SurveyData:
             {"survey": self.name, "time_zone": "UTC", "gaps": self._gaps},
         )
 
-    @cached_property
-    def _profiles(self) -> tuple[pd.DataFrame, Any, tuple[float, ...]]:
-        """A row for each profile, by mote and then time; the °C of each by depth; and the depths."""
-        if not (probe := self._metadata.probe):
+    def _lacks_nothing(self, starts: pd.DatetimeIndex, every: str) -> Any:
+        """By mote and period: whether every hour is complete in which it may have taken a profile of it.
+
+        A verdict is of the hour in which a mote took a reading. Those are the period's own hours, shifted by
+        as much as the mote's stamps are seen to differ from its sensor's times. If it has been handed
+        profiles long after they were measured, as in a logger's file, any later hour may have had more.
+        """
+        profiles, hour_0 = self._profiles[0], self._metadata.start
+        is_gap = (self.hours["verdict"] != "complete").to_numpy()
+        if hour_0 is None:  # nothing relates the periods to the survey's hours
+            return not is_gap.any()
+
+        def hours_of(times: pd.DatetimeIndex) -> Any:
+            return ((times - hour_0) / pd.Timedelta(hours=1)).to_numpy()
+
+        begins, ends = hours_of(starts), hours_of(starts + pd.tseries.frequencies.to_offset(every))
+        stamps = self._times(one.reading.at_s for one in self._measurements)
+        lags = pd.Series((stamps - profiles.index) / pd.Timedelta(hours=1))
+        by_mote = lags.groupby(profiles["mote"].to_numpy())
+        early, late = by_mote.min().clip(upper=0).to_numpy(), by_mote.max().clip(lower=0).to_numpy()
+        first = np.floor(np.add.outer(early, begins))
+        stop = np.ceil(np.add.outer(np.where(late > _PROMPT_HOURS, np.inf, late), ends))
+        gaps_before = np.cumsum([0, *is_gap])
+        first, stop = (hours.clip(0, len(is_gap)).astype(int) for hours in (first, stop))
+        return (gaps_before[first] == gaps_before[stop]) & (ends <= len(is_gap))
+
+    @property
+    def _probe(self) -> ProbeLayout:
+        if not self._metadata.probe:
             raise UserError("this survey declares no depths; give them, as in depths=[0, 0.2, 0.5]")
+        return self._metadata.probe
+
+    @cached_property
+    def _measurements(self) -> list[Measurement]:
+        """By mote and then time."""
         left_out: LeftOut = Counter()
         found = [
             one
             for readings in self._readings.values()
-            for one in measurements_of(readings, self._metadata, probe, left_out)
+            for one in measurements_of(readings, self._metadata, self._probe, left_out)
         ]
         for words in name_left_out(left_out["other_payloads"], left_out["clashing"]):
-            warnings.warn(f"only in `readings`: {words}", SurveyWarning, stacklevel=4)
+            warnings.warn(f"only in `readings`: {words}", SurveyWarning, stacklevel=6)
+        return found
+
+    @cached_property
+    def _profiles(self) -> tuple[pd.DataFrame, Any, tuple[float, ...]]:
+        """A row for each measurement; the °C of each by depth; and the depths."""
+        depths_m, found = self._probe.depths_m, self._measurements
         times = pd.DatetimeIndex([one.time for one in found], dtype=_TIME)
-        values_c = np.array([one.temperatures_c for one in found], float).reshape(-1, len(probe.depths_m))
-        return self._table_of([one.reading for one in found], times), values_c, probe.depths_m
+        values_c = np.array([one.temperatures_c for one in found], float).reshape(-1, len(depths_m))
+        return self._table_of([one.reading for one in found], times), values_c, depths_m
 
     def _table_of(self, readings: list[Recovered], times: pd.DatetimeIndex) -> pd.DataFrame:
         motes = self.motes.loc[[one.mote for one in readings]]
@@ -190,8 +230,7 @@ class SurveyData:
         places = []
         for row in rows:
             degrees = None if row.x is None or row.y is None else geography.locate(row.x, row.y)
-            name = geography.name_of(row.mote) or f"mote-{row.mote}"
-            places.append((name, *(degrees or (None, None)), row.x, row.y))
+            places.append((geography.title(row.mote), *(degrees or (None, None)), row.x, row.y))
         ids = pd.Index([row.mote for row in rows], int, name="mote")
         table = pd.DataFrame(places, ids, _OF_A_MOTE).astype(dict.fromkeys(_OF_A_MOTE[1:], float))
         return table.assign(

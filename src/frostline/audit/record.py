@@ -22,7 +22,7 @@ from frostline.record.run_folder import COVERED, NEW_KEY, refresh_views
 from frostline.testbed.fading import Fading
 from frostline.testbed.faults import KINDS, Fault
 from frostline.testbed.scenario.csv_inputs import read_links
-from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout
+from frostline.testbed.scenario.layouts import layout_of_run
 from frostline.testbed.scenario.resolved import ResolvedScenario, by_pair
 
 # Kinds of fault, by what they do. A battery that runs out is in the record as a fault of the kind "drained".
@@ -185,7 +185,7 @@ class _Reader:
         self._deployed = deployed
 
     def record(self, survey: Survey, hours: float, lag_hours: float, board: Board | None) -> Record:
-        positions_m, _, geography = load_layout(self._path / MOTES_FILE)
+        positions_m, _, geography = layout_of_run(self._path)
         if len(positions_m) != self._deployed:
             raise UserError(f"{self._path / 'motes.csv'} lacks some motes; run the scenario again")
         record = Record(

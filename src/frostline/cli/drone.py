@@ -36,14 +36,22 @@ from frostline.formats.dates import Calendar
 from frostline.formats.origin import Origin
 from frostline.formats.probe import probe_at
 from frostline.formats.survey import HOUR_S
-from frostline.geo.geography import Geography, Point
+from frostline.geo.geography import Point
+from frostline.geo.places import SAME_PLACE_M, Places, add_layout
 
 if TYPE_CHECKING:
     from frostline.cli.sorties import Sortie
 
 _TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
-_RADIO_OPTIONS = {"wait_s", "new_key", "trust_clock", "newest_archive", "sortie", "start_over"}
-_SAME_PLACE_M = 1.0  # five decimals of a degree, as people are shown them
+_RADIO_OPTIONS = {
+    "wait_s",
+    "new_key",
+    "trust_clock",
+    "newest_archive",
+    "sortie",
+    "start_over",
+    "trust_layout",
+}
 
 
 @click.command()
@@ -100,6 +108,11 @@ _SAME_PLACE_M = 1.0  # five decimals of a degree, as people are shown them
     help="With --radio: your word that this machine's clock is right, whatever the motes' clocks say.",
 )
 @click.option(
+    "--trust-layout",
+    is_flag=True,
+    help="With --radio: your word that motes.csv is right, where the archive has another name or place.",
+)
+@click.option(
     "--newest-archive",
     is_flag=True,
     help="With --radio: your word that this archive is no backup, so that a newer roster or key is false.",
@@ -126,6 +139,7 @@ def fly(
     retire: list[int] | None,
     new_key: bool,
     trust_clock: bool,
+    trust_layout: bool,
     newest_archive: bool,
     out: Path | None,
     as_json: bool,
@@ -150,7 +164,15 @@ def fly(
             raise UserError(f"--wait is {wait_s:g}; make it a number of seconds above 0")
         roll_call |= new_key
         orders = Orders(
-            wait_s, roll_call, retire or (), new_key, trust_clock, newest_archive, sortie, start_over
+            wait_s,
+            roll_call,
+            retire or (),
+            new_key,
+            trust_clock,
+            newest_archive,
+            sortie,
+            start_over,
+            trust_layout,
         )
         facts = fly_by_radio(run, radio, orders, out)
         lines_of = radio_lines
@@ -267,6 +289,7 @@ def _health_cells(told: Mapping[str, Any], calendar: Calendar) -> list[object]:
 @click.option("--out", required=True, type=Path, metavar="DIR", help="The folder for the files.")
 @start_option
 @click.option("--places", type=Path, metavar="FILE", help="A layout, if the archive lacks the motes' places.")
+@click.option("--trust-layout", is_flag=True, help="Your word that it is right, where the archive differs.")
 @depths_option()
 @click.option("--netcdf", is_flag=True, help="Write each mote's temperatures as CF NetCDF too.")
 @click.option(
@@ -282,6 +305,7 @@ def export(
     out: Path,
     start: datetime | None,
     places: Path | None,
+    trust_layout: bool,
     depths: tuple[float, ...] | None,
     netcdf: bool,
     origin: Origin | None,
@@ -301,10 +325,10 @@ def export(
     if outline and origin is not None:
         raise UserError("--origin and --outline both say where the basin is; give one")
     with open_archive(path) as archive, status_line() as say:
-        given_m, known = _places(places) if places else (None, archive.geography())
-        places_m = given_m or [(x, y) for _, x, y, *_ in archive.motes() if x is not None and y is not None]
+        positions_m, known = _places(archive.places(), places, trust_layout)
+        places_m = list(filter(None, positions_m))
         placed = _origin_of(outline, known.origin, places_m) if outline else _origin(origin, known.origin)
-        metadata = SurveyMetadata(start, placed, probe_at(depths or ()), given_m, known.names)
+        metadata = SurveyMetadata(start, placed, probe_at(depths or ()), positions_m, known.names)
         metadata = metadata.or_else(archive.start(), archive.depths_m())
         if netcdf and not metadata.probe:
             raise UserError(
@@ -320,7 +344,7 @@ def export(
 
 def _origin(given: Origin | None, known: Origin | None) -> Origin | None:
     """`known` came with the motes' places, and no option may contradict it."""
-    if known and given and math.hypot(*known.metres(given.longitude, given.latitude)) > _SAME_PLACE_M:
+    if known and given and math.hypot(*known.metres(given.longitude, given.latitude)) > SAME_PLACE_M:
         degrees = f"{known.longitude:.5f},{known.latitude:.5f}"
         raise UserError(f"--origin is elsewhere, but x = y = 0 is known to be at {degrees}; leave it out")
     return known or given
@@ -335,17 +359,19 @@ def _origin_of(path: Path, known: Origin | None, places_m: list[Point]) -> Origi
     outline = load_outline(path, "--outline: ")
     origin = known or outline.origin
     points = (shapely.Point(outline.origin.metres(*origin.locate(*place_m))) for place_m in places_m)
-    if outside := sum(outline.ground.distance(point) > _SAME_PLACE_M for point in points):
+    if outside := sum(outline.ground.distance(point) > SAME_PLACE_M for point in points):
         mend = "leave it out, since their degrees are known" if known else "give the one that placed them"
         raise UserError(f"--outline: {outside:,} of {len(places_m):,} motes lie outside {path}; {mend}")
     return origin
 
 
-def _places(path: Path) -> tuple[list[Point], Geography]:
-    from frostline.testbed.scenario.layouts import load_layout
+def _places(known: Places, path: Path | None, is_trusted: bool) -> Places:
+    if not path:
+        refuse_options({"trust_layout"}, "without --places")
+        return known
+    from frostline.testbed.scenario.layouts import load_places
 
-    layout = load_layout(path, "--places: ")
-    return layout.positions_m, layout.geography
+    return add_layout(known, load_places(path, known, len(known.positions_m), "--places: "), path, is_trusted)
 
 
 def _summary(exported: Exported, out: Path, calendar: Calendar) -> Iterator[str]:

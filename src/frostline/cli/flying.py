@@ -32,7 +32,7 @@ class FlightRoute(NamedTuple):
 
 def plan_route(names: Sequence[str], setup: FlightSetup, reach_m: float, rng: random.Random) -> FlightRoute:
     """There is a name for each sortie. No mote is met on the way from one's end to the next one's start."""
-    positions_m = setup.positions_m
+    positions_m = list(setup.placed.values())  # the testbed knows all
     if list(names) == ["random"]:
         return FlightRoute(rng.sample(range(len(positions_m)), len(positions_m)), {})
     flown_m: dict[int, float] = {}
@@ -49,7 +49,7 @@ def plan_route(names: Sequence[str], setup: FlightSetup, reach_m: float, rng: ra
 
 def _path_of(name: str, setup: FlightSetup, reach_m: float) -> list[Point]:
     if name == "lawnmower":
-        return lawnmower(setup.positions_m, reach_m)
+        return lawnmower(list(setup.placed.values()), reach_m)
     if not Path(name).exists():
         raise UserError(f"unknown --route {name!r}; use random, lawnmower or a file of waypoints")
     return load_route(Path(name), setup.geography.origin)

@@ -35,8 +35,9 @@ from frostline.errors import UserError, writing
 from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.geo.geography import Geography
+from frostline.geo.places import Places, add_layout
 from frostline.mote.settings import most_in_service
-from frostline.testbed.scenario.layouts import MOTES_FILE, Layout, load_layout
+from frostline.testbed.scenario.layouts import MOTES_FILE, load_places
 
 _LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
 
@@ -52,6 +53,7 @@ class Orders(NamedTuple):
     newest_archive: bool
     sortie: Sortie | None = None  # None for a flight of one
     start_over: bool = False  # though a flight waits for another sortie
+    trust_layout: bool = False
 
 
 def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path | None) -> dict[str, Any]:
@@ -76,7 +78,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         archive.require_of(survey)
         # The survey's file may be a backup from before motes were added.
         survey = replace(survey, added=max(survey.motes, len(archive.motes())) - survey.deployed)
-        positions_m, _, geography = _layout_beside(survey_path, survey.motes)
+        positions_m, geography = _with_layout(archive.places(), survey_path, survey.motes, orders)
         rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
         rosters.retire(survey, orders.retire, None)  # in memory, until a mote answers
         motes = [mote for mote in range(survey.motes) if mote not in rosters.retired]
@@ -189,13 +191,17 @@ def _unvisited(setup: FlightSetup, encounters: Encounters, silent: Iterable[int]
     }
 
 
-def _layout_beside(survey_path: Path, motes: int) -> Layout:
-    """It may lack the motes that were added last."""
-    path = survey_path.with_name(MOTES_FILE)
-    layout = load_layout(path) if path.exists() else Layout([], [])
+def _with_layout(known: Places, survey_path: Path, motes: int, orders: Orders) -> Places:
+    """The one beside the survey's file. It may lack the motes that were added last, or that have died."""
+    if not (path := survey_path.with_name(MOTES_FILE)).exists():
+        return known
+    layout = load_places(path, known, motes)
     if len(layout.positions_m) > motes:
-        raise UserError(f"{path} has more motes than the survey's {motes:,}; put this survey's layout there")
-    return layout
+        raise UserError(
+            f"{path} has more motes than the survey's {motes:,}; put this survey's layout there, or give the"
+            " drone the survey's newest file"
+        )
+    return add_layout(known, layout, path, orders.trust_layout)
 
 
 @contextmanager

@@ -3,6 +3,7 @@
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
+from datetime import UTC
 from pathlib import Path
 
 from frostline.cli.progress import status_line
@@ -10,17 +11,25 @@ from frostline.testbed.live.logger_csv import read_profiles
 
 
 class LoggerFile:
-    """The whole file is checked before any row is offered. `depths_m` are the survey's, if it has any."""
+    """The whole file is checked before any row is offered. `depths_m` are the survey's, if it has any.
+
+    Rows are offered from the earliest on, whatever their order, so that one time tells which are left.
+    """
 
     def __init__(self, path: Path, depths_m: Sequence[float]) -> None:
         self._path = path
-        self._probe, self._payloads = read_profiles(path, depths_m)
-        self._ids: list[str] = []
+        self._rows = read_profiles(path, depths_m)
+        self._by_time = sorted(range(len(self._rows)), key=lambda row: self._rows[row].time)
+        self._taken: dict[int, str] = {}  # each reading's id, by its row
+
+    @property
+    def _ids(self) -> list[str]:
+        return [self._taken[row] for row in sorted(self._taken)]
 
     def submit(self, submit_one: Callable[[bytes], str]) -> list[str]:
-        """Returns the readings' ids. If a row is not accepted, `describe_taken` says how far it got."""
-        for payload in self._payloads:
-            self._ids.append(submit_one(payload))
+        """Returns each row's id. If a row is not accepted, `describe_taken` says how far it got."""
+        for row in self._by_time:
+            self._taken[row] = submit_one(self._rows[row].payload)
         return self._ids
 
     def wait(self, wait_for_one: Callable[[str, float], str], timeout_s: float | None) -> list[str]:
@@ -31,11 +40,13 @@ class LoggerFile:
             return [wait_for_one(reading, give_up_s - time.monotonic()) for reading in self._ids]
 
     def describe_taken(self) -> str:
-        taken = len(self._ids)
-        next_time = self._probe.unpack(self._payloads[taken]).time
+        taken = len(self._taken)
+        due = self._rows[self._by_time[taken]].time
+        which = "first" if self._by_time == sorted(self._by_time) else "earliest"
+        as_written = f", which the file has as {due.isoformat()}" if due.utcoffset() else ""
         return (
-            f"it took the first {taken:,} of {len(self._payloads):,} rows,"
-            f" so offer it the rest later, from {next_time:%Y-%m-%d %H:%M:%S} UTC on"
+            f"it took the {which} {taken:,} of {len(self._rows):,} rows,"
+            f" so offer it the rest later, from {due.astimezone(UTC):%Y-%m-%d %H:%M:%S} UTC on{as_written}"
         )
 
     def describe(self, mote: int, states: Sequence[str]) -> str:

@@ -22,11 +22,11 @@ def write_next_route(
     folder: Path, setup: FlightSetup, flight: Flight, outcome: FlightResult, passed: Collection[int]
 ) -> dict[str, Any]:
     """Returns its facts. It leads to members that are not among `passed`, and whose places are known."""
-    placed = range(len(setup.positions_m))
+    placed = setup.placed
     heard = [mote for mote, visit in flight.visits.items() if visit.state != "silent" and mote in placed]
     untried = [mote for mote in placed if mote in flight.rosters.standing and mote not in passed]
     places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
-    waypoints = where_next(setup.positions_m, heard, untried, places) if untried and places else []
+    waypoints = where_next(placed, heard, untried, places) if untried and places else []
     for name in NEXT_CSV, _NEXT_MISSION:
         (folder / name).unlink(missing_ok=True)
     origin = setup.geography.origin

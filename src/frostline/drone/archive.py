@@ -32,6 +32,7 @@ from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey, mac
 from frostline.formats.version import FORMAT, refuse_newer
 from frostline.geo.geography import UNKNOWN, Geography, Point
+from frostline.geo.places import Places
 
 GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
 ARCHIVE = "archive.sqlite"  # in the drone's folder
@@ -303,12 +304,6 @@ class Archive:
         query = f"SELECT {_READING} FROM readings WHERE mote = ? ORDER BY at_s, reading"
         return map(Recovered._make, self._run(query, (mote,)))
 
-    def last_readings(self) -> list[Recovered]:
-        """Those with each mote's latest stamp, which a logger's file gives to many."""
-        latest = "SELECT mote, max(at_s) FROM readings GROUP BY mote"
-        query = f"SELECT {_READING} FROM readings WHERE (mote, at_s) IN ({latest})"
-        return list(map(Recovered._make, self._run(query)))
-
     def reading_counts(self) -> dict[int, int]:
         """By mote, for those that have any."""
         return dict(self._run("SELECT mote, count(*) FROM readings GROUP BY mote"))
@@ -361,6 +356,16 @@ class Archive:
         return self.chain().covered_until_s(self.given_up_s())
 
     def motes(self) -> list[MoteRow]:
+        """By id, up to the last that has a reading, even if no flight was told of that one."""
+        rows = self._listed_motes()
+        unlisted = range(len(rows), max(self.reading_counts(), default=-1) + 1)
+        return [*rows, *(MoteRow(mote, None, None, "unvisited", None) for mote in unlisted)]
+
+    def places(self) -> Places:
+        positions_m = [None if x is None or y is None else (x, y) for _, x, y, *_ in self.motes()]
+        return Places(positions_m, self.geography())
+
+    def _listed_motes(self) -> list[MoteRow]:
         rosters = self.rosters()
         retired = rosters.retired if rosters else set()
         return [

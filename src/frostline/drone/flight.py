@@ -61,13 +61,17 @@ class FlightSetup(NamedTuple):
     """What the drone is told before it sets out."""
 
     survey: Survey
-    positions_m: Sequence[Point]  # by mote, for as many as it is told
+    positions_m: Sequence[Point | None]  # by mote, for as many as it is told
     rosters: Rosters  # which a flight changes
     keep: Callable[[Rosters], None]  # a testbed's own durable copy. The archive always gets one first
     geography: Geography = UNKNOWN
     clock: ClockCheck | None = None  # a real drone's. A testbed's clock is true, and never goes back
     roster_witnesses: float = WITNESSES_OF_A_SEAL  # so many motes with a newer roster prove `rosters` old
     may_be_a_backup: bool = False  # as a real archive may. Then one mote proves it, by a roster or a key
+
+    @property
+    def placed(self) -> dict[int, Point]:
+        return {mote: place_m for mote, place_m in enumerate(self.positions_m) if place_m}
 
 
 @dataclass(slots=True)

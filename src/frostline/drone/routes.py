@@ -1,6 +1,6 @@
 """Where the drone flies, and so the order in which it meets motes. Places are metres east and north."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from itertools import pairwise
 from math import ceil, cos, dist, radians, sin
 
@@ -112,7 +112,10 @@ def far_apart(positions_m: Sequence[Point], others_m: Sequence[Point], places: i
 
 
 def where_next(
-    positions_m: Sequence[Point], tried: Collection[int], untried: Collection[int], places: int
+    positions_m: Sequence[Point] | Mapping[int, Point],
+    tried: Collection[int],
+    untried: Collection[int],
+    places: int,
 ) -> list[Point]:
     """A path over `untried` motes that are far from the tried and from each other, and so hold other rows."""
     chosen = far_apart([positions_m[mote] for mote in untried], [positions_m[mote] for mote in tried], places)

@@ -60,7 +60,7 @@ class ProbeLayout:
         body = payload[_CHECK_BYTES:]
         if len(payload) != PAYLOAD_BYTES or not payload.startswith(self._check(body)):
             raise Malformed("the payload was not packed for these depths")
-        seconds = int.from_bytes(body[:_TIME_BYTES])
+        seconds = own_time_s(payload)
         starts = range(_TIME_BYTES, _TIME_BYTES + len(self.depths_m) * _VALUE_BYTES, _VALUE_BYTES)
         values = (int.from_bytes(body[start : start + _VALUE_BYTES], signed=True) for start in starts)
         return Profile(
@@ -71,6 +71,11 @@ class ProbeLayout:
     def _check(self, body: bytes) -> bytes:
         declared = ",".join(f"{depth:.{_DEPTH_DECIMALS}f}" for depth in self.depths_m)
         return crc32(declared.encode() + body).to_bytes(_CHECK_BYTES)
+
+
+def own_time_s(payload: bytes) -> int:
+    """The sensor's time, or 0 for none. It is quick and unchecked, so only `unpack` says that it is one."""
+    return int.from_bytes(payload[_CHECK_BYTES : _CHECK_BYTES + _TIME_BYTES])
 
 
 def probe_at(depths_m: Sequence[float]) -> ProbeLayout | None:

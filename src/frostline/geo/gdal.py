@@ -74,7 +74,11 @@ def _read_rows(path: Path, layer: str) -> tuple[dict[str, Any], list[tuple[Any, 
     """What the layer says of itself, and each shape with its attributes."""
     import pyogrio
 
-    facts, _, packed, columns = pyogrio.raw.read(path.resolve(), layer=layer, force_2d=True)
+    facts, ids, packed, columns = pyogrio.raw.read(path.resolve(), layer, force_2d=True, return_fids=True)
+    # GDAL does not count a table's key among its fields, though a GIS shows it as one.
+    key = pyogrio.read_info(path.resolve(), layer)["fid_column"]
+    if key and key not in facts["fields"]:
+        facts["fields"], columns = [*facts["fields"], key], [*columns, ids]
     rows = zip(shapely.from_wkb(packed), *(column.tolist() for column in columns), strict=True)
     return facts, [row for row in rows if row[0] is not None]
 

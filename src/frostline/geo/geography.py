@@ -32,6 +32,12 @@ class Geography(NamedTuple):
     def name_of(self, mote: int) -> str | None:
         return self.names[mote] or None if mote < len(self.names) else None
 
+    def title(self, mote: int) -> str:
+        """Its name, or else one such as "mote-17" that no other mote has."""
+        if name := self.name_of(mote):
+            return name
+        return f"mote-{mote}-unnamed" if f"mote-{mote}" in self.names else f"mote-{mote}"
+
     def label(self, mote: int) -> str:
         """As in "17 (HEF-1)", or else "17". Commands take the id, so it is always shown."""
         name = self.name_of(mote)

@@ -19,7 +19,7 @@ from frostline.report.basin_map import Layer, Ramp, Style
 from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Curve, Limit, hours_axis
 from frostline.report.page import span, unit_for
 from frostline.report.standing_cost import SLEEP_UA, StandingCost
-from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout
+from frostline.testbed.scenario.layouts import layout_of_run
 
 Amounts = NDArray[np.float64]
 
@@ -95,7 +95,7 @@ class Energy:
         # Motes that sleep spend much of their first hour's energy on finding each other, and only once.
         self.counts_start_up_once = record.sleeps and len(self.hourly_mj) > 1
         rate_mj = _mean(self.hourly_mj[1:], axis=0) if self.counts_start_up_once else self.mean_mj
-        batteries_j = load_layout(record.path / MOTES_FILE).batteries_j
+        batteries_j = layout_of_run(record.path).batteries_j
         self._batteries_mj = 1_000 * np.array(batteries_j)
         self.life_hours: Amounts = self._batteries_mj / (rate_mj + self.standing.mj_per_hour)
         for fault in record.faults:

@@ -30,7 +30,7 @@ from frostline.mote.visit import VisitServer
 from frostline.record.run_folder import ROSTERS
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.random_streams import stream
-from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout
+from frostline.testbed.scenario.layouts import layout_of_run
 
 
 def fly_again(run: Path, number: int, archive_path: Path) -> FlightResult:
@@ -58,7 +58,7 @@ class ReplayedMotes:
     def __init__(self, run: Path, flight: int | None = None) -> None:
         """The last flight, unless another is named."""
         self._survey = survey = read_survey(run / "survey.toml")
-        positions_m, _, geography = load_layout(run / MOTES_FILE)
+        positions_m, _, geography = layout_of_run(run)
         try:
             flights = rows_of(run / "flights.csv")
             if not flights:

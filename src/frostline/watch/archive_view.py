@@ -5,9 +5,11 @@ from collections.abc import Iterator
 from itertools import groupby
 
 from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, HealthRow, MoteRow
+from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.formats.survey import HOUR_S
 from frostline.report.pending import Waiting
 from frostline.watch.batteries import hours_left
+from frostline.watch.profiles import may_be_latest
 
 # An archive cannot tell who is dead, so its causes are fewer than a run's, and less sure.
 _SILENT = "Its source did not answer", "It may be dead. These were pending when it was last heard."
@@ -25,13 +27,13 @@ _TROUBLES = {
 
 
 class ArchiveView:
-    """It keeps no reading but each mote's last, since an archive may hold years of them."""
+    """It keeps only the readings that may be a mote's latest, since an archive may hold years of them."""
 
-    def __init__(self, archive: Archive) -> None:
+    def __init__(self, archive: Archive, metadata: SurveyMetadata) -> None:
         self.name = archive.survey_name()
         self.start = archive.start()
         self.depths_m = archive.depths_m()
-        self.geography = archive.geography()
+        self.places = archive.places()
         self.flights = archive.flights()
         self.hours = archive.hours()
         self.gaps = archive.gaps()
@@ -40,7 +42,18 @@ class ArchiveView:
         self.motes = archive.motes()
         self.visits = Counter(row.state for row in self.motes)
         self.reading_counts = archive.reading_counts()
-        self.last_readings = archive.last_readings()
+        metadata = metadata.or_else(self.start, self.depths_m)
+        self.last_readings = [
+            one
+            for mote in self.reading_counts
+            for one in may_be_latest(list(archive.readings_of(mote)), metadata)
+        ]
+        rosters = archive.rosters()
+        self.sound = {
+            row.mote
+            for row in self.motes
+            if row.state == "current" and (rosters is None or row.mote in rosters.standing)
+        }
         self.reports: dict[int, HealthRow] = {}  # each mote's last
         self.hours_left: dict[int, float | None] = {}  # of its battery, at the last flight
         for mote, rows in groupby(archive.health(), lambda row: row.mote):

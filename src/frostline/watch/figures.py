@@ -17,6 +17,7 @@ _ROUNDS_CHARTED_MAX = 200
 _HOURS_CHARTED_MIN = 12  # or the first hour would fill the chart with one block
 _MEAN_DECIMALS = 4  # as many as a payload has
 _MARKERS_MAX = 300  # on a line; more would hide it
+_MARKER_PX = 4
 FROZEN_TO_THAWED = [[0, BLUE], [0.5, "#f7f7f7"], [1, RED]]  # to be centred on 0 °C
 GROUND = "#f0eee9"
 INK = "#1c2733"
@@ -125,9 +126,7 @@ def temperature_figure(series: Series, depths_m: Sequence[float]) -> Figure | No
         {
             "name": f"{depth_m:g} m",
             "x": series.times,
-            "y": row,
-            "mode": "lines+markers" if len(row) <= _MARKERS_MAX else "lines",
-            "marker": {"size": 4},
+            **_curve_of(row),
             "line": {
                 "color": f"hsl({30 + 230 * number / max(len(rows) - 1, 1):.0f}, 65%, 40%)",
                 "width": 1.5,
@@ -207,9 +206,12 @@ def comparison_figures(
     lines, means = [], []
     for label, series, colour in shown:
         # plotly.js takes some tags in a name for HTML.
-        style = {"name": escape(label), "line": {"color": colour, "width": 1.5}, "marker": {"size": 4}}
-        mode = "lines+markers" if len(series.times) <= _MARKERS_MAX else "lines"
-        lines.append(style | {"x": series.times, "y": series.by_depth()[depth], "mode": mode})
+        style = {
+            "name": escape(label),
+            "line": {"color": colour, "width": 1.5},
+            "marker": {"size": _MARKER_PX},
+        }
+        lines.append(style | {"x": series.times} | _curve_of(series.by_depth()[depth]))
         if measured := _values_by_depth(series.between(first, last), depths_m):
             values = [round(fmean(row), _MEAN_DECIMALS) for row in measured.values()]
             means.append(style | {"x": values, "y": list(measured), "mode": "lines+markers"})
@@ -221,6 +223,21 @@ def comparison_figures(
     }
     by_depth = _BY_DEPTH | {"xaxis": {"title": {"text": "mean °C"}}, "showlegend": False}
     return figure_of(lines, by_time), figure_of(means, by_depth) if means else None
+
+
+def _curve_of(values: Sequence[float | None]) -> Figure:
+    """A value between two missing ones is on no line, so it has a marker however long the curve is."""
+    if len(values) <= _MARKERS_MAX:
+        return {"y": values, "mode": "lines+markers", "marker": {"size": _MARKER_PX}}
+    around = zip([None, *values], values, [*values[1:], None], strict=False)
+    sizes = [_MARKER_PX * (one is not None and before is after is None) for before, one, after in around]
+    if not any(sizes):
+        return {"y": values, "mode": "lines"}
+    return {
+        "y": values,
+        "mode": "lines+markers",
+        "marker": {"size": sizes, "opacity": 1, "line": {"width": 0}},
+    }
 
 
 def _values_by_depth(series: Series, depths_m: Sequence[float]) -> dict[float, list[float]]:

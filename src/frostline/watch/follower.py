@@ -14,7 +14,7 @@ from frostline.record.mote_events import MOTE_EVENTS, parse_mote_events
 from frostline.record.state import RunState
 from frostline.testbed.faults import Fault
 from frostline.testbed.scenario.csv_inputs import read_links
-from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout
+from frostline.testbed.scenario.layouts import layout_of_run
 from frostline.testbed.scenario.resolved import by_pair
 
 
@@ -26,7 +26,7 @@ class RunFollower:
         self.survey = survey
         self.state = RunState()
         self.mote_events: list[tuple[float, int, MoteEvent]] = []
-        self._layout = load_layout(run / MOTES_FILE)
+        self._layout = layout_of_run(run)
         self._links = by_pair(read_links(run / "links.csv", "", self.survey.motes))
         self._metered: dict[int, HourClosed] = {}
         self._flights: list[FlightRow] = []

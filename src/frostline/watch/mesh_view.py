@@ -43,7 +43,16 @@ class MeshView:
         dead = {mote for fault in record.faults if fault.kind in DEATHS for mote in fault.motes}
         self.living = living = set(range(record.survey.motes)) - dead - self.retired
         since = record.hours - record.survey.window_hours
-        self.sound = {mote for mote in living if not history.may_have_lost(mote, since, record.hours)}
+        # A seal owes nothing to a mote that was off the roster, so one that has rejoined may lack it too.
+        off_until = history.rosters.off_until(np.inf)
+        rosters = follower.state.rosters  # it has a roll call whose flight has yet to land
+        self.sound = {
+            mote
+            for mote in living
+            if off_until[mote] < since
+            and (rosters is None or mote in rosters.standing)
+            and not history.may_have_lost(mote, since, record.hours)
+        }
         self.whereabouts = count_fates(history, archived)
         necks = binding_necks(history) if self.fates["pending"] else []
         self.waiting = why_pending(history, necks, archived, last_reasons(follower.mote_events))

@@ -102,15 +102,15 @@ def _of_each_mote(view: View) -> Iterator[Metric]:
 def _of_each_probe(view: View, depths_m: Sequence[float]) -> Iterator[Metric]:
     temperatures = GaugeMetricFamily(
         "frostline_ground_temperature_celsius",
-        "The temperatures in a mote's latest reading, however old that is.",
+        "The temperatures in a mote's latest profile, however old that is.",
         labels=[*_MOTE_LABELS, "depth_m"],
     )
     ages = GaugeMetricFamily(
-        "frostline_ground_temperature_age_seconds", "The age of that reading.", labels=_MOTE_LABELS
+        "frostline_ground_temperature_age_seconds", "The time since it was measured.", labels=_MOTE_LABELS
     )
     for mote, reading in view.last_readings.items():
         if reading.profile:
-            ages.add_metric(_labels_of(view, mote), (view.hour - reading.at) * HOUR_S)
+            ages.add_metric(_labels_of(view, mote), view.age_s(reading))
             for depth_m, value in zip(depths_m, reading.profile.temperatures_c, strict=True):
                 if value is not None:
                     temperatures.add_metric([*_labels_of(view, mote), f"{depth_m:g}"], value)

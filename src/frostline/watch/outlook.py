@@ -22,8 +22,9 @@ class Outlook(NamedTuple):
     unlinked: int  # likewise
     standing: int  # the motes that live, or that answered when last called
     lacks_a_quorum: bool  # even of those
-    sound: int  # of them, those that are known to have lost nothing
+    sound: int  # of them, those on the roster that are known to have lost nothing
     spare: int | None  # beyond a quorum, if those are one
+    has_too_few_sound: bool  # though a quorum stands
 
 
 def outlook_of(view: View) -> Outlook:
@@ -35,8 +36,8 @@ def outlook_of(view: View) -> Outlook:
         at_most = standing = len(mesh.living)
         sound = len(mesh.sound)
     elif archive and archive.flights:
-        sound = archive.visits["current"]
-        standing = sound + archive.visits["behind"]
+        sound = len(archive.sound)
+        standing = archive.visits["current"] + archive.visits["behind"]
         at_most = standing + archive.visits["unvisited"]
     quorum = view.survey.quorum if view.survey else None
     return Outlook(
@@ -53,4 +54,5 @@ def outlook_of(view: View) -> Outlook:
         lacks_a_quorum=quorum is not None and at_most < quorum,
         sound=sound,
         spare=sound - quorum if quorum and sound >= quorum else None,
+        has_too_few_sound=quorum is not None and sound < quorum <= standing,
     )

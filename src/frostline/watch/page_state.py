@@ -1,6 +1,6 @@
 """All that the page shows of a view: the HTML of its panels and the JSON of its figures."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import jinja2
@@ -29,7 +29,10 @@ def page_state(
     series = series_of(readings)
     the_map = map_figure(view, layer, depth, mote)
     temperatures = figures.temperature_figure(series, depths_m)
-    compared, unknown = _compared(view, mote, chosen.get("compare", ""))
+    others = {
+        name: view.find_mote(name) for name in map(str.strip, chosen.get("compare", "").split(",")) if name
+    }
+    compared = _compared(mote, others.values())
     boreholes = {
         view.geography.label(one): series if one == mote else series_of(watcher.readings_of(view, one))
         for one in compared
@@ -39,7 +42,7 @@ def page_state(
         "outlook": outlook_of(view),
         "compared": dict(zip(compared, figures.BOREHOLE_COLOURS, strict=False)),
         "compared_max": len(figures.BOREHOLE_COLOURS),
-        "unknown": unknown,
+        "unknown": [name for name, one in others.items() if one is None],
         "plotted": len(by_time["data"]) if by_time else 0,
         "has_means": by_depth is not None,
         "curves": [trace for trace in temperatures["data"] if "line" in trace] if temperatures else [],
@@ -58,6 +61,10 @@ def page_state(
         "layers": layers,
         "layer": layer,
         "mote": mote,
+        "ids": {
+            "mote": chosen.get("mote", "") if mote is None else str(mote),
+            "compare": ",".join(name if one is None else str(one) for name, one in others.items()),
+        },
         "place": None if mote is None else view.places_m[mote],
         "panels": {name: str(getattr(panels, f"{name}_panel")()) for name in _PANELS},
         "figures": {
@@ -72,9 +79,7 @@ def page_state(
     }
 
 
-def _compared(view: View, selected: int | None, text: str) -> tuple[list[int], list[str]]:
-    """The selected mote and the others that are named, if any is; and the names that are no mote's."""
-    found = {name: view.find_mote(name) for name in map(str.strip, text.split(",")) if name}
-    motes = dict.fromkeys(mote for mote in (selected, *found.values()) if mote is not None)
-    unknown = [name for name, mote in found.items() if mote is None]
-    return list(motes)[: len(figures.BOREHOLE_COLOURS)] if len(motes) > 1 else [], unknown
+def _compared(selected: int | None, others: Iterable[int | None]) -> list[int]:
+    """The selected mote and the others, if there are any."""
+    motes = dict.fromkeys(mote for mote in (selected, *others) if mote is not None)
+    return list(motes)[: len(figures.BOREHOLE_COLOURS)] if len(motes) > 1 else []

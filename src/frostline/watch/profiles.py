@@ -4,18 +4,19 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import datetime
-from itertools import pairwise
+from itertools import islice, pairwise
 from statistics import median_low
 from typing import NamedTuple
 
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.errors import Malformed
-from frostline.formats.probe import Profile
+from frostline.formats.probe import Profile, own_time_s
 from frostline.formats.survey import HOUR_S
 from frostline.record.ledger import LedgerEntry
 
 _BREAK_STEPS = 1.75  # of the usual step: less than one missed profile, and more than a sensor's jitter
+_USUAL_OF_STEPS = 7  # so four long steps in a row are a new interval, and fewer are missed profiles
 
 
 class ShownReading(NamedTuple):
@@ -44,7 +45,7 @@ class ShownReading(NamedTuple):
 def shown_readings(
     archived: Iterable[Recovered], offered: Iterable[LedgerEntry], metadata: SurveyMetadata
 ) -> list[ShownReading]:
-    """Each once, in order of time. The archive's payload outweighs the ledger's, whose state is the newer."""
+    """Each once, in order. The archive's payload outweighs the ledger's, whose state is the newer."""
     shown = {
         one.reading: _show(one.mote, one.at_s, one.state, True, one.payload, metadata) for one in archived
     }
@@ -54,16 +55,49 @@ def shown_readings(
         elif entry.outcome == "accepted":
             at_s, mote, payload = entry.offer
             shown[entry.reading] = _show(mote, at_s, entry.state, False, payload, metadata)
-    return sorted(shown.values(), key=lambda one: (one.at, one.time.timestamp() if one.time else 0))
+    return _in_order(list(shown.values()))
+
+
+def latest_of(readings: Sequence[ShownReading]) -> ShownReading:
+    """Of one mote: the profile that its series ends on, or the last reading if it has none."""
+    if not (measured := _in_order([one for one in readings if one.profile])):
+        return readings[-1]
+    last = measured[-1]
+    return next(one for one in measured if one.time == last.time) if last.time else last
+
+
+def may_be_latest(readings: Sequence[Recovered], metadata: SurveyMetadata) -> list[Recovered]:
+    """The few of one mote's, in the order of their stamps, from which `latest_of` gives the same as from all.
+
+    An archive may hold years of them, which are too many to unpack at each look.
+    """
+    timed = sorted(
+        (one for one in readings if own_time_s(one.payload)), key=lambda one: -own_time_s(one.payload)
+    )
+    untimed = sorted((one for one in readings if not own_time_s(one.payload)), key=lambda one: -one.at_s)
+    kept = set(readings[-1:])
+    for latest_first in (timed, untimed) if metadata.probe else ():
+        kept.update(islice((one for one in latest_first if _profile_in(one.payload, metadata)), 1))
+    return [one for one in readings if one in kept]
+
+
+def _in_order(readings: list[ShownReading]) -> list[ShownReading]:
+    """By the time of the measurement, or by the motes' stamps if some have no date."""
+    if all(one.time for one in readings):
+        return sorted(readings, key=lambda one: (one.time, one.at))
+    return sorted(readings, key=lambda one: (one.at, one.time.timestamp() if one.time else 0))
+
+
+def _profile_in(payload: bytes, metadata: SurveyMetadata) -> Profile | None:
+    with suppress(Malformed):
+        return metadata.probe.unpack(payload) if metadata.probe else None
+    return None
 
 
 def _show(
     mote: int, at_s: float, state: str, is_archived: bool, payload: bytes, metadata: SurveyMetadata
 ) -> ShownReading:
-    profile = None
-    if metadata.probe:
-        with suppress(Malformed):
-            profile = metadata.probe.unpack(payload)
+    profile = _profile_in(payload, metadata)
     time = (profile and profile.time) or metadata.time_of(at_s)
     return ShownReading(mote, at_s / HOUR_S, state, is_archived, payload, profile, time)
 
@@ -94,9 +128,17 @@ def series_of(readings: Sequence[ShownReading]) -> Series:
         time = 1_000 * one.time.timestamp() if is_dated and one.time else one.at
         by_time.setdefault(time, profile.temperatures_c)
     pairs = list(pairwise(sorted(by_time)))
-    step = median_low(later - earlier for earlier, later in pairs) if pairs else 0
-    for earlier, later in pairs:
-        if later - earlier > _BREAK_STEPS * step:
-            by_time |= {earlier + step: None, later - step: None}  # both, to keep the cells' widths
+    steps = [later - earlier for earlier, later in pairs]
+    for number, (earlier, later) in enumerate(pairs):
+        # A logger may be set to another interval, so each side of a step has its own usual one.
+        before, after = _usual_step(steps, number + 1 - _USUAL_OF_STEPS), _usual_step(steps, number)
+        if later - earlier > _BREAK_STEPS * max(before, after):
+            by_time |= {earlier + before: None, later - after: None}  # both, to keep the cells' widths
     times = sorted(by_time)
     return Series(is_dated, times, [by_time[time] for time in times])
+
+
+def _usual_step(steps: Sequence[float], first: int) -> float:
+    """Of those from `first` on, or as near to it as the series has enough."""
+    first = max(min(first, len(steps) - _USUAL_OF_STEPS), 0)
+    return median_low(steps[first : first + _USUAL_OF_STEPS])

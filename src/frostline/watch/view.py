@@ -1,7 +1,8 @@
 """Everything that the page and the metrics say at one instant."""
 
 import secrets
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Sequence
 from functools import cached_property
 from itertools import groupby
 from math import ceil, inf
@@ -11,7 +12,6 @@ from frostline.drone.coverage import CoverChain, name_spans
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.verdicts import Verdict
-from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import UNKNOWN, Point
 from frostline.report.gaps import gaps_of_flights
@@ -19,7 +19,7 @@ from frostline.report.pending import Cause, Waiting
 from frostline.watch.archive_view import ArchiveView
 from frostline.watch.mesh_view import MeshView
 from frostline.watch.motes import Defect, MoteFigures, Thresholds, mote_figures
-from frostline.watch.profiles import ShownReading, shown_readings
+from frostline.watch.profiles import ShownReading, latest_of, shown_readings
 
 NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last flight
 _STOPPAGES = {cause.value[0] for cause in (Cause.SILENT, Cause.TOO_FEW)}  # they hold up the whole mesh
@@ -63,45 +63,54 @@ class View:
         self.name = survey.name if survey else archive.name if archive else ""
         self.hour = max(hour, mesh.record.hours if mesh else 0, archive.hour if archive else 0)
         self.survey = survey
-        if survey:
-            metadata = metadata.or_else(Calendar.of(survey).start, survey.depths_m)
         self.metadata = metadata.or_else(archive.start, archive.depths_m) if archive else metadata
         self.calendar = self.metadata.calendar
-        self.places_m: list[Point | None] = []
+        self.places_m: Sequence[Point | None] = []
         self.geography = UNKNOWN
         if mesh:
             self.places_m = [(x_m, y_m) for x_m, y_m in mesh.record.positions_m.tolist()]
             self.geography = mesh.record.geography
         elif archive:
-            self.places_m = [
-                None if row.x is None or row.y is None else (row.x, row.y) for row in archive.motes
-            ]
-            self.geography = archive.geography
+            self.places_m, self.geography = archive.places
 
     def where(self, mote: int) -> str:
         place_m = self.places_m[mote]
         return self.geography.place_text(*place_m) if place_m else "place unknown"
 
     def find_mote(self, text: str) -> int | None:
-        """By id or name. With no text, the first that has a temperature, or else any reading."""
+        """By id, or else by name. With no text, the first that has a temperature, or else any reading.
+
+        An id always means its own mote, even where a team's numbers have made it another's name.
+        """
         if text:
-            words = ((mote, (str(mote), self.geography.name_of(mote))) for mote in range(len(self.motes)))
-            return next((mote for mote, names in words if text in names), None)
+            by_id = (mote for mote in range(len(self.motes)) if str(mote) == text)
+            return next(by_id, self.mote_named(text))
         last = self.last_readings
         return min(last, key=lambda mote: (last[mote].profile is None, mote), default=None)
 
+    def mote_named(self, name: str) -> int | None:
+        return next((mote for mote in range(len(self.motes)) if self.geography.name_of(mote) == name), None)
+
     @cached_property
     def boreholes(self) -> list[int]:
-        """The motes whose latest reading has temperatures."""
+        """The motes that have any temperatures."""
         return sorted(mote for mote, reading in self.last_readings.items() if reading.profile)
 
     @cached_property
     def last_readings(self) -> dict[int, ShownReading]:
-        """By mote, for those that have any."""
-        accepted = (entry for entry in self.mesh.ledger if entry.outcome == "accepted") if self.mesh else ()
-        offered = {entry.offer.mote: entry for entry in accepted}
+        """By mote, for those that have any: the profile that was measured last, or else the last reading."""
         archived = self.archive.last_readings if self.archive else []
-        return {one.mote: one for one in shown_readings(archived, offered.values(), self.metadata)}
+        by_mote = defaultdict(list)
+        for one in shown_readings(archived, self.mesh.ledger if self.mesh else (), self.metadata):
+            by_mote[one.mote].append(one)
+        return {mote: latest_of(readings) for mote, readings in by_mote.items()}
+
+    def age_s(self, reading: ShownReading) -> float:
+        """Since it was measured. A survey without dates can only count from its mote's stamp."""
+        now = self.calendar.time_of(self.hour)
+        if now and reading.time:
+            return (now - reading.time).total_seconds()
+        return (self.hour - reading.at) * HOUR_S
 
     @cached_property
     def next_flight(self) -> NextFlight | None:
@@ -113,7 +122,7 @@ class View:
         return due._replace(start_unix_s=self.calendar.start.timestamp() if self.calendar.start else None)
 
     def last_temperature_c(self, mote: int, depth: int) -> float | None:
-        """In the mote's latest reading. `depth` counts the probe's sensors from the top."""
+        """In the mote's latest profile. `depth` counts the probe's sensors from the top."""
         reading = self.last_readings.get(mote)
         return reading.profile.temperatures_c[depth] if reading and reading.profile else None
 

@@ -10,6 +10,7 @@ from frostline.device.clock import SurveyClock
 from frostline.drone.archive import archive_at, open_archive
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.errors import UserError
+from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.record.log import EVENTS
@@ -71,6 +72,12 @@ class Watcher:
         with open_archive(archive_at(self._sources.archive)) as archive:
             return shown_readings(archive.readings_of(mote), offered, view.metadata)
 
+    def _declared(self) -> SurveyMetadata:
+        survey = self._survey
+        return (
+            self._metadata.or_else(Calendar.of(survey).start, survey.depths_m) if survey else self._metadata
+        )
+
     def _update_survey(self) -> None:
         """A new survey file in a run's folder means that another run has taken its place."""
         _, path, run = self._sources
@@ -90,7 +97,7 @@ class Watcher:
             with open_archive(path) as archive, archive.snapshot():
                 if self._survey and not archive.is_of(self._survey):
                     raise UserError(f"{path} belongs to another survey; move it away, or give --archive")
-                self._archive = ArchiveView(archive)
+                self._archive = ArchiveView(archive, self._declared())
                 if self._follower:
                     self._archived = {one.reading for one in archive.readings()}
         self._stamps["archive"] = stamp
@@ -112,7 +119,7 @@ class Watcher:
         if self._follower:
             self._follower.catch_up()
             mesh = MeshView(self._follower, hour, phase, self._archived)
-        return View(hour, self._survey, mesh, self._archive, self._metadata, self._thresholds)
+        return View(hour, self._survey, mesh, self._archive, self._declared(), self._thresholds)
 
 
 def _stamp(*paths: Path) -> _Stamp:

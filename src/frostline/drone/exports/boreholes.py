@@ -54,7 +54,7 @@ def read_boreholes(
                 if metadata.origin and x_m is not None and y_m is not None
                 else None
             )
-            name = f"{survey}-{metadata.geography.name_of(mote) or f'mote-{mote}'}"
+            name = f"{survey}-{metadata.geography.title(mote)}"
             # `tsp` cannot read a name with "=" or a line break.
             yield mote, Borehole(re.sub(r"\W+", "-", name), place, metadata.probe.depths_m, series)
 

@@ -45,7 +45,8 @@ def write_exports(
     profiles = []
     with archive.snapshot(), atomic_writes() as draft:
         motes = archive.motes()
-        for mote, (x_m, y_m) in zip(range(len(motes)), metadata.places_m or (), strict=False):
+        for mote, place_m in zip(range(len(motes)), metadata.places_m or (), strict=False):
+            x_m, y_m = place_m or (None, None)
             motes[mote] = motes[mote]._replace(x=x_m, y=y_m)
         for mote, borehole in read_boreholes(archive, motes, metadata, left_out):
             say(f"writing boreholes: mote {mote:,} of {len(motes):,}")

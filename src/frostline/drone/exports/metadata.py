@@ -7,7 +7,7 @@ from typing import NamedTuple
 from frostline.formats.dates import Calendar
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout, probe_at
-from frostline.geo.geography import Geography
+from frostline.geo.geography import Geography, Point
 
 
 class SurveyMetadata(NamedTuple):
@@ -16,7 +16,7 @@ class SurveyMetadata(NamedTuple):
     start: datetime | None = None
     origin: Origin | None = None
     probe: ProbeLayout | None = None
-    places_m: Sequence[tuple[float, float]] | None = None  # by mote, instead of any in the archive
+    places_m: Sequence[Point | None] | None = None  # by mote, instead of any in the archive
     names: tuple[str, ...] = ()  # by mote
 
     @property

@@ -20,7 +20,7 @@ from frostline.testbed.live.session import LiveSession
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.time_scale import TimeScale
 from frostline.testbed.scenario.csv_inputs import read_links
-from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout
+from frostline.testbed.scenario.layouts import layout_of_run
 from frostline.testbed.scenario.resolved import Basin
 
 
@@ -47,7 +47,7 @@ def _keep(run: Path, pace: str) -> None:
     save_checkpoint(run, saved)
     (run / "run.json").unlink(missing_ok=True)
     survey = read_survey(run / "survey.toml")
-    positions_m, batteries_j, geography = load_layout(run / MOTES_FILE)
+    positions_m, batteries_j, geography = layout_of_run(run)
     basin = Basin(positions_m, batteries_j, read_links(run / "links.csv", "", survey.deployed), geography)
     time_scale = TimeScale(None, saved.hour_seconds)
     in_lock_step = survey.link_layer != DIRECT

@@ -8,6 +8,7 @@ column.
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import NamedTuple
 
 from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout, name_depths, probe_at
@@ -16,8 +17,15 @@ from frostline.testbed.scenario.csv_inputs import Row, read_rows
 _HEADER = "a time and then depths in metres, each deeper than the last, such as time,0,0.2,0.5"
 
 
-def read_profiles(path: Path, depths_m: Sequence[float] = ()) -> tuple[ProbeLayout, list[bytes]]:
-    """The survey's probe, or without its `depths_m` the header's, and a payload for each row."""
+class LoggedRow(NamedTuple):
+    """One profile of the file."""
+
+    time: datetime  # in the zone that the file gave
+    payload: bytes
+
+
+def read_profiles(path: Path, depths_m: Sequence[float] = ()) -> list[LoggedRow]:
+    """In the file's order, packed for the survey's `depths_m`, or without those for the header's."""
     rows = list(read_rows(path, "", _HEADER, _probe_of))
     if not rows or not (logged := _probe_of(list(rows[0].cells))):
         raise UserError(f"{path}: there are no temperatures; give a row for each time")
@@ -27,7 +35,7 @@ def read_profiles(path: Path, depths_m: Sequence[float] = ()) -> tuple[ProbeLayo
             f"{path} has a column for {others[0]:g} m, and the survey's depths are"
             f" {name_depths(probe.depths_m)}; mend the header, or leave that column out"
         )
-    return probe, [_payload(probe, logged, row) for row in rows]
+    return [_logged(probe, logged, row) for row in rows]
 
 
 def _probe_of(columns: Sequence[str]) -> ProbeLayout | None:
@@ -37,7 +45,7 @@ def _probe_of(columns: Sequence[str]) -> ProbeLayout | None:
         return None
 
 
-def _payload(probe: ProbeLayout, logged: ProbeLayout, row: Row) -> bytes:
+def _logged(probe: ProbeLayout, logged: ProbeLayout, row: Row) -> LoggedRow:
     time_column, *columns = row.cells
     mend = "a temperature in °C, or leave it empty"
     by_depth = zip(logged.depths_m, columns, strict=True)
@@ -47,7 +55,8 @@ def _payload(probe: ProbeLayout, logged: ProbeLayout, row: Row) -> bytes:
         time = datetime.fromisoformat(row.text(time_column))
     except ValueError as error:
         raise UserError(f"{row.where}the first column is no time; write it as 2026-08-01T14:00") from error
+    time = time.replace(tzinfo=time.tzinfo or UTC)
     try:
-        return probe.pack(temperatures_c, time if time.tzinfo else time.replace(tzinfo=UTC))
+        return LoggedRow(time, probe.pack(temperatures_c, time))
     except ValueError as error:
         raise UserError(f"{row.where}{error}") from error

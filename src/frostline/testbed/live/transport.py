@@ -13,7 +13,7 @@ from frostline.drone.flight import FlightSetup
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
 from frostline.testbed.live import control
-from frostline.testbed.scenario.layouts import MOTES_FILE, load_layout
+from frostline.testbed.scenario.layouts import layout_of_run
 
 
 class LiveTransport:
@@ -25,7 +25,7 @@ class LiveTransport:
         self._now_s: float
         self._now_s, rosters = self._call("take_off")
         survey = read_survey(run / "survey.toml")
-        positions_m, _, geography = load_layout(run / MOTES_FILE)
+        positions_m, _, geography = layout_of_run(run)
         self.setup = FlightSetup(
             survey, positions_m, rosters, lambda kept: self._call("keep_rosters", kept), geography
         )

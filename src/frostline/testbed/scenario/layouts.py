@@ -1,7 +1,6 @@
 """A layout: where each mote stands, from a CSV of metres or of degrees, or from a GIS's layer of points."""
 
 import math
-from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -12,6 +11,7 @@ from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.geo.degrees import degree_keys, look_like_degrees, origin_of, origin_relating
 from frostline.geo.geography import UNKNOWN, Geography, Point
+from frostline.geo.places import Places, require_distinct
 from frostline.testbed.scenario.csv_inputs import Row, read_rows
 from frostline.testbed.scenario.schema import require_file
 
@@ -20,6 +20,7 @@ MOTES_FILE = "motes.csv"  # in the folder of a run, a plan or a survey
 
 _GIS_SUFFIXES = ".geojson", ".json", ".gpkg", ".shp", ".zip", ".gpx", ".kml", ".fgb"
 _IN_METRES = {"id", "x", "y"}
+_WRITTEN = ["id", "x", "y", "battery_j"]  # the first columns of `write_layout`
 _HEADERS = "id,x,y in metres, or name,longitude,latitude; either may have battery_j too"
 
 
@@ -32,21 +33,39 @@ class Layout(NamedTuple):
 
 
 def load_layout(path: Path, named_by: str = "") -> Layout:
-    if path.suffix.lower() in _GIS_SUFFIXES:
-        rows = _rows_of_points(path, named_by)
+    """Of a new survey.
+
+    A team's own ids, such as HEF-1 or 101, are names, and the motes are then numbered in the file's order.
+    """
+    rows = _rows_of(path, named_by)
+    ids = {row.text("id") for row in rows}
+    has_own_ids = degree_keys(rows[0].cells) or not any(one.lstrip("+-").isdecimal() for one in ids)
+    if has_own_ids and ids != set(map(str, range(len(rows)))):
+        return _layout_of(rows, list(map(_own_name, rows)), path)
+    return _numbered_layout(rows, path)
+
+
+def layout_of_run(run: Path) -> Layout:
+    """Its motes have their ids, so a file that has lost a row is refused, and not numbered afresh."""
+    return _numbered_layout(_rows_of(run / MOTES_FILE, ""), run / MOTES_FILE)
+
+
+def load_places(path: Path, known: Places, motes: int, named_by: str = "") -> Places:
+    """Of a survey that has these `motes` already, so the order of the rows means nothing.
+
+    Each row is for the mote with its id or, in a team's own file, for the one that is `known` by its name.
+    """
+    rows = _rows_of(path, named_by)
+    if _has_motes_ids(rows):
+        by_mote = _by_id(rows, max(motes, len(rows)))
+        names = {mote: row.text("name") for mote, row in by_mote.items()}
     else:
-        rows = list(read_rows(path, named_by, _HEADERS, _is_header))
-    if not rows:
-        raise UserError(f"{path}: no motes; add a line or a point for each")
-    rows, names = _by_mote(rows, path)
-    positions_m, origin = places_in(rows, path)
-    batteries_j = [
-        row.number("battery_j", "0 or more joules", lambda joules: joules >= 0)
-        if row.text("battery_j")
-        else DEFAULT_BATTERY_J
-        for row in rows
-    ]
-    return Layout(positions_m, batteries_j, Geography(origin, names))
+        by_mote = _by_name(rows, known, path)
+        names = {}
+    positions_m, origin = places_in(list(by_mote.values()), path)
+    placed, every = dict(zip(by_mote, positions_m, strict=True)), range(max(by_mote) + 1)
+    geography = Geography(origin, _checked_names([names.get(mote, "") for mote in every], path))
+    return Places(list(map(placed.get, every)), geography)
 
 
 def write_layout(path: Path, layout: Layout) -> None:
@@ -56,7 +75,7 @@ def write_layout(path: Path, layout: Layout) -> None:
         (mote, *place_m, batteries_j[mote], *geography.cells(mote, place_m))
         for mote, place_m in enumerate(positions_m)
     )
-    write_rows(path, ",".join(["id,x,y,battery_j", *geography.columns()]), rows)
+    write_rows(path, ",".join([*_WRITTEN, *geography.columns()]), rows)
 
 
 def load_route(path: Path, origin: Origin | None) -> list[Point]:
@@ -108,29 +127,76 @@ def _as_text(value: object) -> str:
     return "" if value is None else str(value)
 
 
-def _by_mote(rows: list[Row], path: Path) -> tuple[list[Row], tuple[str, ...]]:
-    """The rows in the order of their ids, and their names.
-
-    A team's own ids, such as HEF-1 or 101, are names, and the motes are then numbered in the file's order.
-    """
-    ids = [row.text("id") for row in rows]
-    is_numbered = set(ids) == set(map(str, range(len(rows))))
-    has_own_ids = degree_keys(rows[0].cells) or not any(one.lstrip("+-").isdecimal() for one in ids)
-    if has_own_ids and not is_numbered:
-        names = [row.text("name") or one for row, one in zip(rows, ids, strict=True)]
+def _rows_of(path: Path, named_by: str) -> list[Row]:
+    if path.suffix.lower() in _GIS_SUFFIXES:
+        rows = _rows_of_points(path, named_by)
     else:
-        by_mote: dict[int, Row] = {}
-        for row in rows:
-            if by_mote.setdefault(mote := row.mote("id", len(rows)), row) is not row:
-                raise UserError(f"{row.where}`id` {mote} is given twice; keep one")
-        rows = [by_mote[mote] for mote in range(len(rows))]
-        names = [row.text("name") for row in rows]
+        rows = list(read_rows(path, named_by, _HEADERS, _is_header))
+    if not rows:
+        raise UserError(f"{path}: no motes; add a line or a point for each")
+    return rows
+
+
+def _numbered_layout(rows: list[Row], path: Path) -> Layout:
+    rows = list(_by_id(rows, len(rows)).values())
+    return _layout_of(rows, [row.text("name") for row in rows], path)
+
+
+def _layout_of(rows: list[Row], names: list[str], path: Path) -> Layout:
+    """Both lists are by mote."""
+    checked = _checked_names(names, path)
+    positions_m, origin = places_in(rows, path)
+    batteries_j = [
+        row.number("battery_j", "0 or more joules", lambda joules: joules >= 0)
+        if row.text("battery_j")
+        else DEFAULT_BATTERY_J
+        for row in rows
+    ]
+    return Layout(positions_m, batteries_j, Geography(origin, checked))
+
+
+def _has_motes_ids(rows: list[Row]) -> bool:
+    """A team's own numbers usually start at 1 or higher, and a file of metres has never had such."""
+    if list(rows[0].cells)[: len(_WRITTEN)] == _WRITTEN:
+        return True
+    ids = [row.text("id") for row in rows]
+    return all(one.isdecimal() for one in ids) and ("0" in ids or not degree_keys(rows[0].cells))
+
+
+def _by_id(rows: list[Row], motes: int) -> dict[int, Row]:
+    """In the order of the ids."""
+    by_mote: dict[int, Row] = {}
+    for row in rows:
+        if "id" not in row.cells:
+            raise UserError(f"{row.where}there is no `id`; give each mote's")
+        if by_mote.setdefault(mote := row.mote("id", motes), row) is not row:
+            raise UserError(f"{row.where}`id` {mote} is given twice; keep one")
+    return {mote: by_mote[mote] for mote in sorted(by_mote)}
+
+
+def _by_name(rows: list[Row], known: Places, path: Path) -> dict[int, Row]:
+    require_distinct(list(map(_own_name, rows)), path)
+    names = known.geography.names
+    # A name that equals its mote's id is not kept.
+    motes = {name or str(mote): mote for mote, name in enumerate(names) if name or known.positions_m[mote]}
+    for row in rows:
+        if (name := _own_name(row)) not in motes:
+            raise UserError(
+                f"{row.where}the archive knows no mote as {name!r:.40}, and the order of rows does not tell"
+                f" which it is; use the survey's own {MOTES_FILE}, or a column `id` of the motes' ids from 0"
+            )
+    return {motes[_own_name(row)]: row for row in rows}
+
+
+def _own_name(row: Row) -> str:
+    return row.text("name") or row.text("id")
+
+
+def _checked_names(names: list[str], path: Path) -> tuple[str, ...]:
     # A GPX file must name every waypoint, so a mote without a name has its id there.
     names = ["" if name == str(mote) else name for mote, name in enumerate(names)]
-    for name, count in Counter(filter(None, names)).items():
-        if count > 1:
-            raise UserError(f"{path}: {count} motes are called {name!r:.40}; give each its own name")
-    return rows, tuple(names) if any(names) else ()
+    require_distinct(names, path)
+    return tuple(names) if any(names) else ()
 
 
 def places_in(rows: Sequence[Row], path: Path) -> tuple[list[Point], Origin | None]:

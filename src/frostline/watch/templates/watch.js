@@ -30,11 +30,23 @@ function fill(target, html) {
   if (isNew(target, html)) target.innerHTML = html;
 }
 
+// plotly.js shows a number on an axis of dates in the browser's own zone, and a text with no zone as it is written.
+function inUtc({ data, layout }) {
+  if (layout.xaxis?.type !== "date") return { data, layout };
+  const texts = times => times.map(ms => new Date(ms).toISOString().replace("Z", ""));
+  const range = layout.xaxis.range && { range: texts(layout.xaxis.range) };
+  return {
+    data: data.map(trace => ({ ...trace, x: texts(trace.x) })),
+    layout: { ...layout, xaxis: { ...layout.xaxis, ...range } },
+  };
+}
+
 async function draw(target, figure, uirevision, dragmode = false) {
   target.hidden = !figure;
   if (figure && isNew(target, JSON.stringify(figure))) {
     const config = { displayModeBar: false, responsive: true, showTips: false, doubleClick: dragmode === "zoom" && "autosize" };
-    await Plotly.react(target, figure.data, { ...figure.layout, uirevision, dragmode }, config);
+    const { data, layout } = inUtc(figure);
+    await Plotly.react(target, data, { ...layout, uirevision, dragmode }, config);
   }
 }
 
@@ -77,6 +89,8 @@ function rangesAround(place) {
 
 async function show(state) {
   document.title = `${state.name} · Frostline watch`;
+  // A name such as 7 becomes another mote's id once that is added, so an address keeps only ids.
+  for (const [key, ids] of Object.entries(state.ids)) if (chosen.get(key) && chosen.get(key) !== ids) remember(key, ids);
   for (const [name, html] of Object.entries(state.panels)) fill(element(`${name}-panel`), html);
   const button = name => `<button type="button" data-layer="${name}" aria-pressed="${name === state.layer}">${name}</button>`;
   fill(element("layers"), state.layers.map(button).join(""));
@@ -117,9 +131,13 @@ async function update() {
   timer = setTimeout(update, Math.max(PAUSE_MS, PAUSE_FACTOR * (performance.now() - began)));
 }
 
-function choose(key, value) {
+function remember(key, value) {
   chosen.set(key, value);
   history.replaceState(null, "", `#${chosen}`);
+}
+
+function choose(key, value) {
+  remember(key, value);
   refresh();
 }
 
