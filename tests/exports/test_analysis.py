@@ -96,6 +96,32 @@ def test_a_dataset_has_every_value_or_the_means_on_a_grid_and_can_be_saved(tmp_p
     assert hourly.time[1] == np.datetime64("2026-08-01T07:00")
 
 
+def test_a_period_is_complete_only_if_all_its_hours_are(tmp_path: Path) -> None:
+    """Hours 0 and 1 are a gap, and the flight is in hour 3. Periods are counted from midnight."""
+    readings = [(at, 0, PROBE.pack([at] * 3)) for at in (2.5, 3.0)]
+    with pytest.warns(SurveyWarning, match="GAP"):
+        data = load(flown(tmp_path, since=2, readings=readings))
+    assert data.to_xarray("1h").complete.values.tolist() == [[True, True]]
+    assert data.to_xarray("2h").complete.values.tolist() == [[True]]
+    assert data.to_xarray("1D").complete.values.tolist() == [[False]]
+    # The first lacks two hours, and no flight has fetched the end of the second.
+    assert data.to_xarray("3h").complete.values.tolist() == [[False, False]]
+
+
+@pytest.mark.filterwarnings("ignore:GAP")
+@pytest.mark.parametrize("survey", [SURVEY, replace(SURVEY, start_unix_s=None)])
+@pytest.mark.parametrize("since", [0, 2])
+def test_a_gap_may_hide_rows_of_a_loggers_old_file(tmp_path: Path, survey: Survey, since: int) -> None:
+    data = load(flown(tmp_path, survey, since, [(2.5, 0, PROBE.pack([10] * 3, after(-100)))]))
+    assert data.to_xarray("1D").complete.values.tolist() == [[since == 0]]
+
+
+def test_a_mote_without_a_name_is_not_given_that_of_another(tmp_path: Path) -> None:
+    geography = Geography(None, ("mote-1",))
+    record_flight(tmp_path / "archive.sqlite", SURVEY, 3, {}, readings=READINGS, geography=geography)
+    assert load(tmp_path).motes["name"].is_unique
+
+
 def test_repeats_count_once_and_what_no_series_can_hold_is_named(tmp_path: Path) -> None:
     others = [(0.6, 0, READINGS[0][2]), (0.7, 0, PROBE.pack([9, 9, 9], after(0.25))), (1, 2, bytes(64))]
     data = load(flown(tmp_path, readings=READINGS + others))

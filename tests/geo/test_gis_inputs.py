@@ -75,6 +75,13 @@ def test_a_teams_own_ids_are_names(tmp_path: Path) -> None:
     assert [layout.geography.label(mote) for mote in (0, 1)] == ["0 (101)", "1 (102)"]
 
 
+def test_a_geopackages_key_may_be_the_teams_id(tmp_path: Path) -> None:
+    points = shapely.to_wkb(shapely.points(list(PLACES.values())))
+    path, options = tmp_path / "site.gpkg", {"geometry_type": "Point", "crs": DEGREES}
+    pyogrio.raw.write(path, points, [np.array([1, 5, 9])], ["id"], layer_options={"FID": "id"}, **options)
+    assert load_layout(path).geography.names == ("1", "5", "9")
+
+
 def test_a_site_may_lie_across_the_180th_meridian(tmp_path: Path) -> None:
     positions_m, _, geography = load_layout(table(tmp_path, "lon,lat\n-179.999,-78\n179.999,-78\n"))
     assert positions_m[0][0] - positions_m[1][0] == pytest.approx(46.4, abs=0.3)

@@ -5,6 +5,7 @@ import re
 import time
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
+from itertools import groupby
 from pathlib import Path
 
 import pytest
@@ -204,3 +205,62 @@ def test_boreholes_are_compared_at_one_depth_and_by_their_means_over_a_shared_ti
     words = watched.words("compare", **chosen)
     assert "id or name nowhere" in words and "Not plotted: 1 mote" in words
     assert "<script>" not in str(watched.state(**chosen | {"compare": "0,<script>x"}))
+
+
+def test_an_id_never_opens_the_mote_that_has_it_for_a_name(path: Path) -> None:
+    readings = [(1, mote, PROBE.pack([mote] * 3)) for mote in range(6)]
+    record_flight(path, SURVEY, 2, HEALTHY, readings=readings, geography=Geography(None, tuple("123456")))
+    watched = Watched(path, PROBE)
+    assert [watched.traces("temperatures", mote=mote)["0 m"]["y"] for mote in range(6)] == [
+        [n] for n in range(6)
+    ]
+    assert len(watched.traces("comparison", compare="0,1,2,3,4,5")) == 6
+    assert "The one that is named 3 is mote 2 (3)" in watched.words("mote", mote=3)
+    assert watched.state(mote=6, compare="6, 1")["ids"] == {"mote": "5", "compare": "5,1"}
+
+
+def test_the_latest_profile_and_its_age_go_by_the_time_of_the_measurement(path: Path) -> None:
+    start = datetime(2026, 8, 1, tzinfo=UTC)
+    survey = replace(SURVEY, start_unix_s=int(start.timestamp()), depths_m=PROBE.depths_m)
+    latest = PROBE.pack([6] * 3, start - timedelta(hours=10))
+    readings = [(1, mote, latest) for mote in range(4)] + [
+        (2, 0, PROBE.pack([-12] * 3, start - timedelta(days=200))),
+        (2, 1, b"cable checked".ljust(64, b"\0")),
+        (2, 2, PROBE.pack([9] * 3, start - timedelta(hours=10))),  # the first of one time stays
+        (2, 3, PROBE.pack([7] * 3)),
+    ]
+    record_flight(path, survey, 3, HEALTHY, readings=readings, places_m=PLACES_M)
+    watched = Watched(path)
+    assert watched.metric("ground_temperature_celsius", by="mote") == {"0": 6, "1": 6, "2": 6, "3": 7}
+    ages_s = watched.metric("ground_temperature_age_seconds", by="mote")
+    assert ages_s == dict.fromkeys("012", 13 * HOUR_S) | {"3": HOUR_S}
+    assert watched.traces("map", layer="Temperature")["latest temperature 4"]["marker"]["color"] == [
+        6,
+        6,
+        6,
+        7,
+    ]
+    assert [watched.traces("envelope", mote=mote)["latest"]["x"][0] for mote in range(4)] == [6, 6, 6, 7]
+    assert re.findall(r"(\S+) °C", watched.words("readings", mote=0)) == ["6", "-12"]
+
+
+@pytest.mark.parametrize("figure", ["temperatures", "comparison"])
+def test_every_profile_is_on_a_line_or_has_a_marker_when_a_logger_changes_its_interval(
+    path: Path, figure
+) -> None:
+    hours = [*range(400), *range(405, 525, 6), 600, *range(700, 720)]
+    record_flight(path, SURVEY, 720, HEALTHY, readings=[(hour, 0, PROBE.pack([hour] * 3)) for hour in hours])
+    curve = Watched(path, PROBE).state(mote=0, compare=1)["figures"][figure]["data"][0]
+    lines = [list(line) for is_gap, line in groupby(curve["y"], lambda one: one is None) if not is_gap]
+    assert lines == [hours[:420], [600], hours[-20:]]
+    assert "markers" in curve["mode"]
+    assert [one for one, size in zip(curve["y"], curve["marker"]["size"], strict=True) if size] == [600]
+
+
+def test_a_mote_that_is_off_the_roster_is_not_counted_as_spare(path: Path, tmp_path: Path) -> None:
+    survey = replace(SURVEY, chosen_quorum=3, start_unix_s=round(time.time()) - 20 * HOUR_S)
+    (tmp_path / "survey.toml").write_bytes(pack_survey(survey))
+    record_flight(path, survey, 10, HEALTHY)
+    with open_archive(path) as archive:
+        archive.keep_rosters(Rosters.at_deployment(4))
+    assert "the loss of 1 of the 4 motes" in Watched(tmp_path).words("header")

@@ -13,6 +13,7 @@ from selenium.webdriver.common.by import By
 from frostline.csv_files import rows_of
 from frostline.formats.health import Battery
 from frostline.formats.survey import Survey
+from frostline.geo.geography import Geography
 from frostline.mote.events import RoundDecided
 from frostline.record.mote_events import read_mote_events
 from tests.report.browser import DESK_PX, PHONE_PX, Page, asked_for, chromium
@@ -31,6 +32,8 @@ const points = [...map.querySelectorAll(".scatterlayer .point")];
 const box = points.find(one => one.__data__.data === arguments[0]).getBoundingClientRect();
 return [box.x + box.width / 2, box.y + box.height / 2, box.width];
 """
+# Where on its axis of dates the library has put the first curve's points, in milliseconds since 1970.
+_DRAWN_TIMES = "return document.getElementById(arguments[0]).calcdata[0].map(point => point.x)"
 
 
 class LivePage(Page):
@@ -231,3 +234,23 @@ def test_the_workings_are_folded_a_link_opens_on_its_mote_and_boreholes_compare(
         page.press("Compare all")
         wait_until(lambda: len(page.texts("#means-figure .scatterlayer .trace")) == 3, "it draws all")
         assert page.overflow_px() == 0
+
+
+def test_charts_are_in_utc_in_a_browser_in_alaska_and_an_address_keeps_ids(tmp_path: Path) -> None:
+    """Hour 0 is 06:00 UTC on 8 March 2026. Five hours later Alaska's clocks go forward."""
+    survey = Survey("basin", 6, 10, "guided", bytes(32), start_unix_s=1_772_949_600, depths_m=PROBE.depths_m)
+    readings = [(hour, mote, PROBE.pack([mote, hour, -1])) for mote in range(2) for hour in range(8)]
+    names = Geography(None, ("HEF-1", "HEF-2"))
+    record_flight(tmp_path / "archive.sqlite", survey, 8, {}, readings=readings, geography=names)
+    with serving(tmp_path) as (address, _), chromium(DESK_PX) as driver:
+        driver.execute_cdp_cmd("Emulation.setTimezoneOverride", {"timezoneId": "America/Anchorage"})
+        driver.get(f"{address}#mote=HEF-1&compare=HEF-2")
+        page = LivePage(driver)
+        page.shows("#comparison-figure .xtitle", "^UTC$")
+        assert driver.execute_script("return new Date(0).getTimezoneOffset()") == 600
+        for figure in "temperatures", "comparison", "hours":
+            drawn_ms = driver.execute_script(_DRAWN_TIMES, f"{figure}-figure")
+            assert [(ms / 1_000 - survey.start_unix_s) / 3_600 for ms in drawn_ms[:8]] == list(range(8))
+            ticks = filter(None, page.texts(f"#{figure}-figure .xtick"))
+            assert next(ticks).startswith("06:00")
+        assert driver.current_url == f"{address}#mote=0&compare=1"

@@ -7,13 +7,15 @@ from pathlib import Path
 
 import pytest
 
-from frostline.csv_files import rows_of
+from frostline.csv_files import rows_of, write_rows
 from frostline.drone.archive import archive_at, open_archive
+from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
 from frostline.record.log import EVENTS
 from frostline.record.mote_events import MOTE_EVENTS
 from tests.drone.flights import fly, real
 from tests.report.runs import MOTES, SLID
+from tests.support.commands import frostline
 from tests.support.small_mesh import contents, play_mesh, small_mesh
 from tests.watch.watching import Watched, samples_in
 
@@ -124,3 +126,23 @@ def test_motes_that_were_added_after_the_last_flight_are_on_the_map(tmp_path: Pa
     assert sorted(mote for trace in traces if trace["meta"] for mote in trace["customdata"]) == list(
         range(18)
     )
+
+
+def test_motes_that_a_roll_call_wrote_off_are_no_margin_even_once_they_have_rejoined(tmp_path: Path) -> None:
+    frozen = {"at": 0.1, "kind": "freeze", "motes": list(range(7, 12)), "until": 0.6}
+    flights = [{"at": at} for at in (0.3, 0.8)]
+    settings = {"motes": 12, "neighbours": 11, "quorum": 4, "holders": 3, "hours": 1}
+    play_mesh(tmp_path / "run", fault=[frozen], flight=flights, **settings)
+    assert "the loss of 3 of the 7 motes that are sound" in Watched(tmp_path / "run").words("header")
+
+    slide = {"at": 0.4, "kind": "destroy", "motes": list(range(7))}
+    play_mesh(tmp_path / "slid", fault=[frozen, slide], flight=flights[:1], **settings)
+    header = Watched(tmp_path / "slid").words("header")
+    assert "outlast" not in header and "No sign of trouble" not in header
+
+
+def test_a_runs_layout_that_has_lost_a_row_is_not_numbered_afresh(run: Path) -> None:
+    rows = [(mote, "", "", "", 10 + mote / 1_000, 46) for mote in range(MOTES) if mote != 2]
+    write_rows(run / "motes.csv", "id,x,y,battery_j,longitude,latitude", rows)
+    with pytest.raises(UserError, match="unknown mote"):
+        frostline("fly", run)

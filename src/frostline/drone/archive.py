@@ -357,9 +357,9 @@ class Archive:
 
     def motes(self) -> list[MoteRow]:
         """By id, up to the last that has a reading, even if no flight was told of that one."""
-        rows = self._listed_motes()
-        unlisted = range(len(rows), max(self.reading_counts(), default=-1) + 1)
-        return [*rows, *(MoteRow(mote, None, None, "unvisited", None) for mote in unlisted)]
+        rows = {row.mote: row for row in self._listed_motes()}
+        every = range(max([*rows, *self.reading_counts()], default=-1) + 1)
+        return [rows.get(mote) or MoteRow(mote, None, None, "unvisited", None) for mote in every]
 
     def places(self) -> Places:
         positions_m = [None if x is None or y is None else (x, y) for _, x, y, *_ in self.motes()]

@@ -38,6 +38,7 @@ def page_state(
         for one in compared
     }
     by_time, by_depth = figures.comparison_figures(boreholes, depths_m, depth)
+    addressed = {"mote": [mote], "compare": list(others.values())}
     context = {
         "outlook": outlook_of(view),
         "compared": dict(zip(compared, figures.BOREHOLE_COLOURS, strict=False)),
@@ -61,10 +62,7 @@ def page_state(
         "layers": layers,
         "layer": layer,
         "mote": mote,
-        "ids": {
-            "mote": chosen.get("mote", "") if mote is None else str(mote),
-            "compare": ",".join(name if one is None else str(one) for name, one in others.items()),
-        },
+        "ids": {key: ",".join(map(str, motes)) for key, motes in addressed.items() if None not in motes},
         "place": None if mote is None else view.places_m[mote],
         "panels": {name: str(getattr(panels, f"{name}_panel")()) for name in _PANELS},
         "figures": {
