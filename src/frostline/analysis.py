@@ -12,12 +12,13 @@ from typing import TYPE_CHECKING, Any, get_args
 
 import numpy as np
 
-from frostline.drone.archive import Archive, archive_at, open_archive
+from frostline.drone.archive import Archive, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.exports.boreholes import LeftOut, measurements_of, name_left_out
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.verdicts import Verdict
+from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError, how_to_install
 from frostline.formats.dates import checked_start
 from frostline.formats.probe import probe_at

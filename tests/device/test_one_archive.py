@@ -1,10 +1,11 @@
-"""`fly` without `--out` goes on with the survey's archive, wherever that is, and never begins a second."""
+"""`fly` and every reader go on with the survey's one archive, wherever that is, or say why they cannot."""
 
 import shutil
 from pathlib import Path
 
 import pytest
 
+from frostline.analysis import load
 from frostline.errors import UserError
 from tests.support.bench import SIX
 from tests.support.commands import frostline, told_in_json
@@ -65,6 +66,91 @@ def test_of_two_archives_neither_is_chosen_but_a_backup_is_no_second(desk: Desk)
     desk.fly(out="two")
     with pytest.raises(UserError, match=r"archives in \S+one and \S+two"):
         desk.fly(out=None)
+
+
+def assert_every_command_refuses(desk: Desk, watched: Watched, words: str) -> None:
+    for command in (
+        lambda: desk.fly(out=None),
+        lambda: frostline("export", "survey", "--out", "exports"),
+        lambda: frostline("health", desk.survey),
+        lambda: load("survey"),
+    ):
+        with pytest.raises(UserError, match=words):
+            command()
+    for page in "/metrics", "/state":
+        answer = watched.client.get(page)
+        assert answer.status_code == 503 and words in answer.text
+
+
+def assert_readers_see_flights(flights: int) -> None:
+    assert Watched(Path("survey")).metric("flights_total") == flights
+    frostline("export", "survey", "--out", "exports")
+    assert len(Path("exports/health.csv").read_text().splitlines()) == 1 + 6 * flights
+
+
+def test_readers_pass_over_the_archive_of_a_flight_that_heard_nobody(desk: Desk) -> None:
+    desk.kill(*range(6))
+    assert "HEARD NOBODY" in desk.fly(out=None).stdout
+    desk.start(*range(6))
+    desk.fly(out="card")
+    assert_readers_see_flights(1)
+
+
+def test_readers_do_not_choose_between_two_archives(desk: Desk) -> None:
+    watched = Watched(desk.survey)
+    desk.fly(out=None)
+    shutil.copytree("survey/drone", "card")
+    desk.fly(out="card")
+    assert_every_command_refuses(desk, watched, "must keep to one")
+    assert frostline("health", "card").exit_code == 0
+    shutil.move("survey/drone", "backup")
+    assert_readers_see_flights(2)
+
+
+@pytest.mark.parametrize("leave", [shutil.move, shutil.copytree])
+def test_a_card_that_is_out_is_an_error_whatever_was_left_behind(desk: Desk, leave) -> None:
+    desk.fly(out=None)
+    watched = Watched(desk.survey)
+    leave("survey/drone", "card")
+    desk.fly(out="card")
+    shutil.move("card", "in the drone")
+    assert_every_command_refuses(desk, watched, "is there no longer")
+    with pytest.raises(UserError, match="is there no longer"):
+        desk.fly(out="card")
+    shutil.move("in the drone", "card")
+    shutil.rmtree("survey/drone", ignore_errors=True)
+    assert watched.metric("flights_total") == 2
+
+
+def test_an_archive_may_go_back_to_an_earlier_folder(desk: Desk) -> None:
+    desk.fly(out="one")
+    for old, new in ("one", "two"), ("two", "one"):
+        shutil.move(old, new)
+        desk.fly(out=new)
+    assert_readers_see_flights(3)
+
+
+def test_readers_do_not_take_an_earlier_surveys_archive(desk: Desk, tmp_path: Path, monkeypatch) -> None:
+    desk.fly(out=None)
+    other = Desk(tmp_path / "other", monkeypatch, SIX)
+    other.provision()
+    other.start(*range(6))
+    monkeypatch.chdir(tmp_path / "other")
+    watched = Watched(other.survey)
+    shutil.move(tmp_path / "survey/drone", "survey/drone")
+    assert_every_command_refuses(other, watched, "belongs to another survey")
+    other.fly(out="card")
+    other.fly(out=None)
+    assert_readers_see_flights(2)
+
+
+def test_watch_misses_an_archive_that_it_has_seen_though_none_is_noted(desk: Desk) -> None:
+    desk.fly(out=None)
+    Path("survey/archives.txt").unlink()
+    watched = Watched(desk.survey)
+    assert watched.metric("flights_total") == 1
+    shutil.move("survey/drone", "moved")
+    assert watched.client.get("/metrics").status_code == 503
 
 
 def test_a_note_that_cannot_be_written_stops_no_flight(desk: Desk) -> None:

@@ -119,7 +119,7 @@ def test_status_names_the_next_flight_and_a_fault_can_be_near_a_point(tmp_path: 
         assert 48 < flown["next_flight"]["due_at"] <= flown["at"] + 48
         assert told_in_json("status", mesh.run)["next_flight"]["due_at"] == flown["next_flight"]["due_at"]
         moved = (mesh.run / "drone").rename(tmp_path / "moved")
-        assert told_in_json("status", mesh.run)["next_flight"]["due_at"] == 48
+        assert_one_line(program("status", mesh.run), "is there no longer")
         assert told_in_json("status", mesh.run, "--archive", moved)["next_flight"]["due_at"] > 48
         for mote in rows(tmp_path, "motes.csv"):
             near = "--fraction", 0.25, "--near", mote["x"], mote["y"]

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from frostline.drone.archive import open_archive
 from frostline.testbed.live import LiveMesh
-from tests.support.commands import told_in_json
+from tests.support.commands import assert_one_line, frostline, program, told_in_json
 from tests.support.live_mesh import kill, live_mesh
 from tests.support.stub_motes import rows
 
@@ -35,6 +35,21 @@ def test_temperatures_survive_a_landslide_and_come_out_of_tsp_equal(tmp_path: Pa
         assert read.values.tolist() == profiles[stretch]
         assert [time.replace(tzinfo=None) for time in read.times] == times[stretch]
     assert_promises_kept(LiveMesh(run))
+
+
+def test_an_old_flight_makes_no_second_archive_and_a_card_that_is_out_is_told(tmp_path: Path) -> None:
+    with live_mesh(tmp_path) as mesh:
+        frostline("fly", mesh.run, "--out", tmp_path / "card")
+        frostline("fly", mesh.run)
+        assert_one_line(program("fly", mesh.run, "--flight", 0), "give it a folder with --out")
+        assert told_in_json("fly", mesh.run, "--flight", 0, "--out", tmp_path / "again")["flight"] == 0
+        assert told_in_json("fly", mesh.run)["flight"] == 2
+        (tmp_path / "card").rename(tmp_path / "in the drone")
+        status = program("status", mesh.run)
+        assert_one_line(status, "is there no longer")
+        assert "4 of 4 up" in status.stdout and "next flight" not in status.stdout
+        mesh.down()
+        assert_one_line(program("report", mesh.run), "is there no longer")
 
 
 def test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume(tmp_path: Path) -> None:

@@ -8,7 +8,8 @@ from pathlib import Path
 import pytest
 
 from frostline.csv_files import rows_of
-from frostline.drone.archive import archive_at, open_archive
+from frostline.drone.archive import open_archive
+from frostline.drone.whereabouts import archive_at
 from frostline.formats.survey_file import read_survey
 from frostline.record.log import EVENTS
 from frostline.record.mote_events import MOTE_EVENTS

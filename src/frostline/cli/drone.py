@@ -13,7 +13,6 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from frostline.cli.decode import INCOMPLETE
-from frostline.cli.drone_folder import find_drone_folder
 from frostline.cli.options import (
     depths_option,
     json_option,
@@ -25,12 +24,12 @@ from frostline.cli.options import (
 )
 from frostline.cli.progress import status_line
 from frostline.device.radio import RADIO_HELP
-from frostline.drone.archive import ARCHIVE, GOOD_LINK_PERCENT, Archive, archive_at, open_archive
+from frostline.drone.archive import ARCHIVE, GOOD_LINK_PERCENT, Archive, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.exports.boreholes import name_left_out
 from frostline.drone.exports.folder import Exported, write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
-from frostline.drone.noted_folders import DRONE_FOLDER
+from frostline.drone.whereabouts import archive_at, folder_to_fly_with
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar
 from frostline.formats.origin import Origin
@@ -190,13 +189,15 @@ def _fly_in_the_testbed(
         raise UserError(f"--loss is {loss:g}; make it at least 0 and less than 1")
     if not 1 <= reach_m < math.inf:
         raise UserError(f"--reach is {reach_m:g}; make it a metre or more")
+    if flight is not None and is_live(run) and not out:
+        raise UserError(f"an old flight must stay out of the archive of {run}; give it a folder with --out")
     live = flight is None and is_live(run)
     with LiveMesh(run).take_off() if live else nullcontext(ReplayedMotes(run, flight)) as motes:
         plan = plan_route(route, motes.setup, reach_m, stream(seed, "route", motes.now_s()))
         link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
         retired = [mote_id(mote, motes.setup.survey.motes, "--retire: ") for mote in retire or ()]
-        # A finished run may be flown again into any number of archives, and none is its survey's own.
-        out = out or (find_drone_folder(run, motes.setup.survey) if live else run / DRONE_FOLDER)
+        out = folder_to_fly_with(run, motes.setup.survey, out)
+        # A finished run may be flown again into any number of archives, so none is noted as its own.
         return fly_and_file(motes.setup, link, plan, roll_call, retired, out, run if live else None)
 
 

@@ -148,16 +148,21 @@ def status(mesh: LiveMesh, archive: Path | None, as_json: bool) -> None:
     For example: frostline status runs/live
     """
     found = mesh.status()
-    print_status(mesh, found, as_json, _next_flight(mesh.run, archive, found.hour))
+    due = None
+    try:
+        due = _next_flight(mesh.run, archive, found.hour)
+    finally:  # the rest holds even if the archive is out of reach
+        print_status(mesh, found, as_json, due)
     if not found.running:
         sys.exit(DOWN)
 
 
 def _next_flight(run: Path, given: Path | None, hour: float) -> "NextFlight":
     """It goes by the archive, since the mesh cannot know what the drone made of a flight."""
-    from frostline.drone.archive import archive_at, open_archive
+    from frostline.drone.archive import open_archive
     from frostline.drone.coverage import CoverChain
     from frostline.drone.next_flight import next_flight
+    from frostline.drone.whereabouts import archive_at
     from frostline.formats.survey_file import read_survey
 
     survey = read_survey(run / "survey.toml")

@@ -7,8 +7,8 @@ from pathlib import Path
 import click
 
 from frostline.cli.options import depths_option, start_option
-from frostline.drone.archive import archive_at
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError, how_to_install
 from frostline.formats.probe import probe_at
 from frostline.record.log import EVENTS
@@ -88,7 +88,7 @@ def sources_at(source: Path, archive: Path | None) -> Sources:
     survey = source / "survey.toml" if source.is_dir() else source
     if survey.suffix == ".toml" and survey.is_file():
         run = survey.parent if survey.with_name(EVENTS).exists() else None
-        return Sources(archive or survey.parent, survey, run)
+        return Sources(archive or survey, survey, run)
     path = archive_at(source)
     if not path.is_file():
         raise UserError(f"there is nothing to watch at {source}; give a run's folder, a survey or an archive")

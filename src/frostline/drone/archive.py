@@ -21,7 +21,6 @@ import msgspec
 
 from frostline.drone.coverage import Cover, CoverChain, spans_of
 from frostline.drone.decode import HourSummary, Recovered
-from frostline.drone.noted_folders import DRONE_FOLDER, noted_folders
 from frostline.drone.rosters import Rosters
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
@@ -155,17 +154,6 @@ class HourVerdict(NamedTuple):
     verdict: Verdict
     complete_until_flight: int | None  # it lacks nothing that sealed before this flight
     missing_rank: int
-
-
-def archive_at(given: str | Path) -> Path:
-    """From the archive itself, the drone's folder, a run's or a survey's folder, or the survey's file."""
-    path = Path(given)
-    if path.suffix == ".toml" and path.is_file():
-        path = path.parent
-    if not path.is_dir():
-        return path
-    places = [folder / ARCHIVE for folder in (path, path / DRONE_FOLDER, *noted_folders(path))]
-    return next((place for place in places if place.exists()), places[1])
 
 
 @contextmanager

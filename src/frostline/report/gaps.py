@@ -8,9 +8,10 @@ from tempfile import TemporaryDirectory
 
 from frostline.audit.record import FlightRow, Record
 from frostline.csv_files import read_table
-from frostline.drone.archive import ARCHIVE, archive_at, open_archive
+from frostline.drone.archive import ARCHIVE, open_archive
 from frostline.drone.coverage import Cover, CoverChain, best_cover, name_spans, spans_of
 from frostline.drone.verdicts import window_start_s
+from frostline.drone.whereabouts import archive_at
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
 from frostline.testbed.replayed_motes import fly_again

@@ -12,7 +12,8 @@ from frostline.audit.history import History
 from frostline.audit.necks import Neck
 from frostline.audit.promises.p7_liveness import FAST_TIER
 from frostline.audit.record import DEATHS, Mask, Record
-from frostline.drone.archive import archive_at, open_archive
+from frostline.drone.archive import open_archive
+from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar
 from frostline.report.basin_map import BasinMap, Layer, Moment, Pin, Ramp, Style, ground_under

@@ -10,9 +10,10 @@ from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.necks import Neck, binding_necks, lasting_split
 from frostline.audit.record import read_record, read_unfinished
-from frostline.drone.archive import archive_at, open_archive
+from frostline.drone.archive import open_archive
 from frostline.drone.coverage import CoverChain
 from frostline.drone.next_flight import next_flight
+from frostline.drone.whereabouts import archive_at
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
 from frostline.record.figures import figures_of

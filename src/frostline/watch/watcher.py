@@ -7,8 +7,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from frostline.device.clock import SurveyClock
-from frostline.drone.archive import archive_at, open_archive
+from frostline.drone.archive import open_archive
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
@@ -29,7 +30,7 @@ _Stamp = tuple[tuple[int, int] | None, ...]
 
 
 class Sources(NamedTuple):
-    """What is watched. The archive need not exist yet if there is a survey, and a run always has one."""
+    """What is watched. A run always has a survey. Only an archive that goes by that need not exist yet."""
 
     archive: Path  # as `archive_at` takes it, for the first flight has yet to say where
     survey: Path | None = None
@@ -48,6 +49,7 @@ class Watcher:
         self._survey: Survey | None = None
         self._follower: RunFollower | None = None
         self._archive: ArchiveView | None = None
+        self._needs_archive = True  # it was named, or has been seen, so its absence is not "no flight yet"
         self._archived: set[str] = set()
         self._view: View | None = None
 
@@ -78,6 +80,7 @@ class Watcher:
             self._survey = read_survey(path)
             self._follower = RunFollower(run, self._survey) if run else None
             self._stamps = {"survey": stamp}
+            self._needs_archive = self._sources.archive != path
 
     def _update_archive(self) -> None:
         path = archive_at(self._sources.archive)
@@ -86,7 +89,8 @@ class Watcher:
             return
         self._archive, self._archived, self._view = None, set(), None
         self._stamps.pop("archive", None)
-        if stamp[0] or not self._survey:
+        if stamp[0] or self._needs_archive:
+            self._needs_archive |= not self._sources.run  # a run's own flights tell of its gaps
             with open_archive(path) as archive, archive.snapshot():
                 if self._survey and not archive.is_of(self._survey):
                     raise UserError(f"{path} belongs to another survey; move it away, or give --archive")

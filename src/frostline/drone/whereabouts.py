@@ -1,0 +1,106 @@
+"""Where a survey's archive is. `fly` and every reader ask here, so that they all mean the same one.
+
+A survey must keep to one archive, since that has the only record of its rosters and keys. `archives.txt`,
+beside the survey's file, lists the drone's folders that have been flown with, the latest last. With that note
+a command finds the archive wherever `--out` once put it, and can tell a card that is out from a survey that
+has had no flight.
+"""
+
+import os
+from pathlib import Path
+
+from frostline.atomic_write import atomic_writes
+from frostline.drone.archive import ARCHIVE, open_archive
+from frostline.errors import UserError
+from frostline.formats.survey import Survey
+from frostline.formats.survey_file import read_survey
+
+DRONE_FOLDER = "drone"  # in the survey's, unless a flight is told otherwise
+NOTE = "archives.txt"
+
+
+def archive_at(given: str | Path) -> Path:
+    """From the archive itself, the drone's folder, a run's or a survey's folder, or the survey's file."""
+    path = Path(given)
+    if path.suffix == ".toml" and path.is_file():
+        return find_archive(path.parent, _survey_in(path))
+    if not path.is_dir():
+        return path
+    return find_archive(path, _survey_in(path / "survey.toml") if (path / "survey.toml").exists() else None)
+
+
+def find_archive(home: Path, survey: Survey | None) -> Path:
+    """`home` is the survey's folder. The file need not exist, but only if there is no sign of any flight."""
+    noted = _noted_folders(home)
+    likely = [home / DRONE_FOLDER, home, *noted]
+    if survey and survey.start_unix_s is not None:
+        likely.append(Path(DRONE_FOLDER))  # where the guide of 0.2.0, which kept no note, had a real drone's
+    found: dict[Path, Path] = {}
+    for folder in likely:
+        if folder.resolve() not in found and _has_flights(folder, survey):
+            found[folder.resolve()] = folder
+    if noted and noted[-1] not in found:  # any other was left behind, and lacks the latest flights
+        raise _out_of_reach(home, noted[-1])
+    if len(found) > 1:
+        raise UserError(
+            f"this survey has archives in {' and '.join(map(str, found.values()))}, and must keep to one;"
+            " move all but the newest away, or name that one (to `fly`, as --out)"
+        )
+    if found:
+        return found.popitem()[1] / ARCHIVE
+    if not survey and (home / ARCHIVE).exists():  # a drone's folder, whose drone has heard nobody
+        return home / ARCHIVE
+    if _has_flights(home / DRONE_FOLDER, None):
+        raise UserError(
+            f"{home / DRONE_FOLDER / ARCHIVE} belongs to another survey; move it away, or name this survey's"
+            " own (to `fly`, as --out)"
+        )
+    return home / DRONE_FOLDER / ARCHIVE
+
+
+def folder_to_fly_with(home: Path, survey: Survey, out: Path | None) -> Path:
+    """`out` is the operator's choice. The place of a card that is out must not get a second archive."""
+    if out is None:
+        return find_archive(home, survey).parent
+    if _noted_folders(home)[-1:] == [out.resolve()] and not _has_flights(out, None):
+        raise _out_of_reach(home, out)
+    return out
+
+
+def note_folder(home: Path, folder: Path) -> None:
+    noted, latest = _noted_folders(home), folder.resolve()
+    if noted[-1:] != [latest]:
+        folders = *(one for one in noted if one != latest), latest
+        lines = "".join(f"{os.path.relpath(one, home.resolve())}\n" for one in folders)
+        with atomic_writes() as draft:
+            draft(home / NOTE).write_bytes(os.fsencode(lines))
+
+
+def _noted_folders(home: Path) -> list[Path]:
+    """The note has them relative to `home`, so that the two can be moved together."""
+    note = home / NOTE
+    lines = os.fsdecode(note.read_bytes()).splitlines() if note.is_file() else []
+    return [(home / line).resolve() for line in lines if line]
+
+
+def _survey_in(path: Path) -> Survey:
+    try:
+        return read_survey(path)
+    except UserError as error:
+        raise UserError(f"{error}, or name the archive itself") from error
+
+
+def _has_flights(folder: Path, survey: Survey | None) -> bool:
+    """Of any survey, if none is given."""
+    if not (folder / ARCHIVE).is_file():
+        return False
+    with open_archive(folder / ARCHIVE) as archive:
+        return (not survey or archive.is_of(survey)) and bool(archive.chain().covers)
+
+
+def _out_of_reach(home: Path, folder: Path) -> UserError:
+    return UserError(
+        f"this survey's archive was in {folder}, and is there no longer; give its folder as --out of `fly`,"
+        " name it to any other command, or put it back."
+        f" If it is lost, and every backup too, delete {home / NOTE} to begin another"
+    )
