@@ -207,6 +207,23 @@ def test_a_new_mote_cannot_take_the_name_of_a_dead_one(tmp_path: Path, monkeypat
     team.layout.write_text(team.layout.read_text().replace("new-6", team.names[2]))
     with pytest.raises(UserError, match="give each its own name"):
         team.desk.fly()
+    team.layout.write_text(team.layout.read_text().replace(team.names[2], "new-6"))
+    team.desk.fly()
+    team.assert_exported()
+
+
+def test_degrees_replace_metres_that_have_no_origin_only_for_all_motes(tmp_path: Path, monkeypatch) -> None:
+    team = Team(tmp_path, monkeypatch)
+    in_degrees = team.layout.read_bytes()
+    write_rows(team.layout, "id,x,y", [(mote, 50 * mote, 0) for mote in range(6)])
+    team.desk.fly()
+    team.layout.write_bytes(in_degrees)
+    team.shuffle(team.layout, without=4)
+    with pytest.raises(UserError, match="lacks mote 4, which the archive has only in metres"):
+        team.desk.fly("--trust-layout")
+    team.layout.write_bytes(in_degrees)
+    team.desk.fly("--trust-layout")
+    team.assert_exported()
 
 
 def test_rows_that_nothing_ties_to_a_mote_are_not_taken_in_their_order(tmp_path: Path, monkeypatch) -> None:
