@@ -7,7 +7,7 @@ from datetime import UTC
 from pathlib import Path
 
 from frostline.cli.progress import status_line
-from frostline.testbed.live.logger_csv import read_profiles
+from frostline.testbed.live.logger_csv import read_logged
 
 
 class LoggerFile:
@@ -18,7 +18,7 @@ class LoggerFile:
 
     def __init__(self, path: Path, depths_m: Sequence[float]) -> None:
         self._path = path
-        self._rows = read_profiles(path, depths_m)
+        _, self._rows = read_logged(path, depths_m)
         self._by_time = sorted(range(len(self._rows)), key=lambda row: self._rows[row].time)
         self._taken: dict[int, str] = {}  # each reading's id, by its row
 

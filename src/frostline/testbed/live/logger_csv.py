@@ -24,8 +24,14 @@ class LoggedRow(NamedTuple):
     payload: bytes
 
 
-def read_profiles(path: Path, depths_m: Sequence[float] = ()) -> list[LoggedRow]:
-    """In the file's order, packed for the survey's `depths_m`, or without those for the header's."""
+def read_profiles(path: Path, depths_m: Sequence[float] = ()) -> tuple[ProbeLayout, list[bytes]]:
+    """The survey's probe, or without its `depths_m` the header's, and a payload for each row."""
+    probe, rows = read_logged(path, depths_m)
+    return probe, [row.payload for row in rows]
+
+
+def read_logged(path: Path, depths_m: Sequence[float]) -> tuple[ProbeLayout, list[LoggedRow]]:
+    """The same, with each row's time."""
     rows = list(read_rows(path, "", _HEADER, _probe_of))
     if not rows or not (logged := _probe_of(list(rows[0].cells))):
         raise UserError(f"{path}: there are no temperatures; give a row for each time")
@@ -35,7 +41,7 @@ def read_profiles(path: Path, depths_m: Sequence[float] = ()) -> list[LoggedRow]
             f"{path} has a column for {others[0]:g} m, and the survey's depths are"
             f" {name_depths(probe.depths_m)}; mend the header, or leave that column out"
         )
-    return [_logged(probe, logged, row) for row in rows]
+    return probe, [_logged(probe, logged, row) for row in rows]
 
 
 def _probe_of(columns: Sequence[str]) -> ProbeLayout | None:
