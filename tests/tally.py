@@ -2,15 +2,19 @@
 
     python -m tests.tally build/test.json build/test-long.json    # what `--outcomes` wrote
 
-A skipped test is named, and is a failure here.
+A skipped test is named, and is a failure here. A test may fail as expected only for a bug that the README's
+known issues list, and each bug there must have such a test (tests/support/known.py).
 """
 
 import json
+import re
 import subprocess
 import sys
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
+
+_README = Path(__file__).parents[1] / "README.md"
 
 
 def every_test() -> list[str]:
@@ -19,20 +23,33 @@ def every_test() -> list[str]:
     return lines[: lines.index("")]
 
 
-def complaints(tests: Iterable[str], outcomes: Iterable[tuple[str, str]]) -> list[str]:
+def known_bugs() -> list[str]:
+    section = _README.read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    return re.findall(r"^\| ([A-Z]\d+) \|", section, re.MULTILINE)
+
+
+def complaints(tests: Iterable[str], outcomes: Iterable[tuple[str, str]], bugs: Sequence[str]) -> list[str]:
     by_test = defaultdict(list, {test: [] for test in tests})
     for test, outcome in outcomes:
         by_test[test].append(outcome)
+    allowed = [["passed"], *([f"shows {bug}"] for bug in bugs)]
     return [
-        f"{' and '.join(seen) or 'not run'}: {test}" for test, seen in by_test.items() if seen != ["passed"]
-    ]
+        f"{' and '.join(seen) or 'not run'}: {test}" for test, seen in by_test.items() if seen not in allowed
+    ] + [f"no test shows the known issue {bug}" for bug in bugs if [f"shows {bug}"] not in by_test.values()]
 
 
 def main(paths: list[str]) -> int:
-    tests = every_test()
-    found = complaints(tests, (each for path in paths for each in json.loads(Path(path).read_text())))
-    print("\n".join(found) or f"All {len(tests):,} tests ran once and passed. None was skipped.")
-    return bool(found)
+    tests, bugs = every_test(), known_bugs()
+    outcomes = [each for path in paths for each in json.loads(Path(path).read_text())]
+    if found := complaints(tests, outcomes, bugs):
+        print("\n".join(found))
+        return 1
+    passed = sum(outcome == "passed" for _, outcome in outcomes)
+    print(
+        f"All {len(tests):,} tests ran once, and none was skipped. {passed:,} passed,"
+        f" and {len(tests) - passed} failed as expected for the {len(bugs)} known issues."
+    )
+    return 0
 
 
 if __name__ == "__main__":

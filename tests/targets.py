@@ -58,7 +58,7 @@ def _deal_longest_first(items: list[pytest.Item], longest_first: tuple[str, ...]
 def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter, config: pytest.Config) -> None:
     if path := config.getoption("outcomes"):
         outcomes = [
-            (report.nodeid, outcome)
+            (report.nodeid, f"shows {report.wasxfail}" if outcome == "xfailed" else outcome)
             for outcome in ("passed", "failed", "error", "skipped", "xfailed", "xpassed")
             for report in terminalreporter.stats.get(outcome, ())
         ]

@@ -18,6 +18,17 @@ import pytest
 def test_on(protocol): ...
 def test_without_its_program(): pytest.skip("no such program")
 """
+PLANTED_BUGS = """
+from tests.support.known import known_bug, promised
+
+@known_bug("A1")
+def test_open():
+    with promised(): assert False
+@known_bug("A2")
+def test_with_a_broken_set_up(): assert False
+@known_bug("A3")
+def test_mended(): ...
+"""
 
 
 @pytest.mark.parametrize("name", ["slow.txt", "long.txt"])
@@ -32,12 +43,16 @@ def test_every_line_of_a_list_names_a_test(name: str) -> None:
     assert [start for start in listed(name) if not is_found(start)] == []
 
 
-def test_a_rival_is_left_to_the_long_target_and_a_skipped_test_is_named(tmp_path: Path) -> None:
-    (tmp_path / "test_planted.py").write_text(PLANTED)
+def run_planted(tmp_path: Path, tests: str) -> subprocess.CompletedProcess[str]:
+    (tmp_path / "test_planted.py").write_text(tests)
     command = [sys.executable, "-m", "pytest", "-c", ROOT / "pyproject.toml", f"--rootdir={tmp_path}", "."]
     options = "-m", "not long", "--numprocesses=1", "--outcomes=seen.json"
-    done = subprocess.run([*command, *options], cwd=tmp_path, capture_output=True, text=True, check=True)
-    assert "SKIPPED test_planted.py::test_without_its_program" in done.stdout
+    return subprocess.run([*command, *options], cwd=tmp_path, capture_output=True, text=True)
+
+
+def test_a_rival_is_left_to_the_long_target_and_a_skipped_test_is_named(tmp_path: Path) -> None:
+    done = run_planted(tmp_path, PLANTED)
+    assert done.returncode == 0 and "SKIPPED test_planted.py::test_without_its_program" in done.stdout
     assert json.loads((tmp_path / "seen.json").read_text()) == [
         ["test_planted.py::test_on[guided]", "passed"],
         ["test_planted.py::test_without_its_program", "skipped"],
@@ -46,9 +61,23 @@ def test_a_rival_is_left_to_the_long_target_and_a_skipped_test_is_named(tmp_path
 
 def test_the_tally_takes_only_a_test_that_ran_once_and_passed() -> None:
     outcomes = [("a", "passed"), ("b", "skipped"), ("d", "passed"), ("d", "passed"), ("module", "skipped")]
-    assert complaints("abcd", outcomes) == [
+    assert complaints("abcd", outcomes, []) == [
         "skipped: b",
         "not run: c",
         "passed and passed: d",
         "skipped: module",
     ]
+
+
+def test_a_known_bug_is_excused_only_while_it_breaks_its_promise(tmp_path: Path) -> None:
+    run_planted(tmp_path, PLANTED_BUGS)
+    assert dict(json.loads((tmp_path / "seen.json").read_text())) == {
+        "test_planted.py::test_open": "shows A1",
+        "test_planted.py::test_with_a_broken_set_up": "failed",
+        "test_planted.py::test_mended": "failed",
+    }
+
+
+def test_the_tally_takes_exactly_the_bugs_that_are_listed() -> None:
+    outcomes = [("a", "shows A1"), ("b", "shows A2"), ("c", "passed")]
+    assert complaints("abc", outcomes, ["A1", "A3"]) == ["shows A2: b", "no test shows the known issue A3"]

@@ -1,0 +1,164 @@
+"""Open bugs of the mote and its daemon."""
+
+import shutil
+import socket
+from contextlib import closing, suppress
+
+import pytest
+
+from frostline.csv_files import rows_of
+from frostline.device.coprocessor import session
+from frostline.device.coprocessor.line import Line, pack
+from frostline.device.coprocessor.messages import Report
+from frostline.device.radio import RadioDown
+from frostline.formats.frames import RosterRequest
+from frostline.formats.survey import BLOCK_BYTES, FRAMES_PER_HOUR, HOUR_S
+from frostline.mote.ports import Refused
+from frostline.mote.storage.log import number_in_header
+from frostline.testbed.flash import MemoryFlash, snapshot_of
+from tests.support.bench import SIX
+from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
+from tests.support.mote_host import MoteHost
+from tests.support.small_mesh import FailingFlash
+
+ALL = range(6)
+MINUTE_S = 60
+
+
+@known_bug("M9")
+def test_boards_that_are_all_set_up_again_before_any_flight_hide_no_loss(tmp_path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch)
+    desk.provision()
+    shutil.copytree(tmp_path / "motes", tmp_path / "copies")
+    desk.start(*ALL)
+    hour = desk.sealed.pop(reading := desk.seal(2))  # so that the desk leaves the judging to this test
+    desk.kill(*ALL)
+    desk.start(*ALL, out="copies")
+    desk.seal(3)
+    desk.fly()
+    readings, verdicts = desk.export()
+    with promised():
+        assert reading in readings or verdicts[hour] != "complete"
+
+
+def blocks_in_order(image: bytes) -> list[int]:
+    numbers = {block: number_in_header(held, block) for block, held in enumerate(snapshot_of(image)) if held}
+    return sorted(numbers, key=numbers.__getitem__)
+
+
+@known_bug("M10")
+def test_a_reading_is_dated_rightly_after_two_lost_blocks(tmp_path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch)
+    desk.provision()
+    desk.start(0, 1, 3, 4, 5)
+    desk.start(2, lead_hours=5)
+    while len(blocks_in_order(bytes(desk.hosts[2].flash.image))) < 3:  # so that the loss is no wipe
+        for _ in range(8):
+            desk.awake()[2].offer()
+        desk.seal(2)
+    desk.fly("--trust-clock")
+    assert abs(desk.error_s(2)) < MINUTE_S
+    desk.kill(2)
+    flash = tmp_path / "motes/2/flash"
+    with flash.open("r+b") as file:
+        for block in blocks_in_order(flash.read_bytes())[-2:]:
+            file.seek(block * BLOCK_BYTES)
+            file.write(b"\xff" * BLOCK_BYTES)
+    desk.start(2, lead_hours=5)
+    taken_at, reading = desk.now_s / HOUR_S, desk.awake()[2].offer()
+    desk.fly("--trust-clock")
+    desk.export()
+    [row] = [row for row in rows_of(tmp_path / "exports/readings.csv") if row["reading"] == reading]
+    with promised():
+        assert abs(float(row["at"]) - taken_at) < MINUTE_S / HOUR_S
+
+
+def share_sealed(desk: Desk, k: int, hours: range, flies_every: int) -> float:
+    """Of the k readings an hour that are offered in those hours, three hours after the last."""
+    readings = []
+    for hour in hours:
+        for number in range(k):
+            desk.until(hour + number / k)
+            with suppress(Refused):
+                readings.append(desk.awake()[(hour * k + number) % len(desk.hosts)].offer())
+        if hour % flies_every == 0:
+            desk.fly("--trust-clock")
+    desk.wait(3 * HOUR_S)
+    sealed = {reading for host in desk.hosts.values() for reading, fate in host.notices if fate == "sealed"}
+    return len(sealed.intersection(readings)) / (k * len(hours))
+
+
+@known_bug("M11")
+def test_sealing_goes_on_with_a_long_window_and_every_flight_on_time(tmp_path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch, (*SIX, "--readings-per-hour", 8, "--window-hours", 168))
+    desk.provision()
+    desk.start(*ALL)
+    share = share_sealed(desk, 3, range(1, 360), flies_every=140)
+    with promised():
+        assert share >= 0.99
+
+
+@known_bug("M12")
+def test_an_upload_does_not_take_the_place_of_the_usual_readings(tmp_path, monkeypatch) -> None:
+    desk = Desk(tmp_path, monkeypatch, ("--motes", 12, "--readings-per-hour", 12))
+    desk.provision()
+    desk.start(*range(12))
+    for host in list(desk.awake().values()) * 168:
+        with suppress(Refused):
+            host.offer()
+    share = share_sealed(desk, 12, range(1, 53), flies_every=12)
+    with promised():
+        assert share >= 0.99
+
+
+@known_bug("M13")
+def test_frames_that_could_not_be_counted_on_flash_count_after_a_boot(host: MoteHost) -> None:
+    def pester(host: MoteHost) -> int:
+        for _ in range(1_000):
+            host.hear(1, RosterRequest(0))
+            host.wait(1.4)
+        return len(host.sent)
+
+    image = host.flash.snapshot()
+    host = MoteHost(FailingFlash(MemoryFlash(image), "program"), 1)
+    host.wait(2 * HOUR_S)
+    host.sent.clear()
+    sent = pester(host) + pester(MoteHost(MemoryFlash(image), host.clock_s + 1))
+    with promised():
+        assert sent <= FRAMES_PER_HOUR
+
+
+@known_bug("M14")
+def test_a_line_that_takes_no_bytes_is_given_up_in_time(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The co-processor goes on repeating its report. Time is counted by the waits that the host asks for."""
+    near, far = socket.socketpair()
+    line = Line(near.detach(), "stalled")
+    host, waits_s = session.Session(line, 0), []
+    report = pack(Report(host._number, 1, 0, None, None))
+
+    def send(_message: object, patience_s: float = 0.0) -> None:
+        waits_s.append(patience_s)
+        far.send(report)
+
+    monkeypatch.setattr(line, "send", send)
+    monkeypatch.setattr(session, "_REPEAT_REAL_S", 1.0)
+    with far, closing(line):
+        host.wait(0)
+        host.reply(0)
+        with pytest.raises(RadioDown):
+            monkeypatch.setattr(session.time, "monotonic", lambda: sum(waits_s))
+            host.wait(0)
+    with promised():
+        assert sum(waits_s) <= 3 * session._PATIENCE_REAL_S
+
+
+@known_bug("M15")
+def test_a_fast_clock_expires_no_reading_within_its_window(host: MoteHost) -> None:
+    """The clock runs 1.7 times as fast as it should, and the drone comes after 30 hours of the 48."""
+    host.tell_time(0)
+    reading = host.offer()
+    host.wait(1.7 * 30 * HOUR_S)
+    host.visit(30 * HOUR_S)
+    with promised():
+        assert (reading, "expired") not in host.notices
