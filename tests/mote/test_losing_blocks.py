@@ -279,7 +279,7 @@ class Life:
             assert store.add_codeword(BatchName(self.rounds, 0, number, 0), created, bytes(range(140)))
         store.save_state()
         self.owed[self.rounds] = created
-        store.set_outcome(RoundName(self.rounds, 0), (1 << BATCHES) - 1)
+        store.set_outcome(RoundName(self.rounds, 0), (1 << BATCHES) - 1, self.rounds, accepted=800)
 
     def check(self) -> None:
         store = self.store

@@ -96,7 +96,7 @@ def storing_nothing(motes: Container[int]) -> type[Mote]:
         def __init__(self, *arguments: Any) -> None:
             super().__init__(*arguments)
             if self.config.mote in motes:
-                self.store.add_codeword = lambda *_: False
+                self.store.add_codeword = self.store.add_copy = lambda *_: False
 
     return Empty
 

@@ -124,18 +124,30 @@ def usual_slack(quorum: int) -> int:
     return 4 + quorum // 100
 
 
-def fewest_holders(in_service: int, roster: int, holders: int, spare: int = 0, non_voting: int = 0) -> int:
+def fewest_holders(
+    in_service: int, roster: int, holders: int, spare: int = 0, non_voting: int = 0, in_doubt: int = 0
+) -> int:
     """How many members: most of the roster, so that a roll call can close it, and enough for promise 1.
 
-    That asks for `holders` besides the source, and for half that number outside any quarter of the basin.
+    Members `in_doubt` may have left this roster, so they are no part of that majority.
+    Promise 1 asks for `holders` besides the source, and for half that number outside any quarter of the basin.
     Non-voting motes will do.
     """
     spread = max(holders, in_service // 4 + -(-holders // 2)) + 1 + spare
-    return max(roster // 2 + 1, spread - non_voting)
+    return max(roster // 2 + 1 + in_doubt, spread - non_voting)
 
 
 def backed_needed(
-    in_service: int, roster: int, quorum: int, blind: int, holders: int, spare: int = 0, non_voting: int = 0
+    in_service: int,
+    roster: int,
+    quorum: int,
+    blind: int,
+    holders: int,
+    spare: int = 0,
+    non_voting: int = 0,
+    in_doubt: int = 0,
 ) -> int:
     """How many members must hold a backed codeword of a batch for it to seal (promises 1 and 2)."""
-    return max(roster - quorum + blind + 1, fewest_holders(in_service, roster, holders, spare, non_voting))
+    return max(
+        roster - quorum + blind + 1, fewest_holders(in_service, roster, holders, spare, non_voting, in_doubt)
+    )

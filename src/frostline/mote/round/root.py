@@ -37,10 +37,12 @@ class SealRule(NamedTuple):
     def blind_max(self, indexed: int, motes_per_row: int) -> int:
         return self.strategy.blind_max(indexed, self.shape, motes_per_row)
 
-    def votes_needed(self, assignment: Assignment, spare: int, non_voting: int) -> int:
+    def votes_needed(self, assignment: Assignment, spare: int, non_voting: int, in_doubt: int = 0) -> int:
         members, in_service = self.electorate
         blind = self.blind_max(assignment.indexed, assignment.motes_per_row)
-        return backed_needed(in_service, members, self.quorum, blind, self.holders, spare, non_voting)
+        return backed_needed(
+            in_service, members, self.quorum, blind, self.holders, spare, non_voting, in_doubt
+        )
 
     def cannot_seal(self, assignment: Assignment, lost: int) -> bool:
         """Whether the loss of so many votes leaves too few, in a round that set out to seal something."""
@@ -95,13 +97,10 @@ class Root:
         members, in_service = self._rule.electorate
         non_voting = self._report.indexed - self._report.members
         spare = self._rule.spare_holders
-        holders = fewest_holders(in_service, members, self._rule.holders, spare, non_voting)
-        return self._report.members >= max(holders, self._sure_majority)
-
-    @property
-    def _sure_majority(self) -> int:
-        """So many members include most of the roster without those in doubt, so it cannot have closed."""
-        return self._rule.electorate.members // 2 + 1 + self._report.in_doubt
+        holders = fewest_holders(
+            in_service, members, self._rule.holders, spare, non_voting, self._report.in_doubt
+        )
+        return self._report.members >= holders
 
     def _motes_per_row(self, indexed: int, blind_allowed: int) -> int:
         """In trouble more motes may fail unnoticed, but not so many as would double the rank to send."""
@@ -143,8 +142,8 @@ class Root:
             accepted=count.accepted,
         )
         if assignment.can_seal:
-            needed = self._rule.votes_needed(assignment, self._rule.spare_holders, count.non_voting)
-            needed = max(needed, self._sure_majority)
+            spare = self._rule.spare_holders
+            needed = self._rule.votes_needed(assignment, spare, count.non_voting, self._report.in_doubt)
             passed = sum(1 << number for number, votes in enumerate(count.backed) if votes >= needed)
             decision = decision._replace(outcome=Outcome.SEALED, passed=passed)
             self._explain(decision, self._obstacle(assignment, passed), min(count.backed, default=0), needed)
