@@ -114,7 +114,7 @@ class Replay:
             created = max(store.clock.timestamp((rounds - place) * HOUR_S), min(place, _FILLED_AFTER_S))
             for number in range(batches):
                 store.add_codeword(BatchName(*name, number, 0), created, bytes(range(shape.row_bytes)))
-            store.set_outcome(name, (1 << batches) - 1)
+            store.set_outcome(name, (1 << batches) - 1, accepted=self._config.readings_per_hour)
         store.sync()
         store.scrub()  # as it would have done every few hours
 

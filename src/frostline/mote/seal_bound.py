@@ -130,8 +130,8 @@ def fewest_holders(
     """How many members: most of the roster, so that a roll call can close it, and enough for promise 1.
 
     Members `in_doubt` may have left this roster, so they are no part of that majority.
-    Promise 1 asks for `holders` besides the source, and for half that number outside any quarter of the basin.
-    Non-voting motes will do.
+    Promise 1 asks for `holders` besides the source, and for half that number outside any quarter of the
+    basin. Non-voting motes will do.
     """
     spread = max(holders, in_service // 4 + -(-holders // 2)) + 1 + spare
     return max(roster // 2 + 1 + in_doubt, spread - non_voting)
