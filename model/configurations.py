@@ -43,6 +43,8 @@ _LOSSES_AND_A_ROLL_CALL = "OBSERVED=0 ROLL_CALLS=1 CRASHING=4 LOSING=4 WITHOUT_A
 _OTHERS_LOSSES = "OBSERVED=3 ROLL_CALLS=2 CRASHING=3 LOSING=3"
 _OVERLAP = "OBSERVED=0 MOTES=3 OVERLAP=2 CRASHING=1 LOSING=1"
 _STALLED_ROSTERS = "OBSERVED=0 MOTES=3 OVERLAP=1 ROLL_CALLS=2"
+_WIPES = "ROLL_CALLS=2 CRASHING=1 LOSING=1 WIPES_ONLY DOUBT WITHOUT_ASSUMPTION_4"
+_ADDITION_AND_WIPES = "ADDED=2 ROLL_CALLS=1 CRASHING=2 LOSING=2 WIPES_ONLY DOUBT WITHOUT_ASSUMPTION_4"
 _COPIES = "CRASHING=4 LOSING=1 COPIES"
 
 # The longest come first, so that the cores finish together.
@@ -64,6 +66,8 @@ CONFIGURATIONS = (
     _holds("retirement-and-a-loss", "OBSERVED=0 ROLL_CALLS=1 RETIREMENTS=2 CRASHING=1 LOSING=1"),
     _holds("quorum-of-three", "MOTES=5 QUORUM=3 ROLL_CALLS=2"),
     _holds("quorum-of-three-and-a-loss", "OBSERVED=0 MOTES=5 QUORUM=3 ROLL_CALLS=1 CRASHING=1 LOSING=1"),
+    _holds("wipes", _WIPES),
+    _holds("addition-and-wipes", _ADDITION_AND_WIPES),
     _holds("a-copied-image", _COPIES),
     _holds("replacement", _REPLACEMENT),
     _holds("addition-and-losses", "OBSERVED=3 ADDED=1 ROLL_CALLS=2 CRASHING=3 LOSING=3"),
@@ -73,9 +77,9 @@ CONFIGURATIONS = (
     _of_dating(_holds("dating", "")),
     Configuration(
         "addition-without-assumption-4",
-        "ADDED=2 ROLL_CALLS=1 TELLS_ALL CRASHING=2 LOSING=2 WITHOUT_ASSUMPTION_4",
+        "ADDED=2 ROLL_CALLS=1 TELLS_ALL CRASHING=2 LOSING=2 DOUBT WITHOUT_ASSUMPTION_4",
         finds=True,
-        story=("makes roster 1", "is wiped|rolls back", "under roster 0", "is sealed", FALSE_COMPLETE),
+        story=("makes roster 1", "rolls back", "under roster 0", "is sealed", FALSE_COMPLETE),
     ),
     Configuration(
         "old-rejoin-complete",
@@ -91,9 +95,9 @@ CONFIGURATIONS = (
     ),
     Configuration(
         "without-assumption-4",
-        "ROLL_CALLS=2 TELLS_ALL CRASHING=1 LOSING=1 WITHOUT_ASSUMPTION_4",
+        "ROLL_CALLS=2 TELLS_ALL CRASHING=1 LOSING=1 DOUBT WITHOUT_ASSUMPTION_4",
         finds=True,
-        story=("makes roster 2", "is wiped|rolls back", "under roster 1", "is sealed", FALSE_COMPLETE),
+        story=("makes roster 2", "rolls back", "under roster 1", "is sealed", FALSE_COMPLETE),
     ),
     Configuration(
         "most-images-are-first",
@@ -103,6 +107,8 @@ CONFIGURATIONS = (
     ),
     _mutant("first-image-vouches", _COPIES, "is sealed", "first image back"),
     _mutant("a-quorum-begins-a-survey", _COPIES, "first image back", "proves continuity"),
+    _mutant("wiped-mote-is-sure", _ADDITION_AND_WIPES, "is wiped", "under roster 0", "is sealed"),
+    _mutant("any-roster-ends-doubt", _WIPES, "is wiped", "adopts roster 1", "is sealed"),
     _mutant("no-closure", _ROSTERS),
     _mutant("skips-ignored", _ROSTERS),
     _mutant("joins-old-rounds", _ROSTERS),

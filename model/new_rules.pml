@@ -37,6 +37,9 @@ inline boot(m) {
 }
 
 inline boot_blank(m) {
+#if defined(DOUBT) && !defined(MUTANT_WIPED_MOTE_IS_SURE)
+    M.flash.is_in_doubt = true;
+#endif
 #ifdef MUTANT_BLANK_IS_DEPLOYMENT
     deploy(m);
     M.booted = 0;
@@ -79,6 +82,9 @@ inline adopt(m, v) {
 #ifndef MUTANT_OLD_ROSTER_CLEARS
     M.lost_until = M.lost_until || M.flash.cleared_boot;
     save_state(m);
+#endif
+#ifdef MUTANT_ANY_ROSTER_ENDS_DOUBT
+    M.flash.is_in_doubt = false;
 #endif
     M.flash.version = v
 }
@@ -216,6 +222,7 @@ inline find_closed() {
 
 inline admit(m) {
     M.is_admitted = true;
+    M.flash.is_in_doubt = false;
     M.flash.cleared_boot = 0
 }
 

@@ -47,7 +47,8 @@ inline store_and_vote(m, r, stored) {
     :: R.is_watched && stored ->
         M.flash.holds = true;
         M.is_excused = M.is_excused && !M.is_member;
-        R.holders = R.holders + (M.is_member && MAY_BE_NEEDED(m, r))
+        R.holders = R.holders + (M.is_member && MAY_BE_NEEDED(m, r));
+        R.in_doubt = R.in_doubt + (M.is_member && MAY_BE_NEEDED(m, r) && M.flash.is_in_doubt)
     :: else
     fi;
     M.stage = VOTED;

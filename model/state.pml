@@ -35,7 +35,8 @@
 
 /* Other switches: OLD_RULES; OBSERVED, GOAL and ONLY_PROMISE_4 (promises.pml); WITHOUT_ASSUMPTION_4
  * (rounds.pml); TELLS_ALL, with which no roll call is cut short; COPIES, with which a mote that may be wiped
- * may also get its first image back; and the mutants of new_rules.pml.
+ * may also get its first image back; WIPES_ONLY, with which no mote is rolled back; DOUBT; and the mutants of
+ * new_rules.pml. Without DOUBT a wiped mote is part of a majority like any other, which only allows more.
  */
 
 #if OVERLAP
@@ -58,6 +59,7 @@ typedef Flash {
     bit holds;              /* a codeword of the watched batch */
     bit lost_until;               /* a timestamp */
     bit cleared_boot;       /* a timestamp */
+    bit is_in_doubt;        /* of its roster. A rollback is taken to end that, which is the worst case */
     byte last_vote        /* a round's name; under the old rules its serial */
 }
 
@@ -94,6 +96,7 @@ typedef Round {
     byte name;
     byte previous;
     byte holders;           /* members that have voted the watched batch */
+    byte in_doubt;          /* those of them that are */
     byte witnesses          /* under the old rules, the steady members in the tree */
 }
 
@@ -123,4 +126,4 @@ hidden byte label[MOTES];   /* for trails: which mote is where, since reduction.
 
 /* The seal's inequality, and a majority. One codeword decodes a batch here, so no holder is blind. */
 #define SEALS(r) (size[rounds[r].version] - rounds[r].holders < QUORUM \
-                  && 2 * rounds[r].holders > size[rounds[r].version])
+                  && 2 * (rounds[r].holders - rounds[r].in_doubt) > size[rounds[r].version])

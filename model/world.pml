@@ -47,6 +47,7 @@ inline copy(from, to) {
     to.holds = from.holds;
     to.lost_until = from.lost_until;
     to.cleared_boot = from.cleared_boot;
+    to.is_in_doubt = false;
     to.last_vote = from.last_vote
 }
 
@@ -73,7 +74,8 @@ inline wipe(m) {
 
 /* All that other motes can notice of a rollback is the boot, and the roster. */
 #define RELAPSE(v) STEP(M.may_lose && !M.is_observed && v < M.flash.version) \
-    printf("%c rolls back to roster %d\n", WHO, v); M.flash.version = v; reboot(m) END
+    printf("%c rolls back to roster %d\n", WHO, v); M.flash.version = v; M.flash.is_in_doubt = false; \
+    reboot(m) END
 
 inline suffer_fault(m) {
     if
@@ -86,6 +88,7 @@ inline suffer_fault(m) {
 #ifdef COPIES
     :: STEP(M.may_lose) printf("%c gets its first image back\n", WHO); restore(m, blank); boot_first_image(m) END
 #endif
+#ifndef WIPES_ONLY
     :: RELAPSE(1)
     :: RELAPSE(2)
     :: SNAPSHOT(0)
@@ -93,6 +96,7 @@ inline suffer_fault(m) {
 #if SNAPSHOTS > 1
     :: SNAPSHOT(1)
     :: ROLL_BACK(1)
+#endif
 #endif
 #endif
     fi
