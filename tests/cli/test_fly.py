@@ -14,7 +14,7 @@ from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.testbed.replayed_motes import fly_all_again
 from tests.support.commands import assert_one_line, program, shown_on_a_terminal
-from tests.support.small_mesh import play_mesh
+from tests.support.small_mesh import breaches, play_mesh
 
 # The program itself, which is killed inside the transaction of its hundredth codeword.
 DOOMED = """
@@ -109,7 +109,10 @@ def test_a_gap_is_said_aloud_by_the_flight_the_export_and_the_report(tmp_path: P
     hours = [(row["verdict"], row["complete_until_flight"]) for row in rows_of(tmp_path / "hours.csv")]
     assert hours == 2 * [("unconfirmed", "0")] + 2 * [("unconfirmed", "")] + 4 * [window]
     assert said in program("report", run, "--quick", check=True).stdout
-    assert "hours are incomplete" in (run / "report.html").read_text()
+    # With no visit since the wipe, every mote doubts its roster, so readings wait and are reported as late.
+    assert breaches(run).keys() == (set() if is_dated else {"7"})
+    page = (run / "report.html").read_text()
+    assert 'id="gaps"' in page and ("hours are incomplete" if is_dated else "1 check breached") in page
     gaps = [outcome.gaps for outcome in fly_all_again(run, tmp_path / "again.sqlite")]
     assert gaps == [[], *is_dated * [[(0, 3)]], [(0, last)]]
 
