@@ -29,9 +29,7 @@ def brief(rosters: Rosters, motes: Iterable[int], now_s: float, survey: Survey =
 
 
 def horizon_s(rosters: Rosters, mote: int, lost_s: int = 0, missed_s: int = LAST_S) -> float:
-    return rosters.horizon_s(
-        mote, FreshnessReport(rosters.standing.version, lost_s, missed_s, 0, 0, 0, 0, b"")
-    )
+    return rosters.horizon_s(mote, FreshnessReport(rosters.standing.version, lost_s, missed_s, 0, 0, 0, 0))
 
 
 def test_a_roll_call_needs_more_than_half_of_the_roster_and_a_quorum_in_all(rosters):
@@ -110,5 +108,5 @@ def test_a_roster_closes_only_when_it_has_in_every_stripe():
 @pytest.mark.parametrize("version", [0, 2])
 def test_a_mote_of_another_version_does_not_count(rosters, version):
     rosters.call_roll(SMALL, range(40), 0)
-    assert rosters.horizon_s(0, FreshnessReport(version, 0, 0, 0, 0, 0, 0, b"")) == inf
+    assert rosters.horizon_s(0, FreshnessReport(version, 0, 0, 0, 0, 0, 0)) == inf
     assert horizon_s(rosters, 0, lost_s=LAST_S) == inf

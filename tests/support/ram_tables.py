@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, get_args
 
 from frostline.formats.csl import MESSAGES_BYTES
 from frostline.formats.frames import BATCHES_MAX, HELPERS_MAX, MAC_BYTES, Phase, SubtreeReport, SummaryEntry
+from frostline.formats.id_set import ID_SET_BYTES, NAMED_IDS
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, FRAME_BYTES, HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
@@ -33,6 +34,7 @@ from frostline.mote.repair import anti_entropy, freshness, proxy
 from frostline.mote.repair.server import COPIES_PER_REQUEST
 from frostline.mote.round import detour, election, parent_selection, query
 from frostline.mote.round.aggregate import without_sums
+from frostline.mote.round.census import HELD_BYTES_MAX
 from frostline.mote.round.collect import COLLECTED_MAX
 from frostline.mote.round.commit import Disseminating
 from frostline.mote.round.tree import CALLED_CHILDREN_MAX, CHILDREN_MAX
@@ -52,6 +54,7 @@ _WITHIN = "an entry of"
 _COUNTED_ELSEWHERE = {
     # Held to their caps by `tables`
     *("Disseminator._open", "Collector._collected", "Child.fragments", "Collector.forwarded"),
+    *("Census._sets", "Census._packed", "Child.id_fragments"),
     *("Store.readings", "Store.rounds", "RoundIndex.addresses", "Store.roster_parts", "NeighbourTable.table"),
     *("Tree.children", "Telemetry.events", "Telemetry.counters"),
     *("Peers.table", "Outbox.queues", "Queue.messages", "Queue.sent", "Queue.train", "Agenda.steps"),
@@ -61,7 +64,7 @@ _COUNTED_ELSEWHERE = {
     *("Mote.outbox", "Mote.notices"),
 }
 # The fields of a child's report, besides its join nonce, that a parent still keeps when it takes a vote.
-_KEPT_OF_A_REPORT = sum(without_sums(SubtreeReport(*[1] * len(SubtreeReport._fields)))[1:])
+_KEPT_OF_A_REPORT = without_sums(SubtreeReport(*[1] * len(SubtreeReport._fields)))[1:].count(1)
 
 
 class Table(NamedTuple):
@@ -116,9 +119,12 @@ def tables(config: MoteConfig, shape: BatchShape) -> dict[str, Table]:
             lambda mote: len(mote.radio.neighbours.table),
         ),
         # Id, join nonce, report, vote with 27 shortfalls, ranges, and when it was last heard and probed.
-        # Then whether it has answered, why it was dropped, whether it is grafted, and its carrier.
+        # Then whether it has answered, why it was dropped, whether it is grafted, its carrier, and its
+        # tries to give its ids.
         # The rest of the report shares its room with the vote, which `assert_within_caps` holds the mote to.
-        "children": Table(children, 55 + _KEPT_OF_A_REPORT * 16 + (106 + 27 * 12) + 48 + 32 + 10, _children),
+        "children": Table(
+            children, 55 + _KEPT_OF_A_REPORT * 16 + (106 + 27 * 12) + 48 + 32 + 10 + 9, _children
+        ),
         # The type, and the fields of the largest: a nonce, two words and five counts.
         "events": Table(QUEUED_MAX, 5 + 32 + 2 * 3 + 5 * 16, lambda mote: len(mote.events)),
         "counters": Table(len(get_args(MoteEvent)), 32, lambda mote: len(mote.telemetry.counters)),
@@ -214,6 +220,11 @@ def assert_within_caps(mote: Mote) -> None:
     if current := mote.election.round:
         forwarded = len(current._collecting.collector.forwarded) // READING_BYTES
         assert forwarded < mote.shape.readings, f"{forwarded} forwarded readings"
+        census = current._collecting.census
+        held = [data for child in current.tree.children.values() for data in child.id_fragments.values()]
+        assert sum(map(len, [*held, *census._sets.values()])) <= HELD_BYTES_MAX
+        assert census._ids.bit_length() <= NAMED_IDS
+        assert not _open_batches(mote) or not (held or census._sets or census._packed), "ids beside codewords"
     if _open_batches(mote):
         assert not mote.election.round._collecting.collector.forwarded, "forwarded readings beside codewords"
 
@@ -327,13 +338,16 @@ def packed_bytes(config: MoteConfig, shape: BatchShape) -> dict[str, int]:
     """Of every table at its cap. Their sum is what promise 6 holds to 64 KB."""
     large = tables(config, shape)
     sizes = {name: table.size_bytes for name, table in large.items()}
-    # These are gone before a mote has any open codeword, so they share that room.
+    # These and the ids of its subtree are gone before a mote has any open codeword, so they share that room.
+    # The children's ids are merged into one set before any readings are forwarded.
     forwarded = (shape.readings - 1) * READING_BYTES
     at_boot = EXTRA_ROUNDS_AT_BOOT * large["shelves"].entry_bits // 8 + 2 * BLOCK_BYTES
     # A train that is being received takes only the room that open codewords leave, or else one frame.
     train = outbox.TRAIN_FRAMES * (FRAME_BYTES + 1) * (config.link_layer == DEFAULT_SLEEPING)
     sizes["open codewords"] = max(
-        sizes["open codewords"] + FRAME_BYTES * (train > 0), forwarded + train, at_boot
+        sizes["open codewords"] + FRAME_BYTES * (train > 0),
+        max(forwarded, HELD_BYTES_MAX) + ID_SET_BYTES + train,
+        at_boot,
     )
     small_bits = sum(table.cap * table.entry_bits for table in small_tables(config, shape).values())
     return sizes | {"small tables": -(-small_bits // 8)}

@@ -132,7 +132,7 @@ def lines_of(
     if facts["replaced"]:
         yield (
             f"motes {some_motes(facts['replaced'], geography)} have another flash than when last met, and are"
-            " behind; if they were not wiped or replaced, two devices share an id"
+            " behind; if they were not wiped, restored or replaced, two devices share an id"
         )
     yield from retired_lines(facts, geography)
     if facts["suspects"]:

@@ -33,12 +33,13 @@ from frostline.mote.events import (
     MoteEvent,
     ReadingRefused,
     ReadingsExpired,
+    TwinFound,
     VisitRefused,
 )
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 
-_WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired
+_WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
 
 _log = logging.getLogger("frostline.mote")

@@ -122,14 +122,14 @@ class Rosters:
             if now_s is not None and max(one.wanted) <= 0:
                 self._close(one, survey.deployed, now_s)
 
-    def note_life(self, mote: int, life: int, now_s: float | None) -> float:
+    def note_life(self, mote: int, life: int, now_s: float | None, is_another: bool = False) -> float:
         """Return the time before which this flash vouches for nothing, whatever it says itself.
 
         One that replaced another lacks what that voted for, even if it began as a first image.
         """
         if life and mote not in self.lives:
             self.lives[mote] = life
-        if self.lives.get(mote, 0) != life:
+        if is_another or self.lives.get(mote, 0) != life:
             if now_s is None:
                 return inf
             self.lives[mote], self.replaced_s[mote] = life, date_of(now_s)

@@ -188,11 +188,14 @@ class VisitClient:
         sync = visit.TimeSync(*bracket_s, admitted, expected)
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = context.clock.is_trusted
+        # If it missed the last visit, the drone met another device then, though the two may share a life.
+        if has_missed_a_visit := self.freshness.visited_s + _PROMPT_S < rosters.set_s.get(self.mote, 0):
+            context.replaced.add(self.mote)
         if self.was_told_time and self.report.life:
             rosters.set_s[self.mote] = sync.earliest_s
         now_s = context.trusted_now_s()
         rosters.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
-        replaced_s = rosters.note_life(self.mote, self.report.life, now_s)
+        replaced_s = rosters.note_life(self.mote, self.report.life, now_s, has_missed_a_visit)
         self.horizon_s = max(rosters.horizon_s(self.mote, self.freshness), replaced_s)
 
     def _note_report(self) -> None:

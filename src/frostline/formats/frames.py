@@ -22,6 +22,7 @@ CODED_BYTES = FRAME_BYTES - MAC_BYTES - 1  # the room in a Coded frame
 HELPERS_MAX = 6  # on a detour
 DETOUR_BYTES = FRAME_BYTES - MAC_BYTES - 8  # the room in a Detour, for its route and its message
 FRAGMENT_BYTES = DETOUR_BYTES - 2 * (HELPERS_MAX + 1) - 2  # the room in a Fragment, which must fit there
+ID_FRAGMENTS = 128  # Fragments from this number on carry ids, and not readings
 _FADED_MIN = 4  # motes that have needed a detour; fewer may just have poor links
 BATCHES_MAX = 42  # in one round; a bitmap of them takes six bytes
 SERIAL_MAX = (1 << 21) - 1  # of a round; three bytes last a century
@@ -208,7 +209,7 @@ class Reject(NamedTuple):
 
 
 class Fragment(NamedTuple):
-    """That row of the outer code over the readings that I forward to my parent."""
+    """That row of the outer code over the readings that I forward to my parent, or over my subtree's ids."""
 
     number: int
     data: bytes
@@ -233,6 +234,11 @@ class SubtreeReport(NamedTuple):
     readings_crc: int
     serial: int = 0  # the highest that any of its motes has heard
     in_doubt: int = 0  # members that may have lost a later roster (mote/storage/roster.py)
+    uncounted: int = 0  # motes that share an id with another, or may (mote/round/census.py)
+    twin: int = 0  # such an id plus one, or 0
+    id_bytes: int = 0  # the length of the `ids`, if they go as fragments
+    ids_crc: int = 0
+    ids: bytes = b""  # of the motes that take an index (id_set.py), unless I am a leaf
 
     @property
     def is_fading(self) -> bool:
@@ -245,10 +251,11 @@ class SubtreeReport(NamedTuple):
 
 
 class FragmentRequest(NamedTuple):
-    """I need so many more."""
+    """I need so many more, of your readings or else of your ids."""
 
     join_nonce: int
     fragments: int
+    id_fragments: int = 0
 
 
 class Assignment(NamedTuple):
@@ -266,6 +273,7 @@ class Assignment(NamedTuple):
     slot_steps: int  # between the launches of batches, so that few are in any mote's RAM at once
     max_age_hours: int
     is_fading: int = 0  # links come and go, so silence should be waited out
+    twin: int = 0  # as the reports named it
     own_index: int = 0
     first_batch: int = 0
     forwards_all: int = 0  # all the readings of these children are among those that I forwarded

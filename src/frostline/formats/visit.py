@@ -204,7 +204,8 @@ class FreshnessReport(NamedTuple):
     open_tick: int  # with the nonce, that round's name
     open_nonce: int
     pending: int  # its own readings that await a seal
-    digests: bytes
+    visited_s: int = 0  # the earliest true time of its last visit before this one
+    digests: bytes = b""
 
 
 class Data(NamedTuple):

@@ -123,6 +123,12 @@ class RoundEnded(NamedTuple):
     held_back: int
 
 
+class TwinFound(NamedTuple):
+    """Another device was in this round under this mote's id, so neither was counted."""
+
+    round: int
+
+
 class LinkDropped(NamedTuple):
     """This mote gave up a link of the round's tree."""
 
@@ -217,6 +223,7 @@ MoteEvent = (
     | RoundLeft
     | RoundDecided
     | RoundEnded
+    | TwinFound
     | LinkDropped
     | BudgetExhausted
     | FlashFailed

@@ -212,7 +212,6 @@ class MoteView:
     ) -> None:
         self.attachment = b""  # the host's, which goes into the health report unread
         self._telemetry = telemetry
-        self._booted_s = store.clock.monotonic_s
         self._shape = shape
         self._store = store
         self._freshness = freshness
@@ -223,10 +222,12 @@ class MoteView:
         self._open_round = open_round
         self._opened = store.clock.sample()
         self._opened_by_s = LAST_S  # in true time
+        self._visited_s = 0  # likewise, as the visit found it
 
     def begin_visit(self) -> None:
         self._opened = self._store.clock.sample()
         self._opened_by_s = LAST_S
+        self._visited_s = self._store.clock.visited_s
         self._freshness.roster.is_as_visit_found_it = True
         self._store.scrub()
 
@@ -260,7 +261,7 @@ class MoteView:
         count = self._telemetry.count
         vitals = Vitals(
             blocks_written=self._store.blocks_written,
-            up_s=int(self._store.clock.monotonic_s - self._booted_s),
+            up_s=int(self._store.clock.monotonic_s - self._store.booted_s),
             rounds_started=count(events.RoundStarted),
             rounds_joined=count(events.RoundJoined),
             rounds_left=count(events.RoundLeft),
@@ -288,7 +289,7 @@ class MoteView:
             open_tick=name.start_tick,
             open_nonce=name.nonce,
             pending=len(self._store.pending),
-            digests=b"",
+            visited_s=self._visited_s,
         )
 
     def index(self) -> Iterator[IndexEntry]:

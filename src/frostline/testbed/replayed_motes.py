@@ -126,7 +126,7 @@ class AnswerView:
         answer = self._answer
         pending = sum(not own.sealed for own in answer.readings)
         version = answer.roster_version
-        return FreshnessReport(version, self._lost_s, 0, answer.in_round_s, *answer.open_round, pending, b"")
+        return FreshnessReport(version, self._lost_s, 0, answer.in_round_s, *answer.open_round, pending)
 
     def index(self) -> Iterator[IndexEntry]:
         return iter(self._entries)

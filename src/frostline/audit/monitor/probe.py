@@ -40,5 +40,5 @@ def would_be_current(simulator: Simulator, mote: int) -> bool:
     rosters = simulator.drone.rosters
     now_s = mesh.now_s()
     lost_s, missed_s = core.freshness.preview(rosters.standing)
-    told = FreshnessReport(rosters.standing.version, lost_s, missed_s, 0, 0, 0, 0, b"")
+    told = FreshnessReport(rosters.standing.version, lost_s, missed_s, 0, 0, 0, 0)
     return rosters.horizon_s(mote, told) <= window_start_s(simulator.survey, now_s)

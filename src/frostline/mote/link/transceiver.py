@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from frostline.formats.cc2420 import OVERHEAD_BYTES
 from frostline.formats.frames import (
+    ID_FRAGMENTS,
     KINDS,
     Coded,
     Fragment,
@@ -62,7 +63,7 @@ class Transceiver:
     def send(self, message: Message, to: Sequence[int] = EVERYONE) -> None:
         """Past the budget a frame is dropped, which to the rest of the protocol is just loss."""
         kind = type(message)
-        is_bulk = kind is Coded or kind is Fragment
+        is_bulk = kind is Coded or (isinstance(message, Fragment) and message.number < ID_FRAGMENTS)
         if not self.budget.allows(is_bulk) or (kind is Join and not self.budget.take_join()):
             return
         if kind in self._numbered:

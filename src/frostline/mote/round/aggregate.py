@@ -3,10 +3,12 @@
 from typing import NamedTuple
 
 from frostline.formats.batch import AGE_HOURS_MAX
-from frostline.formats.frames import ACCEPTED_MAX, SERIAL_MAX, SubtreeReport, Vote, batches_in
+from frostline.formats.frames import ACCEPTED_MAX, SERIAL_MAX, Graft, SubtreeReport, Vote, batches_in
+from frostline.formats.survey import MOTES_MAX
 
 _SHORTFALLS_MAX = 27  # what fits a frame; further batches are counted as held by nobody
 _SUM_MAX = 1 << 34  # larger ones would overfill the parent's frame
+NO_REPORT = SubtreeReport(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0)
 
 
 def add_reports(own: SubtreeReport, below: list[SubtreeReport]) -> SubtreeReport:
@@ -17,6 +19,8 @@ def add_reports(own: SubtreeReport, below: list[SubtreeReport]) -> SubtreeReport
         members=sum(report.members for report in reports),
         unproven=sum(report.unproven for report in reports),
         in_doubt=sum(report.in_doubt for report in reports),
+        uncounted=sum(report.uncounted for report in reports),
+        twin=max(report.twin for report in reports),
         batches=sum(report.batches for report in reports),
         max_age_hours=min(max(report.max_age_hours for report in reports), AGE_HOURS_MAX),
         backlog=sum(report.backlog for report in reports),
@@ -27,18 +31,16 @@ def add_reports(own: SubtreeReport, below: list[SubtreeReport]) -> SubtreeReport
     )
 
 
-def without_sums(report: SubtreeReport) -> SubtreeReport:
+def without_sums(report: SubtreeReport | Graft) -> SubtreeReport:
     """What a parent keeps of a report once it has added it up. The rest of its room goes to the vote."""
-    return report._replace(
-        batch_budget=0,
-        max_age_hours=0,
-        backlog=0,
-        log_load_sum=0,
-        log_load_max=0,
-        faded=0,
-        readings_crc=0,
-        serial=0,
-        in_doubt=0,
+    return NO_REPORT._replace(
+        join_nonce=report.join_nonce,
+        motes=report.motes,
+        relay_only=report.relay_only,
+        members=report.members,
+        unproven=report.unproven,
+        batches=report.batches,
+        readings=report.readings,
     )
 
 
@@ -46,7 +48,8 @@ def is_plausible(report: SubtreeReport, deployed: int, batch_readings: int) -> b
     """A mote that rebooted and rejoined can be in two reports, which wastes an index and no more."""
     return (
         max(report.unproven, report.in_doubt) <= report.members <= report.indexed
-        and report.faded <= report.motes
+        and max(report.faded, report.uncounted) <= report.motes
+        and report.twin <= MOTES_MAX
         and 0 < report.motes <= 2 * deployed
         and report.readings < batch_readings
         and max(report.batches, report.backlog, report.log_load_sum, report.log_load_max) < _SUM_MAX

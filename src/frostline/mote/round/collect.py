@@ -3,30 +3,23 @@
 A mote lines up its own readings and those that its children forward, closes as many full batches as that
 makes, and forwards the rest to its parent. It remembers where each went, so that when the decision comes back
 it can tell each child whether all of that child's readings passed.
-
-What is forwarded is cut into n symbols and sent as rows of the outer code, so any n fragments will do.
 """
 
 from collections.abc import Iterable
 from typing import NamedTuple
-from zlib import crc32
 
-from frostline.coding import outer
-from frostline.coding.basis import combine, solve
 from frostline.formats.frames import FRAGMENT_BYTES, Fragment, SubtreeReport
 from frostline.formats.reading import READING_BYTES
+from frostline.mote.round.fragments import ROWS, Cut
 from frostline.mote.round.tree import Child
 from frostline.mote.storage.index import OwnReading
 from frostline.mote.storage.store import Store
 
 COLLECTED_MAX = 154  # readings of others, held in RAM; a mote's own stay on flash
-_FRAGMENT_NUMBERS = 128  # as many as one byte of a frame can name
 
 
-def _cut(readings: int) -> tuple[int, int]:
-    """How many symbols so many readings are cut into, and the bytes of each."""
-    symbols = -(-readings * READING_BYTES // FRAGMENT_BYTES)
-    return symbols, -(-readings * READING_BYTES // max(symbols, 1))
+def _cut(readings: int) -> Cut:
+    return Cut(readings * READING_BYTES, FRAGMENT_BYTES)
 
 
 class Passed(NamedTuple):
@@ -60,7 +53,7 @@ class Collector:
     def hold(self, child: Child, fragment: Fragment, children: Iterable[Child]) -> None:
         """Fragments take from the same room as readings. Those dropped for it are asked for again."""
         room_bytes = self._room_bytes - len(fragment.data) - sum(map(len, child.fragments.values()))
-        if room_bytes < 0 or fragment.number >= _FRAGMENT_NUMBERS or not fragment.data:
+        if room_bytes < 0 or fragment.number >= ROWS or not fragment.data:
             return
         child.fragments[fragment.number] = fragment.data
         for other in (other for other in children if other is not child):
@@ -72,20 +65,13 @@ class Collector:
 
     def collect(self, mote: int, child: Child, report: SubtreeReport) -> int:
         """Take a child's readings, or return how many more fragments that needs."""
-        symbols, symbol_bytes = _cut(report.readings)
-        if symbols * symbol_bytes > self._room_bytes:
+        cut = _cut(report.readings)
+        if cut.symbols * cut.symbol_bytes > self._room_bytes:
             child.fragments.clear()
             return 0  # with no place here, they will hear that they did not pass
-        fragments = {number: data for number, data in child.fragments.items() if len(data) == symbol_bytes}
-        child.fragments = fragments
-        if len(fragments) < symbols:
-            return symbols - len(fragments)
-        rows = b"".join(outer.row(number, symbols) + data for number, data in fragments.items())
-        content = solve(rows, symbols, symbols + symbol_bytes) if symbols else None
-        stream = (content or b"")[: report.readings * READING_BYTES]
-        fragments.clear()
-        if crc32(stream) != report.readings_crc:
-            return symbols  # a replayed fragment from before the child rebooted
+        stream = cut.join(child.fragments, report.readings_crc)
+        if isinstance(stream, int):
+            return stream
         self._places[mote] = range(len(self._collected), len(self._collected) + report.readings)
         self._collected += (stream[at : at + READING_BYTES] for at in range(0, len(stream), READING_BYTES))
         return 0
@@ -119,13 +105,12 @@ class Collector:
     @property
     def fragments_needed(self) -> int:
         """How many fragments the parent needs to decode what is forwarded."""
-        return _cut(len(self.forwarded) // READING_BYTES)[0]
+        return _cut(len(self.forwarded) // READING_BYTES).symbols
 
     def next_fragment(self) -> Fragment:
-        symbols, symbol_bytes = _cut(len(self.forwarded) // READING_BYTES)
-        content = self.forwarded.ljust(symbols * symbol_bytes, b"\0")
-        self._number = (self._number + 1) % _FRAGMENT_NUMBERS
-        return Fragment(self._number, combine(outer.row(self._number, symbols), content))
+        self._number = (self._number + 1) % ROWS
+        cut = _cut(len(self.forwarded) // READING_BYTES)
+        return Fragment(self._number, cut.row(self.forwarded, self._number))
 
     def passed(self, passed_here: int, forwarded_passed: bool) -> Passed:
         """`passed_here` is a bitmap of the batches that were closed here."""

@@ -18,6 +18,7 @@ from frostline.formats.frames import HELPERS_MAX, Graft, SubtreeReport, Vacancy,
 from frostline.mote.disseminate.base import Branch, Disseminator
 from frostline.mote.events import DropReason, Grafted, Telemetry
 from frostline.mote.link.retransmit import Retransmitter
+from frostline.mote.round.aggregate import without_sums
 from frostline.mote.round.detour import Call
 from frostline.mote.round.ranges import IndexRanges
 from frostline.mote.round.tree import Tree
@@ -27,7 +28,6 @@ from frostline.mote.time.timers import STEP_S, Action
 _RINGS = 2, 3, 4, 4, 6, 6, 3, 6, 4, 6  # how many helpers each call in turn may take
 _USUAL_CALLS = 5  # the rest are made only if the round cannot afford to lose those who have not answered
 _CALL_GAP_S = 2 * STEP_S  # longer by so much each time, so that all outlast the watch for a second lost relay
-_NO_REPORT = SubtreeReport._make([0] * len(SubtreeReport._fields))
 
 
 def graft_nonce(mote: int) -> int:
@@ -147,15 +147,7 @@ class Adopter:
         if not is_free or not is_valid or not tree.adopt(orphan, graft.join_nonce):
             return False
         child, lost = tree.children[orphan], tree.children[graft.lost]
-        child.report = _NO_REPORT._replace(
-            join_nonce=graft.join_nonce,
-            motes=graft.motes,
-            relay_only=graft.relay_only,
-            members=graft.members,
-            unproven=graft.unproven,
-            batches=graft.batches,
-            readings=graft.readings,
-        )
+        child.report = without_sums(graft)
         child.is_grafted = True
         if graft.is_carried and branch.indexed:  # only an index shows that it descends from this very child
             child.carrier = lost.carrier if lost.is_grafted else graft.lost

@@ -10,9 +10,9 @@ from functools import partial
 
 from frostline.formats.batch import BatchName, pack_batch
 from frostline.formats.frames import FULL_SHARE, Assignment, Decision, Outcome, RoundName, TreeBeacon, Vote
-from frostline.formats.survey import MoteConfig
+from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.events import RoundEnded, Telemetry
+from frostline.mote.events import RoundEnded, Telemetry, TwinFound
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.source import Source
 from frostline.mote.storage.flash import succeeds
@@ -121,6 +121,12 @@ class Participant:
             self._room = self._store.room_bytes() // self._shape.footprint
         if assignment.can_seal:
             self._note_previous(assignment.previous)
+
+    def note_twin(self) -> None:
+        """This mote's id was in the round twice. Soon after a boot, both may have been this device."""
+        if self.joined_s - self._store.booted_s > HOUR_S:
+            self._telemetry.report(TwinFound(self.name.nonce))
+            succeeds(self._store.disown)
 
     def _note_previous(self, previous: int) -> None:
         accepted = self._source.take_count(self.stripe)

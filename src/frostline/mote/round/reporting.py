@@ -7,12 +7,21 @@ from math import ceil
 from zlib import crc32
 
 from frostline.formats.batch import AGE_HOURS_MAX
-from frostline.formats.frames import Coded, Fragment, FragmentRequest, Phase, RankReport, SubtreeReport
+from frostline.formats.frames import (
+    ID_FRAGMENTS,
+    Coded,
+    Fragment,
+    FragmentRequest,
+    Phase,
+    RankReport,
+    SubtreeReport,
+)
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.survey import HOUR_S
 from frostline.mote.disseminate.base import LONG_BURST
 from frostline.mote.events import DropReason
 from frostline.mote.round.aggregate import add_reports, is_plausible, without_sums
+from frostline.mote.round.census import Census
 from frostline.mote.round.collect import Collector
 from frostline.mote.round.participant import Participant, Role
 from frostline.mote.round.phase import NOTHING_YET, RoundPhase
@@ -22,6 +31,7 @@ from frostline.mote.round.tree import Tree
 from frostline.mote.time.timers import STEP_S
 
 WATCHED_MOTES_MIN = 12  # a subtree this large and its parent watch over each other
+_ID_PATIENCE = 3  # times that for a child's readings, since its whole subtree is uncounted without its ids
 
 
 class Collecting(RoundPhase):
@@ -29,6 +39,7 @@ class Collecting(RoundPhase):
 
     def __init__(self, participant: Participant, tree: Tree, collector: Collector, cost: RelayCost) -> None:
         self.collector = collector
+        self.census = Census()
         self._participant = participant
         self._tree = tree
         self._cost = cost
@@ -38,8 +49,12 @@ class Collecting(RoundPhase):
 
     def on_fragment(self, sender: int, fragment: Fragment) -> None:
         child = self._tree.children.get(sender)
-        if child and not child.report:
+        if not child or child.report:
+            return
+        if fragment.number < ID_FRAGMENTS:
             self.collector.hold(child, fragment, self._tree.children.values())
+        elif self._tree.is_living_child(sender) and not child.is_named:
+            self.census.hold(child, fragment, self._tree.children.values())
 
     def on_rank_report(self, sender: int, report: RankReport) -> None:
         if child := self._tree.children.get(sender):
@@ -53,31 +68,40 @@ class Collecting(RoundPhase):
         return is_new
 
     def _take(self, sender: int, report: SubtreeReport) -> bool:
-        """Return False if the report is invalid, or if more of its readings have been asked for."""
+        """Return False if the report is invalid, or if more of its ids or readings have been asked for."""
         tree = self._tree
         child = tree.children[sender]
         is_valid = is_plausible(report, self._participant.config.deployed, self.collector.batch_readings)
         if report.join_nonce != child.join_nonce or not is_valid:
             tree.drop(sender, DropReason.INVALID_MESSAGE)  # it has another parent after all
             return False
+        # Ids and readings are left out if they take too long to come. Each fragment that comes earns a try.
+        tries = tree.radio.neighbours.retry_policy(sender).tries
+        missing = self.census.collect(sender, child, report)
+        if missing and child.id_tries < _ID_PATIENCE * tries + len(child.id_fragments):
+            child.id_tries += 1
+            tree.router.send(FragmentRequest(child.join_nonce, 0, missing), sender)
+            return False
         child.report_tries += 1
-        # Its readings are left out if they take too long to come. Each fragment that does come earns a try.
-        tries = tree.radio.neighbours.retry_policy(sender).tries + len(child.fragments)
-        is_in_time = child.report_tries < tries
+        is_in_time = child.report_tries < tries + len(child.fragments)
         if is_in_time and (missing := self.collector.collect(sender, child, report)):
             tree.router.send(FragmentRequest(child.join_nonce, missing), sender)
             return False
-        child.report = report
+        child.report = report._replace(ids=b"")
+        child.id_fragments.clear()
         return True
 
     def release(self) -> None:
         """The round is over, so the readings of others need no longer be kept in RAM."""
         self.collector = self.collector.emptied()
+        self.census.release()
 
     def aggregate(self) -> SubtreeReport:
         """Close this mote's batches, and add its own report to its children's."""
         below = [child.report for child in self._tree.children.values() if child.report]
         report = add_reports(self._own_report(), below)
+        own = None if self._participant.role is Role.RELAY_ONLY else self._participant.config.mote
+        report = self.census.close(own, self._tree.children, report)
         heavy = [
             mote
             for mote, child in self._tree.living_children()
@@ -122,31 +146,40 @@ class Reported(RoundPhase):
     """The phase in which a mote sends its report and its leftover readings, and awaits the assignment."""
 
     def __init__(
-        self, tree: Tree, convergecast: Convergecast, collector: Collector, report: SubtreeReport
+        self, tree: Tree, convergecast: Convergecast, collecting: Collecting, report: SubtreeReport
     ) -> None:
         self._tree = tree
         self._convergecast = convergecast
-        self._collector = collector
+        self._collector = collecting.collector
+        self._census = collecting.census
         self._report = report
         self._is_waiting = True
-        self._asked = 0, 0.0  # for how many fragments, and until when they may be on their way
+        self._asked = (
+            FragmentRequest(0, 0),
+            0.0,
+        )  # for which fragments, and until when they may be on their way
 
     def send(self) -> None:
         """A long burst into a link that may be dead waits until the parent asks for it."""
         is_unsure = self._tree.is_fading and self._tree.radio.overhears
         needed = self._collector.fragments_needed
-        self._send(0 if is_unsure and needed >= LONG_BURST else needed)
+        self._send(0 if is_unsure and needed >= LONG_BURST else needed, self._census.fragments_needed)
 
     def send_to_new_parent(self, report: SubtreeReport) -> None:
         self._report = report
         self.send()
 
-    def _send(self, fragments: int) -> None:
+    def _send(self, fragments: int, id_fragments: int) -> None:
         tree = self._tree
         assert tree.parent is not None
-        needed = min(fragments, self._collector.fragments_needed)
-        for _ in range(tree.radio.neighbours.with_redundancy(needed, tree.router.stand_in(tree.parent))):
-            tree.router.send(self._collector.next_fragment(), tree.parent)
+        wanted: list[tuple[Census | Collector, int]] = [
+            (self._census, id_fragments),
+            (self._collector, fragments),
+        ]
+        for stream, count in wanted:
+            needed = min(count, stream.fragments_needed)
+            for _ in range(tree.radio.neighbours.with_redundancy(needed, tree.router.stand_in(tree.parent))):
+                tree.router.send(stream.next_fragment(), tree.parent)
         self._convergecast.send_report(self._report)
 
     def awaited(self) -> list[int]:
@@ -156,11 +189,11 @@ class Reported(RoundPhase):
     def on_fragment_request(self, sender: int, request: FragmentRequest) -> None:
         """On a slow detour, copies of the report bring copies of the request."""
         tree = self._tree
-        has_crossed = request.fragments == self._asked[0] and tree.timers.now_s < self._asked[1]
+        has_crossed = request == self._asked[0] and tree.timers.now_s < self._asked[1]
         if sender == tree.parent and request.join_nonce == tree.join_nonce and not has_crossed:
             way_s = tree.router.round_trip_s(sender) / tree.timers.timeout_scale
-            self._asked = request.fragments, tree.timers.now_s + way_s
-            self._send(request.fragments)
+            self._asked = request, tree.timers.now_s + way_s
+            self._send(request.fragments, request.id_fragments)
 
     def on_report(self, sender: int, report: SubtreeReport) -> bool:
         _acknowledge(self._tree, sender, report)
@@ -177,6 +210,7 @@ class Reported(RoundPhase):
     def stop(self) -> None:
         self._is_waiting = False
         self._collector.forwarded = b""  # the parent has them, and codewords need their room
+        self._census.release()
         self._convergecast.stop()
 
 

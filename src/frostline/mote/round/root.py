@@ -74,7 +74,7 @@ class Root:
         rule = self._rule
         report = self._report
         indexed = max(report.indexed, 1)
-        blind_allowed = rule.quorum - 1 - (rule.electorate.members - report.members)
+        blind_allowed = rule.quorum - 1 - (rule.electorate.members - report.members + report.uncounted)
         motes_per_row = self._motes_per_row(indexed, blind_allowed)
         can_seal = self._has_enough_members() and rule.blind_max(indexed, motes_per_row) <= blind_allowed
         is_suddenly_costly = 2 * motes_per_row < self._last.motes_per_row
@@ -91,6 +91,7 @@ class Root:
             slot_steps=self._pacing.slot_steps(),
             max_age_hours=report.max_age_hours,
             is_fading=report.is_fading,
+            twin=report.twin,
         )
 
     def _has_enough_members(self) -> bool:
@@ -100,7 +101,7 @@ class Root:
         holders = fewest_holders(
             in_service, members, self._rule.holders, spare, non_voting, self._report.in_doubt
         )
-        return self._report.members >= holders
+        return self._report.members - self._report.uncounted >= holders
 
     def _motes_per_row(self, indexed: int, blind_allowed: int) -> int:
         """In trouble more motes may fail unnoticed, but not so many as would double the rank to send."""
@@ -144,6 +145,7 @@ class Root:
         if assignment.can_seal:
             spare = self._rule.spare_holders
             needed = self._rule.votes_needed(assignment, spare, count.non_voting, self._report.in_doubt)
+            needed += self._report.uncounted
             passed = sum(1 << number for number, votes in enumerate(count.backed) if votes >= needed)
             decision = decision._replace(outcome=Outcome.SEALED, passed=passed)
             self._explain(decision, self._obstacle(assignment, passed), min(count.backed, default=0), needed)
@@ -154,7 +156,7 @@ class Root:
     def _witnesses_needed(self) -> int:
         """A witness that no round came before is a first image, and a quorum of those may be copies."""
         most = 0 if self._previous else self._rule.electorate.members // 2 + 1
-        return max(self._rule.quorum, most)
+        return max(self._rule.quorum, most) + self._report.uncounted
 
     def _obstacle(self, assignment: Assignment, passed: int) -> Obstacle:
         if passed != assignment.every_batch:

@@ -144,7 +144,7 @@ class Round:
         self.tree.radio.layer.note_subtree(report.motes, self.tree.parent)
         self.tree.helper.is_large_relay = 4 * report.motes > self.participant.config.quorum
         self.tree.is_fading |= report.is_fading
-        reported = Reported(self.tree, self._convergecast, self._collecting.collector, report)
+        reported = Reported(self.tree, self._convergecast, self._collecting, report)
         self._enter(RoundTrigger.CHILDREN_REPORTED, reported)
         if self.tree.parent is not None:
             reported.send()
@@ -159,6 +159,8 @@ class Round:
         collector = self._collecting.collector
         self._phase.stop()
         self.participant.take_assignment(assignment)
+        if assignment.twin == self.tree.radio.mote + 1 and not self.tree.has_changed_parent:
+            self.participant.note_twin()
         self.tree.is_fading |= assignment.is_fading > 0
         self.tree.has_assignment = True
         self.ranges = ranges = IndexRanges(assignment, self.tree, collector, self.participant)

@@ -55,6 +55,9 @@ class Child:
     is_grafted: bool = False
     carrier: int | None = None  # if grafted: the first child whose forwarded readings include all of its own
     fragments: dict[int, bytes] = field(default_factory=dict)
+    id_fragments: dict[int, bytes] = field(default_factory=dict)
+    id_tries: int = 0  # reports heard while those were missing
+    is_named: bool = False  # the ids of its subtree have come
 
     @property
     def has_spoken(self) -> bool:
@@ -77,6 +80,7 @@ class Tree:
         self.heard_s: dict[int, float] = {}  # by peer; one that is dropped is struck out
         self.is_fading = is_fading
         self.has_assignment = False
+        self.has_changed_parent = False  # so that it may be in two reports
         self.router = Router(radio, timers)
         self.helper = DetourHelper(radio, timers)
         self._telemetry = telemetry
@@ -124,6 +128,7 @@ class Tree:
         self.timers.cancel(self._leave_as_orphan)
         self.children.pop(parent, None)  # it may once have asked to join, and taken another parent
         self.join_nonce = join_nonce
+        self.has_changed_parent = True
         self.attach(parent)
 
     @property
@@ -165,6 +170,7 @@ class Tree:
         self.answered(peer)
         if peer != self.parent:
             self.children[peer].drop_reason = reason
+            self.children[peer].id_fragments.clear()
             self._on_child_lost(peer)
         elif may_wait:
             calls_s = _ORPHAN_CALLS * self.router.search_s(HELPERS_MAX) / self.timers.timeout_scale

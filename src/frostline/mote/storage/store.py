@@ -80,6 +80,7 @@ class Store(LogIndex):
         self._block_sums = self._log.replayed_sums  # the boot has served as a scrub
         state = self.state or _NO_STATE
         self.clock = self._resume_clock(state, hardware_s)
+        self.booted_s = self.clock.monotonic_s
         has_last_state = self.state is not None and not self._has_gap_since_state(self._log)
         self.roster_version = state.roster_version if has_last_state or self.is_first_boot else LOST_ROSTER
         self._discount_gaps(self._log, int(self.clock.monotonic_s))
@@ -186,6 +187,16 @@ class Store(LogIndex):
         record = SyncRecord(tuple([field for visit in self.clock.visits for field in visit]))
         if record != self._sync_record:
             self.write(record)
+
+    def disown(self) -> None:
+        """Seals may have counted another device under this id, so this flash vouches for nothing so far.
+
+        Its life ends too, by which the drone will name the mote.
+        """
+        self.lost_until = self.clock.timestamp()
+        self.save_state()
+        if self.owner and self.owner.life:
+            self.write(self.owner._replace(life=0), sync=True)
 
     def sync(self) -> None:
         self._log.sync()

@@ -1,0 +1,152 @@
+"""Two devices under one id: neither counts in a seal, and they are named."""
+
+import random
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from frostline.drone.rosters import Rosters
+from frostline.formats.frames import FragmentRequest, SubtreeReport, TreeBeacon
+from frostline.formats.id_set import ID_SET_BYTES, NAMED_IDS, pack_ids, unpack_ids
+from frostline.formats.records import OwnerRecord
+from frostline.formats.survey import HOUR_S, MoteConfig
+from frostline.mote.mote import Mote
+from frostline.mote.round.aggregate import NO_REPORT, add_reports
+from frostline.mote.round.census import Census
+from frostline.mote.round.tree import Child
+from frostline.testbed.flash import MemoryFlash
+from frostline.testbed.sim.simulator import Simulator
+from tests.support.known import known_bug, promised
+from tests.support.mote_host import MoteHost, blank
+from tests.support.scripted_round import CHILD, ask_to_join, joined, wait_for
+from tests.support.small_mesh import MOTES, small_mesh
+from tests.support.stub_motes import traffic
+
+TWIN = 5  # the place of a board that runs as mote 0, in a survey of six whose mote 5 was never switched on
+
+
+def line_of(folder: Path, places: list[int], **changes: Any) -> Simulator:
+    """Each of these places hears only the next and the one before. Mote 1 has a reading every hour."""
+    configs: dict[int, MoteConfig] = {}
+
+    class Board(Mote):
+        def __init__(self, config: MoteConfig, *rest: Any) -> None:
+            configs[config.mote] = config
+            super().__init__(configs[0] if config.mote == TWIN else config, *rest)
+
+        def receive_frame(self, sender: int, frame: bytes, clock_s: float) -> None:
+            super().receive_frame(0 if sender == TWIN else sender, frame, clock_s)
+
+    links = "".join(f"{one},{other},1\n{other},{one},1\n" for one, other in pairwise(places))
+    (folder / "links.csv").write_text(f"src,dst,delivery\n{links}")
+    traffic(folder, *((hour + 0.1, 1, bytes([hour]) * 64) for hour in range(3)))
+    files = {
+        "radio": {"links": str(folder / "links.csv")},
+        "traffic": {"readings": str(folder / "readings.csv")},
+    }
+    return small_mesh(
+        folder / "run", factory=Board, motes=6, k=6, quorum=3, holders=3, hours=5, **files | changes
+    )
+
+
+@pytest.mark.parametrize(
+    ("places", "seals"), [([0, 1, 2, 3], True), ([0, 1, 2, TWIN], False), ([0, 1, 2, 3, 4, TWIN], True)]
+)
+def test_a_seal_takes_four_ids_besides_that_of_the_twins(
+    tmp_path: Path, places: list[int], seals: bool
+) -> None:
+    simulator = line_of(tmp_path, places)
+    simulator.run()
+    assert {entry.sealed_at_s is not None for entry in simulator.ledger} == {seals}
+    told = {place for place, core in simulator.mesh.cores.items() if "TwinFound" in core.telemetry.counters}
+    assert told == ({0, TWIN} if TWIN in places else set())
+
+
+def test_a_twin_that_has_been_told_vouches_for_nothing_so_far_and_ends_its_life(tmp_path: Path) -> None:
+    simulator = line_of(tmp_path, [0, 1, 2, 3, 4, TWIN])
+    simulator.run_until(0.2)
+    store = simulator.mesh.cores[0].store
+    store.write(OwnerRecord(0, 77, b""))
+    simulator.run()
+    assert store.owner.life == 0 and store.clock.age_s(store.lost_until) < 1.1 * HOUR_S
+
+
+def visit(host: MoteHost, hour: float, rosters: Rosters) -> bool:
+    host.wait_until(hour * HOUR_S)
+    return host.visit(rosters=rosters).current
+
+
+def twins_that_a_round_has_cleared() -> tuple[MoteHost, MoteHost]:
+    """The second runs on a copy of the first's flash, with the same life."""
+    first = MoteHost()
+    second = MoteHost(MemoryFlash(first.flash.snapshot()))
+    second.mote.freshness._booted = second.mote.freshness._missed_until = 0
+    for host in first, second:
+        host.mote.store.write(OwnerRecord(0, 77, b""))
+    return first, second
+
+
+def test_a_device_that_missed_the_drones_last_visit_to_its_id_is_not_current() -> None:
+    first, second = twins_that_a_round_has_cleared()
+    rosters = Rosters.at_deployment(MOTES)
+    assert visit(first, 1, rosters) and visit(first, 2, rosters)
+    assert not visit(second, 3, rosters) and not visit(first, 4, rosters)
+
+
+@known_bug("M4")
+def test_a_twin_that_no_round_and_no_flight_has_met_with_the_other_is_not_current(tmp_path: Path) -> None:
+    simulator = line_of(tmp_path, [0, 1, 2, 3])
+    simulator.run_until(4)
+    assert all(entry.sealed_at_s for entry in simulator.ledger)  # on four votes, of which one is mote 0's
+    twin = simulator.mesh.cores[TWIN]
+    assert not twin.store.rounds
+    with promised():
+        assert twin.freshness.lost_s() > 0
+
+
+@pytest.mark.parametrize("count", [0, 1, 30, 3_000, 30_000, NAMED_IDS])
+def test_a_set_of_ids_is_packed_within_its_cap(count: int) -> None:
+    ids = sum(1 << mote for mote in random.Random(count).sample(range(NAMED_IDS), count))
+    assert unpack_ids(pack_ids(ids)) == ids and len(pack_ids(ids)) <= min(ID_SET_BYTES, 1 + 3 * count)
+
+
+def report_of(motes: list[int]) -> tuple[Census, SubtreeReport]:
+    """That of the first, whose children are the others."""
+    census, leaf = Census(), NO_REPORT._replace(motes=1, members=1)
+    children = {mote: Child(0, leaf) for mote in motes[1:]}
+    for mote, child in children.items():
+        census.collect(mote, child, leaf)
+    return census, census.close(motes[0], children, add_reports(leaf, [leaf] * len(children)))
+
+
+@pytest.mark.parametrize(("shared", "uncounted", "twin"), [([], 0, 0), ([7], 2, 8), ([7, 10], 4, 0)])
+def test_twins_are_found_in_branches_whose_ids_fill_the_room(
+    shared: list[int], uncounted: int, twin: int
+) -> None:
+    branches = [list(range(first, 30_000, 3)) for first in (1, 2, 3)]
+    branches[2] += shared
+    parent, children = Census(), {}
+    for motes in branches:
+        census, report = report_of(motes)
+        child = children[motes[0]] = Child(0)
+        while missing := parent.collect(motes[0], child, report):
+            for _ in range(missing):
+                census.next_fragment()  # every other one is lost
+                parent.hold(child, census.next_fragment(), children.values())
+        child.report = report
+    total = parent.close(0, children, NO_REPORT._replace(motes=30_000))
+    assert (total.uncounted, total.twin) == (uncounted, twin)
+
+
+def test_a_branch_whose_ids_never_come_is_not_counted() -> None:
+    host = joined()
+    wait_for(host, lambda: host.said(TreeBeacon))
+    ask_to_join(host, CHILD, 77)
+    report = blank(SubtreeReport, join_nonce=77, motes=40, members=40, id_bytes=50)
+    for _ in range(200):
+        host.hear(CHILD, report)
+    assert host.said(FragmentRequest)[0] == FragmentRequest(77, 0, 1)
+    wait_for(host, lambda: host.said(SubtreeReport))
+    assert host.said(SubtreeReport)[-1].uncounted == 40
