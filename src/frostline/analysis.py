@@ -74,6 +74,8 @@ class SurveyData:
             self._readings = {mote: list(archive.readings_of(mote)) for mote in chosen}
             hours = pd.DataFrame(archive.hours(), columns=HourSummary._fields)
             gaps = archive.gaps()
+            for line in archive.damage():
+                warnings.warn(line, SurveyWarning, stacklevel=3)
         hours.insert(0, "time", self._times(hours["hour"] * HOUR_S))
         self.hours = hours.astype({"verdict": _VERDICTS}).set_index("hour")
         self._gaps = name_spans(gaps, self._metadata.calendar) if gaps else ""

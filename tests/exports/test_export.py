@@ -43,7 +43,7 @@ def reading(mote: int, at_s: float, payload: bytes) -> Recovered:
 
 
 def add(*readings: Recovered) -> None:
-    with open_archive(Path("archive")) as archive, archive.saving():
+    with open_archive(Path("archive"), create=True) as archive, archive.saving():
         archive.add_readings(readings)
 
 
@@ -164,7 +164,7 @@ def test_an_outline_that_the_motes_do_not_fit_is_refused(export):
 
 def test_an_archive_that_knows_its_origin_needs_none_and_takes_no_other(export):
     known = Origin.at(-145.5, 65)
-    with open_archive(Path("archive")) as archive, archive.saving():
+    with open_archive(Path("archive"), create=True) as archive, archive.saving():
         archive.keep_geography(Geography(known))
     Path("around").write_text(shapely.to_geojson(shapely.box(-146, 64, -145, 66)))
     Path("alps").write_text(shapely.to_geojson(shapely.box(10.7, 46.8, 10.8, 46.9)))

@@ -157,7 +157,7 @@ def test_names_and_payloads_are_never_html(path: Path) -> None:
 
 def test_the_latest_profile_is_the_latest_measured_though_a_whole_file_came_at_once(path: Path) -> None:
     record_flight(path, SURVEY, 2, HEALTHY)
-    with open_archive(path) as archive, archive.saving():
+    with open_archive(path, create=True) as archive, archive.saving():
         for name, hour in zip("abc", (7, 9, 8), strict=True):
             payload = PROBE.pack([hour] * 3, datetime(2026, 8, 1, hour, tzinfo=UTC))
             archive.add_readings([Recovered(name, 0, 20, payload, "sealed", "")])

@@ -215,6 +215,8 @@ def health(path: Path, as_json: bool) -> None:
     with open_archive(path) as archive, archive.snapshot():
         motes = list(_last_health(archive))
         calendar = Calendar(archive.start())
+        for line in archive.damage():
+            click.echo(line, err=True)
     print_result(motes, _health_table(motes, calendar), as_json)
 
 
@@ -352,6 +354,7 @@ def _summary(exported: Exported, out: Path, calendar: Calendar) -> Iterator[str]
     verdicts = ", ".join(f"{count} {verdict}" for verdict, count in sorted(exported.hours.items()))
     yield f"{out / 'readings.csv'}: {exported.readings:,} readings"
     yield f"{out / 'hours.csv'}: {verdicts or 'none, for no flight has begun'}"
+    yield from exported.damage
     if exported.gaps:
         yield f"GAP: {name_spans(exported.gaps, calendar)} may lack sealed readings"
     yield f"{out / 'motes.geojson'}: {exported.motes:,} motes"

@@ -80,6 +80,7 @@ def facts_of(
         "replaced": sorted(flight.replaced),
         "retired": len(flight.rosters.retired),
         "retired_but_heard": sorted(flight.rosters.retired.intersection(flight.decoder.heard)),
+        "damage": archive.damage(),
         "folder": str(archive.path.parent),
     }
 
@@ -138,6 +139,7 @@ def lines_of(
     if facts["suspects"]:
         yield f"dropped false codewords from motes {some_motes(facts['suspects'], geography)}"
     yield f"archive: {Path(facts['folder']) / ARCHIVE}"
+    yield from facts["damage"]
     if facts["is_dated"]:
         yield f"next flight: {NextFlight(**facts['next_flight']).describe()}"
     if facts["gaps"]:

@@ -72,7 +72,7 @@ def fly_and_file(
     with writing(out):
         out.mkdir(parents=True, exist_ok=True)
     quorum = setup.survey.quorum
-    with open_for_flight(out / ARCHIVE) as archive:
+    with open_for_flight(out / ARCHIVE, setup.survey) as archive:
         flight = Flight(setup, link, archive)
         if home:
             keep_note(home, out)

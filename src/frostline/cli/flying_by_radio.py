@@ -70,7 +70,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         out.mkdir(parents=True, exist_ok=True)
     with (
         _opening(radio_spec, survey, clock) as take_off,
-        open_for_flight(out / ARCHIVE) as archive,
+        open_for_flight(out / ARCHIVE, survey) as archive,
         _noting_signals() as is_cut_short,
     ):
         archive.require_of(survey)

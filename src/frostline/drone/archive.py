@@ -3,7 +3,7 @@
 It holds what is finished (readings, what each flight covers, each mote's health), what is not (the codewords
 of batches still short of rank), and the drone's record of rosters. Writes are made inside `saving()`, which
 is all or nothing, so a flight that is killed leaves an archive that the next one simply continues. It holds
-no key. Times are survey seconds.
+no key. Times are survey seconds. `archive_file.py` checks the file before anything here reads it.
 """
 
 import fcntl
@@ -19,7 +19,10 @@ from typing import Any, Literal, NamedTuple
 
 import msgspec
 
-from frostline.drone.coverage import Cover, CoverChain, spans_of
+from frostline.drone.archive_file import begin_session, fingerprint_of, reading, updating
+from frostline.drone.archive_mending import STRUCTURE
+from frostline.drone.archive_tables import COLUMNS, LAST_HOUR, into, select
+from frostline.drone.coverage import Cover, CoverChain, name_spans, spans_of
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.noted_folders import DRONE_FOLDER, noted_folders
 from frostline.drone.rosters import Rosters
@@ -29,52 +32,13 @@ from frostline.formats.batch import BatchName
 from frostline.formats.dates import Calendar
 from frostline.formats.frames import RoundName
 from frostline.formats.health import Battery, Link, Vitals
-from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey, mac
-from frostline.formats.version import FORMAT, refuse_newer
+from frostline.formats.reading import is_authentic, raw_of
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S, Survey
 from frostline.geo.geography import UNKNOWN, Geography, Point
 
 GOOD_LINK_PERCENT = 50  # both ways, as in promise 7
 ARCHIVE = "archive.sqlite"  # in the drone's folder
 
-_APPLICATION_ID = 0x46524F32  # "FRO2". The format is SQLite's `user_version`
-_SCHEMA = """
-CREATE TABLE survey (name TEXT NOT NULL, fingerprint BLOB NOT NULL);
-CREATE TABLE flights (
-    flight INTEGER PRIMARY KEY, at_s REAL NOT NULL, since_s REAL NOT NULL, in_round_s INTEGER NOT NULL,
-    finished INTEGER NOT NULL DEFAULT 0, given_up_s REAL NOT NULL DEFAULT 0);
-CREATE TABLE motes (
-    mote INTEGER PRIMARY KEY, x REAL, y REAL, state TEXT NOT NULL DEFAULT 'unvisited',
-    heard_s REAL, pending INTEGER, codewords INTEGER, room_bytes INTEGER, neighbours INTEGER,
-    clock_error_s REAL, roster_version INTEGER);
-CREATE TABLE readings (
-    reading TEXT PRIMARY KEY, mote INTEGER NOT NULL, at_s REAL NOT NULL, payload BLOB NOT NULL,
-    state TEXT NOT NULL, batch TEXT NOT NULL, flight INTEGER NOT NULL);
-CREATE INDEX readings_by_mote ON readings (mote, at_s);
-CREATE TABLE missing (
-    name BLOB NOT NULL, first_hour INTEGER NOT NULL, last_hour INTEGER NOT NULL, spoils INTEGER NOT NULL,
-    rank INTEGER NOT NULL);
-CREATE INDEX missing_by_name ON missing (name);
-CREATE TABLE batches (name BLOB PRIMARY KEY, sealed INTEGER NOT NULL);
-CREATE TABLE awaiting_seal (name BLOB NOT NULL, reading TEXT NOT NULL, PRIMARY KEY (name, reading));
-CREATE TABLE codewords (
-    name BLOB NOT NULL, mote INTEGER NOT NULL, row BLOB NOT NULL,
-    PRIMARY KEY (name, mote, row)) WITHOUT ROWID;
-"""
-# Archives from before formats were numbered have `user_version` 0, and lack these tables.
-# Two programs may find that at once.
-_SCHEMA_1 = f"""
-CREATE TABLE IF NOT EXISTS start (unix_s REAL NOT NULL);
-CREATE TABLE IF NOT EXISTS rosters (record TEXT NOT NULL);
-CREATE TABLE IF NOT EXISTS health (
-    mote INTEGER NOT NULL, flight INTEGER NOT NULL, heard_s REAL NOT NULL,
-    {" INTEGER, ".join(Battery._fields + Vitals._fields)} INTEGER, PRIMARY KEY (mote, flight)) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS links (
-    mote INTEGER NOT NULL, neighbour INTEGER NOT NULL, percent_in INTEGER NOT NULL,
-    percent_out INTEGER NOT NULL, PRIMARY KEY (mote, neighbour)) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS open_rounds (
-    flight INTEGER NOT NULL, start_tick INTEGER NOT NULL, nonce INTEGER NOT NULL);
-PRAGMA user_version = {FORMAT};
-"""
 _READING = ", ".join(Recovered._fields)
 # A flight that is not told a mote's place leaves the one that an earlier flight was told.
 _PLACE_MOTE = """
@@ -82,8 +46,8 @@ INSERT INTO motes (mote, x, y) VALUES (?, ?, ?) ON CONFLICT DO UPDATE
 SET x = coalesce(excluded.x, x), y = coalesce(excluded.y, y)
 """
 # A reading is kept once: sealed if anyone says so, and with a sealed batch's name if it has one.
-_ADD_READING = """
-INSERT INTO readings VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE
+_ADD_READING = f"""
+INSERT {into("readings")} ON CONFLICT DO UPDATE
 SET state = excluded.state, batch = excluded.batch
 WHERE state = 'pending' AND (excluded.state = 'sealed' OR batch = '')
 """
@@ -147,6 +111,8 @@ class MissingBatch(NamedTuple):
     last_hour: int
     spoils: bool  # the flights' cover says that it should have decoded, so that cover is not to be trusted
     rank: int  # that it lacks
+    # Of one that is known to have sealed: 0 if it had by this flight's take-off, and else 1, for the next's.
+    due_in_flights: int | None = None
 
 
 class HourVerdict(NamedTuple):
@@ -169,32 +135,25 @@ def archive_at(given: str | Path) -> Path:
 
 
 @contextmanager
-def open_archive(path: Path, create: bool = False, scratch: bool = False) -> Iterator["Archive"]:
-    """Any failure of the file becomes a `UserError`. A `scratch` one need not outlast a power cut."""
+def open_archive(
+    path: Path, create: bool = False, scratch: bool = False, survey: Survey | None = None
+) -> Iterator["Archive"]:
+    """Any failure of the file becomes a `UserError`. Only with `create` can it be written to.
+
+    A `scratch` one need not outlast a power cut. `survey` checks the readings of one from before checksums.
+    """
     if not create and not path.is_file():
         raise UserError(f"{path}: there is no such archive; `frostline fly` makes one")
     try:
-        connection = sqlite3.connect(path, isolation_level=None)
-        try:
-            connection.execute(f"PRAGMA synchronous = {'OFF' if scratch else 'FULL'}")
-            if create and not connection.execute("SELECT * FROM sqlite_master").fetchone():
-                connection.execute("PRAGMA journal_mode = WAL")
-                connection.executescript(f"BEGIN; {_SCHEMA} PRAGMA application_id = {_APPLICATION_ID}; END")
-            if connection.execute("PRAGMA application_id").fetchone() != (_APPLICATION_ID,):
-                raise UserError(f"{path} is not a drone's archive; name another file")
-            (found,) = connection.execute("PRAGMA user_version").fetchone()
-            refuse_newer(str(path), found)
-            if found < FORMAT:
-                connection.executescript(f"BEGIN IMMEDIATE; {_SCHEMA_1} END")
+        file = path.resolve()  # SQLite keeps its log beside the file, and not beside a link to it
+        with updating(file, survey, not scratch) if create else reading(file) as connection:
             yield Archive(path, connection)
-        finally:
-            connection.close()
     except sqlite3.Error as error:
         raise UserError(f"{path}: {error}; what earlier flights saved there is untouched") from error
 
 
 @contextmanager
-def open_for_flight(path: Path) -> Iterator["Archive"]:
+def open_for_flight(path: Path, survey: Survey | None = None) -> Iterator["Archive"]:
     """Two flights with one record of rosters could give one version two meanings, so a second is refused."""
     folder = os.open(path.parent, os.O_RDONLY)  # SQLite has locks of its own on the file
     try:
@@ -202,7 +161,7 @@ def open_for_flight(path: Path) -> Iterator["Archive"]:
             fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise UserError(f"another flight is using {path}; wait until it has landed") from error
-        with open_archive(path, create=True) as archive:
+        with open_archive(path, create=True, survey=survey) as archive:
             yield archive
     finally:
         os.close(folder)
@@ -216,6 +175,7 @@ class Archive:
         self._connection = connection
         self._run = connection.execute
         self._flight = -1
+        self._has_saved = False
 
     # Reading
 
@@ -231,12 +191,35 @@ class Archive:
 
     def is_of(self, survey: Survey) -> bool:
         """One that has had no flight yet may become any survey's."""
-        return all(known == _fingerprint(survey) for (known,) in self._run("SELECT fingerprint FROM survey"))
+        if known := self._run("SELECT fingerprint FROM survey").fetchone():
+            return bool(known[0] == fingerprint_of(survey))
+        some = self._run("SELECT reading, payload FROM readings LIMIT 1")  # that row was lost to damage
+        return all(is_authentic(survey, raw_of(*row)) for row in some)
 
     def require_of(self, survey: Survey) -> None:
         if not self.is_of(survey):
             name = self.survey_name()
             raise UserError(f"{self.path} belongs to another survey ({name}); name another archive")
+
+    def damage(self) -> list[str]:
+        """What it was found to have lost, since before its last flight. Each is a line for the user."""
+        query = f"{select('damage')} WHERE flight + 1 >= (SELECT count(*) FROM flights)"
+        rows = self._run(query).fetchall()
+        if not rows:
+            return []
+        tables = sorted({what for _, what, *_ in rows} - {"readings", STRUCTURE})
+        lost = [f"some of its {', '.join(tables)}"] if tables else []
+        if any(last == LAST_HOUR for *_, last in rows):
+            lost.append("perhaps readings of any hour")
+        elif spans := [span for _, what, *span in rows if what == "readings"]:
+            lost.append(f"readings of {name_spans(spans, Calendar(self.start()))}")
+        way_on = "restore a backup, or fly at once: a flight fetches again what the motes still hold"
+        told = f"it lost {', and '.join(lost)}; {way_on}" if lost else "all that it held could still be read"
+        return [f"DAMAGED: {self.path} was found damaged: {told}"]
+
+    def has_lost_its_rosters(self) -> bool:
+        was_damaged = self._run("SELECT 1 FROM damage WHERE what = 'rosters'").fetchone()
+        return bool(was_damaged) and self.rosters() is None
 
     def start(self) -> datetime | None:
         """When hour 0 was. A scenario that names no `start` has no such time."""
@@ -245,17 +228,13 @@ class Archive:
 
     def depths_m(self) -> tuple[float, ...]:
         """Of the probe's sensors, if the survey declares them."""
-        if not self._has_table("depths"):
-            return ()
         return tuple(depth_m for (depth_m,) in self._run("SELECT depth_m FROM depths ORDER BY 1"))
 
     def geography(self) -> Geography:
         """As the last flight that knew any was told it."""
-        if not self._has_table("geography"):
-            return UNKNOWN
-        (record,) = self._run("SELECT record FROM geography").fetchone()
+        row = self._run("SELECT record FROM geography").fetchone()
         try:
-            return msgspec.json.decode(record, type=Geography)
+            return msgspec.json.decode(row[0], type=Geography) if row else UNKNOWN
         except msgspec.DecodeError as error:
             raise UserError(f"{self.path}: its record of places is damaged ({error})") from error
 
@@ -269,8 +248,6 @@ class Archive:
 
     def paused(self) -> bytes | None:
         """What its latest sortie left, if the last flight has yet to end."""
-        if not self._has_table("paused"):
-            return None
         query = """
             SELECT record FROM paused JOIN flights USING (flight)
             WHERE NOT finished AND flight = (SELECT max(flight) FROM flights)"""
@@ -278,7 +255,7 @@ class Archive:
 
     def health(self) -> Iterator[HealthRow]:
         """Every report, by mote and then by flight."""
-        return map(_health_row, self._run("SELECT * FROM health ORDER BY mote, flight"))
+        return map(_health_row, self._run(f"{select('health')} ORDER BY mote, flight"))
 
     def reported_to(self, flight: int) -> list[int]:
         """The motes that gave it their health."""
@@ -286,12 +263,13 @@ class Archive:
 
     def last_health(self) -> dict[int, HealthRow]:
         """By mote, for those that ever gave a report."""
-        query = "SELECT *, max(flight) FROM health GROUP BY mote"  # SQLite takes the rest from that row
+        # SQLite takes the other columns from the row that has the maximum.
+        query = f"SELECT {', '.join(COLUMNS['health'])}, max(flight) FROM health GROUP BY mote"
         return {row[0]: _health_row(row[:-1]) for row in self._run(query)}
 
     def links(self) -> Iterator[tuple[int, Link]]:
         """Each mote's, as it last told them."""
-        return ((mote, Link(*link)) for mote, *link in self._run("SELECT * FROM links ORDER BY 1, 2"))
+        return ((mote, Link(*link)) for mote, *link in self._run(f"{select('links')} ORDER BY 1, 2"))
 
     def readings(self) -> Iterator[Recovered]:
         """In order of time."""
@@ -316,16 +294,25 @@ class Archive:
     def judged(self) -> list[HourVerdict]:
         """By hour, from hour 0 to that of the last flight."""
         chain = self.chain()
-        last = len(self._covers()) - 1
+        last = len(chain.covers) - 1
+        since = self._doubted_hours()
+        chains = {first: chain.without_those_before(first) for first in set(since.values())}
         ranks = Counter[int]()
-        spoilt = set[int]()
-        for _, first_hour, last_hour, spoils, rank in self._run("SELECT * FROM missing"):
+        due: dict[int, int] = {}  # by hour: the first flight that lacked a batch which had sealed before it
+        query = """
+            SELECT first_hour, last_hour, iif(spoils, 0, due_at_flight), rank, is_in_doubt
+            FROM missing LEFT JOIN batches USING (name)"""
+        for first_hour, last_hour, flight, rank, was_rebuilt in self._run(query):
             for hour in range(max(first_hour, 0), min(last_hour + 1, chain.hours.stop)):
-                ranks[hour] += rank
-                spoilt.update([hour] if spoils else [])
+                if hour in since or not was_rebuilt:  # or else its readings of this hour are still here
+                    ranks[hour] += rank
+                    if flight is not None:
+                        due[hour] = min(flight, due.get(hour, flight))
         judged = []
         for hour in chain.hours:
-            until = None if hour in spoilt else chain.complete_until(hour)
+            until = (chains[since[hour]] if hour in since else chain).complete_until(hour)
+            if until is not None and until >= due.get(hour, inf):
+                until = None
             if until == last:
                 judged.append(HourVerdict("complete", until, 0))
             else:
@@ -358,7 +345,13 @@ class Archive:
 
     def needed_s(self) -> float:
         """How far back the next flight must cover to leave no gap, but for those that were given up."""
-        return self.chain().covered_until_s(self.given_up_s())
+        chain, from_s = self.chain(), self.given_up_s()
+        needed_s = [chain.covered_until_s(from_s)]
+        for flight, first_hour, last_hour in self._run("SELECT flight, first_hour, last_hour FROM damage"):
+            if max(first_hour * HOUR_S, from_s) < (last_hour + 1) * HOUR_S:
+                later = chain.without_those_before(flight)
+                needed_s.append(later.covered_until_s(max(first_hour * HOUR_S, from_s)))
+        return min(needed_s)
 
     def motes(self) -> list[MoteRow]:
         rosters = self.rosters()
@@ -371,7 +364,7 @@ class Archive:
                 "retired" if mote in retired else state,
                 None if health[0] is None else Health(*health),
             )
-            for mote, x, y, state, *health in self._run("SELECT * FROM motes ORDER BY mote")
+            for mote, x, y, state, *health in self._run(f"{select('motes')} ORDER BY mote")
         ]
 
     def flights(self) -> list[ArchivedFlight]:
@@ -383,7 +376,8 @@ class Archive:
 
     def batches(self) -> dict[BatchName, bool]:
         """Those that were rebuilt, and whether each is known to have sealed."""
-        return {BatchName.unpack(name): bool(sealed) for name, sealed in self._run("SELECT * FROM batches")}
+        rows = self._run("SELECT name, sealed FROM batches WHERE NOT is_in_doubt")
+        return {BatchName.unpack(name): bool(sealed) for name, sealed in rows}
 
     def codewords(self, name: BatchName) -> list[tuple[int, bytes]]:
         """Each with its mote, of a batch that is not yet rebuilt."""
@@ -396,13 +390,16 @@ class Archive:
         """What is written inside is on disk when it ends, or none of it is."""
         self._run("BEGIN IMMEDIATE")
         with self._connection:
+            if not self._has_saved:
+                begin_session(self._connection)
             yield
+        self._has_saved = True
 
     def keep_rosters(self, rosters: Rosters) -> None:
         """The record is on disk when this returns. Do not call it inside `saving`."""
         with self.saving():
-            self._run("DELETE FROM rosters")
-            self._run("INSERT INTO rosters VALUES (?)", (msgspec.json.encode(rosters).decode(),))
+            for table in "rosters", "rosters_copy":
+                self._replace(table, [(msgspec.json.encode(rosters).decode(),)])
         # So that a copy of this one file, without SQLite's log beside it, has the record too.
         self._run("PRAGMA wal_checkpoint(PASSIVE)")
 
@@ -411,13 +408,9 @@ class Archive:
     ) -> int:
         """A provisional time stands until `date_flight` or `undate_flight`, so a killed flight keeps it."""
         self.require_of(survey)
-        if not self._run("SELECT 1 FROM survey").fetchone():
-            self._run("INSERT INTO survey VALUES (?, ?)", (survey.name, _fingerprint(survey)))
-            if survey.hour_0_unix_s is not None:
-                self._run("INSERT INTO start VALUES (?)", (survey.hour_0_unix_s,))
-            if survey.depths_m:  # the table is optional, as that of `keep_geography` is
-                self._run("CREATE TABLE depths (depth_m REAL NOT NULL)")
-                self._connection.executemany("INSERT INTO depths VALUES (?)", zip(survey.depths_m))
+        self._declare("survey", [(survey.name, fingerprint_of(survey))])
+        self._declare("start", [] if survey.hour_0_unix_s is None else [(survey.hour_0_unix_s,)])
+        self._declare("depths", zip(survey.depths_m))
         self._place_motes(places_m or [None] * survey.motes)
         self._flight, last_s = self._run("SELECT count(*), coalesce(max(at_s), 0) FROM flights").fetchone()
         if is_provisional:
@@ -425,15 +418,13 @@ class Archive:
         if at_s < last_s:
             last = Calendar.of(survey).when(last_s / HOUR_S, "g")
             raise UserError(f"{self.path} already has a later flight, at {last}; name another archive")
-        self._run("INSERT INTO flights VALUES (?, ?, ?, ?, 0, 0)", (self._flight, *Cover(at_s)))
+        self._run(f"INSERT {into('flights')}", (self._flight, *Cover(at_s), 0, 0))
         return int(self._flight)
 
     def keep_paused(self, record: bytes) -> None:
-        """The table is optional, like that of `keep_geography`. Do not call this inside `saving`."""
+        """Do not call this inside `saving`."""
         with self.saving():
-            self._run("CREATE TABLE IF NOT EXISTS paused (flight INTEGER NOT NULL, record BLOB NOT NULL)")
-            self._run("DELETE FROM paused")
-            self._run("INSERT INTO paused VALUES (?, ?)", (self._flight, record))
+            self._replace("paused", [(self._flight, record)])
 
     def resume_flight(self, places_m: Sequence[Point | None]) -> int:
         """In place of `begin_flight`, for one that is `paused`. Motes may have been added meanwhile."""
@@ -462,10 +453,7 @@ class Archive:
         return at_s
 
     def keep_geography(self, geography: Geography) -> None:
-        """The table is optional, so that an archive with it is of the same format as one without."""
-        self._run("CREATE TABLE IF NOT EXISTS geography (record TEXT NOT NULL)")
-        self._run("DELETE FROM geography")
-        self._run("INSERT INTO geography VALUES (?)", (msgspec.json.encode(geography).decode(),))
+        self._replace("geography", [(msgspec.json.encode(geography).decode(),)])
 
     def note_mote(self, mote: int, state: MoteState, health: Health | None) -> None:
         self._run("UPDATE motes SET state = ? WHERE mote = ?", (state, mote))
@@ -475,13 +463,13 @@ class Archive:
 
     def note_health(self, row: HealthRow, links: Iterable[Link]) -> None:
         values = (row.mote, row.flight, row.heard_s, *row.battery, *row.vitals)
-        self._run(f"INSERT OR REPLACE INTO health VALUES ({', '.join('?' * len(values))})", values)
+        self._run(f"INSERT OR REPLACE {into('health')}", values)
         self._run("DELETE FROM links WHERE mote = ?", (row.mote,))
         rows = ((row.mote, *link) for link in links)
-        self._connection.executemany("INSERT OR REPLACE INTO links VALUES (?, ?, ?, ?)", rows)
+        self._connection.executemany(f"INSERT OR REPLACE {into('links')}", rows)
 
     def add_codeword(self, name: BatchName, mote: int, row: bytes) -> None:
-        self._run("INSERT OR IGNORE INTO codewords VALUES (?, ?, ?)", (name.pack(), mote, row))
+        self._run(f"INSERT OR IGNORE {into('codewords')}", (name.pack(), mote, row))
 
     def add_readings(self, readings: Iterable[Recovered]) -> None:
         self._connection.executemany(_ADD_READING, ((*reading, self._flight) for reading in readings))
@@ -490,11 +478,17 @@ class Archive:
         """A rebuilt batch. Its readings stay pending until `seal_batch`, perhaps in a later flight."""
         packed = name.pack()
         self.add_readings(readings)
-        self._run("INSERT OR IGNORE INTO batches VALUES (?, 0)", (packed,))
+        self._run(
+            f"INSERT {into('batches')} ON CONFLICT DO UPDATE SET sealed = 0, is_in_doubt = 0", (packed, 0, 0)
+        )
         awaiting = ((packed, found.reading) for found in readings)
-        self._connection.executemany("INSERT OR IGNORE INTO awaiting_seal VALUES (?, ?)", awaiting)
+        self._connection.executemany(f"INSERT OR IGNORE {into('awaiting_seal')}", awaiting)
         self._run("DELETE FROM codewords WHERE name = ?", (packed,))
-        self._run("DELETE FROM missing WHERE name = ?", (packed,))
+        self.note_found(name)
+
+    def note_found(self, name: BatchName) -> None:
+        """All the readings of this batch are here."""
+        self._run("DELETE FROM missing WHERE name = ?", (name.pack(),))
 
     def seal_batch(self, name: BatchName) -> None:
         packed = name.pack()
@@ -515,11 +509,18 @@ class Archive:
         self._run(query, (*cover[1:], self._flight))
         if tried_all and isfinite(cover.since_s):
             self._run("UPDATE flights SET given_up_s = ? WHERE flight = ?", (window_start_s, self._flight))
-        self._run("DELETE FROM missing WHERE NOT spoils")
-        if cover.since_s <= window_start_s:  # it judges the window afresh, but not what has left it
-            self._run("UPDATE missing SET last_hour = min(last_hour, ?)", (window_start_s // HOUR_S - 1,))
-        rows = ((one.name.pack(), *one[1:]) for one in missing)
-        self._connection.executemany("INSERT INTO missing VALUES (?, ?, ?, ?, ?)", rows)
+        # A batch that is known to have sealed stays missing until it is found, whoever later flights meet.
+        self._run("DELETE FROM missing WHERE NOT spoils AND due_at_flight IS NULL")
+        for name, first_hour, last_hour, spoils, rank, due_in_flights in missing:
+            packed = name.pack()
+            if not self._run("UPDATE missing SET rank = ? WHERE name = ?", (rank, packed)).rowcount:
+                due = None if due_in_flights is None else self._flight + due_in_flights
+                self._run(f"INSERT {into('missing')}", (packed, first_hour, last_hour, spoils, rank, due))
+            elif spoils:
+                query = """
+                    UPDATE missing SET spoils = 1, first_hour = min(first_hour, ?),
+                    last_hour = max(last_hour, ?) WHERE name = ?"""
+                self._run(query, (first_hour, last_hour, packed))
 
     def open_rounds(self) -> set[RoundName]:
         """The rounds that were under way at earlier flights, and that no flight has settled since."""
@@ -528,7 +529,7 @@ class Archive:
     def note_rounds(self, left_open: Iterable[RoundName], settled: Iterable[RoundName]) -> None:
         """Once all the rounds that a flight left open are settled, its cover reaches to its take-off."""
         rows = ((self._flight, *name) for name in left_open)
-        self._connection.executemany("INSERT INTO open_rounds VALUES (?, ?, ?)", rows)
+        self._connection.executemany(f"INSERT {into('open_rounds')}", rows)
         query = "SELECT flight FROM open_rounds"
         waiting = set(self._run(query))
         self._connection.executemany("DELETE FROM open_rounds WHERE start_tick = ? AND nonce = ?", settled)
@@ -539,16 +540,24 @@ class Archive:
         rows = ((mote, *(place or (None, None))) for mote, place in enumerate(places_m))
         self._connection.executemany(_PLACE_MOTE, rows)
 
-    def _has_table(self, name: str) -> bool:
-        return bool(self._run("SELECT 1 FROM sqlite_master WHERE name = ?", (name,)).fetchone())
+    def _replace(self, table: str, rows: Iterable[Sequence[Any]]) -> None:
+        self._run(f"DELETE FROM {table}")
+        self._connection.executemany(f"INSERT {into(table)}", rows)
+
+    def _declare(self, table: str, rows: Iterable[Sequence[Any]]) -> None:
+        """What the survey says of itself is kept as it was first told, or told again after damage."""
+        if not self._run(select(table)).fetchone():
+            self._replace(table, rows)
+
+    def _doubted_hours(self) -> dict[int, int]:
+        """By hour that may have lost readings to damage: the first flight after that."""
+        hours = self.chain().hours
+        rows = self._run("SELECT flight, first_hour, last_hour FROM damage ORDER BY flight")
+        return {hour: flight for flight, first, last in rows for hour in hours[max(first, 0) : last + 1]}
 
     def _covers(self) -> list[Cover]:
         query = "SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"
         return list(map(Cover._make, self._run(query)))
-
-
-def _fingerprint(survey: Survey) -> bytes:
-    return mac(survey.master_key, b"archive", b"", 16)
 
 
 def _health_row(row: tuple[Any, ...]) -> HealthRow:

@@ -77,6 +77,10 @@ class CoverChain:
     def hours(self) -> range:
         return range(floor(self.covers[-1].at_s / HOUR_S) + 1 if self.covers else 0)
 
+    def without_those_before(self, flight: int) -> "CoverChain":
+        """As if the earlier flights had made sure of nothing."""
+        return CoverChain([*(Cover(cover.at_s) for cover in self.covers[:flight]), *self.covers[flight:]])
+
     def complete_until(self, hour: int) -> int | None:
         """The last flight before which every seal of this hour is known to be archived, if there is one."""
         start_s = hour * HOUR_S

@@ -30,12 +30,13 @@ from frostline.drone.visit_client import VisitClient
 from frostline.formats.answer import BatchState, FlightId, SourceReading
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import RoundName, batches_in
-from frostline.formats.reading import describe_reading, is_authentic, source_of
-from frostline.formats.survey import Survey
+from frostline.formats.reading import TICK_S, describe_reading, is_authentic, source_of
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.visit import IndexEntry
 
 _FAILED_SEARCHES_PER_VISIT = 2  # one success names the polluter, and so mends the other batches for nothing
 _STRAGGLERS_SHARE = 1 / 8  # of the motes met: how many more a flight will visit to do without stragglers
+_ROUND_ENDS_WITHIN_S = 3 * HOUR_S  # a round that began longer before the take-off had sealed by then
 
 
 @dataclass(slots=True)
@@ -206,6 +207,8 @@ class IncrementalDecoder:
         """At the end of a flight: keep the readings that verify, of batches that too few motes gave."""
         for name, batch in self.partial.items():
             self._archive.add_readings(_recovered(batch.salvage(), str(name)))
+            if batch.is_upheld():
+                self._archive.note_found(name)
 
     def is_sure(self) -> bool:
         """Whether it covers all that the archive needs, with no sealed batch short of rank."""
@@ -257,10 +260,16 @@ class IncrementalDecoder:
             hours = name.hours()
             is_false = cover.since_s <= self.window_start_s and batch.is_polluted
             # One that most of its holders uphold has decoded, however few they are.
-            if was_sealed(reports) and (is_false or (self._should_decode(name) and not batch.is_upheld())):
+            is_lacking = was_sealed(reports) and not batch.is_upheld()
+            if (was_sealed(reports) and is_false) or (is_lacking and self._horizon_after_seal_s(name) == 0):
                 affected = hours_affected(name, window)
                 first = min(hours.start, affected.start)
                 found.append(MissingBatch(name, first, affected.stop - 1, True, batch.missing_rank))
+            elif is_lacking:  # whatever the covers say of its hours
+                is_old = name.start_tick * TICK_S < cover.at_s - _ROUND_ENDS_WITHIN_S
+                due_in_flights = 0 if is_old or self._horizon_after_seal_s(name) < inf else 1
+                last = min(hours.stop - 1, window.stop)
+                found.append(MissingBatch(name, hours.start, last, False, batch.missing_rank, due_in_flights))
             elif may_be_sealed(reports):
                 found.append(MissingBatch(name, hours.start, hours.stop - 1, False, batch.missing_rank))
         return found
@@ -284,11 +293,11 @@ class IncrementalDecoder:
         usual_s = longest_first[int(_STRAGGLERS_SHARE * len(longest_first))]
         return {mote for mote, in_round_s in self.reaching.items() if in_round_s > usual_s}
 
-    def _should_decode(self, name: BatchName) -> bool:
-        """Whether a quorum that has lost nothing was met after the seal. Those met before prove nothing."""
+    def _horizon_after_seal_s(self, name: BatchName) -> float:
+        """Of the best quorum that was met after the seal. Those met before prove nothing."""
         sealed_by_s = self.reports[name].sealed_by_s
         early = {mote for mote, end in self.heard.items() if end and end.opened_s < sealed_by_s}
-        return quorum_horizon_s(self._survey, self._horizons_s(self._unfetched() | early)) == 0
+        return quorum_horizon_s(self._survey, self._horizons_s(self._unfetched() | early))
 
     def _forget_what_is_gone(self, mote: int, index: Sequence[IndexEntry]) -> None:
         """The mote cannot give what it has evicted since an earlier visit. Its horizon allows for that."""

@@ -47,6 +47,14 @@ def describe_reading(raw: bytes) -> tuple[str, int, float, bytes]:
     return name, source, float(int.from_bytes(tick) * TICK_S), payload
 
 
+def raw_of(reading: str, payload: bytes) -> bytes:
+    """The reading with this id and payload. Raises `ValueError` or `OverflowError` if that is no id."""
+    source, tick, rest = reading.split("-")
+    salt, source_mac = int(rest[: -2 * MAC_BYTES], 16), bytes.fromhex(rest[-2 * MAC_BYTES :])
+    head = (int(source) << SALT_BITS | salt).to_bytes(_HEAD_BYTES)
+    return _FIELDS.pack(head, bytes.fromhex(tick), payload, source_mac)
+
+
 def source_of(raw: bytes) -> int:
     return int.from_bytes(raw[:_HEAD_BYTES]) >> SALT_BITS
 

@@ -29,6 +29,7 @@ class ArchiveView:
 
     def __init__(self, archive: Archive) -> None:
         self.name = archive.survey_name()
+        self.damage = archive.damage()
         self.start = archive.start()
         self.depths_m = archive.depths_m()
         self.geography = archive.geography()

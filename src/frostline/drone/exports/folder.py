@@ -27,6 +27,7 @@ class Exported(NamedTuple):
     other_payloads: int  # not packed for the probe, so in readings.csv alone
     clashing: int  # likewise, because another profile of their mote has the same time
     motes_with_health: int
+    damage: list[str]
 
 
 def write_exports(
@@ -73,4 +74,5 @@ def write_exports(
             other_payloads=left_out["other_payloads"],
             clashing=left_out["clashing"],
             motes_with_health=reporting,
+            damage=archive.damage(),
         )
