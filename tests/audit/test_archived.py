@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from frostline.audit.check import check_run
-from frostline.drone.archive import Archive
+from frostline.drone.archive import Archive, open_archive
 from frostline.drone.decode import HourSummary
 from frostline.drone.flight import Flight
 from frostline.testbed.replayed_motes import fly_all_again
@@ -72,3 +72,12 @@ def test_an_archive_that_is_given(run: Path, tmp_path: Path) -> None:
     result = frostline(*command)
     assert result.exit_code == 1
     assert "breach of A" in result.output
+
+
+def test_a_given_archive_whose_checksums_hold_is_still_compared_with_the_ledger(run: Path, tmp_path: Path):
+    path = tmp_path / "archive.sqlite"
+    list(fly_all_again(run, path))
+    with open_archive(path, create=True) as archive, archive.saving():
+        archive._run("UPDATE readings SET at_s = at_s + 100 WHERE at_s < 600")
+    result = frostline("check", run, "--jobs", 1, "--archive", path)
+    assert result.exit_code == 1 and "breach of A" in result.output and "DAMAGED" not in result.output

@@ -23,6 +23,7 @@ from tests.drone import synthetic
 
 SURVEY = replace(synthetic.SURVEY, protocol=DEFAULT_PROTOCOL, readings_per_hour=200)
 WIDTH = PROTOCOLS[SURVEY.protocol].shape(SURVEY.config_of(0)).coefficient_bytes
+EARLIER = Path(__file__).with_name("earlier")  # archives of one flight, as those releases wrote them
 
 
 class Basin(NamedTuple):

@@ -70,7 +70,7 @@ def test_an_hour_is_not_cleared_by_its_lost_batch_leaving_the_window(archive: Ar
     fly(archive, 3, 0, MissingBatch(NAME, 1, 2, True, 3))
     assert archive.gaps() == [(1, 2)]
     fly(archive, 50.9, 0)
-    assert archive.judged()[:3] == [("complete", 2, 0), ("undecodable", None, 3), ("complete", 2, 0)]
+    assert archive.judged()[:3] == [("complete", 2, 0), *2 * [("undecodable", None, 3)]]
     archive.add_batch(NAME, [])
     assert not archive.gaps()
 

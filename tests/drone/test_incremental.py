@@ -254,3 +254,18 @@ def test_a_forged_reading_in_a_true_batch_is_dropped(rng: random.Random, tmp_pat
     batch = draw_batch(rng, 2.2, WIDTH)
     carrier = close_batch(batch.name, [*batch.readings, batch.readings[0][:-5] + bytes(5)], WIDTH)
     assert found(fly(made_up({mote: [carrier.mix(rng)] for mote in QUORUM}), tmp_path, QUORUM)) == ids(batch)
+
+
+@pytest.mark.parametrize("first_route", [QUORUM, range(2)], ids=["a quorum", "two motes"])
+def test_an_hour_is_not_complete_while_a_sealed_batch_of_it_is_known_to_be_missing(
+    rng: random.Random, tmp_path: Path, first_route: range
+) -> None:
+    """Two motes hold it, and the others have lost it unawares. Their horizons are not hour 0."""
+    batch = draw_batch(rng, 20.2, WIDTH)
+    nothing: dict[int, list[StoredCodeword]] = {mote: [] for mote in MORE}
+    fly(made_up(nothing, 19), tmp_path, QUORUM)
+    two = nothing | {mote: [batch.mix(rng)] for mote in range(2)}
+    assert fly(made_up(two, 60, 5), tmp_path, first_route).outcome.verdicts[20] == "undecodable"
+    assert fly(made_up(nothing, 61, 5), tmp_path, QUORUM).outcome.gaps == [(20, 20)]
+    flown = fly(made_up({mote: [batch.mix(rng)] for mote in QUORUM}, 62, 5), tmp_path, QUORUM)
+    assert not flown.outcome.gaps and found(flown) == ids(batch)

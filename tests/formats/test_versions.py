@@ -1,5 +1,6 @@
 """A mote, the drone and the archive each refuse a format newer than their own, and change nothing."""
 
+import gzip
 import sqlite3
 from contextlib import closing
 from pathlib import Path
@@ -11,6 +12,7 @@ from frostline.device.first_image import first_image, prepare_flash
 from frostline.device.flash import open_flash
 from frostline.drone import visit_client
 from frostline.drone.archive import open_archive, open_for_flight
+from frostline.drone.archive_tables import ARCHIVE_FORMAT
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.packing import pack_integers
@@ -20,7 +22,7 @@ from frostline.formats.version import FORMAT, NewerFormat
 from frostline.mote.events import VisitRefused
 from frostline.mote.storage import log_entry
 from frostline.mote.visit import VisitServer
-from tests.drone.flights import fly, served_by
+from tests.drone.flights import EARLIER, fly, served_by
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
 
@@ -79,20 +81,22 @@ def altered_archive(path: Path, script: str) -> None:
 
 
 def test_a_newer_archive_is_refused_and_left_alone(tmp_path: Path) -> None:
-    path = tmp_path / "archive.sqlite"
-    altered_archive(path, f"PRAGMA user_version = {NEWER}")
+    path, newer = tmp_path / "archive.sqlite", ARCHIVE_FORMAT + 1
+    altered_archive(path, f"PRAGMA user_version = {newer}; UPDATE head SET format = {newer}")
     before = path.read_bytes()
-    with pytest.raises(NewerFormat, match=SAID), open_for_flight(path):
+    with pytest.raises(NewerFormat, match=SAID.replace(str(NEWER), str(newer))), open_for_flight(path):
         pass
     assert path.read_bytes() == before
 
 
 def test_an_archive_from_before_formats_were_numbered_is_brought_up_to_date(tmp_path: Path) -> None:
     path = tmp_path / "archive.sqlite"
+    path.write_bytes(gzip.decompress((EARLIER / "0.2.0.sqlite.gz").read_bytes()))
     dropped = "".join(f"DROP TABLE {table};" for table in ("start", "rosters", "health", "links"))
-    altered_archive(path, f"{dropped} PRAGMA user_version = 0")
+    with closing(sqlite3.connect(path)) as connection:
+        connection.executescript(f"{dropped} PRAGMA user_version = 0")
     with open_archive(path) as archive:
-        assert archive.rosters() is None and len(archive.flights()) == 1
+        assert archive.rosters() is None and len(archive.flights()) == 1 and not archive.damage()
 
 
 def test_one_archive_takes_one_flight_at_a_time(tmp_path: Path) -> None:

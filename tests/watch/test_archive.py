@@ -55,7 +55,7 @@ def test_each_kind_of_defect_puts_a_mote_on_the_list_until_it_is_retired(path: P
     left_s = watched.metric("battery_left_seconds", by="mote")
     assert left_s == pytest.approx({"0": 40 * 24 * HOUR_S, "4": 240 * 24 * HOUR_S})
 
-    with open_archive(path) as archive:
+    with open_archive(path, create=True) as archive:
         archive.keep_rosters(replace(Rosters.at_deployment(6), retired={5}))
     assert watched.metric("motes_to_replace", by="reason")["did not answer"] == 0
 

@@ -42,8 +42,8 @@ class Watched:
     """The web application, with no socket and no browser."""
 
     def __init__(self, source: Path, probe: ProbeLayout | None = None, low_mv: int | None = None) -> None:
-        watcher = Watcher(sources_at(source, None), SurveyMetadata(probe=probe), Thresholds(180, low_mv))
-        self.client = application(watcher).test_client()
+        self.watcher = Watcher(sources_at(source, None), SurveyMetadata(probe=probe), Thresholds(180, low_mv))
+        self.client = application(self.watcher).test_client()
 
     def state(self, **chosen: object) -> Any:
         response = self.client.get("/state", query_string=chosen)

@@ -61,6 +61,15 @@ def fingerprint_of(survey: Survey) -> bytes:
     return mac(survey.master_key, b"archive", b"", 16)
 
 
+def stamp_of(path: Path) -> tuple[tuple[int, int, int], ...]:
+    """It changes when the file or its log does."""
+    stats = []
+    for file in path, _beside(path.resolve(), _LOG):
+        with suppress(FileNotFoundError):
+            stats.append(file.stat())
+    return tuple((stat.st_ino, stat.st_size, stat.st_ctime_ns) for stat in stats)
+
+
 @contextmanager
 def reading(path: Path) -> Iterator[sqlite3.Connection]:
     """A sound copy of the archive as it was at one instant."""
@@ -135,7 +144,7 @@ def _copy(path: Path, folder: Path) -> Path:
         with suppress(FileNotFoundError), log.open("rb") as file:
             if header := file.read(_LOG_HEADER_BYTES):
                 return header
-        return (stat := path.stat()).st_ino, stat.st_size, stat.st_mtime_ns
+        return stamp_of(path)
 
     for _ in range(_COPIES_MAX):
         before = stamp()
@@ -174,7 +183,8 @@ def _sound_image(path: Path, found: _Images, folder: Path, survey: Survey | None
             upgrade(images, new, survey if survey and any(_is_of(one, survey) for one in images) else None)
         elif not salvage(images, new):
             raise UserError(
-                f"{path} is not a drone's archive, or is damaged beyond reading; name another file"
+                f"{path} is not a drone's archive, or is damaged beyond reading;"
+                " name another file, or restore a backup"
             )
     return mended
 

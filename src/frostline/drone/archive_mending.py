@@ -139,7 +139,7 @@ def _damaged_parts(head: Head | None, found: Totals, recorded: Totals) -> set[Pa
     if head and recorded.of_all() == head.total:
         return damaged
     # A part may be gone with its total, and the flights may be of another commit than the readings.
-    return damaged | {_EVERY_HOUR} | ({(table, 0) for table in (*_TWINS, "depths")} - recorded.keys())
+    return damaged | {_EVERY_HOUR} | ({(table, 0) for table in _TWINS} - recorded.keys())
 
 
 def _insert(new: sqlite3.Connection, table: str, row: Row) -> None:

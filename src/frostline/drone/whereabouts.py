@@ -7,10 +7,12 @@ has had no flight.
 """
 
 import os
+from functools import lru_cache
 from pathlib import Path
 
 from frostline.atomic_write import atomic_writes
 from frostline.drone.archive import ARCHIVE, open_archive
+from frostline.drone.archive_file import stamp_of
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import read_survey
@@ -92,10 +94,15 @@ def _survey_in(path: Path) -> Survey:
 
 def _has_flights(folder: Path, survey: Survey | None) -> bool:
     """Of any survey, if none is given."""
-    if not (folder / ARCHIVE).is_file():
-        return False
-    with open_archive(folder / ARCHIVE) as archive:
-        return (not survey or archive.is_of(survey)) and bool(archive.chain().covers)
+    path = folder / ARCHIVE
+    return path.is_file() and _had_flights(path, stamp_of(path), survey)
+
+
+@lru_cache(maxsize=16)
+def _had_flights(path: Path, _stamp: object, survey: Survey | None) -> bool:
+    """To open an archive is to check all of it, and `watch` asks at every request."""
+    with open_archive(path) as archive:
+        return (not survey or archive.is_of(survey)) and bool(archive.chain().covers or archive.damage())
 
 
 def _out_of_reach(home: Path, folder: Path) -> UserError:

@@ -116,6 +116,7 @@ class ArchiveIntegrity(Checker):
             flown = [flight.at_s / HOUR_S for flight in archive.flights() if flight.finished]
             if not flown or archive.survey_name() != self.record.survey.name:
                 raise UserError(f"{path} has no finished flight of this run's survey; name another --archive")
+            self.finding.breach("the archive is not as its flights left it", archive.damage())
             write_hours(archive, SurveyMetadata(), hours)
             write_readings(archive, SurveyMetadata(), readings)
         verdicts = {int(row["hour"]): row["verdict"] for row in rows_of(hours)}
