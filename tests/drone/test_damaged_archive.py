@@ -18,6 +18,7 @@ from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive, open_for_flight
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
+from frostline.formats.batch import BatchName
 from frostline.formats.health import Battery
 from frostline.formats.survey import Survey
 from tests.drone.flights import EARLIER, SURVEY, WIDTH, Basin, fly, made_up
@@ -83,6 +84,20 @@ def test_the_record_of_rosters_outlasts_the_loss_of_a_page(path: Path) -> None:
     flip(path, b"[2718]")
     with open_archive(path) as archive:
         assert archive.rosters() == rosters and not archive.gaps()
+
+
+def test_a_backup_is_flown_with_beside_the_log_of_a_much_longer_file(path: Path) -> None:
+    """SQLite refuses to lay such a log over it, and then to open it at all."""
+    backup, log, before = path.read_bytes(), path.with_name("archive.sqlite-wal"), held(path)
+    with open_for_flight(path) as archive, archive.saving():
+        archive.add_codeword(BatchName(1, 1, 0, 0), 0, bytes(1 << 20))
+    with open_for_flight(path) as archive:
+        archive.keep_paused(b"")
+        left = log.read_bytes()
+    path.write_bytes(backup)
+    log.write_bytes(left)
+    assert held(path) == before and not fly(basin(3.5), path.parent, QUORUM).outcome.gaps
+    assert path.with_name("archive.sqlite.stray-log-1").read_bytes() == left
 
 
 def test_reading_writes_nothing_so_a_protected_archive_can_be_read(path: Path) -> None:

@@ -96,7 +96,6 @@ def updating(path: Path, survey: Survey | None, is_durable: bool) -> Iterator[sq
             shutil.rmtree(folder)
     with closing(sqlite3.connect(path, isolation_level=None)) as connection:
         connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'OFF'}")
-        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")  # so that a log is of one session
         keep_checksums(connection)
         yield connection
 
@@ -107,14 +106,13 @@ def begin_session(connection: sqlite3.Connection) -> None:
 
 
 def _make_sound(path: Path, folder: Path, survey: Survey | None) -> None:
-    log = _beside(path, _LOG)
+    """No log is left for SQLite to find. One that a kill leaves here is judged again by the next flight."""
+    log, has_taken_log = _beside(path, _LOG), False
     if path.exists() and not _is_blank(path, log):
         images = _images(path, log, folder)
         sound = _sound_image(path, images, folder, survey)
-        if sound in images.own and sound != path:  # the log is its own, and SQLite will take it in
-            _set_aside(path, "-journal")
-            return
-        if sound != path and _records_damage(sound):
+        has_taken_log = sound != path and sound in images.own
+        if sound not in images.own and _records_damage(sound):
             shutil.copyfile(path, kept := _free_name(path, "damaged"))
             _sync(kept)
     else:
@@ -123,6 +121,9 @@ def _make_sound(path: Path, folder: Path, survey: Survey | None) -> None:
     if sound != path:
         _sync(sound)
         sound.replace(path)
+        _sync(path.parent)
+    if has_taken_log:
+        log.unlink()
     _set_aside(path, _LOG, "-journal")
     _beside(path, "-shm").unlink(missing_ok=True)
     _sync(path.parent)
@@ -163,9 +164,14 @@ def _images(alone: Path, log: Path, folder: Path) -> _Images:
     logged = folder / "logged"
     shutil.copyfile(alone, logged)
     shutil.copyfile(log, _beside(logged, _LOG))
-    with suppress(*UNREADABLE), closing(sqlite3.connect(logged)) as connection:
-        connection.execute("PRAGMA synchronous = OFF")
-        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    try:
+        with closing(sqlite3.connect(logged)) as connection:
+            connection.execute("PRAGMA synchronous = OFF")
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    except UNREADABLE as error:
+        if getattr(error, "sqlite_errorcode", 0) & 0xFF in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR):
+            raise  # which says nothing of the log
+        return _Images([alone], [logged])
     before, after = head_of(alone), head_of(logged)
     is_its_own = after and (after.follows(before) if before else not is_of_an_earlier_format(alone))
     return _Images([logged, alone], []) if is_its_own else _Images([alone], [logged])
