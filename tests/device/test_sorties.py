@@ -189,9 +189,10 @@ def test_an_earlier_sortie_settles_a_round_that_the_last_flight_left_open(desk: 
     desk.fly()
     with open_archive(desk.folder / "drone/archive.sqlite") as archive:
         assert archive.open_rounds()
-        desk.wait(HOUR_S)
-        desk.fly("--sortie", "first", route=range(8))
-        desk.fly("--sortie", "last", route=[8])
+    desk.wait(HOUR_S)
+    desk.fly("--sortie", "first", route=range(8))
+    desk.fly("--sortie", "last", route=[8])
+    with open_archive(desk.folder / "drone/archive.sqlite") as archive:
         assert not archive.open_rounds()
 
 

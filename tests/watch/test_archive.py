@@ -261,6 +261,6 @@ def test_a_mote_that_is_off_the_roster_is_not_counted_as_spare(path: Path, tmp_p
     survey = replace(SURVEY, chosen_quorum=3, start_unix_s=round(time.time()) - 20 * HOUR_S)
     (tmp_path / "survey.toml").write_bytes(pack_survey(survey))
     record_flight(path, survey, 10, HEALTHY)
-    with open_archive(path) as archive:
+    with open_archive(path, create=True) as archive:
         archive.keep_rosters(Rosters.at_deployment(4))
     assert "the loss of 1 of the 4 motes" in Watched(tmp_path).words("header")
