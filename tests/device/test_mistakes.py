@@ -282,6 +282,21 @@ def test_provisioning_onto_a_full_disk_can_be_done_again(new: Desk, monkeypatch,
     assert read_survey(new.survey).motes == motes[-1] + 1
 
 
+# Lists of motes
+
+
+def test_every_mote_of_a_repeated_option_is_taken(desk: Desk) -> None:
+    desk.kill(4, 5)
+    desk.fly("--trust-clock", "--retire", 4, "--retire", 5)
+    assert rosters_of(desk).retired == {4, 5}
+
+
+def test_a_list_with_no_mote_is_refused(desk: Desk) -> None:
+    """As from a variable of the shell that is not set."""
+    with pytest.raises(UserError, match="--retire has ''"):
+        desk.fly("--retire", "", "--new-key")
+
+
 # The drone's clock
 
 

@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 
 from frostline.audit.check import check_run
+from frostline.csv_files import rows_of
 from frostline.errors import UserError
 from frostline.formats.survey import DEFAULT_HOLDERS, DIRECT, Survey, quorum_of
 from frostline.formats.survey_file import read_survey, write_survey
@@ -23,8 +24,10 @@ from frostline.mote.storage.retention import CAPACITY_BYTES
 from frostline.record.figures import figures_of
 from frostline.testbed.scenario.resolve import load_scenario, resolve_scenario
 from frostline.testbed.sim.simulator import Simulator
+from tests.support.commands import frostline
 from tests.support.ram_tables import packed_bytes
 from tests.support.small_mesh import breaches, play_mesh
+from tests.support.stub_motes import write_toy
 
 BENCH = Path(__file__).parents[2] / "scenarios" / "bench.toml"
 FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32))
@@ -137,6 +140,14 @@ def test_a_bench_of_six_seals_and_any_three_decode(tmp_path: Path) -> None:
 
 def misconfigured(**config: int) -> MoteFactory:
     return lambda given, *rest: Mote(replace(given, **config), *rest)
+
+
+def test_fewer_motes_than_a_quorum_seal_nothing_and_are_told_so(tmp_path: Path) -> None:
+    """The bound would allow all of them to be blind, and they were."""
+    season = write_toy(tmp_path, motes=60, k=200, neighbours=10, hours=1.5)
+    told = frostline("sim", season, "--out", tmp_path / "run").stderr
+    assert {row["sealed_at"] for row in rows_of(tmp_path / "run/ledger.csv")} == {""}
+    assert "a quorum is 230 and there are 60 motes, so nothing will seal" in told
 
 
 def test_a_low_quorum_decodes_and_the_adversary_catches_motes_that_assume_the_default(tmp_path: Path) -> None:

@@ -21,8 +21,8 @@ from frostline.cli.options import (
     csv_option,
     depths_option,
     given_or_shipped,
+    ids_option,
     json_option,
-    parse_ids,
     patience_s,
     print_result,
     refuse_options,
@@ -197,7 +197,7 @@ def _create(
 
 @click.command()
 @click.argument("survey_file", metavar="SURVEY", type=Path)
-@click.option("--motes", metavar="ID,ID,...", callback=parse_ids, help="3-7 is a range; all by default.")
+@ids_option("--motes", "3-7 is a range; all by default.")
 @click.option("--add", type=click.IntRange(1), metavar="N", help="So many new motes, for a running survey.")
 @click.option(
     "--first-id",

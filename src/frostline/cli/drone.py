@@ -15,8 +15,8 @@ import click
 from frostline.cli.decode import INCOMPLETE
 from frostline.cli.options import (
     depths_option,
+    ids_option,
     json_option,
-    parse_ids,
     parse_origin,
     print_result,
     refuse_options,
@@ -90,12 +90,7 @@ _RADIO_OPTIONS = {
 @click.option(
     "--roll-call", is_flag=True, help="Fly on to the last mote, and write off those that are silent."
 )
-@click.option(
-    "--retire",
-    metavar="ID,ID,...",
-    callback=parse_ids,
-    help="Your word that these motes will never speak again; 3-7 is a range.",
-)
+@ids_option("--retire", "Your word that these motes will never speak again; 3-7 is a range.")
 @click.option(
     "--new-key",
     is_flag=True,

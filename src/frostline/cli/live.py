@@ -15,8 +15,8 @@ from frostline.cli.options import (
     csv_option,
     depths_option,
     given_or_shipped,
+    ids_option,
     json_option,
-    parse_ids,
     patience_s,
     print_result,
 )
@@ -263,7 +263,7 @@ def _kinds(lasting: bool) -> str:
 @click.command(epilog=f"KIND is one of {_kinds(False)}; or, with --for, one of {_kinds(True)}.")
 @mesh_argument
 @click.argument("kind", type=click.Choice(list(faults.KINDS)), metavar="KIND")
-@click.option("--motes", metavar="ID,ID,...", callback=parse_ids, help="Hit these motes; 3-7 is a range.")
+@ids_option("--motes", "Hit these motes; 3-7 is a range.")
 @click.option("--fraction", type=float, metavar="F", help="Hit this share of all motes; 0.25 is a quarter.")
 @click.option(
     "--near", type=float, nargs=2, metavar="X Y", help="With --fraction: those nearest this point, in metres."

@@ -25,6 +25,12 @@ def caution_about(survey: Survey) -> None:
     """Say what the operator must know before the survey starts."""
     from frostline.drone.next_flight import HoldingTime
 
+    if survey.holders < survey.deployed < survey.quorum:
+        click.echo(
+            f"frostline: a quorum is {survey.quorum:,} and there are {survey.deployed:,} motes, so nothing"
+            " will seal; set a lower `quorum`",
+            err=True,
+        )
     if caution := HoldingTime.of(survey).caution():
         click.echo(f"frostline: {caution}", err=True)
 
@@ -155,14 +161,18 @@ def parse_origin(_context: click.Context, _option: click.Parameter, text: str | 
     raise UserError(f"--origin is {text!r}; make it longitude then latitude, such as -145.58,65.41")
 
 
-def parse_ids(_context: click.Context, option: click.Parameter, text: str | None) -> list[int] | None:
+def _parse_ids(_context: click.Context, option: click.Parameter, texts: tuple[str, ...]) -> list[int] | None:
     """Whoever knows the survey checks that it has these motes."""
-    if text is None:
-        return None
     motes: list[int] = []
-    for part in text.replace(",", " ").split():
-        span = re.fullmatch(r"([0-9]{1,7})(?:-([0-9]{1,7}))?", part)
-        if not span or not (ids := range(int(span[1]), int(span[2] or span[1]) + 1)):
-            raise UserError(f"{option.opts[0]} has {part!r:.40}; give ids, as in 4,10-19")
-        motes += ids
-    return motes
+    for text in texts:
+        for part in text.replace(",", " ").split() or [text]:
+            span = re.fullmatch(r"([0-9]{1,7})(?:-([0-9]{1,7}))?", part)
+            if not span or not (ids := range(int(span[1]), int(span[2] or span[1]) + 1)):
+                raise UserError(f"{option.opts[0]} has {part!r:.40}; give ids, as in 4,10-19")
+            motes += ids
+    return motes or None
+
+
+def ids_option(name: str, meaning: str) -> _Decorator:
+    """It may be repeated, where click would keep only the last."""
+    return click.option(name, metavar="ID,ID,...", multiple=True, callback=_parse_ids, help=meaning)

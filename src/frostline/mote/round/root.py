@@ -93,6 +93,8 @@ class Root:
 
     def _has_enough_members(self) -> bool:
         members, in_service = self._rule.electorate
+        if members < self._rule.quorum:  # no quorum exists, so the bound would let the whole roster be blind
+            return False
         non_voting = self._report.indexed - self._report.members
         spare = self._rule.spare_holders
         return self._report.members >= fewest_holders(
