@@ -1,6 +1,5 @@
 """A live mesh's commands, as a person or a script meets them."""
 
-import pickle
 import stat
 import time
 from collections.abc import Iterator
@@ -61,8 +60,8 @@ def test_only_the_owner_can_reach_the_socket_and_the_keys(mesh: LiveMesh) -> Non
 
 def test_a_silent_or_senseless_client_holds_nobody_up(mesh: LiveMesh) -> None:
     with control.connect(home_of(mesh.run)) as silent, control.connect(home_of(mesh.run)) as senseless:
-        silent.sendall(pickle.dumps(("stop", ()))[:-3])
-        senseless.sendall(b"\xff\n")
+        silent.sendall(control.pack(control.Stop())[:-3])
+        senseless.sendall(b"\xff\n\xff\n")
         assert b"does not understand" in senseless.recv(1_000)
         mesh.wait_until(mesh.status().hour + 0.01)
 

@@ -108,7 +108,7 @@ class Rig:
         self.ask(mote, "say", frame)
         self.ask(mote, "process")
         [tally] = self.pool.ask_shards(ChannelShard.take_tally)
-        return tally
+        return Tally.of(tally)
 
     def begin(self, kind: str, *motes: int, **details: Any) -> Fault:
         fault = self.fault(kind, *motes, **details)

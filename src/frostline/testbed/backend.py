@@ -76,4 +76,4 @@ class Backend(Protocol):
     def skew(self, motes: Collection[int], jump_s: float) -> None: ...
 
     def change_channel(self, change: Callable[[Channel], None]) -> None:
-        """`change` must pickle, because the channel may be shared out among processes."""
+        """`change` is a `ChannelChange`, because the channel may be shared out among processes."""

@@ -14,6 +14,8 @@ from frostline.record.events import BoardRow
 
 _ROUNDING_S: Final = 1e-6
 
+SavedBoard = tuple[float, float, bool, list[int]]  # as `SavedMeter` is
+
 
 class BoardMeter:
     """Of one mote."""
@@ -27,9 +29,13 @@ class BoardMeter:
         self._may_ack = False
         self._open_hour()
 
-    def __getnewargs__(self) -> tuple[Board]:
-        """A live mesh pickles its meter. See `Tally`."""
-        return (Board(),)
+    def saved(self) -> SavedBoard:
+        return self._earliest_order_s, self._sent_until_s, self._may_ack, list(self._row())
+
+    def restore(self, saved: SavedBoard) -> None:
+        self._earliest_order_s, self._sent_until_s, self._may_ack, counts = saved
+        self._wake_ups, self._acks, self._longest_ack = counts[:3]
+        self._unallowed_acks, self._close_frames, self._early_orders = counts[3:]
 
     def _open_hour(self) -> None:
         self._wake_ups = 0
@@ -69,7 +75,10 @@ class BoardMeter:
             self._close_frames += count - 1
 
     def close_hour(self) -> BoardRow:
-        acks = self._acks, self._longest_ack, self._unallowed_acks
-        row = BoardRow(self._wake_ups, *acks, self._close_frames, self._early_orders)
+        row = self._row()
         self._open_hour()
         return row
+
+    def _row(self) -> BoardRow:
+        acks = self._acks, self._longest_ack, self._unallowed_acks
+        return BoardRow(self._wake_ups, *acks, self._close_frames, self._early_orders)

@@ -201,10 +201,22 @@ class ChannelFault(Fault, frozen=True):
         channel.remove(self.number)
 
     def apply(self, backend: Backend, rng: random.Random) -> None:
-        backend.change_channel(self.impair)
+        backend.change_channel(ChannelChange(self.began(self.at_s), is_over=False))
 
     def lift(self, backend: Backend) -> None:
-        backend.change_channel(self.mend)
+        backend.change_channel(ChannelChange(self.began(self.at_s), is_over=True))
+
+
+class ChannelChange(Struct):
+    """The beginning or the end of a `ChannelFault`, as plain data that can go to another process."""
+
+    began: FaultBegan
+    is_over: bool
+
+    def __call__(self, channel: Channel) -> None:
+        fault = Fault.of(self.began)
+        assert isinstance(fault, ChannelFault)
+        (fault.mend if self.is_over else fault.impair)(channel)
 
 
 class Partition(ChannelFault, frozen=True):

@@ -20,6 +20,11 @@ RECEIVE_MJ_PER_BYTE = 1.80e-3
 IDLE_MJ_PER_S = 400 / HOUR_S
 LOW_BATTERY_MJ = 100_000  # over twenty times what an hour within the frame budget costs at ten neighbours
 
+# As plain data, for another process or a live mesh's checkpoint, whose format these are.
+_KindCounts = list[tuple[bytes, int, int]]
+SavedTally = tuple[list[list[float]], list[int], list[int], list[int], _KindCounts, _KindCounts]
+SavedMeter = tuple[int, SavedTally, list[float], list[list[float]], list[float], set[int]]
+
 
 class Tally:
     """Counts of frames, by mote and by kind."""
@@ -32,9 +37,18 @@ class Tally:
         self.tx_kinds: Counter[tuple[bytes, int]] = Counter()  # frames, by first byte and size
         self.rx_kinds: Counter[tuple[bytes, int]] = Counter()
 
-    def __getnewargs__(self) -> tuple[int]:
-        """A shard sends its tally to the runner, and a compiled class is unpickled through `__init__`."""
-        return (len(self.tx_bytes),)
+    def saved(self) -> SavedTally:
+        tx_kinds = [(first, size, frames) for (first, size), frames in self.tx_kinds.items()]
+        rx_kinds = [(first, size, frames) for (first, size), frames in self.rx_kinds.items()]
+        return self.sent_at_s, self.tx_bytes, self.rx_frames, self.rx_bytes, tx_kinds, rx_kinds
+
+    @staticmethod
+    def of(saved: SavedTally) -> "Tally":
+        tally = Tally(0)
+        tally.sent_at_s, tally.tx_bytes, tally.rx_frames, tally.rx_bytes, tx_kinds, rx_kinds = saved
+        tally.tx_kinds = Counter({(first, size): frames for first, size, frames in tx_kinds})
+        tally.rx_kinds = Counter({(first, size): frames for first, size, frames in rx_kinds})
+        return tally
 
     def sent(self, sender: int, frame: bytes, now_s: float) -> None:
         self.sent_at_s[sender].append(now_s)
@@ -78,9 +92,13 @@ class Meter:
         self._up_since_s = [0.0] * len(batteries_j)
         self._was_up: set[int] = set()
 
-    def __getnewargs__(self) -> tuple[list[float]]:
-        """A live mesh pickles its meter. See `Tally`."""
-        return ([],)
+    def saved(self) -> SavedMeter:
+        tally = self.tally.saved()
+        return self.hour, tally, self._budgets_mj, self._sent_before_s, self._up_since_s, self._was_up
+
+    def restore(self, saved: SavedMeter) -> None:
+        self.hour, tally, self._budgets_mj, self._sent_before_s, self._up_since_s, self._was_up = saved
+        self.tally = Tally.of(tally)
 
     def set_up(self, mote: int, up: bool, now_s: float) -> None:
         if up:

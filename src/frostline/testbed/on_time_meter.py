@@ -10,11 +10,19 @@ from frostline.formats.cc2420 import LISTEN_MW, SAMPLE_S, SEND_MW, WAKE_MJ, air_
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.timed_orders import WAKE_UP_BYTES
 from frostline.record.events import KindRow, OnTimeRow, RadioRow
-from frostline.testbed.board_meter import BoardMeter
+from frostline.testbed.board_meter import BoardMeter, SavedBoard
 from frostline.testbed.meter import Meter
 
 _MINUTES: Final = 60
 _ROUNDING_S: Final = 1e-6
+
+SavedOnTimes = tuple[  # as `SavedMeter` is
+    list[list[float]],
+    list[list[int]],
+    list[list[list[float]]],
+    dict[str, tuple[int, float, float, list[float]]],
+    list[SavedBoard],
+]
 
 
 class Purpose:
@@ -25,10 +33,6 @@ class Purpose:
         self.tx_mj = 0.0
         self.rx_mj = 0.0
         self.by_mote_mj = [0.0] * motes
-
-    def __getnewargs__(self) -> tuple[int]:
-        """A live mesh pickles its meter. See `Tally`."""
-        return (0,)
 
 
 def _spread(minutes: list[float], on_s: float, end_s: float, over_s: float) -> None:
@@ -56,6 +60,30 @@ class OnTimeMeter(Meter):
         self._listening_to_s = [0.0] * self._motes
         self._open_counts()
         self._on_before_s = [[0.0] * _MINUTES for _ in range(self._motes)]
+
+    def saved_on_times(self) -> SavedOnTimes:
+        """All that `saved` leaves out."""
+        return (
+            [self._listening_from_s, self._listening_to_s, self._tx_s, self._rx_s],
+            [self._wakes, self._unpaid_frames],
+            [self._on_before_s, self._on_s],
+            {
+                name: (one.tx_frames, one.tx_mj, one.rx_mj, one.by_mote_mj)
+                for name, one in self.purposes.items()
+            },
+            [board.saved() for board in self.boards],
+        )
+
+    def restore_on_times(self, saved: SavedOnTimes) -> None:
+        times_s, counts, minutes_s, purposes, boards = saved
+        self._listening_from_s, self._listening_to_s, self._tx_s, self._rx_s = times_s
+        self._wakes, self._unpaid_frames = counts
+        self._on_before_s, self._on_s = minutes_s
+        for name, figures in purposes.items():
+            spent = self._purpose(name)
+            spent.tx_frames, spent.tx_mj, spent.rx_mj, spent.by_mote_mj = figures
+        for board, its in zip(self.boards, boards, strict=True):
+            board.restore(its)
 
     def _open_counts(self) -> None:
         self._tx_s = [0.0] * self._motes

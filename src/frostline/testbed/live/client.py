@@ -2,6 +2,7 @@
 
 import fcntl
 import math
+import os
 import secrets
 import socket
 import subprocess
@@ -10,7 +11,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from os import PathLike
 from pathlib import Path
@@ -20,11 +21,19 @@ from frostline.errors import UserError, writing
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import FLASH_BYTES, HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.formats.survey_file import read_survey
-from frostline.record.events import RunEvent
+from frostline.record.events import FaultBegan, RunEvent
 from frostline.record.log import EVENTS, read_events
 from frostline.record.state import RunState
+from frostline.testbed.backend import Receipt
 from frostline.testbed.live import control
-from frostline.testbed.live.folder import Checkpoint, home_of, is_live, read_checkpoint, save_checkpoint
+from frostline.testbed.live.folder import (
+    Checkpoint,
+    home_of,
+    is_live,
+    read_checkpoint,
+    require_own,
+    save_checkpoint,
+)
 from frostline.testbed.live.status import Injected, Reading, State, Status, injected
 
 if TYPE_CHECKING:
@@ -78,6 +87,8 @@ class LiveMesh:
                 f"{self.run} already holds a mesh; resume it with `frostline up {self.run}` alone,"
                 " or choose another folder"
             )
+        if link := self._reach():
+            link.close()
         while not self._is_running():
             with self._lock() as lock:
                 if lock:
@@ -93,11 +104,10 @@ class LiveMesh:
 
     def down(self) -> Status:
         """Stop every process and finish the run's folder, also after they were killed."""
-        read_checkpoint(self.run)
         while True:
-            if link := control.connect(home_of(self.run)):
+            if link := self._reach():
                 with link, suppress(ConnectionError):
-                    control.call(link, "stop")
+                    control.call(link, control.Stop())
             with self._lock() as lock:
                 if lock:
                     if read_checkpoint(self.run).process is not None:
@@ -155,15 +165,15 @@ class LiveMesh:
             "disc": disc and dict(zip(("x", "y", "fraction"), disc, strict=True)),
         }
         table = {"kind": kind, **keys} | {key: given for key, given in selection.items() if given is not None}
-        return injected(self._operate("inject", table, for_hours))
+        return injected(self._operate(control.Inject(table, for_hours), FaultBegan))
 
     def snapshot(self) -> float:
         """Keep a copy of all flash, and return the hour `to` which a rollback can then go."""
-        return float(self._operate("snapshot"))
+        return float(self._operate(control.Snapshot(), float))
 
     def retire(self, motes: Iterable[int]) -> None:
         """Give your word that these will never speak again. Roll calls then do not count them."""
-        self._operate("retire", list(map(int, motes)))
+        self._operate(control.Retire(list(map(int, motes))))
 
     def wait_until(self, hour: float) -> None:
         while read_checkpoint(self.run).now_s < hour * HOUR_S:
@@ -173,8 +183,9 @@ class LiveMesh:
 
     def submit(self, mote: int, payload: bytes) -> Reading:
         """Returns once the reading is on the mote's flash, or raises `NotAccepted`. Zeros pad it."""
+        request = control.Submit(int(mote), bytes(payload).ljust(PAYLOAD_BYTES, b"\0"))
         try:
-            receipt = self._call("submit", int(mote), bytes(payload).ljust(PAYLOAD_BYTES, b"\0"))
+            receipt = self._call(request, Receipt)
         except ConnectionError as error:
             raise NotAccepted(mote, "") from error
         if not receipt.reading:
@@ -240,8 +251,11 @@ class LiveMesh:
             raise UserError(f"{run} is neither empty nor a live mesh; choose another folder")
         require_disk(run, len(scenario.basin) * FLASH_BYTES)
         with writing(run):
-            home_of(run).mkdir(_OWNER_ONLY, parents=True)
-            run.chmod(_OWNER_ONLY)  # for the keys in survey.toml
+            run.mkdir(_OWNER_ONLY, parents=True, exist_ok=True)
+            if run.stat().st_uid == os.geteuid():
+                run.chmod(_OWNER_ONLY)  # for the keys in survey.toml
+            require_own(run)
+            home_of(run).mkdir(_OWNER_ONLY)
         survey = scenario.survey(protocol or DEFAULT_PROTOCOL, secrets.token_bytes(32))
         new_run_folder(run, scenario, survey, "live", durable=True)
         save_checkpoint(run, Checkpoint(DEFAULT_HOUR_SECONDS))
@@ -272,7 +286,15 @@ class LiveMesh:
     def _start_daemon(self, lock: IO[bytes], pace: str) -> None:
         """Returns once it listens, or has done its work."""
         log = home_of(self.run) / "daemon.log"
-        command = [sys.executable, "-m", "frostline.testbed.live.daemon", str(self.run.absolute()), pace]
+        # Without -P it would import modules from the working folder, which may be a mesh that somebody sent.
+        command = [
+            sys.executable,
+            "-P",
+            "-m",
+            "frostline.testbed.live.daemon",
+            str(self.run.absolute()),
+            pace,
+        ]
         with log.open("ab") as output:
             daemon = subprocess.Popen(
                 command, stdin=lock, stdout=output, stderr=output, start_new_session=True
@@ -291,20 +313,37 @@ class LiveMesh:
             raise self._is_down()
         time.sleep(_POLL_WALL_S)
 
+    def _reach(self) -> socket.socket | None:
+        """Every command comes this way. None if the mesh is down; an error if it is not ours to command."""
+        read_checkpoint(self.run)
+        require_own(self.run, home_of(self.run))
+        if not (link := control.connect(home_of(self.run))):
+            return None
+        with ExitStack() as refused:
+            refused.enter_context(link)
+            if not control.is_own_user(link):
+                raise UserError(f"another user's process listens in {self.run}; have them stop it")
+            if not (saved := read_checkpoint(self.run)).format:  # a daemon saves one before it listens
+                raise UserError(
+                    f"an earlier release is running the mesh in {self.run}; stop it with"
+                    f" `kill {saved.process}`, which loses nothing, and then `frostline up {self.run}`"
+                )
+            refused.pop_all()
+        return link
+
     def _connect(self) -> socket.socket:
-        link = control.connect(home_of(self.run))
+        link = self._reach()
         if link is None:
-            read_checkpoint(self.run)
             raise self._is_down()
         return link
 
-    def _call(self, name: str, *arguments: object) -> Any:
+    def _call(self, request: control.Request, returns: Any = None) -> Any:
         with self._connect() as link:
-            return control.call(link, name, *arguments)
+            return control.call(link, request, returns)
 
-    def _operate(self, name: str, *arguments: object) -> Any:
+    def _operate(self, request: control.Request, returns: Any = None) -> Any:
         try:
-            return self._call(name, *arguments)
+            return self._call(request, returns)
         except ConnectionError as error:
             raise UserError(
                 f"the mesh stopped before it answered; see `frostline status {self.run}`"

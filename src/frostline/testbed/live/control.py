@@ -1,13 +1,12 @@
-"""The control socket of a live mesh. As with a `Worker`, a command is a method's name and its arguments.
+"""The control socket of a live mesh. A request and its reply are plain data: MessagePack, after its length.
 
-The socket is in a folder that only its owner can enter, which is all the access control there is, and what
-makes it safe to send pickles. Questions do not come this way: a client answers them from the log and the
-checkpoint, so they can be asked of a mesh that is down.
+Each end asks the kernel whose process the other is, and deals only with its own user. Questions do not come
+this way: a client answers them from the log and the checkpoint, so they can be asked of a mesh that is down.
 """
 
 import os
-import pickle
 import socket
+import struct
 import threading
 from collections import deque
 from collections.abc import Iterator
@@ -15,23 +14,80 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import msgspec
+from msgspec import Raw, Struct, msgpack
+
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 
 _TAKEN_WITHIN_WALL_S = 5.0
 _SILENCE_WALL_S_MAX = 60.0  # of a client, such as a drone that holds the clock
+_LENGTH = struct.Struct(">I")
+_MESSAGE_BYTES_MAX = 1 << 24  # a record of rosters takes some tens of bytes a mote
+_CREDENTIALS = struct.Struct("iII")  # process, user, group
+
+
+class _Request(Struct, tag=True):
+    """Its class says what is asked."""
+
+
+class Submit(_Request):
+    """The reply is a `Receipt`."""
+
+    mote: int
+    payload: bytes
+
+
+class Inject(_Request):
+    """`table` is a scenario's [[fault]] without its times. The reply is a `FaultBegan`."""
+
+    table: dict[str, Any]
+    for_hours: float | None
+
+
+class Snapshot(_Request):
+    """The reply is its hour."""
+
+
+class Retire(_Request):
+    """The operator's word that these will never speak again."""
+
+    motes: list[int]
+
+
+class TakeOff(_Request):
+    """The reply is the time and the `Rosters`. Then come `Exchange` and `KeepRosters`, until it hangs up."""
+
+
+class Exchange(_Request):
+    """The reply is the mote's frames, if it gives any."""
+
+    mote: int
+    frame: bytes
+
+
+class KeepRosters(_Request):
+    """They are on the disk when the reply comes."""
+
+    rosters: Rosters
+
+
+class Stop(_Request):
+    """The daemon replies, finishes the folder and goes."""
+
+
+Request = Submit | Inject | Snapshot | Retire | TakeOff | Exchange | KeepRosters | Stop
+_REQUESTS = msgpack.Decoder(Request)
 
 
 class Command(NamedTuple):
     """What a client asks, and the connection on which it awaits the reply."""
 
-    name: str
-    arguments: tuple[Any, ...]
+    request: Request
     link: socket.socket
 
     def reply(self, result: object, last: bool = True) -> None:
-        """A `UserError` is raised in the client. One that has gone is no concern of the mesh."""
-        with suppress(OSError):
-            self.link.sendall(pickle.dumps(result))
+        _reply(self.link, result)
         if last:
             self.link.close()
 
@@ -61,41 +117,76 @@ class ControlServer:
 
     def _admit(self, link: socket.socket) -> None:
         link.settimeout(_SILENCE_WALL_S_MAX)
-        if command := receive(link):
-            (self.submissions if command.name == "submit" else self.commands).append(command)
+        if is_own_user(link) and (command := receive(link)):
+            (self.submissions if isinstance(command.request, Submit) else self.commands).append(command)
         else:
             link.close()
+
+
+def is_own_user(link: socket.socket) -> bool:
+    """Of the process at the other end."""
+    credentials = link.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
+    return bool(_CREDENTIALS.unpack(credentials)[1] == os.geteuid())
 
 
 def receive(link: socket.socket) -> Command | None:
     """None if the client has gone, is silent for too long, or talks nonsense."""
     try:
-        name, arguments = _load(link)
+        return Command(_REQUESTS.decode(_read(link)), link)
     except OSError:
         return None
-    except Exception as error:  # unpickling may raise anything
-        Command("", (), link).reply(UserError(f"the mesh does not understand that command: {error}"), False)
+    except msgspec.DecodeError as error:
+        _reply(link, UserError(f"the mesh does not understand that command: {error}"))
         return None
-    return Command(name, arguments, link)
 
 
-def call(link: socket.socket, name: str, *arguments: object) -> Any:
-    """Raises `ConnectionError` if the daemon goes before it replies."""
-    link.sendall(pickle.dumps((name, arguments)))
+def call(link: socket.socket, request: Request, returns: Any = None) -> Any:
+    """`returns` is the reply's type. Raises `ConnectionError` if the daemon goes before it replies."""
     try:
-        result = _load(link)
-    except pickle.UnpicklingError as error:
+        link.sendall(pack(request))
+    except (OverflowError, TypeError, UnicodeError) as error:
+        raise UserError(f"no mesh takes such a value ({error}); give an ordinary number") from error
+    try:
+        refusal, result = msgpack.decode(_read(link), type=tuple[bytes, Raw])
+        if refusal:
+            raise UserError(os.fsdecode(refusal))
+        return msgpack.decode(result, type=returns)
+    except msgspec.DecodeError as error:
         raise ConnectionResetError from error
-    if isinstance(result, UserError):
-        raise result
-    return result
 
 
-def _load(link: socket.socket) -> Any:
-    with link.makefile("rb") as file:
-        if not file.peek(1):
+def pack(message: object) -> bytes:
+    packed = msgpack.encode(message, enc_hook=_plain_number)
+    return _LENGTH.pack(len(packed)) + packed
+
+
+def _plain_number(number: Any) -> float:
+    """A caller's ids and shares may come from numpy."""
+    return int(number) if hasattr(number, "__index__") else float(number)
+
+
+def _reply(link: socket.socket, result: object) -> None:
+    """A `UserError` is raised in the client. One that has gone is no concern of the mesh."""
+    with suppress(OSError):
+        link.sendall(
+            pack((os.fsencode(str(result)), None) if isinstance(result, UserError) else (b"", result))
+        )
+
+
+def _read(link: socket.socket) -> bytes:
+    [length] = _LENGTH.unpack(_read_exactly(link, _LENGTH.size))
+    if length > _MESSAGE_BYTES_MAX:
+        raise msgspec.DecodeError("it is too long")
+    return _read_exactly(link, length)
+
+
+def _read_exactly(link: socket.socket, size: int) -> bytes:
+    received = bytearray()
+    while len(received) < size:
+        if not (more := link.recv(size - len(received))):
             raise ConnectionResetError
-        return pickle.load(file)
+        received += more
+    return bytes(received)
 
 
 @contextmanager

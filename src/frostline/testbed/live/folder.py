@@ -3,13 +3,18 @@
 The log has the history. The checkpoint has only what is replaced as time goes on, and is no history.
 """
 
+import os
+import stat
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from frostline.errors import UserError
+from frostline.formats.version import FORMAT, refuse_newer
 from frostline.record.log import replace_durably
+
+NO_METER = Raw(msgspec.msgpack.encode(None))
 
 
 class Checkpoint(Struct):
@@ -23,7 +28,14 @@ class Checkpoint(Struct):
     dead: set[int] = set()
     lag_s: float = 0.0
     failure: str = ""
-    meter: bytes = b""  # pickled, with its open hour and its batteries
+    meter: Raw = NO_METER  # with its open hour and its batteries. Only the daemon decodes it
+    format: int = 0  # 0 in one from before they were numbered
+
+
+class _Numbered(Struct):
+    """All that a later format must keep."""
+
+    format: int = 0
 
 
 def home_of(run: Path) -> Path:
@@ -35,7 +47,18 @@ def is_live(run: Path) -> bool:
     return (home_of(run) / "checkpoint").exists()
 
 
+def require_own(*folders: Path) -> None:
+    """Whoever may write in a mesh's folder decides which files its daemon writes, and who takes commands."""
+    for folder in folders:
+        found = folder.stat()
+        if found.st_uid != os.geteuid():
+            raise UserError(f"{folder} is another user's; run this as its owner, or use a folder of your own")
+        if found.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
+            raise UserError(f"others may write in {folder}; if you trust what is in it, `chmod 700` it")
+
+
 def save_checkpoint(run: Path, checkpoint: Checkpoint) -> None:
+    checkpoint.format = FORMAT
     replace_durably(home_of(run) / "checkpoint", msgspec.msgpack.encode(checkpoint))
 
 
@@ -43,7 +66,12 @@ def read_checkpoint(run: Path) -> Checkpoint:
     if not is_live(run):
         raise UserError(f"{run} holds no live mesh; `frostline up` starts one in a new folder")
     path = home_of(run) / "checkpoint"
+    packed = path.read_bytes()
     try:
-        return msgspec.msgpack.decode(path.read_bytes(), type=Checkpoint)
+        refuse_newer(str(path), msgspec.msgpack.decode(packed, type=_Numbered).format)
+        saved = msgspec.msgpack.decode(packed, type=Checkpoint)
     except msgspec.DecodeError as error:
         raise UserError(f"{path} is damaged ({error}); restore it, or start a new mesh") from error
+    if not saved.format:  # its meter is a pickle, which could run any code, so the log must stand in for it
+        saved.meter = NO_METER
+    return saved

@@ -8,11 +8,11 @@ Readings are submitted while the clock runs. A flight is one command, and so one
 """
 
 import math
-import pickle
 import random
 from collections.abc import Iterable
 from typing import Any
 
+from msgspec import DecodeError, Raw, msgpack
 from msgspec.structs import replace
 
 from frostline.drone.dump import Drone
@@ -21,14 +21,16 @@ from frostline.errors import UserError, writing
 from frostline.formats.roster import Roster
 from frostline.formats.survey import DIRECT, HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.mote.mote import Mote
-from frostline.record.events import FaultBegan, Flown, RostersKept, SnapshotTaken
+from frostline.record.events import FaultBegan, Flown, HourClosed, RostersKept, RunEvent, SnapshotTaken
+from frostline.record.log import EVENTS, read_events
 from frostline.record.run_folder import RunFolder
 from frostline.testbed.event_queue import EventQueue
 from frostline.testbed.faults import KINDS, Crash, Destroy, Fault, Wipe
+from frostline.testbed.live import control
 from frostline.testbed.live.control import Command, ControlServer, receive
-from frostline.testbed.live.folder import Checkpoint, home_of, save_checkpoint
-from frostline.testbed.meter import Meter
-from frostline.testbed.on_time_meter import OnTimeMeter
+from frostline.testbed.live.folder import NO_METER, Checkpoint, home_of, save_checkpoint
+from frostline.testbed.meter import Meter, SavedMeter
+from frostline.testbed.on_time_meter import OnTimeMeter, SavedOnTimes
 from frostline.testbed.process.backend import POLL_S, ProcessBackend
 from frostline.testbed.process.flash_file import is_image
 from frostline.testbed.process.lock_step import LockStepBackend
@@ -64,7 +66,8 @@ class LiveSession:
         self._saved = saved
         self._pool = pool
         self._rosters = folder.state.rosters or Rosters.at_deployment(survey.deployed)
-        self._meter: Meter = pickle.loads(saved.meter) if saved.meter else self._new_meter()
+        self._meter = self._new_meter()
+        self._restore_meter()
         queue = EventQueue()
         self._backend = self._new_backend(queue, time_scale)
         self._backend.lag.worst_s = saved.lag_s
@@ -79,6 +82,24 @@ class LiveSession:
         if self._survey.link_layer == DIRECT:
             return Meter(self._basin.batteries_j)
         return OnTimeMeter(self._basin.batteries_j, self._folder.started.board)
+
+    def _restore_meter(self) -> None:
+        """Without a saved one, the log's closed hours give the batteries, and the open hour is lost."""
+        meter = self._meter
+        if self._saved.meter == NO_METER:
+            for event in read_events(self._folder.path / EVENTS, RunEvent)[0]:
+                if isinstance(event, HourClosed) and event.hour >= meter.hour:
+                    meter.hour = event.hour + 1
+                    for row in event.radio:
+                        meter.drain(row.mote, row.energy_mj)
+            return
+        try:
+            counts, on_times = msgpack.decode(self._saved.meter, type=tuple[SavedMeter, SavedOnTimes | None])
+        except DecodeError as error:
+            raise UserError(f"the meter in its checkpoint is damaged ({error}); restore that") from error
+        meter.restore(counts)
+        if on_times and isinstance(meter, OnTimeMeter):
+            meter.restore_on_times(on_times)
 
     def _new_backend(self, queue: EventQueue, time_scale: TimeScale) -> ProcessBackend | LockStepBackend:
         survey, meter, folder = self._survey, self._meter, self._folder
@@ -170,11 +191,13 @@ class LiveSession:
         saved.motes_up = sum(map(self._pool.shared.is_up, self._pool.addresses))
         saved.dead = self._faults.dead
         saved.lag_s = self._backend.lag.worst_s
-        saved.meter = pickle.dumps(self._meter)
+        on_times = self._meter.saved_on_times() if isinstance(self._meter, OnTimeMeter) else None
+        saved.meter = Raw(msgpack.encode((self._meter.saved(), on_times)))
         save_checkpoint(self._folder.path, saved)
 
     def _submit(self, command: Command) -> None:
-        mote, payload = command.arguments
+        assert isinstance(command.request, control.Submit)
+        mote, payload = command.request.mote, command.request.payload
         try:
             csv_inputs.mote_id(mote, self._survey.deployed, "")
             if len(payload) != PAYLOAD_BYTES:
@@ -182,26 +205,26 @@ class LiveSession:
         except UserError as error:
             command.reply(error)
         else:
-            self._runner.offer(int(mote), payload, command.reply)
+            self._runner.offer(mote, payload, command.reply)
 
     def _carry_out(self, command: Command) -> object:
         self._backend.settle()
         fault = None
         try:
-            match command.name, command.arguments:
-                case "inject", (table, for_hours):
+            match command.request:
+                case control.Inject(table, for_hours):
                     fault = self._plan_fault(table, for_hours)
-                case "snapshot", ():
+                case control.Snapshot():
                     return self._take_snapshot()
-                case "retire", (motes,):
+                case control.Retire(motes):
                     self._rosters.retire(self._survey, motes, self._backend.now_s())
                     self._keep_rosters(self._rosters)
-                case "take_off", ():
+                case control.TakeOff():
                     self._attend_flight(command)
-                case "stop", ():
+                case control.Stop():
                     self.stop()
                 case _:
-                    raise UserError(f"the mesh does not understand the command {command.name!r}")
+                    raise UserError("the mesh takes that command only from a drone that has taken off")
         except UserError as error:
             return error
         # A failure from here on would leave a fault half done, so it stops the mesh.
@@ -276,15 +299,17 @@ class LiveSession:
         has_met_motes = False
         take_off.reply((self._backend.now_s(), self._rosters), last=False)
         while command := receive(take_off.link):
-            if command.name == "exchange":
-                has_met_motes = True
-                command.reply(self._exchange(*command.arguments), last=False)
-            else:
-                [rosters] = command.arguments
-                if rosters.standing != self._rosters.standing:
-                    self._record_flight(rosters.standing)
-                self._keep_rosters(rosters)
-                command.reply(None, last=False)
+            match command.request:
+                case control.Exchange(mote, frame):
+                    has_met_motes = True
+                    command.reply(self._exchange(mote, frame), last=False)
+                case control.KeepRosters(rosters):
+                    if rosters.standing != self._rosters.standing:
+                        self._record_flight(rosters.standing)
+                    self._keep_rosters(rosters)
+                    command.reply(None, last=False)
+                case _:
+                    break
         if has_met_motes and len(self._state.flights) == flights:
             self._record_flight(None)
 

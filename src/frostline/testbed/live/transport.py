@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from frostline.drone.flight import FlightSetup
+from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
 from frostline.testbed.live import control
@@ -23,18 +24,18 @@ class LiveTransport:
         self._run = run
         self._link = link
         self._now_s: float
-        self._now_s, rosters = self._call("take_off")
+        self._now_s, rosters = self._call(control.TakeOff(), tuple[float, Rosters])
         survey = read_survey(run / "survey.toml")
         positions_m, _, geography = load_layout(run / MOTES_FILE)
         self.setup = FlightSetup(
-            survey, positions_m, rosters, lambda kept: self._call("keep_rosters", kept), geography
+            survey, positions_m, rosters, lambda kept: self._call(control.KeepRosters(kept)), geography
         )
 
     def now_s(self) -> float:
         return self._now_s
 
     def serve(self, mote: int, frame: bytes) -> bytes | None:
-        reply: bytes | None = self._call("exchange", mote, frame)
+        reply: bytes | None = self._call(control.Exchange(mote, frame), bytes | None)
         return reply
 
     def land(self) -> None:
@@ -43,9 +44,9 @@ class LiveTransport:
             self._link.shutdown(socket.SHUT_WR)
             self._link.recv(1)
 
-    def _call(self, name: str, *arguments: object) -> Any:
+    def _call(self, request: control.Request, returns: Any = None) -> Any:
         try:
-            return control.call(self._link, name, *arguments)
+            return control.call(self._link, request, returns)
         except ConnectionError as error:
             raise UserError(
                 f"the mesh broke the flight off, and the archive has all that was pulled;"

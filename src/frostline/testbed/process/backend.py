@@ -86,7 +86,7 @@ class ProcessBackend(PoolBackend):
 
     def read_meters(self) -> None:
         for tally in self._pool.ask_shards(ChannelShard.take_tally):
-            self.count(tally)
+            self.count(Tally.of(tally))
 
     def count(self, tally: Tally) -> None:
         self._meter.tally.add(tally)

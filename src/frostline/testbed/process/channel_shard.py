@@ -11,11 +11,12 @@ import random
 import select
 import socket
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from multiprocessing.connection import Connection
 
 from frostline.testbed.channel import Channel, OutLinks
-from frostline.testbed.meter import Tally
+from frostline.testbed.faults import ChannelChange
+from frostline.testbed.meter import SavedTally, Tally
 from frostline.testbed.process import wire
 from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.wire import Address
@@ -66,14 +67,14 @@ class ChannelShard:
             if any(descriptor == parent.fileno() for descriptor, _ in ready):
                 answer(parent, self)
 
-    def change_channel(self, change: Callable[[Channel], None]) -> None:
+    def change_channel(self, change: ChannelChange) -> None:
         change(self._channel)
 
-    def take_tally(self) -> Tally:
+    def take_tally(self) -> SavedTally:
         """All that was counted since the last time."""
         tally = self._tally
         self._tally = Tally(self._motes)
-        return tally
+        return tally.saved()
 
     def take_frames(self) -> list[tuple[float, int, bytes]]:
         """The time, sender and bytes of each frame since the last call. None is kept before the first."""

@@ -10,9 +10,10 @@ import signal
 import socket
 import sys
 import traceback
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from multiprocessing.connection import Connection
+from pkgutil import resolve_name
 from typing import NoReturn
 
 from frostline.mote.ports import MoteFactory
@@ -20,25 +21,25 @@ from frostline.testbed.process.lock_step_process import LockStepProcess
 from frostline.testbed.process.mote_process import MoteProcess, MoteSlot
 from frostline.testbed.process.shared_state import OFF, SharedState
 from frostline.testbed.process.wire import DATAGRAM_BYTES, Address
-from frostline.testbed.process.worker import MoteKilled, RunFailed, answer, die_with
+from frostline.testbed.process.worker import answer, die_with
 
 
 class ForkServer:
-    """A `Service` that starts, signals and reaps mote processes. Each runs an `adapter` round its mote."""
+    """A `Service` that starts, signals and reaps mote processes. `factory` names what makes their motes."""
 
     def __init__(
         self,
         shared: int,
         slots: Mapping[int, MoteSlot],
         sensors: Address,
-        factory: MoteFactory,
-        adapter: type[MoteProcess | LockStepProcess],
+        factory: str,
+        in_lock_step: bool,
     ) -> None:
         self._shared = SharedState(shared)
         self._slots = slots
         self._sensors = sensors
-        self._factory = factory
-        self._adapter = adapter
+        self._factory: MoteFactory = resolve_name(factory)
+        self._adapter = LockStepProcess if in_lock_step else MoteProcess
         self._process_of: dict[int, int] = {}
         self._crash_reports, self._crash_socket = socket.socketpair(
             type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK
@@ -56,7 +57,7 @@ class ForkServer:
             self.send(self._process_of, signal.SIGKILL)
             self.reap(list(self._process_of))
 
-    def boot(self, motes: Iterable[int]) -> str | None:
+    def boot(self, motes: Collection[int]) -> str | None:
         """Returns why not, if the system refuses a process."""
         server = os.getpid()
         for mote in motes:
@@ -69,19 +70,19 @@ class ForkServer:
             self._process_of[mote] = process
         return None
 
-    def send(self, motes: Iterable[int], number: int) -> None:
+    def send(self, motes: Collection[int], number: int) -> None:
         for mote in motes:
             if mote in self._process_of:
                 os.kill(self._process_of[mote], number)
 
-    def reap(self, motes: Iterable[int]) -> None:
+    def reap(self, motes: Collection[int]) -> None:
         """Wait until these, which were killed, can no longer touch their flash."""
         for mote in motes:
             if mote in self._process_of:
                 os.waitpid(self._process_of.pop(mote), 0)
 
-    def failure(self) -> RunFailed | None:
-        """What happened, if a mote ended without being told to. Each call tells of one."""
+    def failure(self) -> str | tuple[int, int] | None:
+        """Of one mote that ended without being told to: its traceback, or else its id and exit code."""
         if report := self._read_crash_report():
             return report
         with suppress(ChildProcessError):
@@ -89,12 +90,12 @@ class ForkServer:
                 mote = next(mote for mote, process in self._process_of.items() if process == ended[0])
                 del self._process_of[mote]
                 if self._shared.boot[mote] != OFF:
-                    return self._read_crash_report() or MoteKilled(mote, os.waitstatus_to_exitcode(ended[1]))
+                    return self._read_crash_report() or (mote, os.waitstatus_to_exitcode(ended[1]))
         return None
 
-    def _read_crash_report(self) -> RunFailed | None:
+    def _read_crash_report(self) -> str | None:
         with suppress(BlockingIOError):
-            return RunFailed(self._crash_reports.recv(DATAGRAM_BYTES).decode(errors="replace"))
+            return self._crash_reports.recv(DATAGRAM_BYTES).decode(errors="replace")
         return None
 
     def _become(self, mote: int, server: int) -> NoReturn:

@@ -24,11 +24,10 @@ from frostline.testbed.process import machine
 from frostline.testbed.process.channel_shard import ChannelShard
 from frostline.testbed.process.flash_file import BLANK_IMAGE, deployed_image, is_image, put_image
 from frostline.testbed.process.fork_server import ForkServer
-from frostline.testbed.process.lock_step_process import LockStepProcess
-from frostline.testbed.process.mote_process import MoteProcess, MoteSlot
+from frostline.testbed.process.mote_process import MoteSlot
 from frostline.testbed.process.shared_state import OFF, SharedState
 from frostline.testbed.process.wire import Address
-from frostline.testbed.process.worker import MoteKilled, Worker
+from frostline.testbed.process.worker import RunFailed, Worker, ending, name_of
 from frostline.testbed.scenario.resolved import Basin
 
 
@@ -48,7 +47,7 @@ class MotePool(ExitStack):
         self._basin = basin
         self._folder = folder
         self.on_killed: Callable[[int], None] | None = None  # for a mote that is killed from outside
-        self._adapter = LockStepProcess if in_lock_step else MoteProcess
+        self._in_lock_step = in_lock_step
         self._boots = 0
         self._shards: list[Worker] = []
         motes = share or range(len(basin))
@@ -115,7 +114,7 @@ class MotePool(ExitStack):
             )
             for mote, link in own.items()
         }
-        self._fork_server.ask(ForkServer, shared, slots, client, factory, self._adapter)
+        self._fork_server.ask(ForkServer, shared, slots, client, name_of(factory), self._in_lock_step)
 
     def wake(self, motes: Collection[int]) -> None:
         """Thaw those that are frozen, and boot the others."""
@@ -124,7 +123,7 @@ class MotePool(ExitStack):
         off = [mote for mote in motes if shared.boot[mote] == OFF]
         for mote in motes:
             shared.up_since_s[mote] = shared.now_s()
-        self._fork_server.ask(ForkServer.send, motes, signal.SIGCONT)
+        self._fork_server.ask(ForkServer.send, list(motes), signal.SIGCONT)
         for mote in off:
             shared.boot[mote] = self._boots
             if not is_image(self.flash_of(mote)):  # somebody took it while the mote was down
@@ -137,14 +136,14 @@ class MotePool(ExitStack):
     def freeze(self, motes: Collection[int]) -> None:
         for mote in motes:
             self.shared.deafen(mote)
-        self._fork_server.ask(ForkServer.send, motes, signal.SIGSTOP)
+        self._fork_server.ask(ForkServer.send, list(motes), signal.SIGSTOP)
 
     def kill(self, motes: Collection[int]) -> None:
         """They are gone when this returns."""
         for mote in motes:
             self.shared.switch_off(mote)
-        self._fork_server.ask(ForkServer.send, motes, signal.SIGKILL)
-        self._fork_server.ask(ForkServer.reap, motes)
+        self._fork_server.ask(ForkServer.send, list(motes), signal.SIGKILL)
+        self._fork_server.ask(ForkServer.reap, list(motes))
 
     def nudge(self, motes: Collection[int]) -> None:
         """An empty datagram makes a sleeping mote look at its clock."""
@@ -159,10 +158,13 @@ class MotePool(ExitStack):
     def watch(self) -> None:
         """Raise if a mote has died by itself, unless it was killed and `on_killed` takes care of that."""
         while failure := self._fork_server.ask(ForkServer.failure):
-            if not (self.on_killed and isinstance(failure, MoteKilled)):
-                raise failure
-            self.shared.switch_off(failure.mote)
-            self.on_killed(failure.mote)
+            if isinstance(failure, str):
+                raise RunFailed(failure)
+            mote, exit_code = failure
+            if not self.on_killed:
+                raise RunFailed(f"mote {mote} {ending(exit_code)}")
+            self.shared.switch_off(mote)
+            self.on_killed(mote)
 
     def dropped(self) -> int:
         """Datagrams lost to a full socket, on top of the scenario's own loss."""

@@ -1,6 +1,6 @@
 """Orders and results as plain lists, in which they travel between a mote's process and the radio layer.
 
-Their compiled classes do not pickle. Timed orders and their outcomes have the fields that go to a radio
+Their compiled classes are no plain data. Timed orders and their outcomes have the fields that go to a radio
 co-processor, and an outcome names its order by its place among the latest.
 """
 
