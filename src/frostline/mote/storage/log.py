@@ -5,13 +5,17 @@ its lap in a header at either end, and entries between. `sync` makes entries dur
 their *commit markers*, which tells the two kinds of unreadable bytes apart: behind a marker they are damage,
 and otherwise a torn write. After a torn write the log goes on with a *resync record*, which is empty.
 
-The log states where it ends, so that a block that has vanished is never taken for one that was dropped or
-never opened. A block's *first mark* says that all before it were dropped, and its *next mark* that the one
-after it is in use. A block of the log that has no header is *lost*, which is damage.
+The blocks vouch for each other, so that one that has vanished, or gone back to an earlier content, is never
+taken for one that was dropped or never written. A block's *next mark* says that the one after it is in use.
+A *link* is an entry of the log's own, which names the entry before it and the oldest block. One begins each
+block, and one drops a block. A block that has no header, or lacks the entry that the next block's link names,
+is *lost*, which is damage.
 """
 
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
+from struct import Struct
 from zlib import crc32
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
@@ -25,7 +29,10 @@ _LAP_BYTES = 4  # of which the first is the format, less one
 _HEADER_BYTES = _LAP_BYTES + OVERHEAD_BYTES
 _ROOM_END = BLOCK_BYTES - _HEADER_BYTES
 _HEADER_OFFSETS = (0, _ROOM_END)
-_FIRST_MARK, _NEXT_MARK = _HEADER_OFFSETS  # each is the commit marker of a header, which has no other use
+# Each is the commit marker of a header, which has no other use. Only logs from before links have first marks.
+_FIRST_MARK, _NEXT_MARK = _HEADER_OFFSETS
+_LINK_KIND = b"\xfe\x4c"
+_LINK = Struct(">2sIB")  # that, the `_sum_of` the entry before, and how many blocks older the oldest is
 BLOCK_ROOM_BYTES = _ROOM_END - _HEADER_BYTES
 _RESYNC_GAP_BYTES = 4  # so that a resync record cannot supply the last bytes of a torn entry's checksum
 _BLANK = b"\xff" * BLOCK_BYTES
@@ -47,6 +54,27 @@ class _Contents:
     uncommitted: list[int] = field(default_factory=list)
     end: int = _HEADER_BYTES
     damage: list[tuple[int, int]] = field(default_factory=list)  # where each stretch of it starts and ends
+    sums: list[int] = field(default_factory=list)  # of its records and links
+    follows: int | None = None  # the sum that its first link names, if the block begins with that
+    oldest: int | None = None  # the block that its last link names
+
+    def add(self, number: int, offset: int, record: bytes) -> None:
+        if _is_link(record):
+            _, follows, span = _LINK.unpack(record)
+            self.oldest = number - span
+            if not self.sums and not self.damage:
+                self.follows = follows
+        else:
+            self.records.append((offset, record))
+        self.sums.append(_sum_of(number, offset, record))
+
+
+def _is_link(record: bytes) -> bool:
+    return len(record) == _LINK.size and record.startswith(_LINK_KIND)
+
+
+def _sum_of(number: int, offset: int, record: bytes) -> int:
+    return crc32(record, crc32((number * BLOCK_BYTES + offset).to_bytes(8)))
 
 
 def _scan(block: bytes, number: int, start: int = _HEADER_BYTES) -> _Contents:
@@ -71,9 +99,9 @@ def _scan(block: bytes, number: int, start: int = _HEADER_BYTES) -> _Contents:
         # An unsynced entry that outlived an earlier one is left out, so that what survives is a prefix.
         if committed or not record or not torn:
             if record:
-                contents.records.append((offset, record))
                 if torn:  # nothing is synced after a real tear without a resync record between
                     contents.damage.append((contents.end, offset))
+                contents.add(number, offset, record)
             if not committed:
                 contents.uncommitted.append(offset)
             contents.end = offset + footprint(len(record))
@@ -132,12 +160,11 @@ class FlashLog:
         self._uncommitted: list[int] = []
         written, numbers = self._survey_blocks()
         self._newest = max(numbers, default=-1)
-        self._oldest = min((number for number in numbers if number > self._newest - BLOCKS), default=0)
-        # One lost block at either end stays in the log, as evidence, until it is dropped like any other.
-        if numbers and self.free_blocks and self._is_marked(self._newest, _NEXT_MARK):
-            self._newest += 1
-        if self._oldest and self.free_blocks and not self._is_marked(self._oldest, _FIRST_MARK):
-            self._oldest -= 1
+        numbers = sorted(number for number in numbers if number > self._newest - BLOCKS)
+        self._last_sum, linked_oldest = self._read_last_link(numbers)
+        self._oldest = min((number for number in numbers if number >= (linked_oldest or 0)), default=0)
+        self._keep_evidence_of_loss(linked_oldest)
+        self._is_begun = True  # the newest block has its first link, or is from before links
         in_use = {number % BLOCKS for number in self._numbers()}
         self._orphan_blocks = set(written) - in_use
         self._is_broken = False  # there are entries, and no header to place them
@@ -149,6 +176,7 @@ class FlashLog:
         if in_use:
             contents = _scan(self._block(self._newest), self._newest)
             self._head = contents.end
+            self._is_begun = bool(contents.sums)
             self._uncommitted = [_address_of(self._newest) + offset for offset in contents.uncommitted]
         else:
             self._is_broken = any(
@@ -166,21 +194,48 @@ class FlashLog:
                     numbers.append(number)
         return written, numbers
 
+    def _read_last_link(self, numbers: list[int]) -> tuple[int, int | None]:
+        """The sum of the last entry in these blocks, and the oldest block by the last link, if they have one."""
+        last_sum = 0
+        for number in reversed(numbers):
+            contents = _scan(self._block(number), number)
+            last_sum = last_sum or (contents.sums or [0])[-1]
+            if contents.oldest is not None:
+                return last_sum, contents.oldest
+        return last_sum, None
+
+    def _keep_evidence_of_loss(self, linked_oldest: int | None) -> None:
+        """If either end is missing, one lost block stays in the log until it is dropped like any other.
+
+        A block that was dropped by a link that is no longer there is as good as lost: its copies went too.
+        """
+        if not self._numbers() or not self.free_blocks:
+            return
+        if self._is_marked(self._newest, _NEXT_MARK):
+            self._newest += 1
+            return
+        if linked_oldest is None:
+            linked_oldest = self._oldest if self._is_marked(self._oldest, _FIRST_MARK) else 0
+        if self._oldest > max(linked_oldest, 0):
+            self._oldest -= 1
+
     def replay(self) -> Iterator[tuple[int, bytes]]:
         """Every record with its address, oldest first. Afterwards `damaged` says whether something that had
         been synced may be lost."""
+        sums_before: list[int] | None = None  # of the block before, unless that is known to be lost
         for number in self._numbers():
             block = self._block(number)
             self.replayed_sums[number % BLOCKS] = crc32(block)
             contents = _scan(block, number)
+            if sums_before is not None and not self._follows(contents, number - 1, sums_before):
+                self._note_lost(number - 1)
             for first, end in contents.damage:
                 self._damaged_until = number * BLOCK_BYTES + first
                 stretch = self._damaged_until.to_bytes(8) + block[first:end].rstrip(b"\xff")
                 self.damage_sum = crc32(stretch, self.damage_sum)
-            if not self._has_header(number):
-                self._has_lost_blocks = True
-                self.damage_sum = crc32(number.to_bytes(8), self.damage_sum)
-                self.gaps_passed += 1
+            sums_before = contents.sums if self._has_header(number) else None
+            if sums_before is None:
+                self._note_lost(number)
             start = _address_of(number)
             for offset, record in contents.records:
                 while contents.damage and contents.damage[0][0] < offset:
@@ -188,6 +243,17 @@ class FlashLog:
                     self.gaps_passed += 1
                 yield start + offset, record
             self.gaps_passed += len(contents.damage)
+
+    def _follows(self, contents: _Contents, before: int, sums_before: list[int]) -> bool:
+        """Whether the block before still has all that it had when this one was begun."""
+        if contents.follows is not None:
+            return contents.follows in sums_before
+        return not contents.records or self._is_marked(before, _NEXT_MARK)
+
+    def _note_lost(self, number: int) -> None:
+        self._has_lost_blocks = True
+        self.damage_sum = crc32(number.to_bytes(8), self.damage_sum)
+        self.gaps_passed += 1
 
     def records(self) -> Iterator[tuple[int, bytes]]:
         """As `replay`, without taking note of damage."""
@@ -211,8 +277,9 @@ class FlashLog:
         """Returns the record's address. It is durable after `sync`."""
         if not 1 <= len(record) <= RECORD_BYTES_MAX:
             raise ValueError(f"a record has 1 to {RECORD_BYTES_MAX} bytes, not {len(record)}")
-        if not self._make_room(footprint(len(record))):
-            self._open_block()
+        if _is_link(record):
+            raise ValueError("a record may not look like a link")
+        self._prepare_for(len(record))
         return self._write(record, self._head)
 
     def close_block(self) -> None:
@@ -257,15 +324,12 @@ class FlashLog:
         """Syncs, then erases the oldest block. The caller has appended again what it still needs of it."""
         if not self._numbers():
             return
-        self.sync()
-        self._erase_orphans()
         if self._oldest == self._newest:
-            self._open_block()
-        self._mark(self._oldest + 1, _FIRST_MARK)
-        # The headers go first: under a sound header, a half-erased block would look like damage.
-        for offset in _HEADER_OFFSETS:
-            self._flash.program(_address_of(self._oldest) + offset, bytes(_HEADER_BYTES))
-        self._flash.sync()
+            self.close_block()
+        with suppress(LogFull):  # then a boot before the next link takes the block for lost
+            self._prepare_for(_LINK.size)
+            self._write_link(self._oldest + 1)
+        self.sync()
         self._orphan_blocks.add(self._oldest % BLOCKS)
         self._oldest += 1
         self._erase_orphans()
@@ -282,16 +346,23 @@ class FlashLog:
     def _has_header(self, number: int) -> bool:
         for offset in _HEADER_OFFSETS:
             address = _address_of(number) + offset
-            if _lap_in(self._flash.read(address, _HEADER_BYTES), address):
-                return True
+            if lap := _lap_in(self._flash.read(address, _HEADER_BYTES), address):
+                return int.from_bytes(lap[1:]) == number // BLOCKS
         return False
 
     def _is_marked(self, number: int, mark: int) -> bool:
         return log_entry.is_committed(self._flash.read(_address_of(number) + mark, 1)[0])
 
-    def _mark(self, number: int, mark: int) -> None:
-        self._flash.program(_address_of(number) + mark, COMMIT_MARKER)
-        self._flash.sync()
+    def _prepare_for(self, record_bytes: int) -> None:
+        """Leave the head where such a record can go."""
+        if not self._make_room(footprint(record_bytes) + (0 if self._is_begun else footprint(_LINK.size))):
+            self._open_block()
+        if not self._is_begun:
+            self._write_link(self._oldest)
+            self._is_begun = True
+
+    def _write_link(self, oldest: int) -> None:
+        self._write(_LINK.pack(_LINK_KIND, self._last_sum, self._newest - oldest), self._head)
 
     def _make_room(self, size: int) -> bool:
         """Whether the newest block can take `size` more bytes, after a resync record if one is needed.
@@ -312,13 +383,16 @@ class FlashLog:
     def _write(self, record: bytes, offset: int) -> int:
         # Here and not as the block is opened, so that a power cut between the two cannot leave it undone.
         if self._head == _HEADER_BYTES and self._oldest < self._newest:
-            self._mark(self._newest - 1, _NEXT_MARK)
+            self._flash.program(_address_of(self._newest - 1) + _NEXT_MARK, COMMIT_MARKER)
+            self._flash.sync()
         address = _address_of(self._newest) + offset
         self._flash.program(
             address + len(COMMIT_MARKER), log_entry.pack(record, self._newest * BLOCK_BYTES + offset)
         )
         self._head = offset + footprint(len(record))
         self._uncommitted.append(address)
+        if record:
+            self._last_sum = _sum_of(self._newest, offset, record)
         return address
 
     def _open_block(self) -> None:
@@ -340,6 +414,7 @@ class FlashLog:
         self._orphan_blocks.clear()
         self._newest = number
         self._head = _HEADER_BYTES
+        self._is_begun = False
 
     def _erase_orphans(self) -> None:
         for index in sorted(self._orphan_blocks):
