@@ -164,6 +164,7 @@ def test_a_chip_that_fails_without_a_word_is_found_out(
     monkeypatch.setattr(fcntl, "ioctl", lambda *_: nor)
     path = tmp_path / "chip"
     path.write_bytes(ERASED * FLASH_BYTES)
+    path.chmod(0o600)
     with closing(MtdFlash(path, os.open(path, os.O_RDWR))) as flash:
         flash.program(BLOCK_BYTES, b"kept")
         with pytest.raises(OSError, match="block 1 reads back wrong"):

@@ -1,6 +1,7 @@
 """A reading from its submission to its final state (promise 3), on a lone mote."""
 
 import random
+from collections.abc import Collection
 
 import pytest
 
@@ -10,7 +11,7 @@ from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.events import FlashFailed, ReadingRefused, ReadingsExpired
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.time.clock import HEARTBEAT_S
-from frostline.testbed.flash import MemoryFlash
+from frostline.testbed.flash import MemoryFlash, deployed
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FailingFlash, fail
 
@@ -120,3 +121,28 @@ def test_a_mote_boots_on_a_failing_flash_with_an_expiry_due(host: MoteHost) -> N
     host = MoteHost(FailingFlash(MemoryFlash(snapshot), "program"), due_s)
     host.wait(HOUR_S)
     assert held(host) == {reading: False} and not host.notices
+
+
+class PartlyUnreadable(MemoryFlash):
+    """Reads that begin at these addresses fail."""
+
+    failing: Collection[int] = ()
+
+    def read(self, offset: int, size: int) -> bytes:
+        if offset in self.failing:
+            raise OSError("Input/output error")
+        return super().read(offset, size)
+
+
+def test_a_reading_that_cannot_be_read_as_it_expires_is_reported_once_it_can_be() -> None:
+    host = MoteHost(flash := PartlyUnreadable(deployed()))
+    unreadable, other = host.offer(), host.offer()
+    flash.failing = [next(iter(host.mote.store.pending.values())).address]
+    assert host.mote.source.is_pending(other)
+    with pytest.raises(OSError):
+        host.mote.source.is_pending(unreadable)
+    host.wait(WINDOW_S + HOUR_S / 2)
+    assert host.notices == [ReadingEvent(other, "expired")]
+    flash.failing = ()
+    host.wait(2 * HEARTBEAT_S)
+    assert host.notices == [ReadingEvent(other, "expired"), ReadingEvent(unreadable, "expired")]

@@ -23,8 +23,8 @@ _STEPS_MAX = 200  # only a test that fails takes so many
 class HandClock:
     """The survey's clock, which only the test moves."""
 
-    def __init__(self) -> None:
-        self.at_s = 100.0
+    def __init__(self, at_s: float) -> None:
+        self.at_s = at_s
 
     def now_s(self) -> float:
         return self.at_s
@@ -36,12 +36,12 @@ class HandClock:
 class HandHost:
     """A host's session, and the orders that it has given."""
 
-    def __init__(self, rig: "Rig", address: int) -> None:
+    def __init__(self, rig: "Rig", address: int, clock_s: float = 0.0) -> None:
         self.line = rig.stack.enter_context(closing(line_opener(f"socket:{rig.path}")()))
         self.session = Session(self.line, address)
         self.orders = NumberedOrders()
         self._rig = rig
-        self.session.prompt(0.0)
+        self.session.prompt(clock_s)
 
     def reply(
         self, order: TimedOrder | None = None, alarm: int = FOREVER, burst: Burst | None = None
@@ -66,10 +66,10 @@ class HandHost:
 class Rig:
     """Radios for three motes and the drone, which lose nothing and wait for a host for ever by default."""
 
-    def __init__(self, stack: ExitStack, patience_real_s: float) -> None:
+    def __init__(self, stack: ExitStack, patience_real_s: float, start_s: float) -> None:
         self.stack = stack
         self.path = Path(stack.enter_context(TemporaryDirectory())) / "radios.sock"
-        self.clock = HandClock()
+        self.clock = HandClock(start_s)
         listener: socket.socket = stack.enter_context(listen_at(self.path))
         settings = BenchSettings(3, 0.0, LATENCY_S, patience_real_s)
         self.server = stack.enter_context(closing(Server(listener, self.clock, settings)))  # type: ignore[arg-type]
@@ -96,6 +96,6 @@ class Rig:
 
 
 @contextmanager
-def emulated_radios(patience_real_s: float = 1e9) -> Iterator[Rig]:
+def emulated_radios(patience_real_s: float = 1e9, start_s: float = 100.0) -> Iterator[Rig]:
     with ExitStack() as stack:
-        yield Rig(stack, patience_real_s)
+        yield Rig(stack, patience_real_s, start_s)

@@ -7,6 +7,11 @@ from frostline.errors import UserError
 from frostline.formats.survey import Survey
 
 
+def uptime_s() -> float:
+    """Real seconds that never jump, and that count a suspend, as `time.monotonic` does not."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
 class SurveyClock(NamedTuple):
     """Seconds since the survey's hour 0, by the system's clock. That may be wrong, and may jump."""
 

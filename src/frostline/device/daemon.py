@@ -61,6 +61,7 @@ def run_daemon(
         stack.callback(socket_path.unlink, missing_ok=True)
         try:
             prepare_flash(flash, settings.config, folder.first_image)
+            flash.check()
             daemon = Daemon(settings, flash, open_radio, listener, Fates(folder.fates), battery)
         except OSError as error:
             if not flash.last_error:
@@ -101,13 +102,14 @@ class Daemon:
         sleeps = config.link_layer != DIRECT
         coprocessor = CoprocessorPort(open_radio, config.mote, settings.clock) if sleeps else None
         self._clock: HardwareClock = coprocessor or settings.clock
+        self._fresh_s = coprocessor.fresh_s if coprocessor else settings.clock.now_s
         self._host = Host(Mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
         self._keys = KeyWatch()
         if coprocessor:
             coprocessor.attach(self._host, self._take_frame)
         self._radio = coprocessor or RadioPort(self._host, open_radio, self._take_frame)
-        SensorServer(self._host, listener, self._answer_sensor)
+        self._sensors = SensorServer(self._host, listener, self._answer_sensor)
         self._tend()
 
     def run(self) -> NoReturn:
@@ -139,7 +141,8 @@ class Daemon:
             mote.handle_timer(clock_s)
         if self._battery:
             mote.attach_to_health(pack_battery(read_battery(self._battery)))
-        with suppress(OSError):
+        self._fates.add(())
+        with suppress(OSError):  # the flash has logged it, and the next tending tries again
             begin_life(mote.store, mote.config)
 
     def _take_frame(self, sender: int, frame: bytes) -> None:
@@ -172,8 +175,13 @@ class Daemon:
             return {"error": "the payload is not hex"}
         if len(payload) > PAYLOAD_BYTES:
             return {"error": f"a reading has {PAYLOAD_BYTES} bytes at most, and this has {len(payload)}"}
+        clock_s = self._fresh_s()
+        if self._sensors.may_be_stale():
+            why = "the daemon was held up, and cannot tell when this was offered"
+            _log.warning("a reading was refused: %s", why)
+            return {"refused": f"{why}; offer it again", "held_up": True}
         try:
-            return {"reading": self._mote.submit_reading(payload, self._clock.now_s())}
+            return {"reading": self._mote.submit_reading(payload, clock_s)}
         except Refused as refusal:
             return {"refused": str(refusal)}
 
@@ -181,22 +189,31 @@ class Daemon:
         if state := self._fates.states.get(reading):
             return {"state": state}
         try:
-            return {"state": "pending" if self._mote.source.is_pending(reading) else "unknown"}
+            if self._mote.source.is_pending(reading):
+                return {"state": "pending"}
         except OSError:
-            return {"error": f"the flash failed: {self._flash.last_error}"}
+            return {"error": f"the flash failed: {self._flash.last_error}; ask again later"}
+        return {"state": "unknown"} if self._fates.is_read else {"error": self._fates.trouble}
+
+    def _flash_trouble(self) -> str:
+        try:
+            self._flash.check()
+        except OSError:
+            return f"the flash is failing: {self._flash.last_error}"
+        error = self._flash.last_error
+        return error and f"the flash has failed since the daemon started: {error}"
 
     def _status(self) -> dict[str, Any]:
         mote = self._mote
+        clock_s = self._fresh_s()
         fates = list(self._fates.states.values())
-        error = self._flash.last_error
-        flash_trouble = error and f"the flash has failed since the daemon started: {error}"
-        troubles = self._radio.trouble, flash_trouble, *self._keys.troubles()
+        troubles = self._radio.trouble, self._flash_trouble(), self._fates.trouble, *self._keys.troubles()
         return {
             "survey": self._settings.survey,
             "start_unix_s": self._settings.start_unix_s,
             "depths_m": self._settings.depths_m,
             "mote": mote.config.mote,
-            "hour": (self._clock.now_s() + mote.clock.correction_s) / HOUR_S,
+            "hour": (clock_s + mote.clock.correction_s) / HOUR_S,
             "neighbours": len(mote.radio.neighbours.table),
             "in_round": mote.election.round is not None,
             "pending": len(mote.store.pending),

@@ -1,7 +1,7 @@
 """The final states of a mote's readings, kept for a sensor that asks late.
 
 A mote forgets a reading an hour after the window, which for one that expired is an hour after its notice.
-This file only lengthens that memory. No promise rests on it, so a mote runs on if it cannot be written.
+This file only lengthens that memory. A mote runs on while it cannot be read or written, and says so.
 """
 
 import logging
@@ -23,31 +23,38 @@ class Fates:
 
     def __init__(self, path: Path) -> None:
         self.states: dict[str, str] = {}
+        self.is_read = False  # until then `states` may lack old fates, and must not replace the file
+        self.trouble = ""  # why the file and `states` may differ, if they may
         self._path = path
-        self._has_failed = False  # so the file may lack something
-        try:
-            lines = path.read_text(errors="replace").splitlines()
-        except OSError as error:
-            lines = []
-            if not isinstance(error, FileNotFoundError):
-                _log.warning("cannot read %s, so old fates are unknown: %s", path, error.strerror)
-        for reading, _, state in (line.partition(" ") for line in lines):
-            if state in ("sealed", "expired"):  # or a power cut tore the line
-                self.states[reading] = state
+        self.add(())
 
     def add(self, notices: Iterable[ReadingEvent]) -> None:
+        """Also tries again whatever has failed, even with no notices."""
         new = {reading: state for reading, state in notices if reading not in self.states}
         self.states |= new
         try:
-            if len(self.states) >= 2 * KEPT or self._has_failed:
+            if not self.is_read:
+                self.states = self._read() | self.states
+                self.is_read = True
+            if len(self.states) >= 2 * KEPT or self.trouble:
                 self.states = dict(list(self.states.items())[-KEPT:])
                 write_private(self._path, _lines(self.states.items()))
             elif new:
                 self._append(_lines(new.items()))
-            self._has_failed = False
         except (OSError, UserError) as error:
-            _log.warning("%s is not up to date, so a restart may forget old fates: %s", self._path, error)
-            self._has_failed = True
+            if not self.trouble:
+                _log.warning("%s is not up to date, so a restart may forget old fates: %s", self._path, error)
+            self.trouble = f"{self._path} cannot be {'written' if self.is_read else 'read'}: {error}"
+        else:
+            self.trouble = ""
+
+    def _read(self) -> dict[str, str]:
+        try:
+            lines = self._path.read_text(errors="replace").splitlines()
+        except FileNotFoundError:
+            return {}
+        fates = (line.partition(" ") for line in lines)
+        return {reading: state for reading, _, state in fates if state in ("sealed", "expired")}  # or torn
 
     def _append(self, lines: bytes) -> None:
         with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, OWNER_ONLY), "wb") as file:

@@ -40,8 +40,12 @@ def sync_folder(path: Path) -> None:
         os.close(folder)
 
 
+def is_private(status: os.stat_result) -> bool:
+    return not status.st_mode & (stat.S_IRWXG | stat.S_IRWXO)
+
+
 def require_private(path: Path) -> None:
-    if path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO):
+    if not is_private(path.stat()):
         raise UserError(f"{path} holds keys, but other users may read or change it; run `chmod 600 {path}`")
 
 

@@ -12,9 +12,10 @@ from contextlib import contextmanager
 from math import inf
 from pathlib import Path
 
-from frostline.device.files import open_locked, sync_folder
+from frostline.device.files import OWNER_ONLY, is_private, open_locked, sync_folder
 from frostline.errors import UserError
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
+from frostline.mote.storage.log import records_in
 
 ERASED = b"\xff"
 
@@ -59,6 +60,9 @@ class _Device:
 
     def close(self) -> None:
         os.close(self._descriptor)
+
+    def check(self) -> None:
+        """Raise `OSError` if it is no longer the flash that was opened. A chip always is."""
 
     def _read(self, offset: int, size: int) -> bytes:
         with self._doing("read"):
@@ -109,6 +113,8 @@ class MtdFlash(_Device):
                 f"{path} has {size:,} bytes in erase blocks of {erase_bytes:,},"
                 f" and a mote needs {FLASH_BYTES:,} in blocks of {BLOCK_BYTES:,} or less"
             )
+        if os.fstat(descriptor).st_mode & stat.S_IRWXO:  # its group is how the daemon's user is let in
+            raise UserError(f"{path} holds keys, but every user may read or change it; run `chmod o= {path}`")
 
     def read(self, offset: int, size: int) -> bytes:
         return self._read(offset, size)
@@ -137,11 +143,17 @@ class FileFlash(_Device):
 
     After a failed fsync Linux forgets which pages it has yet to write, and the next one succeeds without
     them. So every `sync` writes those blocks again.
+
+    Others can get at a file. It fails like a chip once it is not the one that the next start would open, or
+    has records that this process did not write, as a restored backup may. To lose records is only damage.
     """
 
     def __init__(self, path: Path, descriptor: int) -> None:
         super().__init__(path, descriptor)
         self._unsynced: dict[int, bytes] = {}  # by block
+        self._known: list[bytes] = []  # each block, as it was at the first `check` or was last written
+        self._half_written: set[int] = set()  # by a `sync` that failed, so they may hold the old or the new
+        self._changed_ns: int | None = None  # the file's time, when it was last found to have nothing else
         size = os.fstat(descriptor).st_size
         # A new or half-made file is written in full, so that it never needs more of the disk.
         if size < FLASH_BYTES and not self._read(0, size).strip(ERASED):
@@ -156,6 +168,15 @@ class FileFlash(_Device):
                 f"{path} has {size:,} bytes, and a mote's flash has {FLASH_BYTES:,}; give another file."
                 f" If this one was cut short, `truncate -s {FLASH_BYTES}` saves what is left of it"
             )
+
+    def check(self) -> None:
+        """It also shuts other users out, so call it only once the file is known to be this mote's flash."""
+        with self._doing("use"):
+            self._keep_private()
+            self._check_same_file()
+            if (changed_ns := os.fstat(self._descriptor).st_mtime_ns) != self._changed_ns:
+                self._check_nothing_added()
+                self._changed_ns = changed_ns
 
     def read(self, offset: int, size: int) -> bytes:
         if not self._unsynced:
@@ -174,11 +195,43 @@ class FileFlash(_Device):
         self._unsynced[block] = ERASED * BLOCK_BYTES
 
     def sync(self) -> None:
+        self.check()
         with self._doing("write"):
             for number, block in self._unsynced.items():
+                self._known[number] = block
+                self._half_written.add(number)
                 self._write(number * BLOCK_BYTES, block)
+            self._changed_ns = os.fstat(self._descriptor).st_mtime_ns
             os.fdatasync(self._descriptor)
+        self._half_written.clear()
+        self.check()
         self._unsynced.clear()
+
+    def _keep_private(self) -> None:
+        if is_private(os.fstat(self._descriptor)):
+            return
+        try:
+            os.fchmod(self._descriptor, OWNER_ONLY)
+        except OSError as error:
+            why = "it holds keys, but is open to other users; give it to the daemon's user, with mode 600"
+            raise OSError(error.errno, why) from error
+        _log.warning("%s is now private. If it held a new mesh key, others may know that key", self.path)
+
+    def _check_same_file(self) -> None:
+        opened = os.fstat(self._descriptor)
+        if not (self.path.exists() and os.path.samestat(opened, self.path.stat())):
+            raise OSError(errno.ESTALE, "it has been replaced or removed; put it back, or restart the daemon")
+        if opened.st_size != FLASH_BYTES:
+            raise OSError(errno.ESTALE, "its size has been changed; restart the daemon")
+
+    def _check_nothing_added(self) -> None:
+        blocks = [self._read(start, BLOCK_BYTES) for start in range(0, FLASH_BYTES, BLOCK_BYTES)]
+        self._known = self._known or blocks
+        for number, (block, known) in enumerate(zip(blocks, self._known, strict=True)):
+            if block == known or number in self._half_written:
+                continue
+            if not set(records_in(block, number)[0]) <= set(records_in(known, number)[0]):
+                raise OSError(errno.ESTALE, "another flash has been copied over it; restart the daemon")
 
     def _block(self, number: int) -> bytes:
         return self._unsynced.get(number) or self._read(number * BLOCK_BYTES, BLOCK_BYTES)

@@ -24,6 +24,7 @@ Fate = Literal["pending", "sealed", "expired", "unknown"]
 
 _REPLY_WITHIN_S = 60.0
 _POLL_S = 0.5
+_STILL_FRESH_S = 20.0  # a daemon that was held up cannot tell that a request is new, but its sensor can
 
 
 class NotAccepted(UserError):
@@ -48,7 +49,11 @@ class Sensor:
 
     def submit(self, payload: bytes) -> str:
         """Return the reading's id once it is on flash. Zeros fill the payload up to 64 bytes."""
-        reply = self._ask({"do": "submit", "payload": payload.hex()})
+        request, began_s = {"do": "submit", "payload": payload.hex()}, time.time()
+        reply = self._ask(request)
+        while reply.get("held_up") and 0 <= time.time() - began_s < _STILL_FRESH_S:
+            time.sleep(_POLL_S)
+            reply = self._ask(request)
         if "refused" in reply:
             raise NotAccepted(f"the mote refused the reading: {reply['refused']}")
         return str(reply["reading"])

@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import socket
 from collections.abc import Callable
 from contextlib import suppress
@@ -9,6 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from frostline.device.clock import uptime_s
 from frostline.device.host import Host
 from frostline.errors import UserError
 
@@ -17,6 +19,8 @@ Answer = Callable[[dict[str, Any]], dict[str, Any]]
 _CLIENTS_MAX = 32  # that have yet to finish their request; the oldest is dropped for one more
 _REQUEST_BYTES_MAX = 1_024
 _OWNER_AND_GROUP = 0o660
+_LOOK_EVERY_REAL_S = 10.0
+_HELD_UP_REAL_S = 50.0  # between two looks. A reading's time must be right to a minute
 
 
 def listen_at(path: Path) -> socket.socket:
@@ -52,7 +56,21 @@ class SensorServer:
         self._listener = listener
         self._answer = answer
         self._received: dict[socket.socket, bytes] = {}
+        self._looked_s = uptime_s()
+        self._was_held_up = False  # since it last found no request waiting
         host.watch(listener.fileno(), self._accept)
+        host.later(0, self._look)
+
+    def may_be_stale(self) -> bool:
+        """Whether the request in hand may have waited long. Nothing tells when it was written."""
+        before_s, self._looked_s = self._looked_s, uptime_s()
+        self._was_held_up |= self._looked_s - before_s > _HELD_UP_REAL_S
+        return self._was_held_up
+
+    def _look(self) -> None:
+        self._host.later(_LOOK_EVERY_REAL_S, self._look)
+        if self.may_be_stale():
+            self._was_held_up = bool(select.select([self._listener, *self._received], (), (), 0)[0])
 
     def _accept(self) -> None:
         try:
@@ -75,10 +93,8 @@ class SensorServer:
         self._received[client] += more
         line, newline, _ = self._received[client].partition(b"\n")
         if newline:
-            reply = json.dumps(self._reply_to(line)).encode() + b"\n"
-            with suppress(OSError):  # it has gone. Any reply fits an empty socket's buffer
-                client.send(reply)
-        if newline or not more or len(line) > _REQUEST_BYTES_MAX:
+            self._drop(client, json.dumps(self._reply_to(line)).encode() + b"\n")
+        elif not more or len(line) > _REQUEST_BYTES_MAX:
             self._drop(client)
 
     def _reply_to(self, line: bytes) -> dict[str, Any]:
@@ -88,7 +104,10 @@ class SensorServer:
             request = None
         return self._answer(request) if isinstance(request, dict) else {"error": "that is no JSON object"}
 
-    def _drop(self, client: socket.socket) -> None:
+    def _drop(self, client: socket.socket, reply: bytes = b"") -> None:
         self._host.unwatch(client.fileno())
         del self._received[client]
-        client.close()
+        with client, suppress(OSError):  # it has gone. Any reply fits an empty socket's buffer
+            if reply:
+                self._look()  # before this client can come again
+                client.send(reply)

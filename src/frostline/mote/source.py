@@ -1,5 +1,6 @@
 """A mote's own readings, from their submission to their seal or expiry (promises 1 and 3)."""
 
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from math import inf
 from random import Random
@@ -45,7 +46,8 @@ class Source:
         fitting = (CAPACITY_BYTES - store.retention.flash_bytes) // READING_FOOTPRINT
         self._pending_max = min(max(fitting, PENDING_MIN), READINGS_MAX)
         for reading in store.readings.values():
-            self._notify(reading)  # the power may have gone between a seal and its notice
+            if reading.state != ReadingState.PENDING:  # the power may have gone between that and its notice
+                self._notify(self._id_of(reading), reading.state)
 
     def accept(self, payload: bytes) -> str:
         """Return the reading's id once it is durable, or raise `Refused`."""
@@ -67,8 +69,15 @@ class Source:
         return Refused(reason)
 
     def is_pending(self, reading: str) -> bool:
-        raws = map(self._store.raw_of, self._store.pending.values())
-        return any(raw and reading_id(raw) == reading for raw in raws)
+        """Raises `OSError` if it may be one that the flash will not give."""
+        unread = len(self._store.pending)
+        for _, name in self._with_ids(self._store.pending.values()):
+            if name and name == reading:
+                return True
+            unread -= 1
+        if unread:
+            raise OSError("a pending reading cannot be read")
+        return False
 
     def choose(self, can_seal: bool, backlog_share: float) -> tuple[list[OwnReading], int]:
         """The readings to put in a round, and how many are backlog.
@@ -123,21 +132,38 @@ class Source:
         expiry_s = self._config.window_s + _EXPIRY_MARGIN_S
         if old := [one for one in store.pending.values() if self._clock.best_age_s(one.created) >= expiry_s]:
             self.finalise(old, ReadingState.EXPIRED)
-            self._telemetry.report(ReadingsExpired(len(old), sum(reading.was_sent for reading in old)))
+            if old := [reading for reading in old if reading.state == ReadingState.EXPIRED]:
+                self._telemetry.report(ReadingsExpired(len(old), sum(reading.was_sent for reading in old)))
         is_stale = not store.state or self._clock.monotonic_s - store.state.monotonic_s >= SAVE_EVERY_S
         if is_stale and store.pending:
             store.save_state()
 
     def finalise(self, readings: list[OwnReading], state: ReadingState) -> None:
-        """Write the readings' final state durably, then tell the sensor."""
+        """Write the readings' final state durably, then tell the sensor.
+
+        Nothing may fail between the two, so the ids are read first. One that cannot be read stays pending.
+        """
         readings = [reading for reading in readings if reading.state == ReadingState.PENDING]
         for at in range(0, len(readings), _KEYS_PER_RECORD):
-            some = readings[at : at + _KEYS_PER_RECORD]
-            self._store.write(FinalStateRecord(state, b"".join(reading.key for reading in some)), sync=True)
-            for reading in some:
-                self._notify(reading)
+            if some := list(self._with_ids(readings[at : at + _KEYS_PER_RECORD])):
+                self._store.write(FinalStateRecord(state, b"".join(one.key for one, _ in some)), sync=True)
+                for _, name in some:
+                    self._notify(name, state)
 
-    def _notify(self, reading: OwnReading) -> None:
-        if reading.state != ReadingState.PENDING and (raw := self._store.raw_of(reading)):
-            is_sealed = reading.state == ReadingState.SEALED
-            self.notices.append(ReadingEvent(reading_id(raw), "sealed" if is_sealed else "expired"))
+    def _with_ids(self, readings: Iterable[OwnReading]) -> Iterator[tuple[OwnReading, str]]:
+        """It leaves out any that the flash fails to read."""
+        for reading in readings:
+            try:
+                name = self._id_of(reading)
+            except OSError:
+                continue
+            yield reading, name
+
+    def _id_of(self, reading: OwnReading) -> str:
+        """It is empty if the reading is damaged."""
+        raw = self._store.raw_of(reading)
+        return reading_id(raw) if raw else ""
+
+    def _notify(self, name: str, state: ReadingState) -> None:
+        if name:
+            self.notices.append(ReadingEvent(name, "sealed" if state == ReadingState.SEALED else "expired"))

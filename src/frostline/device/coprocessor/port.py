@@ -3,13 +3,15 @@
 The mote runs only in the host's turn, at the tick of the report that began it. Reading the clock out of turn
 asks for a report. The turn ends when the host is about to wait, and the reply has all that the mote's calls
 left for the radio. While the co-processor is down the clock runs on by the system's, and orders are lost.
+
+A report may be of any age when it is read, since this process may have been paused. So its tick says only
+that it is no earlier than that.
 """
 
-import time
 from collections.abc import Callable
 from math import ceil, inf
 
-from frostline.device.clock import SurveyClock
+from frostline.device.clock import SurveyClock, uptime_s
 from frostline.device.coprocessor.line import Line
 from frostline.device.coprocessor.messages import Burst, Report
 from frostline.device.coprocessor.orders import NumberedOrders
@@ -23,6 +25,7 @@ from frostline.mote.link.timed_orders import TimedOrder
 from frostline.mote.mote import Mote
 
 LINK_LAYER = "csl"  # of a survey whose radios are co-processors, since it gives only timed orders
+_RATE_MIN = 1 - 500e-6  # of the co-processor's clock, by the system's
 
 
 class CoprocessorPort:
@@ -35,8 +38,9 @@ class CoprocessorPort:
         self._host: Host[Mote] | None = None
         self._session: Session | None = None
         self._orders = NumberedOrders()
-        self._clock_s = system_clock.now_s()  # as last known
-        self._known_at_s = time.monotonic()
+        self._speed = system_clock.speed
+        self._clock_s = system_clock.now_s()  # as last reported
+        self._known_s, self._known_at_s = self._clock_s, uptime_s()  # it was at least so late then
         self._news: Report | None = None  # that the mote has yet to be told
         self._frames_for_drone: list[bytes] = []
         self._has_had_timer = False  # in this turn
@@ -66,8 +70,21 @@ class CoprocessorPort:
                 self._begin_turn(session.wait(self._clock_s))
             except RadioDown as error:
                 self._note_down(error)
-        # At the real rate even on a bench, whose time may lag the survey's speed. It should not step back.
-        return self._clock_s + (time.monotonic() - self._known_at_s if self.trouble else 0.0)
+        return self._reckoned_s() if self.trouble else self._clock_s
+
+    def fresh_s(self) -> float:
+        """The time at some instant of this call, from a report that was asked for in it.
+
+        It ends a turn, so it must not be called from within a call of the mote.
+        """
+        self.now_s()
+        self._tell_mote()
+        if (session := self._session) and session.report:
+            self._end_turn(session, session.report.serial, self._clock_s)
+        return self.now_s()
+
+    def _reckoned_s(self, rate: float = 1.0) -> float:
+        return self._known_s + (uptime_s() - self._known_at_s) * self._speed * rate
 
     def real_s_until(self, at_s: float) -> float:
         """End the turn, unless the mote has more to do in it. The co-processor then keeps the deadline."""
@@ -80,11 +97,13 @@ class CoprocessorPort:
                 self._has_had_timer = True
                 return 0.0
             self._end_turn(session, session.report.serial, at_s)
-        return max(at_s - self.now_s(), 0.0) if self.trouble else inf
+        return max(at_s - self.now_s(), 0.0) / self._speed if self.trouble else inf
 
     def _begin_turn(self, report: Report) -> None:
         self._clock_s = report.tick / TICKS_PER_S
-        self._known_at_s = time.monotonic()
+        is_new_clock = report.serial == 1
+        self._known_s = self._clock_s if is_new_clock else max(self._clock_s, self._reckoned_s(_RATE_MIN))
+        self._known_at_s = uptime_s()
         self._news = report
         self._has_had_timer = False
         if self._host:

@@ -195,7 +195,7 @@ class FlashLog:
         return written, numbers
 
     def _read_last_link(self, numbers: list[int]) -> tuple[int, int | None]:
-        """The sum of the last entry in these blocks, and the oldest block by the last link, if they have one."""
+        """The sum of the last entry in these blocks, and the oldest block by their last link, if any."""
         last_sum = 0
         for number in reversed(numbers):
             contents = _scan(self._block(number), number)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from frostline.formats.board import Board
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.orders import Result
-from frostline.testbed.board_crystal import BoardCrystal
+from frostline.testbed.board_crystal import BoardCrystal, drift_max
 from frostline.testbed.channel import Channel
 from frostline.testbed.crystal import Crystal
 from frostline.testbed.event_queue import EventQueue, Priority
@@ -52,7 +52,19 @@ class Radios:
         )
         self.air.start(tell)
         self._hosted_since_s: dict[int, float] = {}
+        self._drift_max = drift_max(board)
+        self._unset = dict(enumerate(crystals))  # the clocks that have had no host
         queue.add((meter.hour + 1) * HOUR_S, Priority.HOUR, self._close_hour)
+
+    def set_clock_once(self, mote: int, lead_s: float) -> None:
+        """Set it so far ahead of the bench's time, unless it has been set before.
+
+        Its host's word may have waited, which a fast bench magnifies. So no more of a lag is believed than
+        the crystals of earlier emulators could have lost.
+        """
+        if crystal := self._unset.pop(mote, None):
+            now_s = self.queue.now_s
+            crystal.skew_s += now_s + max(lead_s, -self._drift_max * abs(now_s)) - crystal.clock_s(now_s)
 
     def begin_session(self, mote: int) -> None:
         """Whatever the radio was doing for its last host ends."""

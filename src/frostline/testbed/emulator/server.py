@@ -17,6 +17,7 @@ from frostline.device.clock import SurveyClock
 from frostline.device.coprocessor.line import Line
 from frostline.device.coprocessor.messages import VERSION, Ask, Hello, Message, NoSession, Reply
 from frostline.device.radio import DRONE, RadioDown
+from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.mote.link.orders import Result
 from frostline.mote.link.timed_orders import Outcome
 from frostline.testbed.emulator.coprocessor import REPEAT_REAL_S, Session, send
@@ -127,6 +128,7 @@ class Server:
                 f"a second host asks for the radio of address {address}, and must wait for the first"
             )
         else:
+            self.radios.set_clock_once(address, hello.tick / TICKS_PER_S - self._clock.now_s())
             session = Session(line, hello, self.radios, self._visits, self._settings.latency_s)
             self._sessions[line] = self._by_address[address] = session
 

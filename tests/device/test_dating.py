@@ -1,0 +1,169 @@
+"""A reading is dated when it is offered, whatever has become of the daemon or of its co-processor."""
+
+import json
+import signal
+import socket
+import time
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from threading import Thread
+from typing import Any
+
+import pytest
+
+from frostline.device import daemon, sensor_server
+from frostline.device.clock import SurveyClock
+from frostline.device.coprocessor.line import Line
+from frostline.device.coprocessor.messages import Report
+from frostline.device.coprocessor.port import CoprocessorPort
+from frostline.device.fates import Fates
+from frostline.device.flash import open_flash
+from frostline.device.radio import radio_opener
+from frostline.device.sensor import Sensor
+from frostline.device.settings_file import MoteSettings
+from frostline.formats.cc2420 import TICKS_PER_S
+from frostline.formats.reading import TICK_S
+from frostline.formats.survey import HOUR_S
+from frostline.formats.survey_file import read_survey
+from tests.device.test_adapters import CONFIG
+from tests.support.bench import PATIENCE_S, free_radio
+from tests.support.emulated_radios import HandHost, emulated_radios
+from tests.support.sleeping_bench import SleepingBench
+
+SUBMIT = json.dumps({"do": "submit", "payload": "00"}).encode() + b"\n"
+
+
+def dated_s(reading: str) -> int:
+    return int(reading.split("-")[1], 16) * TICK_S
+
+
+def connect(sensor: Sensor) -> socket.socket:
+    link = socket.socket(socket.AF_UNIX)
+    link.settimeout(PATIENCE_S)
+    link.connect(str(sensor.socket))
+    return link
+
+
+def test_a_daemon_that_was_paused_does_not_date_a_reading_by_an_old_report(tmp_path: Path) -> None:
+    with SleepingBench(tmp_path) as bench:
+        bench.start(0, 1)
+        with connect(bench.sensor(0)) as link:
+            bench.hour(0)  # so it has accepted that connection
+            bench.daemons[0].send_signal(signal.SIGSTOP)
+            bench.wait_hours(1, mote=1)
+            offered_s = bench.hour(1) * HOUR_S
+            link.sendall(SUBMIT)
+            bench.daemons[0].send_signal(signal.SIGCONT)
+            reading = json.loads(link.recv(1_000))["reading"]
+        assert offered_s - 60 <= dated_s(reading) <= bench.hour(1) * HOUR_S + 60
+
+
+def test_a_bench_keeps_its_speed_while_the_coprocessors_are_down(tmp_path: Path) -> None:
+    with SleepingBench(tmp_path) as bench:
+        clock = SurveyClock.of(read_survey(bench.survey))
+        bench.start(0)
+        bench.kill_radios()
+        bench.wait_for_log(0, "the radio is down")
+        before_s = bench.hour(0) * HOUR_S
+        began_s = clock.now_s()
+        time.sleep(1)
+        passed_s = clock.now_s() - began_s
+        reading = bench.sensor(0).submit(b"no radio")
+        assert before_s + passed_s - 60 <= dated_s(reading) <= clock.now_s() + 60
+
+
+class Pauses:
+    """The system's clocks, which the test can move on as a pause of the process would."""
+
+    def __init__(self, monkeypatch: pytest.MonkeyPatch) -> None:
+        self.total_s = 0.0
+        real = time.clock_gettime
+        monkeypatch.setattr(time, "clock_gettime", lambda clock: real(clock) + self.total_s)
+
+
+def test_the_time_without_a_coprocessor_does_not_run_on_from_an_old_report(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    near, far = socket.socketpair()
+    with far:
+        pauses, line = Pauses(monkeypatch), Line(far.dup().detach(), "to the host")
+        monkeypatch.setattr("secrets.randbits", lambda _: 7)
+        line.send(Report(7, 1, 1_000 * TICKS_PER_S, None, None))
+        port = CoprocessorPort(lambda: Line(near.detach(), "test"), 0, SurveyClock(0))
+        assert port._session
+        port._session.reply(0)
+        line.send(Report(7, 2, 1_001 * TICKS_PER_S, None, None))
+        pauses.total_s += HOUR_S
+        assert port.now_s() == 1_001
+        port._session.reply(0)
+        line.close()
+    assert 1_000 + HOUR_S - 5 < port.now_s() < 1_000 + HOUR_S + PATIENCE_S and port.trouble
+
+
+@pytest.mark.parametrize("lead_s", [-200, 0, 200])
+def test_a_new_emulator_of_an_old_survey_takes_its_clocks_from_their_hosts(lead_s: int) -> None:
+    with emulated_radios(start_s=60 * 24 * HOUR_S) as rig:
+        for mote in range(3):
+            host = HandHost(rig, mote, rig.now_s + lead_s)
+            assert host.next_report().tick / TICKS_PER_S == pytest.approx(rig.now_s + lead_s, abs=0.01)
+
+
+class _Stop(Exception):
+    """Ends the daemon's loop."""
+
+
+@contextmanager
+def running(made: daemon.Daemon) -> Iterator[None]:
+    def stop() -> None:
+        raise _Stop
+
+    def run() -> None:
+        with pytest.raises(_Stop):
+            made.run()
+
+    near, far = socket.socketpair()
+    made._host.watch(near.fileno(), stop)
+    thread = Thread(target=run)
+    thread.start()
+    with near, far:
+        try:
+            yield
+        finally:
+            far.send(b"!")
+            thread.join()
+
+
+@pytest.fixture
+def idle_daemon(tmp_path: Path) -> Iterator[daemon.Daemon]:
+    settings = MoteSettings("bench", "guided", int(time.time()), 1.0, CONFIG)
+    radio, fates = radio_opener(free_radio(), CONFIG.mote), Fates(tmp_path / "fates.txt")
+    with (
+        closing(open_flash(tmp_path / "flash")) as flash,
+        sensor_server.listen_at(tmp_path / "s") as listener,
+    ):
+        yield daemon.Daemon(settings, flash, radio, listener, fates)
+
+
+def test_a_reading_that_may_have_waited_out_a_long_pause_is_refused_and_a_new_one_is_not(
+    idle_daemon: daemon.Daemon, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    sensor, pauses = Sensor(tmp_path / "s"), Pauses(monkeypatch)
+    links = [connect(sensor) for _ in range(3)]
+    for link in links:
+        link.sendall(SUBMIT)
+        link.shutdown(socket.SHUT_WR)
+    pauses.total_s += HOUR_S
+    with running(idle_daemon):
+        for link in links:
+            with link:
+                reply: dict[str, Any] = json.loads(link.recv(1_000))
+                assert "offer it again" in reply.get("refused", "")
+        first = sensor.submit(b"again")
+        pauses.total_s += HOUR_S
+        second = sensor.submit(b"as the daemon wakes")
+        assert (sensor.fate(first), sensor.fate(second), sensor.status()["pending"]) == (
+            "pending",
+            "pending",
+            2,
+        )
