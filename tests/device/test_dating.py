@@ -50,6 +50,7 @@ def test_a_daemon_that_was_paused_does_not_date_a_reading_by_an_old_report(tmp_p
         bench.start(0, 1)
         with connect(bench.sensor(0)) as link:
             bench.hour(0)  # so it has accepted that connection
+            bench.wait_hours(0.1, mote=1)  # and has ended the turn in which it did
             bench.daemons[0].send_signal(signal.SIGSTOP)
             bench.wait_hours(1, mote=1)
             offered_s = bench.hour(1) * HOUR_S
