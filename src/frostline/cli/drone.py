@@ -15,8 +15,8 @@ import click
 from frostline.cli.decode import INCOMPLETE
 from frostline.cli.options import (
     depths_option,
+    ids_option,
     json_option,
-    parse_ids,
     parse_origin,
     print_result,
     refuse_options,
@@ -90,12 +90,7 @@ _RADIO_OPTIONS = {
 @click.option(
     "--roll-call", is_flag=True, help="Fly on to the last mote, and write off those that are silent."
 )
-@click.option(
-    "--retire",
-    metavar="ID,ID,...",
-    callback=parse_ids,
-    help="Your word that these motes will never speak again; 3-7 is a range.",
-)
+@ids_option("--retire", "Your word that these motes will never speak again; 3-7 is a range.")
 @click.option(
     "--new-key",
     is_flag=True,
@@ -238,6 +233,8 @@ def health(path: Path, as_json: bool) -> None:
     with open_archive(path) as archive, archive.snapshot():
         motes = list(_last_health(archive))
         calendar = Calendar(archive.start())
+        for line in archive.damage():
+            click.echo(line, err=True)
     print_result(motes, _health_table(motes, calendar), as_json)
 
 
@@ -379,6 +376,7 @@ def _summary(exported: Exported, out: Path, calendar: Calendar) -> Iterator[str]
     verdicts = ", ".join(f"{count} {verdict}" for verdict, count in sorted(exported.hours.items()))
     yield f"{out / 'readings.csv'}: {exported.readings:,} readings"
     yield f"{out / 'hours.csv'}: {verdicts or 'none, for no flight has begun'}"
+    yield from exported.damage
     if exported.gaps:
         yield f"GAP: {name_spans(exported.gaps, calendar)} may lack sealed readings"
     yield f"{out / 'motes.geojson'}: {exported.motes:,} motes"
