@@ -76,6 +76,7 @@ def test_a_mote_says_once_that_its_budget_binds() -> None:
     [
         ({}, Obstacle.NONE),
         ({"fault": [{"at": 0, "kind": "destroy", "motes": list(range(30))}]}, Obstacle.TOO_FEW_MOTES),
+        ({"fault": [{"at": 0, "kind": "wipe", "until": 0.01, "fraction": 0.6}]}, Obstacle.ROSTER_IN_DOUBT),
         ({"motes": 120, "factory": storing_nothing(range(60))}, Obstacle.TOO_FEW_VOTES),
     ],
 )

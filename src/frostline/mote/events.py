@@ -42,6 +42,7 @@ class Obstacle(StrEnum):
 
     NONE = auto()
     TOO_FEW_MOTES = auto()  # joined the tree
+    ROSTER_IN_DOUBT = auto()  # so many that joined have lost their rosters that only a flight can help
     TOO_FEW_VOTES = auto()
     RELAY_BUDGET = auto()  # some relay had too few frames left for all the batches
     FLASH_FULL = auto()

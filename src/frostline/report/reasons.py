@@ -21,6 +21,7 @@ from frostline.mote.events import (
 
 _OBSTACLES = {
     Obstacle.TOO_FEW_MOTES: "too few motes joined its round",
+    Obstacle.ROSTER_IN_DOUBT: "too many motes had lost their rosters, and awaited the drone",
     Obstacle.TOO_FEW_VOTES: "too few motes voted for a batch of its round",
     Obstacle.RELAY_BUDGET: "a relay had too few frames left for all of its round",
     Obstacle.FLASH_FULL: "the motes had no room on their flash",

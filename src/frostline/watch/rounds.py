@@ -12,6 +12,7 @@ RoundOutcome = Literal["under way", "sealed", "partly sealed", "not sealed", "no
 
 _OBSTACLES = {
     Obstacle.TOO_FEW_MOTES: "too few motes joined",
+    Obstacle.ROSTER_IN_DOUBT: "too many motes were wiped, and await the drone",
     Obstacle.TOO_FEW_VOTES: "too few motes voted",
     Obstacle.RELAY_BUDGET: "a relay was out of frames",
     Obstacle.FLASH_FULL: "the flash was full",

@@ -127,7 +127,7 @@ class Root:
         absent = max(1 - self._report.members / max(self._rule.electorate.members, 1), 0)
         decision = Decision(Outcome.ABORTED, starved=self._last.starved, is_fading=self._report.is_fading)
         decision = self._pacing.after_abort(decision, absent)
-        self._explain(decision, Obstacle.TOO_FEW_MOTES, 0, 0)
+        self._explain(decision, self._shortage(), 0, 0)
         return decision
 
     def decision(self, assignment: Assignment, count: VoteCount, took_s: float) -> Decision:
@@ -152,13 +152,19 @@ class Root:
             decision = decision._replace(outcome=Outcome.SEALED, passed=passed)
             self._explain(decision, self._obstacle(assignment, passed), min(count.backed, default=0), needed)
         else:
-            self._explain(decision, Obstacle.TOO_FEW_MOTES, 0, 0)
+            self._explain(decision, self._shortage(), 0, 0)
         return self._pacing.after_votes(decision, assignment, count.backed, took_s)
 
     def _witnesses_needed(self) -> int:
         """A witness that no round came before is a first image, and a quorum of those may be copies."""
         most = 0 if self._previous else self._rule.electorate.members // 2 + 1
         return max(self._rule.quorum, most) + self._report.uncounted
+
+    def _shortage(self) -> Obstacle:
+        """Why a round did not set out to seal."""
+        half = self._rule.electorate.members // 2
+        is_for_doubt = self._report.members - self._report.in_doubt <= half < self._report.members
+        return Obstacle.ROSTER_IN_DOUBT if is_for_doubt else Obstacle.TOO_FEW_MOTES
 
     def _obstacle(self, assignment: Assignment, passed: int) -> Obstacle:
         if passed != assignment.every_batch:

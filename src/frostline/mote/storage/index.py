@@ -102,6 +102,7 @@ class LogIndex:
         self._state_address = -1
         self._spare_state_address = -1  # of the newest that is in an earlier block
         self._gaps_discounted = 0
+        self._has_gap_at_start = False
         self._sync_record = SyncRecord(())
         self._sync_address = -1
         self.keys = KeyRecord(0, 0, NEVER, b"")
@@ -112,6 +113,7 @@ class LogIndex:
         """Return whether the flash is as deployment left it."""
         kinds = set[type]()
         for address, raw in log.replay():
+            self._has_gap_at_start |= not kinds and log.gaps_passed > 0
             try:
                 record = RECORDS.unpack(raw)
                 if isinstance(record, FormerStateRecord):
@@ -128,6 +130,12 @@ class LogIndex:
         self._settle_rounds(log)
         self.is_damaged |= log.has_new_damage(self.state.known_damage if self.state else -1)
         return kinds - {OwnerRecord} == {DeploymentRecord} and not self.is_damaged
+
+    def _may_lack_last_state(self, log: FlashLog) -> bool:
+        """A newest block that went back to before it dropped the oldest shows only as the loss of that."""
+        return (
+            not self.state or self._has_gap_since_state(log) or (self.is_damaged and self._has_gap_at_start)
+        )
 
     def _has_gap_since_state(self, log: FlashLog) -> bool:
         return log.gaps_passed > self._gaps_discounted

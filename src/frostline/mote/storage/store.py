@@ -81,8 +81,8 @@ class Store(LogIndex):
         state = self.state or _NO_STATE
         self.clock = self._resume_clock(state, hardware_s)
         self.booted_s = self.clock.monotonic_s
-        has_last_state = self.state is not None and not self._has_gap_since_state(self._log)
-        self.roster_version = state.roster_version if has_last_state or self.is_first_boot else LOST_ROSTER
+        is_in_doubt = self._may_lack_last_state(self._log) and not self.is_first_boot
+        self.roster_version = LOST_ROSTER if is_in_doubt else state.roster_version
         self._discount_gaps(self._log, int(self.clock.monotonic_s))
         self.lost_until = max(
             self.lost_until, self.clock.timestamp() if self.is_damaged else state.lost_until

@@ -1,0 +1,26 @@
+# M4: two devices under one id were both counted
+
+**Who found it.** An earlier hunt, which left it open. An independent test of clients' requests showed it on daemons.
+
+**How it showed.** A mote's folder was copied to a second board. A reading sealed on three ids where four were needed, and a current quorum called its hour `complete` without it.
+
+**The cause.** A vote was a bare count, and nothing in a round knew which motes it had.
+
+**The fix.** Each report names the motes of its subtree. Where two sets overlap, both devices are taken off every count of that round. The assignment names the id, so each twin logs it, vouches for nothing so far,
+and ends its flash's life, by which the next flight names it. The drone also learns of each mote when it was last visited. One that has missed the drone's last visit to its id is another device, or was rolled back:
+it is named and `behind`, even if the two share a life. [docs/seal.md](../docs/seal.md#no-id-counts-twice) has the details.
+
+The ids go with the reports and not the votes, since the root can then send more rank to make up for twins, and since no codeword is in RAM yet. A sum of hashes would be shorter, but cannot be checked without knowing who is absent.
+
+**The tests.** `tests/mote/test_twins.py`.
+
+**What it cost.** Format 3. A relay's report has up to 24 bytes more, or else 1 to 5 fragments more at 3,000 motes, and up to 44 at 30,000. A mote that reboots and rejoins a round costs it two votes.
+A branch whose ids cannot be got through is not counted. No table grew but by nine bits a child, since the sets share the room of the open codewords.
+
+**What stays open.**
+
+- Take a device that is cut off, and a drone that has only ever met that device under its id. In one history it is alone, and a seal allowed for its absence. In the other a twin is in the mesh, and the seal counted that.
+  The device and the drone hear the same in both, and promise 2 says that it counts in the first. So in the second a quorum that has it is one short. The same holds of a twin that was told over a window before it was cut off, and never since.
+  Only a roster that names each member's flash, and votes that prove it, could close this. Nothing would then seal before the first flight. A test that is expected to fail shows it.
+- Ids from 40,952 on are not named, for want of RAM. That is beyond the 30,000 motes to which sealing is promised, unless over 10,000 are added to so large a survey.
+- Where several pairs of twins meet at one mote, none is counted, but none is told in that round.
