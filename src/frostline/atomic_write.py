@@ -1,8 +1,26 @@
-"""Writing files so that a failure loses nothing."""
+"""Writing files so that neither a failure nor a mistaken folder loses anything."""
 
+import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+
+from frostline.errors import UserError
+
+_OPENING_BYTES = 4_096
+
+
+def require_replaceable(path: Path, opening: bytes) -> None:
+    """A command may replace only what it wrote itself. `opening` is a pattern for how such a file begins."""
+    if path.is_file():
+        with path.open("rb") as file:
+            found = file.read(_OPENING_BYTES)
+        if found and not re.match(opening, found, re.DOTALL):
+            raise in_the_way(path)
+
+
+def in_the_way(path: Path) -> UserError:
+    return UserError(f"{path} is in the way, and may be the only copy; move it, or write to another folder")
 
 
 @contextmanager

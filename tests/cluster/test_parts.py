@@ -12,6 +12,7 @@ from frostline.record.events import Drained
 from frostline.testbed.cluster import gateway, rpc
 from frostline.testbed.cluster.config import Cluster, ClusterConfig, digest_of, make_secret, read_secret
 from frostline.testbed.cluster.directory import INDEX_VARIABLES, own_index, read_directory
+from frostline.testbed.cluster.disk import Disk, Stamp
 from frostline.testbed.cluster.events import AnswersStored, Landed
 from frostline.testbed.cluster.flights import FlightOperator
 from frostline.testbed.cluster.outbox import Outbox
@@ -37,6 +38,17 @@ def test_shares_are_equal_and_a_host_has_few_peers_however_many_hosts_there_are(
         assert {len(share) for share in made.shares} == {3_000 // hosts}
         assert sorted(made.host_of) == list(range(3_000))
         assert max(map(len, made.peers)) <= 20
+
+
+def test_a_clock_before_the_start_does_not_deploy_used_motes_afresh(tmp_path: Path, monkeypatch) -> None:
+    run = cluster(2, start_unix_s=1_000.0)
+    disk = Disk(run, 0, tmp_path, None)
+    disk.make_folders()
+    disk.stamp(Stamp(run.fingerprint, 60.0, {}, set()))
+    with monkeypatch.context() as patch, pytest.raises(UserError, match="set the clock"):
+        patch.setattr("time.time", lambda: 0.0)
+        Disk(run, 0, tmp_path, None)
+    assert Disk(run, 0, tmp_path, None).last_stamp
 
 
 def test_keys_come_from_the_secret_and_are_new_for_each_run(tmp_path: Path) -> None:

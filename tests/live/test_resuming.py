@@ -20,6 +20,8 @@ from frostline.record.run_folder import RunFolder
 from frostline.testbed.live import LiveMesh, NotAccepted
 from frostline.testbed.live.control import socket_address
 from frostline.testbed.live.folder import read_checkpoint
+from tests.cli.test_conveniences import contents
+from tests.support.commands import frostline, told_in_json
 from tests.support.live_mesh import kill, live_mesh, processes_of
 from tests.support.process_rig import GIVE_UP_S, state_of, wait_until
 from tests.support.stub_motes import rows
@@ -129,6 +131,37 @@ def test_motes_that_are_killed_together_all_boot_again_even_with_no_flash_file(t
         mesh.down()
     faults = sorted((row["mote"], row["kind"]) for row in rows(tmp_path, "faults.csv"))
     assert faults == [("0", "crash"), ("0", "wipe"), ("1", "crash"), ("2", "crash")]
+
+
+@pytest.mark.parametrize("stop", [LiveMesh.down, kill])
+def test_flash_that_is_away_is_not_given_up(tmp_path: Path, stop: Callable[[LiveMesh], object]) -> None:
+    with live_mesh(tmp_path, hour_seconds=10) as mesh:
+        mesh.submit(0, b"kept")
+        stop(mesh)
+        (mesh.run / "flash").rename(tmp_path / "away")
+        before = contents(mesh.run)
+        for command in [mesh.up, mesh.down] if stop is kill else [mesh.up]:
+            with pytest.raises(UserError, match="flash of 4 of the motes is missing"):
+                command()
+        assert contents(mesh.run) == before
+        (tmp_path / "away").rename(mesh.run / "flash")
+        assert mesh.up().motes_up == 4 and b"kept" in (mesh.run / "flash/0.bin").read_bytes()
+
+
+def test_flash_that_is_lost_is_wiped_on_the_operators_word(tmp_path: Path) -> None:
+    with live_mesh(tmp_path, hour_seconds=10) as mesh:
+        mesh.submit(0, b"kept")
+        mesh.inject("destroy", motes=[3])
+        mesh.down()
+        (mesh.run / "flash/1.bin").unlink()
+        os.truncate(mesh.run / "flash/2.bin", 100)
+        with pytest.raises(UserError, match=r"flash of 2 of the motes .* --wipe-lost"):
+            mesh.up()
+        assert told_in_json("up", mesh.run, "--wipe-lost")["motes_up"] == 3
+        assert mesh.submit(2, b"anew").id and b"kept" in (mesh.run / "flash/0.bin").read_bytes()
+        mesh.down()
+    assert [row["mote"] for row in rows(tmp_path, "faults.csv") if row["kind"] == "wipe"] == ["1", "2"]
+    assert frostline("check", mesh.run, "--jobs", 1).exit_code == 0
 
 
 def test_a_dying_daemon_whose_socket_still_listens_is_not_taken_for_alive(tmp_path: Path) -> None:

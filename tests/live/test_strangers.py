@@ -18,6 +18,7 @@ import frostline
 from frostline.errors import UserError
 from frostline.formats.version import NewerFormat
 from frostline.testbed.live import LiveMesh, NotAccepted, control
+from tests.cli.test_conveniences import contents
 from tests.live.test_flying import assert_promises_kept
 from tests.support.commands import program, told_in_json
 from tests.support.live_mesh import live_mesh
@@ -41,10 +42,6 @@ def rewrite_checkpoint(mesh: LiveMesh, **changes: object) -> None:
     saved = msgpack.decode(path.read_bytes())
     saved.pop("format", None)
     path.write_bytes(msgpack.encode(saved | changes))
-
-
-def contents(folder: Path) -> dict[Path, bytes]:
-    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
 
 @pytest.fixture

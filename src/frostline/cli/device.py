@@ -179,11 +179,15 @@ def _new_as_planned(
 def _create(
     folder: Path, made: Survey, places: "Layout | None", quorum: int | None, holders: int | None
 ) -> None:
-    from frostline.device.provision import create_survey
+    from frostline.device.provision import SURVEY_FILE, create_survey
     from frostline.plan.sizing import describe_settings, settled
     from frostline.testbed.scenario.layouts import MOTES_FILE, write_layout
 
     made = settled(made, quorum, holders)
+    if places and (folder / MOTES_FILE).exists() and not (folder / SURVEY_FILE).exists():
+        raise UserError(
+            f"{folder / MOTES_FILE} is where the survey keeps its own layout; rename the one there"
+        )
     path = create_survey(folder, made)
     if places:
         write_layout(folder / MOTES_FILE, places)

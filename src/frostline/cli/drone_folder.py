@@ -1,10 +1,40 @@
-"""Noting the folder of a flight, for later commands to find."""
+"""The folder of a flight: making it, noting it for later commands to find, and deleting a run's."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import click
 
+from frostline.atomic_write import in_the_way, require_replaceable
+from frostline.cli.flight_report import VISITS_CSV
+from frostline.cli.next_route import NEXT_CSV, NEXT_MISSION
+from frostline.drone.archive import ARCHIVE, open_archive
 from frostline.drone.whereabouts import NOTE, note_folder
+from frostline.errors import UserError, writing
+from frostline.formats.survey import Survey
+
+
+def make_drone_folder(folder: Path) -> None:
+    """Before take-off, so that no flight ends by adding to a team's own file, or deleting one."""
+    require_replaceable(folder / VISITS_CSV, rb"flight,at,order,mote,")
+    for path in folder / NEXT_CSV, folder / NEXT_MISSION:
+        if path.exists() and not (folder / VISITS_CSV).exists():  # a flight writes its visits first
+            raise in_the_way(path)
+    with writing(folder):
+        folder.mkdir(parents=True, exist_ok=True)
+
+
+def delete_drone_folder(folder: Path, survey: Survey | None) -> None:
+    """Only what flights over that survey left there. Another's archive may be a season's only copy."""
+    if (folder / ARCHIVE).exists():
+        with open_archive(folder / ARCHIVE) as archive:
+            if not survey or not archive.is_of(survey):
+                raise UserError(f"{archive.path} belongs to another survey; move it, or choose another --out")
+        of_sqlite = (ARCHIVE + suffix for suffix in ("-wal", "-shm", "-journal", ""))
+        for name in NEXT_CSV, NEXT_MISSION, VISITS_CSV, *of_sqlite:
+            (folder / name).unlink(missing_ok=True)
+        with suppress(OSError):  # it has other files too
+            folder.rmdir()
 
 
 def keep_note(home: Path, folder: Path) -> None:

@@ -20,6 +20,8 @@ from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.formats.version import FORMAT
 from frostline.geo.geography import UNKNOWN, Geography
 
+VISITS_CSV = "visits.csv"
+
 _VISITS = "flight,at,order,mote,x,y,state,codewords,useful,received_bytes,sent_bytes,energy_mj"
 _OF_GEOGRAPHY = "name", "longitude", "latitude"  # always there, since a later flight may know more
 _BARS = "·▁▂▃▄▅▆▇█"
@@ -216,7 +218,7 @@ def add_visits(
     folder: Path, flight: Flight, setup: FlightSetup, costs_of: Callable[[int], Iterable[object]]
 ) -> None:
     """`costs_of` gives a mote's bytes received, bytes sent and energy."""
-    path = folder / "visits.csv"
+    path = folder / VISITS_CSV
     when = flight.number, round(flight.at_s / HOUR_S, 6)
     rows = []
     for order, (mote, *visit) in enumerate(map(astuple, flight.visits.values())):

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from frostline.cli.drone_folder import keep_note
+from frostline.cli.drone_folder import keep_note, make_drone_folder
 from frostline.cli.flight_report import (
     add_visits,
     facts_of,
@@ -17,7 +17,7 @@ from frostline.cli.next_route import NEXT_CSV, advice_of, write_next_route
 from frostline.drone.archive import ARCHIVE, open_for_flight
 from frostline.drone.flight import Flight, FlightSetup
 from frostline.drone.routes import lawnmower, length_of, met_along
-from frostline.errors import UserError, writing
+from frostline.errors import UserError
 from frostline.geo.geography import Geography, Point
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.scenario.layouts import load_route
@@ -69,8 +69,7 @@ def fly_and_file(
         left_out := len(setup.rosters.in_service(setup.survey).difference(route.motes, retire))
     ):
         raise UserError(f"a roll call must cover the basin, but this route leaves out {left_out:,} motes")
-    with writing(out):
-        out.mkdir(parents=True, exist_ok=True)
+    make_drone_folder(out)
     quorum = setup.survey.quorum
     with open_for_flight(out / ARCHIVE) as archive:
         flight = Flight(setup, link, archive)

@@ -8,7 +8,7 @@ from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from frostline.cli.drone_folder import keep_note
+from frostline.cli.drone_folder import keep_note, make_drone_folder
 from frostline.cli.flight_report import (
     add_visits,
     facts_of,
@@ -32,7 +32,7 @@ from frostline.drone.encounters import Encounters
 from frostline.drone.flight import Flight, FlightSetup, find_a_mote
 from frostline.drone.rosters import Rosters
 from frostline.drone.whereabouts import folder_to_fly_with
-from frostline.errors import UserError, writing
+from frostline.errors import UserError
 from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.geo.geography import Geography
@@ -69,8 +69,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
     if goes_on and orders.start_over:
         raise UserError(f"--start-over begins a flight, and --sortie {orders.sortie} does not; leave one out")
     out = folder_to_fly_with(survey_path.parent, survey, out)
-    with writing(out):
-        out.mkdir(parents=True, exist_ok=True)
+    make_drone_folder(out)
     with (
         _opening(radio_spec, survey, clock) as take_off,
         open_for_flight(out / ARCHIVE) as archive,

@@ -112,6 +112,9 @@ def follow_reading(mesh: LiveMesh, reading_id: str, wait: bool, timeout: float |
 )
 @click.option("--protocol", metavar="NAME", help="A new mesh's way of disseminating codewords.")
 @depths_option("A new mesh's thermistors' depths in metres, in place of any that its scenario has.")
+@click.option(
+    "--wipe-lost", is_flag=True, help="Your word that missing flash files are lost: their motes boot blank."
+)
 @verbose_option
 @json_option
 def up(
@@ -121,6 +124,7 @@ def up(
     radio: str | None,
     protocol: str | None,
     depths: tuple[float, ...] | None,
+    wipe_lost: bool,
     as_json: bool,
 ) -> None:
     """Start a live mesh in the folder RUN, or resume the one there.
@@ -132,7 +136,12 @@ def up(
     with status_line() as say:
         say("booting the motes")
         status = mesh.up(
-            scenario, hour_seconds=hour_seconds, protocol=protocol, radio=radio, depths_m=depths or ()
+            scenario,
+            hour_seconds=hour_seconds,
+            protocol=protocol,
+            radio=radio,
+            depths_m=depths or (),
+            wipe_lost=wipe_lost,
         )
     caution_about(mesh.survey())
     print_status(mesh, status, as_json)

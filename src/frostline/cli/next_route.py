@@ -12,8 +12,7 @@ from frostline.drone.routes import where_next
 from frostline.geo.geography import Geography
 
 NEXT_CSV = "next.csv"
-
-_NEXT_MISSION = f"next{SUFFIX}"
+NEXT_MISSION = f"next{SUFFIX}"
 _SPARE_WAYPOINTS = 3
 _HOLD_S = 3 * VISIT_S  # over each waypoint, so that a visit that breaks off can be begun afresh
 
@@ -27,14 +26,14 @@ def write_next_route(
     untried = [mote for mote in placed if mote in flight.rosters.standing and mote not in passed]
     places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
     waypoints = where_next(placed, heard, untried, places) if untried and places else []
-    for name in NEXT_CSV, _NEXT_MISSION:
+    for name in NEXT_CSV, NEXT_MISSION:
         (folder / name).unlink(missing_ok=True)
     origin = setup.geography.origin
     if waypoints and origin:
         rows = [(*place_m, *origin.locate(*place_m)) for place_m in waypoints]
         write_rows(folder / NEXT_CSV, "x,y,longitude,latitude", rows)
         mission = Mission(waypoints, hold_s=_HOLD_S)
-        write_mission(folder / _NEXT_MISSION, mission, origin)
+        write_mission(folder / NEXT_MISSION, mission, origin)
         return {"next_waypoints": waypoints, "next_mission": mission.figures()}
     if waypoints:
         write_rows(folder / NEXT_CSV, "x,y", waypoints)
@@ -48,5 +47,5 @@ def advice_of(facts: Mapping[str, Any], geography: Geography, how: str = "") -> 
     words = [geography.place_text(*place_m) for place_m in waypoints]
     if not facts["next_mission"]:
         return f"fly over {some(words)}{how}"
-    mission = f"{Path(facts['folder']) / _NEXT_MISSION}, {Mission(waypoints, hold_s=_HOLD_S).describe()}"
+    mission = f"{Path(facts['folder']) / NEXT_MISSION}, {Mission(waypoints, hold_s=_HOLD_S).describe()}"
     return f"fly over {some([f'({place})' for place in words])}{how}\nas a mission: {mission}"

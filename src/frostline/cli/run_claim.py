@@ -4,16 +4,13 @@ import fcntl
 import os
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import click
 
 from frostline.errors import UserError, writing
 from frostline.record.log import EVENTS
-
-# What other commands leave in a run's folder. Beside a new run they would pass for its own.
-_MADE_FROM_A_RUN = "report.html", "drone"
 
 overwrite_option = click.option(
     "--overwrite",
@@ -42,6 +39,9 @@ def claimed(run: Path, overwrite: bool) -> Iterator[None]:
 
 def _make_way(run: Path, overwrite: bool) -> None:
     """Files that are not the run's stay."""
+    from frostline.cli.drone_folder import delete_drone_folder
+    from frostline.drone.whereabouts import DRONE_FOLDER
+    from frostline.formats.survey_file import read_survey
     from frostline.record.run_folder import RUN_FILES
     from frostline.testbed.live.folder import home_of
 
@@ -49,7 +49,16 @@ def _make_way(run: Path, overwrite: bool) -> None:
         raise UserError(f"{run} is a live mesh, which is never overwritten; choose another --out")
     if not overwrite:
         raise UserError(f"{run} already holds a run; choose another --out, or add --overwrite")
-    for name in (*_MADE_FROM_A_RUN, *RUN_FILES):
+    survey = None
+    with suppress(UserError):  # the run may have been cut short before it wrote that
+        survey = read_survey(run / "survey.toml")
+    if survey and survey.start_unix_s is not None:
+        raise UserError(
+            f"{run} holds a real survey's keys, which are never overwritten; choose another --out"
+        )
+    # Beside a new run, the drone's folder and the report would pass for its own.
+    delete_drone_folder(run / DRONE_FOLDER, survey)
+    for name in RUN_FILES:
         if (path := run / name).is_dir() and not path.is_symlink():
             shutil.rmtree(path)
         else:

@@ -1,5 +1,6 @@
 """Making a survey for real devices, and each of its motes' folders. This runs on the engineer's computer."""
 
+import itertools
 import secrets
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
@@ -33,15 +34,23 @@ def new_master_key() -> bytes:
 def create_survey(folder: Path, survey: Survey) -> Path:
     """Returns the survey's file."""
     path = folder / SURVEY_FILE
-    if path.exists():
-        raise UserError(f"{path} exists, and its motes cannot be read without its keys; use another folder")
+    _refuse_to_replace(path)
     _check(survey)
     with writing(folder):
         make_private_folder(folder)
     with open_ledger(folder) as ledger:
+        _refuse_to_replace(path)  # another `survey new` may have come and gone
+        if ledger.motes:  # an earlier survey's, whose file may only be away
+            names = (ledger.path.with_suffix(f".{number}.txt") for number in itertools.count(1))
+            ledger.path.rename(next(name for name in names if not name.exists()))
         ledger.write(())
-    write_private(path, pack_survey(survey))
+        write_private(path, pack_survey(survey))
     return path
+
+
+def _refuse_to_replace(path: Path) -> None:
+    if path.exists() or path.is_symlink():  # a link may lead to a card that is out
+        raise UserError(f"{path} exists, and its motes cannot be read without its keys; use another folder")
 
 
 def _check(survey: Survey) -> None:

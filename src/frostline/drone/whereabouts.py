@@ -72,8 +72,10 @@ def note_folder(home: Path, folder: Path) -> None:
     if noted[-1:] != [latest]:
         folders = *(one for one in noted if one != latest), latest
         lines = "".join(f"{os.path.relpath(one, home.resolve())}\n" for one in folders)
-        with atomic_writes() as draft:
-            draft(home / NOTE).write_bytes(os.fsencode(lines))
+        with atomic_writes() as draft, draft(home / NOTE).open("wb") as file:
+            file.write(os.fsencode(lines))
+            file.flush()
+            os.fsync(file)  # or a power cut could leave an empty note
 
 
 def _noted_folders(home: Path) -> list[Path]:

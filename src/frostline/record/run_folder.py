@@ -50,7 +50,7 @@ _GROWING_VIEWS = {
 }
 _OTHER_FILES = "survey.toml", "motes.csv", "links.csv", "faults.csv", "ledger.csv", "run.json", "flights"
 # The log is last, so that a folder whose deletion was cut short is still known for a run's.
-RUN_FILES = *_OTHER_FILES, *_GROWING_VIEWS, "flash", "hosts.csv", MOTE_EVENTS, EVENTS
+RUN_FILES = *_OTHER_FILES, *_GROWING_VIEWS, "flash", "hosts.csv", "report.html", MOTE_EVENTS, EVENTS
 _DECIMALS = 9  # of an hour, so 4 µs: events keep their order, and 20.4 comes back as 20.4
 
 
@@ -75,7 +75,7 @@ class RunFolder:
 
     @classmethod
     def create(cls, path: Path, started: Started, durable: bool = False) -> "RunFolder":
-        for name in (*_OTHER_FILES, *_GROWING_VIEWS, EVENTS):
+        for name in RUN_FILES:  # it may write any of them, and `--overwrite` deletes them all
             if (path / name).exists():
                 raise UserError(f"{path} already holds a run ({name} is there); choose another --out")
         with writing(path):

@@ -5,10 +5,12 @@ from pathlib import Path
 
 import jinja2
 
-from frostline.atomic_write import atomic_writes
+from frostline.atomic_write import atomic_writes, require_replaceable
 from frostline.errors import writing
 
 _UNITS = ("years", 365.25 * 24), ("days", 24), ("hours", 1), ("min", 1 / 60)
+
+_OPENING = rb"""<!doctype html>.*content="default-src 'none'; style-src 'unsafe-inline'"""  # of base.html
 
 
 def unit_for(hours: float) -> tuple[str, float]:
@@ -45,5 +47,6 @@ def template_environment(*packages: str) -> jinja2.Environment:
 def write_page(path: Path, template: str, **context: object) -> None:
     """A failed write leaves any earlier page as it was."""
     text = template_environment().get_template(template).render(context)
+    require_replaceable(path, _OPENING)
     with writing(path), atomic_writes() as draft:
         draft(path).write_text(text, encoding="utf-8")

@@ -16,6 +16,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from string import Template
 
+from frostline.atomic_write import require_replaceable
 from frostline.errors import UserError
 from frostline.formats import frames
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
@@ -49,6 +50,8 @@ def capture(path: Path | None, link_layer: str = DEFAULT_SLEEPING) -> Iterator[S
         return
     if path.exists():
         raise UserError(f"{path} is already there; choose another --pcap")
+    dissector = Path(f"{path}.lua")
+    require_replaceable(dissector, rb"-- Names Frostline's frames")
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
         file = path.open("xb")
@@ -68,7 +71,7 @@ def capture(path: Path | None, link_layer: str = DEFAULT_SLEEPING) -> Iterator[S
             if file.tell() == len(_FILE_HEAD):
                 path.unlink()
             else:
-                Path(f"{path}.lua").write_text(_dissector(link_layer))
+                dissector.write_text(_dissector(link_layer))
 
 
 def mac_frame(sender: int, frame: bytes) -> bytes:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from frostline.atomic_write import atomic_writes
+from frostline.atomic_write import atomic_writes, require_replaceable
 from frostline.drone.archive import Archive
 from frostline.drone.exports.boreholes import Borehole, LeftOut, read_boreholes, write_tsp
 from frostline.drone.exports.geojson import write_motes
@@ -13,6 +13,17 @@ from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.exports.tables import write_health, write_hours, write_links, write_readings
 from frostline.errors import UserError
 from frostline.formats.probe import probe_at
+
+# How each file of an export begins, by its name or else its suffix. A run or a team may have a namesake.
+_OPENINGS = {
+    "readings.csv": rb"reading,mote,at,payload,state,batch,time\b",
+    "hours.csv": rb"hour,verdict,readings,pending,time\b",
+    "motes.geojson": rb'{"type": "FeatureCollection", (.*{"mote": .*"heard_at": |.*"features": \[])',
+    "health.csv": rb"mote,flight,at,time,",
+    "links.csv": rb"mote,neighbour,percent_in,percent_out\b",
+    ".csv": rb"# indexing_variable=depth\n# site_id=",
+    ".nc": rb"CDF.*frostline export",
+}
 
 
 class Exported(NamedTuple):
@@ -43,7 +54,12 @@ def write_exports(
         writers["nc"] = write_netcdf
     left_out: LeftOut = Counter()
     profiles = []
-    with archive.snapshot(), atomic_writes() as draft:
+    with archive.snapshot(), atomic_writes() as draft_of:
+
+        def draft(path: Path) -> Path:
+            require_replaceable(path, _OPENINGS.get(path.name) or _OPENINGS[path.suffix])
+            return draft_of(path)
+
         motes = archive.motes()
         for mote, place_m in zip(range(len(motes)), metadata.places_m or (), strict=False):
             x_m, y_m = place_m or (None, None)

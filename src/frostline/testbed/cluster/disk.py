@@ -36,6 +36,11 @@ class Disk:
         self.last_stamp = self._read_stamp()
         if self.last_stamp:
             cluster.require_this_run(self.flash, self.last_stamp.fingerprint)
+            if self.last_stamp.as_of_s and not cluster.config.now_s():  # it would deploy them afresh
+                raise UserError(
+                    f"the motes in {self.flash} have run, but by this machine's clock the run has yet to"
+                    " start; set the clock"
+                )
         else:
             machine.require_disk(self.flash, len(cluster.shares[host]) * FLASH_BYTES)
 

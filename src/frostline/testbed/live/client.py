@@ -76,8 +76,12 @@ class LiveMesh:
         protocol: str | None = None,
         radio: str | None = None,
         depths_m: Sequence[float] = (),
+        wipe_lost: bool = False,
     ) -> Status:
-        """Start a new mesh on the scenario's basin and radio, or resume the one that is here."""
+        """Start a new mesh on the scenario's basin and radio, or resume the one that is here.
+
+        `wipe_lost` is your word that flash files which are missing or cut short will not come back.
+        """
         if hour_seconds is not None and not 1 <= hour_seconds <= HOUR_S:
             raise UserError(f"--hour-seconds is {hour_seconds:g}; make it a number from 1 to {HOUR_S}")
         if not is_live(self.run):
@@ -92,6 +96,8 @@ class LiveMesh:
         while not self._is_running():
             with self._lock() as lock:
                 if lock:
+                    if not wipe_lost:
+                        self._require_flash()
                     self._start_daemon(lock, "same" if hour_seconds is None else str(hour_seconds))
                     break
             time.sleep(_POLL_WALL_S)
@@ -111,6 +117,7 @@ class LiveMesh:
             with self._lock() as lock:
                 if lock:
                     if read_checkpoint(self.run).process is not None:
+                        self._require_flash()
                         self._start_daemon(lock, "none")
                     return self.status()
             time.sleep(_POLL_WALL_S)
@@ -282,6 +289,25 @@ class LiveMesh:
                 yield None
             else:
                 yield lock
+
+    def _require_flash(self) -> None:
+        """A daemon would boot a mote on blank flash, though its file may be on a disk that is not mounted."""
+        from frostline.testbed.faults import KINDS
+        from frostline.testbed.process.flash_file import is_image
+
+        if not read_checkpoint(self.run).horizon_s:  # it has yet to be deployed
+            return
+        with self._state() as state:
+            fatal = (fault.motes for fault in state.faults_begun if KINDS[fault.kind].is_fatal)
+            dead = set(state.drained).union(*fatal)
+        paths = (
+            self.run / "flash" / f"{mote}.bin" for mote in range(self.survey().deployed) if mote not in dead
+        )
+        if away := [path for path in paths if not is_image(path)]:
+            raise UserError(
+                f"the flash of {len(away):,} of the motes is missing or cut short, as {away[0]} is; put it"
+                f" back. If it is lost, `frostline up {self.run} --wipe-lost` boots them on blank flash"
+            )
 
     def _start_daemon(self, lock: IO[bytes], pace: str) -> None:
         """Returns once it listens, or has done its work."""

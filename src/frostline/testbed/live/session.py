@@ -153,9 +153,9 @@ class LiveSession:
         self._faults.destroy(self._state.drained)
         for began in self._state.faults_unended:
             self._faults.replay(Fault.of(began))
-        # Somebody may have taken a file, or cut it short.
+        # The operator has given their word that these files are lost, or the client would not have gone on.
         if lost := [mote for mote in self._living() if not is_image(self._pool.flash_of(mote))]:
-            self._faults.inject(self._new_fault(Destroy, lost, None))
+            self._faults.inject(self._new_fault(Wipe, lost, self._saved.horizon_s))
         self._faults.inject(self._new_fault(Crash, self._living(), self._saved.horizon_s))
         self._backend.set_clock(self._saved.horizon_s)
         self._runner.queue.run_until(self._saved.horizon_s)

@@ -92,6 +92,7 @@ class MotePool(ExitStack):
         clients: Collection[Address] = (),
     ) -> None:
         """Start the shards, and be ready to `wake` motes on their flash. `clients` may call them too."""
+        self._folder.mkdir(exist_ok=True)
         shared = self.shared.descriptor
         own = self._mote_links
         self._fork_server = self.spawn("fork server", [link.fileno() for link in own.values()])
