@@ -20,7 +20,9 @@ def require_replaceable(path: Path, opening: bytes) -> None:
 
 
 def in_the_way(path: Path) -> UserError:
-    return UserError(f"{path} is in the way, and may be the only copy; move it, or write to another folder")
+    return UserError(
+        f"{path} is in the way, and may be the only copy; write elsewhere, or move it if it is not in use"
+    )
 
 
 @contextmanager
