@@ -56,7 +56,7 @@ def test_each_kind_of_defect_puts_a_mote_on_the_list_until_it_is_retired(path: P
     left_s = watched.metric("battery_left_seconds", by="mote")
     assert left_s == pytest.approx({"0": 40 * 24 * HOUR_S, "4": 240 * 24 * HOUR_S})
 
-    with open_archive(path) as archive:
+    with open_archive(path, create=True) as archive:
         archive.keep_rosters(replace(Rosters.at_deployment(6), retired={5}))
     assert watched.metric("motes_to_replace", by="reason")["did not answer"] == 0
 
@@ -158,7 +158,7 @@ def test_names_and_payloads_are_never_html(path: Path) -> None:
 
 def test_the_latest_profile_is_the_latest_measured_though_a_whole_file_came_at_once(path: Path) -> None:
     record_flight(path, SURVEY, 2, HEALTHY)
-    with open_archive(path) as archive, archive.saving():
+    with open_archive(path, create=True) as archive, archive.saving():
         for name, hour in zip("abc", (7, 9, 8), strict=True):
             payload = PROBE.pack([hour] * 3, datetime(2026, 8, 1, hour, tzinfo=UTC))
             archive.add_readings([Recovered(name, 0, 20, payload, "sealed", "")])
@@ -261,6 +261,6 @@ def test_a_mote_that_is_off_the_roster_is_not_counted_as_spare(path: Path, tmp_p
     survey = replace(SURVEY, chosen_quorum=3, start_unix_s=round(time.time()) - 20 * HOUR_S)
     (tmp_path / "survey.toml").write_bytes(pack_survey(survey))
     record_flight(path, survey, 10, HEALTHY)
-    with open_archive(path) as archive:
+    with open_archive(path, create=True) as archive:
         archive.keep_rosters(Rosters.at_deployment(4))
     assert "the loss of 1 of the 4 motes" in Watched(tmp_path).words("header")

@@ -71,7 +71,7 @@ def fly_and_file(
         raise UserError(f"a roll call must cover the basin, but this route leaves out {left_out:,} motes")
     make_drone_folder(out)
     quorum = setup.survey.quorum
-    with open_for_flight(out / ARCHIVE) as archive:
+    with open_for_flight(out / ARCHIVE, setup.survey) as archive:
         flight = Flight(setup, link, archive)
         if home:
             keep_note(home, out)

@@ -31,6 +31,7 @@ class ArchiveView:
 
     def __init__(self, archive: Archive, metadata: SurveyMetadata) -> None:
         self.name = archive.survey_name()
+        self.damage = archive.damage()
         self.start = archive.start()
         self.depths_m = archive.depths_m()
         self.places = archive.places()
