@@ -13,4 +13,4 @@ A verdict is of the hour in which the mote took a reading, so the hours are wide
 **Tests.** `tests/exports/test_logger_file.py`; `test_a_period_is_complete_only_if_all_its_hours_are` and `test_a_gap_may_hide_rows_of_a_loggers_old_file` in `test_analysis.py`.
 
 **Cost.** The day of the last flight is not `complete` until the next. For a mote that is fed from files, one gap takes `complete` from all earlier periods.
-If the only late profiles that a mote ever got were lost in a gap, nothing shows that they were of an earlier period.
+The rule missed a mote whose only late profiles were lost, so it [now holds for every mote](bug-late-profiles-in-a-gap.md).

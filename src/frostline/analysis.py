@@ -35,7 +35,6 @@ if TYPE_CHECKING:
 _VERDICTS = pd.CategoricalDtype(get_args(Verdict))
 _TIME = "datetime64[s, UTC]"
 _OF_A_MOTE = ["name", "longitude", "latitude", "x", "y"]
-_PROMPT_HOURS = 1  # a sensor that takes longer to hand a profile to its mote keeps a backlog
 _CELLS_MAX = 1 << 27  # of a dataset, so 1 GB. Motes that measure at different times multiply its size
 
 
@@ -74,7 +73,8 @@ class SurveyData:
             self.motes = self._motes_of(archive)
             chosen = self.motes.index if motes is None else sorted(set(map(self._id_of, motes)))
             self._readings = {mote: list(archive.readings_of(mote)) for mote in chosen}
-            hours = pd.DataFrame(archive.hours(), columns=HourSummary._fields)
+            hours = pd.DataFrame(archive.every_hour(), columns=HourSummary._fields)
+            self._judged_hours = len(archive.chain().hours)
             gaps = archive.gaps()
         hours.insert(0, "time", self._times(hours["hour"] * HOUR_S))
         self.hours = hours.astype({"verdict": _VERDICTS}).set_index("hour")
@@ -162,12 +162,12 @@ class SurveyData:
     def _lacks_nothing(self, starts: pd.DatetimeIndex, every: str) -> Any:
         """By mote and period: whether every hour is complete in which it may have taken a profile of it.
 
-        A verdict is of the hour in which a mote took a reading. Those are the period's own hours, shifted by
-        as much as the mote's stamps are seen to differ from its sensor's times. If it has been handed
-        profiles long after they were measured, as in a logger's file, any later hour may have had more.
+        A verdict is of the hour in which a mote took a reading. A logger's file may reach it at any time, so
+        those are all hours from the period's start on, or from as much earlier as the mote's stamps are seen
+        to be behind its sensor's times.
         """
         profiles, hour_0 = self._profiles[0], self._metadata.start
-        is_gap = (self.hours["verdict"] != "complete").to_numpy()
+        is_gap = (self.hours["verdict"] != "complete").to_numpy()[: self._judged_hours]
         if hour_0 is None:  # nothing relates the periods to the survey's hours
             return not is_gap.any()
 
@@ -177,13 +177,9 @@ class SurveyData:
         begins, ends = hours_of(starts), hours_of(starts + pd.tseries.frequencies.to_offset(every))
         stamps = self._times(one.reading.at_s for one in self._measurements)
         lags = pd.Series((stamps - profiles.index) / pd.Timedelta(hours=1))
-        by_mote = lags.groupby(profiles["mote"].to_numpy())
-        early, late = by_mote.min().clip(upper=0).to_numpy(), by_mote.max().clip(lower=0).to_numpy()
-        first = np.floor(np.add.outer(early, begins))
-        stop = np.ceil(np.add.outer(np.where(late > _PROMPT_HOURS, np.inf, late), ends))
-        gaps_before = np.cumsum([0, *is_gap])
-        first, stop = (hours.clip(0, len(is_gap)).astype(int) for hours in (first, stop))
-        return (gaps_before[first] == gaps_before[stop]) & (ends <= len(is_gap))
+        early = lags.groupby(profiles["mote"].to_numpy()).min().clip(upper=0).to_numpy()
+        last_gap = max(np.flatnonzero(is_gap), default=-np.inf)
+        return (np.floor(np.add.outer(early, begins)) > last_gap) & (ends <= len(is_gap))
 
     @property
     def _probe(self) -> ProbeLayout:
@@ -200,7 +196,7 @@ class SurveyData:
             for readings in self._readings.values()
             for one in measurements_of(readings, self._metadata, self._probe, left_out)
         ]
-        for words in name_left_out(left_out["other_payloads"], left_out["clashing"]):
+        for words in name_left_out(left_out["other_payloads"], left_out["clashing"], left_out["undated"]):
             warnings.warn(f"only in `readings`: {words}", SurveyWarning, stacklevel=6)
         return found
 

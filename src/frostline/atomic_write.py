@@ -1,8 +1,14 @@
 """Writing files so that a failure loses nothing."""
 
+import fcntl
+import os
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
+
+from frostline.errors import UserError
+
+_LOCK = ".frostline-writing"
 
 
 @contextmanager
@@ -24,3 +30,29 @@ def atomic_writes() -> Iterator[Callable[[Path], Path]]:
     finally:
         for aside in drafts.values():
             aside.unlink(missing_ok=True)
+
+
+@contextmanager
+def sole_writer(folder: Path) -> Iterator[None]:
+    """For files that belong together. Two writers would share their drafts, and publish each other's.
+
+    The lock is not on the folder itself, which may be the drone's, where it would turn a flight away.
+    """
+    is_new, lock = not folder.exists(), folder / _LOCK
+    folder.mkdir(parents=True, exist_ok=True)
+    with lock.open("a") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            # The writer before may have removed this file since it was opened.
+            is_held = os.path.samestat(os.fstat(file.fileno()), lock.stat())
+        except (BlockingIOError, FileNotFoundError):
+            is_held = False
+        if not is_held:
+            raise UserError(f"another command is writing into {folder}; wait for it, or use another folder")
+        try:
+            yield
+        finally:
+            lock.unlink(missing_ok=True)
+            if is_new:
+                with suppress(OSError):  # it is empty only if nothing was written
+                    folder.rmdir()

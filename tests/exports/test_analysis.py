@@ -12,10 +12,13 @@ import pytest
 
 from frostline import analysis
 from frostline.analysis import SurveyWarning, load
+from frostline.drone.archive import MissingBatch, open_archive
+from frostline.drone.coverage import Cover
 from frostline.errors import UserError
+from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.health import Battery
 from frostline.formats.origin import Origin
-from frostline.formats.survey import Survey
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import Geography
 from tests.watch.watching import PROBE, record_flight, report
 
@@ -160,3 +163,18 @@ def test_misuse_says_how_to_mend_it(tmp_path: Path, monkeypatch: pytest.MonkeyPa
     monkeypatch.delitem(sys.modules, analysis.__name__)
     with pytest.raises(UserError, match=r"-m pip install 'frostline\[analysis\]'$"):
         import_module(analysis.__name__)
+
+
+@pytest.mark.filterwarnings("ignore:GAP")
+def test_a_later_gap_may_hide_the_only_profiles_that_came_late(tmp_path: Path) -> None:
+    """The one profile that came home came at once. Hour 2 lacks a batch, which may hold a logger's file."""
+    path = tmp_path / "archive.sqlite"
+    record_flight(path, SURVEY, 1, {}, readings=[(0.5, 0, PROBE.pack([4] * 3, after(0.5)))])
+    assert load(path).to_xarray("1h").complete.values.tolist() == [[True]]
+    with open_archive(path, create=True) as archive, archive.saving():
+        archive.begin_flight(SURVEY, [], 4 * HOUR_S)
+        name = BatchName.unpack(bytes(NAME_BYTES))
+        archive.end_flight(Cover(4 * HOUR_S, 0), [MissingBatch(name, 2, 2, True, 1)], 0, True)
+    data = load(path)
+    assert list(data.hours.verdict[:3]) == ["complete", "complete", "undecodable"]
+    assert data.to_xarray("1h").complete.values.tolist() == [[False]]

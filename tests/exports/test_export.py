@@ -23,6 +23,7 @@ from frostline.drone.exports.folder import write_exports
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
+from frostline.formats.reading import TICK_S, tick_of
 from frostline.geo.geography import Geography
 from frostline.testbed.scenario.outlines import load_outline
 from tests.drone.synthetic import SURVEY
@@ -220,3 +221,37 @@ def test_a_file_that_is_no_archive_is_refused(export):
     assert "junk" in export(status=2, archive="junk")
     assert "frostline fly" in export(status=2, archive="nowhere")
     assert not Path("out").exists()
+
+
+def test_names_that_differ_only_in_punctuation_get_different_site_ids(export):
+    add(reading(2, 3620, PROBE.pack([1, 2, 3, 4])))
+    with open_archive(Path("archive"), create=True) as archive, archive.saving():
+        archive.keep_geography(Geography(None, ("T1+50", "T1-50", "T1=50")))
+    export(*DECLARED)
+    lines = [Path(f"out/boreholes/mote-{mote}.csv").read_text().splitlines()[1] for mote in range(3)]
+    assert [line.split("-T1")[1] for line in lines] == ["%2B50", "-50", "%3D50"]
+
+
+@pytest.mark.parametrize("clock_s", [-1.7e9, 1e12])
+def test_profiles_from_a_clock_outside_the_survey_get_no_date_and_are_counted(export, clock_s):
+    at_s = tick_of(clock_s) * TICK_S
+    payloads = [*(PROBE.pack([degrees] * 4) for degrees in (-1, -1, -2)), PROBE.pack([5] * 4, START)]
+    add(*(reading(2, at_s, one)._replace(reading=f"2-{n}") for n, one in enumerate(payloads)))
+    assert "only in readings.csv: 3 profiles with no time of their own" in export(*DECLARED)
+    series = Path("out/boreholes/mote-2.csv").read_text().split("12.0\n")[1]
+    assert series == "2024-02-28T22:00:00Z,5.0,5.0,5.0,5.0\n"
+    assert sum(row["mote"] == "2" for row in rows("readings.csv")) == 4
+
+
+def test_a_second_export_into_a_folder_is_refused_until_the_first_has_ended(export):
+    refusals = []
+
+    def overlap(_: str) -> None:
+        refusals.append(export(*DECLARED, status=2))
+
+    with open_archive(Path("archive")) as archive:
+        write_exports(archive, SurveyMetadata(START, probe=PROBE), Path("out"), say=overlap)
+    assert refusals and all("another command is writing into out; wait" in one for one in refusals)
+    first = sorted(contents(Path("out")))
+    export(*DECLARED)
+    assert sorted(contents(Path("out"))) == first and not list(Path("out").glob(".*"))

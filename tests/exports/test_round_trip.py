@@ -256,3 +256,14 @@ def test_readings_of_a_mote_that_no_flight_was_told_of_are_in_every_table(
     assert (last["properties"]["mote"], last["properties"]["readings"], last["geometry"]) == (7, 4, None)
     assert list(load(tmp_path / "drone").readings["mote"]) == [7] * 4
     assert len(Watched(tmp_path / "drone").traces("temperatures", mote=7)["0 m"]["y"]) == 3
+
+
+def test_a_teams_number_is_not_taken_for_the_id_of_an_added_mote(tmp_path: Path, monkeypatch) -> None:
+    team = Team(tmp_path, monkeypatch, "from 1")
+    team.add(1)
+    team.layout.write_text(team.layout.read_text().replace("new-6", ""))
+    team.desk.fly()
+    for options in [], ["--trust-layout"]:
+        frostline("export", tmp_path / "drone", "--out", tmp_path / "out", "--places", team.sheet, *options)
+        features = json.loads((tmp_path / "out/motes.geojson").read_text())["features"]
+        assert [one["geometry"]["coordinates"] for one in features] == list(map(near, team.places))

@@ -1,6 +1,8 @@
 """Outlines and layouts as a GIS or a GPS writes them."""
 
 import json
+import shutil
+import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -125,3 +127,30 @@ def test_without_the_extra_only_plain_geojson_is_read(tmp_path: Path, monkeypatc
     assert load_outline(OUTLINE).ground.area > 0
     with pytest.raises(UserError, match="pip install"):
         load_outline(written(tmp_path / "ice.gpkg", [GROUND], UTM))
+
+
+@pytest.mark.parametrize("lacking", ["null", "POINT EMPTY", "GEOMETRYCOLLECTION (POINT (20 70))"])
+def test_a_feature_without_a_point_is_refused_and_shifts_no_mote(tmp_path: Path, lacking: str) -> None:
+    def layer(second: shapely.Geometry | None) -> Path:
+        shapes = [shapely.Point(20.01, 70), second, shapely.Point(20.02, 70)]
+        names = [np.array(list(PLACES), dtype=object)]
+        (path := tmp_path / "motes.gpkg").unlink(missing_ok=True)
+        pyogrio.raw.write(path, shapely.to_wkb(shapes), names, ["name"], geometry_type="Unknown", crs=DEGREES)
+        return path
+
+    with pytest.raises(UserError, match="feature 2 is not a point; give it one"):
+        load_layout(layer(None if lacking == "null" else shapely.from_wkt(lacking)))
+    assert load_layout(layer(shapely.Point(20, 70.001))).geography.names == tuple(PLACES)
+
+
+@pytest.mark.skipif(not shutil.which("ogr2ogr"), reason="GDAL is not installed")
+def test_a_geocentric_layout_is_refused_until_it_is_in_degrees(tmp_path: Path) -> None:
+    project = pyproj.Transformer.from_crs("EPSG:4979", "EPSG:4978", always_xy=True).transform
+    packed = shapely.to_wkb([shapely.Point(project(*place, 2_900)) for place in PLACES.values()])
+    pyogrio.raw.write(tmp_path / "gnss.gpkg", packed, [], [], geometry_type="Point Z", crs="EPSG:4978")
+    with pytest.raises(UserError, match="the Earth's centre") as refusal:
+        load_layout(tmp_path / "gnss.gpkg")
+    subprocess.run(str(refusal.value).split("as in: ")[1].split(), cwd=tmp_path, check=True)
+    positions_m, _, geography = load_layout(tmp_path / "degrees.gpkg")
+    places = [geography.locate(*place_m) for place_m in positions_m]
+    np.testing.assert_allclose(places, list(PLACES.values()), rtol=0, atol=3e-7)

@@ -5,12 +5,15 @@ import re
 import time
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
-from itertools import groupby
+from itertools import groupby, pairwise
 from pathlib import Path
+from statistics import fmean
 
 import pytest
 
-from frostline.drone.archive import open_archive
+from frostline.analysis import load
+from frostline.csv_files import rows_of
+from frostline.drone.archive import Health, open_archive
 from frostline.drone.decode import Recovered
 from frostline.drone.rosters import Rosters
 from frostline.formats.health import Battery
@@ -18,6 +21,7 @@ from frostline.formats.origin import Origin
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import pack_survey
 from frostline.geo.geography import Geography
+from tests.support.commands import frostline
 from tests.watch.watching import PROBE, Watched, record_flight, report
 
 SURVEY = Survey("basin", 6, 10, "guided", bytes(32))
@@ -89,6 +93,7 @@ def test_pending_readings_have_the_cause_that_the_drone_can_tell(path: Path) -> 
     assert watched.metric("pending_readings", by="cause") == {
         "Its source did not answer": 7,
         "Its source has no good link": 3,
+        "Too many motes are silent": 0,
         "No round had sealed it yet": 1,
     }
     assert "For 1, the source says that it has left a round early" in watched.words("pending")
@@ -248,7 +253,7 @@ def test_the_latest_profile_and_its_age_go_by_the_time_of_the_measurement(path: 
 def test_every_profile_is_on_a_line_or_has_a_marker_when_a_logger_changes_its_interval(
     path: Path, figure
 ) -> None:
-    hours = [*range(400), *range(405, 525, 6), 600, *range(700, 720)]
+    hours = [*range(1, 401), *range(406, 526, 6), 600, *range(700, 720)]
     record_flight(path, SURVEY, 720, HEALTHY, readings=[(hour, 0, PROBE.pack([hour] * 3)) for hour in hours])
     curve = Watched(path, PROBE).state(mote=0, compare=1)["figures"][figure]["data"][0]
     lines = [list(line) for is_gap, line in groupby(curve["y"], lambda one: one is None) if not is_gap]
@@ -264,3 +269,106 @@ def test_a_mote_that_is_off_the_roster_is_not_counted_as_spare(path: Path, tmp_p
     with open_archive(path) as archive:
         archive.keep_rosters(Rosters.at_deployment(4))
     assert "the loss of 1 of the 4 motes" in Watched(tmp_path).words("header")
+
+
+def real_survey(folder: Path, hours_ago: int) -> Survey:
+    start_unix_s = round(time.time()) - hours_ago * HOUR_S
+    survey = replace(SURVEY, chosen_quorum=3, start_unix_s=start_unix_s, depths_m=PROBE.depths_m)
+    (folder / "survey.toml").write_bytes(pack_survey(survey))
+    return survey
+
+
+@pytest.mark.parametrize(
+    "hours",
+    [
+        [*range(1, 13), *(72 * day + hour for day in range(1, 6) for hour in (0, 1))],
+        [hour for hour in range(1, 30) if hour % 3],
+        [1, 2, 3, 4, 5, 9, 13, 17, 18, 19],  # three long steps are not yet an interval
+    ],
+)
+def test_no_line_bridges_the_gaps_of_a_logger_that_works_in_fits(path: Path, hours: list[int]) -> None:
+    record_flight(path, SURVEY, 400, HEALTHY, readings=[(hour, 0, PROBE.pack([hour] * 3)) for hour in hours])
+    curve = Watched(path, PROBE).traces("temperatures", mote=0)["0 m"]["y"]
+    joined = [pair for pair in pairwise(curve) if None not in pair]
+    assert joined == [(earlier, later) for earlier, later in pairwise(hours) if later == earlier + 1]
+
+
+def test_a_profile_dated_after_its_mote_took_it_is_the_latest_only_if_all_are(path: Path) -> None:
+    start = datetime(2026, 8, 1, tzinfo=UTC)
+    survey = replace(SURVEY, start_unix_s=int(start.timestamp()), depths_m=PROBE.depths_m)
+    readings = [(1, mote, PROBE.pack([-12] * 3, start.replace(year=2036))) for mote in (0, 1)]
+    readings += [
+        (2, 0, PROBE.pack([5] * 3, start)),
+        (2, 2, PROBE.pack([7] * 3, start + timedelta(hours=14))),  # a logger on New Zealand's time
+    ]
+    record_flight(path, survey, 3, HEALTHY, readings=readings)
+    watched = Watched(path)
+    assert watched.metric("ground_temperature_celsius", by="mote") == {"0": 5, "1": -12, "2": 7}
+    ages_s = watched.metric("ground_temperature_age_seconds", by="mote")
+    assert ages_s == {"0": 3 * HOUR_S, "1": 2 * HOUR_S, "2": 0}
+    assert watched.traces("envelope", mote=0)["latest"]["x"] == [5] * 3
+
+
+def test_a_profile_from_a_clock_before_hour_0_is_on_no_curve(path: Path) -> None:
+    readings = [(0, 0, PROBE.pack([-9] * 3)), (2, 0, PROBE.pack([4] * 3)), (0, 1, PROBE.pack([-9] * 3))]
+    record_flight(path, SURVEY, 3, HEALTHY, readings=readings)
+    watched = Watched(path, PROBE)
+    assert watched.traces("temperatures", mote=0)["0 m"]["y"] == [4]
+    assert "Not plotted: 1 profile with no known time" in watched.words("mote", mote=1)
+    assert watched.metric("ground_temperature_age_seconds", by="mote") == {"0": HOUR_S}
+
+
+def test_compared_means_are_of_the_same_instants(path: Path) -> None:
+    """The ground is the same everywhere. One logger is out for a time, one slows, and a sensor fails."""
+    profiles = {hour: [hour, hour, hour] for hour in range(1, 101)}
+    loggers = [
+        {hour: [hour, hour if hour < 60 else None, hour] for hour in profiles},
+        {hour: one for hour, one in profiles.items() if not 10 < hour < 40},
+        {hour + 0.5: [hour + 0.5] * 3 for hour in profiles if hour < 50 or hour % 5 == 0},
+    ]
+    readings = [(at, mote, PROBE.pack(one)) for mote, of in enumerate(loggers) for at, one in of.items()]
+    record_flight(path, SURVEY, 101, HEALTHY, readings=readings)
+    first, *others = (one["x"] for one in Watched(path, PROBE).traces("means", compare="0,1,2").values())
+    shared = [at for at in loggers[2] if at < 10 or 40 < at < 100]
+    assert first == pytest.approx(
+        [fmean(shared), fmean(at for at in shared if at < 59), fmean(shared)], abs=1e-4
+    )
+    assert others == [first, first]
+
+
+def test_a_batterys_life_counts_down_between_flights(path: Path, tmp_path: Path) -> None:
+    survey = real_survey(tmp_path, hours_ago=30)
+    for hour, percents in (10, (60, 60)), (20, (40, 20)):
+        record_flight(
+            path, survey, hour, {n: report(n, Battery(None, one)) for n, one in enumerate(percents)}
+        )
+    left_s = Watched(tmp_path).metric("battery_left_seconds", by="mote")
+    assert left_s == pytest.approx({"0": 10 * HOUR_S, "1": 0}, abs=HOUR_S)
+
+
+def test_readings_that_wait_for_silent_motes_call_for_a_roll_call(path: Path, tmp_path: Path) -> None:
+    survey = real_survey(tmp_path, hours_ago=20)
+    record_flight(path, survey, 10, {mote: report(mote, FULL, pending=1) for mote in range(4)})
+    watched = Watched(tmp_path)
+    assert "roll call" not in watched.words("header")
+    record_flight(path, survey, 13, {mote: report(mote, FULL, pending=1) for mote in range(3)})
+    header = watched.words("header")
+    assert "at risk Sealing may have stopped" in header and "Fly a roll call" in header
+    assert "A healthy mesh" not in watched.words("pending")
+    with open_archive(path, create=True) as archive:
+        archive.keep_rosters(Rosters.at_deployment(3))
+    assert "roll call" not in watched.words("header")
+
+
+def test_readings_from_hours_after_the_take_off_are_counted(path: Path, tmp_path: Path) -> None:
+    """The last sortie was in hour 5. One mote's clock is far ahead."""
+    readings = [(at, 0, b"") for at in (1, 4.5, 900)]
+    record_flight(path, real_survey(tmp_path, hours_ago=8), 2.5, HEALTHY, readings=readings)
+    with open_archive(path, create=True) as archive, archive.saving():
+        archive.note_mote(0, "current", Health(5 * HOUR_S, 0, 0, 0, 1, 0, 0))
+    assert "GAP" not in frostline("export", path, "--out", tmp_path / "out").output
+    hours = [(row["verdict"], int(row["readings"])) for row in rows_of(tmp_path / "out/hours.csv")]
+    assert hours[1:] == [("complete", 1), ("complete", 0), ("unconfirmed", 0), ("unconfirmed", 1)]
+    assert list(load(path).hours.readings) == [0, 1, 0, 0, 1]
+    for source in path, tmp_path:
+        assert Watched(source).traces("hours")["in the archive"]["y"][:5] == [0, 1, 0, 0, 1]

@@ -382,5 +382,5 @@ def _summary(exported: Exported, out: Path, calendar: Calendar) -> Iterator[str]
     if exported.boreholes:
         motes = "mote" if exported.boreholes == 1 else "motes"
         yield f"{out / 'boreholes'}: {exported.profiles:,} profiles from {exported.boreholes:,} {motes}"
-    for words in name_left_out(exported.other_payloads, exported.clashing):
+    for words in name_left_out(exported.other_payloads, exported.clashing, exported.undated):
         yield f"only in readings.csv: {words}"

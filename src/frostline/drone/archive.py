@@ -318,15 +318,22 @@ class Archive:
         return judged
 
     def hours(self) -> list[HourSummary]:
-        """Every hour since the survey began."""
+        """From the survey's start to the last take-off."""
+        return self.every_hour()[: len(self.chain().hours)]
+
+    def every_hour(self) -> list[HourSummary]:
+        """With the later ones from which a long flight has brought readings. The next flight judges those."""
         query = f"""
             SELECT CAST(at_s / {HOUR_S} AS INTEGER), count(*), sum(state = 'pending')
             FROM readings GROUP BY 1"""
         counts = {hour: counts for hour, *counts in self._run(query)}
-        return [
-            HourSummary(hour, one.verdict, *counts.get(hour, (0, 0)))
-            for hour, one in enumerate(self.judged())
-        ]
+        verdicts: list[Verdict] = [one.verdict for one in self.judged()]
+        # A clock that runs ahead stamps hours that have yet to begin.
+        (heard_s,) = self._run("SELECT coalesce(max(heard_s), 0) FROM motes").fetchone()
+        last = max((hour for hour in counts if hour * HOUR_S <= heard_s), default=-1)
+        while len(verdicts) <= last:
+            verdicts.append("unconfirmed")
+        return [HourSummary(hour, one, *counts.get(hour, (0, 0))) for hour, one in enumerate(verdicts)]
 
     def gaps(self) -> list[tuple[int, int]]:
         """The first and last of each run of hours that are not complete."""

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from frostline.atomic_write import atomic_writes
+from frostline.atomic_write import atomic_writes, sole_writer
 from frostline.csv_files import write_rows
 from frostline.drone.decode import Decoded, HourSummary, Suspect
 from frostline.formats.survey import HOUR_S
@@ -14,7 +14,7 @@ def write_decoded(folder: Path, decoded: Decoded) -> None:
         f"{reading},{mote},{at_s / HOUR_S:.5f},{payload.hex()},{state},{batch}\n"
         for reading, mote, at_s, payload, state, batch in decoded.readings
     )
-    with atomic_writes() as draft:
+    with sole_writer(folder), atomic_writes() as draft:
         with draft(folder / "readings.csv").open("w", newline="") as file:
             file.write("reading,mote,at,payload,state,batch\n")
             file.writelines(readings)

@@ -25,6 +25,11 @@ def tick_of(at_s: float) -> int:
     return int(min(max(at_s / TICK_S, 0), LAST_TICK))
 
 
+def is_clamped(at_s: float) -> bool:
+    """Such a stamp is no time: a clock that was before hour 0, as at 1970, gave it to all its readings."""
+    return tick_of(at_s) in (0, LAST_TICK)
+
+
 def sign_reading(own_key: bytes, source: int, salt: int, at_s: float, payload: bytes) -> bytes:
     if len(payload) != PAYLOAD_BYTES or not 0 <= source < MOTES_MAX or not 0 <= salt < 1 << SALT_BITS:
         raise ValueError("a reading's source, salt or payload does not fit its field")

@@ -55,7 +55,7 @@ def _reading(path: Path, what: str) -> Iterator[list[str]]:
 def kinds_in(path: Path) -> set[str]:
     """Of all the shapes in the file."""
     with _reading(path, "an outline or a layout") as names:
-        return {row[0].geom_type for name in names for row in _read_rows(path, name)[1]}
+        return {shape.geom_type for name in names for shape, *_ in _read_rows(path, name)[1] if shape}
 
 
 def read_features(path: Path, kinds: Sequence[str], what: str) -> list[Feature]:
@@ -71,7 +71,7 @@ def read_features(path: Path, kinds: Sequence[str], what: str) -> list[Feature]:
 
 
 def _read_rows(path: Path, layer: str) -> tuple[dict[str, Any], list[tuple[Any, ...]]]:
-    """What the layer says of itself, and each shape with its attributes."""
+    """What the layer says of itself, and each shape with its attributes. A shape may be None or empty."""
     import pyogrio
 
     facts, ids, packed, columns = pyogrio.raw.read(path.resolve(), layer, force_2d=True, return_fids=True)
@@ -80,7 +80,7 @@ def _read_rows(path: Path, layer: str) -> tuple[dict[str, Any], list[tuple[Any, 
     if key and key not in facts["fields"]:
         facts["fields"], columns = [*facts["fields"], key], [*columns, ids]
     rows = zip(shapely.from_wkb(packed), *(column.tolist() for column in columns), strict=True)
-    return facts, [row for row in rows if row[0] is not None]
+    return facts, list(rows)
 
 
 def _read_layer(path: Path, layer: str, kinds: Sequence[str]) -> list[Feature]:
@@ -88,15 +88,22 @@ def _read_layer(path: Path, layer: str, kinds: Sequence[str]) -> list[Feature]:
 
     facts, rows = _read_rows(path, layer)
     keys = [key.lower() for key in facts["fields"]]
-    wanted = [row for row in rows if row[0].geom_type in kinds]
+    wanted = [row for row in rows if row[0] and row[0].geom_type in kinds]
     if not wanted:
         return []
+    if kinds == POINTS:
+        _require_every_point(path, [row[0] for row in rows])
     system = pyproj.CRS(facts["crs"]) if facts["crs"] else None
     # A GeoPackage must name a system, so GDAL writes one called "Undefined ..." when it has none.
     if system is None or system.is_engineering or system.name.lower().startswith("undefined"):
         raise UserError(
             f"{path}: it does not say where on the Earth its coordinates are. Put a shapefile's .prj beside"
             f" it, or name the system, as in: ogr2ogr -a_srs EPSG:32632 placed.gpkg {path}"
+        )
+    if system.is_geocentric:  # a place needs its Z too, which is not read
+        raise UserError(
+            f"{path}: its coordinates are counted from the Earth's centre. Turn them into degrees,"
+            f" as in: ogr2ogr -t_srs EPSG:4979 degrees.gpkg {path}"
         )
     project = pyproj.Transformer.from_crs(system, _WGS_84, always_xy=True).transform
     shapes = shapely.transform(
@@ -106,6 +113,17 @@ def _read_layer(path: Path, layer: str, kinds: Sequence[str]) -> list[Feature]:
         Feature(shape, dict(zip(keys, row[1:], strict=True)))
         for shape, row in zip(shapes, wanted, strict=True)
     ]
+
+
+def _require_every_point(path: Path, shapes: Sequence[shapely.Geometry | None]) -> None:
+    """Motes are numbered by their points, so one that was passed over would shift all those after it.
+
+    Lines and polygons may share the layer, as an outline does.
+    """
+    for number, shape in enumerate(shapes, 1):
+        is_collection = isinstance(shape, shapely.GeometryCollection)
+        if not shape or (is_collection and any(one.geom_type in POINTS for one in shapely.get_parts(shape))):
+            raise UserError(f"{path}: feature {number} is not a point; give it one, or take it out")
 
 
 def write_layer(path: Path, layer: str, features: Sequence[Feature]) -> None:

@@ -4,10 +4,11 @@ import math
 from collections import Counter
 from collections.abc import Container, Sequence
 from enum import Enum
+from functools import cache
 from typing import Literal, NamedTuple, get_args
 
 from frostline.audit.history import History
-from frostline.audit.record import DEATHS, LedgerRow
+from frostline.audit.record import DATA_LOSSES, DEATHS, LedgerRow
 from frostline.report.page import counted
 
 Whereabouts = Literal["home", "basin", "doubt", "lost"]
@@ -22,6 +23,7 @@ class Fate(Enum):
     PENDING = "basin", "Not sealed yet", "Each is on its own mote, which goes on trying to seal it."
     TOO_OLD = "doubt", "Sealed, but not fetched in time", "The motes may still hold them. Fly soon."
     TOO_FEW = "doubt", "Sealed, but too few motes are left", "Fewer than a quorum live, so they may be lost."
+    UNSOUND = "doubt", "Sealed, but too many motes lost data", "Fewer than a quorum are sure to have them."
     ORPHANED = "doubt", "Their mote died or lost data", "They had not sealed, so they may be lost."
     UNANSWERED = "doubt", "Offered, with no reply", "The mote went down just then, and may have kept them."
     EXPIRED = "lost", "Never sealed", "They waited for a whole window, and their motes gave them up."
@@ -42,7 +44,14 @@ def count_fates(history: History, home: Container[str] | None) -> list[FateCount
     """A line for each fate that occurs. `home` has the ids that the drone returned, if they are known."""
     record = history.record
     dead = {mote for fault in record.faults if fault.kind in DEATHS for mote in fault.motes}
-    has_a_quorum = record.survey.motes - len(dead) >= record.survey.quorum
+    spare = record.survey.motes - len(dead) - record.survey.quorum
+    damaged = {mote for fault in record.faults if fault.kind in DATA_LOSSES for mote in fault.motes} - dead
+
+    @cache
+    def has_a_sound_quorum(sealed_at: float) -> bool:
+        """A mote that has lost data may have refilled since, but only from others that still had it."""
+        lost = (mote for mote in damaged if history.may_have_lost(mote, sealed_at, record.hours))
+        return len(damaged) <= spare or sum(1 for _ in lost) <= spare
 
     def fate_of(row: LedgerRow) -> Fate:
         if row.outcome != "accepted":
@@ -54,7 +63,9 @@ def count_fates(history: History, home: Container[str] | None) -> list[FateCount
                 return Fate.UNOPENED
             if row.at < record.hours - record.survey.window_hours:
                 return Fate.TOO_OLD
-            return Fate.SEALED if has_a_quorum else Fate.TOO_FEW
+            if spare < 0:
+                return Fate.TOO_FEW
+            return Fate.SEALED if has_a_sound_quorum(row.sealed_at) else Fate.UNSOUND
         if row.expired_at < math.inf:
             return Fate.EXPIRED
         is_orphaned = row.mote in dead or history.may_have_lost(row.mote, row.at, record.hours)

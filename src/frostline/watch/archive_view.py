@@ -4,21 +4,27 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import groupby
 
+from frostline.audit.promises.p7_liveness import SLOW_TIER
 from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, HealthRow, MoteRow
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.formats.survey import HOUR_S
-from frostline.report.pending import Waiting
-from frostline.watch.batteries import hours_left
+from frostline.report.pending import Cause, Waiting
+from frostline.watch.batteries import flat_at
 from frostline.watch.profiles import may_be_latest
 
 # An archive cannot tell who is dead, so its causes are fewer than a run's, and less sure.
 _SILENT = "Its source did not answer", "It may be dead. These were pending when it was last heard."
 _NO_LINK = "Its source has no good link", "Move the mote, or place another within its reach."
+_STALLED = (
+    Cause.SILENT.value[0],
+    f"Unless they were only out of the drone's reach, readings wait for them. {Cause.SILENT.value[1]}",
+)
 _UNDECIDED = (
     "No round had sealed it yet",
     "A healthy mesh seals within 90 minutes. The next flight will tell.",
 )
-CAUSES = _SILENT[0], _NO_LINK[0], _UNDECIDED[0]
+CAUSES = _SILENT[0], _NO_LINK[0], _STALLED[0], _UNDECIDED[0]
+_UNHEARD = "silent", "retired"
 _TROUBLES = {
     "rounds_left": "it has left a round early since it booted",
     "budget_exhausted": "it has run out of frames since it booted",
@@ -35,9 +41,10 @@ class ArchiveView:
         self.depths_m = archive.depths_m()
         self.places = archive.places()
         self.flights = archive.flights()
-        self.hours = archive.hours()
         self.gaps = archive.gaps()
         self.judged = archive.judged()
+        hours = archive.every_hour()
+        self.hours, self.later_hours = hours[: len(self.judged)], hours[len(self.judged) :]
         self.chain = archive.chain()
         self.motes = archive.motes()
         self.visits = Counter(row.state for row in self.motes)
@@ -49,17 +56,16 @@ class ArchiveView:
             for one in may_be_latest(list(archive.readings_of(mote)), metadata)
         ]
         rosters = archive.rosters()
-        self.sound = {
-            row.mote
-            for row in self.motes
-            if row.state == "current" and (rosters is None or row.mote in rosters.standing)
-        }
+        members = [row for row in self.motes if rosters is None or row.mote in rosters.standing]
+        self.sound = {row.mote for row in members if row.state == "current"}
+        # A retired mote is waited for like any other, until a roll call writes it off.
+        self.silent_members = sum(row.state in _UNHEARD for row in members)
         self.reports: dict[int, HealthRow] = {}  # each mote's last
-        self.hours_left: dict[int, float | None] = {}  # of its battery, at the last flight
+        self.flat_at: dict[int, float | None] = {}  # the hour at which its battery will be
         for mote, rows in groupby(archive.health(), lambda row: row.mote):
             reports = list(rows)
             self.reports[mote] = reports[-1]
-            self.hours_left[mote] = hours_left(reports, self.flights[-1].at_s)
+            self.flat_at[mote] = flat_at(reports)
         linked = {
             mote
             for mote, link in archive.links()
@@ -77,16 +83,19 @@ class ArchiveView:
         """The hour of its latest reading."""
         return max((one.at_s / HOUR_S for one in self.last_readings), default=None)
 
-    def waiting(self) -> list[Waiting]:
+    def waiting(self, quorum: int | None) -> list[Waiting]:
         """By the motes' own counts when they were last heard. The largest first."""
+        is_stalled = quorum is not None and 6 * self.silent_members > SLOW_TIER.silent_sixths * quorum
         sources = defaultdict(list)
         for row in self.motes:
             if row.health and row.health.pending:
                 cause = (
                     _SILENT
-                    if row.state in ("silent", "retired")
+                    if row.state in _UNHEARD
                     else _NO_LINK
                     if row.mote in self.unlinked
+                    else _STALLED
+                    if is_stalled
                     else _UNDECIDED
                 )
                 sources[cause].append(row)

@@ -10,8 +10,8 @@ _FALL_PERCENT_MIN = 3  # a gauge counts whole percents, so a smaller fall says l
 _RISE_PERCENT_MAX = 10  # a gauge wanders with the temperature; a larger rise is a new battery
 
 
-def hours_left(reports: Sequence[HealthRow], now_s: float) -> float | None:
-    """From the last report, at the rate of a straight line through all those of this battery.
+def flat_at(reports: Sequence[HealthRow]) -> float | None:
+    """The survey hour, from the last report at the rate of a straight line through all of this battery's.
 
     None if the gauge gives no percentage, or has not yet fallen far enough. `reports` are in order of time.
     """
@@ -28,4 +28,4 @@ def hours_left(reports: Sequence[HealthRow], now_s: float) -> float | None:
     percent_per_hour = -linear_regression(hours, percents).slope
     if percent_per_hour <= 0:
         return None
-    return max(hours[-1] + percents[-1] / percent_per_hour - now_s / HOUR_S, 0)
+    return hours[-1] + percents[-1] / percent_per_hour

@@ -6,7 +6,8 @@ from statistics import fmean
 from typing import Any
 
 from frostline.report.charts import BLUE, GREY, ORANGE, PALE, PURPLE, RED, TEAL
-from frostline.watch.profiles import Series
+from frostline.watch.means import shared_means
+from frostline.watch.profiles import Series, ShownReading
 from frostline.watch.view import NOT_FETCHED, View
 
 Figure = dict[str, Any]
@@ -164,9 +165,9 @@ def temperature_figure(series: Series, depths_m: Sequence[float]) -> Figure | No
     return figure_of([*lines, section, isotherm], layout)
 
 
-def envelope_figure(series: Series, depths_m: Sequence[float]) -> Figure | None:
+def envelope_figure(series: Series, latest: ShownReading | None, depths_m: Sequence[float]) -> Figure | None:
     """The trumpet curve: the least, the mean and the most at each depth, and the latest profile."""
-    if not (measured := _values_by_depth(series, depths_m)):
+    if not (latest and latest.profile and (measured := _values_by_depth(series, depths_m))):
         return None
 
     def curve(name: str, colour: str, summarise: Callable[[list[float]], float]) -> Figure:
@@ -179,7 +180,7 @@ def envelope_figure(series: Series, depths_m: Sequence[float]) -> Figure | None:
         curve("mean", GREY, fmean),
         {
             "name": "latest",
-            "x": series.profiles[-1],
+            "x": latest.profile.temperatures_c,
             "y": list(depths_m),
             "mode": "lines+markers",
             "line": {"color": INK, "dash": "dot"},
@@ -193,7 +194,7 @@ def comparison_figures(
 ) -> tuple[Figure | None, Figure | None]:
     """Of several boreholes, by their labels: the temperature at one depth by time, and the mean by depth.
 
-    The means are over the time that all share, since a summer's beside a whole year's would mislead.
+    The means are over the time that all share.
     """
     coloured = zip(boreholes.items(), BOREHOLE_COLOURS, strict=False)
     shown = [(label, series, colour) for (label, series), colour in coloured if series.times]
@@ -201,10 +202,9 @@ def comparison_figures(
     shown = [one for one in shown if one[1].is_dated == is_dated]  # survey hours have no place among dates
     if not shown:
         return None, None
-    first = max(series.times[0] for _, series, _ in shown)
-    last = min(series.times[-1] for _, series, _ in shown)
+    shared = shared_means([series for _, series, _ in shown], depths_m)
     lines, means = [], []
-    for label, series, colour in shown:
+    for (label, series, colour), measured in zip(shown, shared, strict=True):
         # plotly.js takes some tags in a name for HTML.
         style = {
             "name": escape(label),
@@ -212,8 +212,8 @@ def comparison_figures(
             "marker": {"size": _MARKER_PX},
         }
         lines.append(style | {"x": series.times} | _curve_of(series.by_depth()[depth]))
-        if measured := _values_by_depth(series.between(first, last), depths_m):
-            values = [round(fmean(row), _MEAN_DECIMALS) for row in measured.values()]
+        if measured:
+            values = [round(mean, _MEAN_DECIMALS) for mean in measured.values()]
             means.append(style | {"x": values, "y": list(measured), "mode": "lines+markers"})
     by_time = {
         "xaxis": _time_axis(is_dated),

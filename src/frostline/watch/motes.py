@@ -46,14 +46,16 @@ class MoteFigures(NamedTuple):
     defect: Defect | None = None
 
 
-def mote_figures(mesh: MeshView | None, archive: ArchiveView | None, limits: Thresholds) -> list[MoteFigures]:
-    """By id. Where both know a figure, the testbed's is the newer."""
+def mote_figures(
+    mesh: MeshView | None, archive: ArchiveView | None, limits: Thresholds, hour: float
+) -> list[MoteFigures]:
+    """By id, at this hour. Where both know a figure, the testbed's is the newer."""
     count = mesh.record.survey.motes if mesh else len(archive.motes) if archive else 0
     motes = []
     for mote in range(count):
         figures = MoteFigures(mote, None, None, None, None, 0, None, None, None, False)
         if archive and mote < len(archive.motes):  # it may have been added since the last flight
-            figures = _with_archive(figures, archive)
+            figures = _with_archive(figures, archive, hour)
         if mesh:
             figures = _with_mesh(figures, mesh)
         defects = set() if figures.is_retired else set(_defects(figures, mesh, archive, limits))
@@ -61,9 +63,10 @@ def mote_figures(mesh: MeshView | None, archive: ArchiveView | None, limits: Thr
     return motes
 
 
-def _with_archive(figures: MoteFigures, archive: ArchiveView) -> MoteFigures:
+def _with_archive(figures: MoteFigures, archive: ArchiveView, hour: float) -> MoteFigures:
     mote = figures.mote
     row, report = archive.motes[mote], archive.reports.get(mote)
+    flat_at = archive.flat_at.get(mote)
     return figures._replace(
         visit=row.state,
         heard_at=row.health.heard_s / HOUR_S if row.health else None,
@@ -71,7 +74,7 @@ def _with_archive(figures: MoteFigures, archive: ArchiveView) -> MoteFigures:
         archived=archive.reading_counts.get(mote, 0),
         battery_percent=report.battery.battery_percent if report else None,
         battery_mv=report.battery.battery_mv if report else None,
-        battery_hours=archive.hours_left.get(mote),
+        battery_hours=None if flat_at is None else max(flat_at - hour, 0),
         is_retired=row.state == "retired",
     )
 

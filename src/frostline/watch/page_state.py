@@ -8,7 +8,7 @@ import jinja2
 from frostline.watch import figures
 from frostline.watch.map_figure import layers_of, map_figure
 from frostline.watch.outlook import outlook_of
-from frostline.watch.profiles import series_of
+from frostline.watch.profiles import latest_of, series_of
 from frostline.watch.view import View
 from frostline.watch.watcher import Watcher
 
@@ -70,7 +70,7 @@ def page_state(
             "hours": figures.hours_figure(view),
             "rounds": figures.rounds_figure(view),
             "temperatures": temperatures,
-            "envelope": figures.envelope_figure(series, depths_m),
+            "envelope": figures.envelope_figure(series, latest_of(readings) if readings else None, depths_m),
             "comparison": by_time,
             "means": by_depth,
         },

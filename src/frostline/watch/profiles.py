@@ -1,22 +1,22 @@
 """One mote's readings, and the temperatures in them if the payload is declared."""
 
-from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import datetime
 from itertools import islice, pairwise
-from statistics import median_low
 from typing import NamedTuple
 
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.errors import Malformed
 from frostline.formats.probe import Profile, own_time_s
+from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S
 from frostline.record.ledger import LedgerEntry
 
 _BREAK_STEPS = 1.75  # of the usual step: less than one missed profile, and more than a sensor's jitter
-_USUAL_OF_STEPS = 7  # so four long steps in a row are a new interval, and fewer are missed profiles
+_INTERVAL_STEPS = 4  # so many long steps in a row are a new interval, and fewer are missed profiles
+_LEAD_MAX_S = 24 * HOUR_S  # of a sensor's time on its mote's stamp. It allows for a logger in any zone
 
 
 class ShownReading(NamedTuple):
@@ -29,6 +29,12 @@ class ShownReading(NamedTuple):
     payload: bytes
     profile: Profile | None  # if the payload was packed for the declared depths
     time: datetime | None  # the sensor's own, or else the mote's stamp if hour 0 is known
+    is_postdated: bool  # the sensor's time is well after the mote took it, so one of their clocks is wrong
+
+    @property
+    def is_undated(self) -> bool:
+        """Neither the sensor nor the mote's clock gave a time, so it is in no series."""
+        return not (self.profile and self.profile.time) and is_clamped(self.at * HOUR_S)
 
     @property
     def text(self) -> str:
@@ -59,9 +65,13 @@ def shown_readings(
 
 
 def latest_of(readings: Sequence[ShownReading]) -> ShownReading:
-    """Of one mote: the profile that its series ends on, or the last reading if it has none."""
-    if not (measured := _in_order([one for one in readings if one.profile])):
+    """Of one mote: the profile that was measured last, or the last reading if it has none.
+
+    One with a wrong year would be the latest for good, so those that are postdated count only if all are.
+    """
+    if not (measured := [one for one in readings if one.profile and not one.is_undated]):
         return readings[-1]
+    measured = _in_order([one for one in measured if not one.is_postdated] or measured)
     last = measured[-1]
     return next(one for one in measured if one.time == last.time) if last.time else last
 
@@ -74,9 +84,11 @@ def may_be_latest(readings: Sequence[Recovered], metadata: SurveyMetadata) -> li
     timed = sorted(
         (one for one in readings if own_time_s(one.payload)), key=lambda one: -own_time_s(one.payload)
     )
-    untimed = sorted((one for one in readings if not own_time_s(one.payload)), key=lambda one: -one.at_s)
+    plausible = (one for one in timed if not _is_postdated(own_time_s(one.payload), one.at_s, metadata))
+    stamped = (one for one in readings if not own_time_s(one.payload) and not is_clamped(one.at_s))
+    untimed = sorted(stamped, key=lambda one: -one.at_s)
     kept = set(readings[-1:])
-    for latest_first in (timed, untimed) if metadata.probe else ():
+    for latest_first in (timed, plausible, untimed) if metadata.probe else ():
         kept.update(islice((one for one in latest_first if _profile_in(one.payload, metadata)), 1))
     return [one for one in readings if one in kept]
 
@@ -86,6 +98,11 @@ def _in_order(readings: list[ShownReading]) -> list[ShownReading]:
     if all(one.time for one in readings):
         return sorted(readings, key=lambda one: (one.time, one.at))
     return sorted(readings, key=lambda one: (one.at, one.time.timestamp() if one.time else 0))
+
+
+def _is_postdated(own_s: int, at_s: float, metadata: SurveyMetadata) -> bool:
+    taken = None if is_clamped(at_s) else metadata.time_of(at_s)
+    return taken is not None and own_s > taken.timestamp() + _LEAD_MAX_S
 
 
 def _profile_in(payload: bytes, metadata: SurveyMetadata) -> Profile | None:
@@ -99,7 +116,8 @@ def _show(
 ) -> ShownReading:
     profile = _profile_in(payload, metadata)
     time = (profile and profile.time) or metadata.time_of(at_s)
-    return ShownReading(mote, at_s / HOUR_S, state, is_archived, payload, profile, time)
+    is_postdated = bool(profile) and _is_postdated(own_time_s(payload), at_s, metadata)
+    return ShownReading(mote, at_s / HOUR_S, state, is_archived, payload, profile, time, is_postdated)
 
 
 class Series(NamedTuple):
@@ -109,10 +127,6 @@ class Series(NamedTuple):
     times: list[float]
     profiles: list[Sequence[float | None] | None]
 
-    def between(self, first: float, last: float) -> "Series":
-        kept = slice(bisect_left(self.times, first), bisect_right(self.times, last))
-        return Series(self.is_dated, self.times[kept], self.profiles[kept])
-
     def by_depth(self) -> list[list[float | None]]:
         """A row for each of the probe's sensors, with a cell for each time."""
         depths = len(next(filter(None, self.profiles), ()))
@@ -121,7 +135,7 @@ class Series(NamedTuple):
 
 def series_of(readings: Sequence[ShownReading]) -> Series:
     """Of two profiles at one time the first stays, as in an export."""
-    measured = [(one, one.profile) for one in readings if one.profile]
+    measured = [(one, one.profile) for one in readings if one.profile and not one.is_undated]
     is_dated = all(one.time for one, _ in measured)
     by_time: dict[float, Sequence[float | None] | None] = {}
     for one, profile in measured:
@@ -130,15 +144,15 @@ def series_of(readings: Sequence[ShownReading]) -> Series:
     pairs = list(pairwise(sorted(by_time)))
     steps = [later - earlier for earlier, later in pairs]
     for number, (earlier, later) in enumerate(pairs):
-        # A logger may be set to another interval, so each side of a step has its own usual one.
-        before, after = _usual_step(steps, number + 1 - _USUAL_OF_STEPS), _usual_step(steps, number)
-        if later - earlier > _BREAK_STEPS * max(before, after):
-            by_time |= {earlier + before: None, later - after: None}  # both, to keep the cells' widths
+        # A logger may be set to another interval, so each run of steps that has this one may vouch for it.
+        usual = [_usual_step(steps, first) for first in range(number + 1 - _INTERVAL_STEPS, number + 1)]
+        if later - earlier > _BREAK_STEPS * max(usual):
+            by_time |= {earlier + usual[0]: None, later - usual[-1]: None}  # both, to keep the cells' widths
     times = sorted(by_time)
     return Series(is_dated, times, [by_time[time] for time in times])
 
 
 def _usual_step(steps: Sequence[float], first: int) -> float:
-    """Of those from `first` on, or as near to it as the series has enough."""
-    first = max(min(first, len(steps) - _USUAL_OF_STEPS), 0)
-    return median_low(steps[first : first + _USUAL_OF_STEPS])
+    """The shortest of the run from `first` on, or as near to it as the series has enough."""
+    first = max(min(first, len(steps) - _INTERVAL_STEPS), 0)
+    return min(steps[first : first + _INTERVAL_STEPS])

@@ -21,7 +21,7 @@ from frostline.watch.mesh_view import MeshView
 from frostline.watch.motes import Defect, MoteFigures, Thresholds, mote_figures
 from frostline.watch.profiles import ShownReading, latest_of, shown_readings
 
-NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last flight
+NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last take-off
 _STOPPAGES = {cause.value[0] for cause in (Cause.SILENT, Cause.TOO_FEW)}  # they hold up the whole mesh
 
 
@@ -106,11 +106,11 @@ class View:
         return {mote: latest_of(readings) for mote, readings in by_mote.items()}
 
     def age_s(self, reading: ShownReading) -> float:
-        """Since it was measured. A survey without dates can only count from its mote's stamp."""
+        """Since it was measured. Without a date to go by, it is counted from its mote's stamp."""
         now = self.calendar.time_of(self.hour)
-        if now and reading.time:
-            return (now - reading.time).total_seconds()
-        return (self.hour - reading.at) * HOUR_S
+        if now and reading.time and not reading.is_postdated:
+            return max((now - reading.time).total_seconds(), 0)
+        return max(self.hour - reading.at, 0) * HOUR_S
 
     @cached_property
     def next_flight(self) -> NextFlight | None:
@@ -132,7 +132,7 @@ class View:
 
     @cached_property
     def motes(self) -> list[MoteFigures]:
-        return mote_figures(self.mesh, self.archive, self.thresholds)
+        return mote_figures(self.mesh, self.archive, self.thresholds, self.hour)
 
     @cached_property
     def to_replace(self) -> list[MoteFigures]:
@@ -146,7 +146,9 @@ class View:
 
     @cached_property
     def waiting(self) -> list[Waiting]:
-        return self.mesh.waiting if self.mesh else self.archive.waiting() if self.archive else []
+        if self.mesh:
+            return self.mesh.waiting
+        return self.archive.waiting(self.survey.quorum if self.survey else None) if self.archive else []
 
     @property
     def stoppage(self) -> Waiting | None:
@@ -156,13 +158,14 @@ class View:
     def hours(self) -> list[Hour]:
         """Every hour since the survey began. Only the archive can call one complete (promise 4)."""
         judged = {one.hour: one for one in self.archive.hours} if self.archive else {}
+        later = Counter({one.hour: one.readings for one in self.archive.later_hours} if self.archive else {})
         sealed = self.mesh.sealed_only if self.mesh else Counter[int]()
         unsealed = self.mesh.unsealed_only if self.mesh else Counter[int]()
         return [
             Hour(hour, judged[hour].verdict, judged[hour].readings, sealed[hour], unsealed[hour])
             if hour in judged
-            else Hour(hour, NOT_FETCHED, 0, sealed[hour], unsealed[hour])
-            for hour in range(max(ceil(self.hour), len(judged), 1))
+            else Hour(hour, NOT_FETCHED, later[hour], sealed[hour], unsealed[hour])
+            for hour in range(max(ceil(self.hour), len(judged) + len(later), 1))
         ]
 
     @cached_property

@@ -6,7 +6,7 @@ time is the sensor's own if the payload has one, since a mote's stamp is coarser
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -17,9 +17,10 @@ from frostline.drone.decode import Recovered
 from frostline.drone.exports.metadata import SurveyMetadata, iso
 from frostline.errors import Malformed, UserError
 from frostline.formats.probe import ProbeLayout
+from frostline.formats.reading import is_clamped
 
 Series = dict[datetime, tuple[float | None, ...]]
-LeftOut = Counter[Literal["other_payloads", "clashing"]]
+LeftOut = Counter[Literal["other_payloads", "clashing", "undated"]]
 
 
 class Measurement(NamedTuple):
@@ -40,13 +41,14 @@ class Borehole(NamedTuple):
 
 
 def read_boreholes(
-    archive: Archive, motes: Iterable[MoteRow], metadata: SurveyMetadata, left_out: LeftOut
+    archive: Archive, motes: Sequence[MoteRow], metadata: SurveyMetadata, left_out: LeftOut
 ) -> Iterator[tuple[int, Borehole]]:
     """Each mote that has a profile, one at a time, so that years of them need little memory."""
     if metadata.probe is None:
         return
     survey = archive.survey_name()
-    for mote, x_m, y_m, _, _ in motes:
+    site_ids = _site_ids([f"{survey}-{metadata.geography.title(row.mote)}" for row in motes])
+    for (mote, x_m, y_m, _, _), site_id in zip(motes, site_ids, strict=True):
         found = measurements_of(archive.readings_of(mote), metadata, metadata.probe, left_out)
         if series := {one.time: one.temperatures_c for one in found}:
             place = (
@@ -54,9 +56,21 @@ def read_boreholes(
                 if metadata.origin and x_m is not None and y_m is not None
                 else None
             )
-            name = f"{survey}-{metadata.geography.title(mote)}"
-            # `tsp` cannot read a name with "=" or a line break.
-            yield mote, Borehole(re.sub(r"\W+", "-", name), place, metadata.probe.depths_m, series)
+            yield mote, Borehole(site_id, place, metadata.probe.depths_m, series)
+
+
+def _site_ids(names: Sequence[str]) -> list[str]:
+    """`tsp` cannot read a name with "=" or a line break. Where hyphens would make two alike, "+" is "%2B"."""
+    plain = [re.sub(r"\W+", "-", name) for name in names]
+    counts = Counter(plain)
+    return [
+        one if counts[one] == 1 else re.sub(r"[^\w-]", lambda found: _escaped(found[0]), name)
+        for name, one in zip(names, plain, strict=True)
+    ]
+
+
+def _escaped(letter: str) -> str:
+    return "".join(f"%{byte:02X}" for byte in letter.encode())
 
 
 def measurements_of(
@@ -69,6 +83,9 @@ def measurements_of(
             temperatures_c, own_time = probe.unpack(reading.payload)
         except Malformed:
             left_out["other_payloads"] += 1
+            continue
+        if not own_time and is_clamped(reading.at_s):
+            left_out["undated"] += 1
             continue
         time = own_time or metadata.time_of(reading.at_s)
         if time is None:
@@ -83,11 +100,13 @@ def measurements_of(
     return [by_time[time] for time in sorted(by_time)]
 
 
-def name_left_out(other_payloads: int, clashing: int) -> Iterator[str]:
+def name_left_out(other_payloads: int, clashing: int, undated: int) -> Iterator[str]:
     if other_payloads:
         yield f"{other_payloads:,} payloads not packed for these depths"
     if clashing:
         yield f"{clashing:,} profiles with the mote and time of an earlier one"
+    if undated:
+        yield f"{undated:,} profiles with no time of their own, from a mote whose clock was not in the survey"
 
 
 def write_tsp(borehole: Borehole, path: Path) -> None:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from frostline.atomic_write import atomic_writes
+from frostline.atomic_write import atomic_writes, sole_writer
 from frostline.drone.archive import Archive
 from frostline.drone.exports.boreholes import Borehole, LeftOut, read_boreholes, write_tsp
 from frostline.drone.exports.geojson import write_motes
@@ -26,6 +26,7 @@ class Exported(NamedTuple):
     profiles: int
     other_payloads: int  # not packed for the probe, so in readings.csv alone
     clashing: int  # likewise, because another profile of their mote has the same time
+    undated: int  # likewise, because neither their sensor nor their mote's clock gave a time
     motes_with_health: int
 
 
@@ -43,7 +44,7 @@ def write_exports(
         writers["nc"] = write_netcdf
     left_out: LeftOut = Counter()
     profiles = []
-    with archive.snapshot(), atomic_writes() as draft:
+    with sole_writer(folder), archive.snapshot(), atomic_writes() as draft:
         motes = archive.motes()
         for mote, place_m in zip(range(len(motes)), metadata.places_m or (), strict=False):
             x_m, y_m = place_m or (None, None)
@@ -54,7 +55,11 @@ def write_exports(
             for suffix, write in writers.items():
                 write(borehole, draft(folder / "boreholes" / f"mote-{mote}.{suffix}"))
         # The survey's own depths must not keep other payloads from being exported.
-        if left_out and not profiles and metadata.probe != probe_at(archive.depths_m()):
+        if (
+            left_out.keys() == {"other_payloads"}
+            and not profiles
+            and metadata.probe != probe_at(archive.depths_m())
+        ):
             raise UserError(
                 f"no payload in {archive.path} was packed for these --depths; give the sensors' own"
             )
@@ -67,11 +72,12 @@ def write_exports(
         return Exported(
             readings=sum(archive.reading_counts().values()),
             motes=len(motes),
-            hours=dict(Counter(hour.verdict for hour in archive.hours())),
+            hours=dict(Counter(hour.verdict for hour in archive.every_hour())),
             gaps=archive.gaps(),
             boreholes=len(profiles),
             profiles=sum(profiles),
             other_payloads=left_out["other_payloads"],
             clashing=left_out["clashing"],
+            undated=left_out["undated"],
             motes_with_health=reporting,
         )

@@ -18,9 +18,10 @@ def write_readings(archive: Archive, metadata: SurveyMetadata, path: Path) -> No
 
 
 def write_hours(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
+    complete_until = {hour: one.complete_until_flight for hour, one in enumerate(archive.judged())}
     rows = (
-        (*hour, iso(metadata.time_of(hour.hour * HOUR_S)), judged.complete_until_flight)
-        for hour, judged in zip(archive.hours(), archive.judged(), strict=True)
+        (*hour, iso(metadata.time_of(hour.hour * HOUR_S)), complete_until.get(hour.hour))
+        for hour in archive.every_hour()
     )
     write_rows(path, "hour,verdict,readings,pending,time,complete_until_flight", rows)
 

@@ -177,8 +177,9 @@ def _by_id(rows: list[Row], motes: int) -> dict[int, Row]:
 def _by_name(rows: list[Row], known: Places, path: Path) -> dict[int, Row]:
     require_distinct(list(map(_own_name, rows)), path)
     names = known.geography.names
-    # A name that equals its mote's id is not kept.
-    motes = {name or str(mote): mote for mote, name in enumerate(names) if name or known.positions_m[mote]}
+    # A name that equals its mote's id is not kept, so an id stands in for a name that no mote has.
+    motes = {str(mote): mote for mote, name in enumerate(names) if not name and known.positions_m[mote]}
+    motes |= {name: mote for mote, name in enumerate(names) if name}
     for row in rows:
         if (name := _own_name(row)) not in motes:
             raise UserError(
