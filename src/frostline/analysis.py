@@ -76,6 +76,8 @@ class SurveyData:
             hours = pd.DataFrame(archive.every_hour(), columns=HourSummary._fields)
             self._judged_hours = len(archive.chain().hours)
             gaps = archive.gaps()
+            for line in archive.damage():
+                warnings.warn(line, SurveyWarning, stacklevel=3)
         hours.insert(0, "time", self._times(hours["hour"] * HOUR_S))
         self.hours = hours.astype({"verdict": _VERDICTS}).set_index("hour")
         self._gaps = name_spans(gaps, self._metadata.calendar) if gaps else ""

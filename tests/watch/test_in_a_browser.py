@@ -3,6 +3,7 @@
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -239,7 +240,8 @@ def test_the_workings_are_folded_a_link_opens_on_its_mote_and_boreholes_compare(
 def test_charts_are_in_utc_in_a_browser_in_alaska_and_an_address_keeps_ids(tmp_path: Path) -> None:
     """Hour 0 is 06:00 UTC on 8 March 2026. Five hours later Alaska's clocks go forward."""
     survey = Survey("basin", 6, 10, "guided", bytes(32), start_unix_s=1_772_949_600, depths_m=PROBE.depths_m)
-    readings = [(hour, mote, PROBE.pack([mote, hour, -1])) for mote in range(2) for hour in range(8)]
+    times = [datetime(2026, 3, 8, 6 + hour, tzinfo=UTC) for hour in range(8)]
+    readings = [(n, mote, PROBE.pack([mote, n, -1], times[n])) for mote in range(2) for n in range(8)]
     names = Geography(None, ("HEF-1", "HEF-2"))
     record_flight(tmp_path / "archive.sqlite", survey, 8, {}, readings=readings, geography=names)
     with serving(tmp_path) as (address, _), chromium(DESK_PX) as driver:

@@ -205,15 +205,17 @@ class Daemon:
 
     def _status(self) -> dict[str, Any]:
         mote = self._mote
-        clock_s = self._fresh_s()
+        hour = (self._fresh_s() + mote.clock.correction_s) / HOUR_S
         fates = list(self._fates.states.values())
-        troubles = self._radio.trouble, self._flash_trouble(), self._fates.trouble, *self._keys.troubles()
+        troubles = [self._radio.trouble, self._flash_trouble(), self._fates.trouble, *self._keys.troubles()]
+        if hour < 0:
+            troubles.append("its clock is before the survey's start, so it dates no reading; set it, or fly")
         return {
             "survey": self._settings.survey,
             "start_unix_s": self._settings.start_unix_s,
             "depths_m": self._settings.depths_m,
             "mote": mote.config.mote,
-            "hour": (clock_s + mote.clock.correction_s) / HOUR_S,
+            "hour": hour,
             "neighbours": len(mote.radio.neighbours.table),
             "in_round": mote.election.round is not None,
             "pending": len(mote.store.pending),

@@ -28,6 +28,7 @@ class Exported(NamedTuple):
     clashing: int  # likewise, because another profile of their mote has the same time
     undated: int  # likewise, because neither their sensor nor their mote's clock gave a time
     motes_with_health: int
+    damage: list[str]
 
 
 def write_exports(
@@ -80,4 +81,5 @@ def write_exports(
             clashing=left_out["clashing"],
             undated=left_out["undated"],
             motes_with_health=reporting,
+            damage=archive.damage(),
         )
