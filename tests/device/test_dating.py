@@ -175,5 +175,5 @@ def test_a_clock_before_the_surveys_start_is_a_trouble(
 ) -> None:
     with running(idle_daemon):
         assert not Sensor(tmp_path / "s").status()["troubles"]
-        monkeypatch.setattr(SurveyClock, "now_s", lambda clock: -clock.start_unix_s)
+        monkeypatch.setattr(time, "time", lambda: 0.0)
         assert "before the survey's start" in Sensor(tmp_path / "s").status()["troubles"][0]
