@@ -80,10 +80,9 @@ def test_a_wiped_mote_refills_through_neighbours_of_other_stripes(tmp_path: Path
 def test_the_checker_catches_a_stripe_that_seals_against_the_whole_quorum(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    """Nothing seals against more than a stripe's members, so this takes nearly all of those for it."""
     config = Survey.config_of
-    monkeypatch.setattr(
-        Survey, "config_of", lambda survey, mote: replace(config(survey, mote), quorum=survey.quorum)
-    )
+    monkeypatch.setattr(Survey, "config_of", lambda survey, mote: replace(config(survey, mote), quorum=98))
     play_mesh(tmp_path, **STRIPED, hours=0.7, flight=[{"at": 0.7}])
     assert any("adversary" in breach for breach in breaches(tmp_path)["2"])
 
