@@ -2,6 +2,7 @@
 
 import shutil
 from collections.abc import Callable
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -40,7 +41,7 @@ def flown(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
     desk.provision()
     desk.start(*range(6))
     host = desk.hosts[2]
-    host.mote.submit_reading(ProbeLayout([0]).pack([-3.2]), host.clock_s)
+    host.mote.submit_reading(ProbeLayout([0]).pack([-3.2], datetime(2026, 8, 1, tzinfo=UTC)), host.clock_s)
     desk.seal(2)
     desk.fly()
     return desk
