@@ -13,7 +13,7 @@ from frostline.formats.id_set import ID_SET_BYTES, NAMED_IDS, pack_ids, unpack_i
 from frostline.formats.records import OwnerRecord
 from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.mote import Mote
-from frostline.mote.round.aggregate import NO_REPORT, add_reports
+from frostline.mote.round.aggregate import NO_REPORT
 from frostline.mote.round.census import Census
 from frostline.mote.round.tree import Child
 from frostline.testbed.flash import MemoryFlash
@@ -113,12 +113,12 @@ def test_a_set_of_ids_is_packed_within_its_cap(count: int) -> None:
 
 
 def report_of(motes: list[int]) -> tuple[Census, SubtreeReport]:
-    """That of the first, whose children are the others."""
-    census, leaf = Census(), NO_REPORT._replace(motes=1, members=1)
-    children = {mote: Child(0, leaf) for mote in motes[1:]}
-    for mote, child in children.items():
-        census.collect(mote, child, leaf)
-    return census, census.close(motes[0], children, add_reports(leaf, [leaf] * len(children)))
+    """That of the first, whose one child has all the others."""
+    census = Census()
+    below = NO_REPORT._replace(motes=len(motes) - 1, ids=pack_ids(sum(1 << mote for mote in motes[1:])))
+    children = {motes[1]: Child(0, below)}
+    census.collect(motes[1], children, below)
+    return census, census.close(motes[0], children, NO_REPORT._replace(motes=len(motes)))
 
 
 @pytest.mark.parametrize(("shared", "uncounted", "twin"), [([], 0, 0), ([7], 2, 8), ([7, 10], 4, 0)])
@@ -127,15 +127,16 @@ def test_twins_are_found_in_branches_whose_ids_fill_the_room(
 ) -> None:
     branches = [list(range(first, 30_000, 3)) for first in (1, 2, 3)]
     branches[2] += shared
-    parent, children = Census(), {}
-    for motes in branches:
-        census, report = report_of(motes)
-        child = children[motes[0]] = Child(0)
-        while missing := parent.collect(motes[0], child, report):
-            for _ in range(missing):
-                census.next_fragment()  # every other one is lost
-                parent.hold(child, census.next_fragment(), children.values())
-        child.report = report
+    parent, children = Census(), {motes[0]: Child(0) for motes in branches}
+    sending = {motes[0]: report_of(motes) for motes in branches}
+    for _ in range(500):  # all send at once, and every other fragment is lost
+        for mote, (census, report) in sending.items():
+            if parent.collect(mote, children, report):
+                census.next_fragment()
+                parent.hold(children[mote], census.next_fragment(), children.values())
+            else:
+                children[mote].report = report
+    assert all(child.report for child in children.values())
     total = parent.close(0, children, NO_REPORT._replace(motes=30_000))
     assert (total.uncounted, total.twin) == (uncounted, twin)
 

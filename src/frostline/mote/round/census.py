@@ -7,7 +7,7 @@ takes that many off every count. So it does for a whole subtree whose names neve
 A leaf is named by being the sender. A short set rides in the report, and a longer one goes as fragments.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection
 from zlib import crc32
 
 from frostline.errors import Malformed
@@ -28,6 +28,10 @@ def _set_of(mote: int) -> int:
     return 1 << mote if mote < NAMED_IDS else 0
 
 
+def _held_bytes(child: Child) -> int:
+    return sum(map(len, child.id_fragments.values()))
+
+
 class Census:
     """The ids that meet at one mote.
 
@@ -43,18 +47,25 @@ class Census:
         self._packed = b""  # the whole subtree's, if it goes as fragments
         self._number = 0  # of the last fragment sent
 
-    def hold(self, child: Child, fragment: Fragment, children: Iterable[Child]) -> None:
-        """Where room is short, the child that began first keeps it."""
-        number = fragment.number - ID_FRAGMENTS
-        held_bytes = len(fragment.data)
-        held_bytes += sum(len(data) for each in children for data in each.id_fragments.values())
-        if held_bytes + sum(map(len, self._sets.values())) > HELD_BYTES_MAX:
-            self._merge_sets()
-        if held_bytes <= HELD_BYTES_MAX and number < ROWS and fragment.data:
-            child.id_fragments[number] = fragment.data
+    def hold(self, child: Child, fragment: Fragment, children: Collection[Child]) -> None:
+        """Where room is short, the child that has got least far must begin again, so that some child ends."""
+        if fragment.number - ID_FRAGMENTS < ROWS and fragment.data:
+            child.id_fragments[fragment.number - ID_FRAGMENTS] = fragment.data
+        self._make_room(children)
 
-    def collect(self, mote: int, child: Child, report: SubtreeReport) -> int:
+    def _make_room(self, children: Collection[Child]) -> None:
+        if sum(map(_held_bytes, children)) + sum(map(len, self._sets.values())) > HELD_BYTES_MAX:
+            self._merge_sets()
+        while sum(map(_held_bytes, children)) > HELD_BYTES_MAX:
+            holders = [child for child in children if child.id_fragments]
+            if len(holders) == 1:
+                holders[0].id_fragments.popitem()
+            else:
+                min(holders, key=_held_bytes).id_fragments.clear()
+
+    def collect(self, mote: int, children: dict[int, Child], report: SubtreeReport) -> int:
         """Take a child's ids, or return how many more fragments that needs."""
+        child = children[mote]
         if child.is_named:
             return 0
         raw = report.ids if report.motes > 1 or not report.indexed else pack_ids(_set_of(mote))
@@ -67,9 +78,8 @@ class Census:
             unpack_ids(raw)
         except Malformed:
             return 0
-        if len(raw) + sum(map(len, self._sets.values())) > HELD_BYTES_MAX:
-            self._merge_sets()
         self._sets[mote] = raw
+        self._make_room(children.values())
         child.is_named = True
         return 0
 

@@ -77,7 +77,7 @@ class Collecting(RoundPhase):
             return False
         # Ids and readings are left out if they take too long to come. Each fragment that comes earns a try.
         tries = tree.radio.neighbours.retry_policy(sender).tries
-        missing = self.census.collect(sender, child, report)
+        missing = self.census.collect(sender, tree.children, report)
         if missing and child.id_tries < _ID_PATIENCE * tries + len(child.id_fragments):
             child.id_tries += 1
             tree.router.send(FragmentRequest(child.join_nonce, 0, missing), sender)

@@ -43,6 +43,9 @@ class MonitoredFlash:
         try:
             return getattr(self._chip, operation)(*arguments)
         except OSError:
-            self.failures += 1
-            self._telemetry.report(FlashFailed(operation))
+            self.note_failure(operation)
             raise
+
+    def note_failure(self, operation: str) -> None:
+        self.failures += 1
+        self._telemetry.report(FlashFailed(operation))

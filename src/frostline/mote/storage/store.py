@@ -32,7 +32,7 @@ from frostline.formats.records import (
     to_unsigned,
 )
 from frostline.formats.survey import BLOCK_BYTES
-from frostline.mote.events import DamageFound, FlashFailed, Telemetry
+from frostline.mote.events import DamageFound, Telemetry
 from frostline.mote.ports import Flash
 from frostline.mote.storage.flash import MonitoredFlash, succeeds
 from frostline.mote.storage.index import LogIndex, OwnReading, RoundIndex
@@ -205,7 +205,7 @@ class Store(LogIndex):
         try:
             address = self._log.append(RECORDS.pack(record))
         except LogFull as error:
-            self._telemetry.report(FlashFailed("append"))
+            self._flash.note_failure("append")
             raise OSError("the flash is full") from error
         # Or a block that was blank at the last scrub, and was then written and lost, would seem unchanged.
         self._block_sums[address // BLOCK_BYTES] = 0
