@@ -6,7 +6,7 @@
 
 **Cause.** The feature was dropped without a word, and motes are numbered by the rows that are left.
 
-**Fix.** A layout is refused if a feature of its layer has no shape, an empty one, or points inside a collection.
+**Fix.** A new survey's layout is refused if a feature of its layer has no shape, an empty one, or points inside a collection. A later one goes by id or name, so there such a feature shifts nothing.
 
 **Test.** `test_a_feature_without_a_point_is_refused_and_shifts_no_mote` in `tests/geo/test_gis_inputs.py`.
 

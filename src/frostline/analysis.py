@@ -74,7 +74,7 @@ class SurveyData:
             chosen = self.motes.index if motes is None else sorted(set(map(self._id_of, motes)))
             self._readings = {mote: list(archive.readings_of(mote)) for mote in chosen}
             hours = pd.DataFrame(archive.every_hour(), columns=HourSummary._fields)
-            self._judged_hours = len(archive.chain().hours)
+            self._flown_s = max((flight.at_s for flight in archive.flights()), default=0)
             gaps = archive.gaps()
             for line in archive.damage():
                 warnings.warn(line, SurveyWarning, stacklevel=3)
@@ -162,14 +162,14 @@ class SurveyData:
         )
 
     def _lacks_nothing(self, starts: pd.DatetimeIndex, every: str) -> Any:
-        """By mote and period: whether every hour is complete in which it may have taken a profile of it.
+        """By mote and period: whether it ended before the last take-off, and may have no profile in a gap.
 
         A verdict is of the hour in which a mote took a reading. A logger's file may reach it at any time, so
         those are all hours from the period's start on, or from as much earlier as the mote's stamps are seen
         to be behind its sensor's times.
         """
         profiles, hour_0 = self._profiles[0], self._metadata.start
-        is_gap = (self.hours["verdict"] != "complete").to_numpy()[: self._judged_hours]
+        is_gap = (self.hours["verdict"] != "complete").to_numpy()[: int(self._flown_s // HOUR_S) + 1]
         if hour_0 is None:  # nothing relates the periods to the survey's hours
             return not is_gap.any()
 
@@ -181,7 +181,7 @@ class SurveyData:
         lags = pd.Series((stamps - profiles.index) / pd.Timedelta(hours=1))
         early = lags.groupby(profiles["mote"].to_numpy()).min().clip(upper=0).to_numpy()
         last_gap = max(np.flatnonzero(is_gap), default=-np.inf)
-        return (np.floor(np.add.outer(early, begins)) > last_gap) & (ends <= len(is_gap))
+        return (np.floor(np.add.outer(early, begins)) > last_gap) & (ends <= self._flown_s / HOUR_S)
 
     @property
     def _probe(self) -> ProbeLayout:

@@ -104,11 +104,16 @@ def test_a_period_is_complete_only_if_all_its_hours_are(tmp_path: Path) -> None:
     readings = [(at, 0, PROBE.pack([at] * 3)) for at in (2.5, 3.0)]
     with pytest.warns(SurveyWarning, match="GAP"):
         data = load(flown(tmp_path, since=2, readings=readings))
-    assert data.to_xarray("1h").complete.values.tolist() == [[True, True]]
-    assert data.to_xarray("2h").complete.values.tolist() == [[True]]
+    assert data.to_xarray("1h").complete.values.tolist() == [[True, False]]  # the second has only begun
+    assert data.to_xarray("2h").complete.values.tolist() == [[False]]
     assert data.to_xarray("1D").complete.values.tolist() == [[False]]
     # The first lacks two hours, and no flight has fetched the end of the second.
     assert data.to_xarray("3h").complete.values.tolist() == [[False, False]]
+    record_flight(tmp_path / "drone/archive.sqlite", SURVEY, 4, {}, since=2)
+    with pytest.warns(SurveyWarning, match="GAP"):
+        data = load(tmp_path)
+    assert data.to_xarray("1h").complete.values.tolist() == [[True, True]]
+    assert data.to_xarray("2h").complete.values.tolist() == [[True]]
 
 
 @pytest.mark.filterwarnings("ignore:GAP")

@@ -255,3 +255,13 @@ def test_a_second_export_into_a_folder_is_refused_until_the_first_has_ended(expo
     first = sorted(contents(Path("out")))
     export(*DECLARED)
     assert sorted(contents(Path("out"))) == first and not list(Path("out").glob(".*"))
+
+
+def test_an_exports_own_points_are_taken_as_a_layout(export):
+    add(reading(3, 3620, bytes(64)))  # it has no place
+    export(*DECLARED)
+    before = features()
+    with open_archive(Path("archive"), create=True) as archive, archive.saving():
+        archive.keep_geography(Geography(Origin.at(-145.5, 65)))
+    export("--places", str(shutil.copy("out/motes.geojson", ".")), *DECLARED[:2])
+    assert features() == before

@@ -13,8 +13,9 @@ import shapely
 
 from frostline.errors import UserError
 from frostline.geo import gdal
+from frostline.geo.places import Places, add_layout
 from frostline.plan.proposal import Options, read_proposal
-from frostline.testbed.scenario.layouts import load_layout, write_layout
+from frostline.testbed.scenario.layouts import load_layout, load_places, write_layout
 from frostline.testbed.scenario.outlines import load_outline
 
 OUTLINE = Path(__file__).parents[2] / "scenarios" / "long-tongue.geojson"
@@ -154,3 +155,13 @@ def test_a_geocentric_layout_is_refused_until_it_is_in_degrees(tmp_path: Path) -
     positions_m, _, geography = load_layout(tmp_path / "degrees.gpkg")
     places = [geography.locate(*place_m) for place_m in positions_m]
     np.testing.assert_allclose(places, list(PLACES.values()), rtol=0, atol=3e-7)
+
+
+@pytest.mark.parametrize("ids", [(0, 10, 20), (0, 2, 3), (2, 0, 7), (0, 1, 2)])
+@pytest.mark.parametrize("columns", ["id", "name", "id,name"])
+def test_the_file_that_a_survey_was_made_from_is_taken_again_in_any_order(tmp_path, ids, columns) -> None:
+    cells = {"id": "{0}", "name": "{0}", "id,name": "{0},HEF-{0}"}[columns]
+    header, lines = f"lon,lat,{columns}", [f"10,46.00{n},{cells.format(one)}" for n, one in enumerate(ids)]
+    positions_m, _, geography = load_layout(table(tmp_path, "\n".join([header, *lines])))
+    known, path = Places(positions_m, geography), table(tmp_path, "\n".join([header, *reversed(lines)]))
+    assert add_layout(known, load_places(path, known, 3), path) == known

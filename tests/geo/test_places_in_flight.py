@@ -85,3 +85,15 @@ def test_a_real_flight_that_falls_short_is_sent_to_motes_that_it_missed(tmp_path
     rows = rows_of(tmp_path / "drone/next.csv")
     places = {(round(float(row["longitude"]), 6), round(float(row["latitude"]), 6)) for row in rows}
     assert places and places <= set(PLACES[1:6])
+
+
+def test_a_runs_edited_layout_does_not_replace_the_archives_unasked(tmp_path: Path) -> None:
+    run = tmp_path / "run"
+    play_mesh(run, basin={"layout": str(layout(tmp_path, MOTES))}, hours=1, flight=[{"at": 0.9}])
+    frostline("fly", run)
+    (run / "motes.csv").write_text((run / "motes.csv").read_text().replace("HEF-4,", "other,"))
+    with pytest.raises(UserError, match=r"it calls mote 3 \(HEF-4\) 'other'.*--trust-layout"):
+        frostline("fly", run)
+    assert_exported(run, tmp_path / "out", MOTES)
+    frostline("fly", run, "--trust-layout")
+    assert told_in_json("health", run)[3]["name"] == "other"

@@ -49,7 +49,6 @@ _RADIO_OPTIONS = {
     "newest_archive",
     "sortie",
     "start_over",
-    "trust_layout",
 }
 
 
@@ -104,7 +103,7 @@ _RADIO_OPTIONS = {
 @click.option(
     "--trust-layout",
     is_flag=True,
-    help="With --radio: your word that motes.csv is right, where the archive has another name or place.",
+    help="Your word that motes.csv is right, where the archive has another name or place.",
 )
 @click.option(
     "--newest-archive",
@@ -173,7 +172,9 @@ def fly(
     else:
         from frostline.cli.flying import testbed_lines
 
-        facts = _fly_in_the_testbed(run, flight, route, reach_m, loss, seed, roll_call, retire, out)
+        facts = _fly_in_the_testbed(
+            run, flight, route, reach_m, loss, seed, roll_call, retire, out, trust_layout
+        )
         lines_of = testbed_lines
     with open_archive(Path(facts["folder"]) / ARCHIVE) as archive:
         print_result(facts, lines_of(facts, archive.geography()), as_json)
@@ -191,6 +192,7 @@ def _fly_in_the_testbed(
     roll_call: bool,
     retire: list[int] | None,
     out: Path | None,
+    trust_layout: bool,
 ) -> dict[str, Any]:
     from frostline.cli.flying import fly_and_file, plan_route
     from frostline.testbed.drone_link import DroneLink
@@ -199,6 +201,7 @@ def _fly_in_the_testbed(
     from frostline.testbed.random_streams import stream
     from frostline.testbed.replayed_motes import ReplayedMotes
     from frostline.testbed.scenario.csv_inputs import mote_id
+    from frostline.testbed.scenario.layouts import MOTES_FILE
 
     if run.is_file():
         raise UserError(f"{run} is no run's folder; to fly over real motes, give --radio too")
@@ -215,7 +218,8 @@ def _fly_in_the_testbed(
         retired = [mote_id(mote, motes.setup.survey.motes, "--retire: ") for mote in retire or ()]
         out = folder_to_fly_with(run, motes.setup.survey, out)
         # A finished run may be flown again into any number of archives, so none is noted as its own.
-        return fly_and_file(motes.setup, link, plan, roll_call, retired, out, run if live else None)
+        home, layout = run if live else None, run / MOTES_FILE
+        return fly_and_file(motes.setup, link, plan, roll_call, retired, out, home, layout, trust_layout)
 
 
 @click.command()

@@ -19,6 +19,7 @@ from frostline.drone.flight import Flight, FlightSetup
 from frostline.drone.routes import lawnmower, length_of, met_along
 from frostline.errors import UserError
 from frostline.geo.geography import Geography, Point
+from frostline.geo.places import Places, add_layout
 from frostline.testbed.drone_link import DroneLink
 from frostline.testbed.scenario.layouts import load_route
 
@@ -63,6 +64,8 @@ def fly_and_file(
     retire: Sequence[int],
     out: Path,
     home: Path | None,
+    layout: Path,
+    trust_layout: bool,
 ) -> dict[str, Any]:
     """Fly, leave the drone's files in `out`, and return the facts of the flight. `home` gets a note of it."""
     if roll_call and (
@@ -72,6 +75,10 @@ def fly_and_file(
     make_drone_folder(out)
     quorum = setup.survey.quorum
     with open_for_flight(out / ARCHIVE, setup.survey) as archive:
+        archive.require_of(setup.survey)
+        told = Places(setup.positions_m, setup.geography)
+        positions_m, geography = add_layout(archive.places(), told, layout, trust_layout)
+        setup = setup._replace(positions_m=positions_m, geography=geography)
         flight = Flight(setup, link, archive)
         if home:
             keep_note(home, out)

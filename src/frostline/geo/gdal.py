@@ -58,10 +58,12 @@ def kinds_in(path: Path) -> set[str]:
         return {shape.geom_type for name in names for shape, *_ in _read_rows(path, name)[1] if shape}
 
 
-def read_features(path: Path, kinds: Sequence[str], what: str) -> list[Feature]:
-    """Those of these kinds, from the one layer that has any."""
+def read_features(path: Path, kinds: Sequence[str], what: str, is_counted: bool = False) -> list[Feature]:
+    """Those of these kinds, from the one layer that has any. If its order `is_counted`, none may be amiss."""
     with _reading(path, what) as names:
-        layers = {name: features for name in names if (features := _read_layer(path, name, kinds))}
+        layers = {
+            name: features for name in names if (features := _read_layer(path, name, kinds, is_counted))
+        }
     if len(layers) > 1:
         raise UserError(
             f"{path}: the layers {', '.join(layers)} could each be {what}; take one out,"
@@ -83,7 +85,7 @@ def _read_rows(path: Path, layer: str) -> tuple[dict[str, Any], list[tuple[Any, 
     return facts, list(rows)
 
 
-def _read_layer(path: Path, layer: str, kinds: Sequence[str]) -> list[Feature]:
+def _read_layer(path: Path, layer: str, kinds: Sequence[str], is_counted: bool) -> list[Feature]:
     import pyproj
 
     facts, rows = _read_rows(path, layer)
@@ -91,7 +93,7 @@ def _read_layer(path: Path, layer: str, kinds: Sequence[str]) -> list[Feature]:
     wanted = [row for row in rows if row[0] and row[0].geom_type in kinds]
     if not wanted:
         return []
-    if kinds == POINTS:
+    if is_counted:
         _require_every_point(path, [row[0] for row in rows])
     system = pyproj.CRS(facts["crs"]) if facts["crs"] else None
     # A GeoPackage must name a system, so GDAL writes one called "Undefined ..." when it has none.

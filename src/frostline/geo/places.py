@@ -51,14 +51,14 @@ def add_layout(known: Places, layout: Places, path: Path, is_trusted: bool = Fal
     positions_m = zip_longest(first.counted_from(origin).positions_m, second.counted_from(origin).positions_m)
     pairs = zip_longest(first.geography.names, second.geography.names, fillvalue="")
     names = tuple(one or other for one, other in pairs)
-    require_distinct(names, f"{path}, with the archive's names for motes that it lacks")
+    require_distinct(names, f"{path}, with the archive's names for motes that it lacks", ", and a row")
     return Places([one or other for one, other in positions_m], Geography(origin, names))
 
 
-def require_distinct(names: Sequence[str], where: object) -> None:
+def require_distinct(names: Sequence[str], where: object, more: str = "") -> None:
     for name, count in Counter(filter(None, names)).items():
         if count > 1:
-            raise UserError(f"{where}: {count} motes are called {name!r:.40}; give each its own name")
+            raise UserError(f"{where}: {count} motes are called {name!r:.40}; give each its own name{more}")
 
 
 def _require_every_placed_mote(known: Places, layout: Places, path: Path) -> None:

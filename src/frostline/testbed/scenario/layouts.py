@@ -1,7 +1,7 @@
 """A layout: where each mote stands, from a CSV of metres or of degrees, or from a GIS's layer of points."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -37,7 +37,7 @@ def load_layout(path: Path, named_by: str = "") -> Layout:
 
     A team's own ids, such as HEF-1 or 101, are names, and the motes are then numbered in the file's order.
     """
-    rows = _rows_of(path, named_by)
+    rows = _rows_of(path, named_by, is_counted=True)
     ids = {row.text("id") for row in rows}
     has_own_ids = degree_keys(rows[0].cells) or not any(one.lstrip("+-").isdecimal() for one in ids)
     if has_own_ids and ids != set(map(str, range(len(rows)))):
@@ -56,11 +56,12 @@ def load_places(path: Path, known: Places, motes: int, named_by: str = "") -> Pl
     Each row is for the mote with its id or, in a team's own file, for the one that is `known` by its name.
     """
     rows = _rows_of(path, named_by)
-    if _has_motes_ids(rows):
-        by_mote = _by_id(rows, max(motes, len(rows)))
+    named, motes = _motes_by_name(known), max(motes, len(rows))
+    if _has_motes_ids(rows, named, motes):
+        by_mote = _by_id(rows, motes)
         names = {mote: row.text("name") for mote, row in by_mote.items()}
     else:
-        by_mote = _by_name(rows, known, path)
+        by_mote = _by_name(rows, named, path)
         names = {}
     positions_m, origin = places_in(list(by_mote.values()), path)
     placed, every = dict(zip(by_mote, positions_m, strict=True)), range(max(by_mote) + 1)
@@ -105,7 +106,7 @@ def _is_header(columns: Sequence[str]) -> bool:
     return bool(degree_keys(columns)) or _IN_METRES <= set(columns) <= _IN_METRES | {"name", "battery_j"}
 
 
-def _rows_of_points(path: Path, named_by: str) -> list[Row]:
+def _rows_of_points(path: Path, named_by: str, is_counted: bool) -> list[Row]:
     """As if they were the lines of a CSV of degrees."""
     import shapely
 
@@ -113,8 +114,10 @@ def _rows_of_points(path: Path, named_by: str) -> list[Row]:
 
     require_file(path, named_by)
     rows = []
-    for number, (shape, attributes) in enumerate(gdal.read_features(path, gdal.POINTS, "a layout"), 1):
+    features = gdal.read_features(path, gdal.POINTS, "a layout", is_counted)
+    for number, (shape, attributes) in enumerate(features, 1):
         cells = {key: _as_text(attributes.get(key)) for key in ("id", "name", "battery_j", "x", "y")}
+        cells["id"] = cells["id"] or _as_text(attributes.get("mote"))  # as an export has it
         for longitude, latitude in shapely.get_coordinates(shape).tolist():
             degrees = {"longitude": str(longitude), "latitude": str(latitude)}
             rows.append(Row(cells | degrees, f"{path}: point {number}: "))
@@ -127,9 +130,9 @@ def _as_text(value: object) -> str:
     return "" if value is None else str(value)
 
 
-def _rows_of(path: Path, named_by: str) -> list[Row]:
+def _rows_of(path: Path, named_by: str, is_counted: bool = False) -> list[Row]:
     if path.suffix.lower() in _GIS_SUFFIXES:
-        rows = _rows_of_points(path, named_by)
+        rows = _rows_of_points(path, named_by, is_counted)
     else:
         rows = list(read_rows(path, named_by, _HEADERS, _is_header))
     if not rows:
@@ -155,12 +158,18 @@ def _layout_of(rows: list[Row], names: list[str], path: Path) -> Layout:
     return Layout(positions_m, batteries_j, Geography(origin, checked))
 
 
-def _has_motes_ids(rows: list[Row]) -> bool:
+def _has_motes_ids(rows: list[Row], named: Mapping[str, int], motes: int) -> bool:
     """A team's own numbers usually start at 1 or higher, and a file of metres has never had such."""
     if list(rows[0].cells)[: len(_WRITTEN)] == _WRITTEN:
         return True
     ids = [row.text("id") for row in rows]
-    return all(one.isdecimal() for one in ids) and ("0" in ids or not degree_keys(rows[0].cells))
+    if not all(one.isdecimal() for one in ids):
+        return False
+    if not degree_keys(rows[0].cells):
+        return True
+    # One that does start at 0 shows itself by a number that is no mote's id, or is another's name.
+    has_a_teams_number = any(int(one) >= motes or named.get(one, int(one)) != int(one) for one in ids)
+    return "0" in ids and not (has_a_teams_number and all(_own_name(row) in named for row in rows))
 
 
 def _by_id(rows: list[Row], motes: int) -> dict[int, Row]:
@@ -174,12 +183,15 @@ def _by_id(rows: list[Row], motes: int) -> dict[int, Row]:
     return {mote: by_mote[mote] for mote in sorted(by_mote)}
 
 
-def _by_name(rows: list[Row], known: Places, path: Path) -> dict[int, Row]:
+def _motes_by_name(known: Places) -> dict[str, int]:
+    """A name that equals its mote's id is not kept, so an id stands in for a name that no mote has."""
+    placed = (mote for mote, place_m in enumerate(known.positions_m) if place_m)
+    unnamed = {str(mote): mote for mote in placed if not known.geography.name_of(mote)}
+    return unnamed | {name: mote for mote, name in enumerate(known.geography.names) if name}
+
+
+def _by_name(rows: list[Row], motes: Mapping[str, int], path: Path) -> dict[int, Row]:
     require_distinct(list(map(_own_name, rows)), path)
-    names = known.geography.names
-    # A name that equals its mote's id is not kept, so an id stands in for a name that no mote has.
-    motes = {str(mote): mote for mote, name in enumerate(names) if not name and known.positions_m[mote]}
-    motes |= {name: mote for mote, name in enumerate(names) if name}
     for row in rows:
         if (name := _own_name(row)) not in motes:
             raise UserError(
