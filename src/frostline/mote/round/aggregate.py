@@ -3,10 +3,12 @@
 from typing import NamedTuple
 
 from frostline.formats.batch import AGE_HOURS_MAX
-from frostline.formats.frames import SubtreeReport, Vote, batches_in
+from frostline.formats.frames import ACCEPTED_MAX, SERIAL_MAX, Graft, SubtreeReport, Vote, batches_in
+from frostline.formats.survey import MOTES_MAX
 
-_SHORTFALLS_MAX = 29  # what fits a frame; further batches are counted as held by nobody
+_SHORTFALLS_MAX = 27  # what fits a frame; further batches are counted as held by nobody
 _SUM_MAX = 1 << 34  # larger ones would overfill the parent's frame
+NO_REPORT = SubtreeReport(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0)
 
 
 def add_reports(own: SubtreeReport, below: list[SubtreeReport]) -> SubtreeReport:
@@ -16,27 +18,38 @@ def add_reports(own: SubtreeReport, below: list[SubtreeReport]) -> SubtreeReport
         relay_only=sum(report.relay_only for report in reports),
         members=sum(report.members for report in reports),
         unproven=sum(report.unproven for report in reports),
+        in_doubt=sum(report.in_doubt for report in reports),
+        uncounted=sum(report.uncounted for report in reports),
+        twin=max(report.twin for report in reports),
         batches=sum(report.batches for report in reports),
         max_age_hours=min(max(report.max_age_hours for report in reports), AGE_HOURS_MAX),
         backlog=sum(report.backlog for report in reports),
         log_load_sum=sum(report.log_load_sum for report in reports),
         log_load_max=max(report.log_load_max for report in reports),
         faded=sum(report.faded for report in reports),
+        serial=min(max(report.serial for report in reports), SERIAL_MAX),
     )
 
 
-def without_sums(report: SubtreeReport) -> SubtreeReport:
+def without_sums(report: SubtreeReport | Graft) -> SubtreeReport:
     """What a parent keeps of a report once it has added it up. The rest of its room goes to the vote."""
-    return report._replace(
-        batch_budget=0, max_age_hours=0, backlog=0, log_load_sum=0, log_load_max=0, faded=0, readings_crc=0
+    return NO_REPORT._replace(
+        join_nonce=report.join_nonce,
+        motes=report.motes,
+        relay_only=report.relay_only,
+        members=report.members,
+        unproven=report.unproven,
+        batches=report.batches,
+        readings=report.readings,
     )
 
 
 def is_plausible(report: SubtreeReport, deployed: int, batch_readings: int) -> bool:
     """A mote that rebooted and rejoined can be in two reports, which wastes an index and no more."""
     return (
-        report.unproven <= report.members <= report.indexed
-        and report.faded <= report.motes
+        max(report.unproven, report.in_doubt) <= report.members <= report.indexed
+        and max(report.faded, report.uncounted) <= report.motes
+        and report.twin <= MOTES_MAX
         and 0 < report.motes <= 2 * deployed
         and report.readings < batch_readings
         and max(report.batches, report.backlog, report.log_load_sum, report.log_load_max) < _SUM_MAX
@@ -54,6 +67,7 @@ class VoteCount(NamedTuple):
     backed: list[int]
     witnesses: int
     non_voting: int
+    accepted: int = 0
 
     def as_vote(self, join_nonce: int) -> Vote:
         best = max(self.backed, default=0)
@@ -63,6 +77,7 @@ class VoteCount(NamedTuple):
             backed=best,
             witnesses=self.witnesses,
             non_voting=self.non_voting,
+            accepted=self.accepted,
             short=sum(1 << number for number in short),
             shortfalls=tuple(best - self.backed[number] for number in short[:_SHORTFALLS_MAX]),
         )
@@ -75,4 +90,9 @@ def add_votes(batches: int, votes: list[Vote]) -> VoteCount:
         for number in range(batches):
             shortfall = shortfalls.get(number, vote.backed) if vote.short >> number & 1 else 0
             backed[number] += max(vote.backed - shortfall, 0)
-    return VoteCount(backed, sum(vote.witnesses for vote in votes), sum(vote.non_voting for vote in votes))
+    return VoteCount(
+        backed=backed,
+        witnesses=sum(vote.witnesses for vote in votes),
+        non_voting=sum(vote.non_voting for vote in votes),
+        accepted=min(sum(vote.accepted for vote in votes), ACCEPTED_MAX),
+    )
