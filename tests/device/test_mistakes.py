@@ -541,7 +541,7 @@ def test_a_backup_from_before_a_change_of_key_is_refused(desk: Desk, route, lead
     assert desk.fly().exit_code == 0 and rosters_of(desk).standing.version == 0
 
 
-@pytest.mark.parametrize("word", [(), ("--newest-archive",)])
+@pytest.mark.parametrize("word", [(), ("--recover", "0-5")])
 def test_a_backup_never_makes_a_key_that_a_thief_has(desk: Desk, word) -> None:
     """Only the stolen mote has the key that the backup missed. With the word, all motes have."""
     desk.fly()
@@ -562,9 +562,9 @@ def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
     with pytest.raises(UserError, match="newest archive"):
         desk.fly("--retire", 5, "--new-key")
     facts = desk.facts("--retire", 5, "--new-key", "--newest-archive")
-    assert facts["key"]["in_use"] and {
-        host.mote.freshness.roster.version for host in desk.hosts.values()
-    } == {1}
+    rosters = [host.mote.freshness.roster for host in desk.hosts.values()]
+    assert facts["key"]["in_use"] and facts["roster"]["motes"] == 5
+    assert all(roster.parts() == parts_of(rosters_of(desk).standing) for roster in rosters)
     assert "OLD ARCHIVE" not in desk.fly().stdout
 
 

@@ -212,10 +212,10 @@ def test_the_first_sortie_to_learn_that_the_archive_is_old_says_so_and_ends_the_
     assert said.exit_code == 1 and "OLD ARCHIVE" in said.output
 
 
-def test_the_word_that_the_archive_is_the_newest_holds_for_the_whole_flight(desk: Desk) -> None:
+def test_a_recovery_holds_for_the_whole_flight(desk: Desk) -> None:
     desk.kill(8)
     desk.fly("--roll-call", out="thiefs")
-    desk.fly("--sortie", "first", "--newest-archive", "--new-key", route=[0, 1, 2, 3])
+    desk.fly("--sortie", "first", "--recover", "0-7", route=[0, 1, 2, 3])
     last = desk.facts("--sortie", "last", route=[4, 5, 6, 7])
     assert not last["has_old_record"] and last["key"] == {"in_use": 1, "next": 1}
 

@@ -64,7 +64,7 @@ class Overflight:
             flight = Flight(FlightSetup(survey, (), rosters, lambda _: None), self, archive)
             flight.retire(retire)
             if new_key:
-                flight.change_key()
+                flight.rosters.change_key()
             encounters = Encounters(self.call, self.now_s, 1e9, lambda: not self._in_reach())
             list(flight.fly_past(encounters))
             if roll_call and comes_back:  # and meets a quarter of them again

@@ -43,6 +43,7 @@ if TYPE_CHECKING:
 
 _TESTBED_OPTIONS = {"flight", "route", "reach_m", "loss", "seed"}
 _RADIO_OPTIONS = {
+    "recover",
     "wait_s",
     "new_key",
     "trust_clock",
@@ -91,6 +92,12 @@ _RADIO_OPTIONS = {
     "--roll-call", is_flag=True, help="Fly on to the last mote, and write off those that are silent."
 )
 @ids_option("--retire", "Your word that these motes will never speak again; 3-7 is a range.")
+@ids_option("--reinstate", "Take back the retirement of these motes.")
+@ids_option(
+    "--recover",
+    "With --radio: go on though the newest archive is lost. Name every mote that is still yours; only these"
+    " get the new key. No earlier hour will be complete.",
+)
 @click.option(
     "--new-key",
     is_flag=True,
@@ -109,7 +116,7 @@ _RADIO_OPTIONS = {
 @click.option(
     "--newest-archive",
     is_flag=True,
-    help="With --radio: your word that this archive is no backup, so that a newer roster or key is false.",
+    help="With --radio, after OLD ARCHIVE: as --recover with all motes, if no change of key was missed.",
 )
 @click.option(
     "--out",
@@ -131,6 +138,8 @@ def fly(
     seed: int,
     roll_call: bool,
     retire: list[int] | None,
+    reinstate: list[int] | None,
+    recover: list[int] | None,
     new_key: bool,
     trust_clock: bool,
     trust_layout: bool,
@@ -151,6 +160,8 @@ def fly(
       frostline fly runs/small --route lawnmower
     """
     refuse_options(_TESTBED_OPTIONS if radio else _RADIO_OPTIONS, f"{'with' if radio else 'without'} --radio")
+    if both := set(retire or ()).intersection(reinstate or ()):
+        raise UserError(f"mote {min(both)} is in --retire and in --reinstate; leave it out of one")
     if radio:
         from frostline.cli.flying_by_radio import Orders, fly_by_radio, radio_lines
 
@@ -168,12 +179,15 @@ def fly(
             start_over,
             trust_layout,
         )
+        orders = orders._replace(reinstate=reinstate or (), recover=recover)
         facts = fly_by_radio(run, radio, orders, out)
         lines_of = radio_lines
     else:
         from frostline.cli.flying import testbed_lines
 
-        facts = _fly_in_the_testbed(run, flight, route, reach_m, loss, seed, roll_call, retire, out)
+        facts = _fly_in_the_testbed(
+            run, flight, route, reach_m, loss, seed, roll_call, retire, reinstate, out
+        )
         lines_of = testbed_lines
     with open_archive(Path(facts["folder"]) / ARCHIVE) as archive:
         print_result(facts, lines_of(facts, archive.geography()), as_json)
@@ -190,6 +204,7 @@ def _fly_in_the_testbed(
     seed: int,
     roll_call: bool,
     retire: list[int] | None,
+    reinstate: list[int] | None,
     out: Path | None,
 ) -> dict[str, Any]:
     from frostline.cli.flying import fly_and_file, plan_route
@@ -214,6 +229,7 @@ def _fly_in_the_testbed(
         link = DroneLink(motes.serve, motes.now_s, loss, stream(seed, "drone link"))
         retired = [mote_id(mote, motes.setup.survey.motes, "--retire: ") for mote in retire or ()]
         out = folder_to_fly_with(run, motes.setup.survey, out)
+        motes.setup.rosters.reinstate(motes.setup.survey, reinstate or ())
         # A finished run may be flown again into any number of archives, so none is noted as its own.
         return fly_and_file(motes.setup, link, plan, roll_call, retired, out, run if live else None)
 

@@ -13,7 +13,7 @@ from rich.text import Text
 from frostline.csv_files import append_rows
 from frostline.drone.archive import ARCHIVE, Archive
 from frostline.drone.coverage import name_spans
-from frostline.drone.flight import Flight, FlightResult, FlightSetup
+from frostline.drone.flight import WAY_ON, Flight, FlightResult, FlightSetup, why_old
 from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
@@ -126,10 +126,9 @@ def lines_of(
     if facts["briefed"] == 0:
         yield "no mote was in reach to be told; the next flight will tell them"
     if facts["has_old_record"]:
-        yield (
-            f"OLD ARCHIVE: motes {some_motes(facts['newer_rosters'], geography)} have shown a newer roster or"
-            " key than the drone's, so none counts; fly with the newest archive"
-        )
+        motes = some_motes(facts["newer_rosters"], geography)
+        why = f"motes {motes} have shown a roster or a key that it never made" if motes else why_old(())
+        yield f"OLD ARCHIVE: {why}, so no mote counts; {WAY_ON}"
     if facts["replaced"]:
         yield (
             f"motes {some_motes(facts['replaced'], geography)} have another flash than when last met, and are"
@@ -162,8 +161,8 @@ def lines_of(
 def retired_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]:
     if heard := facts["retired_but_heard"]:
         yield (
-            f"RETIRED BUT SPEAKING: motes {some_motes(heard, geography)}. Seals and verdicts assume that they"
-            " are silent; switch them off"
+            f"RETIRED BUT SPEAKING: motes {some_motes(heard, geography)}. They get no key, and may keep an"
+            " old roster open; switch them off and --retire them again, or --reinstate them"
         )
 
 

@@ -76,8 +76,7 @@ def fly_and_file(
         flight = Flight(setup, link, archive)
         if home:
             keep_note(home, out)
-        if retire:
-            flight.retire(retire)
+        flight.retire(retire)
         visits = flight.fly(route.motes, to_the_end=roll_call)
         show_progress(flight, quorum, visits, flight.call_roll() if roll_call else ())
         outcome = flight.land()

@@ -55,6 +55,8 @@ class Orders(NamedTuple):
     sortie: Sortie | None = None  # None for a flight of one
     start_over: bool = False  # though a flight waits for another sortie
     trust_layout: bool = False
+    reinstate: Sequence[int] = ()
+    recover: Sequence[int] | None = None
 
 
 def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path | None) -> dict[str, Any]:
@@ -64,8 +66,12 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
     if clock.now_s() < 0:
         raise UserError("this machine's clock is before the survey's start; set it right")
     goes_on, is_last = orders.sortie in ("next", "last"), orders.sortie in (None, "last")
-    if goes_on and (orders.retire or orders.new_key):  # the motes that were met before would not have the key
-        raise UserError("--retire and --new-key hold for a whole flight; give them only with --sortie first")
+    # The motes that were met before would not have the key.
+    if goes_on and (orders.retire or orders.new_key or orders.reinstate or orders.recover):
+        raise UserError(
+            "--retire, --reinstate, --recover and --new-key hold for a whole flight; give them only with"
+            " --sortie first"
+        )
     if goes_on and orders.start_over:
         raise UserError(f"--start-over begins a flight, and --sortie {orders.sortie} does not; leave one out")
     out = folder_to_fly_with(survey_path.parent, survey, out)
@@ -81,23 +87,18 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         survey = replace(survey, added=max(survey.motes, len(archive.motes())) - survey.deployed)
         positions_m, geography = _with_layout(archive.places(), survey_path, survey.motes, orders)
         rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
-        rosters.retire(survey, orders.retire, None)  # in memory, until a mote answers
+        rosters.is_lost |= archive.has_lost_its_rosters()
+        if not goes_on:
+            orders = _obey(orders, rosters, survey)  # in memory, until a mote answers
         motes = [mote for mote in range(survey.motes) if mote not in rosters.retired]
         link, speed = take_off()
         paused = read_paused(archive, survey, link.now_s()) if goes_on else None
         if paused:
-            orders = orders._replace(
-                roll_call=orders.roll_call or paused.roll_call,
-                newest_archive=orders.newest_archive or paused.newest_archive,
-            )
+            orders = orders._replace(roll_call=orders.roll_call or paused.roll_call)
         elif not orders.start_over:
             refuse_to_abandon(archive, survey, link.now_s())
         check = ClockCheck(orders.trust_clock, len(motes), rosters.set_s)
-        if orders.newest_archive:
-            rosters.outdated_by.clear()
-        setup = FlightSetup(
-            survey, positions_m, rosters, lambda _: None, geography, check, inf, not orders.newest_archive
-        )
+        setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography, check, inf, True)
         encounters = Encounters(link.call, link.now_s, orders.wait_s * speed, is_cut_short)
         if not find_a_mote(setup, link, encounters, motes):
             nothing = {"flight": None, "complete": False, "folder": str(out)}
@@ -108,10 +109,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         flight = Flight(setup, link, archive, paused and paused.flight)
         keep_note(survey_path.parent, out)
         take_off_s = flight.at_s  # which it loses if it lands undated
-        if orders.retire:
-            flight.retire(orders.retire)
-        if orders.new_key:
-            flight.change_key(take_off_s)
+        flight.retire(orders.retire)
 
         def briefings() -> Iterator[int]:
             # Sooner, it would write off those not yet met.
@@ -121,7 +119,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         show_progress(flight, survey.quorum, flight.fly_past(encounters, is_last), briefings())
         # With its clock in doubt or its archive old the flight can cover nothing, so it lands and says that.
         if not is_last and check.is_trusted and not flight.has_met_a_newer_roster:
-            kept = orders.roll_call, orders.newest_archive, link.traffic, encounters.answered
+            kept = orders.roll_call, False, link.traffic, encounters.answered
             Paused(flight.pause(), link.now_s(), *kept).keep_in(archive)
             return {
                 "flight": flight.number,
@@ -150,12 +148,28 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             "next": rosters.key_epochs.index(rosters.next_key_epoch),
         },
         "in_service": {"motes": len(rosters.in_service(survey)), "most": most_in_service(survey.deployed)},
+        "awaits_recovery": sum(max(one.wanted) for one in rosters.open if one.is_unknown),
         "cut_short": is_cut_short(),
         "clock": _clock_facts(flight, orders),
         **_unvisited(setup, encounters, silent - flight.other_formats.keys()),
         # A silent mote may be one that the route missed.
         **write_next_route(out, setup, flight, outcome, passed=encounters.answered),
     }
+
+
+def _obey(orders: Orders, rosters: Rosters, survey: Survey) -> Orders:
+    """Change the record as the operator says. Return the orders with the roll call that this calls for."""
+    # A key that waits has been given to motes, perhaps to those that are now retired.
+    has_spoilt_a_key = rosters.next_key_epoch > rosters.key_epoch and set(orders.retire) - rosters.retired
+    rosters.retire_the_unnamed(survey)
+    rosters.reinstate(survey, orders.reinstate)
+    rosters.retire(survey, orders.retire, None)
+    if orders.recover is not None or (orders.newest_archive and rosters.is_old):
+        rosters.recover(survey, orders.recover)
+        return orders._replace(roll_call=True)
+    if orders.new_key or has_spoilt_a_key:
+        rosters.change_key(may_be_a_backup=True)
+    return orders
 
 
 @contextmanager
@@ -283,6 +297,11 @@ def _upkeep_lines(facts: Mapping[str, Any]) -> Iterator[str]:
         yield f"key: NOT changed yet; number {key['next']} comes into use at the next roll call that stands"
     elif key["in_use"]:
         yield f"key: number {key['in_use']} is in use; a mote without it is cut off until the drone meets it"
+    if wanted := facts["awaits_recovery"]:
+        yield (
+            f"recovery: no mote counts until {wanted:,} more have been met with the new roster, or retired;"
+            " fly over them, and --retire those that are gone"
+        )
     if in_service["motes"] > in_service["most"]:
         yield (
             f"{in_service['motes']:,} motes are in service, and this survey's batches suit"

@@ -24,7 +24,7 @@ class Paused(NamedTuple):
     flight: PausedFlight
     landed_s: float
     roll_call: bool
-    newest_archive: bool
+    newest_archive: bool  # unused. It keeps its place, so that an earlier release's record can be read
     traffic: dict[int, Traffic]
     answered: set[int]  # a call
 

@@ -404,7 +404,7 @@ class Archive:
         self._declare("survey", [(survey.name, fingerprint_of(survey))])
         self._declare("start", [] if survey.hour_0_unix_s is None else [(survey.hour_0_unix_s,)])
         self._declare("depths", zip(survey.depths_m))
-        self._place_motes(places_m or [None] * survey.motes)
+        self.place_motes(places_m or [None] * survey.motes)
         self._flight, last_s = self._run("SELECT count(*), coalesce(max(at_s), 0) FROM flights").fetchone()
         if is_provisional:
             at_s = max(at_s, nextafter(last_s, inf))  # two flights of one instant would share their verdicts
@@ -421,7 +421,7 @@ class Archive:
 
     def resume_flight(self, places_m: Sequence[Point | None]) -> int:
         """In place of `begin_flight`, for one that is `paused`. Motes may have been added meanwhile."""
-        self._place_motes(places_m)
+        self.place_motes(places_m)
         (self._flight,) = self._run("SELECT max(flight) FROM flights").fetchone()
         return int(self._flight)
 
@@ -444,6 +444,10 @@ class Archive:
         self._run(f"UPDATE motes SET heard_s = ? WHERE (mote, heard_s) IN ({reports})", (at_s, flight))
         self._run("UPDATE health SET heard_s = ? WHERE flight = ?", (at_s, flight))
         return at_s
+
+    def void_covers(self, from_s: float) -> None:
+        """The flights since then counted motes that a roster which could still seal had left out."""
+        self._run("UPDATE flights SET since_s = ?, given_up_s = 0 WHERE at_s + 1 >= ?", (inf, from_s))
 
     def keep_geography(self, geography: Geography) -> None:
         self._replace("geography", [(msgspec.json.encode(geography).decode(),)])
@@ -529,7 +533,7 @@ class Archive:
         done = waiting - set(self._run(query))
         self._connection.executemany("UPDATE flights SET in_round_s = 0 WHERE flight = ?", done)
 
-    def _place_motes(self, places_m: Sequence[Point | None]) -> None:
+    def place_motes(self, places_m: Sequence[Point | None]) -> None:
         rows = ((mote, *(place or (None, None))) for mote, place in enumerate(places_m))
         self._connection.executemany(_PLACE_MOTE, rows)
 

@@ -31,25 +31,48 @@ class Encounters:
     is_cut_short: Callable[[], bool] = lambda: False
     answered: set[int] = field(default_factory=set)  # a call, which anybody could have forged
 
-    def meet(self, motes: Sequence[int], visit: Visit) -> Iterator[int]:
-        """Of those that are in reach together, the earlier in `motes` comes first."""
-        waiting = {mote: place for place, mote in enumerate(motes)}
+    def meet(
+        self, motes: Sequence[int], visit: Visit, is_guest: Callable[[int], bool] | None = None
+    ) -> Iterator[int]:
+        """Of those that are in reach together, the earlier in `motes` comes first.
+
+        A *guest* is visited if it answers, and is not waited for. Anybody can answer a call under such an id,
+        so each call is worth one failed visit to a guest, which does not keep the drone from the others.
+        """
+        places = {mote: place for place, mote in enumerate(motes)}
+        waiting, ended, guests = set(motes), set[int](), set[int]()
         failures = Counter[int]()
         done = deque[int](maxlen=EXCUSED_MAX)
         deadline_s = self.now_s() + self.wait_s
-        while waiting and self.now_s() < deadline_s and not self.is_cut_short():
+
+        def is_anyone_left() -> bool:
+            has_a_new_guest = any(not failures[guest] for guest in guests - ended)
+            return bool(waiting) or has_a_new_guest or (is_guest is not None and not ended)
+
+        while is_anyone_left() and self.now_s() < deadline_s and not self.is_cut_short():
             heard = self.call(done)
             self.answered.update(heard)
+            guests = set(filter(is_guest, heard)) - waiting - ended if is_guest else set()
+            wanted = guests | waiting.intersection(heard)
             # Those that are not wanted are excused too, since each answer comes out of a mote's budget.
-            done.extend(mote for mote in sorted(heard) if mote not in waiting and mote not in done)
+            done.extend(mote for mote in sorted(heard) if mote not in wanted and mote not in done)
+            has_a_guest_failed = False
             # A mote that answers calls but fails its visits must not keep the drone from the others.
-            for mote in sorted(waiting.keys() & heard, key=lambda mote: (failures[mote], waiting[mote])):
+            for mote in sorted(
+                wanted, key=lambda mote: (failures[mote], places.get(mote, len(places) + mote))
+            ):
+                if has_a_guest_failed and mote in guests:
+                    continue
                 has_ended = visit(mote)
                 yield mote
                 if not has_ended:
                     failures[mote] += 1
-                    break  # the drone has probably moved on, so the other answers are stale too
-                del waiting[mote]
+                    if mote not in guests:
+                        break  # the drone has probably moved on, so the other answers are stale too
+                    has_a_guest_failed = True
+                    continue
+                waiting.discard(mote)
+                ended.add(mote)
                 done.append(mote)
                 deadline_s = self.now_s() + self.wait_s
                 if self.is_cut_short():

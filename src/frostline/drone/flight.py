@@ -6,9 +6,9 @@ runs on"). A testbed's flight (`dump.py`) makes the same visits.
 """
 
 import random
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from math import floor
 from typing import NamedTuple, Protocol, TypeVar
@@ -34,7 +34,7 @@ from frostline.drone.visit_client import (
 )
 from frostline.errors import Malformed, UserError
 from frostline.formats.answer import FlightId
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import HOUR_S, Survey, ids_max
 from frostline.formats.visit import parse_fetched, short_id_of
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.mote.protocols import PROTOCOLS
@@ -42,6 +42,9 @@ from frostline.mote.protocols import PROTOCOLS
 # With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
 TRIES_PER_REQUEST = 16
 _OPENINGS = 3  # of one visit, if the drone is paused or the link is slow while it opens
+WAY_ON = (
+    "fly with the survey's newest archive, or if that is lost, with --recover and the ids of all your motes"
+)
 
 _Result = TypeVar("_Result")
 _Whom = Callable[[PartialBatch], set[int]]  # the motes that are to be asked for a batch
@@ -95,6 +98,7 @@ class PausedFlight(NamedTuple):
     other_formats: dict[int, int]
     newer_rosters: set[int]
     replaced: set[int]
+    without_key: frozenset[int] = frozenset()
 
 
 class FlightResult(NamedTuple):
@@ -108,7 +112,7 @@ class FlightResult(NamedTuple):
 
 
 class Flight:
-    """One flight. Perhaps `retire` and `change_key`, exhaust `fly` or `fly_past` and perhaps `call_roll`,
+    """One flight. Perhaps `retire`, exhaust `fly` or `fly_past` and perhaps `call_roll`,
     and then `land`. Or `pause` after `fly_past`, and give what that returns to the next sortie's."""
 
     def __init__(
@@ -127,6 +131,7 @@ class Flight:
         self.clock = setup.clock or ClockCheck(is_trusted=True)
         self.misdated: list[int] = []  # the earlier flights that were dated after this one
         self.without_time: set[int] = set()  # the motes that were met only while the clock was in doubt
+        self._without_key: set[int] = set()  # of `answered`: those that may lack the newest
         self._is_dated = setup.clock is None
         self._survey = survey
         self._link = link
@@ -184,12 +189,8 @@ class Flight:
         return self._context.replaced
 
     def retire(self, motes: Iterable[int]) -> None:
+        """This also keeps whatever else the operator's orders have changed in the record."""
         self.rosters.retire(self._survey, motes, self._context.trusted_now_s())
-        self._keep(self.rosters)
-
-    def change_key(self, now_s: float = 0) -> None:
-        """Each visit hands out a new mesh key, which the next roll call that stands puts to use."""
-        self.rosters.change_key(now_s)
         self._keep(self.rosters)
 
     def fly(
@@ -217,8 +218,9 @@ class Flight:
     def fly_past(self, encounters: Encounters, is_last_sortie: bool = True) -> Iterator[VisitSummary]:
         """Meet every mote that comes into reach. There is no going back, so nothing is left for later."""
         motes = [mote for mote in range(self._survey.motes) if mote not in self.rosters.retired]
-        for mote in encounters.meet(motes, self._visit_for_good):
-            yield self.visits[mote]
+        for mote in encounters.meet(motes, self._visit_for_good, partial(_is_an_id, self._survey)):
+            if mote in self.visits:
+                yield self.visits[mote]
         if is_last_sortie and not encounters.is_cut_short():
             with self._archive.saving():
                 for mote in motes:
@@ -236,12 +238,15 @@ class Flight:
         old, news = self.rosters.standing, self.rosters.news
         if self.has_met_a_newer_roster:
             raise UserError(
-                f"mote {min(self.newer_rosters)} has a newer roster or key than the drone's, so it may"
-                " neither call the roll nor change the key; fly with the survey's newest archive"
+                f"{why_old(self.newer_rosters)}, so the drone may neither call the roll nor change the key;"
+                f" {WAY_ON}"
             )
         if not self.clock.is_trusted:  # it could not say when the old roster closed
             return
-        self.roll_call = self.rosters.call_roll(self._survey, self.answered, self._link.now_s())
+        # One that lacks the key which now comes into use would be a member that is cut off.
+        is_key_changing = self.rosters.next_key_epoch > self.rosters.key_epoch
+        answered = self.answered - self._without_key if is_key_changing else self.answered
+        self.roll_call = self.rosters.call_roll(self._survey, answered, self._link.now_s())
         if self.rosters.news == news:
             return
         self._keep(self.rosters)
@@ -263,11 +268,15 @@ class Flight:
             self.other_formats,
             self._context.newer_rosters,
             self.replaced,
+            frozenset(self._without_key),
         )
 
     def land(self) -> FlightResult:
         self._finish_decoding()  # however the flight ended, since its cover counts on all that its rows give
         archive = self._archive
+        for mote, end in self.decoder.heard.items():  # a roster may have opened again since its visit
+            if end and (doubted_s := self.rosters.doubted_until_s(mote)) > end.horizon_s:
+                self.decoder.end_visit(mote, end._replace(horizon_s=doubted_s))
         cover = self.decoder.cover()
         missing = self.decoder.missing(cover)
         tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
@@ -305,6 +314,7 @@ class Flight:
         self.other_formats.update(paused.other_formats)
         self._context.newer_rosters.update(paused.newer_rosters)
         self.replaced.update(paused.replaced)
+        self._without_key |= paused.without_key
 
     def _date_once_trusted(self) -> None:
         if self.clock.is_trusted and not self._is_dated:
@@ -321,6 +331,10 @@ class Flight:
                 self._archive.note_mote(visit.mote, visit.state, None)
 
     def _keep(self, rosters: Rosters) -> None:
+        if rosters.reopened_s is not None:
+            with self._archive.saving():
+                self._archive.void_covers(rosters.reopened_s)
+            rosters.reopened_s = None
         self._archive.keep_rosters(rosters)
         self._keep_copy(rosters)
 
@@ -360,8 +374,6 @@ class Flight:
                 yield self._visit(mote, policy, 0, passed_over if policy == FETCH_ALL else None)
 
     def _call_on(self, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]) -> _Result | None:
-        if self.rosters.is_shut_out(mote):
-            return None
         return run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
 
     def _visit(
@@ -372,12 +384,30 @@ class Flight:
         only: _Whom | None = None,
         sealed_too: bool = False,
     ) -> VisitSummary:
-        self.visits.setdefault(mote, VisitSummary(mote))
+        visit = self.visits.setdefault(mote, VisitSummary(mote))
         health = self._call_on(mote, partial(self._pull, policy, motes_to_come, only, sealed_too))
+        if mote >= self._survey.motes:  # it did not answer under its own key, so there may be no such mote
+            return self.visits.pop(mote)
         with self._archive.saving():
-            self._archive.note_mote(mote, self.visits[mote].state, health)
+            self._archive.note_mote(mote, visit.state, health)
             self.decoder.after_visit()
-        return self.visits[mote]
+        return visit
+
+    def _note_answer(self, mote: int) -> None:
+        """It has answered under its own key, which outranks what the survey's file and the record say."""
+        rosters = self.rosters
+        if mote not in self.answered:
+            self.answered.add(mote)
+            self._without_key.add(mote)
+            self.clock.motes += mote >= self._survey.motes or mote in rosters.retired
+        if mote >= self._survey.motes:
+            self._survey = replace(self._survey, added=mote + 1 - self._survey.deployed)
+            rosters.retire_the_unnamed(self._survey)
+            with self._archive.saving():
+                self._archive.place_motes([None] * self._survey.motes)
+        if mote in rosters.retired - rosters.speaking:
+            rosters.note_speaking(self._survey, mote)
+            self._keep(rosters)
 
     def _pull(
         self,
@@ -388,10 +418,12 @@ class Flight:
         client: VisitClient,
     ) -> Dialogue[Health]:
         opened_s = client.opened_s
-        self.answered.add(client.mote)
+        self._note_answer(client.mote)
         visit = self.visits[client.mote]
         visit.state = "behind"  # until the visit's end shows better
         index = yield from self._index_cache.read_index(client)
+        if client.has_newest_key:
+            self._without_key.discard(client.mote)
         if client.was_told_time:
             self.without_time.discard(client.mote)
         else:
@@ -405,7 +437,9 @@ class Flight:
                     gains = fetcher.take(some, request, rows)
                 visit.codewords += len(gains)
                 visit.useful += sum(gains)
-        if client.freshness.pending or sealed_too:  # a pending reading may be in no batch yet
+        # A pending reading may be in no batch yet, and a retired mote's seals may be on no mote that counts.
+        sealed_too |= client.mote in self.rosters.retired
+        if client.freshness.pending or sealed_too:
             yield from self._pull_own(client, sealed_too)
         if client.report.has_health and client.mote not in self._has_reported:
             with suppress(Malformed):  # which says nothing of its codewords
@@ -435,7 +469,7 @@ class Flight:
 
 
 def find_a_mote(setup: FlightSetup, link: RadioLink, encounters: Encounters, motes: Sequence[int]) -> bool:
-    """Wait until one of these answers under its own key. Until then there is no flight to record."""
+    """Wait until a mote answers under its own key. Until then there is no flight to record."""
     context = VisitContext(setup.survey, setup.rosters, link.now_s, 0, TRIES_PER_REQUEST)
     found = set[int]()
 
@@ -446,7 +480,17 @@ def find_a_mote(setup: FlightSetup, link: RadioLink, encounters: Encounters, mot
         found.update(context.other_formats)  # a refusal is an answer too
         return mote in found
 
-    return any(mote in found for mote in encounters.meet(motes, opens))
+    return any(mote in found for mote in encounters.meet(motes, opens, partial(_is_an_id, setup.survey)))
+
+
+def why_old(motes: Collection[int]) -> str:
+    if not motes:
+        return "damage has taken the archive's record of rosters"
+    return f"mote {min(motes)} has a roster or a key that the archive never made"
+
+
+def _is_an_id(survey: Survey, mote: int) -> bool:
+    return mote < ids_max(survey.deployed)
 
 
 def _health_of(client: VisitClient, opened_s: float, codewords: int) -> Health:

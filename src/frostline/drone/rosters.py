@@ -4,10 +4,16 @@ A roster that has been replaced is *open* while enough of its members may still 
 Such a seal takes no account of motes that are not on it. So the record keeps each open roster, and for every
 mote the time at which the last roster without it was known to be closed.
 
+A retired mote is presumed to hold no roster, until the drone hears it. A roster that closed on that
+presumption is kept, so that it can open again. A record that proves to be old or lost knows too little to
+vouch for anything, and must `recover`.
+
 It is plain data. Whoever keeps it must make a new roster or key durable before any mote hears of it. The rest
 may be saved late, since to forget that a roster closed only makes the drone more careful.
 """
 
+import secrets
+from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field, replace
 from math import inf
@@ -17,11 +23,17 @@ from frostline.drone.coverage import date_of
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.stripes import stripe_sizes
-from frostline.formats.survey import Survey
-from frostline.formats.visit import FreshnessReport
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.visit import FreshnessReport, KeyReport
+from frostline.mote.storage.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
 
-_DATED_EPOCH_MAX = 1 << 31  # an epoch has four bytes, and a wrong date must leave room for later ones
+_LATELY_S = HOUR_S  # about a flight
+_RANDOM_BITS = 32  # of a real drone's epoch, below its count. So no copy of a record makes the same key
+_LEAP = 16  # of versions and keys, at a recovery: over those that only motes which were not met have seen
+# A mote that shows more is lying, and there would be no room above it.
+_VERSION_MAX = 1 << 15
+_EPOCH_MAX = 1 << 48
 
 
 class RollCall(NamedTuple):
@@ -40,6 +52,16 @@ class OpenRoster:
     roster: Roster
     moved: set[int]  # its members that hold a later version, or are retired
     wanted: list[int]  # by stripe: how many more must move before the rest are no majority
+    closed_s: int | None = None  # when it was last taken to be closed
+    is_unknown: bool = False  # it stands for all that a lost record had. Any mote may be on them, or off
+
+    def may_lack(self, mote: int) -> bool:
+        return self.is_unknown or mote not in self.roster
+
+    @property
+    def was_overlooked(self) -> bool:
+        """Whether motes may have been told that they are on every roster, while it could still seal."""
+        return self.is_unknown or self.closed_s is not None
 
 
 @dataclass(slots=True)
@@ -59,6 +81,19 @@ class Rosters:
     set_s: dict[int, int] = field(default_factory=dict)  # when its clock was last set
     lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
     replaced_s: dict[int, int] = field(default_factory=dict)  # when that was found in place of another
+    digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
+    # What the retired have shown:
+    speaking: set[int] = field(default_factory=set)  # they were heard since the operator last named them
+    presumed_closed: list[OpenRoster] = field(default_factory=list)  # only while the others stay silent
+    reopened_s: int | None = None  # covers since then are void. Whoever has them voids them, and clears this
+    doubted_s: dict[int, int] = field(default_factory=dict)  # by mote: it vouches for nothing before this
+    # Of a record that proved old, or was lost:
+    is_lost: bool = False
+    strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
+    strange_epoch: int = 0  # likewise, of keys
+    recovered_epoch: int = 0  # of the key that its last recovery made
+    named: set[int] | None = None  # the only motes that get keys, since the operator has named them
+    named_epoch: int = 0  # of the key that was made then
 
     @classmethod
     def at_deployment(cls, deployed: int) -> "Rosters":
@@ -73,26 +108,110 @@ class Rosters:
         """The motes that are thought to be in the basin. A spare is not, until a roll call has heard it."""
         return self.added.union(range(survey.deployed)) - self.retired
 
-    def change_key(self, now_s: float = 0) -> None:
-        """Make a mesh key that no mote which is retired by now will ever be given (docs/upkeep.md).
+    @property
+    def is_old(self) -> bool:
+        return self.is_lost or bool(self.outdated_by)
 
-        A record that may be a backup takes the time for its epoch, since a count would repeat.
-        """
-        self.next_key_epoch = max(self.next_key_epoch + 1, min(int(now_s), _DATED_EPOCH_MAX))
+    def change_key(self, may_be_a_backup: bool = False, leap: int = 1) -> None:
+        """Make a mesh key that no mote which is retired by now will ever be given (docs/upkeep.md)."""
+        if may_be_a_backup:
+            count = (self.next_key_epoch >> _RANDOM_BITS) + leap
+            self.next_key_epoch = count << _RANDOM_BITS | secrets.randbits(_RANDOM_BITS)
+        else:
+            self.next_key_epoch += 1
         self.key_epochs.append(self.next_key_epoch)
 
+    def has_made_roster(self, told: KeyReport) -> bool:
+        """A mote or a record of an earlier release has no digest, and then only the version can tell."""
+        version = told.roster_version
+        is_standing = version == self.standing.version
+        made = digest_of(parts_of(self.standing)) if is_standing else self.digests.get(version)
+        return version <= self.standing.version and (not made or told.roster_digest in (b"", made))
+
+    def note_strange(self, mote: int, told: KeyReport) -> bool:
+        """Return whether this is news that the record is old. What a recovery has yet to replace is none."""
+        is_strange_key = told.epoch > self.named_epoch and told.epoch not in self.key_epochs
+        has_made_roster = self.has_made_roster(told)
+        if is_strange_key:
+            self.strange_epoch = max(self.strange_epoch, min(told.epoch, _EPOCH_MAX))
+        if not has_made_roster and told.roster_version < _VERSION_MAX:
+            self.strange_version = max(self.strange_version, told.roster_version)
+        is_proof = is_strange_key or (not has_made_roster and told.epoch >= self.recovered_epoch)
+        is_news = is_proof and mote not in self.outdated_by
+        self.outdated_by.update([mote] if is_news else [])
+        return is_news
+
+    def recover(self, survey: Survey, named: Collection[int] | None) -> None:
+        """Go on with a roster and a key above all that motes have shown, and vouch for nothing earlier.
+
+        With no motes `named`, the record's own list of the retired must do.
+        """
+        if named is None and (self.is_lost or self.strange_epoch > self.named_epoch):
+            raise UserError(
+                "this archive cannot know which motes were shut out, since it missed a change of key or has"
+                " lost its record; fly with the newest, or else with --recover and the ids of all your motes"
+            )
+        _require_ids(survey, named or (), "recover")
+        members = (self.in_service(survey) if named is None else set(named)) - self.retired
+        if not survey.is_quorum(members):
+            raise UserError(f"it takes a quorum of {survey.quorum:,} motes to go on; name all that you have")
+        everyone = Roster.everyone(survey.motes)
+        sizes = stripe_sizes(survey.mesh_key, survey.stripes, everyone.members)
+        # Every roster has a quorum, so half of one is a majority of none.
+        wanted = [size - survey.stripe_quorum // 2 for size in sizes]
+        version = max(self.standing.version, self.strange_version) + _LEAP
+        self.open = [OpenRoster(replace(everyone, version=version - 1), set(), wanted, is_unknown=True)]
+        self.presumed_closed, self.outdated_by, self.is_lost = [], set(), False
+        self.next_key_epoch = max(self.next_key_epoch, self.strange_epoch)
+        self.change_key(may_be_a_backup=True, leap=_LEAP)
+        self.recovered_epoch = self.next_key_epoch
+        if named is not None:
+            self.named, self.named_epoch = members, self.next_key_epoch
+            self.retire_the_unnamed(survey)
+        self.added.update(mote for mote in members if mote >= survey.deployed)
+        self.standing = self._roster_of(survey, version, members)
+        self._presume_silent(survey, self.retired, None)
+
     def is_shut_out(self, mote: int) -> bool:
-        """Whether the drone must not call on it. A change of key says that a retired mote may be captured."""
+        """Whether the drone must not believe it. A change of key says that a retired mote may be captured."""
         return self.next_key_epoch > 0 and mote in self.retired
 
     def retire(self, survey: Survey, motes: Iterable[int], now_s: float | None) -> None:
         """Take the operator's word that these will never speak again."""
         named = set(motes)
-        if unknown := [mote for mote in named if not 0 <= mote < survey.motes]:
-            raise UserError(f"there is no mote {min(unknown)} to retire; ids run to {survey.motes - 1}")
+        _require_ids(survey, named, "retire")
         self.retired |= named
-        for mote in sorted(named):
-            self.note_version(survey, mote, self.standing.version, now_s)
+        self.speaking -= named
+        self._presume_silent(survey, named, now_s)
+
+    def retire_the_unnamed(self, survey: Survey) -> None:
+        """After a recovery, an id that is new to the record may be that of a mote which was stolen."""
+        if self.named is not None:
+            self.retired |= set(range(survey.motes)) - self.named
+
+    def note_speaking(self, survey: Survey, mote: int) -> None:
+        """A retired mote has answered under its own key. It may hold any roster that it was ever on."""
+        self.speaking.add(mote)
+        for one in *self.open, *self.presumed_closed:
+            if mote in one.moved:
+                one.moved.remove(mote)
+                one.wanted[survey.stripe_of(mote)] += 1
+        for one in [one for one in self.presumed_closed if max(one.wanted) > 0]:
+            self.presumed_closed.remove(one)
+            self.open.append(one)
+            if one.closed_s is not None and self._outsiders(one, survey.deployed):
+                self.reopened_s = min(one.closed_s, LAST_S if self.reopened_s is None else self.reopened_s)
+
+    def reinstate(self, survey: Survey, motes: Iterable[int]) -> None:
+        """Take a retirement back. The mote rejoins at the next roll call that it answers."""
+        named = set(motes)
+        _require_ids(survey, named, "reinstate")
+        for mote in named & self.retired:
+            self.note_speaking(survey, mote)
+        self.retired -= named
+        self.speaking -= named
+        if self.named is not None:
+            self.named |= named
 
     def call_roll(self, survey: Survey, answered: Collection[int], now_s: float) -> RollCall:
         """Those who answered become the roster, under the newest key. If too few did, nothing changes."""
@@ -104,23 +223,27 @@ class Rosters:
         if stands:
             self.added.update(mote for mote in heard if mote >= survey.deployed)
             self.key_epoch = self.next_key_epoch
-        called = Roster.of(old.version + 1, heard, survey.deployed)
-        called = replace(called, in_service=len(self.in_service(survey)))
-        if stands and (called.members, called.in_service) != (old.members, old.in_service):
+        called = self._roster_of(survey, max(old.version, self.strange_version) + 1, heard)
+        is_surpassed = self.strange_version >= max(old.version, 1)
+        if stands and (is_surpassed or (called.members, called.in_service) != (old.members, old.in_service)):
             sizes = stripe_sizes(survey.mesh_key, survey.stripes, old.members)
             self.open.append(OpenRoster(old, set(), [size - size // 2 for size in sizes]))
+            self.digests[old.version] = digest_of(parts_of(old))
             self.standing = called
-            self.retire(survey, self.retired, now_s)
+            self._presume_silent(survey, self.retired, now_s)
         return RollCall(stands, members, members_heard, len(heard))
 
     def note_version(self, survey: Survey, mote: int, version: int, now_s: float | None) -> None:
         """The mote has said that this version is on its flash. No roster closes until the time is known."""
-        for one in list(self.open):
-            if one.roster.version < version and mote in one.roster and mote not in one.moved:
+        # Those met just after a presumed closing may make it certain, and it then dates from the last of them.
+        lately = [one for one in self.presumed_closed if (now_s or inf) <= (one.closed_s or 0) + _LATELY_S]
+        for one in *self.open, *lately:
+            may_move = mote in one.roster and mote not in one.moved and mote not in self.speaking
+            if has_moved := may_move and one.roster.version < version:
                 one.moved.add(mote)
                 one.wanted[survey.stripe_of(mote)] -= 1
-            if now_s is not None and max(one.wanted) <= 0:
-                self._close(one, survey.deployed, now_s)
+            if now_s is not None and max(one.wanted) <= 0 and (has_moved or one in self.open):
+                self._close(survey, one, now_s)
 
     def note_life(self, mote: int, life: int, now_s: float | None) -> float:
         """Return the time before which this flash vouches for nothing, whatever it says itself.
@@ -137,24 +260,58 @@ class Rosters:
 
     def bring_back_to(self, now_s: float) -> None:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""
-        for times_s in self.off_until_s, self.set_s, self.replaced_s:
+        for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s:
             times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})
+        for one in self.presumed_closed:
+            if one.closed_s is not None and one.closed_s > now_s:  # so it is not known when
+                one.closed_s = 0
 
     def may_admit(self, mote: int) -> bool:
         """Whether the mote is on every roster that can still seal."""
         is_member = mote in self.standing and mote not in self.retired
-        return is_member and all(mote in one.roster for one in self.open)
+        return is_member and not any(one.may_lack(mote) for one in self.open)
+
+    def doubted_until_s(self, mote: int) -> float:
+        """Before this the mote vouches for nothing, whatever it has been told or has proved since."""
+        is_in_doubt = any(one.was_overlooked and one.may_lack(mote) for one in self.open)
+        return inf if is_in_doubt else self.doubted_s.get(mote, 0)
 
     def horizon_s(self, mote: int, told: FreshnessReport) -> float:
         """The mote counts towards the quorum for every round that was planned after this."""
         if told.roster_version != self.standing.version or mote not in self.standing or mote in self.retired:
             return inf
         off_until_s = self.off_until_s.get(mote, 0) if self.may_admit(mote) else inf
-        horizon_s = max(told.lost_s, min(off_until_s, told.missed_s))
+        horizon_s = max(told.lost_s, min(off_until_s, told.missed_s), self.doubted_until_s(mote))
         return horizon_s if horizon_s < LAST_S else inf
 
-    def _close(self, closed: OpenRoster, deployed: int, now_s: float) -> None:
-        self.open.remove(closed)
-        for mote in (*range(deployed), *sorted(self.added)):
-            if mote not in closed.roster:
-                self.off_until_s[mote] = max(self.off_until_s.get(mote, 0), date_of(now_s))
+    def _roster_of(self, survey: Survey, version: int, members: Iterable[int]) -> Roster:
+        return replace(Roster.of(version, members, survey.deployed), in_service=len(self.in_service(survey)))
+
+    def _presume_silent(self, survey: Survey, motes: Iterable[int], now_s: float | None) -> None:
+        for mote in sorted(motes):
+            self.note_version(survey, mote, self.standing.version, now_s)
+
+    def _may_reopen(self, survey: Survey, closed: OpenRoster) -> bool:
+        presumed = Counter(map(survey.stripe_of, closed.moved & self.retired))
+        return any(closed.wanted[stripe] + count > 0 for stripe, count in presumed.items())
+
+    def _outsiders(self, one: OpenRoster, deployed: int) -> list[int]:
+        motes = {*range(deployed), *self.added, *(self.retired if one.is_unknown else ())}
+        return sorted(filter(one.may_lack, motes))
+
+    def _close(self, survey: Survey, closed: OpenRoster, now_s: float) -> None:
+        is_open = closed in self.open
+        if is_open or date_of(now_s) != closed.closed_s:
+            is_doubted = is_open and closed.was_overlooked
+            for times_s in (self.off_until_s, self.doubted_s) if is_doubted else (self.off_until_s,):
+                for mote in self._outsiders(closed, survey.deployed):
+                    times_s[mote] = max(times_s.get(mote, 0), date_of(now_s))
+        (self.open if is_open else self.presumed_closed).remove(closed)
+        if self._may_reopen(survey, closed):
+            closed.closed_s = date_of(now_s) if is_open else closed.closed_s
+            self.presumed_closed.append(closed)
+
+
+def _require_ids(survey: Survey, motes: Iterable[int], purpose: str) -> None:
+    if unknown := [mote for mote in motes if not 0 <= mote < survey.motes]:
+        raise UserError(f"there is no mote {min(unknown)} to {purpose}; ids run to {survey.motes - 1}")

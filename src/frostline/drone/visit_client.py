@@ -67,15 +67,15 @@ class BackupCheck:
     next flight may meet none. So one mote's word is enough, and is kept at once."""
 
     def __init__(self, rosters: Rosters, keep: Callable[[Rosters], None]) -> None:
-        self.asked: set[int] = set()  # for their newest key, before this flight gave them any
-        self.key_epochs = frozenset(rosters.key_epochs)  # without any that this flight makes
+        self.sound: set[int] = set()  # the motes that have shown this flight a roster of the record's own
         self._rosters = rosters
         self._keep = keep
 
-    def note_outdated_by(self, mote: int) -> None:
-        if mote not in self._rosters.outdated_by:
-            self._rosters.outdated_by.add(mote)
+    def hear(self, mote: int, told: KeyReport) -> None:
+        if self._rosters.note_strange(mote, told):
             self._keep(self._rosters)
+        if self._rosters.has_made_roster(told):
+            self.sound.add(mote)
 
 
 @dataclass(frozen=True, slots=True)
@@ -103,7 +103,7 @@ class VisitContext:
 
     @property
     def has_old_record(self) -> bool:
-        return bool(self.rosters.outdated_by) or len(self.newer_rosters) >= self.roster_witnesses
+        return self.rosters.is_old or len(self.newer_rosters) >= self.roster_witnesses
 
     def trusted_now_s(self) -> float | None:
         return self.now_s() if self.clock.is_trusted else None
@@ -119,6 +119,7 @@ class VisitClient:
         self.mote = mote
         self.horizon_s = inf  # to be relied on only after `close`
         self.was_told_time = False
+        self.has_newest_key = False
         self.opened_s = 0.0  # when the mote's reply to the opening came
         self._context = context
         self._own_key = context.survey.key_of(mote)
@@ -173,16 +174,22 @@ class VisitClient:
         """Hand over the standing roster if the mote lacks it, any change of key, and the time."""
         context = self._context
         rosters = self._context.rosters
-        self._note_report()
-        if context.backup_check:
-            yield from self._check_record(context.backup_check)
+        is_believed = not rosters.is_shut_out(self.mote)
+        if is_believed:
+            self._note_report()
+        check = context.backup_check if is_believed else None
+        if check and self.report.roster_version > rosters.standing.version:
+            check.sound.discard(self.mote)
+        yield from self._check_record(check)
         yield from self._hand_roster(self.report.roster_version)
         # From an old record, a key would make the mote drop its true roster, and an admission may be false.
         if self.mote not in rosters.retired and not context.has_old_record:
-            has_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
-            if has_key and rosters.next_key_epoch > rosters.key_epoch:
-                yield from self._hand_key(rosters.next_key_epoch)
-        may_admit = rosters.may_admit(self.mote) and not context.has_old_record
+            self.has_newest_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
+            if self.has_newest_key and rosters.next_key_epoch > rosters.key_epoch:
+                self.has_newest_key = yield from self._hand_key(rosters.next_key_epoch)
+            yield from self._check_record(check)  # a key replaces a roster that was left from before it
+        is_strange = check is not None and self.mote not in check.sound
+        may_admit = rosters.may_admit(self.mote) and not context.has_old_record and not is_strange
         admitted = rosters.standing.version + 1 if may_admit else 0
         bracket_s = self._bracket_s if context.clock.is_trusted else NO_TIME_S
         sync = visit.TimeSync(*bracket_s, admitted, expected)
@@ -191,32 +198,30 @@ class VisitClient:
         if self.was_told_time and self.report.life:
             rosters.set_s[self.mote] = sync.earliest_s
         now_s = context.trusted_now_s()
-        rosters.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
+        if not is_strange:
+            rosters.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
         replaced_s = rosters.note_life(self.mote, self.report.life, now_s)
-        self.horizon_s = max(rosters.horizon_s(self.mote, self.freshness), replaced_s)
+        self.horizon_s = inf if is_strange else max(rosters.horizon_s(self.mote, self.freshness), replaced_s)
 
     def _note_report(self) -> None:
         """What the opening shows of the drone's own clock and record."""
         context, report = self._context, self.report
         if report.has_health:
             context.clock.hear(self.mote, report.wall_s, *self._bracket_s)
-        if report.roster_version > context.rosters.standing.version:
+        if report.roster_version > context.rosters.standing.version and not context.backup_check:
             context.newer_rosters.add(self.mote)
         if context.rosters.lives.get(self.mote, report.life) != report.life:
             context.replaced.add(self.mote)
 
-    def _check_record(self, check: BackupCheck) -> Dialogue[None]:
-        if self.mote in self._context.newer_rosters:
-            check.note_outdated_by(self.mote)
-        elif self.mote not in check.asked:
-            told = yield from self._ask(_WHICH_KEY, KeyReport)
-            check.asked.add(self.mote)
-            if told.epoch not in check.key_epochs:
-                check.note_outdated_by(self.mote)
+    def _check_record(self, check: BackupCheck | None) -> Dialogue[None]:
+        if check and self.mote not in check.sound:
+            check.hear(self.mote, (yield from self._ask(_WHICH_KEY, KeyReport)))
 
     def _hand_roster(self, its_version: int) -> Dialogue[None]:
-        standing = self._context.rosters.standing
-        for part in parts_of(standing) if its_version < standing.version else ():
+        """Not from a record that is old, since it may have forked from the true one."""
+        rosters = self._context.rosters
+        is_due = its_version < rosters.standing.version and not rosters.is_old
+        for part in parts_of(rosters.standing) if is_due else ():
             yield from self._ask(part, Data)
 
     def _hand_key(self, epoch: int) -> Dialogue[bool]:

@@ -109,5 +109,5 @@ def _out_of_reach(home: Path, folder: Path) -> UserError:
     return UserError(
         f"this survey's archive was in {folder}, and is there no longer; give its folder as --out of `fly`,"
         " name it to any other command, or put it back."
-        f" If it is lost, and every backup too, delete {home / NOTE} to begin another"
+        f" If it is lost, and every backup too, delete {home / NOTE} to begin another, and fly with --recover"
     )

@@ -51,7 +51,7 @@ def _key_of(master_key: bytes, mote: int) -> bytes:
 
 @lru_cache(maxsize=4)  # so that simulated motes share one copy
 def _mesh_key_of(master_key: bytes, epoch: int) -> bytes:
-    return mac(master_key, b"mesh", epoch.to_bytes(4) if epoch else b"", MESH_KEY_BYTES)
+    return mac(master_key, b"mesh", epoch.to_bytes(8 if epoch >> 32 else 4) if epoch else b"", MESH_KEY_BYTES)
 
 
 @dataclass(frozen=True, slots=True)
@@ -161,7 +161,7 @@ class Survey:
         return self.mesh_key_of(0)
 
     def mesh_key_of(self, epoch: int) -> bytes:
-        """The mesh key after so many changes."""
+        """The mesh key that the drone made with this epoch."""
         return _mesh_key_of(self.master_key, epoch)
 
     def key_of(self, mote: int) -> bytes:

@@ -137,7 +137,7 @@ class LinksRequest(NamedTuple):
 class KeyGrant(NamedTuple):
     """A mesh key, for a mote that holds the drone's own roster. The reply is a `KeyReport`."""
 
-    epoch: int  # how many changes there had been when it was made
+    epoch: int  # a later key has a higher one
     is_in_use: int  # or else the mote is to keep it as its next
     roster_version: int
     body: bytes  # the roster's digest, and then the key, encrypted
@@ -218,6 +218,7 @@ class KeyReport(NamedTuple):
 
     epoch: int
     roster_version: int
+    roster_digest: bytes = b""  # since a backup of the drone's record can give a version a second meaning
 
 
 VisitReply = OpenReply | FreshnessReport | Data | KeyReport

@@ -138,6 +138,7 @@ class RosterStore:
         config = self._config
         self.is_as_visit_found_it = False
         self.version = roster.version
+        self.digest = digest_of(parts_of(roster))
         self.is_member = config.mote in roster
         self.stripe_sizes = stripe_sizes(config.mesh_key, config.stripes, roster.members)
         self._in_service = config.spread_against(roster.in_service)

@@ -1,0 +1,256 @@
+"""What the motes say outranks the drone's files: a backup, a lost archive, or a mistyped `--retire`."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from frostline.drone.archive import open_archive
+from frostline.drone.rosters import Rosters
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S
+from tests.support.bench import SIX
+from tests.support.desk import Desk
+
+WINDOW_HOURS = 3
+
+
+def deploy(folder: Path, patch: pytest.MonkeyPatch, motes: int, holders: int = 3) -> Desk:
+    """After a first flight, whose archive is copied to the folder `backup`."""
+    settings = *SIX[2:6], "--holders", holders, "--window-hours", WINDOW_HOURS
+    desk = Desk(folder, patch, ("--motes", motes, *settings))
+    desk.provision()
+    desk.start(*range(motes))
+    desk.seal(0)
+    assert desk.fly("--trust-clock").exit_code == 0
+    shutil.copytree(folder / "drone", folder / "backup")
+    return desk
+
+
+@pytest.fixture
+def desk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
+    return deploy(tmp_path, monkeypatch, 6)
+
+
+@pytest.fixture
+def nine(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
+    return deploy(tmp_path, monkeypatch, 9)
+
+
+def restore(desk: Desk) -> None:
+    shutil.copy(desk.folder / "backup" / "archive.sqlite", desk.folder / "drone")
+
+
+def lose(desk: Desk) -> None:
+    shutil.rmtree(desk.folder / "drone")
+    desk.survey.with_name("archives.txt").unlink()
+
+
+def record_of(desk: Desk) -> Rosters:
+    with open_archive(desk.folder / "drone" / "archive.sqlite") as archive:
+        return archive.rosters()
+
+
+def keys_of(desk: Desk, mote: int) -> set[bytes]:
+    keys = desk.hosts[mote].mote.keys
+    return {keys.key, keys.next_key} - {b""}
+
+
+def assert_goes_on(desk: Desk, motes: int) -> None:
+    """A window later all count again, and a new reading's hour is complete."""
+    desk.frozen = desk.apart = set()
+    desk.fly("--trust-clock")
+    desk.wait((WINDOW_HOURS + 1) * HOUR_S)
+    reading = desk.seal(1)
+    facts = desk.facts("--trust-clock")
+    readings, hours = desk.export()
+    assert facts["motes"]["current"] == motes and not facts["has_old_record"]
+    assert reading in readings and hours[desk.sealed[reading]] == "complete"
+
+
+# Rosters
+
+
+@pytest.mark.parametrize("roll_calls", [1, 2])
+def test_a_roster_that_the_archive_never_made_does_not_pass_for_its_own(desk: Desk, roll_calls: int) -> None:
+    desk.apart, desk.frozen = {0}, {5}
+    with pytest.MonkeyPatch.context() as patch:  # only mote 0 is told
+        for mote in range(1, 5):
+            patch.setattr(desk.hosts[mote].mote._visit_server._view, "take_roster_part", lambda _: None)
+        desk.fly("--trust-clock", "--roll-call")
+    restore(desk)
+    for frozen in [{0}, {0, 5}][:roll_calls]:
+        desk.frozen = frozen
+        assert not desk.facts("--trust-clock", "--roll-call")["has_old_record"]
+    desk.frozen = set()
+    said = desk.fly("--trust-clock").stdout
+    assert "OLD ARCHIVE: motes 0 " in said and "--recover" in said and "complete" not in desk.verdicts()
+    assert desk.facts("--trust-clock", "--recover", "0-5")["roster"]["version"] > roll_calls
+    assert_goes_on(desk, 6)
+
+
+def test_the_word_that_a_backup_is_the_newest_makes_a_roster_above_both(nine: Desk) -> None:
+    nine.fly("--trust-clock", "--roll-call", route=range(5))
+    nine.fly("--trust-clock")
+    restore(nine)
+    nine.kill(8)
+    assert "OLD ARCHIVE" in nine.fly("--trust-clock").stdout
+    version = nine.facts("--trust-clock", "--newest-archive", "--roll-call")["roster"]["version"]
+    assert version > 1 and {host.mote.freshness.roster.version for host in nine.hosts.values()} == {version}
+    assert "complete" not in nine.verdicts()
+    assert_goes_on(nine, 8)
+
+
+def test_a_mote_that_a_recovery_missed_is_given_the_true_roster_and_is_no_new_alarm(nine: Desk) -> None:
+    for missed in range(20):  # more versions than a recovery leaps over
+        nine.frozen = {missed % 2}
+        nine.fly("--trust-clock", "--roll-call")
+    lose(nine)
+    nine.frozen = {8}
+    nine.fly("--trust-clock", "--recover", "0-8")
+    assert_goes_on(nine, 8)
+    assert len({host.mote.freshness.roster.digest for host in nine.hosts.values()}) == 1
+
+
+# A lost archive
+
+
+def test_a_new_archive_vouches_for_nothing_until_every_earlier_roster_is_seen_closed(nine: Desk) -> None:
+    nine.frozen = {0, 1, 2}
+    nine.fly("--trust-clock", "--roll-call")
+    nine.seal(3)
+    nine.wait((WINDOW_HOURS + 1) * HOUR_S)
+    nine.frozen = set()
+    nine.fly("--trust-clock", "--new-key")
+    nine.seal(0)
+    lose(nine)
+    nine.frozen = set(range(3, 9))
+    assert "OLD ARCHIVE" in nine.fly("--trust-clock").stdout
+    with pytest.raises(UserError, match="--recover"):
+        nine.fly("--trust-clock", "--newest-archive", "--new-key")
+    assert "no mote counts until 5 more" in nine.fly("--trust-clock", "--recover", "0-8").stdout
+    nine.wait((WINDOW_HOURS + 1) * HOUR_S)
+    assert nine.facts("--trust-clock")["motes"]["current"] == 0 and "complete" not in nine.verdicts()
+    nine.frozen = set()
+    nine.fly("--trust-clock", "--roll-call")
+    assert_goes_on(nine, 9)
+
+
+@pytest.mark.parametrize("mishap", [lose, restore])
+def test_a_recovery_gives_the_key_only_to_the_motes_that_are_named(desk: Desk, mishap) -> None:
+    desk.fly("--trust-clock", "--retire", 5, "--new-key", route=range(5))
+    mishap(desk)
+    desk.fly("--trust-clock", route=range(5))
+    with pytest.raises(UserError, match="--recover"):
+        desk.fly("--trust-clock", "--newest-archive", "--new-key")
+    before = keys_of(desk, 0)
+    assert "RETIRED BUT SPEAKING: motes 5." in desk.fly("--trust-clock", "--recover", "0-4").stdout
+    assert_goes_on(desk, 5)
+    assert keys_of(desk, 0).isdisjoint(keys_of(desk, 5) | before)
+    desk.provision("--add", 1)
+    desk.start(6)
+    assert "--reinstate" in desk.fly("--trust-clock", route=[6]).stdout
+    assert keys_of(desk, 6).isdisjoint(keys_of(desk, 0))
+    assert desk.facts("--trust-clock", "--reinstate", 6, "--roll-call")["roster"]["motes"] == 6
+    assert keys_of(desk, 6) == keys_of(desk, 0)
+
+
+def test_an_archive_that_has_lost_its_record_to_damage_must_recover(desk: Desk) -> None:
+    path = desk.folder / "drone" / "archive.sqlite"
+    path.write_bytes(path.read_bytes().replace(b'"standing"', b'"stending"'))
+    said = desk.fly("--trust-clock").stdout
+    assert "record of rosters" in said and "--recover" in said and "complete" not in desk.verdicts()
+    desk.fly("--trust-clock", "--recover", "0-5")
+    assert_goes_on(desk, 6)
+
+
+# Keys
+
+
+def test_a_backup_makes_no_key_again_after_one_was_made_by_a_fast_clock(desk: Desk) -> None:
+    desk.fly("--new-key", lead_hours=1_000)
+    desk.fly("--trust-clock", "--roll-call")
+    shutil.copy(desk.folder / "drone" / "archive.sqlite", desk.folder / "backup")
+    desk.fly("--trust-clock", "--new-key", route=[4])
+    restore(desk)
+    desk.frozen = {4}
+    key = desk.facts("--trust-clock", "--retire", 4, "--new-key")["key"]
+    assert key["in_use"] == key["next"] and keys_of(desk, 0).isdisjoint(keys_of(desk, 4))
+
+
+def test_a_key_that_waits_is_not_put_to_use_once_a_mote_that_has_it_is_retired(desk: Desk) -> None:
+    desk.fly("--trust-clock", "--new-key", route=[3, 4])
+    desk.frozen = {3}
+    key = desk.facts("--trust-clock", "--retire", 3, "--roll-call")["key"]
+    assert key["in_use"] == key["next"] and keys_of(desk, 0).isdisjoint(keys_of(desk, 3))
+
+
+def test_a_mote_whose_visit_ends_before_it_has_the_new_key_is_not_on_the_roster(desk: Desk, monkeypatch):
+    ask = desk.hosts[5].ask
+    monkeypatch.setattr(desk.hosts[5], "ask", lambda frame: ask(frame) if frame[:2] == b"\0\0" else [])
+    facts = desk.facts("--trust-clock", "--new-key")
+    assert facts["motes"]["behind"] == 1 and facts["roster"]["motes"] == 5
+
+
+# Motes that the drone's files lack, or call retired
+
+
+def test_a_mote_that_the_surveys_file_lacks_is_heard_out(nine: Desk) -> None:
+    """It alone can tell that the archive is old."""
+    old_file = nine.survey.read_bytes()
+    nine.provision("--add", 1)
+    nine.start(9)
+    nine.frozen = {0, 1, 2}
+    nine.fly("--trust-clock", "--roll-call")
+    reading = nine.seal(9)
+    restore(nine)
+    nine.survey.write_bytes(old_file)
+    nine.frozen, nine.apart = set(range(3, 9)), {9}
+    assert "OLD ARCHIVE: motes 9 " in nine.fly("--trust-clock").stdout
+    readings, hours = nine.export()
+    assert reading in readings and "complete" not in hours.values()
+
+
+def test_a_call_that_is_answered_under_a_made_up_id_adds_no_mote(desk: Desk, monkeypatch) -> None:
+    link = "tests.support.desk._Link"
+    monkeypatch.setattr(f"{link}.call", lambda self, _: self._desk.wait(0.25) or {*range(6), 900, 901})
+    facts = desk.facts("--trust-clock", "--roll-call")
+    assert facts["complete"] and facts["motes"] == {"current": 6, "behind": 0, "silent": 0}
+    with open_archive(desk.folder / "drone" / "archive.sqlite") as archive:
+        assert len(archive.motes()) == 6
+
+
+@pytest.mark.parametrize("option", ["--roll-call", "--new-key"])
+@pytest.mark.parametrize("typed", ["0-4", "0-5"])
+def test_motes_that_were_retired_by_mistake_are_heard_out_and_can_be_reinstated(desk: Desk, option, typed):
+    desk.kill(0, 4)
+    reading, before = desk.seal(1), keys_of(desk, 1)
+    said = desk.fly("--trust-clock", "--retire", typed, option).stdout
+    assert "RETIRED BUT SPEAKING: motes 1, 2, 3" in said and "--reinstate" in said
+    assert reading in desk.export()[0] and keys_of(desk, 1) == before
+    facts = desk.facts("--trust-clock", "--reinstate", "1-3,5", "--roll-call")
+    assert facts["complete"] and facts["roster"]["motes"] == 4 and facts["retired"] == 2
+    assert_goes_on(desk, 4)
+
+
+@pytest.mark.parametrize("are_heard", ["at once", "later"])
+def test_a_retired_mote_that_answers_keeps_its_roster_open(tmp_path: Path, monkeypatch, are_heard) -> None:
+    """Motes 0 to 2 are most of the first roster, which takes no account of the added mote."""
+    desk = deploy(tmp_path, monkeypatch, 5, holders=2)
+    desk.provision("--add", 1)
+    desk.start(5)
+    desk.apart = {0, 1, 2}
+    desk.fly(
+        "--trust-clock", "--roll-call", "--retire", "1,2", route=range(1 if are_heard == "at once" else 3, 6)
+    )
+    for _ in range(3):
+        desk.wait(2 * HOUR_S)
+        desk.fly("--trust-clock", route=[3, 4, 5])
+    if are_heard == "later":
+        desk.seal(0)
+        desk.fly("--trust-clock", route=range(1, 6))
+        desk.export()
+    assert desk.facts("--trust-clock", route=[3, 4, 5])["motes"]["current"] == 2 and record_of(desk).open
+    desk.kill(1, 2)
+    desk.fly("--trust-clock", "--retire", "1,2", route=[3, 4, 5])
+    assert not record_of(desk).open
