@@ -11,6 +11,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
+from tests.support.known import known_bug, promised
 
 WINDOW_HOURS = 3
 
@@ -71,14 +72,33 @@ def assert_goes_on(desk: Desk, motes: int) -> None:
 # Rosters
 
 
-@pytest.mark.parametrize("roll_calls", [1, 2])
-def test_a_roster_that_the_archive_never_made_does_not_pass_for_its_own(desk: Desk, roll_calls: int) -> None:
+def fork(desk: Desk) -> None:
+    """Mote 0 alone is told of a roster of motes 0 to 4, and the backup is then restored."""
     desk.apart, desk.frozen = {0}, {5}
-    with pytest.MonkeyPatch.context() as patch:  # only mote 0 is told
+    with pytest.MonkeyPatch.context() as patch:
         for mote in range(1, 5):
             patch.setattr(desk.hosts[mote].mote._visit_server._view, "take_roster_part", lambda _: None)
         desk.fly("--trust-clock", "--roll-call")
     restore(desk)
+
+
+@known_bug("A4")
+def test_motes_do_not_take_two_rosters_of_one_version_for_the_same(tmp_path: Path, monkeypatch) -> None:
+    """No flight meets mote 0, which the others' roster lacks."""
+    desk = deploy(tmp_path, monkeypatch, 6, holders=2)
+    fork(desk)
+    desk.frozen = {0}
+    desk.fly("--trust-clock", "--roll-call")
+    desk.frozen, desk.apart = set(), {0, 1, 2}
+    reading = desk.awake()[1].offer()
+    desk.wait(2.5 * HOUR_S)
+    with promised():
+        assert (reading, "sealed") not in desk.hosts[1].notices
+
+
+@pytest.mark.parametrize("roll_calls", [1, 2])
+def test_a_roster_that_the_archive_never_made_does_not_pass_for_its_own(desk: Desk, roll_calls: int) -> None:
+    fork(desk)
     for frozen in [{0}, {0, 5}][:roll_calls]:
         desk.frozen = frozen
         assert not desk.facts("--trust-clock", "--roll-call")["has_old_record"]
@@ -176,6 +196,19 @@ def test_a_backup_makes_no_key_again_after_one_was_made_by_a_fast_clock(desk: De
     desk.frozen = {4}
     key = desk.facts("--trust-clock", "--retire", 4, "--new-key")["key"]
     assert key["in_use"] == key["next"] and keys_of(desk, 0).isdisjoint(keys_of(desk, 4))
+
+
+@known_bug("A17")
+def test_a_backup_that_is_refused_does_not_make_the_true_archive_look_old(desk: Desk) -> None:
+    """It has by then given its own key to a wiped mote, which could not know better."""
+    desk.fly("--trust-clock", "--new-key")
+    desk.kill(0)
+    desk.wipe(0)
+    desk.start(0)
+    with pytest.raises(UserError, match="newest archive"):
+        desk.fly("--trust-clock", "--new-key", out="backup", route=[0, 1])
+    with promised():
+        assert not desk.facts("--trust-clock")["has_old_record"]
 
 
 def test_a_key_that_waits_is_not_put_to_use_once_a_mote_that_has_it_is_retired(desk: Desk) -> None:

@@ -266,3 +266,13 @@ def test_no_fault_between_sorties_hides_a_reading_or_writes_off_a_mote_that_answ
         desk.sealed = {reading: hour for at_s, reading, hour in seals if at_s <= last["at"] * HOUR_S}
         complete += "complete" in desk.verdicts()  # which fails if such an hour lacks one of those
     assert complete
+
+
+@pytest.mark.parametrize("route", [[0], THIRDS[2]], ids=["a mote that the first set", "other motes"])
+def test_a_flight_whose_sorties_had_different_clocks_covers_nothing(desk: Desk, route) -> None:
+    desk.fly()
+    desk.fly("--sortie", "first", "--trust-clock", route=THIRDS[0], lead_hours=5)
+    desk.wait(6 * HOUR_S)
+    last = desk.fly("--sortie", "last", "--trust-clock", route=route)
+    assert last.exit_code == 1 and "CLOCK IN DOUBT" in last.stdout and "complete" not in desk.verdicts()
+    assert desk.facts("--trust-clock")["complete"]

@@ -58,7 +58,7 @@ def facts_of(
     return {
         "flight": flight.number,
         "at": round(flight.at_s / HOUR_S, 6),
-        "is_dated": flight.clock.is_trusted,
+        "is_dated": flight.clock.is_trusted and not flight.has_two_clocks,
         "complete": not outcome.gaps,
         "gaps": outcome.gaps,
         "open_gaps": outcome.open_gaps,

@@ -117,7 +117,8 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
 
         show_progress(flight, survey.quorum, flight.fly_past(encounters, is_last), briefings())
         # With its clock in doubt or its archive old the flight can cover nothing, so it lands and says that.
-        if not is_last and check.is_trusted and not flight.has_met_a_newer_roster:
+        is_in_doubt = not check.is_trusted or flight.has_two_clocks
+        if not is_last and not is_in_doubt and not flight.has_met_a_newer_roster:
             kept = orders.roll_call, False, link.traffic, encounters.answered
             Paused(flight.pause(), link.now_s(), *kept).keep_in(archive)
             return {
@@ -190,6 +191,7 @@ def _clock_facts(flight: Flight, orders: Orders) -> dict[str, Any]:
         "motes": len(flight.clock.leads_s),
         "agreeing": len(flight.clock.agreeing),
         "median_lead_s": flight.clock.median_lead_s,
+        "sorties_differ": flight.clock.is_trusted and flight.has_two_clocks,
         "not_set": sorted(flight.without_time),
         "misdated_flights": flight.misdated,
     }
@@ -267,6 +269,12 @@ def _clock_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str
         f"{clock['agreeing']:,} of {clock['motes']:,} motes agree with the drone's clock, which is"
         f" {abs(lead_s) / HOUR_S:,.2f} hours {'ahead of' if lead_s > 0 else 'behind'} their median"
     )
+    if clock["sorties_differ"]:
+        yield (
+            "CLOCK IN DOUBT: the motes show that this sortie's clock is not that of an earlier one, so the"
+            " flight has no date and covers nothing; check the clock, and fly again with --trust-clock"
+        )
+        return
     if not facts["is_dated"]:
         yield f"CLOCK IN DOUBT: only {votes}"
         yield (

@@ -4,7 +4,7 @@ It may if its operator has confirmed it, or if most of the motes that it meets a
 once more than half of those that it could meet have agreed, and otherwise only when it has met its last.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from statistics import median_low
 
@@ -39,6 +39,18 @@ class ClockCheck:
     @property
     def do_most_agree(self) -> bool:
         return 2 * len(self.agreeing) > len(self.leads_s)
+
+    @property
+    def has_overruled(self) -> bool:
+        return bool(self.leads_s) and not self.do_most_agree
+
+    def differs_from_earlier(self, set_earlier: Collection[int], was_overruled: bool) -> bool:
+        """Whether it is another clock than an earlier sortie's. Most of the motes which that one set then
+        disagree with it. Or that one overruled the motes, and most of the others agree with this."""
+        set_by_it = self.leads_s.keys() & set_earlier
+        others = self.leads_s.keys() - set_by_it
+        is_upheld = 2 * len(others & self.agreeing) > len(others)
+        return 2 * len(set_by_it & self.agreeing) < len(set_by_it) or (was_overruled and is_upheld)
 
     @property
     def median_lead_s(self) -> float:

@@ -15,7 +15,7 @@ from typing import NamedTuple, Protocol, TypeVar
 
 from frostline.drone.archive import Archive, Health, HealthRow, MoteState
 from frostline.drone.clock_check import ClockCheck
-from frostline.drone.coverage import Cover
+from frostline.drone.coverage import Cover, date_of
 from frostline.drone.encounters import Encounters, Meet, in_turn
 from frostline.drone.fetch_policy import DEFAULT_POLICY, FETCH_ALL, NULL_VECTORS_ONLY, Fetcher, FetchPolicy
 from frostline.drone.incremental import HeardSoFar, IncrementalDecoder, VisitEnd
@@ -99,6 +99,7 @@ class PausedFlight(NamedTuple):
     newer_rosters: set[int]
     replaced: set[int]
     without_key: frozenset[int] = frozenset()
+    was_overruled: bool = False  # most motes of some sortie disagreed with its confirmed clock
 
 
 class FlightResult(NamedTuple):
@@ -132,6 +133,7 @@ class Flight:
         self.misdated: list[int] = []  # the earlier flights that were dated after this one
         self.without_time: set[int] = set()  # the motes that were met only while the clock was in doubt
         self._without_key: set[int] = set()  # of `answered`: those that may lack the newest
+        self._paused, self._set_before_s = paused, dict(self.rosters.set_s)
         self._is_dated = setup.clock is None
         self._survey = survey
         self._link = link
@@ -182,6 +184,15 @@ class Flight:
     def has_met_a_newer_roster(self) -> bool:
         """Then its record of rosters is an old copy, or was lost."""
         return self._context.has_old_record
+
+    @property
+    def has_two_clocks(self) -> bool:
+        """Whether its sorties' clocks differ. Then nobody knows when it took off."""
+        if not (paused := self._paused):
+            return False
+        set_s = self._set_before_s
+        set_earlier = {mote for mote in paused.answered if set_s.get(mote, 0) >= date_of(paused.at_s)}
+        return self.clock.differs_from_earlier(set_earlier, paused.was_overruled)
 
     @property
     def replaced(self) -> set[int]:
@@ -241,7 +252,7 @@ class Flight:
                 f"{why_old(self.newer_rosters)}, so the drone may neither call the roll nor change the key;"
                 f" {WAY_ON}"
             )
-        if not self.clock.is_trusted:  # it could not say when the old roster closed
+        if not self.clock.is_trusted or self.has_two_clocks:  # it could not say when the old roster closed
             return
         # One that lacks the key which now comes into use would be a member that is cut off.
         is_key_changing = self.rosters.next_key_epoch > self.rosters.key_epoch
@@ -269,11 +280,13 @@ class Flight:
             self._context.newer_rosters,
             self.replaced,
             frozenset(self._without_key),
+            self.clock.has_overruled or bool(self._paused and self._paused.was_overruled),
         )
 
     def land(self) -> FlightResult:
         self._finish_decoding()  # however the flight ended, since its cover counts on all that its rows give
         archive = self._archive
+        self._is_dated &= not self.has_two_clocks
         for mote, end in self.decoder.heard.items():  # a roster may have opened again since its visit
             if end and (doubted_s := self.rosters.doubted_until_s(mote)) > end.horizon_s:
                 self.decoder.end_visit(mote, end._replace(horizon_s=doubted_s))

@@ -235,7 +235,7 @@ class Rosters:
 
     def note_version(self, survey: Survey, mote: int, version: int, now_s: float | None) -> None:
         """The mote has said that this version is on its flash. No roster closes until the time is known."""
-        # Those met just after a presumed closing may make it certain, and it then dates from the last of them.
+        # Those met just after a presumed closing may make it certain. It then dates from the last of them.
         lately = [one for one in self.presumed_closed if (now_s or inf) <= (one.closed_s or 0) + _LATELY_S]
         for one in *self.open, *lately:
             may_move = mote in one.roster and mote not in one.moved and mote not in self.speaking
