@@ -499,7 +499,7 @@ def find_a_mote(setup: FlightSetup, link: RadioLink, encounters: Encounters, mot
 def why_old(motes: Collection[int]) -> str:
     if not motes:
         return "damage has taken the archive's record of rosters"
-    return f"mote {min(motes)} has a roster or a key that the archive never made"
+    return f"mote {min(motes)} has a newer roster or key than the drone's, or one that it never made"
 
 
 def _is_an_id(survey: Survey, mote: int) -> bool:
