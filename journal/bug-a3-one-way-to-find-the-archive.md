@@ -12,6 +12,7 @@ That of the readers took the first file that existed, and took no file to mean n
 **The fix.** `drone/whereabouts.py` has the one search. The same mistake was in `fly` too: with the card out it went on with a copy that had been left behind,
 and with `--out` at the card's empty place it began a second archive. So `archives.txt` now has the latest folder last, and that one must be in reach.
 `watch` also needs an archive that it was given or has once seen of a real survey. An old flight of a live mesh needs `--out`.
+A test of this fix found that it grounded one of two surveys whose files shared a folder, so each line of the note now marks its survey. Older lines count for any.
 
 **The tests.** `tests/device/test_one_archive.py`, from `test_readers_pass_over_the_archive_of_a_flight_that_heard_nobody` on,
 and `tests/live/test_flying.py::test_an_old_flight_makes_no_second_archive_and_a_card_that_is_out_is_told`.

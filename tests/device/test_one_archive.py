@@ -144,6 +144,25 @@ def test_readers_do_not_take_an_earlier_surveys_archive(desk: Desk, tmp_path: Pa
     assert_readers_see_flights(2)
 
 
+def test_two_surveys_files_may_share_a_folder(desk: Desk, tmp_path: Path, monkeypatch) -> None:
+    other = Desk(tmp_path / "other", monkeypatch, SIX)
+    other.provision()
+    other.start(*range(6))
+    other.survey = other.survey.rename("survey/other.toml")
+    desk.fly(out="north")
+    other.fly(out="south")
+    assert desk.facts(out=None)["flight"] == other.facts(out=None)["flight"] == 1
+
+
+def test_a_note_may_be_corrected_by_hand(desk: Desk) -> None:
+    desk.fly(out="card")
+    shutil.move("card", "survey/drone")
+    Path("survey/archives.txt").write_text("drone\n")
+    assert_readers_see_flights(1)
+    desk.fly(out=None)
+    assert len(Path("survey/archives.txt").read_text().splitlines()) == 1
+
+
 def test_watch_misses_an_archive_that_it_has_seen_though_none_is_noted(desk: Desk) -> None:
     desk.fly(out=None)
     Path("survey/archives.txt").unlink()

@@ -37,10 +37,10 @@ def delete_drone_folder(folder: Path, survey: Survey | None) -> None:
             folder.rmdir()
 
 
-def keep_note(home: Path, folder: Path) -> None:
+def keep_note(home: Path, survey: Survey, folder: Path) -> None:
     """The survey's file may be on a card that takes no writes, which is no reason to stay on the ground."""
     try:
-        note_folder(home, folder)
+        note_folder(home, survey, folder)
     except OSError as error:
         click.echo(
             f"frostline: cannot write {home / NOTE} ({error.strerror}), so keep giving --out", err=True

@@ -74,7 +74,7 @@ def fly_and_file(
     with open_for_flight(out / ARCHIVE, setup.survey) as archive:
         flight = Flight(setup, link, archive)
         if home:
-            keep_note(home, out)
+            keep_note(home, setup.survey, out)
         if retire:
             flight.retire(retire)
         visits = flight.fly(route.motes, to_the_end=roll_call)

@@ -105,7 +105,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             link.traffic.update(paused.traffic)
             encounters.answered |= paused.answered
         flight = Flight(setup, link, archive, paused and paused.flight)
-        keep_note(survey_path.parent, out)
+        keep_note(survey_path.parent, survey, out)
         take_off_s = flight.at_s  # which it loses if it lands undated
         if orders.retire:
             flight.retire(orders.retire)

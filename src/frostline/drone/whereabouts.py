@@ -12,7 +12,7 @@ from pathlib import Path
 
 from frostline.atomic_write import atomic_writes
 from frostline.drone.archive import ARCHIVE, open_archive
-from frostline.drone.archive_file import stamp_of
+from frostline.drone.archive_file import fingerprint_of, stamp_of
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import read_survey
@@ -33,7 +33,7 @@ def archive_at(given: str | Path) -> Path:
 
 def find_archive(home: Path, survey: Survey | None) -> Path:
     """`home` is the survey's folder. The file need not exist, but only if there is no sign of any flight."""
-    noted = _noted_folders(home)
+    noted = _noted_folders(home, survey)
     likely = [home / DRONE_FOLDER, home, *noted]
     if survey and survey.start_unix_s is not None:
         likely.append(Path(DRONE_FOLDER))  # where the guide of 0.2.0, which kept no note, had a real drone's
@@ -64,27 +64,37 @@ def folder_to_fly_with(home: Path, survey: Survey, out: Path | None) -> Path:
     """`out` is the operator's choice. The place of a card that is out must not get a second archive."""
     if out is None:
         return find_archive(home, survey).parent
-    if _noted_folders(home)[-1:] == [out.resolve()] and not _has_flights(out, None):
+    if _noted_folders(home, survey)[-1:] == [out.resolve()] and not _has_flights(out, None):
         raise _out_of_reach(home, out)
     return out
 
 
-def note_folder(home: Path, folder: Path) -> None:
-    noted, latest = _noted_folders(home), folder.resolve()
+def note_folder(home: Path, survey: Survey, folder: Path) -> None:
+    noted, latest = _read_note(home), (folder.resolve(), _mark_of(survey))
     if noted[-1:] != [latest]:
-        folders = *(one for one in noted if one != latest), latest
-        lines = "".join(f"{os.path.relpath(one, home.resolve())}\n" for one in folders)
+        kept = [entry for entry in noted if entry not in (latest, (latest[0], ""))]
+        lines = "".join(f"{os.path.relpath(one, home.resolve())}\t{mark}\n" for one, mark in [*kept, latest])
         with atomic_writes() as draft, draft(home / NOTE).open("wb") as file:
             file.write(os.fsencode(lines))
             file.flush()
             os.fsync(file)  # or a power cut could leave an empty note
 
 
-def _noted_folders(home: Path) -> list[Path]:
-    """The note has them relative to `home`, so that the two can be moved together."""
+def _noted_folders(home: Path, survey: Survey | None) -> list[Path]:
+    """Several surveys' files may share `home`. A line without a mark may be any survey's."""
+    return [folder for folder, mark in _read_note(home) if not survey or mark in ("", _mark_of(survey))]
+
+
+def _mark_of(survey: Survey) -> str:
+    return fingerprint_of(survey)[:8].hex()
+
+
+def _read_note(home: Path) -> list[tuple[Path, str]]:
+    """Each folder, and its survey's mark. They are relative to `home`, so that all can be moved together."""
     note = home / NOTE
     lines = os.fsdecode(note.read_bytes()).splitlines() if note.is_file() else []
-    return [(home / line).resolve() for line in lines if line]
+    entries = (line.partition("\t") for line in lines if line)
+    return [((home / folder).resolve(), mark) for folder, _, mark in entries]
 
 
 def _survey_in(path: Path) -> Survey:
@@ -109,7 +119,8 @@ def _had_flights(path: Path, _stamp: object, survey: Survey | None) -> bool:
 
 def _out_of_reach(home: Path, folder: Path) -> UserError:
     return UserError(
-        f"this survey's archive was in {folder}, and is there no longer; give its folder as --out of `fly`,"
+        f"this survey's archive was in {folder}, and is there no longer; give its folder as --out of `fly`"
+        f" or in its line of {NOTE},"
         " name it to any other command, or put it back."
         f" If it is lost, and every backup too, delete {home / NOTE} to begin another"
     )
