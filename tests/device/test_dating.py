@@ -168,3 +168,12 @@ def test_a_reading_that_may_have_waited_out_a_long_pause_is_refused_and_a_new_on
             "pending",
             2,
         )
+
+
+def test_a_clock_before_the_surveys_start_is_a_trouble(
+    idle_daemon: daemon.Daemon, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with running(idle_daemon):
+        assert not Sensor(tmp_path / "s").status()["troubles"]
+        monkeypatch.setattr(time, "time", lambda: 0.0)
+        assert "before the survey's start" in Sensor(tmp_path / "s").status()["troubles"][0]
