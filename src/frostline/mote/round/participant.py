@@ -6,15 +6,16 @@ which codewords were stored, so the next boot cannot vote for them.
 """
 
 from enum import Enum, auto
+from functools import partial
 
 from frostline.formats.batch import BatchName, pack_batch
 from frostline.formats.frames import FULL_SHARE, Assignment, Decision, Outcome, RoundName, TreeBeacon, Vote
-from frostline.formats.records import ReadingState
-from frostline.formats.survey import MoteConfig
+from frostline.formats.survey import HOUR_S, MoteConfig
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.events import RoundEnded, Telemetry
+from frostline.mote.events import RoundEnded, Telemetry, TwinFound
 from frostline.mote.repair.freshness import Freshness
 from frostline.mote.source import Source
+from frostline.mote.storage.flash import succeeds
 from frostline.mote.storage.index import OwnReading
 from frostline.mote.storage.store import Store
 from frostline.mote.time.clock import NEVER
@@ -23,7 +24,7 @@ from frostline.mote.time.clock import NEVER
 class Role(Enum):
     """What a mote does for one round."""
 
-    RELAY_ONLY = auto()  # it is of another stripe, and stores nothing
+    RELAY_ONLY = auto()  # it is of another stripe, or its flash is failing, and it stores nothing
     NON_VOTING = auto()  # it stores codewords, but is not on the round's roster
     MEMBER = auto()
 
@@ -50,6 +51,7 @@ class Participant:
         self.joined_s = self.clock.monotonic_s
         self.joined_after_s = self.clock.visited_s  # by true time
         self.missed_something = False  # so that it should ask its neighbours for codewords
+        self.has_flash = True  # that worked when it reported
         self._shape = shape
         self._store = store
         self._freshness = freshness
@@ -61,6 +63,8 @@ class Participant:
         self._held_back = 0
         self._assignment: Assignment | None = None
         self._assigned = NEVER  # the timestamp of this round's codewords
+        self._accepted = 0  # readings, since the assignment's `previous` round
+        self._follows_previous: bool | None = None  # whether its last vote was in that; None until it votes
         self._room = 0  # for codewords
         self._stored = 0  # the batches of which a codeword has been written
 
@@ -71,8 +75,10 @@ class Participant:
     # Reporting
 
     def take_role(self) -> None:
+        """A mote whose flash is failing says so now, so that the root reckons without it."""
+        self.has_flash = self._store.works()
         self._membership = self._freshness.membership_in(self.name.nonce, self._membership.roster_version)
-        if self.stripe == self.config.stripe:
+        if self.stripe == self.config.stripe and self.has_flash:
             self.role = Role.MEMBER if self._membership.is_member else Role.NON_VOTING
 
     @property
@@ -80,8 +86,15 @@ class Participant:
         """Whether it is a member that has just booted or rejoined, and so must hear the decision."""
         return self.role is Role.MEMBER and self._freshness.awaits_continuity
 
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether it is a member that may have lost a later roster than the round's."""
+        return self.role is Role.MEMBER and self._freshness.roster.is_in_doubt
+
     def choose_readings(self) -> tuple[list[OwnReading], int]:
         """Its own readings for this round, and the size of its backlog."""
+        if not self.has_flash:  # it could not note their seal
+            return [], 0
         last = self._last
         # Where rounds lag, an abort means only that a branch was lost, and the oldest readings cannot wait.
         is_retry = last and last.outcome == Outcome.ABORTED and (last.is_fading or last.age_min_s)
@@ -91,6 +104,13 @@ class Participant:
             self._sent = [one for one in self._sent if self.clock.age_s(one.created) >= last.age_min_s]
         self._held_back = max(len(self._store.pending) - len(self._sent), 0)
         return self._sent, backlog
+
+    def oldest_sent_s(self) -> float:
+        return max(map(self._source.age_max_s, self._sent), default=0)
+
+    @property
+    def serial(self) -> int:
+        return self._store.serial
 
     # Preparing
 
@@ -102,7 +122,15 @@ class Participant:
         if assignment.can_seal:
             self._note_previous(assignment.previous)
 
+    def note_twin(self) -> None:
+        """This mote's id was in the round twice. Soon after a boot, both may have been this device."""
+        if self.joined_s - self._store.booted_s > HOUR_S:
+            self._telemetry.report(TwinFound(self.name.nonce))
+            succeeds(self._store.disown)
+
     def _note_previous(self, previous: int) -> None:
+        accepted = self._source.take_count(self.stripe)
+        self._accepted = accepted if self._freshness.last_round_of(self.stripe) == previous else 0
         if self.role is Role.RELAY_ONLY:
             self._freshness.note_relayed(self.name.nonce)
             return
@@ -127,9 +155,13 @@ class Participant:
 
     def vote(self) -> Vote:
         """What this mote alone may be counted for. That is nothing until its flash is synced."""
+        return self._vote_for_codewords()._replace(accepted=self._accepted)
+
+    def _vote_for_codewords(self) -> Vote:
         assert self._assignment
         if not self._assignment.can_seal or self.role is Role.RELAY_ONLY:
             return Vote()
+        self._follows_previous = self._store.last_vote == self._assignment.previous
         is_witness = self._freshness.note_vote(self._membership, self._assignment.previous)
         if not self._freshness.make_durable():
             return Vote()
@@ -142,7 +174,7 @@ class Participant:
     # Committing
 
     def take_decision(self, decision: Decision, passed: list[OwnReading]) -> None:
-        """Put the outcome on flash, and seal the own readings that `passed`. May raise OSError."""
+        """Put the outcome on flash, and seal the own readings that `passed`."""
         assignment = self._assignment
         holds_all = decision.follows_votes and not decision.sealed & ~self._stored
         if assignment and assignment.can_seal and self.role is not Role.RELAY_ONLY:
@@ -152,8 +184,10 @@ class Participant:
             for reading in self._sent if decision.outcome == Outcome.SEALED else passed:
                 reading.was_sent = True
             sealed = passed if decision.sealed else []
-            self._store.set_outcome(self.name, decision.sealed)
-            self._source.finalise(sealed, ReadingState.SEALED)
+            # To a mote that did not vote in `previous`, those readings may be older than its own last round.
+            accepted = None if self._follows_previous is None else decision.accepted * self._follows_previous
+            succeeds(partial(self._store.set_outcome, self.name, decision.sealed, decision.serial, accepted))
+            self._source.seal(sealed)
             if decision.proves_continuity:
                 self._freshness.confirm_continuity(self.name.nonce, holds_all)
         if decision.outcome != Outcome.PARENT_LOST:

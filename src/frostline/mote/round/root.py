@@ -37,10 +37,12 @@ class SealRule(NamedTuple):
     def blind_max(self, indexed: int, motes_per_row: int) -> int:
         return self.strategy.blind_max(indexed, self.shape, motes_per_row)
 
-    def votes_needed(self, assignment: Assignment, spare: int, non_voting: int) -> int:
+    def votes_needed(self, assignment: Assignment, spare: int, non_voting: int, in_doubt: int = 0) -> int:
         members, in_service = self.electorate
         blind = self.blind_max(assignment.indexed, assignment.motes_per_row)
-        return backed_needed(in_service, members, self.quorum, blind, self.holders, spare, non_voting)
+        return backed_needed(
+            in_service, members, self.quorum, blind, self.holders, spare, non_voting, in_doubt
+        )
 
     def cannot_seal(self, assignment: Assignment, lost: int) -> bool:
         """Whether the loss of so many votes leaves too few, in a round that set out to seal something."""
@@ -72,7 +74,7 @@ class Root:
         rule = self._rule
         report = self._report
         indexed = max(report.indexed, 1)
-        blind_allowed = rule.quorum - 1 - (rule.electorate.members - report.members)
+        blind_allowed = rule.quorum - 1 - (rule.electorate.members - report.members + report.uncounted)
         motes_per_row = self._motes_per_row(indexed, blind_allowed)
         can_seal = self._has_enough_members() and rule.blind_max(indexed, motes_per_row) <= blind_allowed
         is_suddenly_costly = 2 * motes_per_row < self._last.motes_per_row
@@ -89,6 +91,7 @@ class Root:
             slot_steps=self._pacing.slot_steps(),
             max_age_hours=report.max_age_hours,
             is_fading=report.is_fading,
+            twin=report.twin,
         )
 
     def _has_enough_members(self) -> bool:
@@ -97,9 +100,10 @@ class Root:
             return False
         non_voting = self._report.indexed - self._report.members
         spare = self._rule.spare_holders
-        return self._report.members >= fewest_holders(
-            in_service, members, self._rule.holders, spare, non_voting
+        holders = fewest_holders(
+            in_service, members, self._rule.holders, spare, non_voting, self._report.in_doubt
         )
+        return self._report.members - self._report.uncounted >= holders
 
     def _motes_per_row(self, indexed: int, blind_allowed: int) -> int:
         """In trouble more motes may fail unnoticed, but not so many as would double the rank to send."""
@@ -123,7 +127,7 @@ class Root:
         absent = max(1 - self._report.members / max(self._rule.electorate.members, 1), 0)
         decision = Decision(Outcome.ABORTED, starved=self._last.starved, is_fading=self._report.is_fading)
         decision = self._pacing.after_abort(decision, absent)
-        self._explain(decision, Obstacle.TOO_FEW_MOTES, 0, 0)
+        self._explain(decision, self._shortage(), 0, 0)
         return decision
 
     def decision(self, assignment: Assignment, count: VoteCount, took_s: float) -> Decision:
@@ -137,20 +141,30 @@ class Root:
             motes_per_row=assignment.motes_per_row,
             is_fading=assignment.is_fading,
             absent=self._absent,
+            serial=self._report.serial + 1,
+            accepted=count.accepted,
         )
         if assignment.can_seal:
-            needed = self._rule.votes_needed(assignment, self._rule.spare_holders, count.non_voting)
+            spare = self._rule.spare_holders
+            needed = self._rule.votes_needed(assignment, spare, count.non_voting, self._report.in_doubt)
+            needed += self._report.uncounted
             passed = sum(1 << number for number, votes in enumerate(count.backed) if votes >= needed)
             decision = decision._replace(outcome=Outcome.SEALED, passed=passed)
             self._explain(decision, self._obstacle(assignment, passed), min(count.backed, default=0), needed)
         else:
-            self._explain(decision, Obstacle.TOO_FEW_MOTES, 0, 0)
+            self._explain(decision, self._shortage(), 0, 0)
         return self._pacing.after_votes(decision, assignment, count.backed, took_s)
 
     def _witnesses_needed(self) -> int:
         """A witness that no round came before is a first image, and a quorum of those may be copies."""
         most = 0 if self._previous else self._rule.electorate.members // 2 + 1
-        return max(self._rule.quorum, most)
+        return max(self._rule.quorum, most) + self._report.uncounted
+
+    def _shortage(self) -> Obstacle:
+        """Why a round did not set out to seal."""
+        half = self._rule.electorate.members // 2
+        is_for_doubt = self._report.members - self._report.in_doubt <= half < self._report.members
+        return Obstacle.ROSTER_IN_DOUBT if is_for_doubt else Obstacle.TOO_FEW_MOTES
 
     def _obstacle(self, assignment: Assignment, passed: int) -> Obstacle:
         if passed != assignment.every_batch:
