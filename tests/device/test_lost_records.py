@@ -175,6 +175,18 @@ def test_a_recovery_gives_the_key_only_to_the_motes_that_are_named(desk: Desk, m
     assert keys_of(desk, 6) == keys_of(desk, 0)
 
 
+def test_a_new_archive_allows_a_clock_no_more_drift_than_since_it_was_set(
+    tmp_path: Path, monkeypatch
+) -> None:
+    desk = Desk(tmp_path, monkeypatch)
+    desk.provision()
+    desk.until(1_000)  # 100 ppm of which is 0.1 hours
+    desk.start(*range(6))
+    desk.fly()
+    lose(desk)
+    assert not desk.facts(lead_hours=0.05)["is_dated"] and abs(desk.error_s(0)) < 60
+
+
 def test_an_archive_that_has_lost_its_record_to_damage_must_recover(desk: Desk) -> None:
     path = desk.folder / "drone" / "archive.sqlite"
     path.write_bytes(path.read_bytes().replace(b'"standing"', b'"stending"'))

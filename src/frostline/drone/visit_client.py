@@ -177,6 +177,7 @@ class VisitClient:
         is_believed = not rosters.is_shut_out(self.mote)
         if is_believed:
             self._note_report()
+            yield from self._compare_clocks()
         check = context.backup_check if is_believed else None
         if check and self.report.roster_version > rosters.standing.version:
             check.sound.discard(self.mote)
@@ -195,23 +196,35 @@ class VisitClient:
         sync = visit.TimeSync(*bracket_s, admitted, expected)
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = context.clock.is_trusted
+        # If it missed the last visit, the drone met another device then, though the two may share a life.
+        if has_missed_a_visit := self.freshness.visited_s + _PROMPT_S < rosters.set_s.get(self.mote, 0):
+            context.replaced.add(self.mote)
         if self.was_told_time and self.report.life:
             rosters.set_s[self.mote] = sync.earliest_s
         now_s = context.trusted_now_s()
         if not is_strange:
             rosters.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
-        replaced_s = rosters.note_life(self.mote, self.report.life, now_s)
+        replaced_s = rosters.note_life(self.mote, self.report.life, now_s, has_missed_a_visit)
         self.horizon_s = inf if is_strange else max(rosters.horizon_s(self.mote, self.freshness), replaced_s)
 
     def _note_report(self) -> None:
-        """What the opening shows of the drone's own clock and record."""
+        """What the opening shows of the drone's own record."""
         context, report = self._context, self.report
-        if report.has_health:
-            context.clock.hear(self.mote, report.wall_s, *self._bracket_s)
         if report.roster_version > context.rosters.standing.version and not context.backup_check:
             context.newer_rosters.add(self.mote)
         if context.rosters.lives.get(self.mote, report.life) != report.life:
             context.replaced.add(self.mote)
+
+    def _compare_clocks(self) -> Dialogue[None]:
+        """A record that was lost or restored does not know when the mote was last set, so the mote is asked."""
+        clock, clocks_s = self._context.clock, (self.report.wall_s, *self._bracket_s)
+        if self.report.has_health:
+            set_s = 0
+            if clock.agrees_only_by_drift(self.mote, *clocks_s):
+                set_s = (
+                    yield from self._ask(visit.FreshnessRequest(is_early=True), FreshnessReport)
+                ).visited_s
+            clock.hear(self.mote, *clocks_s, set_s)
 
     def _check_record(self, check: BackupCheck | None) -> Dialogue[None]:
         if check and self.mote not in check.sound:

@@ -117,9 +117,9 @@ class ReadingsRequest(NamedTuple):
 
 
 class FreshnessRequest(NamedTuple):
-    """Asked once, after the data, so that no earlier `FreshnessReport` can pass for the reply."""
+    """Asked once after the data, so that no earlier `FreshnessReport` can pass for the reply."""
 
-    unused: int = 0
+    is_early: int = 0  # which makes it another request, to be asked before the mote is told the time
 
 
 class HealthRequest(NamedTuple):
@@ -204,7 +204,8 @@ class FreshnessReport(NamedTuple):
     open_tick: int  # with the nonce, that round's name
     open_nonce: int
     pending: int  # its own readings that await a seal
-    digests: bytes
+    visited_s: int = 0  # the earliest true time of its last visit before this one
+    digests: bytes = b""
 
 
 class Data(NamedTuple):
