@@ -216,7 +216,7 @@ class VisitClient:
             context.replaced.add(self.mote)
 
     def _compare_clocks(self) -> Dialogue[None]:
-        """A record that was lost or restored does not know when the mote was last set, so the mote is asked."""
+        """A record that was lost or restored does not know when the mote was last set. The mote does."""
         clock, clocks_s = self._context.clock, (self.report.wall_s, *self._bracket_s)
         if self.report.has_health:
             set_s = 0
