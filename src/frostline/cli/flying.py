@@ -81,9 +81,8 @@ def fly_and_file(
         setup = setup._replace(positions_m=positions_m, geography=geography)
         flight = Flight(setup, link, archive)
         if home:
-            keep_note(home, out)
-        if retire:
-            flight.retire(retire)
+            keep_note(home, setup.survey, out)
+        flight.retire(retire)
         visits = flight.fly(route.motes, to_the_end=roll_call)
         show_progress(flight, quorum, visits, flight.call_roll() if roll_call else ())
         outcome = flight.land()

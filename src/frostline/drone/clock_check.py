@@ -4,7 +4,7 @@ It may if its operator has confirmed it, or if most of the motes that it meets a
 once more than half of those that it could meet have agreed, and otherwise only when it has met its last.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from statistics import median_low
 
@@ -22,13 +22,19 @@ class ClockCheck:
     leads_s: dict[int, float] = field(default_factory=dict)  # by mote: of the drone's clock on that mote's
     agreeing: set[int] = field(default_factory=set)
 
-    def hear(self, mote: int, wall_s: float, earliest_s: float, latest_s: float) -> None:
-        """The mote's clock showed `wall_s` while the drone's was between the other two."""
+    def agrees_only_by_drift(self, mote: int, wall_s: float, earliest_s: float, latest_s: float) -> bool:
+        """Whether its vote, which is yet to be heard, turns on when it was last set."""
+        off_s = abs(_lead_s(wall_s, earliest_s, latest_s))
+        return mote not in self.leads_s and _AGREES_WITHIN_S < off_s <= self._allowed_s(mote, earliest_s, 0)
+
+    def hear(self, mote: int, wall_s: float, earliest_s: float, latest_s: float, set_s: int = 0) -> None:
+        """The mote's clock showed `wall_s` while the drone's was between the next two. It may know of a later
+        setting than the record does."""
         if mote in self.leads_s:  # the drone may have set it since
             return
-        self.leads_s[mote] = lead_s = min(max(wall_s, earliest_s), latest_s) - wall_s
-        allowed_s = _AGREES_WITHIN_S + _DRIFT_MAX * max(earliest_s - self.set_s.get(mote, 0), 0)
-        if wall_s and abs(lead_s) <= allowed_s:  # 0 stands for any time before the survey
+        self.leads_s[mote] = lead_s = _lead_s(wall_s, earliest_s, latest_s)
+        # 0 stands for any time before the survey.
+        if wall_s and abs(lead_s) <= self._allowed_s(mote, earliest_s, set_s):
             self.agreeing.add(mote)
         self.is_trusted |= 2 * len(self.agreeing) > self.motes
 
@@ -41,5 +47,24 @@ class ClockCheck:
         return 2 * len(self.agreeing) > len(self.leads_s)
 
     @property
+    def has_overruled(self) -> bool:
+        return bool(self.leads_s) and not self.do_most_agree
+
+    def differs_from_earlier(self, set_earlier: Collection[int], was_overruled: bool) -> bool:
+        """Whether it is another clock than an earlier sortie's. Most of the motes which that one set then
+        disagree with it. Or that one overruled the motes, and most of the others agree with this."""
+        set_by_it = self.leads_s.keys() & set_earlier
+        others = self.leads_s.keys() - set_by_it
+        is_upheld = 2 * len(others & self.agreeing) > len(others)
+        return 2 * len(set_by_it & self.agreeing) < len(set_by_it) or (was_overruled and is_upheld)
+
+    @property
     def median_lead_s(self) -> float:
         return median_low(self.leads_s.values() or [0.0])
+
+    def _allowed_s(self, mote: int, now_s: float, set_s: int) -> float:
+        return _AGREES_WITHIN_S + _DRIFT_MAX * max(now_s - max(self.set_s.get(mote, 0), set_s), 0)
+
+
+def _lead_s(wall_s: float, earliest_s: float, latest_s: float) -> float:
+    return min(max(wall_s, earliest_s), latest_s) - wall_s

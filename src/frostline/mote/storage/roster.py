@@ -166,6 +166,7 @@ class RosterStore:
         config = self._config
         self.is_as_visit_found_it = False
         self.version = roster.version
+        self.digest = digest_of(parts_of(roster))
         self._store.roster_version = max(self._store.roster_version, roster.version)
         self.is_member = config.mote in roster
         self.stripe_sizes = stripe_sizes(config.mesh_key, config.stripes, roster.members)
