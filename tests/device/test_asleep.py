@@ -30,6 +30,20 @@ def seal(bench: SleepingBench, motes: range | list[int], text: str) -> dict[str,
     return {readings[mote]: payloads[mote] for mote in motes}
 
 
+def in_the_first_round(bench: SleepingBench, count: int) -> list[int]:
+    """So many motes that heard its decision. No mote expects that round, and one that misses it is behind."""
+
+    def heard() -> list[int]:
+        ends = [
+            re.findall(r"hour (\S+): RoundEnded: round (\d+), outcome SEALED", bench.log(m)) for m in range(6)
+        ]
+        _, first = min(((float(hour), name) for some in ends for hour, name in some), default=(0, ""))
+        return [mote for mote, some in enumerate(ends) if first in [name for _, name in some]]
+
+    wait_until(lambda: len(heard()) >= count, "the first round has ended")
+    return heard()[:count]
+
+
 def exported(folder: Path) -> dict[str, bytes]:
     frostline("export", folder / "drone/archive.sqlite", "--out", folder / "exports")
     rows = list(rows_of(folder / "exports/readings.csv"))
@@ -39,7 +53,7 @@ def exported(folder: Path) -> dict[str, bytes]:
 
 def test_six_daemons_go_from_a_new_survey_to_its_export_and_sleep_over_99_percent(tmp_path: Path) -> None:
     with SleepingBench(tmp_path) as bench:
-        bench.start(*range(6))
+        bench.deploy(*range(6))
         sealed = seal(bench, range(6), "frost")
 
         outlived = bench.sensor(3).submit(b"before the kill")
@@ -84,12 +98,14 @@ def test_readings_wait_for_coprocessors_that_are_down(tmp_path: Path) -> None:
 
 def test_sorties_make_one_quorum_and_one_roll_call_over_coprocessors(tmp_path: Path) -> None:
     with SleepingBench(tmp_path) as bench:
-        bench.start(*range(6))
+        bench.deploy(*range(6))
         sealed = seal(bench, [0], "frost")
-        bench.kill(3, 4, 5)
+        near = in_the_first_round(bench, 3)
+        far = [mote for mote in range(6) if mote not in near]
+        bench.kill(*far)
         assert bench.fly(tmp_path / "drone", "--sortie", "first", "--roll-call")["met"] == 3
-        bench.kill(0, 1, 2)
-        bench.start(3, 4)
+        bench.kill(*near)
+        bench.start(*far[:2])
         last = bench.fly(tmp_path / "drone", "--sortie", "last")
     assert last["complete"] and exported(tmp_path) == sealed
     assert (last["flight"], last["roster"]) == (0, {"version": 1, "motes": 5, "called": True})

@@ -58,12 +58,15 @@ class Bench:
 
     def start(self, *motes: int) -> None:
         """Returns once each of them answers its sensor."""
+        self._launch(motes)
+        wait_until(lambda: all(map(self._answers, motes)), "the daemons answer")
+
+    def _launch(self, motes: Iterable[int]) -> None:
         for mote in motes:
             command = [*self.launcher, PROGRAM, "mote", self.folder(mote), "--radio", self.radio]
             daemon = self.daemons[mote] = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
             lines = self._logs.setdefault(mote, [])
             threading.Thread(target=_collect, args=(daemon, lines), daemon=True).start()
-        wait_until(lambda: all(map(self._answers, motes)), "the daemons answer")
 
     def kill(self, *motes: int) -> None:
         for mote in motes:

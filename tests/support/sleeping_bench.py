@@ -1,6 +1,7 @@
 """A bench of real daemons whose radios are the emulated co-processors of `frostline radios`."""
 
 import json
+import signal
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -31,6 +32,17 @@ class SleepingBench(Bench):
         command = [PROGRAM, "radios", self.survey, "--socket", self.socket, "--json"]
         self.radios = subprocess.Popen(command, stdout=subprocess.PIPE)
         wait_until(self.socket.exists, "the radios listen")
+
+    def deploy(self, *motes: int) -> None:
+        """Switch them on all at once, as the guide asks, since one that misses the first round is behind.
+
+        A second between two daemons' starts is a quarter of an hour, so the radios wait for the last.
+        """
+        self.radios.send_signal(signal.SIGSTOP)
+        self._launch(motes)
+        wait_until(lambda: all(self.sensor(mote).socket.exists() for mote in motes), "the daemons listen")
+        self.radios.send_signal(signal.SIGCONT)
+        wait_until(lambda: all(map(self._answers, motes)), "the daemons answer")
 
     def kill_radios(self) -> None:
         with self.radios:
