@@ -18,8 +18,8 @@ from frostline.device.sensor import NotAccepted
 from frostline.errors import UserError
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.ports import ReadingEvent
-from tests.support.bench import Bench
-from tests.support.commands import frostline
+from tests.support.bench import PATIENCE_S, Bench
+from tests.support.commands import assert_one_line, frostline, program
 
 
 @pytest.fixture
@@ -146,3 +146,13 @@ def test_a_daemon_that_cannot_read_its_fates_calls_none_unknown(bench: Bench) ->
     with pytest.raises(UserError, match=r"fates\.txt cannot be read"):
         bench.sensor(0).fate("0-000000-0")
     assert "fates.txt cannot be read" in bench.sensor(0).status()["troubles"][0]
+
+
+def test_the_first_image_is_not_taken_for_the_flash(bench: Bench) -> None:
+    image = bench.folder(0) / "first-flash.img"
+    before = image.read_bytes()
+    done = program("mote", bench.folder(0), "--radio", bench.radio, "--flash", image, timeout=PATIENCE_S)
+    assert_one_line(done, "cannot be the flash, as the daemon deletes that file; leave --flash out")
+    assert image.read_bytes() == before
+    bench.start(0)
+    assert are_pending_after_a_restart(bench, bench.sensor(0).submit(b"frost"))

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import sys
 from collections import deque
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
@@ -54,14 +55,19 @@ def run_daemon(
     if battery:
         check_battery(battery)
     socket_path = socket_path or folder.socket
+    if flash_path and flash_path.resolve() in (folder.first_image.resolve(), folder.fates.resolve()):
+        raise UserError(f"{flash_path} cannot be the flash, as the daemon deletes that file; leave --flash out")
     with ExitStack() as stack:
         stack.callback(os.close, open_locked(path, os.O_RDONLY, "another daemon; stop that one first"))
         flash = stack.enter_context(closing(open_flash(flash_path or folder.flash)))
         listener = stack.enter_context(listen_at(socket_path))
         stack.callback(socket_path.unlink, missing_ok=True)
         try:
+            if not folder.first_image.exists():
+                flash.skip_bad_blocks()
             prepare_flash(flash, settings.config, folder.first_image)
-            flash.check()
+            if not flash.is_partial:
+                flash.check()
             daemon = Daemon(settings, flash, open_radio, listener, Fates(folder.fates), battery)
         except OSError as error:
             if not flash.last_error:
@@ -136,6 +142,9 @@ class Daemon:
     def _tend(self) -> None:
         self._host.later(_TEND_EVERY_REAL_S, self._tend)
         mote = self._mote
+        if self._flash.is_whole_again():
+            _log.warning("all of the flash can be read again, so the daemon starts anew")
+            os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
         # The clock was set back, and the mote's deadline would otherwise be that much later.
         if (clock_s := self._clock.now_s()) < mote.clock.hardware_s - 1:
             mote.handle_timer(clock_s)
@@ -191,6 +200,8 @@ class Daemon:
         try:
             if self._mote.source.is_pending(reading):
                 return {"state": "pending"}
+            if self._flash.is_partial:  # it may be in the part that cannot be read
+                self._flash.check()
         except OSError:
             return {"error": f"the flash failed: {self._flash.last_error}; ask again later"}
         return {"state": "unknown"} if self._fates.is_read else {"error": self._fates.trouble}

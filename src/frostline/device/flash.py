@@ -9,13 +9,15 @@ import struct
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from math import inf
 from pathlib import Path
 
 from frostline.device.files import OWNER_ONLY, is_private, open_locked, sync_folder
 from frostline.errors import UserError
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
-from frostline.mote.storage.log import records_in
+from frostline.mote.storage.flash import succeeds
+from frostline.mote.storage.log import BLOCKS, FlashLog, records_in
 
 ERASED = b"\xff"
 
@@ -26,6 +28,7 @@ _MTD_INFO = struct.Struct("BIIIIIQ")  # type, flags, size, erase size, write siz
 _MTD_BIT_WRITEABLE = 0x800
 
 _COMPLAIN_EVERY_S = 60.0
+_READS_MAX = 3  # of a block at the start, before the mote goes without it
 
 _log = logging.getLogger("frostline.mote")
 
@@ -50,11 +53,13 @@ class ImageFlash:
 
 
 class _Device:
-    """What the two kinds share: the locked descriptor, and saying so when it fails."""
+    """What the two kinds share: the locked descriptor, saying so when it fails, and bad blocks."""
 
     def __init__(self, path: Path, descriptor: int) -> None:
         self.path = path
         self.last_error = ""  # since the daemon started
+        self.is_partial = False  # a part of the log may be in `_bad_blocks`, so nothing may be written
+        self._bad_blocks: set[int] = set()  # they read as zeros, until they are written whole
         self._descriptor = descriptor
         self._complained_s = -inf
 
@@ -62,9 +67,44 @@ class _Device:
         os.close(self._descriptor)
 
     def check(self) -> None:
-        """Raise `OSError` if it is no longer the flash that was opened. A chip always is."""
+        """Raise `OSError` if it must not be written."""
+        if self.is_partial:
+            with self._doing("use"):
+                raise OSError(
+                    errno.EIO,
+                    f"block {min(self._bad_blocks)} cannot be read; to go on without it, stop the daemon and"
+                    f" give it a copy made by `dd bs={BLOCK_BYTES} count={BLOCKS} conv=noerror,sync`",
+                )
+
+    def skip_bad_blocks(self) -> None:
+        """Take blocks that cannot be read for lost, so that the mote boots and gives the drone the rest.
+
+        They may yet be read, so the log must not go on without them: it would drop what they hold.
+        """
+        self._bad_blocks = {block for block in range(BLOCKS) if not self._can_read(block)}
+        if self._bad_blocks:
+            log = FlashLog(ImageFlash(self._read(0, FLASH_BYTES)))
+            if not list(log.replay()):
+                raise OSError(errno.EIO, self.last_error)
+            self.is_partial = log.damaged
+
+    def is_whole_again(self) -> bool:
+        """Whether it `is_partial`, and a boot would now find it otherwise."""
+        return self.is_partial and all(map(self._can_read, self._bad_blocks))
+
+    def _can_read(self, block: int) -> bool:
+        return succeeds(partial(self._read_device, block * BLOCK_BYTES, BLOCK_BYTES), _READS_MAX)
 
     def _read(self, offset: int, size: int) -> bytes:
+        if self._bad_blocks.isdisjoint(blocks := _blocks_of(offset, size)):
+            return self._read_device(offset, size)
+        held = [
+            bytes(BLOCK_BYTES) if one in self._bad_blocks else self._read(one * BLOCK_BYTES, BLOCK_BYTES)
+            for one in blocks
+        ]
+        return b"".join(held)[offset % BLOCK_BYTES :][:size]
+
+    def _read_device(self, offset: int, size: int) -> bytes:
         with self._doing("read"):
             if len(data := os.pread(self._descriptor, size, offset)) < size:
                 raise OSError(errno.EIO, "it has become too short")
@@ -120,15 +160,18 @@ class MtdFlash(_Device):
         return self._read(offset, size)
 
     def program(self, offset: int, data: bytes) -> None:
+        self.check()
         expected = _programmed(self.read(offset, len(data)), data)
         with self._doing("program"):
             self._write(offset, expected)
             self._verify(offset, expected)
 
     def erase(self, block: int) -> None:
+        self.check()
         with self._doing("erase"):
             fcntl.ioctl(self._descriptor, _MEMERASE, struct.pack("II", block * BLOCK_BYTES, BLOCK_BYTES))
             self._verify(block * BLOCK_BYTES, ERASED * BLOCK_BYTES)
+        self._bad_blocks.discard(block)
 
     def sync(self) -> None:
         pass
@@ -171,6 +214,7 @@ class FileFlash(_Device):
 
     def check(self) -> None:
         """It also shuts other users out, so call it only once the file is known to be this mote's flash."""
+        super().check()
         with self._doing("use"):
             self._keep_private()
             self._check_same_file()
@@ -201,6 +245,7 @@ class FileFlash(_Device):
                 self._known[number] = block
                 self._half_written.add(number)
                 self._write(number * BLOCK_BYTES, block)
+                self._bad_blocks.discard(number)
             self._changed_ns = os.fstat(self._descriptor).st_mtime_ns
             os.fdatasync(self._descriptor)
         self._half_written.clear()
