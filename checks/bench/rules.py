@@ -111,9 +111,8 @@ def a_current_quorum_completes_the_window(record):
     """Promise 4."""
     for flight in record.flights:
         if len(flight.current) >= record.quorum:
-            verdicts = {
-                said for hour, said in flight.verdicts.items() if hour >= _window_start(record, flight)
-            }
+            first, last = _window_start(record, flight), flight.facts["at"]
+            verdicts = {said for hour, said in flight.verdicts.items() if first <= hour <= last}
             yield verdicts == {"complete"}, f"{flight.name} says {sorted(verdicts)}"
 
 

@@ -42,6 +42,7 @@ class Obstacle(StrEnum):
 
     NONE = auto()
     TOO_FEW_MOTES = auto()  # joined the tree
+    ROSTER_IN_DOUBT = auto()  # so many that joined have lost their rosters that only a flight can help
     TOO_FEW_VOTES = auto()
     RELAY_BUDGET = auto()  # some relay had too few frames left for all the batches
     FLASH_FULL = auto()
@@ -121,6 +122,12 @@ class RoundEnded(NamedTuple):
     sent: int
     sealed: int
     held_back: int
+
+
+class TwinFound(NamedTuple):
+    """Another device was in this round under this mote's id, so neither was counted."""
+
+    round: int
 
 
 class LinkDropped(NamedTuple):
@@ -217,6 +224,7 @@ MoteEvent = (
     | RoundLeft
     | RoundDecided
     | RoundEnded
+    | TwinFound
     | LinkDropped
     | BudgetExhausted
     | FlashFailed

@@ -10,15 +10,17 @@ from hashlib import blake2s
 
 from frostline.errors import Malformed
 from frostline.formats.batch import NAME_BYTES, BatchName
-from frostline.formats.frames import BATCHES_MAX, RosterPart, RoundName
+from frostline.formats.frames import BATCHES_MAX, SERIAL_MAX, RosterPart, RoundName
 from frostline.formats.reading import READING_BYTES
 from frostline.formats.records import (
     KEY_BYTES,
     RECORDS,
     CodewordRecord,
+    CopyRecord,
     DeploymentRecord,
     FinalStateRecord,
     FlashRecord,
+    FormerStateRecord,
     HintRecord,
     KeyRecord,
     OutcomeRecord,
@@ -37,7 +39,7 @@ from frostline.mote.time.clock import GAP_S, NEVER, Timestamp
 EXTRA_ROUNDS_AT_BOOT = 320
 READINGS_MAX = 960  # its own; a finalised one makes way for a new one
 _CODEWORD_HEAD_BYTES = 5  # its record's kind and timestamp
-_OUTCOME_FOOTPRINT = 24
+_OUTCOME_FOOTPRINT = 30
 
 
 def codeword_footprint(row_bytes: int) -> int:
@@ -55,6 +57,7 @@ class RoundIndex:
     held: int = 0  # the same numbers, as a bitmap
     sealed: int | None = None  # a bitmap too, which is unknown until the decision
     outcome_address: int = -1
+    is_copy: bool = True  # all that the mote has of it came from neighbours
 
     def is_pinned(self, number: int) -> bool:
         """A codeword is pinned unless its batch is known not to have sealed."""
@@ -75,6 +78,7 @@ class OwnReading:
     address: int
     state: ReadingState = ReadingState.PENDING
     was_sent: bool = False  # in some round; a reboot forgets this
+    has_passed: bool = False  # in a round that sealed, though the flash has yet to take that; likewise
 
 
 class LogIndex:
@@ -91,11 +95,14 @@ class LogIndex:
         self.owner: OwnerRecord | None = None  # only a real device has one
         self.is_damaged = False  # at this boot, beyond what earlier ones found
         self.lost_until = NEVER  # repair/freshness.py
+        self.serial = 0  # the highest of any round
+        self.tally = 0  # retention.py
         self._newest_replayed = NEVER  # of any round on flash, evicted or not
         self._owner_address = -1
         self._state_address = -1
         self._spare_state_address = -1  # of the newest that is in an earlier block
         self._gaps_discounted = 0
+        self._has_gap_at_start = False
         self._sync_record = SyncRecord(())
         self._sync_address = -1
         self.keys = KeyRecord(0, 0, NEVER, b"")
@@ -106,8 +113,11 @@ class LogIndex:
         """Return whether the flash is as deployment left it."""
         kinds = set[type]()
         for address, raw in log.replay():
+            self._has_gap_at_start |= not kinds and log.gaps_passed > 0
             try:
                 record = RECORDS.unpack(raw)
+                if isinstance(record, FormerStateRecord):
+                    record = record.updated()
                 kinds.add(type(record))
                 if isinstance(record, StateRecord):
                     self._discount_gaps(log, record.monotonic_s)
@@ -121,17 +131,26 @@ class LogIndex:
         self.is_damaged |= log.has_new_damage(self.state.known_damage if self.state else -1)
         return kinds - {OwnerRecord} == {DeploymentRecord} and not self.is_damaged
 
+    def _may_lack_last_state(self, log: FlashLog) -> bool:
+        """A newest block that went back to before it dropped the oldest shows only as the loss of that."""
+        return (
+            not self.state or self._has_gap_since_state(log) or (self.is_damaged and self._has_gap_at_start)
+        )
+
+    def _has_gap_since_state(self, log: FlashLog) -> bool:
+        return log.gaps_passed > self._gaps_discounted
+
     def _discount_gaps(self, log: FlashLog, monotonic_s: int) -> None:
         """A gap in the log may have held `SetBackRecord`s, so pending readings do not age across it.
 
         It lies between the last state and this time. A set-back in it may undo one step from before it.
         """
-        if log.gaps_passed > self._gaps_discounted:
+        if self._has_gap_since_state(log):
             self._gaps_discounted = log.gaps_passed
             span_s = monotonic_s - (self.state.monotonic_s if self.state else 0)
-            self._make_younger(monotonic_s + 1, max(span_s, 0) + GAP_S)
+            self.make_younger(monotonic_s + 1, max(span_s, 0) + GAP_S)
 
-    def _make_younger(self, now: Timestamp, seconds: int) -> None:
+    def make_younger(self, now: Timestamp, seconds: int) -> None:
         for reading in self.pending.values():
             reading.created = max(reading.created, min(reading.created + seconds, now))
 
@@ -150,21 +169,23 @@ class LogIndex:
         for name in sorted(self.rounds, key=self._worth)[: -self._rounds_max]:
             self._evict(name)
 
-    def _worth(self, name: RoundName) -> tuple[bool, Timestamp]:
-        """Rounds of which nothing sealed are evicted first, and then the oldest."""
+    def _worth(self, name: RoundName) -> tuple[bool, bool, Timestamp]:
+        """At a boot, rounds of which nothing sealed are evicted first, then copies, and then the oldest."""
         index = self.rounds[name]
-        return index.sealed != 0, index.created
+        return index.sealed != 0, not index.is_copy, index.created
 
     def _evict(self, name: RoundName) -> None:
         index = self.rounds.pop(name)
-        if any(map(index.is_pinned, index.addresses)):
+        if not index.is_copy and any(map(index.is_pinned, index.addresses)):
             self.lost_until = max(self.lost_until, index.created)
 
     def _enter(self, address: int, record: FlashRecord) -> None:
         match record:
-            case CodewordRecord():
+            case CodewordRecord() | CopyRecord():
                 self._enter_codeword(address, record)
             case OutcomeRecord():
+                self.serial = min(max(self.serial, record.serial), SERIAL_MAX)
+                self.tally = max(self.tally, record.tally or 0)
                 if index := self.rounds.get(RoundName(record.start_tick, record.nonce)):  # unless evicted
                     index.sealed = record.sealed
                     index.outcome_address = address
@@ -175,7 +196,7 @@ class LogIndex:
                     if reading := self.readings.get(keys[at : at + KEY_BYTES]):
                         self._set_state(reading, ReadingState(state))
             case SetBackRecord(timestamp, seconds):
-                self._make_younger(timestamp, seconds)
+                self.make_younger(timestamp, seconds)
             case StateRecord():
                 if address // BLOCK_BYTES != self._state_address // BLOCK_BYTES:
                     self._spare_state_address = self._state_address
@@ -197,14 +218,15 @@ class LogIndex:
             case RosterPart():
                 self.roster_parts[record.version, record.part] = address
 
-    def _enter_codeword(self, address: int, record: CodewordRecord) -> None:
+    def _enter_codeword(self, address: int, record: CodewordRecord | CopyRecord) -> None:
         name = BatchName.unpack(record.name_and_row[:NAME_BYTES])
         if name.number >= BATCHES_MAX:
             raise Malformed("no round has so many batches")
         round_name = RoundName(name.start_tick, name.nonce)
         if (index := self.rounds.get(round_name)) is None:
             index = self.rounds[round_name] = RoundIndex(record.created, name.max_age_hours)
-        index.created = max(index.created, record.created)  # a copy's age is only a neighbour's word
+        index.created = max(index.created, record.created)
+        index.is_copy &= isinstance(record, CopyRecord)
         index.addresses[name.number] = address
         index.held |= 1 << name.number
         index.footprint = max(index.footprint, codeword_footprint(len(record.name_and_row) - NAME_BYTES))
